@@ -1,0 +1,118 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+
+	"github.com/tinylib/msgp/msgp"
+)
+
+const blocksFile = "blocks.log"
+
+// ReadChain visits the canonical blocks from genesis to the head, and returns the headers of the orphaned ones.
+// The block and everything in it are valid only during the visit.
+func ReadChain(dir string, visit func(*Block) error) (orphans []Header, err error) {
+	file, err := os.Open(filepath.Join(dir, blocksFile))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }()
+
+	var index Index
+	if _, err := scan(file, index.add); err != nil {
+		return nil, err
+	}
+	var block Block
+	var buf []byte
+	for _, entry := range index.Canonical {
+		if buf, err = readBlock(file, entry.Offset, buf, &block); err != nil {
+			return nil, err
+		}
+		if err := visit(&block); err != nil {
+			return nil, err
+		}
+	}
+	for _, entry := range index.Orphans {
+		orphans = append(orphans, entry.Header)
+	}
+	return orphans, nil
+}
+
+// Entry locates a block in the log. Its header lacks the Ethereum field.
+type Entry struct {
+	Header
+	Offset int64
+}
+
+// Index lists the blocks of a log. The last block written is the head, so a block orphans all at or above its number.
+type Index struct {
+	Canonical []Entry // by number
+	Orphans   []Entry
+}
+
+func (x *Index) add(offset int64, payload []byte) error {
+	entry := Entry{Offset: offset}
+	_, payload, err := msgp.ReadArrayHeaderBytes(payload)
+	if err != nil {
+		return err
+	}
+	if _, err := entry.UnmarshalMsg(payload); err != nil {
+		return err
+	}
+	entry.Ethereum = nil
+	n := entry.Number
+	if n > uint64(len(x.Canonical)) || n > 0 && x.Canonical[n-1].Hash != entry.Parent {
+		return fmt.Errorf("block %d does not follow from the blocks before it", n)
+	}
+	x.Orphans = append(x.Orphans, x.Canonical[n:]...)
+	x.Canonical = append(x.Canonical[:n], entry)
+	return nil
+}
+
+func readBlock(file *os.File, offset int64, buf []byte, into *Block) ([]byte, error) {
+	buf, err := readFrame(io.NewSectionReader(file, offset, math.MaxInt64-offset), buf)
+	if err != nil {
+		return nil, fmt.Errorf("%s at byte %d: %w", file.Name(), offset, err)
+	}
+	_, err = into.UnmarshalMsg(buf)
+	return buf, err
+}
+
+// BlockLog is the log of blocks. One goroutine may append while any number read.
+type BlockLog struct{ out *appender }
+
+// OpenBlockLog opens or creates the block log in dir, and lists what it holds.
+func OpenBlockLog(dir string) (*BlockLog, Index, error) {
+	var index Index
+	out, err := openAppender(filepath.Join(dir, blocksFile), index.add)
+	if err != nil {
+		return nil, Index{}, err
+	}
+	return &BlockLog{out: out}, index, nil
+}
+
+// Append writes consecutive blocks, the last of which becomes the head, and returns their offsets.
+func (l *BlockLog) Append(blocks ...*Block) ([]int64, error) {
+	records := make([]func([]byte) ([]byte, error), len(blocks))
+	for i, block := range blocks {
+		records[i] = block.MarshalMsg
+	}
+	return l.out.append(records...)
+}
+
+// Read returns the block at an offset. The caller owns it.
+func (l *BlockLog) Read(offset int64) (*Block, error) {
+	block := new(Block)
+	_, err := readBlock(l.out.file, offset, nil, block)
+	return block, err
+}
+
+// Sync makes the log survive a loss of power.
+func (l *BlockLog) Sync() error { return l.out.file.Sync() }
+
+// Close syncs and closes the file.
+func (l *BlockLog) Close() error { return errors.Join(l.Sync(), l.out.file.Close()) }

@@ -1,0 +1,92 @@
+package history
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/tinylib/msgp/msgp"
+)
+
+const witnessFile = "witness.log"
+
+// ReadWitness visits every arrival in the order logged. The arrival and its bytes are valid only during the visit.
+func ReadWitness(dir string, visit func(*Arrival) error) error {
+	file, err := os.Open(filepath.Join(dir, witnessFile))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+
+	includable := map[common.Hash]int64{}
+	end, err := scan(file, func(_ int64, payload []byte) error { return collectIncludables(payload, includable) })
+	if err != nil {
+		return err
+	}
+	var record witnessRecord
+	_, err = scan(file, func(offset int64, payload []byte) error {
+		if offset >= end {
+			return nil // written since the first pass, so its times are not known
+		}
+		if _, err := record.UnmarshalMsg(payload); err != nil {
+			return err
+		}
+		for i := range record.Arrivals {
+			arrival := &record.Arrivals[i]
+			arrival.IncludableAt = includable[arrival.Hash]
+			if err := visit(arrival); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// collectIncludables decodes only the first field of a witnessRecord.
+func collectIncludables(payload []byte, first map[common.Hash]int64) error {
+	_, payload, err := msgp.ReadArrayHeaderBytes(payload)
+	if err != nil {
+		return err
+	}
+	count, payload, err := msgp.ReadArrayHeaderBytes(payload)
+	for ; err == nil && count > 0; count-- {
+		var event Includable
+		payload, err = event.UnmarshalMsg(payload)
+		if at, seen := first[event.Hash]; !seen || event.At < at {
+			first[event.Hash] = event.At
+		}
+	}
+	return err
+}
+
+// WitnessLog appends to the witness log. It is safe for concurrent use.
+type WitnessLog struct {
+	mu  sync.Mutex
+	out *appender
+}
+
+// OpenWitnessLog opens or creates the witness log in dir.
+func OpenWitnessLog(dir string) (*WitnessLog, error) {
+	out, err := openAppender(filepath.Join(dir, witnessFile), func(int64, []byte) error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	return &WitnessLog{out: out}, nil
+}
+
+// Append logs arrivals, and transactions that have become includable.
+func (w *WitnessLog) Append(arrivals []Arrival, includables []Includable) error {
+	if len(arrivals)+len(includables) == 0 {
+		return nil
+	}
+	record := witnessRecord{Includables: includables, Arrivals: arrivals}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_, err := w.out.append(record.MarshalMsg)
+	return err
+}
+
+// Close closes the file.
+func (w *WitnessLog) Close() error { return w.out.file.Close() }
