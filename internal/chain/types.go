@@ -1,0 +1,130 @@
+// Package chain speaks Ethereum JSON-RPC to endpoints that may be slow, behind, rate-limited or
+// wrong. It turns each client's error texts into classes once, and whatever it does not recognise
+// into "unknown".
+package chain
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Profile is how a chain behaves.
+type Profile struct {
+	ID        uint64
+	BlockTime time.Duration
+	// EmptyBlocks means that blocks are made even when no transaction waits.
+	EmptyBlocks bool
+	// Replacement means that a higher fee replaces a pooled transaction.
+	Replacement bool
+	// PendingNonce means that an endpoint's pending nonce counts what waits for a block.
+	PendingNonce bool
+	// MaxHeadAge is how long a head stays current on a chain that makes empty blocks.
+	MaxHeadAge time.Duration
+	// FinalByDepth makes a block final once Confirmations blocks stand on it. Otherwise the
+	// "finalized" tag decides.
+	FinalByDepth  bool
+	Confirmations uint64
+	// InclusionBlocks is the most blocks that a well-priced transaction normally waits.
+	InclusionBlocks uint64
+	// MaxInFlight and MaxInFlightPerSigner bound unmined transactions.
+	MaxInFlight          int
+	MaxInFlightPerSigner int
+	// MaxBatch is the most calls in one JSON-RPC request.
+	MaxBatch int
+	// MinTip is the least tip in wei per gas, whatever endpoints suggest.
+	MinTip uint64
+	// FeeHeadroom is how many times the base fee a first cap covers, ceilings permitting.
+	FeeHeadroom uint64
+	// L1FeeReserve is the wei set aside for each transaction's L1 fee, on rollups that add one.
+	L1FeeReserve uint64
+}
+
+// Head is a block header.
+type Head struct {
+	order.BlockRef
+	Parent   common.Hash
+	BaseFee  uint64
+	GasLimit uint64
+}
+
+// Query is one read of a block's state.
+type Query struct {
+	Kind QueryKind
+	// From is the account of a Nonce or Balance, or the sender of a call. It is zero for a probe.
+	From common.Address
+	Call order.Call
+	// Gas limits a call if it is not zero.
+	Gas uint64
+}
+
+// QueryKind is what a Query asks.
+type QueryKind uint8
+
+// The kinds of query.
+const (
+	// Call is eth_call. It answers in Data.
+	Call QueryKind = iota + 1
+	// Estimate is eth_estimateGas. It and the rest answer in Number.
+	Estimate
+	Nonce
+	Balance
+	// Tip is the suggested priority fee, which belongs to no block.
+	Tip
+)
+
+// Answer is a Query's result.
+type Answer struct {
+	Status Status
+	Data   []byte
+	Number uint256.Int
+	// Detail is the decoded revert reason, or what went wrong.
+	Detail string
+}
+
+// Status says what may be concluded from an Answer.
+type Status uint8
+
+// The statuses.
+const (
+	// Unknown allows no conclusion.
+	Unknown Status = iota
+	Answered
+	// Reverted means that the EVM ran the call at the named block and it failed: a revert, out of
+	// gas, an invalid opcode and the like.
+	Reverted
+)
+
+// Class is what one endpoint said of one sent transaction. None of them settles a slot.
+type Class uint8
+
+// The classes.
+const (
+	// Unanswered covers timeouts, rate limits and errors that we do not recognise.
+	Unanswered Class = iota
+	// Acknowledged covers a hash and "already known".
+	Acknowledged
+	NonceLow
+	NonceGap
+	// SlotHeld means that another attempt holds the nonce in that pool.
+	SlotHeld
+	// Cheap covers an underpriced transaction, a cap under the base fee and a full pool.
+	Cheap
+	NoFunds
+	// BadGas covers too little intrinsic gas, more than a block holds, and oversized data.
+	BadGas
+	// Delegated means that the sender has an EIP-7702 delegation and gets few transactions in flight.
+	Delegated
+)
+
+// Sent is the result of sending one signer's transactions.
+type Sent struct {
+	// Classes has one class for each transaction.
+	Classes []Class
+	// Pending is the signer's pending nonce on that endpoint after the sends, if HasPending.
+	Pending    order.Nonce
+	HasPending bool
+}

@@ -1,0 +1,121 @@
+// Package config reads, checks and writes a cluster's configuration and credentials.
+package config
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+)
+
+// Cluster is the checked configuration, with every default filled in.
+type Cluster struct {
+	// ID tells this cluster's disks from another's.
+	ID        string
+	Shards    int
+	Stores    []Store
+	Signers   []Signer
+	Executors []Executor
+	Keys      []Key
+	Chains    []Chain
+	Tuning    Tuning
+}
+
+// Endpoint is where a node is found.
+type Endpoint struct {
+	Name string
+	// Address is where others reach the node, and Listen where it binds.
+	Address string
+	Listen  string
+}
+
+// Store is one voter of one shard. Shards count from 0.
+type Store struct {
+	Endpoint
+	Shard int
+	// Ops is where /healthz, /readyz and /metrics listen.
+	Ops string
+}
+
+// Signer is one signer replica.
+type Signer struct {
+	Endpoint
+	Ops string
+}
+
+// Executor is one executor. Its endpoint is the public API, which also serves health and metrics.
+type Executor struct {
+	Endpoint
+	// TLSCert and TLSKey are the files with which the API serves TLS.
+	TLSCert, TLSKey string
+	// BehindTLSProxy allows plain HTTP off loopback.
+	BehindTLSProxy bool
+}
+
+// Key is a signer address. It has one lane on every chain, all owned by one shard.
+type Key struct {
+	Address common.Address
+	Shard   int
+}
+
+// Chain is one chain: how to reach it, how it behaves and what may be signed for it.
+type Chain struct {
+	chain.Profile
+	// RPC holds the endpoints' URLs, which may contain secrets.
+	RPC    []string
+	Policy policy.Rules
+}
+
+// Tuning holds timings and limits. None of them bears on exactly-once.
+type Tuning struct {
+	// MaxCheckAge is the oldest that a check may be when its signature reaches the leader.
+	MaxCheckAge time.Duration
+	// Lease is how long an executor keeps its lanes without a heartbeat.
+	Lease time.Duration
+	// ElectionTimeout is how long a store waits for its leader before it campaigns.
+	ElectionTimeout time.Duration
+	// BatchInterval is the least time between two batches of one chain, unless a full one waits.
+	BatchInterval time.Duration
+	// MaxQueued and MaxWaiting bound a shard's due and resting orders.
+	MaxQueued  int
+	MaxWaiting int
+	// MinFreeDisk is the bytes below which a store refuses new orders.
+	MinFreeDisk uint64
+	// EventRetention is how long event cursors last.
+	EventRetention time.Duration
+	// SignDelay makes each signature take this long, to model a remote key store.
+	SignDelay time.Duration
+}
+
+// DefaultTuning returns the tuning of a configuration that sets none.
+func DefaultTuning() Tuning {
+	return Tuning{
+		MaxCheckAge:     500 * time.Millisecond,
+		Lease:           400 * time.Millisecond,
+		ElectionTimeout: 200 * time.Millisecond,
+		BatchInterval:   4 * time.Millisecond,
+		MaxQueued:       100_000,
+		MaxWaiting:      2_000_000,
+		MinFreeDisk:     1 << 30,
+		EventRetention:  7 * 24 * time.Hour,
+	}
+}
+
+// Node is everything that one process needs to run.
+type Node struct {
+	Name    string
+	Cluster *Cluster
+	// TLS serves and dials other nodes.
+	TLS *tls.Config
+	// DataDir holds a store's state. Other roles keep none.
+	DataDir string
+	// KeystoreDir and PassphraseFile are a signer's.
+	KeystoreDir, PassphraseFile string
+	// TokensFile is an executor's.
+	TokensFile string
+	Log        *slog.Logger
+}

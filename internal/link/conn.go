@@ -1,0 +1,231 @@
+// Package link carries frames between nodes over mutual TLS.
+//
+// Frames on one connection arrive in order, or the connection closes. Sending never blocks, so a
+// paused peer cannot slow its sender: frames queue, go out together in one write, and a full queue
+// closes the connection. A connection that falls silent closes too.
+package link
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/pki"
+)
+
+const (
+	// MaxFrame is the largest payload, in bytes.
+	MaxFrame = 64 << 20
+	// maxQueued is how many bytes may wait for a slow peer.
+	maxQueued = 128 << 20
+	// maxSpare is the largest write buffer kept for reuse.
+	maxSpare   = 4 << 20
+	readBuffer = 64 << 10
+	headerSize = 5
+
+	kindPing   = 0
+	pingPeriod = time.Second
+	// maxSilentPeriods counts periods, not time, so that a process that was itself paused does
+	// not blame its peers.
+	maxSilentPeriods = 4
+)
+
+// ErrClosed means that a frame was not queued.
+var ErrClosed = errors.New("link: connection closed")
+
+// Payload appends its encoding to a buffer, as msgp's generated types do.
+type Payload interface {
+	MarshalMsg(buf []byte) ([]byte, error)
+}
+
+// Bytes is a payload that is already encoded.
+type Bytes []byte
+
+// MarshalMsg implements Payload.
+func (b Bytes) MarshalMsg(buf []byte) ([]byte, error) { return append(buf, b...), nil }
+
+// Conn is a connection to one peer. Any goroutine may send; one must keep calling Receive.
+type Conn struct {
+	// Peer is who the other end proved to be.
+	Peer pki.Identity
+
+	stream io.Writer
+	socket io.Closer
+	reader *bufio.Reader
+	silent atomic.Int32
+	wake   chan struct{}
+	closed chan struct{}
+
+	mu       sync.Mutex
+	queue    []byte
+	drains   []chan struct{}
+	spoke    bool
+	isClosed bool
+	watchdog *time.Timer
+}
+
+// newConn speaks on stream. Closing socket, the connection beneath it, never waits for the peer.
+func newConn(stream io.ReadWriter, socket net.Conn, peer pki.Identity) *Conn {
+	c := &Conn{Peer: peer, stream: stream, socket: socket, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	c.reader = bufio.NewReaderSize(listening{stream, &c.silent}, readBuffer)
+	c.mu.Lock()
+	c.watchdog = time.AfterFunc(pingPeriod, c.watch)
+	c.mu.Unlock()
+	go c.write()
+	return c
+}
+
+// listening resets the count of silent periods whenever bytes arrive, even in the middle of a frame.
+type listening struct {
+	io.Reader
+	silent *atomic.Int32
+}
+
+func (l listening) Read(p []byte) (int, error) {
+	defer l.silent.Store(0)
+	return l.Reader.Read(p)
+}
+
+// Send queues a frame of a kind above zero. An error means that the peer will never see it.
+func (c *Conn) Send(kind byte, payload Payload) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.queue) > maxQueued {
+		c.closeLocked()
+	}
+	if c.isClosed {
+		return ErrClosed
+	}
+	start := len(c.queue)
+	queue, err := payload.MarshalMsg(append(c.queue, 0, 0, 0, 0, kind))
+	size := len(queue) - start - headerSize
+	if err == nil && size > MaxFrame {
+		err = fmt.Errorf("link: a frame of %d bytes is too large", size)
+	}
+	if err != nil {
+		c.closeLocked() // Later frames must not arrive without this one.
+		return err
+	}
+	binary.BigEndian.PutUint32(queue[start:], uint32(size))
+	c.queue, c.spoke = queue, kind != kindPing
+	c.wakeWriter()
+	return nil
+}
+
+// Drain waits until every frame queued so far has been written to the socket.
+func (c *Conn) Drain(ctx context.Context) error {
+	drained := make(chan struct{})
+	c.mu.Lock()
+	c.drains = append(c.drains, drained)
+	c.wakeWriter()
+	c.mu.Unlock()
+	select {
+	case <-drained:
+		return nil
+	case <-c.closed:
+		return ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Receive returns the next frame, whose payload the caller may keep. An error closes the connection.
+func (c *Conn) Receive() (kind byte, payload []byte, err error) {
+	for kind == kindPing && err == nil {
+		kind, payload, err = c.readFrame()
+	}
+	if err != nil {
+		c.Close()
+	}
+	return kind, payload, err
+}
+
+func (c *Conn) readFrame() (byte, []byte, error) {
+	header, err := c.reader.Peek(headerSize)
+	if err != nil {
+		return 0, nil, err
+	}
+	size, kind := binary.BigEndian.Uint32(header), header[4]
+	if size > MaxFrame {
+		return 0, nil, fmt.Errorf("link: %s sent a frame of %d bytes", c.Peer.Name, size)
+	}
+	_, _ = c.reader.Discard(headerSize) // Peek has buffered them.
+	payload := make([]byte, size)
+	_, err = io.ReadFull(c.reader, payload)
+	return kind, payload, err
+}
+
+// Close drops the connection and whatever is still queued. It does not block.
+func (c *Conn) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closeLocked()
+}
+
+// Closed is closed once the connection is.
+func (c *Conn) Closed() <-chan struct{} { return c.closed }
+
+func (c *Conn) closeLocked() {
+	if c.isClosed {
+		return
+	}
+	c.isClosed, c.queue = true, nil
+	c.watchdog.Stop()
+	close(c.closed)
+	_ = c.socket.Close() // Nothing can be done about a socket that fails to close.
+}
+
+func (c *Conn) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Conn) write() {
+	var spare []byte
+	for {
+		select {
+		case <-c.wake:
+		case <-c.closed:
+			return
+		}
+		c.mu.Lock()
+		out, drains := c.queue, c.drains
+		c.queue, c.drains = spare[:0], nil
+		c.mu.Unlock()
+		if _, err := c.stream.Write(out); err != nil {
+			c.Close()
+			return
+		}
+		for _, drained := range drains {
+			close(drained)
+		}
+		if spare = out; cap(spare) > maxSpare {
+			spare = nil
+		}
+	}
+}
+
+func (c *Conn) watch() {
+	c.mu.Lock()
+	if c.silent.Add(1) > maxSilentPeriods {
+		c.closeLocked()
+	}
+	if !c.isClosed {
+		c.watchdog.Reset(pingPeriod)
+	}
+	spoke := c.spoke
+	c.spoke = false
+	c.mu.Unlock()
+	if !spoke {
+		_ = c.Send(kindPing, Bytes(nil)) // The reader learns of a closed connection by itself.
+	}
+}

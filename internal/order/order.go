@@ -1,0 +1,121 @@
+package order
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+// Ended reports whether the order is confirmed or failed.
+func (o *Order) Ended() bool { return o.State >= Confirmed }
+
+// HasSlot reports whether anything was ever signed for the order.
+func (o *Order) HasSlot() bool { return len(o.Attempts) > 0 }
+
+// Slot returns the slot of an order that has one.
+func (o *Order) Slot() Slot { return Slot{Lane: LaneID{o.Spec.ChainID, o.Signer}, Nonce: o.Nonce} }
+
+// Newest returns the last attempt of an order that has a slot.
+func (o *Order) Newest() *Attempt { return &o.Attempts[len(o.Attempts)-1] }
+
+// CancelledInAdvance reports whether the key was cancelled before any order was saved under it.
+func (o *Order) CancelledInAdvance() bool { return o.Spec.ChainID == 0 }
+
+// ExpiredAt reports whether the call may no longer be signed at time now.
+func (o *Order) ExpiredAt(now Time) bool { return o.Deadline != 0 && now > o.Deadline }
+
+// Redacted returns the order without its signatures, for anyone but its lane's holder.
+func (o *Order) Redacted() *Order {
+	if o == nil || !o.HasSlot() {
+		return o
+	}
+	redacted := *o
+	redacted.Attempts = slices.Clone(o.Attempts)
+	for i := range redacted.Attempts {
+		clear(redacted.Attempts[i].Signature[:])
+	}
+	return &redacted
+}
+
+// Equal reports whether two specs say the same.
+func (s *Spec) Equal(t *Spec) bool {
+	a, _ := s.MarshalMsg(nil) // Encoding to memory cannot fail.
+	b, _ := t.MarshalMsg(nil)
+	return bytes.Equal(a, b)
+}
+
+// Equal reports whether two calls do the same.
+func (c Call) Equal(d Call) bool {
+	return c.To == d.To && c.Value == d.Value && bytes.Equal(c.Data, d.Data)
+}
+
+// Read returns the probe's word of a call's result, if the result is long enough to have it.
+func (p Probe) Read(result []byte) (word uint256.Int, ok bool) {
+	start := int(p.Word) * common.HashLength
+	if len(result) < start+common.HashLength {
+		return word, false
+	}
+	word.SetBytes32(result[start:])
+	return word, true
+}
+
+// Holds reports whether the condition is true of word.
+func (c *Condition) Holds(word *uint256.Int) bool {
+	sign := Compare(word, &c.Value, c.Signed)
+	switch c.Op {
+	case Eq:
+		return sign == 0
+	case Ne:
+		return sign != 0
+	case Lt:
+		return sign < 0
+	case Lte:
+		return sign <= 0
+	case Gt:
+		return sign > 0
+	case Gte:
+		return sign >= 0
+	}
+	return false
+}
+
+// Compare orders two words, read as two's complement if signed.
+func Compare(a, b *uint256.Int, signed bool) int {
+	if signed && (a.Sign() < 0) != (b.Sign() < 0) {
+		return cmp.Compare(a.Sign(), b.Sign())
+	}
+	return a.Cmp(b)
+}
+
+// Decimal writes a word in base ten, read as two's complement if signed.
+func Decimal(word *uint256.Int, signed bool) string {
+	if signed && word.Sign() < 0 {
+		return "-" + new(uint256.Int).Neg(word).Dec()
+	}
+	return word.Dec()
+}
+
+// Lower returns the stricter of two sets of ceilings.
+func (c Ceilings) Lower(d Ceilings) Ceilings {
+	lower := func(a, b uint64) uint64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+	return Ceilings{Call: lower(c.Call, d.Call), Noop: lower(c.Noop, d.Noop)}
+}
+
+// ModeOn returns the mode that a lane must obey on its chain.
+func (l *Lane) ModeOn(c *Chain) Mode {
+	if l.Halt != "" || c.Halt != "" {
+		return Paused
+	}
+	return max(l.Mode, c.Mode)
+}
+
+// Unmined returns how many slots wait for a block.
+func (l *Lane) Unmined() int { return int(l.Next - min(l.Mined, l.Next)) }
+
+// Compare orders lanes by chain, then signer.
+func (l LaneID) Compare(m LaneID) int {
+	return cmp.Or(cmp.Compare(l.ChainID, m.ChainID), l.Signer.Cmp(m.Signer))
+}

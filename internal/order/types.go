@@ -1,0 +1,304 @@
+// Package order defines what every role agrees on: orders, their attempts, and the lanes and
+// chains that carry them.
+//
+// These types are the store's disk format. A field is only ever added at the end of its struct,
+// and a constant never changes its value.
+//
+// A Spec and an Order are immutable once shared. The ledger changes an order by replacing it, so
+// any goroutine may read one that it was given.
+package order
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported -o types.gen.go
+//msgp:replace common.Address with:packedAddress
+//msgp:replace common.Hash with:packedHash
+//msgp:replace uint256.Int with:packedAmount
+//msgp:vartuple Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event
+//msgp:tuple LaneID Slot BlockRef Fees Call Probe
+
+type (
+	packedAddress [20]byte
+	packedHash    [32]byte
+	packedAmount  [4]uint64
+)
+
+type (
+	// ID numbers a shard's orders by arrival, from 1.
+	ID uint64
+	// Nonce is a signer's sequence number on one chain.
+	Nonce uint64
+	// Epoch is a lease's fencing token. Every grant raises it.
+	Epoch uint64
+	// Time is Unix microseconds on the store leader's clock. Zero means none.
+	Time int64
+)
+
+// Call is what a transaction does.
+type Call struct {
+	To    common.Address
+	Value uint256.Int
+	Data  []byte
+}
+
+// Spec is an order as its client wrote it. A zero field was left out.
+type Spec struct {
+	Key           string
+	ChainID       uint64
+	Call          Call
+	GasLimit      uint64
+	MaxFee        uint256.Int
+	Preconditions []Condition
+	Trigger       *Condition
+	MinBlock      uint64
+	SkipSimulate  bool
+	Exclusive     bool
+	OCO           string
+	Revision      uint64
+	NotBefore     Time
+	ExpiresAt     Time
+}
+
+// Probe names one 32-byte word of an eth_call's result.
+type Probe struct {
+	To   common.Address
+	Data []byte
+	Word uint32
+}
+
+// Condition compares a probe's word with Value, which is in two's complement when Signed.
+// Signed is always false for Eq and Ne, where it makes no difference.
+type Condition struct {
+	Probe  Probe
+	Op     Op
+	Signed bool
+	Value  uint256.Int
+}
+
+// Op is a comparison.
+type Op uint8
+
+// The comparisons.
+const (
+	Eq Op = iota + 1
+	Ne
+	Lt
+	Lte
+	Gt
+	Gte
+)
+
+// State is how far an order has come. Later states are greater.
+type State uint8
+
+// The states. Confirmed and Failed never change.
+const (
+	Waiting State = iota + 1
+	Queued
+	Sent
+	Included
+	Confirmed
+	Failed
+)
+
+// Reason says why an order failed.
+type Reason string
+
+// The reasons.
+const (
+	PreconditionFailed Reason = "precondition_failed"
+	SimulationReverted Reason = "simulation_reverted"
+	Reverted           Reason = "reverted"
+	Expired            Reason = "expired"
+	Cancelled          Reason = "cancelled"
+	Superseded         Reason = "superseded"
+	FeeLimit           Reason = "fee_limit"
+	Unincludable       Reason = "unincludable"
+	Policy             Reason = "policy"
+	NonceTaken         Reason = "nonce_taken"
+)
+
+// Failure is a reason with its detail for people.
+type Failure struct {
+	Reason Reason
+	Detail string
+}
+
+// Order is a saved order and all that has happened to it.
+type Order struct {
+	ID ID
+	// Spec holds only the key if the order was cancelled in advance.
+	Spec       *Spec
+	State      State
+	AcceptedAt Time
+	EndedAt    Time
+	// Deadline is Spec.ExpiresAt or its default.
+	Deadline Time
+	// MinBlock is Spec.MinBlock, or the block that fired the trigger if that is later.
+	MinBlock uint64
+	// Failure is why a Failed order failed. On an open order it is why the call is being replaced
+	// by a no-op, and is dropped if the call wins.
+	Failure *Failure
+	// LastCheck is the check that last sent a triggered order back to rest.
+	LastCheck *LastCheck
+	// Signer and Nonce are set for ever with the first attempt.
+	Signer    common.Address
+	Nonce     Nonce
+	Attempts  []Attempt
+	Inclusion *Inclusion
+}
+
+// LastCheck is a failed check that did not end its order.
+type LastCheck struct {
+	Block   uint64
+	At      Time
+	Failure Failure
+}
+
+// Kind is what an attempt does with its slot.
+type Kind uint8
+
+// The kinds of attempt.
+const (
+	Original Kind = iota + 1
+	FeeBump
+	Noop
+)
+
+// Fees are a transaction's gas limit and its EIP-1559 prices, in wei per gas.
+type Fees struct {
+	Gas uint64
+	Tip uint64
+	Cap uint64
+}
+
+// BlockRef names a block.
+type BlockRef struct {
+	Number uint64
+	Hash   common.Hash
+}
+
+// Attempt is one signed transaction for a slot. It has no call of its own: its bytes are rebuilt
+// from its order, so they cannot carry another.
+type Attempt struct {
+	Kind Kind
+	Fees Fees
+	Hash common.Hash
+	// Signature is r, s and the recovery bit. Only a lane's holder is sent it; it is blank elsewhere.
+	Signature [65]byte
+	Epoch     Epoch
+	Checked   BlockRef
+	At        Time
+}
+
+// Outcome is what consumed a slot.
+type Outcome uint8
+
+// The outcomes.
+const (
+	CallSucceeded Outcome = iota + 1
+	CallReverted
+	NoopMined
+	// TakenByStranger is a nonce consumed by something that the journal does not hold. The order
+	// stays Sent until that is final.
+	TakenByStranger
+)
+
+// Inclusion is what a canonical block did with a slot.
+type Inclusion struct {
+	Block   BlockRef
+	Outcome Outcome
+	// Hash is the mined transaction's. It is zero for a nonce consumed without one.
+	Hash    common.Hash
+	GasUsed uint64
+	// Fee is the wei paid in all.
+	Fee    uint256.Int
+	Revert string
+}
+
+// LaneID is one signer address on one chain.
+type LaneID struct {
+	ChainID uint64
+	Signer  common.Address
+}
+
+// Slot is one nonce of a lane.
+type Slot struct {
+	Lane  LaneID
+	Nonce Nonce
+}
+
+// Mode is an operator's setting for a lane or a chain. Stricter modes are greater.
+type Mode uint8
+
+// The modes.
+const (
+	Active Mode = iota + 1
+	// Draining opens no new slots.
+	Draining
+	// Paused signs only no-ops.
+	Paused
+)
+
+// Ceilings are an operator's limits in wei per gas. Zero leaves the configured limit alone.
+type Ceilings struct {
+	Call uint64
+	Noop uint64
+}
+
+// Change records who last changed a lane's or a chain's settings.
+type Change struct {
+	By string
+	At Time
+}
+
+// Lane is a lane's replicated state. Once Started, First <= Final <= Mined, and every nonce from
+// Final up to Next has a slot. Mined exceeds Next only if a stranger used the key.
+type Lane struct {
+	ID       LaneID
+	Epoch    Epoch
+	Holder   string
+	Mode     Mode
+	Ceilings Ceilings
+	Changed  Change
+	// Halt is why chain and journal disagree. The lane is paused until an operator resumes it.
+	Halt    string
+	Started bool
+	First   Nonce
+	// Final, Mined and Next are the first nonces that are not yet final, mined and journaled.
+	Final   Nonce
+	Mined   Nonce
+	Next    Nonce
+	Balance uint256.Int
+}
+
+// Chain is what a shard knows about one chain.
+type Chain struct {
+	ID uint64
+	// Epoch and Follower are the lease on following the chain and watching its triggers.
+	Epoch    Epoch
+	Follower string
+	Mode     Mode
+	Ceilings Ceilings
+	Changed  Change
+	// Halt is why the journal cannot be trusted. The chain is paused until an operator resumes it.
+	Halt string
+	// Cursor is the newest block followed. Its hash is zero before the first.
+	Cursor BlockRef
+	// Final is the newest final block, and Settled the newest whose orders have all ended.
+	Final   uint64
+	Settled uint64
+}
+
+// Event is one change of an order's state.
+type Event struct {
+	Key      string
+	State    State
+	Revision uint64
+	At       Time
+	Reason   Reason
+	Outcome  Outcome
+}

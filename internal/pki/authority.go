@@ -1,0 +1,91 @@
+package pki
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	lifetime = 10 * 365 * 24 * time.Hour
+	// backdate lets a node whose clock is behind accept a new certificate.
+	backdate = 24 * time.Hour
+)
+
+// Pair is a certificate and its private key, both PEM encoded.
+type Pair struct{ Cert, Key []byte }
+
+// NewAuthority makes the certificate authority of a new cluster.
+func NewAuthority(cluster string) (Pair, error) {
+	return issue(&x509.Certificate{
+		Subject:               pkix.Name{CommonName: "kestrel " + cluster},
+		IsCA:                  true,
+		BasicConstraintsValid: true,
+		KeyUsage:              x509.KeyUsageCertSign,
+	}, nil)
+}
+
+// Issue makes a node's certificate.
+func Issue(authority Pair, id Identity) (Pair, error) {
+	parent, err := tls.X509KeyPair(authority.Cert, authority.Key)
+	if err != nil {
+		return Pair{}, fmt.Errorf("certificate authority: %w", err)
+	}
+	return issue(&x509.Certificate{
+		Subject:     pkix.Name{CommonName: id.Name, OrganizationalUnit: []string{string(id.Role)}},
+		DNSNames:    []string{id.Name},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}, &parent)
+}
+
+// issue signs template with parent, or with its own new key if parent is nil.
+func issue(template *x509.Certificate, parent *tls.Certificate) (Pair, error) {
+	public, private, err := ed25519.GenerateKey(rand.Reader)
+	if err != nil {
+		return Pair{}, err
+	}
+	if parent == nil {
+		parent = &tls.Certificate{Leaf: template, PrivateKey: private}
+	}
+	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(lifetime)
+	cert, err := x509.CreateCertificate(rand.Reader, template, parent.Leaf, public, parent.PrivateKey)
+	if err != nil {
+		return Pair{}, err
+	}
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	if err != nil {
+		return Pair{}, err
+	}
+	return Pair{
+		Cert: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}),
+		Key:  pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}),
+	}, nil
+}
+
+// TLS returns the configuration with which node both serves and dials other nodes.
+func TLS(authorityCert []byte, node Pair) (*tls.Config, error) {
+	cert, err := tls.X509KeyPair(node.Cert, node.Key)
+	if err != nil {
+		return nil, fmt.Errorf("node certificate: %w", err)
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(authorityCert) {
+		return nil, errors.New("the certificate authority's file holds no PEM certificate")
+	}
+	return &tls.Config{
+		Certificates:                []tls.Certificate{cert},
+		RootCAs:                     roots,
+		ClientCAs:                   roots,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		MinVersion:                  tls.VersionTLS13,
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+	}, nil
+}

@@ -1,0 +1,84 @@
+// Package policy decides what may be signed on a chain. It denies by default, and always permits
+// a no-op within its ceiling. The API applies it to refuse early; the signer applies it for good.
+package policy
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// ErrFees marks a refusal of a transaction's price, not of its call.
+var ErrFees = errors.New("fees above the ceiling")
+
+// Rules are one chain's policy.
+type Rules struct {
+	Allow []Allow
+	// Ceilings bound the fee cap of calls and of no-ops. Both are set.
+	Ceilings order.Ceilings
+	// MaxGas bounds the gas limit of calls and of no-ops.
+	MaxGas uint64
+}
+
+// Allow permits calls to one address.
+type Allow struct {
+	To common.Address
+	// Selectors are the permitted functions. If there are none, any data is permitted.
+	Selectors [][4]byte
+	MaxValue  uint256.Int
+}
+
+// Call returns the rule that forbids a call, or nil.
+func (r *Rules) Call(call order.Call) error {
+	refusal := errors.New("to: the address is not on the chain's allow list")
+	for i := range r.Allow {
+		if allow := &r.Allow[i]; allow.To == call.To {
+			if refusal = allow.call(call); refusal == nil {
+				break
+			}
+		}
+	}
+	return refusal
+}
+
+func (a *Allow) call(call order.Call) error {
+	const selectorSize = 4
+	if len(a.Selectors) > 0 && (len(call.Data) < selectorSize || !slices.Contains(a.Selectors, [selectorSize]byte(call.Data))) {
+		return errors.New("data: the function selector is not allowed for this address")
+	}
+	if call.Value.Gt(&a.MaxValue) {
+		return fmt.Errorf("value: above the %s wei allowed for this address", a.MaxValue.Dec())
+	}
+	return nil
+}
+
+// Tx returns the rule that forbids signing a transaction, or nil.
+func (r *Rules) Tx(kind order.Kind, call order.Call, fees order.Fees) error {
+	ceiling := r.Ceilings.Noop
+	if kind != order.Noop {
+		ceiling = r.Ceilings.Call
+		if err := r.Call(call); err != nil {
+			return err
+		}
+	}
+	if err := r.Gas(fees.Gas); err != nil {
+		return err
+	}
+	if fees.Cap > ceiling || fees.Tip > fees.Cap {
+		return fmt.Errorf("%w: cap %d, tip %d, ceiling %d", ErrFees, fees.Cap, fees.Tip, ceiling)
+	}
+	return nil
+}
+
+// Gas returns the rule that forbids a gas limit, or nil.
+func (r *Rules) Gas(limit uint64) error {
+	if limit > r.MaxGas {
+		return fmt.Errorf("gas_limit: %d is above the chain's limit of %d", limit, r.MaxGas)
+	}
+	return nil
+}

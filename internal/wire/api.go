@@ -1,0 +1,226 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Request asks a shard's leader one thing: exactly one of its pointers or slices is set.
+// Every answer is linearizable.
+type Request struct {
+	ID uint64
+	// Submit and Cancel are answered with one Result each, in order.
+	Submit []Submission
+	Cancel []string
+	// Get is answered with Orders, which is empty for an unknown key.
+	Get *Get
+	// List and Slots are answered with Orders and More.
+	List  *List
+	Slots *Slots
+	// Events is answered with Events and Cursor.
+	Events *Events
+	// Overview and Configure are answered with Overview.
+	Overview  bool
+	Configure *Configure
+	Replace   *Replace
+}
+
+// Submission is an order to save.
+type Submission struct {
+	Spec *order.Spec
+	// Refused means that a rule forbids the order. The key is still looked up, since an earlier
+	// request may have saved it; only if it would be saved now is the answer Forbidden.
+	Refused bool
+}
+
+// Get reads one order.
+type Get struct {
+	Key string
+	// Wait, if set, holds the reply until the order reaches or passes that state or Timeout ends.
+	Wait    order.State
+	Timeout time.Duration
+}
+
+// List reads open orders in key order.
+type List struct {
+	Prefix string
+	// After is the last key of the previous page.
+	After string
+	Limit int
+}
+
+// Slots reads the orders of a lane's journal in nonce order.
+type Slots struct {
+	From  order.Slot
+	Limit int
+}
+
+// Events reads a shard's changes of state. They are numbered from 1 without gaps.
+type Events struct {
+	// After is the number of the last event seen, or Latest or Oldest.
+	After uint64
+	Limit int
+	// Timeout is how long to wait while there is nothing after After.
+	Timeout time.Duration
+}
+
+// Special values of Events.After.
+const (
+	Latest = ^uint64(0)
+	Oldest = Latest - 1
+)
+
+// Configure changes a lane's settings, or its whole chain's if the signer is zero. Setting a mode
+// other than Paused also clears a halt. Nil and zero fields are left alone.
+type Configure struct {
+	Lane        order.LaneID
+	Mode        order.Mode
+	CallCeiling *uint64
+	NoopCeiling *uint64
+	By          string
+}
+
+// Replace swaps a dead voter for a new one. Only an operator's certificate may ask.
+type Replace struct {
+	Old   string
+	Fresh Member
+}
+
+// Reply answers the Request with the same ID.
+type Reply struct {
+	ID      uint64
+	Problem Problem
+	Detail  string
+	Results []Result
+	Orders  []*order.Order
+	More    bool
+	Events  []order.Event
+	// Cursor is the number of the last of Events, or where the stream stands if there are none.
+	Cursor   uint64
+	Overview *Overview
+}
+
+// Problem is why a whole request has no answer.
+type Problem uint8
+
+// The problems. Only Indeterminate may have changed anything.
+const (
+	NotLeader Problem = iota + 1
+	Indeterminate
+	Busy
+	NotFound
+	// Gone means that the events after the cursor have been deleted.
+	Gone
+	Denied
+)
+
+// Result is what became of one submission or cancellation.
+type Result struct {
+	Status Status
+	// Order is the saved order, if there is one.
+	Order *order.Order
+}
+
+// Status is a Result's verdict.
+type Status uint8
+
+// The statuses of a submission, then those of a cancellation.
+const (
+	Saved Status = iota + 1
+	AlreadySaved
+	// Conflict means that the key has other content at this revision, or was cancelled in advance.
+	Conflict
+	StaleRevision
+	TooLate
+	Forbidden
+	AlreadyExpired
+	WrongShard
+	// Overloaded and DiskFull saved nothing, and may pass.
+	Overloaded
+	DiskFull
+
+	NeverExecutes
+	MayExecute
+	Executed
+)
+
+// Overview is a shard as its leader sees it.
+type Overview struct {
+	Shard     int
+	Leader    string
+	Term      uint64
+	Applied   uint64
+	Now       order.Time
+	Stores    []StoreView
+	Executors []string
+	Signers   []string
+	Chains    []ChainView
+	Lanes     []LaneView
+	// Counts holds how many orders are in each state, indexed by order.State.
+	Counts []uint64
+	// History covers the last minutes of this leader's term, oldest first.
+	History []Second
+}
+
+// StoreView is one voter.
+type StoreView struct {
+	Member  Member
+	Healthy bool
+	// Match is the last log index that the voter is known to hold.
+	Match uint64
+}
+
+// ChainView is one chain.
+type ChainView struct {
+	Chain  order.Chain
+	Health Health
+	Queued int
+}
+
+// LaneView is one lane.
+type LaneView struct {
+	Lane   order.Lane
+	Health Health
+	Detail string
+	// Blocking is the order at the lane's first unmined nonce, and BlockedFor how long it has
+	// been the first.
+	Blocking   string
+	BlockedFor time.Duration
+}
+
+// Second counts what happened in one second. The waits run from due to journaled.
+type Second struct {
+	At        order.Time
+	Accepted  int
+	Sent      int
+	Confirmed int
+	Failed    int
+	WaitP50   time.Duration
+	WaitP99   time.Duration
+}
+
+// Health is Healthy, or why a lane or chain takes no new orders.
+type Health string
+
+// The causes.
+const (
+	Healthy Health = "healthy"
+	// NoHolder means that no live executor can take the lease.
+	NoHolder Health = "no_holder"
+	// Starting means that the first nonce is not set, as latest and pending do not agree yet.
+	Starting Health = "starting"
+	// Reconciling means that the journal is being compared with the chain.
+	Reconciling      Health = "reconciling"
+	ChainUnreachable Health = "chain_unreachable"
+	NoSigner         Health = "no_signer"
+	Unfunded         Health = "unfunded"
+	Stuck            Health = "stuck"
+	// SlowChecks means that checks keep exceeding max_check_age.
+	SlowChecks Health = "slow_checks"
+	// FeesTooHigh means that the base fee is above the ceiling.
+	FeesTooHigh Health = "fees_too_high"
+	Halted      Health = "halted"
+	Paused      Health = "paused"
+	Draining    Health = "draining"
+)

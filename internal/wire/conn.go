@@ -1,0 +1,25 @@
+package wire
+
+import "github.com/kestrel-perps/kestrel/internal/link"
+
+// frameKind is the protocol's version. A peer that speaks another is disconnected.
+const frameKind = 1
+
+// Send queues a message. An error means that the peer will never see it.
+func Send(conn *link.Conn, m *Message) error { return conn.Send(frameKind, m) }
+
+// Receive calls handle with each message, until the connection closes or carries anything else.
+func Receive(conn *link.Conn, handle func(*Message)) {
+	defer conn.Close()
+	for {
+		kind, payload, err := conn.Receive()
+		if err != nil || kind != frameKind {
+			return
+		}
+		var m Message
+		if _, err := m.UnmarshalMsg(payload); err != nil {
+			return
+		}
+		handle(&m)
+	}
+}

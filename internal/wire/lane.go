@@ -1,0 +1,125 @@
+package wire
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// LaneState streams a lane's committed journal to its holder. One that names another holder takes
+// the lease away.
+type LaneState struct {
+	Lane  order.Lane
+	Chain order.Chain
+	// Reset starts the stream. Orders then holds the first unmined slots, and further messages
+	// hold the rest. Otherwise Orders holds the unmined slots that are new or changed.
+	Reset  bool
+	Orders []*order.Order
+	// Write, if not zero, is a Sign of the holder's that has been dealt with, whatever came of it.
+	Write uint64
+	// Stale means that the write was refused for the age of its check.
+	Stale bool
+}
+
+// Ready says how much work a lane has room for, and ends the batch that it was last given.
+type Ready struct {
+	Lane  order.LaneID
+	Epoch order.Epoch
+	// Batch is the last Work that the holder is done with. Its orders that got neither a slot nor
+	// a verdict return to the queue.
+	Batch    uint64
+	Verdicts []Verdict
+	Room     int
+	Health   Health
+	Detail   string
+}
+
+// Verdict is why an order of a batch was not signed.
+type Verdict struct {
+	Order order.ID
+	// Failure has no reason if nothing is known against the order, which is then tried again later.
+	Failure order.Failure
+	// Block is the block that was checked.
+	Block uint64
+}
+
+// Work is a batch of due orders for one lane.
+type Work struct {
+	Lane  order.LaneID
+	Epoch order.Epoch
+	Batch uint64
+	Stamp Stamp
+	Items []Item
+}
+
+// Item is one due order.
+type Item struct {
+	Order order.ID
+	Spec  *order.Spec
+	// MinBlock is the oldest block that may be checked.
+	MinBlock uint64
+	// After lists the slots of earlier exclusive orders with this tag that are not yet final. The
+	// checked block must have consumed them all.
+	After []order.Slot
+	// Turn is how many exclusive orders with this tag have had a slot.
+	Turn uint64
+}
+
+// Sign asks a signer to sign transactions and hand them to the journal.
+type Sign struct {
+	Lane  order.LaneID
+	Epoch order.Epoch
+	// Write numbers the holder's requests. A hedge repeats it.
+	Write   uint64
+	Stamp   Stamp
+	Checked order.BlockRef
+	Txs     []Unsigned
+}
+
+// Unsigned is one transaction to sign.
+type Unsigned struct {
+	Order order.ID
+	// Revision and Turn are as they were when the order was checked.
+	Revision uint64
+	Turn     uint64
+	Nonce    order.Nonce
+	// Position is how many attempts the slot had before this one.
+	Position int
+	Kind     order.Kind
+	Fees     order.Fees
+	// Call is ignored for a no-op, and blank in a Journal.
+	Call order.Call
+	// Why is the reason for a slot's first no-op.
+	Why *order.Failure
+}
+
+// Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.
+type Refusal struct {
+	Lane  order.LaneID
+	Epoch order.Epoch
+	Write uint64
+	// Order is the first that policy forbids; those before it were handed to the journal. If it is
+	// zero, this signer could not serve the request, and another may.
+	Order  order.ID
+	Detail string
+	// Fees means that only the price was forbidden, not the call.
+	Fees bool
+}
+
+// Journal is a signer's write. The ledger commits its longest valid prefix.
+type Journal struct {
+	Lane    order.LaneID
+	Epoch   order.Epoch
+	Write   uint64
+	Stamp   Stamp
+	Checked order.BlockRef
+	Txs     []Signed
+}
+
+// Signed is one signed transaction. Hash covers the call that was signed, so the ledger can tell
+// whether that was its order's.
+type Signed struct {
+	Tx        Unsigned
+	Hash      common.Hash
+	Signature [65]byte
+}

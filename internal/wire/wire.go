@@ -1,0 +1,83 @@
+// Package wire defines the messages between executors, signers and a shard's leader.
+//
+// A signature travels only from a signer to the leader in a Journal, and from the leader to the
+// lane's holder in a LaneState, after the commit. No message takes one from a signer to an executor.
+//
+// Submission, Configure, Journal and Observation are also stored in the Raft log. A field is only
+// ever added at the end of its struct.
+package wire
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+//go:generate go tool msgp -io=false -tests=false -unexported -file . -o wire.gen.go
+//msgp:replace common.Address with:packedAddress
+//msgp:replace common.Hash with:packedHash
+//msgp:replace uint256.Int with:packedAmount
+//msgp:vartuple Message Member Leader Stamp Heartbeat Request Submission Get List Slots Events Configure Replace Reply Result Overview StoreView ChainView LaneView Second
+//msgp:vartuple LaneState Ready Verdict Work Item Sign Unsigned Refusal Journal Signed ChainState Observation Block Receipt Stranger Account Reading
+
+type (
+	packedAddress [20]byte
+	packedHash    [32]byte
+	packedAmount  [4]uint64
+)
+
+// Message is one frame. Exactly one of its fields is set.
+type Message struct {
+	// From anyone to the leader, and back.
+	Request *Request
+	Reply   *Reply
+	Leader  *Leader
+
+	// From an executor to the leader.
+	Heartbeat   *Heartbeat
+	Ready       *Ready
+	Observation *Observation
+
+	// From the leader to an executor.
+	Stamp      *Stamp
+	LaneState  *LaneState
+	Work       *Work
+	ChainState *ChainState
+
+	// From an executor to a signer, from there to the leader, and back if it signs too little.
+	Sign    *Sign
+	Journal *Journal
+	Refusal *Refusal
+}
+
+// Member is a voter of a shard.
+type Member struct {
+	Name    string
+	Address string
+}
+
+// Leader is sent by a store on every connection when it starts or stops leading, and on each new
+// connection while it leads. What was known about leases before it is void.
+type Leader struct {
+	// Term is zero if the store has stopped leading.
+	Term    uint64
+	Members []Member
+}
+
+// Stamp is a reading of the leader's clocks. A journal write carries one that was obtained before
+// its check began, so the check's age is measured on a single clock.
+type Stamp struct {
+	Term      uint64
+	Monotonic time.Duration
+	Wall      order.Time
+}
+
+// Heartbeat keeps an executor's leases, and says which it could serve. The reply is a Stamp.
+type Heartbeat struct {
+	// Chains are those whose current head the executor knows.
+	Chains []uint64
+	// CanSign means that it reaches a signer that reaches this leader.
+	CanSign bool
+	// Leaving asks for every lease to be handed over.
+	Leaving bool
+}
