@@ -18,7 +18,7 @@ import (
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Message Member Leader Stamp Heartbeat Request Submission Get List Slots Events Configure Replace Reply Result Overview StoreView ChainView LaneView Second
-//msgp:vartuple LaneState Ready Verdict Work Item Sign Unsigned Refusal Journal Signed ChainState Observation Block Receipt Stranger Account Reading
+//msgp:vartuple LaneState Ready Verdict Work Item Sign Unsigned Refusal Reach Journal Signed ChainState Observation Block Receipt Stranger Account Reading
 
 type (
 	packedAddress [20]byte
@@ -48,6 +48,7 @@ type Message struct {
 	Sign    *Sign
 	Journal *Journal
 	Refusal *Refusal
+	Reach   *Reach
 }
 
 // Member is a voter of a shard.
@@ -80,4 +81,9 @@ type Heartbeat struct {
 	CanSign bool
 	// Leaving asks for every lease to be handed over.
 	Leaving bool
+}
+
+// Reach tells an executor the shards whose leader a signer can write to.
+type Reach struct {
+	Shards []int
 }
