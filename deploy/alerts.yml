@@ -1,0 +1,90 @@
+# Prometheus alert rules for one Kestrel cluster. Scrape every store's /metrics, every 15 s or faster.
+#
+# Only a shard's leader exports lane and chain series, so each rule aggregates the instance away:
+# an election must not reset an alert. Test with `promtool test rules deploy/alerts_test.yml`.
+groups:
+  - name: kestrel
+    interval: 15s
+    rules:
+      - alert: KestrelQuorumLost
+        # The left side remembers shards whose stores have all stopped answering.
+        expr: group by (shard) (last_over_time(kestrel_store_leader[1d])) unless on (shard) (kestrel_store_leader == 1)
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: Shard {{ $labels.shard }} has no leader, so it accepts and signs nothing.
+          runbook: docs/operations.md#kestrelquorumlost
+
+      - alert: KestrelMetricsMissing
+        expr: absent(kestrel_store_leader)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: No store is being scraped, so the other alerts are blind.
+          runbook: docs/operations.md#kestrelmetricsmissing
+
+      - alert: KestrelChainHalted
+        expr: max by (chain) (kestrel_chain_halted) == 1
+        labels: {severity: page}
+        annotations:
+          summary: Chain {{ $labels.chain }} is halted, because the journal may not match it.
+          runbook: docs/operations.md#kestrelchainhalted
+
+      - alert: KestrelLaneHalted
+        # A halted chain pages once, not once for each of its lanes.
+        expr: max by (chain, signer) (kestrel_lane_halted) == 1 unless on (chain) (kestrel_chain_halted == 1)
+        labels: {severity: page}
+        annotations:
+          summary: Something else used a nonce of {{ $labels.signer }} on chain {{ $labels.chain }}.
+          runbook: docs/operations.md#kestrellanehalted
+
+      - alert: KestrelNonceGap
+        # A no-op goes out within 30 s, and a gap must close within 60 s.
+        expr: max by (chain, signer) (kestrel_lane_gap_seconds) > 45
+        labels: {severity: page}
+        annotations:
+          summary: One nonce has blocked {{ $labels.signer }} on chain {{ $labels.chain }} for {{ $value | humanizeDuration }}.
+          runbook: docs/operations.md#kestrelnoncegap
+
+      - alert: KestrelRunOfReverts
+        expr: |
+          sum(increase(kestrel_orders_ended_total{reason="reverted"}[5m])) > 10
+          and
+          sum(increase(kestrel_orders_ended_total{reason="reverted"}[5m])) > 0.05 * sum(increase(kestrel_orders_ended_total[5m]))
+        labels: {severity: page}
+        annotations:
+          summary: Over 5% of the orders that ended in the last 5 minutes paid for gas and reverted.
+          runbook: docs/operations.md#kestrelrunofreverts
+
+      - alert: KestrelLowBalance
+        # One coin. Set it to what a signer spends in a day on your dearest chain.
+        expr: min by (chain, signer) (kestrel_lane_balance_wei) / 1e18 < 1
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.signer }} has {{ $value | printf "%.3f" }} coins left on chain {{ $labels.chain }}.'
+          runbook: docs/operations.md#kestrellowbalance
+
+      - alert: KestrelNoHealthyLane
+        expr: max by (chain) (kestrel_lane_healthy) == 0 unless on (chain) (kestrel_chain_halted == 1)
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: No lane takes orders for chain {{ $labels.chain }}.
+          runbook: docs/operations.md#kestrelnohealthylane
+
+      - alert: KestrelOrdersWaiting
+        expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_order_wait_seconds_bucket[2m]))) > 1
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: Over 1% of due orders wait more than a second to be signed.
+          runbook: docs/operations.md#kestrelorderswaiting
+
+      - alert: KestrelDiskLow
+        expr: kestrel_store_disk_free_bytes < 10 * 2^30
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: Store {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left.
+          runbook: docs/operations.md#kestreldisklow
