@@ -1,0 +1,168 @@
+package client
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// Mode is an operator's setting for a lane or a chain.
+type Mode string
+
+// The modes.
+const (
+	Active Mode = "active"
+	// Draining opens no new slots.
+	Draining Mode = "draining"
+	// Paused signs only no-ops.
+	Paused Mode = "paused"
+)
+
+// Settings are what an operator sets on a lane or a chain. A change leaves empty fields alone.
+type Settings struct {
+	// Mode also clears a halt, unless it is Paused.
+	Mode Mode `json:"mode,omitzero"`
+	// FeeCeiling and NoopFeeCeiling are in wei per gas. They can only lower the configured
+	// ceilings, and "0" removes them.
+	FeeCeiling     Amount `json:"fee_ceiling,omitzero"`
+	NoopFeeCeiling Amount `json:"noop_fee_ceiling,omitzero"`
+}
+
+// Change records the token that last changed some settings.
+type Change struct {
+	By string    `json:"by"`
+	At time.Time `json:"at"`
+}
+
+// Healthy is the Health of a lane or chain that takes new orders.
+const Healthy = "healthy"
+
+// Diagnosis says whether a lane or chain takes new orders.
+type Diagnosis struct {
+	// Health is Healthy or the cause, from an open set.
+	Health string `json:"health"`
+	// Why and Advice are sentences for people: what is wrong, and what to do about it.
+	Why    string `json:"why,omitzero"`
+	Advice string `json:"advice,omitzero"`
+	// Detail is what the node that found the cause reported.
+	Detail string `json:"detail,omitzero"`
+}
+
+// Lane is one signer address on one chain.
+type Lane struct {
+	ChainID uint64         `json:"chain_id"`
+	Signer  common.Address `json:"signer"`
+	Shard   int            `json:"shard"`
+	// Holder is the executor with the lease, or empty.
+	Holder string `json:"holder"`
+	Epoch  uint64 `json:"epoch"`
+	Settings
+	Changed *Change `json:"changed,omitzero"`
+	Diagnosis
+	// FirstNonce is where the journal starts. FinalNonce, MinedNonce and NextNonce are the first
+	// nonces that are not yet final, mined and journaled.
+	FirstNonce uint64    `json:"first_nonce"`
+	FinalNonce uint64    `json:"final_nonce"`
+	MinedNonce uint64    `json:"mined_nonce"`
+	NextNonce  uint64    `json:"next_nonce"`
+	Balance    Amount    `json:"balance"`
+	Blocking   *Blocking `json:"blocking,omitzero"`
+}
+
+// Blocking is a lane's first unmined slot.
+type Blocking struct {
+	Nonce uint64 `json:"nonce"`
+	Key   string `json:"key"`
+	// ForMS is how long it has been the first.
+	ForMS int64 `json:"for_ms"`
+}
+
+// LaneList answers GET /v1/lanes.
+type LaneList struct {
+	Lanes []Lane `json:"lanes"`
+}
+
+// JournalPage answers GET /v1/lanes/{chain_id}/{signer}/journal.
+type JournalPage struct {
+	// Slots are the orders that hold the lane's nonces, in nonce order.
+	Slots []Order `json:"slots"`
+	// Next is the "from" of the next page, or null on the last.
+	Next *uint64 `json:"next"`
+}
+
+// Status answers GET /v1/status. Totals cover only the shards that answered.
+type Status struct {
+	Cluster string `json:"cluster"`
+	// Node is the executor that answered.
+	Node   string    `json:"node"`
+	Now    time.Time `json:"now"`
+	Shards []Shard   `json:"shards"`
+	// Executors and Signers are healthy if they are connected to some shard's leader.
+	Executors []Node  `json:"executors"`
+	Signers   []Node  `json:"signers"`
+	Chains    []Chain `json:"chains"`
+	Counts    Counts  `json:"counts"`
+	// History covers the last minutes of the leaders' terms, oldest first.
+	History []Second `json:"history"`
+}
+
+// Shard is one Raft group.
+type Shard struct {
+	Shard int `json:"shard"`
+	// Leader is empty, and Problem says why, if the shard did not answer.
+	Leader  string  `json:"leader"`
+	Problem string  `json:"problem,omitzero"`
+	Term    uint64  `json:"term"`
+	Applied uint64  `json:"applied"`
+	Stores  []Store `json:"stores"`
+	Counts  Counts  `json:"counts"`
+}
+
+// Node is one process.
+type Node struct {
+	Name    string `json:"name"`
+	Healthy bool   `json:"healthy"`
+}
+
+// Store is one voter. Without a leader, none is known to be healthy.
+type Store struct {
+	Node
+	Address string `json:"address"`
+	// Match is the last log index that the voter is known to hold.
+	Match uint64 `json:"match"`
+}
+
+// Chain is one chain. Where shards differ, it shows the least advanced and the least healthy.
+type Chain struct {
+	ChainID uint64 `json:"chain_id"`
+	Settings
+	Changed *Change `json:"changed,omitzero"`
+	Diagnosis
+	// Followers are the executors that follow the chain, one for each shard that has one.
+	Followers  []string `json:"followers"`
+	HeadBlock  uint64   `json:"head_block"`
+	FinalBlock uint64   `json:"final_block"`
+	// Queued is how many due orders wait for a lane.
+	Queued int `json:"queued"`
+}
+
+// Counts holds how many orders are in each state.
+type Counts struct {
+	Waiting   uint64 `json:"waiting"`
+	Queued    uint64 `json:"queued"`
+	Sent      uint64 `json:"sent"`
+	Included  uint64 `json:"included"`
+	Confirmed uint64 `json:"confirmed"`
+	Failed    uint64 `json:"failed"`
+}
+
+// Second counts what happened in one second. The waits run from due to journaled, on the slowest shard.
+type Second struct {
+	At        time.Time `json:"at"`
+	Accepted  int       `json:"accepted"`
+	Sent      int       `json:"sent"`
+	Confirmed int       `json:"confirmed"`
+	Failed    int       `json:"failed"`
+	WaitP50MS float64   `json:"wait_p50_ms"`
+	WaitP99MS float64   `json:"wait_p99_ms"`
+}

@@ -1,0 +1,100 @@
+package client
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+// Where an event stream can start, besides an Event's Cursor.
+const (
+	FromNow    = ""
+	FromOldest = "oldest"
+)
+
+// streamSilence is how long a stream may be silent. An executor sends a keep-alive every second.
+const streamSilence = 3 * time.Second
+
+// Events yields every change of state after cursor, at least once and in order per key, moving to
+// another executor whenever one fails. The last item is an error: the context's, or a *Problem
+// that no retry can cure, such as CodeCursorGone.
+func (c *Client) Events(ctx context.Context, cursor string) iter.Seq2[*Event, error] {
+	return func(yield func(*Event, error) bool) {
+		s := subscription{call: call{Client: c}, cursor: cursor, yield: yield}
+		for !s.stopped {
+			next, wait := s.pick()
+			select {
+			case <-ctx.Done():
+				yield(nil, ctx.Err())
+				return
+			case <-time.After(wait):
+			}
+			t := &Try{Executor: next.url, Method: http.MethodGet, Path: "/v1/events?cursor=" + url.QueryEscape(s.cursor), executor: next}
+			if s.follow(ctx, t); settles(t.Status) {
+				yield(nil, t.problem)
+				return
+			}
+			if !s.stopped && ctx.Err() == nil {
+				s.failed(t)
+			}
+		}
+	}
+}
+
+type subscription struct {
+	call
+	cursor  string
+	yield   func(*Event, error) bool
+	stopped bool
+}
+
+// follow reads one stream until it breaks. It sets the try's status only if it is refused.
+func (s *subscription) follow(ctx context.Context, t *Try) {
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
+	silence := time.AfterFunc(streamSilence, hangUp)
+	defer silence.Stop()
+	response, err := s.open(ctx, t)
+	if err != nil {
+		return
+	}
+	defer response.Body.Close() //nolint:errcheck // The stream is over either way.
+	if response.StatusCode >= http.StatusMultipleChoices {
+		t.read(response)
+		return
+	}
+	s.consume(response.Body, silence)
+}
+
+func (s *subscription) consume(stream io.Reader, silence *time.Timer) {
+	var id string
+	var event *Event
+	for lines := bufio.NewScanner(stream); !s.stopped && lines.Scan(); silence.Reset(streamSilence) {
+		silence.Stop() // A slow consumer is not a silent executor.
+		field, value, _ := bytes.Cut(lines.Bytes(), []byte(": "))
+		switch {
+		case string(field) == "id":
+			id = string(value)
+		case string(field) == "data":
+			if event = new(Event); json.Unmarshal(value, event) != nil {
+				return
+			}
+		case len(lines.Bytes()) == 0:
+			// The cursor moves only with a whole event, so one that is cut short comes again.
+			s.cursor = cmp.Or(id, s.cursor)
+			if event != nil {
+				s.call = call{Client: s.Client}
+				s.stopped = !s.yield(event, nil)
+			}
+			id, event = "", nil
+		}
+	}
+}

@@ -1,0 +1,206 @@
+package client
+
+import (
+	"math/big"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+)
+
+// Amount is an integer of up to 256 bits, in decimal or after 0x. Replies use decimal.
+type Amount string
+
+// Int returns n as an amount.
+func Int(n int64) Amount { return Amount(strconv.FormatInt(n, 10)) }
+
+// Big returns n as an amount.
+func Big(n *big.Int) Amount { return Amount(n.String()) }
+
+// Big returns the value of an amount from a reply. One that was left out is zero.
+func (a Amount) Big() *big.Int {
+	if n, ok := new(big.Int).SetString(string(a), 0); ok {
+		return n
+	}
+	return new(big.Int)
+}
+
+// Request is an order to submit. Only Key, ChainID and To are required.
+type Request struct {
+	// Key names one occasion, for ever. Its first {…} is its tag.
+	Key     string         `json:"key"`
+	ChainID uint64         `json:"chain_id,omitzero"`
+	To      common.Address `json:"to,omitzero"`
+	Data    hexutil.Bytes  `json:"data,omitzero"`
+	Value   Amount         `json:"value,omitzero"`
+	// GasLimit is estimated when zero.
+	GasLimit uint64 `json:"gas_limit,omitzero"`
+	// MaxFee is the most wei that the call may spend on gas.
+	MaxFee Amount `json:"max_fee,omitzero"`
+	// Preconditions must all hold immediately before signing.
+	Preconditions []Condition `json:"preconditions,omitzero"`
+	// Trigger makes the order rest until it is true.
+	Trigger *Condition `json:"trigger,omitzero"`
+	// MinBlock is the oldest block that a check may use.
+	MinBlock uint64 `json:"min_block,omitzero"`
+	// Simulate is true when nil: a call that would revert fails unsigned.
+	Simulate *bool `json:"simulate,omitzero"`
+	// Exclusive keeps one such order per tag in flight at a time.
+	Exclusive bool `json:"exclusive,omitzero"`
+	// OCO names a set of alternatives within the tag, of which at most one takes effect.
+	OCO string `json:"oco,omitzero"`
+	// Revision, if higher than the saved one, replaces an order that is unsigned and open.
+	Revision uint64 `json:"revision,omitzero"`
+	// NotBefore requires ExpiresAt.
+	NotBefore time.Time `json:"not_before,omitzero"`
+	// ExpiresAt defaults to an hour after acceptance, or to never with a trigger.
+	ExpiresAt time.Time `json:"expires_at,omitzero"`
+}
+
+// Condition compares one 32-byte word of an eth_call's result with Value.
+type Condition struct {
+	To   common.Address `json:"to"`
+	Data hexutil.Bytes  `json:"data"`
+	Word uint32         `json:"word,omitzero"`
+	Op   Op             `json:"op"`
+	// Signed reads the word as two's complement. It makes no difference to Eq and Ne.
+	Signed bool   `json:"signed"`
+	Value  Amount `json:"value"`
+}
+
+// Op is a comparison.
+type Op string
+
+// The comparisons.
+const (
+	Eq  Op = "eq"
+	Ne  Op = "ne"
+	Lt  Op = "lt"
+	Lte Op = "lte"
+	Gt  Op = "gt"
+	Gte Op = "gte"
+)
+
+// State is how far an order has come.
+type State string
+
+// The states, in order. Confirmed and Failed never change.
+const (
+	Waiting   State = "waiting"
+	Queued    State = "queued"
+	Sent      State = "sent"
+	Included  State = "included"
+	Confirmed State = "confirmed"
+	Failed    State = "failed"
+)
+
+// Ended reports whether the state is Confirmed or Failed.
+func (s State) Ended() bool { return s == Confirmed || s == Failed }
+
+// Order is a saved order and all that has happened to it.
+type Order struct {
+	// Request is what was submitted, in normal form. A key cancelled in advance has only Key.
+	Request
+	State State `json:"state"`
+	// Outcome is "succeeded", "reverted" or "noop". It is provisional while the order is Included.
+	Outcome string `json:"outcome,omitzero"`
+	// Failure is set only on a Failed order.
+	Failure *Failure `json:"failure,omitzero"`
+	// Stopping is why an open order's call is being replaced by a no-op. The call may still win.
+	Stopping *Failure `json:"stopping,omitzero"`
+	// LastCheck is the check that last sent a triggered order back to rest.
+	LastCheck  *LastCheck `json:"last_check,omitzero"`
+	AcceptedAt time.Time  `json:"accepted_at,omitzero"`
+	EndedAt    time.Time  `json:"ended_at,omitzero"`
+	// Deadline is ExpiresAt or its default.
+	Deadline time.Time `json:"deadline,omitzero"`
+	// Signer and Nonce are set for ever with the first attempt.
+	Signer common.Address `json:"signer,omitzero"`
+	Nonce  *uint64        `json:"nonce,omitzero"`
+	// TxHash is the mined attempt's, or else the newest's.
+	TxHash      common.Hash `json:"tx_hash,omitzero"`
+	BlockNumber uint64      `json:"block_number,omitzero"`
+	BlockHash   common.Hash `json:"block_hash,omitzero"`
+	GasUsed     uint64      `json:"gas_used,omitzero"`
+	// FeePaid is the wei paid for gas in all.
+	FeePaid      Amount    `json:"fee_paid,omitzero"`
+	RevertReason string    `json:"revert_reason,omitzero"`
+	Attempts     []Attempt `json:"attempts"`
+}
+
+// Failure is a reason, from an open set, with its detail for people.
+type Failure struct {
+	Reason string `json:"reason"`
+	Detail string `json:"detail"`
+}
+
+// LastCheck is a failed check that did not end its order.
+type LastCheck struct {
+	Failure
+	BlockNumber uint64    `json:"block_number"`
+	At          time.Time `json:"at"`
+}
+
+// Attempt is one signed transaction for an order's slot.
+type Attempt struct {
+	// Kind is "original", "fee_bump" or "noop".
+	Kind                 string      `json:"kind"`
+	TxHash               common.Hash `json:"tx_hash"`
+	Epoch                uint64      `json:"epoch"`
+	GasLimit             uint64      `json:"gas_limit"`
+	MaxFeePerGas         Amount      `json:"max_fee_per_gas"`
+	MaxPriorityFeePerGas Amount      `json:"max_priority_fee_per_gas"`
+	// CheckedBlock and CheckedBlockHash name the block whose state was checked before signing.
+	CheckedBlock     uint64      `json:"checked_block"`
+	CheckedBlockHash common.Hash `json:"checked_block_hash"`
+	At               time.Time   `json:"at"`
+}
+
+// Result is what became of one order that was submitted or cancelled.
+type Result struct {
+	Key string `json:"key"`
+	// Status is the HTTP status of the last answer, or zero if there was none.
+	Status int `json:"status"`
+	// Order is the saved order, with a status of 200, 202 or 409.
+	Order *Order `json:"order,omitzero"`
+	// Problem comes with any status but 200 and 202.
+	Problem *Problem `json:"error,omitzero"`
+	// Err is nil with 200 and 202. Otherwise it is one of ErrConflict, ErrNotSaved and ErrUnknown.
+	Err error `json:"-"`
+}
+
+// BatchReply answers POST /v1/orders/batch.
+type BatchReply struct {
+	Results []Result `json:"results"`
+}
+
+// OrderPage answers GET /v1/orders.
+type OrderPage struct {
+	Orders []Order `json:"orders"`
+	// Next is the "after" of the next page, or null on the last.
+	Next *string `json:"next"`
+}
+
+// CancelSummary answers POST /v1/orders/cancel. It counts the orders that the request found open.
+type CancelSummary struct {
+	// Cancelled orders will never execute.
+	Cancelled int `json:"cancelled"`
+	// MayExecute orders are signed. Each gets a no-op, which its call may still beat.
+	MayExecute int `json:"may_execute"`
+	// Confirmed orders confirmed before the cancellation reached them.
+	Confirmed int `json:"confirmed"`
+}
+
+// Event is one change of an order's state.
+type Event struct {
+	Key      string    `json:"key"`
+	State    State     `json:"state"`
+	Revision uint64    `json:"revision"`
+	At       time.Time `json:"at"`
+	// Reason is why a Failed order failed.
+	Reason  string `json:"reason,omitzero"`
+	Outcome string `json:"outcome,omitzero"`
+	// Cursor resumes the stream after this event.
+	Cursor string `json:"cursor"`
+}

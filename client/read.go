@@ -1,0 +1,129 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// pollTime is how long one executor holds a wait, and so the most that its hanging can cost.
+const pollTime = 2 * time.Second
+
+func read[T any](ctx context.Context, c *Client, r request) (*T, error) {
+	r.method = http.MethodGet
+	end := (&call{Client: c}).do(ctx, r)
+	var reply T
+	if err := end.decode(&reply); err != nil {
+		return nil, err
+	}
+	return &reply, nil
+}
+
+// IsNotFound reports whether err says that there is no such order, transaction, lane or chain.
+func IsNotFound(err error) bool {
+	problem, ok := errors.AsType[*Problem](err)
+	return ok && problem.Code == CodeNotFound
+}
+
+// Order returns an order as it is now.
+func (c *Client) Order(ctx context.Context, key string) (*Order, error) {
+	return read[Order](ctx, c, request{path: orderPath(key), keys: []string{key}})
+}
+
+// Wait returns an order once it has reached or passed state, or has ended. If ctx ends first, the
+// error comes with the order as it was last seen, if it was.
+func (c *Client) Wait(ctx context.Context, key string, state State) (*Order, error) {
+	progress := []State{Waiting, Queued, Sent, Included, Confirmed, Failed}
+	path := fmt.Sprintf("%s?wait=%s&timeout=%s", orderPath(key), url.QueryEscape(string(state)), pollTime)
+	var last *Order
+	for {
+		order, err := read[Order](ctx, c, request{path: path, keys: []string{key}, patience: pollTime})
+		if err != nil {
+			return last, err
+		}
+		if last = order; order.State.Ended() || slices.Index(progress, order.State) >= slices.Index(progress, state) {
+			return order, nil
+		}
+	}
+}
+
+// Transaction returns the order that has an attempt with this hash.
+func (c *Client) Transaction(ctx context.Context, hash common.Hash) (*Order, error) {
+	return read[Order](ctx, c, request{path: "/v1/transactions/" + hash.Hex(), patience: bulkPatience})
+}
+
+// Orders yields the open orders whose keys start with prefix, in key order. An error is the last item.
+func (c *Client) Orders(ctx context.Context, prefix string) iter.Seq2[*Order, error] {
+	return pages("", func(after string) ([]Order, *string, error) {
+		query := url.Values{"prefix": {prefix}, "after": {after}}
+		page, err := read[OrderPage](ctx, c, request{path: "/v1/orders?" + query.Encode()})
+		if err != nil {
+			return nil, nil, err
+		}
+		return page.Orders, page.Next, nil
+	})
+}
+
+// Journal yields the orders that hold a lane's nonces, starting at from. An error is the last item.
+func (c *Client) Journal(ctx context.Context, chainID uint64, signer common.Address, from uint64) iter.Seq2[*Order, error] {
+	return pages(from, func(from uint64) ([]Order, *uint64, error) {
+		page, err := read[JournalPage](ctx, c, request{path: fmt.Sprintf("%s/journal?from=%d", lanePath(chainID, signer), from)})
+		if err != nil {
+			return nil, nil, err
+		}
+		return page.Slots, page.Next, nil
+	})
+}
+
+func pages[P any](first P, fetch func(P) ([]Order, *P, error)) iter.Seq2[*Order, error] {
+	return func(yield func(*Order, error) bool) {
+		for position := &first; position != nil; {
+			orders, next, err := fetch(*position)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for i := range orders {
+				if !yield(&orders[i], nil) {
+					return
+				}
+			}
+			position = next
+		}
+	}
+}
+
+// Lanes returns every lane, by chain and signer.
+func (c *Client) Lanes(ctx context.Context) ([]Lane, error) {
+	list, err := read[LaneList](ctx, c, request{path: "/v1/lanes"})
+	if err != nil {
+		return nil, err
+	}
+	return list.Lanes, nil
+}
+
+// Status returns the state of the cluster, even while a shard has no leader.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	return read[Status](ctx, c, request{path: "/v1/status"})
+}
+
+// SetLane changes a lane's settings. It needs an admin token.
+func (c *Client) SetLane(ctx context.Context, chainID uint64, signer common.Address, settings Settings) (*Lane, error) {
+	return change[Lane](ctx, c, http.MethodPatch, lanePath(chainID, signer), settings)
+}
+
+// SetChain changes a chain's settings. It needs an admin token.
+func (c *Client) SetChain(ctx context.Context, chainID uint64, settings Settings) (*Chain, error) {
+	return change[Chain](ctx, c, http.MethodPatch, fmt.Sprintf("/v1/chains/%d", chainID), settings)
+}
+
+func lanePath(chainID uint64, signer common.Address) string {
+	return fmt.Sprintf("/v1/lanes/%d/%#x", chainID, signer)
+}

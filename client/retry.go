@@ -1,0 +1,180 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// probeInterval is how often one call is risked on an executor that failed.
+	probeInterval = time.Second
+	// triesPerRound is how many tries fail before a call pauses. Trying all of a large cluster at
+	// once would multiply the load that made them fail.
+	triesPerRound = 3
+	firstPause    = 20 * time.Millisecond
+	maxPause      = 250 * time.Millisecond
+)
+
+// started is the origin of executor.probeAt, which must not follow the wall clock.
+var started = time.Now()
+
+type executor struct {
+	url string
+	// probeAt is zero while the executor answers. Otherwise it is avoided until then.
+	probeAt atomic.Int64
+}
+
+func (e *executor) avoid() { e.probeAt.Store(int64(time.Since(started) + probeInterval)) }
+
+// admit reports whether a call should use the executor. Of those that ask once it is due for a
+// probe, only one is admitted, so an executor that still hangs delays one call and not a burst.
+func (e *executor) admit() bool {
+	at := e.probeAt.Load()
+	if at == 0 {
+		return true
+	}
+	now := time.Since(started)
+	return int64(now) >= at && e.probeAt.CompareAndSwap(at, int64(now+probeInterval))
+}
+
+// request is what each try of a call sends.
+type request struct {
+	method, path string
+	keys         []string
+	body         []byte
+	// patience is how long a healthy executor may hold the request.
+	patience time.Duration
+}
+
+// call decides where and when one call's next try goes.
+type call struct {
+	*Client
+	// used holds the executors that were slow or failed, each with its Retry-After.
+	used               map[*executor]time.Time
+	failures, refusals int
+	// resume is the earliest time for the next try.
+	resume time.Time
+}
+
+// pick prefers an executor that is healthy, then one that this call has not used, then the one
+// that it may use again soonest. It returns how long to wait first.
+func (c *call) pick() (best *executor, wait time.Duration) {
+	turn := c.turn.Add(1)
+	for i := range uint64(len(c.executors)) {
+		e := &c.executors[(turn+i)%uint64(len(c.executors))]
+		if _, used := c.used[e]; !used && e.admit() {
+			best = e
+			c.turn.Add(i) // Or the neighbour of a dead executor would take its whole share.
+			break
+		}
+		if best == nil || c.used[e].Before(c.used[best]) {
+			best = e
+		}
+	}
+	if c.used == nil {
+		return best, 0
+	}
+	return best, max(time.Until(c.used[best]), time.Until(c.resume), 0)
+}
+
+func (c *call) shun(e *executor, retryAfter time.Duration) {
+	e.avoid()
+	if c.used == nil {
+		c.used = map[*executor]time.Time{}
+	}
+	c.used[e] = time.Now().Add(retryAfter)
+}
+
+// failed notes a try that must be repeated.
+func (c *call) failed(t *Try) {
+	c.shun(t.executor, t.retryAfter)
+	c.failures++
+	round := min(triesPerRound, len(c.executors))
+	var pause time.Duration
+	if c.failures%round == 0 {
+		pause = min(firstPause*time.Duration(c.failures/round), maxPause)
+		pause -= rand.N(pause / 2)
+	}
+	if t.retryAfter > 0 {
+		if c.refusals++; c.refusals%round == 0 {
+			pause += t.retryAfter // So many refusals speak for the cluster, not for one executor.
+		}
+	}
+	c.resume = time.Now().Add(pause)
+}
+
+// outcome is how a request ended.
+type outcome struct {
+	// answer is the try that settled the request. Without one, err says why.
+	answer *Try
+	err    error
+	// unsure means that another try may have been applied.
+	unsure bool
+}
+
+// do sends a request until a try settles it or ctx ends. Slow tries stay open while others are
+// made, each later than the last, so tryTimeout bounds their number.
+func (c *call) do(ctx context.Context, r request) (end outcome) {
+	tries, abandon := context.WithCancel(ctx)
+	defer abandon()
+	done := make(chan *Try)
+	var open int
+	var newest, lastFailed *Try
+	next, wait := c.pick()
+	timer := time.NewTimer(wait)
+	defer timer.Stop()
+	for end.answer == nil && ctx.Err() == nil {
+		if next != nil && wait == 0 {
+			t := &Try{Executor: next.url, Method: r.method, Path: r.path, Keys: r.keys, Body: r.body, Start: time.Now(), executor: next}
+			go func() { c.send(tries, t, r.patience+tryTimeout); done <- t }()
+			open, newest, next = open+1, t, nil
+			wait = r.patience + c.config.HedgeAfter*time.Duration(open)
+		}
+		timer.Reset(wait)
+		select {
+		case <-ctx.Done():
+		case <-timer.C:
+			if wait = 0; next == nil {
+				c.shun(newest.executor, 0)
+				next, wait = c.pick()
+			}
+		case t := <-done:
+			open--
+			if c.note(t, &end); end.answer == nil && ctx.Err() == nil {
+				lastFailed = t
+				c.failed(t)
+				next, wait = c.pick()
+			}
+		}
+	}
+	abandon()
+	for range open {
+		c.note(<-done, &end)
+	}
+	if end.answer == nil {
+		if end.err = ctx.Err(); lastFailed != nil {
+			end.err = fmt.Errorf("%w; last from %s: %w", end.err, lastFailed.Executor, lastFailed.failure())
+		}
+	}
+	return end
+}
+
+func (c *call) note(t *Try, end *outcome) {
+	if c.config.OnTry != nil {
+		c.config.OnTry(t)
+	}
+	switch {
+	case !settles(t.Status):
+		end.unsure = end.unsure || t.Unknown()
+	case end.answer == nil:
+		end.answer = t
+		if t.executor.probeAt.Load() != 0 {
+			t.executor.probeAt.Store(0)
+		}
+	default:
+		end.unsure = end.unsure || t.problem == nil
+	}
+}

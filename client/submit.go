@@ -1,0 +1,200 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/go-json-experiment/json"
+)
+
+const (
+	// MaxBatch is the most orders that one HTTP request carries.
+	MaxBatch = 1000
+	// maxBatchBytes keeps a request well under the server's limit.
+	maxBatchBytes = 4 << 20
+	// bulkPatience is how long a change that may be long, or should not be repeated lightly, is
+	// left with one executor.
+	bulkPatience = 3 * time.Second
+)
+
+// Encoded is an order that is already JSON, which is sent as it is.
+type Encoded struct {
+	Key  string
+	JSON []byte
+}
+
+// Submit saves an order. The error, which is the result's Err, is nil once the order is saved.
+func (c *Client) Submit(ctx context.Context, order *Request) (Result, error) {
+	body, err := json.Marshal(order)
+	if err != nil {
+		err = verdict(err, false)
+		return Result{Key: order.Key, Err: err}, err
+	}
+	return c.SubmitEncoded(ctx, Encoded{Key: order.Key, JSON: body})
+}
+
+// SubmitEncoded is Submit for an order that is already JSON.
+func (c *Client) SubmitEncoded(ctx context.Context, order Encoded) (Result, error) {
+	return c.write(ctx, order.Key, "/v1/orders", order.JSON)
+}
+
+// Cancel stops an order, or bars its key if it is unknown. With status 200 the order will never
+// execute; with 202 it is signed and still may. The error is ErrConflict if it has confirmed.
+func (c *Client) Cancel(ctx context.Context, key string) (Result, error) {
+	return c.write(ctx, key, orderPath(key)+"/cancel", nil)
+}
+
+func orderPath(key string) string { return "/v1/orders/" + url.PathEscape(key) }
+
+func (c *Client) write(ctx context.Context, key, path string, body []byte) (Result, error) {
+	end := (&call{Client: c}).do(ctx, request{method: http.MethodPost, path: path, keys: []string{key}, body: body})
+	result := Result{Key: key}
+	var order Order
+	err := end.decode(&order)
+	if end.answer != nil {
+		result.Status, result.Problem = end.answer.Status, end.answer.problem
+	}
+	switch {
+	case err == nil && order.Key == key:
+		result.Order = &order
+	case err == nil:
+		result.Err = verdict(fmt.Errorf("the reply is about the key %q", order.Key), true)
+	default:
+		if result.Err = verdict(err, end.unsure); result.Problem != nil {
+			result.Order = result.Problem.Order
+		}
+	}
+	return result, result.Err
+}
+
+// decode returns why the request failed, or else reads its reply.
+func (o *outcome) decode(reply any) error {
+	if o.answer == nil {
+		return o.err
+	}
+	if o.answer.problem != nil {
+		return o.answer.problem
+	}
+	if err := json.Unmarshal(o.answer.Reply, reply); err != nil {
+		o.unsure = true
+		return fmt.Errorf("reading the reply of %s: %w", o.answer.Executor, err)
+	}
+	return nil
+}
+
+// verdict classifies a failed write. A refusal speaks only for its own try: another that went
+// unanswered may have met a valid token or a different policy, and may still be on its way.
+func verdict(cause error, unsure bool) error {
+	kind := ErrNotSaved
+	if problem, ok := cause.(*Problem); ok && problem.Status == http.StatusConflict { //nolint:errorlint // A wrapped problem is an earlier try's.
+		kind = ErrConflict
+	} else if unsure {
+		kind = ErrUnknown
+	}
+	return fmt.Errorf("%w: %w", kind, cause)
+}
+
+// SubmitBatch saves any number of orders, each on its own merits, and retries only those that
+// need it. There is always one result for each order. The error is the first result's Err that is not nil.
+func (c *Client) SubmitBatch(ctx context.Context, orders []Request) ([]Result, error) {
+	encoded := make([]Encoded, len(orders))
+	for i := range orders {
+		body, err := json.Marshal(&orders[i])
+		if err != nil {
+			body = []byte("null") // The server refuses it, and the others keep their places.
+		}
+		encoded[i] = Encoded{Key: orders[i].Key, JSON: body}
+	}
+	return c.SubmitEncodedBatch(ctx, encoded)
+}
+
+// SubmitEncodedBatch is SubmitBatch for orders that are already JSON.
+func (c *Client) SubmitEncodedBatch(ctx context.Context, orders []Encoded) ([]Result, error) {
+	results := make([]Result, len(orders))
+	var part []*item
+	var size int
+	for i, order := range orders {
+		results[i].Key = order.Key
+		part, size = append(part, &item{Encoded: order, result: &results[i]}), size+len(order.JSON)
+		if i+1 == len(orders) || len(part) == MaxBatch || size+len(orders[i+1].JSON) > maxBatchBytes {
+			for batch := (&call{Client: c}); len(part) > 0; {
+				part = batch.submit(ctx, part)
+			}
+			size = 0
+		}
+	}
+	var first error
+	for i := range results {
+		first = cmp.Or(first, results[i].Err)
+	}
+	return results, first
+}
+
+// item is an order of a batch that has no answer yet.
+type item struct {
+	Encoded
+	result *Result
+	unsure bool
+}
+
+// submit sends items as one request, and returns those that must be sent again.
+func (c *call) submit(ctx context.Context, items []*item) (again []*item) {
+	keys := make([]string, len(items))
+	bodies := make([][]byte, len(items))
+	for i, it := range items {
+		keys[i], bodies[i] = it.Key, it.JSON
+	}
+	body := fmt.Appendf(nil, `{"orders":[%s]}`, bytes.Join(bodies, []byte(",")))
+	end := c.do(ctx, request{method: http.MethodPost, path: "/v1/orders/batch", keys: keys, body: body})
+	reply := BatchReply{Results: make([]Result, 0, len(items))}
+	err := end.decode(&reply)
+	if err == nil && len(reply.Results) != len(items) {
+		err, end.unsure = fmt.Errorf("the reply has %d results for %d orders", len(reply.Results), len(items)), true
+	}
+	for i, it := range items {
+		it.unsure = it.unsure || end.unsure
+		if err != nil {
+			if it.result.Err = verdict(err, it.unsure); end.answer != nil {
+				it.result.Status, it.result.Problem = end.answer.Status, end.answer.problem
+			}
+		} else if !it.settle(reply.Results[i]) {
+			again = append(again, it)
+		}
+	}
+	if len(again) > 0 {
+		c.failed(end.answer)
+	}
+	return again
+}
+
+func (it *item) settle(result Result) bool {
+	if result.Key = it.Key; result.Problem != nil {
+		it.unsure = it.unsure || result.Problem.unknown()
+		result.Err = verdict(result.Problem, it.unsure)
+	}
+	*it.result = result
+	return settles(result.Status)
+}
+
+// CancelPrefix cancels every open order whose key starts with prefix, which must not be empty.
+func (c *Client) CancelPrefix(ctx context.Context, prefix string) (*CancelSummary, error) {
+	return change[CancelSummary](ctx, c, http.MethodPost, "/v1/orders/cancel", map[string]string{"prefix": prefix})
+}
+
+func change[T any](ctx context.Context, c *Client, method, path string, content any) (*T, error) {
+	body, err := json.Marshal(content)
+	if err != nil {
+		return nil, verdict(err, false)
+	}
+	end := (&call{Client: c}).do(ctx, request{method: method, path: path, body: body, patience: bulkPatience})
+	var reply T
+	if err := end.decode(&reply); err != nil {
+		return nil, verdict(err, end.unsure)
+	}
+	return &reply, nil
+}
