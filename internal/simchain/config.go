@@ -136,7 +136,7 @@ func (c Config) Validate() error {
 		require(c.BatchLimit > 0, "batch_limit must be at least 1"),
 		require(c.Control != "", "control must be a host:port"),
 		require(len(c.Endpoints) > 0 && len(c.Endpoints) <= maxEndpoints, fmt.Sprintf("there must be 1 to %d endpoints", maxEndpoints)),
-		c.Faults.validate(),
+		c.Faults.validate(c),
 	)
 	for _, endpoint := range c.Endpoints {
 		err = errors.Join(err, require(endpoint.Listen != "", "each endpoint's listen must be a host:port"), endpoint.Faults.validate())

@@ -3,10 +3,12 @@ package simchain
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/params"
 )
 
 // Faults are the standing faults of a whole chain. The zero value is a healthy chain.
@@ -75,8 +77,9 @@ type Orphans string
 const (
 	OrphansRemined   Orphans = ""        // mined again in the new branch
 	OrphansReordered Orphans = "reorder" // mined again, with the senders shuffled
+	OrphansRepooled  Orphans = "repool"  // back in the pool, to be mined later
 	OrphansForgotten Orphans = "forget"  // gone, until someone sends them again
-	OrphansMixed     Orphans = "mixed"   // each sender's are reordered or forgotten, by the toss of a coin
+	OrphansMixed     Orphans = "mixed"   // each sender's are reordered, repooled or forgotten, at random
 )
 
 // Reorg replaces the last Depth blocks with Depth+1 others. It may go deeper than finality, up to the oldest state.
@@ -152,15 +155,19 @@ type Outside struct {
 // maxFactor bounds the fee multipliers.
 const maxFactor = 1e6
 
-func (f Faults) validate() error {
+func (f Faults) validate(cfg Config) error {
 	spike := f.FeeSpike
 	err := errors.Join(
 		f.Send.validate(), f.Winner.validate(),
 		within(maxFactor, "fee factors", spike.BaseFeeFactor, spike.TipFloorFactor, f.SuggestedFeeFactor),
 		require(min(spike.Ramp, spike.Hold, f.ReorgEvery) >= 0, "durations must not be negative"),
+		require(f.GasLimit == 0 || f.GasLimit >= params.MinGasLimit, "a fault's gas_limit must be at least 5000"),
+		require(f.ExtraGas <= params.MaxTxGas, "a fault's extra_gas must fit in a transaction"),
 	)
 	if f.ReorgEvery > 0 {
-		err = errors.Join(err, f.Reorg.validate())
+		err = errors.Join(err, f.Reorg.validate(),
+			require(f.Reorg.Depth < cfg.StateBlocks, "a reorg's depth must be less than state_blocks"),
+			require(len(f.Reorg.First) == 0, "only a single reorg can have first transactions"))
 	}
 	return err
 }
@@ -178,16 +185,17 @@ func (f SendFaults) validate() error {
 func (f EndpointFaults) validate() error {
 	return errors.Join(
 		f.Send.validate(),
+		require(f.Lag <= math.MaxUint32, "lag is too great"),
 		within(1, "null_receipts and partial_batches", f.NullReceipts, f.PartialBatches),
 		require(f.Delay >= 0 && f.RateLimit >= 0 && f.BatchLimit >= 0, "delay, rate_limit and batch_limit must not be negative"),
 	)
 }
 
 func (r Reorg) validate() error {
-	known := slices.Contains([]Orphans{OrphansRemined, OrphansReordered, OrphansForgotten, OrphansMixed}, r.Orphans)
+	known := slices.Contains([]Orphans{OrphansRemined, OrphansReordered, OrphansRepooled, OrphansForgotten, OrphansMixed}, r.Orphans)
 	return errors.Join(
 		require(r.Depth > 0, "a reorg's depth must be at least 1"),
-		require(known, fmt.Sprintf("orphans is %q: use reorder, forget or mixed, or leave it out to mine them again", r.Orphans)),
+		require(known, fmt.Sprintf("orphans is %q: use reorder, repool, forget or mixed, or leave it out to mine them again", r.Orphans)),
 		r.Winner.validate(),
 	)
 }

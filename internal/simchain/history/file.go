@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 )
 
 // A file is a run of frames, each a length, a checksum of the length, a checksum of the payload, and the payload.
@@ -25,6 +26,7 @@ type appender struct {
 	file *os.File
 	size int64
 	buf  []byte
+	err  error // a failed write may have left half a frame, which nothing may follow
 }
 
 // openAppender visits the frames of the file at path, which it creates if need be, and cuts off an unfinished one.
@@ -32,6 +34,9 @@ func openAppender(path string, visit func(offset int64, payload []byte) error) (
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
+	}
+	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("%s is in use by another chain: %w", path, err), file.Close())
 	}
 	size, err := scan(file, visit)
 	if err == nil {
@@ -45,6 +50,9 @@ func openAppender(path string, visit func(offset int64, payload []byte) error) (
 
 // append writes the records, each as a frame, in one system call, and returns their offsets.
 func (a *appender) append(records ...func([]byte) ([]byte, error)) (offsets []int64, err error) {
+	if a.err != nil {
+		return nil, a.err
+	}
 	a.buf = a.buf[:0]
 	for _, marshal := range records {
 		start := len(a.buf)
@@ -58,7 +66,7 @@ func (a *appender) append(records ...func([]byte) ([]byte, error)) (offsets []in
 		offsets = append(offsets, a.size+int64(start))
 	}
 	n, err := a.file.Write(a.buf)
-	a.size += int64(n)
+	a.size, a.err = a.size+int64(n), err
 	return offsets, err
 }
 

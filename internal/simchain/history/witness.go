@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -63,8 +64,12 @@ func collectIncludables(payload []byte, first map[common.Hash]int64) error {
 
 // WitnessLog appends to the witness log. It is safe for concurrent use.
 type WitnessLog struct {
-	mu  sync.Mutex
-	out *appender
+	mu    sync.Mutex
+	added witnessRecord
+
+	flushing sync.Mutex
+	writing  witnessRecord
+	out      *appender
 }
 
 // OpenWitnessLog opens or creates the witness log in dir.
@@ -76,17 +81,27 @@ func OpenWitnessLog(dir string) (*WitnessLog, error) {
 	return &WitnessLog{out: out}, nil
 }
 
-// Append logs arrivals, and transactions that have become includable.
-func (w *WitnessLog) Append(arrivals []Arrival, includables []Includable) error {
-	if len(arrivals)+len(includables) == 0 {
-		return nil
-	}
-	record := witnessRecord{Includables: includables, Arrivals: arrivals}
+// Add notes arrivals, and transactions that have become includable, for the next Flush. It never waits for the disk.
+func (w *WitnessLog) Add(arrivals []Arrival, includables []Includable) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	_, err := w.out.append(record.MarshalMsg)
+	w.added.Arrivals = append(w.added.Arrivals, arrivals...)
+	w.added.Includables = append(w.added.Includables, includables...)
+}
+
+// Flush writes all that was added before it was called.
+func (w *WitnessLog) Flush() error {
+	w.flushing.Lock()
+	defer w.flushing.Unlock()
+	w.mu.Lock()
+	w.writing, w.added = w.added, witnessRecord{w.writing.Includables[:0], w.writing.Arrivals[:0]}
+	w.mu.Unlock()
+	if len(w.writing.Arrivals)+len(w.writing.Includables) == 0 {
+		return nil
+	}
+	_, err := w.out.append(w.writing.MarshalMsg)
 	return err
 }
 
-// Close closes the file.
-func (w *WitnessLog) Close() error { return w.out.file.Close() }
+// Close flushes and closes the file.
+func (w *WitnessLog) Close() error { return errors.Join(w.Flush(), w.out.file.Close()) }

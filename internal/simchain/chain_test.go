@@ -1,0 +1,182 @@
+package simchain_test
+
+import (
+	"bufio"
+	"fmt"
+	"math/big"
+	"os"
+	"os/exec"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
+	"github.com/kestrel-perps/kestrel/internal/simchain/history"
+)
+
+func TestOrderTakesEffectEachTimeItIsSent(t *testing.T) {
+	r := newRig(t, gethLike)
+	sell := data(perps.Execute(perps.KeyHash("k"), alice.address, 0, -3, 0))
+	first, second := r.send(alice, 0, sell), r.send(alice, 1, sell)
+	r.mine(1)
+	same(t, "position", r.position(alice), -6)
+	same(t, "fills", must(r.callAt("latest", perps.Fills(alice.address, 0))), 2)
+	same(t, "collateral", must(r.callAt("latest", perps.Collateral(alice.address))), 2*(7500-3))
+
+	log := r.receipt(second).Logs[0]
+	event, _ := perps.DecodeExecuted(log.Address, log.Topics, log.Data)
+	same(t, "event", event, perps.Executed{KeyHash: perps.KeyHash("k"), Trader: alice.address, SizeDelta: -3, Price: 2500, Position: -6})
+	key, _ := perps.KeyHashOf(first.Data())
+	same(t, "key in calldata", key, event.KeyHash)
+
+	block := must(r.eth.BlockByNumber(t.Context(), nil))
+	receipts := must(r.eth.BlockReceipts(t.Context(), rpc.BlockNumberOrHashWithHash(block.Hash(), true)))
+	same(t, "second transaction", block.Transactions()[1].Hash(), second.Hash())
+	same(t, "cumulative gas", receipts[1].CumulativeGasUsed, block.GasUsed())
+	same(t, "receipt bloom", receipts[1].Bloom, types.CreateBloom(receipts[1]))
+	same(t, "block bloom", block.Bloom(), types.MergeBloom(receipts))
+	logs := must(r.eth.FilterLogs(t.Context(), ethereum.FilterQuery{Topics: [][]common.Hash{nil, {event.KeyHash}}}))
+	same(t, "logs", len(logs), 2)
+	same(t, "log index", logs[1].Index, 1)
+}
+
+func TestContractReverts(t *testing.T) {
+	r := newRig(t, gethLike)
+	_, err := r.callAt("latest", perps.Execute(common.Hash{}, alice.address, 0, 1, 2499))
+	r.refused(err, "execution reverted: price beyond limit")
+	must(r.ctl.MineOutside(t.Context(), simchain.Outside{To: perps.Address, Data: perps.SetPrices(perps.Markets-1, []uint64{7, 8})}))
+	same(t, "new price", must(r.callAt("latest", perps.Price(perps.Markets))), 8)
+
+	for nonce, burn := range []bool{false, true} {
+		trap := perps.Trap(common.Hash{}, burn)
+		must(r.eth.EstimateGas(t.Context(), ethereum.CallMsg{To: &perps.Address, Data: trap}))
+		tx := r.send(alice, uint64(nonce), data(trap))
+		r.mine(1)
+		same(t, "status", r.receipt(tx).Status, types.ReceiptStatusFailed)
+		same(t, "used all its gas", r.receipt(tx).GasUsed == tx.Gas(), burn)
+	}
+}
+
+func TestTagsAndPruning(t *testing.T) {
+	r := newRig(t, gethLike)
+	tx := r.send(alice, 0)
+	r.mine(200)
+	for tag, want := range map[rpc.BlockNumber]uint64{rpc.SafeBlockNumber: 196, rpc.FinalizedBlockNumber: 192} {
+		same(t, tag.String(), must(r.eth.HeaderByNumber(t.Context(), big.NewInt(tag.Int64()))).Number.Uint64(), want)
+	}
+	same(t, "oldest state", must(r.eth.NonceAt(t.Context(), alice.address, big.NewInt(73))), 1)
+	_, err := r.eth.NonceAt(t.Context(), alice.address, big.NewInt(72))
+	r.refused(err, "is not available")
+	same(t, "old receipt's block", r.receipt(tx).BlockNumber.Uint64(), 1)
+}
+
+func TestBaseFeeFollowsDemand(t *testing.T) {
+	r := newRig(t, gethLike, func(c *simchain.Config) { c.GasLimit = 1_000_000 })
+	r.sendAll(r.run(alice, 0, 60))
+	r.mine(2)
+	if head := r.head(); head.BaseFee.Uint64() <= r.cfg.BaseFee*11/10 || r.nonce(alice) == 60 {
+		t.Fatalf("after a full block the base fee is %v, and %d are mined", head.BaseFee, r.nonce(alice))
+	}
+	r.mine(20)
+	same(t, "base fee at rest", r.head().BaseFee.Uint64(), r.cfg.BaseFee)
+}
+
+func TestNoEmptyBlocks(t *testing.T) {
+	r := newRig(t, gethLike, ticking, func(c *simchain.Config) { c.NoEmptyBlocks = true })
+	time.Sleep(10 * time.Duration(r.cfg.BlockTime))
+	tx := r.send(alice, 0)
+	r.eventually("a block", func() bool { return r.receipt(tx) != nil })
+	same(t, "head", r.status().Head, 1)
+}
+
+func TestRestartKeepsTheSurvivingBranch(t *testing.T) {
+	r := newRig(t, gethLike)
+	kept := r.send(alice, 0)
+	r.mine(1)
+	forgotten := r.send(alice, 1)
+	r.mine(1)
+	orphan := r.head().Hash()
+	r.reorg(simchain.Reorg{Depth: 1, Orphans: simchain.OrphansForgotten})
+	head := r.head().Hash()
+	_, err := simchain.Start(r.cfg, r.dir)
+	r.refused(err, "in use")
+	r.ok(r.Close())
+
+	_, err = simchain.Start(simchain.Default(slow), r.dir)
+	r.refused(err, "holds chain 9001")
+	r.start()
+	same(t, "head", r.head().Hash(), head)
+	same(t, "position", r.position(alice), 1)
+	same(t, "receipts", r.receipt(kept) != nil && r.receipt(forgotten) == nil, true)
+	same(t, "orphan's transactions", len(must(r.eth.BlockByHash(t.Context(), orphan)).Transactions()), 1)
+
+	var mined []common.Hash
+	orphans := must(history.ReadChain(r.dir, func(b *history.Block) error {
+		for _, tx := range b.Txs {
+			mined = append(mined, tx.Hash)
+			same(t, "calldata", string(tx.Data()), string(kept.Data()))
+		}
+		return nil
+	}))
+	same(t, "canonical transactions", fmt.Sprint(mined), fmt.Sprint([]common.Hash{kept.Hash()}))
+	same(t, "orphans", len(orphans) == 1 && orphans[0].Hash == orphan, true)
+}
+
+const childDirVariable = "SIMCHAIN_TEST_CHILD_DIR"
+
+// TestMain doubles as the process that TestKillLosesNothingServed kills.
+func TestMain(m *testing.M) {
+	if dir := os.Getenv(childDirVariable); dir != "" {
+		cfg := simchain.Default(gethLike)
+		cfg.BlockTime, cfg.Fund = simchain.Duration(time.Millisecond), []common.Address{alice.address}
+		fmt.Println(must(simchain.Start(cfg, dir)).URLs()[0])
+		time.Sleep(patience)
+		return
+	}
+	m.Run()
+}
+
+func TestKillLosesNothingServed(t *testing.T) {
+	t.Parallel()
+	r := &rig{T: t, cfg: simchain.Default(gethLike), dir: t.TempDir()}
+	var served *types.Header
+	for range 3 {
+		child := exec.CommandContext(t.Context(), os.Args[0])
+		child.Env = append(os.Environ(), childDirVariable+"="+r.dir)
+		output := bufio.NewScanner(must(child.StdoutPipe()))
+		r.ok(child.Start())
+		output.Scan()
+		r.eth = r.dial(output.Text())
+		if served != nil {
+			same(t, "block served before the kill", must(r.eth.HeaderByNumber(t.Context(), served.Number)).Hash(), served.Hash())
+		}
+		next := r.nonce(alice)
+		same(t, "position", r.position(alice), int64(next))
+		r.sendAll(r.run(alice, next, next+50))
+		r.eventually("a block", func() bool { return r.nonce(alice) > next })
+		served = r.head()
+		last := r.send(alice, next+50, gas(perps.OrderGas+served.Number.Uint64()))
+		r.ok(child.Process.Kill())
+		r.refused(child.Wait(), "killed")
+		r.wantWitness(last, "pooled", true)
+	}
+}
+
+func TestConfigSurvivesTOML(t *testing.T) {
+	want := simchain.Default(sequencer)
+	want.Fund, want.Faults.Send.HangLost, want.Endpoints[1].Faults.Delay = []common.Address{alice.address}, 0.01, simchain.Duration(time.Second)
+	var got simchain.Config
+	if err := toml.Unmarshal(must(toml.Marshal(want)), &got); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+	if (simchain.Config{}).Validate() == nil {
+		t.Fatal("an empty configuration is valid")
+	}
+}
