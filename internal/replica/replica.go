@@ -1,101 +1,179 @@
 // Package replica keeps one shard's replicated log and feeds it to a state machine. It knows nothing about orders.
+//
+// It is the shell around package consensus, which makes every decision, and package wal, which is the disk. One mutex
+// guards the core. Whoever has news (a connection's reader, a proposer, the ticker) takes it, steps the core and queues
+// the results, so that an entry changes goroutine only to reach a socket, the disk or the machine. The mutex is never
+// held across a sync, a socket write or a call of the machine.
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
+	"github.com/kestrel-perps/kestrel/internal/replica/wal"
 )
 
-// Entry is one committed position of the log. Data is empty for Raft's and this package's own entries.
-type Entry struct {
-	Index, Term uint64
-	Data        []byte
-}
+type (
+	// Entry is one committed position of the log.
+	Entry = consensus.Entry
+	// Machine is the replicated state machine.
+	Machine = consensus.Machine
+	// Member is a store node.
+	Member = consensus.Member
+	// Status is a node's view of its shard.
+	Status = consensus.Status
+	// MemberStatus describes one member.
+	MemberStatus = consensus.MemberStatus
+)
 
-// Machine is the replicated state machine. Apply, Lead, Follow and Restore are called from one goroutine, in order.
-type Machine interface {
-	Apply(entries []Entry) error
-	Lead(term uint64)
-	Follow()
-	Durable() uint64
-	Checkpoint(dir string) (index uint64, err error)
-	Restore(dir string, index uint64) error
-}
+// MaxEntryBytes is the largest proposal.
+const MaxEntryBytes = consensus.MaxEntryBytes
 
-// Member is a store node. The name is its certificate's.
-type Member struct{ Name, Address string }
+// The values of Status.Gate.
+const (
+	GateWaiting    = consensus.GateWaiting
+	GateCatchingUp = consensus.GateCatchingUp
+	GateOpen       = consensus.GateOpen
+)
 
-// Config describes one node of one shard.
+var (
+	// ErrNotLeader means that this node does not lead in the given term, and did nothing.
+	ErrNotLeader = consensus.ErrNotLeader
+	// ErrRemoved is what Run returns on a node that has been replaced.
+	ErrRemoved = consensus.ErrRemoved
+	// ErrBootstrapped means that Bootstrap found a log already.
+	ErrBootstrapped = errors.New("this store node already has a log")
+)
+
+const (
+	ticksPerHeartbeat = 4
+	cacheBytes        = 32 << 20
+	maxSegmentBytes   = 16 << 20
+	// peerRetention multiplies RetainBytes while a live follower needs the entries, as it does during a snapshot.
+	peerRetention = 64
+)
+
+// Config describes one node of one shard. Zero means the default.
 type Config struct {
-	Name    string
+	Name string
+	// Dir is for this package alone, on the same file system as the machine's files.
 	Dir     string
 	Cluster string
 	Shard   int
+	// Members are the founding voters for Bootstrap. For Open they are whom to dial, and an address here wins over a
+	// replicated one.
 	Members []Member
 	Dial    func(context.Context, Member) (*link.Conn, error)
 
-	Heartbeat, ElectionTimeout time.Duration // zero means the default
+	Heartbeat       time.Duration // default 40 ms
+	ElectionTimeout time.Duration // default 250 ms: the silence after which followers replace a leader
+	StallTimeout    time.Duration // default 2.5 election timeouts: how long a leader's sync or Apply may take
+	RetainBytes     int64         // default 256 MiB: the log kept for a follower that is away
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
+
+	fs vfs.FS // under the log; tests make it fail
 }
 
-// Status is a node's view of its shard.
-type Status struct {
-	Name    string
-	Leader  string // empty when none is known
-	Term    uint64
-	Gate    string // "waiting", "catching_up" or "open"
-	Commit  uint64
-	Applied uint64
-	Members []MemberStatus
+func (cfg Config) withDefaults() (Config, error) {
+	cfg.Heartbeat = cmp.Or(cfg.Heartbeat, 40*time.Millisecond)
+	cfg.ElectionTimeout = cmp.Or(cfg.ElectionTimeout, 250*time.Millisecond)
+	cfg.StallTimeout = cmp.Or(cfg.StallTimeout, cfg.ElectionTimeout*5/2)
+	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, 256<<20)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.fs = cmp.Or(cfg.fs, vfs.Default)
+	switch {
+	case cfg.Name == "" || cfg.Dir == "":
+		return cfg, errors.New("a store node needs a name and a directory")
+	case cfg.Heartbeat < time.Millisecond || cfg.ElectionTimeout < 3*cfg.Heartbeat:
+		return cfg, fmt.Errorf("the heartbeat (%s) must be at least 1ms, and the election timeout (%s) at least three times that",
+			cfg.Heartbeat, cfg.ElectionTimeout)
+	}
+	return cfg, nil
 }
 
-// MemberStatus describes one member. Only the leader knows Match.
-type MemberStatus struct {
-	Member
-	Voter bool
-	Match uint64
-	Live  bool
+func (cfg Config) tick() time.Duration { return cfg.Heartbeat / ticksPerHeartbeat }
+
+func (cfg Config) member(name string) (Member, bool) {
+	i := slices.IndexFunc(cfg.Members, func(m Member) bool { return m.Name == name })
+	if i < 0 {
+		return Member{}, false
+	}
+	return cfg.Members[i], true
 }
 
-// ErrNotLeader means that this node does not lead in the given term, and did nothing.
-var ErrNotLeader = errors.New("this store node is not the leader")
+func (cfg Config) identity() wal.Identity {
+	return wal.Identity{Cluster: cfg.Cluster, Shard: cfg.Shard, Name: cfg.Name}
+}
 
-var errUnwritten = errors.New("replica: not written yet")
+func (cfg Config) openLog() (*wal.Log, error) {
+	log, err := wal.Open(wal.Options{
+		FS: cfg.fs, Dir: filepath.Join(cfg.Dir, "log"), Identity: cfg.identity(),
+		SegmentBytes: min(maxSegmentBytes, max(cfg.RetainBytes/4, 1)),
+	})
+	if errors.Is(err, wal.ErrCorrupt) {
+		err = distrust(err)
+	}
+	return log, err
+}
 
-// Node is one running replica.
-type Node struct{}
+// distrust adds the remedy to an error after which a disk cannot be relied on.
+func distrust(err error) error {
+	return fmt.Errorf("%w; check the disk, then empty this node's data directory and start it again, and it will copy the data from the others", err)
+}
 
-// Bootstrap writes a founding member's first disk. The machine starts at index 0, and is first given index 1.
-func Bootstrap(Config) error { return errUnwritten }
+// rewrite makes one write to a stopped node's log.
+func rewrite(cfg Config, decide func(log *wal.Log, self Member) (consensus.Write, error)) (err error) {
+	if cfg, err = cfg.withDefaults(); err != nil {
+		return err
+	}
+	self, ok := cfg.member(cfg.Name)
+	if !ok {
+		return fmt.Errorf("%q is not among the members of shard %d", cfg.Name, cfg.Shard)
+	}
+	log, err := cfg.openLog()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, log.Close()) }()
+	w, err := decide(log, self)
+	if err != nil {
+		return err
+	}
+	return log.Write(w)
+}
 
-// ForceRecover makes this stopped node the only voter, and appends data as a committed entry.
-func ForceRecover(_ Config, _ []byte) error { return errUnwritten }
+// Bootstrap writes a founding member's first disk. Every founder must be given the same members. The machine starts at
+// index 0.
+func Bootstrap(cfg Config) error {
+	return rewrite(cfg, func(log *wal.Log, _ Member) (consensus.Write, error) {
+		if log.State().Roster.Generation != 0 {
+			return consensus.Write{}, fmt.Errorf("%w in %s", ErrBootstrapped, cfg.Dir)
+		}
+		return consensus.Found(cfg.Members), nil
+	})
+}
 
-// Open reads the log in cfg.Dir.
-func Open(Config, Machine) (*Node, error) { return nil, errUnwritten }
-
-// Run serves until ctx ends or the node fails.
-func (*Node) Run(context.Context) error { return errUnwritten }
-
-// Accept serves a peer's connection until it closes.
-func (*Node) Accept(*link.Conn) {}
-
-// Propose appends data if this node still leads in term. It keeps data.
-func (*Node) Propose(_ uint64, _ []byte) error { return errUnwritten }
-
-// ReadIndex calls done(true) once everything committed before the call is applied.
-func (*Node) ReadIndex(_ uint64, _ func(ok bool)) {}
-
-// Replace swaps the voter old for fresh. Call it on the leader.
-func (*Node) Replace(_ context.Context, _ string, _ Member) error { return errUnwritten }
-
-// Status reports the node's view.
-func (*Node) Status() Status { return Status{} }
+// ForceRecover makes this stopped node the shard's only voter, and appends data as a committed entry, which the machine
+// applies before it next leads. durable is the machine's Durable index.
+//
+// It is unsafe: entries that only other nodes held are lost. Those nodes are refused until their disks are emptied and
+// Replace adds them again.
+func ForceRecover(cfg Config, durable uint64, data []byte) error {
+	return rewrite(cfg, func(log *wal.Log, self Member) (consensus.Write, error) {
+		// The time keeps apart two nodes that were each recovered.
+		return consensus.Recover(log, self, durable, uint64(time.Now().UnixMilli()), data)
+	})
+}

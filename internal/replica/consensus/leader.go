@@ -1,0 +1,143 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// leadAllowance stretches the stall limit for Machine.Lead, which may have much to load.
+const leadAllowance = 10
+
+// reign is a leader's state for one term.
+type reign struct {
+	term     uint64 // zero unless this node leads
+	since    int
+	barriers []barrier
+	rosterAt uint64 // the index of the last roster proposed
+
+	resigning string // why it takes no more proposals
+	resignBy  int
+}
+
+func (c *Core) setRole(role raft.StateType, leader ID) {
+	if c.reign.term != 0 {
+		c.reign = reign{}
+		c.failReads()
+		c.heardLeader(c.id)
+	}
+	c.role, c.leader = role, leader
+	if role == raft.StateLeader {
+		c.reign = reign{term: c.log.State.Term, since: c.now}
+	}
+}
+
+func (c *Core) progress(id ID) (found tracker.Progress, ok bool) {
+	c.raft.WithProgress(func(other ID, _ raft.ProgressType, p tracker.Progress) {
+		if other == id {
+			found, ok = p, true
+		}
+	})
+	return found, ok
+}
+
+func (c *Core) leads(term uint64) bool { return term != 0 && c.reign.term == term }
+
+// Propose appends a copy of data. After an error nothing more is accepted in that term, so the entries that commit
+// are always a prefix of those proposed.
+func (c *Core) Propose(term uint64, data []byte) error {
+	if !c.leads(term) || c.reign.resigning != "" {
+		return ErrNotLeader
+	}
+	var err error
+	switch {
+	case len(data) > MaxEntryBytes:
+		err = fmt.Errorf("an entry of %d bytes exceeds the limit of %d", len(data), MaxEntryBytes)
+	case c.log.bytes > c.cfg.CacheBytes+maxBacklogBytes:
+		err = fmt.Errorf("more than %d MiB of entries wait for a disk", maxBacklogBytes>>20)
+	default:
+		err = c.raft.Propose(data)
+	}
+	if err != nil {
+		c.resign(err.Error())
+	}
+	c.advance()
+	return err
+}
+
+// Retire hands leadership over, if this node has it, and never stands again. It still votes.
+func (c *Core) Retire() {
+	c.election.retired = true
+	if c.role == raft.StateLeader {
+		c.resign("it is shutting down")
+		c.advance()
+	}
+}
+
+func (c *Core) writeStalled() bool {
+	return c.writes.busy && c.now-c.writes.startedAt >= c.cfg.StallTicks
+}
+
+func (c *Core) taskStalled() bool {
+	limit := c.cfg.StallTicks
+	if c.machine.task.Lead != 0 {
+		limit *= leadAllowance
+	}
+	return c.machine.busy && c.now-c.machine.startedAt >= limit
+}
+
+func (c *Core) tickLeader() {
+	if (c.now-c.reign.since)%c.cfg.HeartbeatTicks == 0 {
+		c.raft.Tick()
+		if c.advance(); c.role != raft.StateLeader {
+			return
+		}
+	}
+	switch {
+	case c.reign.resigning != "":
+		c.handOver()
+	case c.election.retired:
+		c.Retire()
+	case c.taskStalled():
+		if heir, _ := c.heir(); heir != raft.None {
+			c.resign("its state machine has stalled")
+		}
+	case c.writeStalled():
+		// When every disk is as slow, an election would only add to the wait.
+		if _, match := c.heir(); match > c.log.written {
+			c.resign("its disk has stalled")
+		}
+	}
+}
+
+// heir picks the live voter with the longest log.
+func (c *Core) heir() (heir ID, match uint64) {
+	c.raft.WithProgress(func(id ID, _ raft.ProgressType, p tracker.Progress) {
+		better := p.Match > match || p.Match == match && (heir == raft.None || c.peer(id).heardAt > c.peer(heir).heardAt)
+		if id != c.id && !p.IsLearner && c.live(id) && better {
+			heir, match = id, p.Match
+		}
+	})
+	return heir, match
+}
+
+func (c *Core) resign(why string) {
+	if c.reign.resigning == "" {
+		c.reign.resigning, c.reign.resignBy = why, c.now+c.cfg.ElectionTicks
+		c.handOver()
+	}
+}
+
+// handOver lets what was proposed commit, so that its callers get answers, and then passes leadership on.
+func (c *Core) handOver() {
+	heir, match := c.heir()
+	settled := c.log.Commit == c.log.last
+	switch {
+	case c.now >= c.reign.resignBy, settled && heir == raft.None:
+		c.advance()
+		c.startRaft()
+	case settled && match == c.log.last:
+		c.raft.TransferLeader(heir)
+	}
+}

@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+)
+
+// The states of the restart gate.
+const (
+	GateWaiting    = "waiting"     // silent, for want of a floor
+	GateCatchingUp = "catching_up" // following, and voting only for logs at or above the floor
+	GateOpen       = "open"
+)
+
+// Status is a node's view of its shard.
+type Status struct {
+	Name    string
+	Leader  string // empty when none is known
+	Term    uint64
+	Gate    string
+	Awaited []string // the voters that a waiting gate needs to hear from, unless a leader answers
+	First   uint64   // the log's oldest index
+	Commit  uint64
+	Applied uint64
+	Members []MemberStatus
+}
+
+// MemberStatus describes one member. Only a leader knows Match, and a follower hears only from its leader.
+type MemberStatus struct {
+	Member
+	Voter bool
+	Match uint64
+	Live  bool
+}
+
+// View is the part of a node's state that seldom changes. It is cheap to take and to compare.
+type View struct {
+	Term       uint64
+	Leader     ID
+	Gate       string
+	Generation uint64
+	Resigning  string // the reason, while a leader hands over
+}
+
+// View returns the current View.
+func (c *Core) View() View {
+	v := View{Term: c.log.State.Term, Leader: c.leader, Gate: GateOpen, Generation: c.log.Roster.Generation, Resigning: c.reign.resigning}
+	if c.raft == nil {
+		v.Gate = GateWaiting
+	} else if c.belowFloor() {
+		v.Gate = GateCatchingUp
+	}
+	return v
+}
+
+// Roster returns the newest committed roster that this node has heard of.
+func (c *Core) Roster() Roster {
+	if c.raft == nil {
+		return c.gate.roster
+	}
+	return c.log.Roster
+}
+
+// Status reports the node's view.
+func (c *Core) Status() Status {
+	s := Status{
+		Name: c.cfg.Name, Term: c.log.State.Term, Gate: c.View().Gate,
+		First: c.log.Base.Index + 1, Commit: c.log.Commit, Applied: c.machine.applied,
+	}
+	if c.raft == nil {
+		s.Awaited = c.awaited()
+	}
+	for _, seat := range c.Roster().Seats {
+		id := IDOf(seat.Name)
+		m := MemberStatus{Member: seat.Member, Voter: seat.Voter, Live: id == c.id || c.peers[id] != nil && c.live(id)}
+		if id == c.leader {
+			s.Leader = seat.Name
+		}
+		if c.role == raft.StateLeader {
+			p, _ := c.progress(id)
+			m.Match = p.Match
+		}
+		s.Members = append(s.Members, m)
+	}
+	slices.SortFunc(s.Members, func(a, b MemberStatus) int { return strings.Compare(a.Name, b.Name) })
+	return s
+}
