@@ -68,7 +68,7 @@ func TestDown(t *testing.T) {
 	subscription := must(r.dialSocket().SubscribeNewHead(t.Context(), make(chan *types.Header)))
 	r.head()
 	r.endpointFaults(simchain.EndpointFaults{Down: true})
-	<-subscription.Err()
+	same(t, "the subscription failed", <-subscription.Err() != nil, true)
 	for range 2 { // on the open connection, then on a new one
 		_, err := r.eth.BlockNumber(t.Context())
 		same(t, "answered while down", err == nil, false)
@@ -187,7 +187,7 @@ func TestBadRequests(t *testing.T) {
 		strings.Repeat(" ", 5<<20+1):                                                          "too large",
 		`[` + call("eth_sendRawTransaction", `[1,2]`) + `,` + call("eth_chainId", `[]`) + `]`: `"result":"0x2329"`,
 	} {
-		if _, reply := r.post(body); !strings.Contains(reply, want) {
+		if reply := r.post(body); !strings.Contains(reply, want) {
 			t.Errorf("%.100s: got %s, want %q", body, reply, want)
 		}
 	}

@@ -135,7 +135,7 @@ func (x *exchange) rearrange(replies []span) {
 
 // call runs the first of the calls and appends its reply. A send takes with it the sends that directly follow.
 func (x *exchange) call(calls []ethjson.Call) {
-	call, start := &calls[0], len(x.out)
+	call := &calls[0]
 	if len(call.Method) == 0 {
 		x.out = ethjson.AppendError(x.out, call.ID, errInvalidRequest)
 		return
@@ -144,12 +144,13 @@ func (x *exchange) call(calls []ethjson.Call) {
 		x.sent = x.sendAll(calls)
 	}
 	out, err := x.run(call, ethjson.BeginResult(x.out, call.ID))
-	switch {
-	case call.ID == nil:
-	case err != nil:
-		x.out = ethjson.AppendError(x.out[:start], call.ID, err)
-	default:
-		x.out = append(out, '}')
+	if err != nil {
+		out = ethjson.AppendError(x.out, call.ID, err)
+	} else {
+		out = append(out, '}')
+	}
+	if call.ID != nil {
+		x.out = out
 	}
 }
 

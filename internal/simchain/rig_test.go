@@ -209,13 +209,13 @@ func (r *rig) callAt(block any, input []byte) (int64, error) {
 
 func (r *rig) position(w wallet) int64 { return must(r.callAt("latest", perps.Position(w.address, 0))) }
 
-func (r *rig) post(body string) (status int, reply string) {
+func (r *rig) post(body string) string {
 	request := must(http.NewRequestWithContext(r.Context(), http.MethodPost, r.URLs()[0], strings.NewReader(body)))
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
 	r.ok(err)
 	defer func() { r.ok(response.Body.Close()) }()
-	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+	return string(must(io.ReadAll(response.Body)))
 }
 
 // replyIDs posts a batch whose ids count from 0, and returns the ids of the replies.
@@ -225,7 +225,7 @@ func (r *rig) replyIDs(calls int) (ids []int) {
 		batch = append(batch, map[string]any{"jsonrpc": "2.0", "id": id, "method": "eth_chainId"})
 	}
 	var replies []struct{ ID int }
-	_, body := r.post(string(must(json.Marshal(batch))))
+	body := r.post(string(must(json.Marshal(batch))))
 	r.ok(json.Unmarshal([]byte(body), &replies))
 	for _, reply := range replies {
 		ids = append(ids, reply.ID)

@@ -1,0 +1,222 @@
+package simchain_test
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
+	"github.com/kestrel-perps/kestrel/internal/simchain/history"
+)
+
+const (
+	benchSigners = 16
+	benchTraders = 40_000
+)
+
+// round is what an executor asks of the chain for one batch of orders. Requests are made in advance, so that the
+// process's CPU time is nearly all the chain's.
+type round struct{ checks, sends []byte }
+
+// unpinned stands for the block's hash in a round's checks.
+var unpinned = common.MaxHash.Hex()
+
+type workload struct {
+	*testing.B
+	chain  *simchain.Chain
+	dir    string
+	client *http.Client
+	rounds [benchSigners][]round
+}
+
+func newWorkload(b *testing.B, cfg simchain.Config, roundsPerSigner, ordersPerRound int) *workload {
+	w := &workload{B: b, dir: b.TempDir(), client: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 2 * benchSigners}}}
+	var signing sync.WaitGroup
+	for i := range w.rounds {
+		signer, random := newWallet(byte(i)), rand.New(rand.NewPCG(1, uint64(i)))
+		cfg.Fund = append(cfg.Fund, signer.address)
+		signing.Go(func() {
+			for n := range roundsPerSigner {
+				w.rounds[i] = append(w.rounds[i], newRound(signer, random, n*ordersPerRound, ordersPerRound))
+			}
+		})
+	}
+	signing.Wait()
+	w.chain = must(simchain.Start(cfg, w.dir))
+	b.Cleanup(func() { same(b, "closing", w.chain.Close(), nil) })
+	return w
+}
+
+func newRound(signer wallet, random *rand.Rand, firstNonce, orders int) round {
+	checks, sends := []byte("["), []byte("[")
+	for nonce := firstNonce; nonce < firstNonce+orders; nonce++ {
+		trader := common.BytesToAddress(crypto.Keccak256([]byte(strconv.Itoa(random.IntN(benchTraders)))))
+		market := random.Uint64N(perps.Markets)
+		order := perps.Execute(perps.KeyHash(fmt.Sprint(signer.address, nonce)), trader, market, 1, 0)
+		for _, input := range [][]byte{perps.Price(market), perps.Position(trader, market), order} {
+			checks = fmt.Appendf(checks, `{"jsonrpc":"2.0","id":%d,"method":"eth_call","params":[{"from":"%#x","to":"%#x","data":"0x%x"},{"blockHash":%q,"requireCanonical":true}]},`,
+				len(checks), signer.address, perps.Address, input, unpinned)
+		}
+		raw := must(signer.sign(gethLike, uint64(nonce), data(order)).MarshalBinary())
+		sends = fmt.Appendf(sends, `{"jsonrpc":"2.0","id":%d,"method":"eth_sendRawTransaction","params":["0x%x"]},`, nonce, raw)
+	}
+	checks[len(checks)-1] = ']'
+	return round{checks, fmt.Appendf(sends, `{"jsonrpc":"2.0","id":-1,"method":"eth_getTransactionCount","params":["%#x","pending"]}]`, signer.address)}
+}
+
+func (w *workload) post(body []byte, reply *bytes.Buffer) {
+	request := must(http.NewRequestWithContext(w.Context(), http.MethodPost, w.chain.URLs()[0], bytes.NewReader(body)))
+	request.Header.Set("Content-Type", "application/json")
+	response, err := w.client.Do(request)
+	if err != nil {
+		w.Error(err)
+		return
+	}
+	reply.Reset()
+	must(reply.ReadFrom(response.Body))
+	if response.Body.Close() != nil || bytes.Contains(reply.Bytes(), []byte(`"error"`)) {
+		w.Errorf("%.300s", reply)
+	}
+}
+
+// play runs one round against a block.
+func (w *workload) play(r round, head string, reply *bytes.Buffer) {
+	for rest := r.checks; ; {
+		_, after, found := bytes.Cut(rest, []byte(`"blockHash":"`))
+		if !found {
+			break
+		}
+		rest = after[copy(after, head):]
+	}
+	w.post(r.checks, reply)
+	w.post(r.sends, reply)
+}
+
+// follow reads each block and its receipts, as a follower does, until it has seen the given number of transactions.
+func (w *workload) follow(orders int, newHead func(hash string)) {
+	type head struct{ Hash common.Hash }
+	socket := must(rpc.Dial("ws" + w.chain.URLs()[0][len("http"):]))
+	defer socket.Close()
+	heads := make(chan head)
+	must(socket.EthSubscribe(w.Context(), heads, "newHeads"))
+	for reply := new(bytes.Buffer); orders > 0 && !w.Failed(); {
+		hash := (<-heads).Hash.Hex()
+		newHead(hash)
+		w.post(fmt.Appendf(nil, `[{"jsonrpc":"2.0","id":1,"method":"eth_getBlockByHash","params":[%q,false]},{"jsonrpc":"2.0","id":2,"method":"eth_getBlockReceipts","params":[%[1]q]}]`, hash), reply)
+		orders -= bytes.Count(reply.Bytes(), []byte(`"status":"0x1"`))
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only for a wrong first argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// run plays each signer's rounds, one every interval, and returns how long each took from when it was due, sorted.
+func (w *workload) run(orders int, interval time.Duration, stagger bool) (waits []time.Duration) {
+	var mu sync.Mutex
+	var head string
+	var signers sync.WaitGroup
+	start := sync.OnceFunc(func() {
+		began := time.Now()
+		for i, rounds := range w.rounds {
+			signers.Go(func() {
+				reply, due := new(bytes.Buffer), began
+				if stagger {
+					due = due.Add(interval * time.Duration(i) / benchSigners)
+				}
+				for _, r := range rounds {
+					time.Sleep(time.Until(due))
+					mu.Lock()
+					at := head
+					mu.Unlock()
+					w.play(r, at, reply)
+					mu.Lock()
+					waits, due = append(waits, time.Since(due)), due.Add(interval)
+					mu.Unlock()
+				}
+			})
+		}
+	})
+	w.ResetTimer()
+	before := cpuTime()
+	w.follow(orders, func(hash string) {
+		mu.Lock()
+		head = hash
+		mu.Unlock()
+		start()
+	})
+	signers.Wait()
+	w.StopTimer()
+	w.ReportMetric(float64((cpuTime()-before).Microseconds())/float64(orders), "cpu-µs/order")
+	w.ReportMetric(float64(orders)/w.Elapsed().Seconds(), "mined/s")
+	w.ReportMetric(0, "ns/op")
+	slices.Sort(waits)
+	return waits
+}
+
+func (w *workload) reportWaits(waits []time.Duration) {
+	for name, i := range map[string]int{"p50-ms": len(waits) / 2, "p99-ms": len(waits) * 99 / 100, "max-ms": len(waits) - 1} {
+		w.ReportMetric(waits[i].Seconds()*1000, name)
+	}
+}
+
+// BenchmarkSteady offers orders at a fixed rate, in rounds of ten. An operation is a second of load, so run it with
+// -benchtime=10x. The waits are those of a round: its checks, then its sends.
+func BenchmarkSteady(b *testing.B) {
+	const ordersPerRound = 10
+	for _, rate := range []int{1_000, 10_000, 20_000} {
+		b.Run(strconv.Itoa(rate), func(b *testing.B) {
+			rounds := b.N * rate / ordersPerRound / benchSigners
+			w := newWorkload(b, simchain.Default(gethLike).SizedFor(5*rate), rounds, ordersPerRound)
+			w.reportWaits(w.run(rounds*ordersPerRound*benchSigners, time.Second*ordersPerRound*benchSigners/time.Duration(rate), true))
+		})
+	}
+}
+
+// BenchmarkBurst offers a default chain 4,000 orders at one instant, each second. An operation is one burst.
+func BenchmarkBurst(b *testing.B) {
+	const orders = 4000
+	w := newWorkload(b, simchain.Default(gethLike), b.N, orders/benchSigners)
+	w.reportWaits(w.run(b.N*orders, time.Second, false))
+}
+
+// BenchmarkHistory fills a chain, weighs its heap, reads it back and restarts it. An operation is 16,000 transactions.
+func BenchmarkHistory(b *testing.B) {
+	const ordersPerRound, rounds = 250, 4
+	cfg := simchain.Default(gethLike).SizedFor(100_000)
+	w := newWorkload(b, cfg, b.N*rounds, ordersPerRound)
+	orders := b.N * rounds * ordersPerRound * benchSigners
+	w.run(orders, time.Second/5, true)
+	clear(w.rounds[:])
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "live-MiB")
+	same(b, "closing", w.chain.Close(), nil)
+	for name, read := range map[string]func(){
+		"witness": func() {
+			same(b, "reading", history.ReadWitness(w.dir, func(*history.Arrival) error { return nil }), nil)
+		},
+		"blocks":  func() { must(history.ReadChain(w.dir, func(*history.Block) error { return nil })) },
+		"restart": func() { same(b, "closing", must(simchain.Start(cfg, w.dir)).Close(), nil) },
+	} {
+		start := time.Now()
+		read()
+		b.ReportMetric(float64(time.Since(start).Nanoseconds())/float64(orders), name+"-ns/tx")
+	}
+}
