@@ -1,0 +1,49 @@
+package load
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+const (
+	// crashTo is the share of its initial price at which Crash leaves each market.
+	crashTo = 0.85
+	// restWriters is how many batches Rest has in flight.
+	restWriters = 8
+)
+
+// Crash returns the call to the perps contract that fires every Near order on a chain, and no Far one.
+func Crash() []byte { return setPrices(0, Markets, crashTo) }
+
+// Rest submits total stop-losses, of which near are Near and the others Far, as fast as the cluster takes them.
+func (g *Generator) Rest(ctx context.Context, total, near int) error {
+	writers, ctx := errgroup.WithContext(ctx)
+	writers.SetLimit(restWriters)
+	for first := 0; first < total && ctx.Err() == nil; first += BurstBatch {
+		writers.Go(func() error {
+			orders := make([]client.Request, min(BurstBatch, total-first))
+			for i := range orders {
+				orders[i] = *g.stop(first+i, near)
+			}
+			patient, giveUp := context.WithTimeout(ctx, g.config.Patience)
+			defer giveUp()
+			return g.submitBatch(patient, time.Now(), orders)
+		})
+	}
+	return writers.Wait()
+}
+
+func (g *Generator) stop(n, near int) *client.Request {
+	t := g.exchange.draw(uint64(n))
+	level := t.between(crashTo-0.25, crashTo-0.05)
+	if t.kind = Far; n < near {
+		t.kind, level = Near, t.between(crashTo+0.05, 0.99)
+	}
+	order := t.order()
+	order.Trigger = new(t.price(client.Lte, level))
+	return order
+}
