@@ -1,0 +1,267 @@
+package chain
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+const (
+	// unknownRoundTrip stands in until an endpoint has answered.
+	unknownRoundTrip = 50 * time.Millisecond
+	// batchLimitLasts is how long a learnt limit holds. One huge batch must not shrink all for ever.
+	batchLimitLasts = 10 * time.Minute
+)
+
+// Client is one chain's endpoints. Its methods may be called from any goroutine, and find no
+// endpoint unless Run is running.
+type Client struct {
+	profile   Profile
+	log       *slog.Logger
+	onHead    func()
+	endpoints []*endpoint
+	current   atomic.Pointer[currentHead]
+	// headChanged wakes Run, which alone calls onHead.
+	headChanged chan struct{}
+
+	mu    sync.Mutex
+	heads heads
+	// changed is closed and replaced whenever an endpoint's head or health changes.
+	changed chan struct{}
+	// firstAnswer is when any endpoint first gave a head.
+	firstAnswer time.Time
+	routes      map[common.Address]*route
+	hedging     hedging
+}
+
+// endpoint is one URL. The fields from view on are guarded by the client's lock.
+type endpoint struct {
+	*transport
+	log     *slog.Logger
+	metrics endpointMetrics
+	// nudges asks for a poll now.
+	nudges chan struct{}
+	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
+	estimatesByNumber atomic.Bool
+
+	view
+	health
+	feed
+	// well means reachable, neither ill nor far behind.
+	well bool
+	// polled is set once the first poll has ended, and trouble is why the last one failed.
+	polled        bool
+	trouble       error
+	batchLimit    int
+	batchLimitEnd time.Time
+}
+
+// currentHead is the newest block, which may be too old to be current.
+type currentHead struct {
+	Head
+	expires time.Time
+}
+
+// New returns a client for one chain. It calls onHead, if not nil, from one goroutine and with no
+// lock held, after Current's result has changed.
+func New(profile Profile, urls []string, log *slog.Logger, metrics prometheus.Registerer, onHead func()) *Client {
+	c := &Client{
+		profile:     profile,
+		log:         log.With("chain", profile.ID),
+		onHead:      onHead,
+		headChanged: make(chan struct{}, 1),
+		heads:       heads{profile: profile},
+		changed:     make(chan struct{}),
+		routes:      map[common.Address]*route{},
+		hedging:     hedging{budget: maxHedgeBudget},
+	}
+	for i, url := range urls {
+		e := &endpoint{
+			log:     c.log.With("endpoint", i),
+			metrics: newEndpointMetrics(metrics, profile.ID, i),
+			nudges:  make(chan struct{}, 1),
+		}
+		var err error
+		if e.transport, err = newTransport(url); err != nil {
+			e.log.Error("RPC endpoint will not be used", "error", err)
+			continue
+		}
+		c.endpoints = append(c.endpoints, e)
+		c.heads.views = append(c.heads.views, &e.view)
+	}
+	return c
+}
+
+// Run watches the endpoints until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var watchers sync.WaitGroup
+	for _, e := range c.endpoints {
+		defer e.closeIdle()
+		watchers.Go(func() { c.keepPolling(ctx, e) })
+		watchers.Go(func() { c.keepSubscribed(ctx, e) })
+	}
+	c.announce(ctx)
+	watchers.Wait()
+}
+
+// Current returns the chain's head. It returns false unless a reachable endpoint has a head that
+// is recent, and not behind any block seen.
+func (c *Client) Current() (Head, bool) {
+	if head := c.current.Load(); head != nil && time.Now().Before(head.expires) {
+		return head.Head, true
+	}
+	return Head{}, false
+}
+
+// RoundTrip returns how long the best endpoint takes over a small request.
+func (c *Client) RoundTrip() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bestRoundTrip()
+}
+
+// announce calls onHead. A head can expire with no event, so it also wakes by the clock.
+func (c *Client) announce(ctx context.Context) {
+	var announced Head
+	var wasStale bool
+	for {
+		wait := time.Second
+		c.update(func(now time.Time) {
+			if left := c.gatheringFor(now); left > 0 {
+				wait = left
+			}
+		})
+		head, ok := c.Current()
+		newest := c.current.Load()
+		if ok && newest != nil {
+			wait = min(wait, time.Until(newest.expires))
+		}
+		stale := newest != nil && time.Now().After(newest.expires)
+		if stale && !wasStale {
+			c.log.Warn("newest block is too old: the chain has halted, every endpoint is behind, or this machine's clock is ahead",
+				"block", newest.Number)
+		}
+		if head != announced && c.onHead != nil {
+			c.onHead()
+		}
+		announced, wasStale = head, stale
+		if !sleep(ctx, wait, c.headChanged) {
+			return
+		}
+	}
+}
+
+// gatheringFor returns how much longer a fresh process waits for its other endpoints, since the
+// first to answer may be behind.
+func (c *Client) gatheringFor(now time.Time) time.Duration {
+	for _, e := range c.endpoints {
+		if !e.polled {
+			return c.firstAnswer.Add(c.promptness()).Sub(now)
+		}
+	}
+	return 0
+}
+
+// update makes a change under the lock, then judges heads and health again.
+func (c *Client) update(change func(now time.Time)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	change(now)
+
+	head, expires, ok := c.heads.newest(now)
+	var next *currentHead
+	if ok && c.gatheringFor(now) <= 0 {
+		next = &currentHead{head, expires}
+	}
+	if last := c.current.Swap(next); (last == nil) != (next == nil) || last != nil && *last != *next {
+		signal(c.headChanged)
+	}
+	// Endpoints hear of a block at slightly different times.
+	lag := uint64(1 + 500*time.Millisecond/max(c.profile.BlockTime, time.Millisecond))
+	for _, e := range c.endpoints {
+		e.well = e.reachable && !e.ill && e.highest.Number+lag >= head.Number
+		setFlag(e.metrics.up, e.reachable)
+		setFlag(e.metrics.well, e.well)
+		e.metrics.head.Set(float64(e.last.Number))
+	}
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+// best returns the fastest usable endpoint that suits, well ones first, or nil. It needs the lock.
+func (c *Client) best(suits func(*endpoint) bool) (best *endpoint) {
+	now := time.Now()
+	for _, e := range c.endpoints {
+		if !e.reachable || e.backingOff(now) || !suits(e) {
+			continue
+		}
+		if best == nil || e.well && !best.well || e.well == best.well && e.roundTrip < best.roundTrip {
+			best = e
+		}
+	}
+	return best
+}
+
+func anyEndpoint(*endpoint) bool { return true }
+
+func (c *Client) bestRoundTrip() time.Duration {
+	if e := c.best(anyEndpoint); e != nil {
+		return cmp.Or(e.roundTrip, unknownRoundTrip)
+	}
+	return unknownRoundTrip
+}
+
+// record notes how an exchange ended. A caller that gave up learnt nothing about the endpoint, so
+// a poll finds out.
+func (c *Client) record(ctx context.Context, e *endpoint, err error) {
+	switch {
+	case responded(err):
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		e.answered = time.Now()
+		return
+	case ctx.Err() == nil:
+		c.update(func(now time.Time) { e.fail(err, now) })
+	}
+	signal(e.nudges)
+}
+
+func (c *Client) batchLimit(e *endpoint) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Now().Before(e.batchLimitEnd) {
+		return e.batchLimit
+	}
+	return max(c.profile.MaxBatch, 1)
+}
+
+func (c *Client) learnBatchLimit(e *endpoint, limit int) {
+	e.log.Warn("RPC endpoint refused a batch as too large, and gets smaller ones", "calls", limit)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e.batchLimit, e.batchLimitEnd = limit, time.Now().Add(batchLimitLasts)
+}
+
+func signal(ch chan<- struct{}) {
+	select {
+	case ch <- struct{}{}:
+	default:
+	}
+}
+
+// sleep waits for d or for wake, and returns false if ctx ended first.
+func sleep(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
+	select {
+	case <-ctx.Done():
+	case <-wake:
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
