@@ -1,0 +1,45 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+
+	"github.com/kestrel-perps/kestrel/internal/audit"
+)
+
+func init() {
+	register("audit", groupTry, "Check a saved run against the five promises.", &auditCommand{})
+}
+
+type auditCommand struct {
+	Record   string            `arg:"" type:"existingdir" help:"The directory in which the run's record was saved."`
+	ChainDir map[uint64]string `placeholder:"ID=DIR" help:"Where a chain's data directory is now, if it has moved. Repeatable."`
+	JSON     bool              `help:"Print one JSON object."`
+}
+
+func (c *auditCommand) Run(context.Context) error {
+	record, err := audit.Load(c.Record)
+	if err != nil {
+		return err
+	}
+	for chainID, dir := range c.ChainDir {
+		if err := record.MoveChain(chainID, dir); err != nil {
+			return err
+		}
+	}
+	report, err := audit.Check(record)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(report)
+	} else {
+		_, err = fmt.Print(report)
+	}
+	if err == nil && !report.OK() {
+		return fmt.Errorf("the audit found %d violations", report.Violations)
+	}
+	return err
+}

@@ -1,0 +1,109 @@
+package audit
+
+import "github.com/ethereum/go-ethereum/common"
+
+//go:generate go tool msgp -file entries.go -o entries.gen.go -io=false -tests=false -unexported
+
+//msgp:tuple entry spec condition view attempt
+//msgp:replace common.Hash with:hashBytes
+//msgp:replace common.Address with:addressBytes
+
+type (
+	hashBytes    [32]byte
+	addressBytes [20]byte
+)
+
+// entryKind says where an entry's knowledge came from.
+type entryKind uint8
+
+const (
+	intended  entryKind = iota + 1 // the load meant to submit the key at Start
+	submitted                      // one try at submitting Spec
+	cancelled                      // one try at cancelling
+	fetched                        // one read
+	streamed                       // one event
+	journaled                      // one slot of a lane's journal
+)
+
+// entry is one thing that a client did or learnt about one key. Times are Unix nanoseconds.
+type entry struct {
+	Kind entryKind
+	Key  string
+	// Start and End enclose the request, on the client's clock.
+	Start, End int64
+	// Status is the reply's HTTP status, or 0 without one. Code is its problem's code.
+	Status int
+	Code   string
+	Spec   *spec
+	View   *view
+}
+
+// spec is an order as its client sent it.
+type spec struct {
+	ChainID       uint64
+	To            common.Address
+	Value         common.Hash
+	Data          []byte `msg:",zerocopy"`
+	GasLimit      uint64
+	MaxFee        common.Hash
+	Preconditions []condition
+	Trigger       []condition // one or none
+	MinBlock      uint64
+	Simulate      bool
+	Exclusive     bool
+	OCO           string
+	Revision      uint64
+	NotBefore     int64
+	ExpiresAt     int64
+}
+
+type condition struct {
+	To     common.Address
+	Data   []byte `msg:",zerocopy"`
+	Word   uint32
+	Op     string
+	Signed bool
+	Value  common.Hash
+}
+
+// state is an order's state.
+type state uint8
+
+const (
+	absent state = iota
+	waiting
+	queued
+	sent
+	included
+	confirmed
+	failed
+)
+
+// view is an order as Kestrel showed it. An event fills in only the first group of fields.
+type view struct {
+	State    state
+	Revision uint64
+	Reason   string
+	// ChangedAt is an event's time, or when the order ended, on the store's clock.
+	ChangedAt int64
+
+	// Content is the fingerprint of the order shown, or 0 for a key that was cancelled in advance.
+	Content  uint64
+	Deadline int64
+	ChainID  uint64
+	Signer   common.Address
+	Nonce    uint64
+	TxHash   common.Hash
+	Block    uint64
+	Attempts []attempt
+}
+
+type attempt struct {
+	Kind          string
+	Hash          common.Hash
+	Epoch         uint64
+	CheckedNumber uint64
+	CheckedHash   common.Hash
+	// SignedAt is on the store's clock.
+	SignedAt int64
+}

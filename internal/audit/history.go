@@ -1,0 +1,154 @@
+package audit
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+// searchLimit bounds the search for an order of one key's requests.
+const searchLimit = 20 * time.Second
+
+// phase is the part of an order's state that never goes back.
+type phase uint8
+
+const (
+	unsaved phase = iota
+	unsigned
+	signed
+	hasConfirmed
+	hasFailed
+)
+
+var phases = [...]phase{
+	absent: unsaved, waiting: unsigned, queued: unsigned, sent: signed, included: signed, confirmed: hasConfirmed, failed: hasFailed,
+}
+
+// register is the model of one key. Orders advance on their own, so phase is only the furthest seen.
+type register struct {
+	phase    phase
+	content  uint64
+	revision uint64
+}
+
+// operation is a request that may bear on the register.
+type operation struct {
+	*entry
+	content uint64 // of Spec
+}
+
+var keyModel = porcupine.Model{
+	Init: func() any { return register{} },
+	Step: func(state, input, _ any) (bool, any) {
+		r := state.(register)
+		legal := r.step(input.(operation))
+		return legal, r
+	},
+}
+
+// step applies an operation, and reports whether its reply fits. One without a reply takes effect
+// if it can; that it never did is the same as its coming last.
+func (r *register) step(op operation) bool {
+	switch {
+	case op.Kind == submitted && !r.submit(op), op.Kind == cancelled && !r.cancel(op):
+		return false
+	case op.unknown():
+		return true
+	case op.View == nil:
+		return r.phase == unsaved
+	}
+	seen := phases[op.View.State]
+	legal := r.phase != unsaved && r.content == op.View.Content && (seen == r.phase || seen > r.phase && r.phase <= signed)
+	r.phase = seen
+	return legal
+}
+
+func (r *register) submit(op operation) bool {
+	tombstone := r.phase != unsaved && r.content == 0
+	higher := op.Spec.Revision > r.revision
+	if op.unknown() || op.Status == http.StatusAccepted {
+		saves := r.phase == unsaved || r.phase == unsigned && higher
+		if saves {
+			*r = register{unsigned, op.content, op.Spec.Revision}
+		}
+		return saves || op.unknown()
+	}
+	switch {
+	case op.Status == http.StatusOK:
+		return r.content == op.content
+	case tombstone:
+		return true
+	case op.Code == client.CodeTooLate:
+		return higher && phases[op.View.State] != unsigned
+	case op.Code == client.CodeStaleRevision:
+		return !higher && r.content != op.content
+	}
+	return op.Spec.Revision == r.revision && r.content != op.content
+}
+
+func (r *register) cancel(op operation) bool {
+	if r.phase == unsaved && (op.unknown() || op.Status == http.StatusOK) {
+		r.phase = hasFailed
+	}
+	if op.unknown() {
+		return true
+	}
+	want := map[int]phase{http.StatusOK: hasFailed, http.StatusAccepted: signed, http.StatusConflict: hasConfirmed}
+	return phases[op.View.State] == want[op.Status]
+}
+
+// checkHistory checks that one key's replies could have come from a single copy of the order.
+func (j *judge) checkHistory(s *story) {
+	var ops []operation
+	for _, e := range s.replies {
+		op := operation{entry: e}
+		if e.Spec != nil {
+			op.content = e.Spec.fingerprint()
+		}
+		write := e.Kind == cancelled || e.Spec != nil
+		// Of equal tries without a reply, only the first can matter.
+		repeat := e.unknown() && slices.ContainsFunc(ops, func(o operation) bool { return o.unknown() && o.Kind == e.Kind && o.content == op.content })
+		if e.Kind == submitted && !write {
+			continue
+		}
+		if e.View != nil || e.Code == client.CodeNotFound && e.Kind == fetched || write && e.unknown() && !repeat {
+			ops = append(ops, op)
+		}
+	}
+	// Nearly every history is legal in the order in which its requests began.
+	var r register
+	if !slices.ContainsFunc(ops, func(op operation) bool { return !r.step(op) }) {
+		return
+	}
+	history := make([]porcupine.Operation, len(ops))
+	for i, op := range ops {
+		history[i] = porcupine.Operation{Input: op, Call: op.Start, Return: op.End}
+		if op.unknown() {
+			history[i].Return = never
+		}
+	}
+	if result := porcupine.CheckOperationsTimeout(keyModel, history, searchLimit); result != porcupine.Ok {
+		j.violate(notLinearizable, s.key, "the search for an order of its requests ended %s:%s", result, describe(ops))
+	}
+}
+
+func describe(ops []operation) string {
+	names := map[entryKind]string{submitted: "submit", cancelled: "cancel", fetched: "read", journaled: "journal"}
+	var b strings.Builder
+	for _, op := range ops {
+		fmt.Fprintf(&b, "\n      %s-%s %s", clock(op.Start), clock(op.End), names[op.Kind])
+		if op.Spec != nil {
+			fmt.Fprintf(&b, " revision %d content %04x", op.Spec.Revision, uint16(op.content))
+		}
+		if fmt.Fprintf(&b, ": %d %s", op.Status, op.Code); op.View != nil {
+			fmt.Fprintf(&b, " %s revision %d content %04x", op.View.State, op.View.Revision, uint16(op.View.Content))
+		}
+	}
+	return b.String()
+}

@@ -1,0 +1,135 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// claim is one slot of a lane's journal.
+type claim struct {
+	key      string
+	nonce    uint64
+	attempts []attempt
+}
+
+// checkLane compares one lane's journal with all that its chain received from the signer.
+func (j *judge) checkLane(lane Lane, claims []claim) {
+	chain := j.chains[lane.ChainID]
+	slices.SortFunc(claims, func(a, b claim) int { return cmp.Compare(a.nonce, b.nonce) })
+	claims = slices.DeleteFunc(claims, func(c claim) bool {
+		if len(c.attempts) == 0 {
+			j.violate(journalHole, slotName(lane, c.nonce), "it has no signed transaction")
+		}
+		return len(c.attempts) == 0
+	})
+	journal := make(map[uint64]claim, len(claims))
+	for i, c := range claims {
+		if i > 0 {
+			j.checkNeighbours(lane, claims[i-1], c)
+		}
+		journal[c.nonce] = c
+		j.checkKinds(lane, c)
+	}
+	sent := chain.lanes[lane.Signer].sent
+	for _, nonce := range slices.Sorted(maps.Keys(sent)) {
+		j.checkSightings(lane, nonce, journal[nonce], sent[nonce])
+	}
+	j.measureGaps(lane, claims)
+}
+
+func (j *judge) checkNeighbours(lane Lane, before, after claim) {
+	if before.nonce == after.nonce {
+		j.violate(twoCalls, slotName(lane, after.nonce), "the journal gives it to %s and %s", before.key, after.key)
+	}
+	if a, b := before.attempts[0].Epoch, after.attempts[0].Epoch; b < a {
+		j.violate(staleEpoch, slotName(lane, after.nonce), "epoch %d opened it after epoch %d opened the one before", b, a)
+	}
+	chain := j.chains[lane.ChainID]
+	// Only a stranger's use of the key may be skipped.
+	if after.nonce > before.nonce+1 && chain.nonceAt(lane.Signer, chain.head()) < after.nonce {
+		j.violate(journalHole, slotName(lane, before.nonce+1), "the journal skips to nonce %d", after.nonce)
+	}
+}
+
+// checkKinds checks that a slot is an original, then bumps, then no-ops, under epochs that never fall.
+func (j *judge) checkKinds(lane Lane, c claim) {
+	for i, a := range c.attempts {
+		legal := a.Kind == original
+		if i > 0 {
+			previous := c.attempts[i-1]
+			legal = a.Kind == noop || a.Kind == feeBump && previous.Kind != noop
+			if a.Epoch < previous.Epoch {
+				j.violate(staleEpoch, slotName(lane, c.nonce), "epoch %d wrote to it after epoch %d", a.Epoch, previous.Epoch)
+			}
+		}
+		if !legal {
+			j.violate(wrongKind, slotName(lane, c.nonce), "attempt %d of %s may not be a %s", i+1, c.key, a.Kind)
+		}
+		switch a.Kind {
+		case feeBump:
+			j.Bumps++
+		case noop:
+			j.Noops++
+		}
+	}
+}
+
+func (j *judge) checkSightings(lane Lane, nonce uint64, c claim, sightings []sighting) {
+	j.Transactions += len(sightings)
+	var call *sighting
+	for n, seen := range sightings {
+		if !seen.noop && call == nil {
+			call = &sightings[n]
+		} else if !seen.noop && seen.call != call.call {
+			j.violate(twoCalls, slotName(lane, nonce), "the chain received different calls in %s and %s", call.hash, seen.hash)
+		}
+		i := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.Hash == seen.hash })
+		if i < 0 {
+			j.violate(notJournaled, slotName(lane, nonce), "the chain received %s at %s", seen.hash, clock(seen.arrived))
+		} else if kind := c.attempts[i].Kind; seen.noop != (kind == noop) {
+			j.violate(wrongKind, slotName(lane, nonce), "the journal calls %s a %s", seen.hash, kind)
+		}
+	}
+}
+
+// measureGaps finds how long each nonce kept its lane waiting.
+func (j *judge) measureGaps(lane Lane, claims []claim) {
+	chain := j.chains[lane.ChainID]
+	blocking := slices.DeleteFunc(slices.Clone(j.Faults), func(f Fault) bool {
+		return !f.Blocking || f.ChainID != 0 && f.ChainID != lane.ChainID
+	})
+	slices.SortFunc(blocking, func(a, b Fault) int { return a.Start.Compare(b.Start) })
+	gap := Gap{Lane: lane}
+	var free int64 // when the nonce before was used
+	for _, c := range claims {
+		from, until := max(free, c.attempts[0].SignedAt), j.CollectedAt
+		b, used := chain.usedIn(lane.Signer, c.nonce)
+		if used {
+			until = b.made
+		}
+		if length := time.Duration(until - from); length > gap.Longest {
+			gap.Nonce, gap.Longest = c.nonce, length
+		}
+		if time.Duration(until-from) > min(gap.AfterFault, GapLimit) {
+			unexcused := longestWithout(blocking, from, until)
+			if gap.AfterFault = max(gap.AfterFault, unexcused); unexcused > GapLimit {
+				j.violate(longGap, slotName(lane, c.nonce), "%s held it from %s to %s, for %s of which nothing blocked it",
+					c.key, clock(from), clock(until), unexcused.Round(time.Millisecond))
+			}
+		}
+		free = until
+	}
+	j.Gaps = append(j.Gaps, gap)
+}
+
+// longestWithout returns the longest part of a span that none of the faults, sorted by start, covers.
+func longestWithout(faults []Fault, from, until int64) time.Duration {
+	var longest int64
+	for _, f := range faults {
+		longest = max(longest, min(f.Start.UnixNano(), until)-from)
+		from = max(from, f.End.UnixNano())
+	}
+	return time.Duration(max(longest, until-from))
+}

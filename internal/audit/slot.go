@@ -1,0 +1,125 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// The kinds of attempt.
+const (
+	original = "original"
+	feeBump  = "fee_bump"
+	noop     = "noop"
+)
+
+func slotName(lane Lane, nonce uint64) string { return fmt.Sprintf("%s nonce %d", lane, nonce) }
+
+// claimSlots hands a key's journal entries to the checks of their lanes.
+func (j *judge) claimSlots(s *story) {
+	for i, e := range s.slots {
+		v := e.View
+		lane := Lane{v.ChainID, v.Signer}
+		if i > 0 {
+			first := s.slots[0].View
+			j.violate(secondSlot, s.key, "it holds %s and %s", slotName(Lane{first.ChainID, first.Signer}, first.Nonce), slotName(lane, v.Nonce))
+		}
+		j.claims[lane] = append(j.claims[lane], claim{s.key, v.Nonce, v.Attempts})
+	}
+}
+
+// checkSlot checks each attempt of an order against what its client asked for, and notes what the
+// chain did with them. It reports false if the slot is in no lane's journal.
+func (j *judge) checkSlot(s *story, facts *Order) bool {
+	facts.Lane, facts.Nonce = Lane{s.last.ChainID, s.last.Signer}, s.last.Nonce
+	if len(s.slots) == 0 || s.chain.lanes[s.last.Signer] == nil {
+		j.violate(journalChanged, s.key, "it shows %s, which is not in that lane's journal", slotName(facts.Lane, facts.Nonce))
+		return false
+	}
+	for _, a := range s.last.Attempts {
+		if a.Kind == noop {
+			facts.Noops++
+			continue
+		}
+		if a.Kind == feeBump {
+			facts.Bumps++
+		}
+		j.checkSignature(s, a)
+	}
+	call := identify(s.spec.To, s.spec.Value, s.spec.Data)
+	for _, seen := range s.sightings {
+		if seen.noop {
+			continue
+		}
+		if seen.call != call {
+			j.violate(wrongCall, s.key, "%s does not carry the call of revision %d", seen.hash, s.spec.Revision)
+		}
+		if seen.includable != never && (facts.Includable == 0 || seen.includable < facts.Includable) {
+			facts.Includable = seen.includable
+		}
+	}
+	if r, isNoop, ok := s.mined(); ok {
+		b := s.chain.blocks[r.at]
+		facts.Fee, facts.LeastFee = r.gasUsed*r.price, r.gasUsed*b.least
+		if !isNoop {
+			facts.Included = b.made
+			j.checkFee(s, facts.Fee)
+		}
+	}
+	return true
+}
+
+func (j *judge) checkFee(s *story, paid uint64) {
+	if limit := s.spec.MaxFee.Big(); limit.Sign() > 0 && limit.IsUint64() && paid > limit.Uint64() {
+		j.violate(overpaid, s.key, "it paid %d wei, and its max_fee is %d", paid, limit)
+	}
+}
+
+// staleLimit is how long after the next block was made a signature may still rest on a block.
+func (e *evidence) staleLimit(f *chainFacts) int64 { return int64(f.MaxHeadAge + e.Setup.MaxCheckAge) }
+
+// checkSignature checks that a money-moving attempt followed a fresh check that really passed.
+func (j *judge) checkSignature(s *story, a attempt) {
+	at, exists := s.chain.byHash[a.CheckedHash]
+	if !exists || s.chain.blocks[at].number != a.CheckedNumber || a.CheckedHash == (common.Hash{}) {
+		j.violate(unchecked, s.key, "%s names block %d %s, which the chain never made", a.Hash, a.CheckedNumber, a.CheckedHash)
+		return
+	}
+	b, slack := s.chain.blocks[at], j.slack(a.SignedAt)
+	earliest, latest := a.SignedAt-slack, a.SignedAt+slack
+	// The chain's and the client's clocks bound the signature, whatever the journal says.
+	if i := slices.IndexFunc(s.sightings, func(seen sighting) bool { return seen.hash == a.Hash }); i >= 0 {
+		latest = min(latest, s.sightings[i].arrived+int64(j.Setup.ClockError))
+	}
+	earliest = max(earliest, s.sentAt-int64(j.Setup.ClockError), b.made-int64(j.Setup.ClockError))
+	if earliest > latest {
+		j.violate(unchecked, s.key, "%s cannot have been signed at %s: the order was sent at %s, block %d was made at %s, and it was out by %s",
+			a.Hash, clock(a.SignedAt), clock(s.sentAt), b.number, clock(b.made), clock(latest))
+	}
+	if b.outdated < earliest {
+		if j.StalestCheck = max(j.StalestCheck, time.Duration(earliest-b.outdated)); earliest-b.outdated > j.staleLimit(s.chain) {
+			j.violate(staleCheck, s.key, "%s was signed at %s, %s after block %d of chain %d stopped being the head",
+				a.Hash, clock(a.SignedAt), between(b.outdated, earliest), b.number, s.chain.ID)
+		}
+	}
+	if b.number < s.spec.MinBlock {
+		j.violate(belowMinBlock, s.key, "%s was checked at block %d, and min_block is %d", a.Hash, b.number, s.spec.MinBlock)
+	}
+	if expiry := s.spec.ExpiresAt; expiry != 0 && (a.SignedAt > expiry || earliest > expiry+slack) {
+		j.violate(outsideItsTime, s.key, "%s was signed at %s, after its expiry at %s", a.Hash, clock(a.SignedAt), clock(expiry))
+	}
+	if latest+j.slack(s.spec.NotBefore) < s.spec.NotBefore {
+		j.violate(outsideItsTime, s.key, "%s was signed at %s, before %s", a.Hash, clock(a.SignedAt), clock(s.spec.NotBefore))
+	}
+	switch s.passes(at) {
+	case isFalse:
+		j.violate(falseCondition, s.key, "%s %s was checked at block %d of chain %d, where its trigger, a precondition or its simulation fails",
+			a.Kind, a.Hash, b.number, s.chain.ID)
+	case unknowable:
+		j.Unknowable++
+	case isTrue:
+		j.Checks++
+	}
+}
