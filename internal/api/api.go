@@ -1,0 +1,125 @@
+// Package api serves the public HTTP API on an executor. It keeps nothing: each request becomes
+// requests to the shards' leaders.
+//
+// A 4xx or 503 means that the request saved nothing. Whenever that cannot be known the answer is
+// 504. Rules that may change, such as policy, are applied only after the store has looked the key
+// up, so that a retry of a saved order is never refused. No reply holds a signature.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/tokens"
+)
+
+// Deps is what the API needs of its executor.
+type Deps struct {
+	Node *config.Node
+	// Store must keep running until Serve returns, or the last requests end as unknown.
+	Store    *storeclient.Client
+	Registry *prometheus.Registry
+	// Ready returns why the executor cannot serve.
+	Ready func() error
+	// FindTx asks the chains for the slot of a transaction.
+	FindTx func(ctx context.Context, hash common.Hash) (order.Slot, bool)
+}
+
+type server struct {
+	Deps
+	// life ends when the server starts to shut down.
+	life     context.Context
+	tokens   *tokens.Set
+	policies map[uint64]*policy.Rules
+	metrics  metrics
+	limits   *limits
+}
+
+// Serve listens on the executor's endpoint until ctx ends. It then ends waits and streams, finishes
+// the other requests in flight, and returns.
+func Serve(ctx context.Context, deps Deps) error {
+	executors := deps.Node.Cluster.Executors
+	i := slices.IndexFunc(executors, func(e config.Executor) bool { return e.Name == deps.Node.Name })
+	if i < 0 {
+		return fmt.Errorf("the configuration has no executor named %q", deps.Node.Name)
+	}
+	listener, err := listen(ctx, executors[i])
+	if err != nil {
+		return fmt.Errorf("API: %w", err)
+	}
+	return serve(ctx, deps, listener, newLimits())
+}
+
+func listen(ctx context.Context, self config.Executor) (net.Listener, error) {
+	if self.TLSCert == "" {
+		return new(net.ListenConfig).Listen(ctx, "tcp", self.Listen)
+	}
+	cert, err := tls.LoadX509KeyPair(self.TLSCert, self.TLSKey)
+	if err != nil {
+		return nil, err
+	}
+	return tls.Listen("tcp", self.Listen, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12})
+}
+
+func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits) error {
+	known, err := tokens.Open(deps.Node.TokensFile)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	ctx, stop := context.WithCancel(ctx)
+	s := &server{Deps: deps, life: ctx, tokens: known, limits: limits, metrics: newMetrics(deps.Registry), policies: map[uint64]*policy.Rules{}}
+	for i := range deps.Node.Cluster.Chains {
+		chain := &deps.Node.Cluster.Chains[i]
+		s.policies[chain.ID] = &chain.Policy
+	}
+	connections := connections{open: &limits.connections}
+	web := &http.Server{
+		Handler:           s.handler(),
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       readTimeout,
+		WriteTimeout:      writeTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ConnState:         connections.track,
+		ErrorLog:          slog.NewLogLogger(deps.Node.Log.Handler(), slog.LevelWarn),
+	}
+	web.RegisterOnShutdown(connections.closeUnused)
+
+	var helpers sync.WaitGroup
+	defer helpers.Wait()
+	defer stop()
+	helpers.Go(func() { known.Run(ctx, deps.Node.Log) })
+	helpers.Go(func() {
+		<-ctx.Done()
+		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
+		defer cancel()
+		if web.Shutdown(grace) != nil {
+			_ = web.Close() // Only slow clients are left.
+		}
+	})
+	if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("API: %w", err)
+	}
+	return nil
+}
+
+// whileServing returns a context that ends when the client leaves or the server starts to shut down.
+func (s *server) whileServing(x *exchange) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(x.request.Context())
+	detach := context.AfterFunc(s.life, cancel)
+	return ctx, func() { detach(); cancel() }
+}

@@ -1,0 +1,63 @@
+package api
+
+import (
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// diagnoses explains each cause once, for the API, the command line and the web page alike.
+var diagnoses = map[wire.Health]struct{ why, advice string }{
+	wire.NoHolder: {
+		"No live executor can take the lease.",
+		"Start an executor, and check that it reaches the stores, a signer and the chain's RPC endpoints.",
+	},
+	wire.Starting: {
+		"The first nonce is not set, because the latest and pending nonces do not agree on every RPC endpoint yet.",
+		"Wait for the key's pending transactions to be mined, and make sure that nothing else uses the key.",
+	},
+	wire.Reconciling: {
+		"The journal is being compared with the chain after a takeover or a restart.",
+		"This passes within seconds. If it lasts, check the chain's RPC endpoints.",
+	},
+	wire.ChainUnreachable: {
+		"No RPC endpoint answers with a current head.",
+		"Check the chain's RPC endpoints, and whether the chain has stopped making blocks.",
+	},
+	wire.NoSigner: {
+		"No signer that reaches the store's leader answers.",
+		"Start a signer, and check that it holds this key and reaches the stores.",
+	},
+	wire.Unfunded: {
+		"The balance does not cover another transaction and its no-op.",
+		"Send the chain's native coin to the signer's address. Work resumes by itself.",
+	},
+	wire.Stuck: {
+		"The first unmined nonce is not being mined. It is being resent, bumped and, if that fails, replaced by a no-op.",
+		"If it lasts a minute, compare the fee ceilings with the chain's fees, and check the balance and the RPC endpoints.",
+	},
+	wire.SlowChecks: {
+		"Checks keep growing older than max_check_age before their signatures reach the journal.",
+		"Look for a slow RPC endpoint or signer, or raise max_check_age.",
+	},
+	wire.FeesTooHigh: {
+		"The chain's base fee is above the fee ceiling.",
+		"Raise the ceiling, or let orders wait until fees fall or they expire.",
+	},
+	wire.Halted: {
+		"The chain and the journal disagree, so only no-ops are signed.",
+		"Find out what else used the key, or whether the store lost data. Then set the mode to active, on the chain too if it is halted.",
+	},
+	wire.Paused: {
+		"An operator paused the lane or its chain, so only no-ops are signed.",
+		"Set the mode to active to resume.",
+	},
+	wire.Draining: {
+		"An operator is draining the lane or its chain, so it takes no new orders.",
+		"A key can be retired once its final nonce reaches its next nonce. Set the mode to active to resume.",
+	},
+}
+
+func diagnose(health wire.Health, detail string) client.Diagnosis {
+	known := diagnoses[health]
+	return client.Diagnosis{Health: string(health), Why: known.why, Advice: known.advice, Detail: detail}
+}

@@ -1,0 +1,171 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// lanes fails as a whole if any shard does: a partial list would pass for a complete one.
+func (s *server) lanes(x *exchange) *client.Problem {
+	overviews, refusals := s.overviews(x.request.Context())
+	if refusal := cmp.Or(refusals...); refusal != nil {
+		return refusal
+	}
+	var list client.LaneList
+	for _, overview := range overviews {
+		for i := range overview.Lanes {
+			list.Lanes = append(list.Lanes, laneOf(overview.Shard, &overview.Lanes[i]))
+		}
+	}
+	slices.SortFunc(list.Lanes, func(a, b client.Lane) int {
+		return cmp.Or(cmp.Compare(a.ChainID, b.ChainID), a.Signer.Cmp(b.Signer))
+	})
+	x.sendValue(list)
+	return nil
+}
+
+func laneOf(shard int, view *wire.LaneView) client.Lane {
+	l := &view.Lane
+	lane := client.Lane{
+		ChainID: l.ID.ChainID, Signer: l.ID.Signer, Shard: shard, Holder: l.Holder, Epoch: uint64(l.Epoch),
+		Settings: settingsOf(l.Mode, l.Ceilings), Changed: changeOf(l.Changed),
+		Diagnosis:  diagnose(view.Health, cmp.Or(view.Detail, l.Halt)),
+		FirstNonce: uint64(l.First), FinalNonce: uint64(l.Final), MinedNonce: uint64(l.Mined), NextNonce: uint64(l.Next),
+		Balance: client.Amount(l.Balance.Dec()),
+	}
+	if view.Blocking != "" {
+		lane.Blocking = &client.Blocking{Nonce: uint64(l.Mined), Key: view.Blocking, ForMS: view.BlockedFor.Milliseconds()}
+	}
+	return lane
+}
+
+func settingsOf(mode order.Mode, ceilings order.Ceilings) client.Settings {
+	amount := func(wei uint64) client.Amount {
+		if wei == 0 {
+			return ""
+		}
+		return client.Amount(strconv.FormatUint(wei, 10))
+	}
+	return client.Settings{Mode: client.Mode(mode.String()), FeeCeiling: amount(ceilings.Call), NoopFeeCeiling: amount(ceilings.Noop)}
+}
+
+func changeOf(change order.Change) *client.Change {
+	if change.At == 0 {
+		return nil
+	}
+	return &client.Change{By: change.By, At: change.At.Std()}
+}
+
+// chainID reads the path's chain.
+func (s *server) chainID(x *exchange) (uint64, *client.Problem) {
+	id, refusal := number("chain_id", x.request.PathValue("chain_id"), 0)
+	if refusal == nil && s.policies[id] == nil {
+		refusal = problem(client.CodeNotFound, "chain %d is not configured", id)
+	}
+	return id, refusal
+}
+
+// laneID reads the path's lane.
+func (s *server) laneID(x *exchange) (order.LaneID, *client.Problem) {
+	signer, fault := parseAddress([]byte(x.request.PathValue("signer")))
+	if fault != "" {
+		return order.LaneID{}, fieldProblem(client.CodeInvalidField, "signer", "%s", fault)
+	}
+	chainID, refusal := s.chainID(x)
+	return order.LaneID{ChainID: chainID, Signer: signer}, refusal
+}
+
+func (s *server) ownerOf(lane order.LaneID) (*storeclient.Shard, *client.Problem) {
+	for _, key := range s.Node.Cluster.Keys {
+		if key.Address == lane.Signer {
+			return s.Store.Shards[key.Shard], nil
+		}
+	}
+	return nil, problem(client.CodeNotFound, "%#x is not one of the configured signer addresses", lane.Signer)
+}
+
+func (s *server) slots(x *exchange, slots wire.Slots) (*wire.Reply, *client.Problem) {
+	shard, refusal := s.ownerOf(slots.From.Lane)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return read(x.request.Context(), shard, wire.Request{Slots: &slots})
+}
+
+func (s *server) journal(x *exchange) *client.Problem {
+	lane, badLane := s.laneID(x)
+	from, badFrom := number("from", x.query.Get("from"), 0)
+	limit, badLimit := x.pageSize()
+	if refusal := cmp.Or(badLane, badFrom, badLimit); refusal != nil {
+		return refusal
+	}
+	reply, refusal := s.slots(x, wire.Slots{From: order.Slot{Lane: lane, Nonce: order.Nonce(from)}, Limit: limit})
+	if refusal != nil {
+		return refusal
+	}
+	var next *order.Nonce
+	if reply.More && len(reply.Orders) > 0 {
+		next = new(reply.Orders[len(reply.Orders)-1].Nonce + 1)
+	}
+	sendPage(x, "slots", reply.Orders, next)
+	return nil
+}
+
+func (s *server) setLane(x *exchange) *client.Problem {
+	lane, badLane := s.laneID(x)
+	change, badBody := parseSettings(x.body)
+	shard, badSigner := s.ownerOf(lane)
+	if refusal := cmp.Or(badLane, badSigner, badBody); refusal != nil {
+		return refusal
+	}
+	change.Lane = lane
+	overview, refusal := s.configure(x, shard, change)
+	if refusal != nil {
+		return refusal
+	}
+	i := slices.IndexFunc(overview.Lanes, func(view wire.LaneView) bool { return view.Lane.ID == lane })
+	if i < 0 {
+		return problem(client.CodeNotFound, "the store has no lane %s", lane)
+	}
+	x.sendValue(laneOf(shard.Number, &overview.Lanes[i]))
+	return nil
+}
+
+func (s *server) setChain(x *exchange) *client.Problem {
+	id, badChain := s.chainID(x)
+	change, badBody := parseSettings(x.body)
+	if refusal := cmp.Or(badChain, badBody); refusal != nil {
+		return refusal
+	}
+	change.Lane.ChainID = id
+	overviews := make([]*wire.Overview, len(s.Store.Shards))
+	refusals := make([]*client.Problem, len(s.Store.Shards))
+	refusal := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		overviews[shard.Number], refusals[shard.Number] = s.configure(x, shard, change)
+		return refusals[shard.Number]
+	})
+	if refusal != nil {
+		if slices.ContainsFunc(refusals, func(p *client.Problem) bool { return p == nil || p.Code == client.CodeOutcomeUnknown }) {
+			return problem(client.CodeOutcomeUnknown, "the change may have reached only some shards; send the same request again, to any executor")
+		}
+		return refusal
+	}
+	x.sendValue(chainOf(id, overviews))
+	return nil
+}
+
+func (s *server) configure(x *exchange, shard *storeclient.Shard, change wire.Configure) (*wire.Overview, *client.Problem) {
+	change.By = x.token.Name
+	reply, _, refusal := write(shard, wire.Request{Configure: &change})
+	if refusal != nil {
+		return nil, refusal
+	}
+	s.Node.Log.Info("settings changed", "by", change.By, "shard", shard.Number, "path", x.request.URL.Path, "settings", string(x.body))
+	return reply.Overview, nil
+}

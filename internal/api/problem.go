@@ -1,0 +1,81 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/agnivade/levenshtein"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+var statusOf = map[string]int{
+	client.CodeInvalidJSON:      http.StatusBadRequest,
+	client.CodeUnknownField:     http.StatusBadRequest,
+	client.CodeRepeatedField:    http.StatusBadRequest,
+	client.CodeMissingField:     http.StatusBadRequest,
+	client.CodeInvalidField:     http.StatusBadRequest,
+	client.CodeUnauthorized:     http.StatusUnauthorized,
+	client.CodeForbidden:        http.StatusForbidden,
+	client.CodeNotFound:         http.StatusNotFound,
+	client.CodeMethodNotAllowed: http.StatusMethodNotAllowed,
+	client.CodeRequestTimeout:   http.StatusRequestTimeout,
+	client.CodeConflict:         http.StatusConflict,
+	client.CodeCancelled:        http.StatusConflict,
+	client.CodeStaleRevision:    http.StatusConflict,
+	client.CodeTooLate:          http.StatusConflict,
+	client.CodeAlreadyConfirmed: http.StatusConflict,
+	client.CodeCursorGone:       http.StatusGone,
+	client.CodeTooLarge:         http.StatusRequestEntityTooLarge,
+	client.CodeUnknownChain:     http.StatusUnprocessableEntity,
+	client.CodePolicy:           http.StatusUnprocessableEntity,
+	client.CodeExpired:          http.StatusUnprocessableEntity,
+	client.CodeOverloaded:       http.StatusTooManyRequests,
+	client.CodeUnavailable:      http.StatusServiceUnavailable,
+	client.CodeDiskFull:         http.StatusServiceUnavailable,
+	client.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
+}
+
+func problem(code, format string, args ...any) *client.Problem {
+	status := statusOf[code]
+	return &client.Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+func fieldProblem(code, field, format string, args ...any) *client.Problem {
+	p := problem(code, "%s: %s", field, fmt.Sprintf(format, args...))
+	p.Field = field
+	return p
+}
+
+// mayPass reports whether the same request could succeed later.
+func mayPass(status int) bool {
+	return status == http.StatusTooManyRequests || status >= http.StatusServiceUnavailable
+}
+
+// excerpt bounds a user's text before it is repeated in a reply.
+func excerpt[T string | []byte](text T) string {
+	const most = 80
+	if len(text) > most {
+		return strings.ToValidUTF8(string(text[:most]), "") + "…"
+	}
+	return strings.ToValidUTF8(string(text), "\uFFFD")
+}
+
+// hint names the known name that was probably meant, or else all of them.
+func hint(name string, known []string) string {
+	name = strings.ToLower(name)
+	best, least := "", 2+len(name)/5
+	for _, candidate := range known {
+		if distance := levenshtein.ComputeDistance(name, candidate); distance < least {
+			best, least = candidate, distance
+		}
+	}
+	switch {
+	case best != "":
+		return fmt.Sprintf("did you mean %q?", best)
+	case len(known) == 0:
+		return "there are none here"
+	}
+	return "expected one of: " + strings.Join(known, ", ")
+}

@@ -1,0 +1,222 @@
+package api
+
+import (
+	"encoding/hex"
+	"strconv"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// object is a JSON object being appended to a buffer. Every accepted order is rendered once, so
+// this is done by hand; the tests hold it to client.Order and to openapi.json.
+type object []byte
+
+func (o *object) open()  { *o = append(*o, '{') }
+func (o *object) close() { *o = append(*o, '}') }
+
+func (o *object) name(name string) []byte {
+	b := *o
+	if b[len(b)-1] != '{' {
+		b = append(b, ',')
+	}
+	return append(append(append(b, '"'), name...), '"', ':')
+}
+
+func (o *object) raw(name, json string)        { *o = append(o.name(name), json...) }
+func (o *object) number(name string, n uint64) { *o = strconv.AppendUint(o.name(name), n, 10) }
+
+func (o *object) text(name, text string) {
+	*o, _ = jsontext.AppendQuote(o.name(name), text) // Bad UTF-8, as in a contract's revert reason, is replaced.
+}
+
+func (o *object) hex(name string, data []byte) {
+	*o = append(hex.AppendEncode(append(o.name(name), `"0x`...), data), '"')
+}
+
+func (o *object) amount(name string, n *uint256.Int, signed bool) {
+	if !n.IsUint64() {
+		o.text(name, order.Decimal(n, signed))
+		return
+	}
+	*o = append(strconv.AppendUint(append(o.name(name), '"'), n.Uint64(), 10), '"')
+}
+
+func (o *object) time(name string, t order.Time) {
+	if t != 0 {
+		*o = append(t.Std().AppendFormat(append(o.name(name), '"'), time.RFC3339Nano), '"')
+	}
+}
+
+// separate appends the comma that precedes an array's element.
+func separate(b []byte, index int) []byte {
+	if index > 0 {
+		return append(b, ',')
+	}
+	return b
+}
+
+func appendOrder(b []byte, saved *order.Order) []byte {
+	o := object(b)
+	o.open()
+	o.text("key", saved.Spec.Key)
+	o.text("state", saved.State.String())
+	switch {
+	case saved.Failure == nil || saved.State == order.Confirmed:
+	case saved.State == order.Failed:
+		o.failure("failure", saved.Failure)
+		o.close()
+	default:
+		o.failure("stopping", saved.Failure)
+		o.close()
+	}
+	if check := saved.LastCheck; check != nil {
+		o.failure("last_check", &check.Failure)
+		o.number("block_number", check.Block)
+		o.time("at", check.At)
+		o.close()
+	}
+	if saved.HasSlot() {
+		o.slot(saved)
+	}
+	o.time("accepted_at", saved.AcceptedAt)
+	o.time("deadline", saved.Deadline)
+	o.time("ended_at", saved.EndedAt)
+	if !saved.CancelledInAdvance() {
+		o.spec(saved.Spec)
+	}
+	o.raw("attempts", "[")
+	for i := range saved.Attempts {
+		o = separate(o, i)
+		o.attempt(&saved.Attempts[i])
+	}
+	return append(o, ']', '}')
+}
+
+// failure leaves its object open.
+func (o *object) failure(name string, f *order.Failure) {
+	o.raw(name, "{")
+	o.text("reason", string(f.Reason))
+	o.text("detail", f.Detail)
+}
+
+func (o *object) slot(saved *order.Order) {
+	o.hex("signer", saved.Signer[:])
+	o.number("nonce", uint64(saved.Nonce))
+	mined := saved.Inclusion
+	if mined == nil || mined.Outcome == order.TakenByStranger || mined.Hash == (common.Hash{}) {
+		o.hex("tx_hash", saved.Newest().Hash[:])
+		return
+	}
+	o.hex("tx_hash", mined.Hash[:])
+	o.text("outcome", mined.Outcome.String())
+	o.number("block_number", mined.Block.Number)
+	o.hex("block_hash", mined.Block.Hash[:])
+	o.number("gas_used", mined.GasUsed)
+	o.amount("fee_paid", &mined.Fee, false)
+	if mined.Revert != "" {
+		o.text("revert_reason", mined.Revert)
+	}
+}
+
+func (o *object) attempt(a *order.Attempt) {
+	o.open()
+	o.text("kind", a.Kind.String())
+	o.hex("tx_hash", a.Hash[:])
+	o.number("epoch", uint64(a.Epoch))
+	o.number("gas_limit", a.Fees.Gas)
+	o.amount("max_fee_per_gas", uint256.NewInt(a.Fees.Cap), false)
+	o.amount("max_priority_fee_per_gas", uint256.NewInt(a.Fees.Tip), false)
+	o.number("checked_block", a.Checked.Number)
+	o.hex("checked_block_hash", a.Checked.Hash[:])
+	o.time("at", a.At)
+	o.close()
+}
+
+func (o *object) spec(s *order.Spec) {
+	o.number("chain_id", s.ChainID)
+	o.hex("to", s.Call.To[:])
+	o.hex("data", s.Call.Data)
+	o.amount("value", &s.Call.Value, false)
+	o.number("revision", s.Revision)
+	if s.GasLimit != 0 {
+		o.number("gas_limit", s.GasLimit)
+	}
+	if !s.MaxFee.IsZero() {
+		o.amount("max_fee", &s.MaxFee, false)
+	}
+	if s.MinBlock != 0 {
+		o.number("min_block", s.MinBlock)
+	}
+	if s.SkipSimulate {
+		o.raw("simulate", "false")
+	}
+	if s.Exclusive {
+		o.raw("exclusive", "true")
+	}
+	if s.OCO != "" {
+		o.text("oco", s.OCO)
+	}
+	o.time("not_before", s.NotBefore)
+	o.time("expires_at", s.ExpiresAt)
+	if s.Trigger != nil {
+		*o = o.name("trigger")
+		o.condition(s.Trigger)
+	}
+	if len(s.Preconditions) > 0 {
+		o.raw("preconditions", "[")
+		for i := range s.Preconditions {
+			*o = separate(*o, i)
+			o.condition(&s.Preconditions[i])
+		}
+		*o = append(*o, ']')
+	}
+}
+
+func (o *object) condition(c *order.Condition) {
+	o.open()
+	o.hex("to", c.Probe.To[:])
+	o.hex("data", c.Probe.Data)
+	o.number("word", uint64(c.Probe.Word))
+	o.text("op", c.Op.String())
+	o.raw("signed", strconv.FormatBool(c.Signed))
+	o.amount("value", &c.Value, c.Signed)
+	o.close()
+}
+
+func appendEntry(b []byte, e *entry) []byte {
+	o := object(b)
+	o.open()
+	o.text("key", e.spec.Key)
+	o.number("status", uint64(e.code()))
+	if e.refusal != nil {
+		o = appendValue(o.name("error"), e.refusal)
+	}
+	if e.saved != nil {
+		o = appendOrder(o.name("order"), e.saved)
+	}
+	o.close()
+	return o
+}
+
+func appendEvent(b []byte, e *order.Event, cursor string) []byte {
+	o := object(b)
+	o.open()
+	o.text("key", e.Key)
+	o.text("state", e.State.String())
+	o.number("revision", e.Revision)
+	o.time("at", e.At)
+	if e.State == order.Failed {
+		o.text("reason", string(e.Reason))
+	}
+	if e.Outcome != 0 && e.Outcome != order.TakenByStranger {
+		o.text("outcome", e.Outcome.String())
+	}
+	o.text("cursor", cursor)
+	o.close()
+	return o
+}

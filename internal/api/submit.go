@@ -1,0 +1,168 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// answer is what a client is told about one order: a status or a refusal.
+type answer struct {
+	status  int
+	refusal *client.Problem
+	saved   *order.Order
+}
+
+func (a *answer) code() int {
+	if a.refusal != nil {
+		return a.refusal.Status
+	}
+	return a.status
+}
+
+func (x *exchange) sendAnswer(a answer) {
+	if a.refusal != nil {
+		x.refuse(a.refusal, a.saved)
+	} else {
+		x.sendOrder(a.status, a.saved)
+	}
+}
+
+// entry is one order of a request.
+type entry struct {
+	spec *order.Spec
+	answer
+}
+
+func (s *server) submit(x *exchange) *client.Problem {
+	spec, refusal := parseOrder(x.body)
+	if refusal != nil {
+		return refusal
+	}
+	e := entry{spec: spec}
+	s.save(s.Store.Owner(spec.Key), []*entry{&e})
+	x.sendAnswer(e.answer)
+	return nil
+}
+
+func (s *server) submitBatch(x *exchange) *client.Problem {
+	entries, refusal := parseBatch(x.body)
+	if refusal != nil {
+		return refusal
+	}
+	owned := make([][]*entry, len(s.Store.Shards))
+	for _, e := range entries {
+		if e.refusal == nil {
+			shard := s.Store.Owner(e.spec.Key).Number
+			owned[shard] = append(owned[shard], e)
+		}
+	}
+	onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		for rest := owned[shard.Number]; len(rest) > 0; {
+			n := fitting(rest)
+			s.save(shard, rest[:n])
+			rest = rest[n:]
+		}
+		return nil
+	})
+	if slices.ContainsFunc(entries, func(e *entry) bool { return mayPass(e.code()) }) {
+		x.askToRetry()
+	}
+	sendList(x, "results", entries, appendEntry, "")
+	return nil
+}
+
+// fitting returns how many of entries one store request carries.
+func fitting(entries []*entry) int {
+	size := 0
+	for i, e := range entries {
+		if size += e.spec.Msgsize(); i > 0 && size > maxStoreRequest {
+			return i
+		}
+	}
+	return len(entries)
+}
+
+// save answers entries, which all belong to shard.
+func (s *server) save(shard *storeclient.Shard, entries []*entry) {
+	submissions := make([]wire.Submission, len(entries))
+	for i, e := range entries {
+		e.refusal = s.forbids(e.spec)
+		submissions[i] = wire.Submission{Spec: e.spec, Refused: e.refusal != nil}
+	}
+	reply, unsure, refusal := write(shard, wire.Request{Submit: submissions})
+	for i, e := range entries {
+		if refusal != nil {
+			e.refusal = refusal
+		} else if result := reply.Results[i]; result.Status != wire.Forbidden || e.refusal == nil {
+			e.answer = answerTo(result, unsure)
+		}
+		s.metrics.submissions.WithLabelValues(strconv.Itoa(e.code())).Inc()
+	}
+}
+
+// forbids returns the rule of today's configuration that stands against an order.
+func (s *server) forbids(spec *order.Spec) *client.Problem {
+	rules, configured := s.policies[spec.ChainID]
+	if !configured {
+		return fieldProblem(client.CodeUnknownChain, "chain_id", "chain %d is not configured", spec.ChainID)
+	}
+	err := rules.Call(spec.Call)
+	if err == nil {
+		err = rules.Gas(spec.GasLimit)
+	}
+	if err == nil {
+		return nil
+	}
+	field, rule, _ := strings.Cut(err.Error(), ": ")
+	return fieldProblem(client.CodePolicy, field, "%s", rule)
+}
+
+// answerTo translates the store's verdict on a submission or a cancellation.
+func answerTo(result wire.Result, unsure bool) answer {
+	saved := result.Order
+	switch result.Status {
+	case wire.Saved, wire.MayExecute:
+		return answer{status: http.StatusAccepted, saved: saved}
+	case wire.AlreadySaved, wire.NeverExecutes:
+		return answer{status: http.StatusOK, saved: saved}
+	case wire.Conflict, wire.StaleRevision, wire.TooLate, wire.Executed:
+		return answer{refusal: conflict(result.Status, saved), saved: saved}
+	}
+	// What follows says that nothing was saved, but speaks only for the last try.
+	if unsure {
+		return answer{refusal: outcomeUnknown()}
+	}
+	switch result.Status {
+	case wire.AlreadyExpired:
+		return answer{refusal: fieldProblem(client.CodeExpired, "expires_at", "has already passed")}
+	case wire.Overloaded:
+		return answer{refusal: problem(client.CodeOverloaded, "the store holds as many open orders as it may")}
+	case wire.DiskFull:
+		return answer{refusal: problem(client.CodeDiskFull, "the store's disk is nearly full, so it only settles the orders that it has")}
+	case wire.WrongShard:
+		return answer{refusal: problem(client.CodeUnavailable, "this executor's configuration disagrees with the store's about which shard owns the key")}
+	}
+	return answer{refusal: outcomeUnknown()}
+}
+
+// conflict may lack the saved order, which the store leaves out of a reply that grows too large.
+func conflict(status wire.Status, saved *order.Order) *client.Problem {
+	switch {
+	case status == wire.Executed:
+		return problem(client.CodeAlreadyConfirmed, "the order has confirmed, and cannot be cancelled")
+	case saved != nil && saved.CancelledInAdvance():
+		return problem(client.CodeCancelled, "the key was cancelled before any order was saved under it")
+	case status == wire.StaleRevision:
+		return fieldProblem(client.CodeStaleRevision, "revision", "the key is already saved at a higher revision")
+	case status == wire.TooLate:
+		return problem(client.CodeTooLate, "the order is signed or has ended, and can no longer be replaced")
+	}
+	return problem(client.CodeConflict, "the key is already saved with other content; use a new key for a new order, or a higher revision to replace this one")
+}
