@@ -1,0 +1,135 @@
+import { type BatchResult, type Item, split, submitPart } from "./batch.ts";
+import { KestrelError, NotSavedError, UnknownOutcomeError, writeError } from "./errors.ts";
+import { follow } from "./events.ts";
+import { type Ending, Executors, type Request } from "./executors.ts";
+import { encode } from "./json.ts";
+import { Deadline } from "./time.ts";
+import type { CancelSummary, NewOrder, Order, OrderEvent, State } from "./types.ts";
+
+/** How long one executor holds a wait, and so the most that its hanging can cost. */
+const pollMs = 2000;
+/** How long a cancellation by prefix is left with one executor. */
+const bulkPatienceMs = 3000;
+const progress: State[] = ["waiting", "queued", "sent", "included", "confirmed", "failed"];
+
+export interface KestrelConfig {
+  /** The executors' URLs. Any of them serves any call. */
+  api: readonly string[];
+  token: string;
+  /** How long a try may go unanswered before another executor is asked too. Default 250. */
+  hedgeAfterMs?: number;
+  /** How long a call keeps retrying. Default 30,000. `wait` and `events` end only with their signal. */
+  timeoutMs?: number;
+}
+
+export interface CallOptions {
+  signal?: AbortSignal;
+}
+
+/**
+ * A client for one cluster. Share it: it remembers which executors are down.
+ *
+ * Every call retries across executors with the same bytes, which an order's key makes safe. A failed write throws
+ * `NotSavedError`, `UnknownOutcomeError` or `ConflictError`.
+ */
+export class Kestrel {
+  readonly #executors: Executors;
+  readonly #timeoutMs: number;
+
+  constructor({ api, token, hedgeAfterMs = 250, timeoutMs = 30_000 }: KestrelConfig) {
+    this.#executors = new Executors(api, token, hedgeAfterMs);
+    this.#timeoutMs = timeoutMs;
+  }
+
+  /** Resolves once the order is saved, by this call or an earlier one. */
+  async submit(order: NewOrder, options?: CallOptions): Promise<Order> {
+    return await this.#writeOrder(order.key, { method: "POST", path: "/v1/orders", body: encodeOrder(order) }, options);
+  }
+
+  /** Saves each order on its own merits. Check every result: it throws only if it could send nothing. */
+  async submitBatch(orders: readonly NewOrder[], { signal }: CallOptions = {}): Promise<BatchResult[]> {
+    const items: Item[] = orders.map((order) => ({ key: order.key, json: encodeOrder(order) }));
+    const deadline = new Deadline(this.#timeoutMs, signal);
+    for (const part of split(items)) await submitPart(this.#executors, part, deadline.signal);
+    deadline.end();
+    return items.flatMap((item) => item.result ?? []);
+  }
+
+  /** Returns the order as it is now. An unknown key throws with `problem.code` `not_found`. */
+  async get(key: string, options?: CallOptions): Promise<Order> {
+    return replyOf(await this.#send<Order>({ method: "GET", path: orderPath(key) }, options));
+  }
+
+  /** Returns the order once it has reached or passed `state`, or has ended. Check its `state`: it may have failed. */
+  async wait(key: string, { state = "confirmed", signal }: CallOptions & { state?: State } = {}): Promise<Order> {
+    const path = `${orderPath(key)}?${new URLSearchParams({ wait: state, timeout: `${pollMs}ms` })}`;
+    for (;;) {
+      const order = replyOf(await this.#executors.send<Order>({ method: "GET", path, patienceMs: pollMs }, signal));
+      if (order.state === "confirmed" || progress.indexOf(order.state) >= progress.indexOf(state)) return order;
+    }
+  }
+
+  /**
+   * Stops an order, or bars its key if it is unknown. If the result is `failed`, the order will never execute.
+   * Otherwise it is signed and still may. One that has confirmed throws `ConflictError`.
+   */
+  async cancel(key: string, options?: CallOptions): Promise<Order> {
+    return await this.#writeOrder(key, { method: "POST", path: `${orderPath(key)}/cancel` }, options);
+  }
+
+  /** Yields the open orders whose keys start with `prefix`, in key order. */
+  async *list(prefix: string, options?: CallOptions): AsyncGenerator<Order> {
+    for (let after: string | undefined = ""; after !== undefined; ) {
+      const path: string = `/v1/orders?${new URLSearchParams({ prefix, after })}`;
+      const page = replyOf(await this.#send<{ orders: Order[]; next?: string }>({ method: "GET", path }, options));
+      yield* page.orders;
+      after = page.next;
+    }
+  }
+
+  /** Cancels every open order whose key starts with `prefix`. The counts leave out what a lost try cancelled. */
+  async cancelPrefix(prefix: string, options?: CallOptions): Promise<CancelSummary> {
+    const body = encode({ prefix });
+    const request: Request = { method: "POST", path: "/v1/orders/cancel", body, patienceMs: bulkPatienceMs };
+    return replyOf(await this.#send<CancelSummary>(request, options), writeError);
+  }
+
+  /**
+   * Yields every change of state, at least once and in order per key, until `signal` aborts. `cursor` is an earlier
+   * event's, or `"oldest"`; without one the stream starts when it connects. It throws only what no retry can cure,
+   * such as `cursor_gone`.
+   */
+  events({ cursor = "", signal }: CallOptions & { cursor?: string } = {}): AsyncGenerator<OrderEvent> {
+    return follow(this.#executors, cursor, signal);
+  }
+
+  async #writeOrder(key: string, request: Request, options?: CallOptions): Promise<Order> {
+    const order = replyOf(await this.#send<Order>(request, options), writeError);
+    if (order.key !== key) throw new UnknownOutcomeError({ cause: "the reply is not about this order" });
+    return order;
+  }
+
+  #send<T>(request: Request, { signal }: CallOptions = {}): Promise<Ending<T>> {
+    const deadline = new Deadline(this.#timeoutMs, signal);
+    return this.#executors.send<T>(request, deadline.signal).finally(deadline.end);
+  }
+}
+
+function replyOf<T>(ending: Ending<T>, toError = (fault: Ending<T>) => new KestrelError(fault)): T {
+  if (!ending.reply) throw toError(ending);
+  return ending.reply;
+}
+
+function encodeOrder(order: NewOrder): string {
+  try {
+    return encode(order);
+  } catch (cause) {
+    throw new NotSavedError({ cause });
+  }
+}
+
+function orderPath(key: string): string {
+  // A URL parser would resolve these, and the request would reach another route.
+  if (/^\.{0,2}$/.test(key)) throw new NotSavedError({ cause: `"${key}" is not a key` });
+  return `/v1/orders/${encodeURIComponent(key)}`;
+}

@@ -1,0 +1,135 @@
+// Sends one request to a cluster: the same bytes to one executor after another, until one settles it.
+import { type Fault, isFinal, mayHaveApplied } from "./errors.ts";
+import { decode } from "./json.ts";
+import { Deadline, pause } from "./time.ts";
+import type { Problem } from "./types.ts";
+
+/** Well above the time after which an executor gives up on its store. It also bounds how many tries are open. */
+const tryTimeoutMs = 5000;
+/** How long an executor that was slow or failed is passed over. */
+const avoidMs = 1000;
+/** Tries between two pauses. Trying all of a large cluster at once would multiply the load that made them fail. */
+const triesPerRound = 3;
+const firstPauseMs = 20;
+const maxPauseMs = 250;
+
+export interface Request {
+  method: "GET" | "POST";
+  path: string;
+  body?: string;
+  /** How long a healthy executor may hold the request. */
+  patienceMs?: number;
+}
+
+/** What came of a request or of one try. It succeeded if it has a reply. */
+export interface Ending<T> extends Fault {
+  reply?: T;
+  retryAfterMs?: number;
+}
+
+export interface Executor {
+  url: string;
+  avoidUntil: number;
+}
+
+export class Executors {
+  readonly #all: Executor[];
+  readonly #headers: Record<string, string>;
+  readonly #hedgeAfterMs: number;
+
+  constructor(urls: readonly string[], token: string, hedgeAfterMs: number) {
+    if (urls.length === 0) throw new TypeError("no executor URL is given");
+    if (!/^[\x21-\x7e]+$/.test(token.trim())) throw new TypeError("the token is empty or is not printable ASCII");
+    this.#all = urls.map((url, i) => {
+      if (!/^https?:\/\/[^@?#]+$/i.test(url.trim()) || !URL.canParse(url)) {
+        throw new TypeError(`executor URL ${i + 1} is not of the form http://HOST:PORT or https://HOST:PORT`);
+      }
+      return { url: url.trim().replace(/\/+$/, ""), avoidUntil: 0 };
+    });
+    // Short-lived clients must not all start at the first executor.
+    this.#all.push(...this.#all.splice(0, Math.floor(Math.random() * urls.length)));
+    this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
+    this.#hedgeAfterMs = hedgeAfterMs;
+  }
+
+  /** Takes turns among the executors that answer. If none does, it picks the one that failed longest ago. */
+  pick(): Executor {
+    const now = performance.now();
+    const best = this.#all.reduce((a, b) => (Math.max(b.avoidUntil, now) < a.avoidUntil ? b : a));
+    this.#all.push(...this.#all.splice(this.#all.indexOf(best), 1));
+    return best;
+  }
+
+  avoid(executor: Executor): void {
+    executor.avoidUntil = performance.now() + avoidMs;
+  }
+
+  /** How long to wait after a call's nth failure. A whole round of refusals speaks for the cluster. */
+  backoffMs(failures: number, retryAfterMs = 0): number {
+    const rounds = failures / Math.min(triesPerRound, this.#all.length);
+    if (!Number.isInteger(rounds)) return 0;
+    return retryAfterMs + Math.min(firstPauseMs * rounds, maxPauseMs) * (1 - Math.random() / 2);
+  }
+
+  /** Follows no redirect, which could turn a write into a read. */
+  open({ url }: Executor, { method, path, body }: Request, signal: AbortSignal): Promise<Response> {
+    return fetch(url + path, { method, body, signal, headers: this.#headers, redirect: "manual" });
+  }
+
+  /** Tries until an answer is final or `signal` aborts. A slow try stays open while the next is made. */
+  async send<T>(request: Request, signal?: AbortSignal): Promise<Ending<T>> {
+    const call = new Deadline(Infinity, signal);
+    const open = new Map<number, Promise<[number, Ending<T>]>>();
+    let last: Ending<T> = {};
+    let [tries, failures, nextAt, unsure] = [0, 0, 0, false];
+    let newest: Executor | undefined;
+    while (!call.signal.aborted) {
+      if (performance.now() >= nextAt) {
+        if (newest) this.avoid(newest);
+        newest = this.pick();
+        const id = tries++;
+        open.set(
+          id,
+          this.#try<T>(newest, request, call.signal).then((ending) => [id, ending]),
+        );
+        nextAt = performance.now() + (request.patienceMs ?? 0) + this.#hedgeAfterMs * open.size;
+      }
+      const done = await pause(nextAt - performance.now(), call.signal, open.values());
+      if (!done) continue;
+      open.delete(done[0]);
+      last = done[1];
+      unsure ||= last.unsure === true;
+      if (last.reply || isFinal(last.problem)) break;
+      nextAt = performance.now() + this.backoffMs(++failures, last.retryAfterMs);
+    }
+    call.end();
+    return { ...last, cause: last.cause ?? signal?.reason, unsure: unsure || open.size > 0 };
+  }
+
+  async #try<T>(executor: Executor, request: Request, signal: AbortSignal): Promise<Ending<T>> {
+    const limit = new Deadline((request.patienceMs ?? 0) + tryTimeoutMs, signal);
+    try {
+      const response = await this.open(executor, request, limit.signal);
+      return response.ok ? { reply: decode<T>(await response.text()) } : await refusal(response);
+    } catch (cause) {
+      return { cause, unsure: !neverConnected(cause) };
+    } finally {
+      limit.end();
+    }
+  }
+}
+
+/** Reads a reply that is not a success. */
+export async function refusal(response: Response): Promise<Ending<never>> {
+  const isKestrel = response.headers.get("content-type")?.startsWith("application/problem+json");
+  const text = await response.text();
+  const problem = { ...(isKestrel ? decode<Problem>(text) : {}), status: response.status };
+  const retryAfterMs = 1000 * Number(response.headers.get("retry-after")) || 0;
+  return { problem, retryAfterMs, unsure: mayHaveApplied(problem) };
+}
+
+/** Only Node says why a fetch failed. Elsewhere every failure counts as unknown, which is safe. */
+function neverConnected(error: unknown): boolean {
+  const code = (error as { cause?: { code?: string } } | undefined)?.cause?.code;
+  return code === "ECONNREFUSED" || code === "ENOTFOUND";
+}

@@ -1,0 +1,44 @@
+// Converts between the API's JSON and the client's types. Every field is passed on, known or not, so that the
+// server refuses a misspelt `preconditions` and the order does not run unguarded.
+
+const bigints = new Set([
+  "value",
+  "balance",
+  "gasLimit",
+  "gasUsed",
+  "maxFee",
+  "feePaid",
+  "maxFeePerGas",
+  "maxPriorityFeePerGas",
+  "minBlock",
+  "blockNumber",
+  "checkedBlock",
+]);
+const dates = new Set(["at", "notBefore", "expiresAt", "acceptedAt", "endedAt", "deadline"]);
+
+const snakeCase = (name: string) => name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
+const camelCase = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+
+function toWire(value: unknown): unknown {
+  // JSON.stringify would turn NaN and an invalid Date into null, and so drop a limit or an expiry.
+  if (value instanceof Date) return value.toISOString();
+  if (typeof value === "number" && !Number.isSafeInteger(value))
+    throw new RangeError(`${value} is not an exact integer`);
+  if (typeof value === "bigint") return Number.isSafeInteger(Number(value)) ? Number(value) : value.toString();
+  if (Array.isArray(value)) return value.map(toWire);
+  if (typeof value !== "object" || value === null) return value;
+  return Object.fromEntries(Object.entries(value).map(([name, field]) => [snakeCase(name), toWire(field)]));
+}
+
+function fromWire(value: unknown, name = ""): unknown {
+  if (Array.isArray(value)) return value.map((item) => fromWire(item));
+  if (value === null) return undefined;
+  if (typeof value === "object") {
+    return Object.fromEntries(Object.entries(value).map(([k, field]) => [camelCase(k), fromWire(field, camelCase(k))]));
+  }
+  if (bigints.has(name)) return BigInt(value as string);
+  return dates.has(name) ? new Date(value as string) : value;
+}
+
+export const encode = (value: unknown): string => JSON.stringify(toWire(value));
+export const decode = <T>(text: string): T => fromWire(JSON.parse(text)) as T;

@@ -1,0 +1,200 @@
+// The client against scripted executors.
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { type TestContext, test } from "node:test";
+import {
+  ConflictError,
+  Kestrel,
+  type KestrelConfig,
+  type NewOrder,
+  NotSavedError,
+  UnknownOutcomeError,
+} from "../src/index.ts";
+
+interface Seen {
+  executor: number;
+  url: string;
+  body: string;
+  at: number;
+}
+type Step = (response: ServerResponse, request: Seen) => void;
+
+const order: NewOrder = { key: "{a}k", chainId: 9001, to: "0x01" };
+const saved = { key: order.key, state: "queued", attempts: [] };
+
+const reply =
+  (status: number, body: object, headers = {}): Step =>
+  (response) => {
+    const type = status < 300 ? "application/json" : "application/problem+json";
+    response.writeHead(status, { "content-type": type, ...headers }).end(JSON.stringify(body));
+  };
+const refuse = (status: number, code: string, headers = {}) => reply(status, { code, detail: code }, headers);
+const stream =
+  (body: string, then: Step): Step =>
+  (response, request) => {
+    response.writeHead(200, { "content-type": "text/event-stream" }).write(body, () => then(response, request));
+  };
+const accept = reply(202, saved);
+const hang: Step = () => {};
+const cut: Step = (response) => response.destroy();
+const proxyError: Step = (response) => response.writeHead(503).end("<h1>no backend</h1>");
+
+/** Two executors that between them play `steps` in order, and then repeat the last. */
+async function cluster(t: TestContext, steps: Step[], config: Partial<KestrelConfig> = {}) {
+  const seen: Seen[] = [];
+  const servers = [0, 1].map((executor) =>
+    createServer(async (request, response) => {
+      const body = await text(request);
+      const entry = { executor, url: request.url ?? "", body, at: performance.now() };
+      steps[Math.min(seen.push(entry), steps.length) - 1]?.(response, entry);
+    }).listen(0, "127.0.0.1"),
+  );
+  await Promise.all(servers.map((server) => once(server, "listening")));
+  const api = servers.map((server) => `http://127.0.0.1:${(server.address() as AddressInfo).port}/`);
+  const close = () => {
+    for (const server of servers) server.close().closeAllConnections();
+  };
+  t.after(close);
+  // Hedging is off unless a test asks for it, so that a slow machine does not change the script.
+  return { seen, close, kestrel: new Kestrel({ api, token: " t\n", hedgeAfterMs: 60_000, ...config }) };
+}
+
+for (const [name, first] of Object.entries({
+  "a 503": refuse(503, "unavailable"),
+  "a 429": refuse(429, "overloaded", { "retry-after": "3600" }),
+  "a 504": refuse(504, "outcome_unknown"),
+  "a cut connection": cut,
+  "half a reply": (response) => response.end('{"key":'),
+} satisfies Record<string, Step>)) {
+  test(`the same bytes go to another executor after ${name}`, async (t) => {
+    const { kestrel, seen } = await cluster(t, [first, accept]);
+    assert.deepEqual(await kestrel.submit(order), saved);
+    assert.equal(seen.length, 2);
+    assert.notEqual(seen[0]?.executor, seen[1]?.executor);
+    assert.equal(seen[0]?.body, seen[1]?.body);
+  });
+}
+
+test("a slow try is hedged, and may still win", async (t) => {
+  let slow: ServerResponse;
+  const steps: Step[] = [(response) => (slow = response), (_, request) => accept(slow, request), hang];
+  const { kestrel, seen } = await cluster(t, steps, { hedgeAfterMs: undefined });
+  assert.deepEqual(await kestrel.submit(order), saved);
+  assert.equal(new Set(seen.map((request) => request.executor)).size, 2);
+  assert.equal(new Set(seen.map((request) => request.body)).size, 1);
+});
+
+test("a cluster that refuses is left alone for Retry-After", async (t) => {
+  const busy = refuse(429, "overloaded", { "retry-after": "1" });
+  const { kestrel, seen } = await cluster(t, [busy, busy, accept]);
+  await kestrel.submit(order);
+  assert((seen[2]?.at ?? 0) - (seen[1]?.at ?? 0) >= 1000);
+});
+
+const policy = refuse(422, "policy");
+for (const [name, steps, expected] of [
+  ["a refusal", [policy], NotSavedError],
+  ["Kestrel's 503, then a refusal", [refuse(503, "unavailable"), policy], NotSavedError],
+  ["a redirect", [reply(302, {}, { location: "/v1/orders" })], NotSavedError],
+  ["a proxy's 503, then a refusal", [proxyError, policy], UnknownOutcomeError],
+  ["a 504, then a refusal", [refuse(504, "outcome_unknown"), policy], UnknownOutcomeError],
+  ["a cut connection, then a refusal", [cut, refuse(401, "unauthorized")], UnknownOutcomeError],
+  ["a success about something else", [reply(200, { ok: true })], UnknownOutcomeError],
+  ["a 504, then a 409", [refuse(504, "outcome_unknown"), refuse(409, "conflict")], ConflictError],
+] as const) {
+  test(`${name} is ${expected.name}`, async (t) => {
+    const { kestrel } = await cluster(t, [...steps]);
+    await assert.rejects(kestrel.submit(order), expected);
+  });
+}
+
+test("a refusal while another try is open is unknown", async (t) => {
+  const { kestrel } = await cluster(t, [hang, policy], { hedgeAfterMs: 10 });
+  await assert.rejects(kestrel.submit(order), UnknownOutcomeError);
+});
+
+test("giving up on a silent executor is unknown", async (t) => {
+  const { kestrel } = await cluster(t, [hang], { timeoutMs: 50 });
+  await assert.rejects(kestrel.submit(order), UnknownOutcomeError);
+});
+
+test("a refused connection saved nothing", async (t) => {
+  const { kestrel, close } = await cluster(t, []);
+  close();
+  // Abort in the first pause, when no try is open.
+  const giveUp = new AbortController();
+  t.mock.method(Math, "random", () => {
+    giveUp.abort();
+    return 0;
+  });
+  await assert.rejects(kestrel.submit(order, giveUp), NotSavedError);
+});
+
+test("nothing is sent that JSON or a URL would distort", async (t) => {
+  const { kestrel, seen } = await cluster(t, [accept]);
+  await assert.rejects(kestrel.submit({ ...order, expiresAt: new Date("soon") }), NotSavedError);
+  await assert.rejects(kestrel.submit({ ...order, revision: Number.NaN }), NotSavedError);
+  await assert.rejects(kestrel.cancel("."), NotSavedError);
+  await assert.rejects(kestrel.submit(order, { signal: AbortSignal.abort() }), NotSavedError);
+  assert.deepEqual(seen, []);
+});
+
+test("a bad configuration is named, without its secrets", () => {
+  assert.throws(() => new Kestrel({ api: [], token: "t" }), /no executor URL/);
+  assert.throws(() => new Kestrel({ api: ["executor-1:8400"], token: "t" }), /URL 1 is not of the form/);
+  assert.throws(() => new Kestrel({ api: ["http://a"], token: "se\ncret" }), /^TypeError: the token is [\w ]+$/);
+});
+
+test("a batch sends again only what has no final answer", async (t) => {
+  const failed = (status: number, code: string) => ({ status, error: { status, code } });
+  const { kestrel, seen } = await cluster(t, [
+    reply(200, {
+      results: [
+        { order: { key: "a" } },
+        failed(504, "outcome_unknown"),
+        failed(429, "overloaded"),
+        failed(422, "policy"),
+      ],
+    }),
+    reply(200, { results: [failed(422, "expired"), { order: { key: "c" } }] }),
+  ]);
+  const results = await kestrel.submitBatch(["a", "b", "c", "d"].map((key) => ({ ...order, key })));
+  assert.deepEqual(
+    results.map((result) => result.order?.key ?? result.error?.name),
+    ["a", "UnknownOutcomeError", "c", "NotSavedError"],
+  );
+  assert.deepEqual(seen[1]?.body.match(/"key":"."/g), ['"key":"b"', '"key":"c"']);
+});
+
+test("a batch whose reply does not match is unknown", async (t) => {
+  const { kestrel } = await cluster(t, [reply(200, { results: [] })]);
+  const [result] = await kestrel.submitBatch([order]);
+  assert(result?.error instanceof UnknownOutcomeError);
+});
+
+test("wait polls until the state is passed", async (t) => {
+  const { kestrel, seen } = await cluster(t, [accept, cut, reply(200, { ...saved, state: "included" })]);
+  assert.equal((await kestrel.wait(order.key, { state: "sent" })).state, "included");
+  assert.equal(seen[2]?.url, "/v1/orders/%7Ba%7Dk?wait=sent&timeout=2000ms");
+});
+
+test("events resume after the last whole message, from a cut or a silent stream", async (t) => {
+  const { kestrel, seen } = await cluster(t, [
+    stream("id: c0\n\n", (response) => response.end()),
+    stream(': alive\n\nid: c1\ndata: {"key":"a"}\n\nid: c2\ndata: {"key":"b"}\n', hang),
+    stream('id: c2\ndata: {"key":"b"}\n\n', (response) => response.end()),
+    refuse(410, "cursor_gone"),
+  ]);
+  const keys: string[] = [];
+  await assert.rejects(async () => {
+    for await (const event of kestrel.events()) keys.push(event.key);
+  }, /cursor_gone/);
+  assert.deepEqual(keys, ["a", "b"]);
+  assert.deepEqual(
+    seen.map((request) => request.url.split("=")[1]),
+    ["", "c0", "c1", "c2"],
+  );
+});
