@@ -1,0 +1,104 @@
+// Draws the cluster: problems, counts, charts, nodes, chains and lanes.
+import type { Chain, Diagnosis, Lane, Node, Status } from "./api.ts";
+import { chart, type Series } from "./chart.ts";
+import { byId, type Child, type Column, chip, code, facts, h, show, table } from "./dom.ts";
+import { coins, count, duration, plural } from "./format.ts";
+import { bySeverity, problems, toneOf, words } from "./problems.ts";
+
+/** Below this, a healthy lane's first unmined nonce is only waiting for the next block. */
+const blockingAfterMs = 4000;
+
+const throughput: Series[] = [
+  { name: "failed", tone: "bad", value: (s) => s.failed },
+  { name: "accepted", tone: "muted", value: (s) => s.accepted },
+  { name: "sent", tone: "info", value: (s) => s.sent },
+  { name: "confirmed", tone: "good", value: (s) => s.confirmed },
+];
+const wait: Series[] = [
+  { name: "p50", tone: "info", value: (s) => (s.sent ? s.waitP50Ms : undefined) },
+  { name: "p99", tone: "warn", value: (s) => (s.sent ? s.waitP99Ms : undefined) },
+];
+
+const health = ({ health }: Diagnosis) => chip(toneOf(health), words(health));
+
+const chainColumns: Column<Chain>[] = [
+  ["Chain", (chain) => String(chain.chainId)],
+  ["Health", (chain) => [health(chain), chain.detail && h("div", { class: "muted" }, chain.detail)], "prose"],
+  ["Mode", (chain) => chain.mode],
+  ["Head", (chain) => count(chain.headBlock), "number"],
+  ["Final", (chain) => count(chain.finalBlock), "number"],
+  ["Queued", (chain) => count(chain.queued), "number"],
+];
+
+function blocking({ blocking, health }: Lane): Child[] {
+  if (!blocking || (health === "healthy" && blocking.forMs < blockingAfterMs)) return [];
+  const link = h("a", { href: `#order=${encodeURIComponent(blocking.key)}` }, `nonce ${count(blocking.nonce)}`);
+  return [link, ` for ${duration(blocking.forMs)}`];
+}
+
+const laneColumns: Column<Lane>[] = [
+  ["Health", health],
+  ["Chain", (lane) => String(lane.chainId)],
+  ["Signer", (lane) => code(lane.signer)],
+  ["Holder", (lane) => [lane.holder || "none", h("span", { class: "muted" }, ` epoch ${lane.epoch}`)]],
+  ["Mode", (lane) => lane.mode],
+  ["Balance", (lane) => coins(lane.balance), "number"],
+  ["Next nonce", (lane) => count(lane.nextNonce), "number"],
+  ["Unmined", (lane) => count(Math.max(lane.nextNonce - lane.minedNonce, 0)), "number"],
+  ["Blocked by", (lane) => [...blocking(lane), lane.detail && h("div", { class: "muted" }, lane.detail)], "prose"],
+];
+
+function nodes(members: Node[], known: boolean, leader?: string): Element {
+  const chips = members.map(({ name, healthy }) => {
+    if (name === leader) return h("span", { class: "chip good leader" }, `${name} leader`);
+    if (!known) return chip("muted", `${name} unknown`);
+    return healthy ? chip("good", name) : chip("bad", `${name} down`);
+  });
+  return h("div", { class: "chips" }, ...chips);
+}
+
+function drawLanes(lanes: Lane[]): void {
+  const terms = words(byId<HTMLInputElement>("filter").value.toLowerCase()).split(/\s+/);
+  const rows = lanes.filter((lane) => {
+    const fields = words([lane.health, lane.chainId, lane.signer, lane.holder, lane.mode].join(" ").toLowerCase());
+    return terms.every((term) => fields.includes(term));
+  });
+  rows.sort((a, b) => bySeverity(toneOf(a.health), toneOf(b.health)));
+  show("shown", rows.length === lanes.length ? count(lanes.length) : `${count(rows.length)} of ${count(lanes.length)}`);
+  show("lanes", table(laneColumns, rows));
+}
+
+/** Returns how many problems it shows. */
+export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: string): number {
+  const found = problems(status, lanesProblem ? [] : lanes);
+  if (lanesProblem) found.push({ tone: "warn", title: "Lanes are stale", text: lanesProblem });
+  const fine = {
+    tone: "good",
+    title: "All healthy",
+    text: `Every node is up, and all ${plural(lanes.length, "lane")} take orders.`,
+  };
+  const entries = (found.length > 0 ? found : [fine]).map(({ tone, title, text }) =>
+    h("div", { class: `problem ${tone}` }, h("strong", {}, title), h("p", {}, text)),
+  );
+  show("problems", ...entries);
+
+  const known = status.shards.some((shard) => shard.leader);
+  const counts = Object.entries(status.counts).map(([state, n]) =>
+    h("div", {}, ...facts([[state, known ? count(n) : "–"]])),
+  );
+  show("counts", ...counts);
+  show("throughput", ...chart(throughput, status.history, byId("throughput").clientWidth));
+  show("wait", ...chart(wait, status.history, byId("wait").clientWidth));
+  show(
+    "nodes",
+    ...facts(status.shards.map((s) => [`Shard ${s.shard}`, nodes(s.stores, s.leader !== "", s.leader)])),
+    ...facts([
+      ["Signers", nodes(status.signers, known)],
+      ["Executors", nodes(status.executors, known)],
+    ]),
+  );
+  show("chains", table(chainColumns, status.chains));
+  drawLanes(lanes);
+  byId("lanes").classList.toggle("stale", lanesProblem !== undefined);
+  return found.length;
+}
