@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -139,14 +140,12 @@ func (r *Record) collectJournals(ctx context.Context, c *client.Client) error {
 	for _, lane := range lanes {
 		r.update(func(n *run) { n.Lanes = append(n.Lanes, Lane{lane.ChainID, lane.Signer}) })
 		readers.Go(func() error {
-			start := time.Now().UnixNano()
+			start := time.Now()
 			for o, err := range c.Journal(ctx, lane.ChainID, lane.Signer, 0) {
 				if err != nil {
 					return err
 				}
-				v := viewOf(o)
-				v.ChainID, v.Signer = lane.ChainID, lane.Signer
-				r.add(&entry{Kind: journaled, Key: o.Key, Start: start, End: time.Now().UnixNano(), View: v})
+				r.addSlot(Lane{lane.ChainID, lane.Signer}, o, start, time.Now())
 			}
 			return nil
 		})
@@ -154,18 +153,24 @@ func (r *Record) collectJournals(ctx context.Context, c *client.Client) error {
 	return readers.Wait()
 }
 
+func (r *Record) addSlot(lane Lane, o *client.Order, start, end time.Time) {
+	v := viewOf(o)
+	v.ChainID, v.Signer = lane.ChainID, lane.Signer
+	r.add(&entry{Kind: journaled, Key: o.Key, Start: start.UnixNano(), End: end.UnixNano(), Status: http.StatusOK, View: v})
+}
+
 // awaitEvents waits until the stream has shown as many ends as there were, and has gone quiet.
 func (r *Record) awaitEvents(ctx context.Context, ended uint64) {
-	seen, quietSince := r.streamed.Load(), time.Now()
+	seen, start, quietSince := r.streamed.Load(), time.Now(), time.Now()
 	for ctx.Err() == nil && time.Since(quietSince) < streamPatience {
 		time.Sleep(3 * pollInterval)
-		if now := r.streamed.Load(); now != seen {
-			seen, quietSince = now, time.Now()
-		} else if r.streamedEnds.Load() >= ended {
+		now := r.streamed.Load()
+		// Resting orders whose checks fail never stop making events.
+		if r.streamedEnds.Load() >= ended && (now == seen || time.Since(start) > streamPatience) {
 			return
 		}
-		if r.streamedEnds.Load() >= ended && time.Since(time.Unix(0, r.snapshot().CollectedAt)) > streamPatience {
-			return // Resting orders whose checks fail never stop making events.
+		if now != seen {
+			seen, quietSince = now, time.Now()
 		}
 	}
 }

@@ -46,11 +46,12 @@ func (j *judge) checkOutcome(s *story, facts *Order, tag []*story) Verdict {
 }
 
 func (j *judge) checkTombstone(s *story) Verdict {
-	if s.effects > 0 || s.signed() {
+	switch {
+	case s.effects > 0 || s.signed():
 		j.violate(ranAfterCancel, s.key, "it was cancelled in advance, and ran")
-	} else if s.last.State != failed || !j.cancelAsked(s) {
+	case s.last.State != failed || !j.cancelAsked(s):
 		j.violate(falseReason, s.key, "it is shown as cancelled in advance and %s, and nobody cancelled it", s.last.State)
-	} else {
+	default:
 		return RightlyFailed
 	}
 	return WronglyFailed
