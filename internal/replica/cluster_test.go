@@ -58,7 +58,7 @@ type counter struct {
 	dir     string
 	ballast int          // bytes added to each checkpoint
 	stall   sync.RWMutex // held to block Apply
-	applied chan struct{}
+	files   sync.Mutex   // guards dir
 
 	mu       sync.Mutex
 	tally    tally
@@ -66,6 +66,12 @@ type counter struct {
 	term     uint64
 	atLead   tally
 	restores int
+}
+
+func openCounter(nodeDir string, ballast int) *counter {
+	dir := filepath.Join(nodeDir, "state")
+	saved := readTally(dir)
+	return &counter{dir: dir, ballast: ballast, tally: saved, durable: saved.Index}
 }
 
 func readTally(dir string) (t tally) {
@@ -76,7 +82,8 @@ func readTally(dir string) (t tally) {
 }
 
 func writeTally(dir string, t tally) error {
-	return errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(filepath.Join(dir, "tally"), must(json.Marshal(t)), 0o600))
+	draft := filepath.Join(dir, "draft")
+	return errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(draft, must(json.Marshal(t)), 0o600), os.Rename(draft, filepath.Join(dir, "tally")))
 }
 
 func (c *counter) Apply(entries []Entry) error {
@@ -84,7 +91,6 @@ func (c *counter) Apply(entries []Entry) error {
 	defer c.stall.RUnlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	defer wake(c.applied)
 	for _, e := range entries {
 		if e.Index != c.tally.Index+1 || c.term != 0 && e.Term != c.term {
 			return fmt.Errorf("entry %d of term %d follows %d while leading term %d", e.Index, e.Term, c.tally.Index, c.term)
@@ -113,10 +119,13 @@ func (c *counter) Durable() uint64 {
 }
 
 func (c *counter) save() {
+	c.files.Lock()
+	defer c.files.Unlock()
+	t, _ := c.state()
+	check(writeTally(c.dir, t))
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	check(writeTally(c.dir, c.tally))
-	c.durable = c.tally.Index
+	c.durable = t.Index
 }
 
 func (c *counter) Checkpoint(dir string) (uint64, error) {
@@ -126,6 +135,8 @@ func (c *counter) Checkpoint(dir string) (uint64, error) {
 }
 
 func (c *counter) Restore(dir string, index uint64) error {
+	c.files.Lock()
+	defer c.files.Unlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := readTally(dir)
@@ -166,12 +177,11 @@ type cluster struct {
 	hosts     []*host
 	byName    sync.Map
 	tune      func(*Config)
-	ballast   int
 }
 
 // newCluster founds a shard and starts its nodes.
 func newCluster(t testing.TB, voters int, tune func(*Config)) *cluster {
-	c := &cluster{t: t, authority: must(pki.NewAuthority("test")), tune: tune, ballast: 5<<20 + 17}
+	c := &cluster{t: t, authority: must(pki.NewAuthority("test")), tune: tune}
 	for range voters {
 		c.addHost()
 	}
@@ -237,9 +247,7 @@ func (c *cluster) config(h *host) Config {
 }
 
 func (c *cluster) start(h *host) {
-	dir := filepath.Join(h.dir, "state")
-	saved := readTally(dir)
-	h.machine = &counter{dir: dir, ballast: c.ballast, tally: saved, durable: saved.Index, applied: make(chan struct{}, 1)}
+	h.machine = openCounter(h.dir, 5<<20+17)
 	node, ended := must(Open(c.config(h), h.machine)), make(chan error, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	h.node, h.cancel, h.ended = node, cancel, ended

@@ -89,12 +89,10 @@ func (n *Node) Run(ctx context.Context) error {
 	n.stop(errStopped) // Under the mutex, so that no worker starts after this.
 	n.mu.Unlock()
 	n.workers.Wait()
-
-	n.mu.Lock()
-	last := n.core.Abandon()
-	n.mu.Unlock()
-	last.Follow = leading
-	err := errors.Join(last.Run(n.machine), n.log.Close())
+	if leading {
+		n.machine.Follow()
+	}
+	err := n.log.Close()
 	if cause := context.Cause(n.ctx); !errors.Is(cause, errStopped) {
 		return errors.Join(cause, err)
 	}
@@ -282,16 +280,6 @@ func (n *Node) Propose(term uint64, data []byte) error {
 	err := ErrNotLeader
 	n.with(func(c *consensus.Core) { err = c.Propose(term, data) })
 	return err
-}
-
-// ReadIndex calls done(true), on the goroutine that calls Apply, once a quorum has confirmed this node's leadership in
-// term and everything committed before the call is applied. Otherwise it calls done(false), on any other goroutine.
-func (n *Node) ReadIndex(term uint64, done func(ok bool)) {
-	err := ErrNotLeader
-	n.with(func(c *consensus.Core) { err = c.Read(term, done) })
-	if err != nil {
-		go done(false)
-	}
 }
 
 // Replace swaps the voter old for fresh, which must be running with an empty disk. With no old, it only adds. Call it

@@ -20,53 +20,18 @@ func wantError(t *testing.T, err error, text string) {
 	}
 }
 
-func read(n *Node, term uint64) bool {
-	result := make(chan bool) // Unbuffered, so that a synchronous call would hang.
-	n.ReadIndex(term, func(ok bool) { result <- ok })
-	return <-result
-}
-
-func TestReplicatesAndReads(t *testing.T) {
+func TestReplicates(t *testing.T) {
 	for _, voters := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(voters), func(t *testing.T) {
 			c := newCluster(t, voters, nil)
 			c.commit(200, 100)
 			c.agree(c.commit(1, MaxEntryBytes))
-			eventually(t, "a read passes", func() bool {
-				h, term := c.leader()
-				return read(h.node, term)
-			})
 			h, term := c.leader()
-			if read(h.node, term-1) || !errors.Is(h.node.Propose(term-1, []byte("x")), ErrNotLeader) {
+			if !errors.Is(h.node.Propose(term-1, []byte("x")), ErrNotLeader) {
 				t.Error("an old term was served")
 			}
 		})
 	}
-}
-
-func TestReadWaitsForApply(t *testing.T) {
-	c := newCluster(t, 3, func(cfg *Config) { cfg.ElectionTimeout = patience })
-	before := c.commit(1, 10)
-	c.agree(before)
-	h, term := c.leader()
-	h.machine.stall.Lock()
-	check(h.node.Propose(term, []byte("x")))
-	eventually(t, "a follower applies it", func() bool {
-		got, _ := c.follower().machine.state()
-		return got.Count > before.Count
-	})
-	var reads sync.WaitGroup
-	for range 100 {
-		reads.Add(1)
-		h.node.ReadIndex(term, func(ok bool) {
-			defer reads.Done()
-			if got, _ := h.machine.state(); !ok || got.Last != "x" {
-				t.Errorf("read returned %v at %+v", ok, got)
-			}
-		})
-	}
-	h.machine.stall.Unlock()
-	reads.Wait()
 }
 
 func TestKilledLeaderIsReplacedWithoutATimeout(t *testing.T) {
@@ -85,9 +50,7 @@ func TestIsolatedLeaderServesNothing(t *testing.T) {
 	old, term := c.leader()
 	c.isolate(old)
 	_ = old.node.Propose(term, []byte("never committed"))
-	if read(old.node, term) {
-		t.Error("a read passed without a quorum")
-	}
+	eventually(t, "it follows", func() bool { _, leads := old.machine.state(); return leads == 0 })
 	want := c.commit(10, 10)
 	old.cut.Store(false)
 	c.agree(want)

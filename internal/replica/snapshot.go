@@ -167,8 +167,7 @@ func (n *Node) receiveSnapshot(s *session) error {
 		return errors.Join(err, os.RemoveAll(dir))
 	}
 	// Until the sender closes, only pings come, and they must be read.
-	closed := make(chan error, 1)
-	n.workers.Go(func() { closed <- expectReady(s.Conn) })
+	n.workers.Go(func() { _ = expectReady(s.Conn) })
 	err := errStopped
 	n.with(func(c *consensus.Core) {
 		if err = n.admit(s); err == nil {
@@ -182,7 +181,7 @@ func (n *Node) receiveSnapshot(s *session) error {
 		return err
 	}
 	err = sendReady(s.Conn)
-	<-closed
+	<-s.Closed()
 	return err
 }
 

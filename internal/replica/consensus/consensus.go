@@ -34,7 +34,6 @@ const (
 	maxTaskBytes     = 1 << 20   // entries in one call of Apply
 	maxBacklogBytes  = 128 << 20 // entries that are not yet both written and committed
 	maxHeld          = 1 << 14   // replies that wait for the disk
-	maxReads         = 1 << 16   // read barriers that wait for a quorum or for the machine
 )
 
 var (

@@ -199,9 +199,6 @@ func (c *Core) advance() {
 		for _, m := range rd.Messages {
 			c.route(m)
 		}
-		for _, rs := range rd.ReadStates {
-			c.readConfirmed(rs.Index)
-		}
 	}
 	if c.role == raft.StateLeader {
 		c.machine.limit = c.log.Commit

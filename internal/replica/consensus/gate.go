@@ -99,8 +99,8 @@ func (c *Core) onAsk(from ID, ask *Ask) {
 		return // It is handing over. The asker will ask the next leader.
 	}
 	c.advance()
-	barriers = slices.DeleteFunc(barriers, func(b barrier) bool { return b.asker == from })
-	c.reign.barriers = append(barriers, barrier{asker: from, nonce: ask.Nonce, at: c.log.end(), owed: true})
+	c.reign.barriers = slices.DeleteFunc(barriers, func(b barrier) bool { return b.asker == from })
+	c.reign.barriers = append(c.reign.barriers, barrier{asker: from, nonce: ask.Nonce, at: c.log.end(), owed: true})
 }
 
 // grantFloors answers the Asks whose barriers have committed.

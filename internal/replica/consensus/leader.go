@@ -24,7 +24,6 @@ type reign struct {
 func (c *Core) setRole(role raft.StateType, leader ID) {
 	if c.reign.term != 0 {
 		c.reign = reign{}
-		c.failReads()
 		c.heardLeader(c.id)
 	}
 	c.role, c.leader = role, leader

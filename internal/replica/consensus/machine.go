@@ -2,29 +2,20 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// Task is one step of work for the machine: answers to read barriers, then at most one of its calls.
+// Task is one step of work for the machine: one of its calls.
 type Task struct {
 	Follow  bool
 	Restore *Restore
 	Entries []Entry
 	Lead    uint64
-
-	Confirmed, Refused []func(ok bool)
 }
 
 // Run carries the task out.
 func (t Task) Run(m Machine) error {
-	for _, done := range t.Refused {
-		done(false)
-	}
-	for _, done := range t.Confirmed {
-		done(true)
-	}
 	switch {
 	case t.Follow:
 		m.Follow()
@@ -53,64 +44,6 @@ type machine struct {
 	busy      bool
 	startedAt int
 	task      Task
-
-	// A read barrier waits for a round of heartbeats to start, for that to end, and for its index to be applied.
-	waiting, polling []func(bool)
-	confirmed        []read
-	refused          []func(bool)
-}
-
-type read struct {
-	index uint64
-	done  func(bool)
-}
-
-// Read queues a linearizable barrier. Unless it fails, a later Task calls done.
-func (c *Core) Read(term uint64, done func(ok bool)) error {
-	m := &c.machine
-	if !c.leads(term) {
-		return ErrNotLeader
-	}
-	if len(m.waiting)+len(m.polling)+len(m.confirmed)+len(m.refused) >= maxReads {
-		return fmt.Errorf("more than %d reads are waiting", maxReads)
-	}
-	m.waiting = append(m.waiting, done)
-	c.startReads()
-	c.advance()
-	return nil
-}
-
-func (c *Core) startReads() {
-	if m := &c.machine; len(m.polling) == 0 && len(m.waiting) > 0 {
-		m.polling, m.waiting = m.waiting, nil
-		c.raft.ReadIndex(nil)
-	}
-}
-
-func (c *Core) readConfirmed(index uint64) {
-	m := &c.machine
-	for _, done := range m.polling {
-		m.confirmed = append(m.confirmed, read{index, done})
-	}
-	m.polling = nil
-	c.startReads()
-}
-
-func (c *Core) failReads() {
-	m := &c.machine
-	for _, r := range m.confirmed {
-		m.refused = append(m.refused, r.done)
-	}
-	m.refused = slices.Concat(m.refused, m.polling, m.waiting)
-	m.confirmed, m.polling, m.waiting = nil, nil, nil
-}
-
-// Abandon takes the read barriers that a stopping node will never answer.
-func (c *Core) Abandon() Task {
-	c.failReads()
-	t := Task{Refused: c.machine.refused}
-	c.machine.refused = nil
-	return t
 }
 
 func (c *Core) deposed() bool { return c.machine.term != 0 && !c.leads(c.machine.term) }
@@ -123,8 +56,7 @@ func (c *Core) mustLead() bool {
 // HasTask reports whether NextTask would return one.
 func (c *Core) HasTask() bool {
 	m := &c.machine
-	return !m.busy && (m.applied < m.limit || m.restore != nil || c.deposed() || c.mustLead() ||
-		len(m.refused) > 0 || len(m.confirmed) > 0 && m.confirmed[0].index <= m.applied)
+	return !m.busy && (m.applied < m.limit || m.restore != nil || c.deposed() || c.mustLead())
 }
 
 // NextTask returns work for the machine. There is no more until TaskDone.
@@ -133,12 +65,7 @@ func (c *Core) NextTask() (Task, bool) {
 		return Task{}, false
 	}
 	m := &c.machine
-	t := Task{Refused: m.refused}
-	m.refused = nil
-	for len(m.confirmed) > 0 && m.confirmed[0].index <= m.applied {
-		t.Confirmed = append(t.Confirmed, m.confirmed[0].done)
-		m.confirmed = m.confirmed[1:]
-	}
+	var t Task
 	// A deposed leader first applies what it committed itself, so that those callers get answers.
 	ownNext := m.restore == nil && m.applied < c.log.Commit && c.log.at(m.applied+1).Term == m.term
 	switch {
@@ -148,7 +75,7 @@ func (c *Core) NextTask() (Task, bool) {
 		t.Restore = m.restore
 	case c.mustLead():
 		t.Lead, m.term = c.reign.term, c.reign.term
-	case m.applied < c.log.Commit:
+	default:
 		t.Entries = c.committed()
 	}
 	m.busy, m.startedAt, m.task = true, c.now, t

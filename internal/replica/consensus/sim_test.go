@@ -113,9 +113,6 @@ func (s *scenario) work() {
 		if n.awake() && n.term != 0 && s.chance(0.2) {
 			n.propose()
 		}
-		if n.awake() && n.term != 0 && s.chance(0.05) {
-			n.read()
-		}
 		if n.awake() && s.fresh != nil && s.chance(0.1) {
 			n.do(s.replace)
 		}
@@ -212,7 +209,7 @@ func TestSimulation(t *testing.T) {
 			failures++
 			t.Errorf("go test ./internal/replica/consensus -run 'TestSimulation$' -seed %d -seeds 1\n%v", seed, failure)
 		}
-		for _, key := range []string{"reads", "restores", "replacements", "damaged disks"} {
+		for _, key := range []string{"restores", "replacements", "damaged disks"} {
 			total[key] += w.counts[key]
 		}
 		total["entries"] += len(w.history)

@@ -300,19 +300,6 @@ func (n *node) propose() {
 	n.do(func(c *Core) { _ = c.Propose(n.term, binary.BigEndian.AppendUint64(nil, n.proposed)) })
 }
 
-func (n *node) read() {
-	known := uint64(len(n.w.history) - 1)
-	n.do(func(c *Core) {
-		_ = c.Read(n.term, func(ok bool) {
-			if ok && n.now.index < known {
-				violate("%s read at index %d, after %d was applied", n.name, n.now.index, known)
-			} else if ok {
-				n.w.counts["reads"]++
-			}
-		})
-	})
-}
-
 func (n *node) Apply(entries []Entry) error {
 	w := n.w
 	for _, e := range entries {
