@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"net/http"
 )
 
 // The error of a call that writes is exactly one of these, under errors.Is. If a server answered,
@@ -40,28 +41,61 @@ func (p *Problem) Error() string {
 
 // The codes of problems.
 const (
-	CodeInvalidJSON      = "invalid_json"       // 400
-	CodeUnknownField     = "unknown_field"      // 400
-	CodeRepeatedField    = "repeated_field"     // 400
-	CodeMissingField     = "missing_field"      // 400
-	CodeInvalidField     = "invalid_field"      // 400
-	CodeUnauthorized     = "unauthorized"       // 401
-	CodeForbidden        = "forbidden"          // 403
-	CodeNotFound         = "not_found"          // 404
-	CodeMethodNotAllowed = "method_not_allowed" // 405
-	CodeRequestTimeout   = "request_timeout"    // 408
-	CodeConflict         = "conflict"           // 409
-	CodeCancelled        = "cancelled"          // 409
-	CodeStaleRevision    = "stale_revision"     // 409
-	CodeTooLate          = "too_late"           // 409
-	CodeAlreadyConfirmed = "already_confirmed"  // 409
-	CodeCursorGone       = "cursor_gone"        // 410
-	CodeTooLarge         = "too_large"          // 413
-	CodeUnknownChain     = "unknown_chain"      // 422
-	CodePolicy           = "policy"             // 422
-	CodeExpired          = "expired"            // 422
-	CodeOverloaded       = "overloaded"         // 429
-	CodeUnavailable      = "unavailable"        // 503
-	CodeDiskFull         = "disk_full"          // 503
-	CodeOutcomeUnknown   = "outcome_unknown"    // 504
+	CodeInvalidJSON      = "invalid_json"
+	CodeUnknownField     = "unknown_field"
+	CodeRepeatedField    = "repeated_field"
+	CodeMissingField     = "missing_field"
+	CodeInvalidField     = "invalid_field"
+	CodeUnauthorized     = "unauthorized"
+	CodeForbidden        = "forbidden"
+	CodeNotFound         = "not_found"
+	CodeMethodNotAllowed = "method_not_allowed"
+	CodeRequestTimeout   = "request_timeout"
+	CodeConflict         = "conflict"
+	CodeCancelled        = "cancelled"
+	CodeStaleRevision    = "stale_revision"
+	CodeTooLate          = "too_late"
+	CodeAlreadyConfirmed = "already_confirmed"
+	CodeCursorGone       = "cursor_gone"
+	CodeTooLarge         = "too_large"
+	CodeUnknownChain     = "unknown_chain"
+	CodePolicy           = "policy"
+	CodeExpired          = "expired"
+	CodeOverloaded       = "overloaded"
+	CodeUnavailable      = "unavailable"
+	CodeDiskFull         = "disk_full"
+	CodeOutcomeUnknown   = "outcome_unknown"
 )
+
+var statusOf = map[string]int{
+	CodeInvalidJSON:      http.StatusBadRequest,
+	CodeUnknownField:     http.StatusBadRequest,
+	CodeRepeatedField:    http.StatusBadRequest,
+	CodeMissingField:     http.StatusBadRequest,
+	CodeInvalidField:     http.StatusBadRequest,
+	CodeUnauthorized:     http.StatusUnauthorized,
+	CodeForbidden:        http.StatusForbidden,
+	CodeNotFound:         http.StatusNotFound,
+	CodeMethodNotAllowed: http.StatusMethodNotAllowed,
+	CodeRequestTimeout:   http.StatusRequestTimeout,
+	CodeConflict:         http.StatusConflict,
+	CodeCancelled:        http.StatusConflict,
+	CodeStaleRevision:    http.StatusConflict,
+	CodeTooLate:          http.StatusConflict,
+	CodeAlreadyConfirmed: http.StatusConflict,
+	CodeCursorGone:       http.StatusGone,
+	CodeTooLarge:         http.StatusRequestEntityTooLarge,
+	CodeUnknownChain:     http.StatusUnprocessableEntity,
+	CodePolicy:           http.StatusUnprocessableEntity,
+	CodeExpired:          http.StatusUnprocessableEntity,
+	CodeOverloaded:       http.StatusTooManyRequests,
+	CodeUnavailable:      http.StatusServiceUnavailable,
+	CodeDiskFull:         http.StatusServiceUnavailable,
+	CodeOutcomeUnknown:   http.StatusGatewayTimeout,
+}
+
+// NewProblem returns the problem with this code, as the API would send it.
+func NewProblem(code, detail string) *Problem {
+	status := statusOf[code]
+	return &Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: code, Detail: detail}
+}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
@@ -155,7 +156,10 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 		c.note(<-done, &end)
 	}
 	if end.answer == nil {
-		if end.err = ctx.Err(); lastFailed != nil {
+		if end.err = ctx.Err(); !errors.Is(context.Cause(ctx), end.err) {
+			end.err = fmt.Errorf("%w: %w", context.Cause(ctx), end.err)
+		}
+		if lastFailed != nil {
 			end.err = fmt.Errorf("%w; last from %s: %w", end.err, lastFailed.Executor, lastFailed.failure())
 		}
 	}

@@ -14,7 +14,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -52,19 +51,18 @@ type server struct {
 // Serve listens on the executor's endpoint until ctx ends. It then ends waits and streams, finishes
 // the other requests in flight, and returns.
 func Serve(ctx context.Context, deps Deps) error {
-	executors := deps.Node.Cluster.Executors
-	i := slices.IndexFunc(executors, func(e config.Executor) bool { return e.Name == deps.Node.Name })
-	if i < 0 {
+	self := deps.Node.Cluster.Executor(deps.Node.Name)
+	if self == nil {
 		return fmt.Errorf("the configuration has no executor named %q", deps.Node.Name)
 	}
-	listener, err := listen(ctx, executors[i])
+	listener, err := listen(ctx, self)
 	if err != nil {
 		return fmt.Errorf("API: %w", err)
 	}
 	return serve(ctx, deps, listener, newLimits())
 }
 
-func listen(ctx context.Context, self config.Executor) (net.Listener, error) {
+func listen(ctx context.Context, self *config.Executor) (net.Listener, error) {
 	if self.TLSCert == "" {
 		return new(net.ListenConfig).Listen(ctx, "tcp", self.Listen)
 	}

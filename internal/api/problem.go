@@ -10,36 +10,8 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 )
 
-var statusOf = map[string]int{
-	client.CodeInvalidJSON:      http.StatusBadRequest,
-	client.CodeUnknownField:     http.StatusBadRequest,
-	client.CodeRepeatedField:    http.StatusBadRequest,
-	client.CodeMissingField:     http.StatusBadRequest,
-	client.CodeInvalidField:     http.StatusBadRequest,
-	client.CodeUnauthorized:     http.StatusUnauthorized,
-	client.CodeForbidden:        http.StatusForbidden,
-	client.CodeNotFound:         http.StatusNotFound,
-	client.CodeMethodNotAllowed: http.StatusMethodNotAllowed,
-	client.CodeRequestTimeout:   http.StatusRequestTimeout,
-	client.CodeConflict:         http.StatusConflict,
-	client.CodeCancelled:        http.StatusConflict,
-	client.CodeStaleRevision:    http.StatusConflict,
-	client.CodeTooLate:          http.StatusConflict,
-	client.CodeAlreadyConfirmed: http.StatusConflict,
-	client.CodeCursorGone:       http.StatusGone,
-	client.CodeTooLarge:         http.StatusRequestEntityTooLarge,
-	client.CodeUnknownChain:     http.StatusUnprocessableEntity,
-	client.CodePolicy:           http.StatusUnprocessableEntity,
-	client.CodeExpired:          http.StatusUnprocessableEntity,
-	client.CodeOverloaded:       http.StatusTooManyRequests,
-	client.CodeUnavailable:      http.StatusServiceUnavailable,
-	client.CodeDiskFull:         http.StatusServiceUnavailable,
-	client.CodeOutcomeUnknown:   http.StatusGatewayTimeout,
-}
-
 func problem(code, format string, args ...any) *client.Problem {
-	status := statusOf[code]
-	return &client.Problem{Type: "about:blank", Title: http.StatusText(status), Status: status, Code: code, Detail: fmt.Sprintf(format, args...)}
+	return client.NewProblem(code, fmt.Sprintf(format, args...))
 }
 
 func fieldProblem(code, field, format string, args ...any) *client.Problem {

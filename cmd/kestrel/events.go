@@ -1,0 +1,39 @@
+package main
+
+import (
+	"context"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/api/tables"
+)
+
+func init() {
+	register("events", groupOrders, "Follow every change of an order's state.", &eventsCommand{})
+}
+
+type eventsCommand struct {
+	Cursor string `help:"Start after an event's cursor, or at 'oldest'. The default is now."`
+	apiFlags
+}
+
+func (c *eventsCommand) Run(ctx context.Context) error {
+	return c.withClient(func(api *client.Client) error {
+		// The stream retries in silence, which would hide a wrong address.
+		trying, cancel := c.trying(ctx)
+		defer cancel()
+		if _, err := api.Status(trying); err != nil {
+			return err
+		}
+		ctx, stop := c.waiting(ctx)
+		defer stop()
+		for event, err := range api.Events(ctx, c.Cursor) {
+			if err == nil {
+				err = printAnswer(&c.apiFlags, tables.Event, event)
+			}
+			if err != nil && ctx.Err() == nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

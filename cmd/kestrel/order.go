@@ -1,0 +1,100 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"os"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/api/tables"
+)
+
+func init() {
+	register("order", groupOrders, "Show an order and its attempts.", &orderCommand{})
+	register("orders", groupOrders, "List open orders.", &ordersCommand{})
+}
+
+type orderCommand struct {
+	Key  string       `arg:"" optional:"" help:"The order's key."`
+	Tx   *common.Hash `placeholder:"HASH" help:"Find the order by a transaction's hash instead."`
+	Wait client.State `enum:",waiting,queued,sent,included,confirmed,failed" default:"" placeholder:"STATE" help:"Wait until the order reaches this state or ends."`
+	apiFlags
+}
+
+func (c *orderCommand) Run(ctx context.Context) error {
+	if (c.Key == "") == (c.Tx == nil) {
+		return errors.New("give either a key or --tx")
+	}
+	return c.withClient(func(api *client.Client) error {
+		order, err := c.find(ctx, api)
+		if err != nil {
+			return err
+		}
+		if c.Wait != "" {
+			ctx, cancel := c.waiting(ctx)
+			defer cancel()
+			var later *client.Order
+			later, err = awaitOrder(ctx, api, order.Key, c.Wait)
+			order = cmp.Or(later, order)
+		}
+		return cmp.Or(printAnswer(&c.apiFlags, tables.Order, order), err)
+	})
+}
+
+func (c *orderCommand) find(ctx context.Context, api *client.Client) (*client.Order, error) {
+	ctx, cancel := c.trying(ctx)
+	defer cancel()
+	if c.Tx != nil {
+		return api.Transaction(ctx, *c.Tx)
+	}
+	return api.Order(ctx, c.Key)
+}
+
+// awaitOrder counts an order that fails as an error, unless that is what was waited for.
+func awaitOrder(ctx context.Context, api *client.Client, key string, state client.State) (*client.Order, error) {
+	order, err := api.Wait(ctx, key, state)
+	switch {
+	case err != nil:
+		err = fmt.Errorf("%s is not yet %s: %w", key, state, err)
+	case order.Failure != nil && state != client.Failed:
+		err = fmt.Errorf("%s failed: %s", key, order.Failure.Reason)
+	}
+	return order, err
+}
+
+type ordersCommand struct {
+	Prefix string `help:"Only keys that start with this."`
+	Limit  int    `default:"100" help:"The most orders to show; 0 shows all."`
+	apiFlags
+}
+
+func (c *ordersCommand) Run(ctx context.Context) error {
+	return c.withClient(func(api *client.Client) error {
+		ctx, cancel := c.trying(ctx)
+		defer cancel()
+		orders, err := collectOrders(api.Orders(ctx, c.Prefix), c.Limit)
+		if err != nil {
+			return err
+		}
+		return printAnswers(&c.apiFlags, tables.Orders, orders)
+	})
+}
+
+func collectOrders(all iter.Seq2[*client.Order, error], limit int) (orders []*client.Order, err error) {
+	for order, err := range all {
+		if err != nil {
+			return nil, err
+		}
+		if limit > 0 && len(orders) == limit {
+			fmt.Fprintf(os.Stderr, "kestrel: showing the first %d; --limit 0 shows all\n", limit)
+			break
+		}
+		orders = append(orders, order)
+	}
+	return orders, nil
+}

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/api/tables"
+	"github.com/kestrel-perps/kestrel/internal/config"
+)
+
+func init() {
+	register("set", groupOrders, "Set a lane's or a chain's mode and fee ceilings.", &setCommand{})
+}
+
+type setCommand struct {
+	Lane  setLaneCommand  `cmd:"" help:"Change one lane."`
+	Chain setChainCommand `cmd:"" help:"Change a chain, which binds all its lanes."`
+}
+
+type settingsFlags struct {
+	Mode           client.Mode    `enum:",active,draining,paused" default:"" placeholder:"MODE" help:"active; draining, which opens no new slots; or paused, which signs only no-ops. The first two also clear a halt."`
+	FeeCeiling     *config.Amount `placeholder:"PRICE" help:"The most per gas for a call, such as 200gwei. 0 goes back to the configured ceiling."`
+	NoopFeeCeiling *config.Amount `placeholder:"PRICE" help:"The same for a no-op."`
+}
+
+// Validate is called by kong.
+func (f *settingsFlags) Validate() error {
+	if *f == (settingsFlags{}) {
+		return errors.New("give --mode, --fee-ceiling or --noop-fee-ceiling")
+	}
+	return nil
+}
+
+func (f *settingsFlags) settings() client.Settings {
+	wei := func(price *config.Amount) client.Amount {
+		if price == nil {
+			return ""
+		}
+		return client.Amount(price.Wei.Dec())
+	}
+	return client.Settings{Mode: f.Mode, FeeCeiling: wei(f.FeeCeiling), NoopFeeCeiling: wei(f.NoopFeeCeiling)}
+}
+
+type setLaneCommand struct {
+	laneArguments
+	settingsFlags
+	apiFlags
+}
+
+func (c *setLaneCommand) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, tables.Lane, func(ctx context.Context, api *client.Client) (*client.Lane, error) {
+		return api.SetLane(ctx, c.ChainID, common.Address(c.Signer), c.settings())
+	})
+}
+
+type setChainCommand struct {
+	ChainID uint64 `arg:"" help:"The chain."`
+	settingsFlags
+	apiFlags
+}
+
+func (c *setChainCommand) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, tables.Chain, func(ctx context.Context, api *client.Client) (*client.Chain, error) {
+		return api.SetChain(ctx, c.ChainID, c.settings())
+	})
+}

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/api/orderfile"
+	"github.com/kestrel-perps/kestrel/internal/api/tables"
+)
+
+func init() {
+	register("submit", groupOrders, "Submit orders from a JSON file, or one from flags.", &submitCommand{})
+}
+
+type submitCommand struct {
+	File  string       `arg:"" optional:"" help:"One order, an array of them or one a line, as JSON. '-' is standard input."`
+	Order orderFlags   `embed:""`
+	Wait  client.State `enum:",waiting,queued,sent,included,confirmed,failed" default:"" placeholder:"STATE" help:"Wait until each order reaches this state or ends."`
+	apiFlags
+}
+
+// orderFlags stay text, so that the API judges them exactly as it judges a file.
+type orderFlags struct {
+	Key       *string `json:"key,omitzero" help:"Names this one occasion for ever. Use the same key to retry."`
+	ChainID   *string `json:"chain_id,omitzero" aliases:"chain" placeholder:"ID" help:"The chain."`
+	To        *string `json:"to,omitzero" placeholder:"ADDRESS" help:"The address to call."`
+	Data      *string `json:"data,omitzero" placeholder:"0x…" help:"The calldata."`
+	Value     *string `json:"value,omitzero" placeholder:"WEI" help:"The wei to send."`
+	GasLimit  *string `json:"gas_limit,omitzero" placeholder:"GAS" help:"Estimated when absent."`
+	MaxFee    *string `json:"max_fee,omitzero" placeholder:"WEI" help:"The most wei to spend on gas."`
+	ExpiresAt *string `json:"expires_at,omitzero" placeholder:"TIME" help:"An RFC 3339 time after which nothing is signed."`
+}
+
+func (c *submitCommand) orders() ([]client.Encoded, error) {
+	var text []byte
+	var err error
+	switch flagged := c.Order != (orderFlags{}); {
+	case flagged && c.File != "":
+		return nil, errors.New("give a file or an order's flags, not both")
+	case flagged:
+		text, err = json.Marshal(c.Order)
+	case c.File == "":
+		return nil, errors.New("give a file of orders, '-' for standard input, or --key, --chain-id and --to")
+	case c.File == "-":
+		text, err = orderfile.Read(os.Stdin)
+	default:
+		var file *os.File
+		if file, err = os.Open(c.File); err == nil {
+			text, err = orderfile.Read(file)
+			err = errors.Join(err, file.Close())
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return orderfile.Split(text)
+}
+
+func (c *submitCommand) Run(ctx context.Context) error {
+	return c.withClient(func(api *client.Client) error {
+		orders, err := c.orders()
+		if err != nil {
+			return err
+		}
+		var results []client.Result
+		sending, giveUp := context.WithCancelCause(ctx)
+		defer giveUp(nil)
+		for batch := range slices.Chunk(orders, client.MaxBatch) {
+			trying, cancel := c.trying(sending)
+			part, _ := api.SubmitEncodedBatch(trying, batch) // Each result has its own error.
+			if results = append(results, part...); trying.Err() != nil {
+				giveUp(errors.New("not sent, because earlier orders got no answer"))
+			}
+			cancel()
+		}
+		if c.Wait != "" {
+			err = c.await(ctx, api, results)
+		}
+		return cmp.Or(printResults(&c.apiFlags, tables.Submitted, results), err)
+	})
+}
+
+func (c *submitCommand) await(ctx context.Context, api *client.Client, results []client.Result) (first error) {
+	ctx, cancel := c.waiting(ctx)
+	defer cancel()
+	for i := range results {
+		if result := &results[i]; result.Err == nil {
+			order, err := awaitOrder(ctx, api, result.Key, c.Wait)
+			result.Order, first = cmp.Or(order, result.Order), cmp.Or(first, err)
+		}
+	}
+	return first
+}
+
+// printResults returns an error if any result has one.
+func printResults(f *apiFlags, table func(io.Writer, []client.Result) error, results []client.Result) error {
+	var refused, unknown int
+	for i := range results {
+		switch result := &results[i]; {
+		case errors.Is(result.Err, client.ErrUnknown):
+			// A program that reads only the status must not take the last try's refusal for the truth.
+			result.Problem = client.NewProblem(client.CodeOutcomeUnknown, result.Err.Error())
+			result.Status, unknown = result.Problem.Status, unknown+1
+		case result.Err != nil && result.Problem == nil:
+			result.Problem = client.NewProblem(client.CodeUnavailable, result.Err.Error())
+			result.Status, refused = result.Problem.Status, refused+1
+		case result.Err != nil:
+			refused++
+		}
+	}
+	switch err := printAnswers(f, table, results); {
+	case err != nil:
+		return err
+	case unknown > 0:
+		return fmt.Errorf("%d of %d unknown, %d refused; run the same command again, with the same keys", unknown, len(results), refused)
+	case refused > 0:
+		return fmt.Errorf("%d of %d refused", refused, len(results))
+	}
+	return nil
+}

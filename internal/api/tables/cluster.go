@@ -1,0 +1,150 @@
+package tables
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/big"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+// Lanes prints a line for each lane, and then explains each cause of ill health once.
+func Lanes(w io.Writer, list client.LaneList) error {
+	return write(w, func(t table) {
+		t.header("CHAIN SIGNER HOLDER EPOCH MODE HEALTH NEXT UNMINED BALANCE CEILINGS BLOCKING")
+		var causes explanations
+		for _, l := range list.Lanes {
+			var blocking string
+			if b := l.Blocking; b != nil {
+				blocking = fmt.Sprintf("nonce %d for %s (%s)", b.Nonce, time.Duration(b.ForMS)*time.Millisecond, b.Key)
+			}
+			balance := new(big.Rat).SetFrac(l.Balance.Big(), big.NewInt(params.Ether)).FloatString(4)
+			t.row(l.ChainID, l.Signer, l.Holder, l.Epoch, l.Mode, l.Health, l.NextNonce,
+				l.NextNonce-min(l.MinedNonce, l.NextNonce), balance, ceilings(l.Settings), blocking)
+			causes.add(fmt.Sprintf("%d/%s", l.ChainID, l.Signer), l.Diagnosis, l.Changed)
+		}
+		causes.print(t)
+	})
+}
+
+// Lane prints one lane.
+func Lane(w io.Writer, lane *client.Lane) error {
+	return Lanes(w, client.LaneList{Lanes: []client.Lane{*lane}})
+}
+
+func ceilings(s client.Settings) string {
+	if s.FeeCeiling == "" && s.NoopFeeCeiling == "" {
+		return ""
+	}
+	return fmt.Sprintf("call %s, no-op %s", cmp.Or(s.FeeCeiling, "-"), cmp.Or(s.NoopFeeCeiling, "-"))
+}
+
+type explanation struct {
+	client.Diagnosis
+	details []string
+}
+
+type explanations []*explanation
+
+func (e *explanations) add(subject string, d client.Diagnosis, changed *client.Change) {
+	if d.Health == client.Healthy {
+		return
+	}
+	var cause *explanation
+	for _, known := range *e {
+		if known.Health == d.Health {
+			cause = known
+		}
+	}
+	if cause == nil {
+		cause = &explanation{Diagnosis: d}
+		*e = append(*e, cause)
+	}
+	if d.Detail == "" && changed != nil {
+		d.Detail = "settings changed " + text(changed)
+	}
+	if d.Detail != "" {
+		cause.details = append(cause.details, subject+": "+d.Detail)
+	}
+}
+
+func (e explanations) print(t table) {
+	for _, cause := range e {
+		t.row()
+		t.row(cause.Health, cause.Why)
+		t.field("  to do", cause.Advice)
+		for _, detail := range cause.details {
+			t.row("  detail", detail)
+		}
+	}
+}
+
+// Chain prints one chain.
+func Chain(w io.Writer, chain *client.Chain) error {
+	return write(w, func(t table) { t.chains([]client.Chain{*chain}) })
+}
+
+func (t table) chains(chains []client.Chain) {
+	t.header("CHAIN MODE HEALTH HEAD FINAL QUEUED CEILINGS FOLLOWERS")
+	var causes explanations
+	for _, c := range chains {
+		t.row(c.ChainID, c.Mode, c.Health, c.HeadBlock, c.FinalBlock, c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
+		causes.add(fmt.Sprint(c.ChainID), c.Diagnosis, c.Changed)
+	}
+	causes.print(t)
+}
+
+// Status prints the state of a cluster.
+func Status(w io.Writer, s *client.Status) error {
+	return write(w, func(t table) {
+		t.header("SHARD LEADER TERM APPLIED STORES")
+		var answered bool
+		for _, shard := range s.Shards {
+			if shard.Leader == "" {
+				t.row(shard.Shard, "none", "", "", shard.Problem)
+				continue
+			}
+			stores := make([]client.Node, len(shard.Stores))
+			for i, store := range shard.Stores {
+				stores[i] = store.Node
+			}
+			t.row(shard.Shard, shard.Leader, shard.Term, shard.Applied, census(stores))
+			answered = true
+		}
+		if !answered {
+			return
+		}
+		t.row()
+		t.row("executors", census(s.Executors))
+		t.row("signers", census(s.Signers))
+		n := s.Counts
+		t.row("orders", fmt.Sprintf("%d waiting, %d queued, %d sent, %d included, %d confirmed, %d failed",
+			n.Waiting, n.Queued, n.Sent, n.Included, n.Confirmed, n.Failed))
+		if len(s.History) > 0 {
+			last := s.History[len(s.History)-1]
+			t.row("last second", fmt.Sprintf("%d accepted, %d sent, %d confirmed, %d failed; wait p50 %.1f ms, p99 %.1f ms",
+				last.Accepted, last.Sent, last.Confirmed, last.Failed, last.WaitP50MS, last.WaitP99MS))
+		}
+		t.row()
+		t.chains(s.Chains)
+	})
+}
+
+func census(nodes []client.Node) string {
+	var down []string
+	for _, node := range nodes {
+		if !node.Healthy {
+			down = append(down, node.Name)
+		}
+	}
+	summary := fmt.Sprintf("%d of %d up", len(nodes)-len(down), len(nodes))
+	if len(down) > 0 {
+		summary += "; down: " + strings.Join(down, ", ")
+	}
+	return summary
+}

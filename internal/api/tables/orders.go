@@ -1,0 +1,166 @@
+package tables
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+// Order prints all that is known of one order.
+func Order(w io.Writer, o *client.Order) error {
+	return write(w, func(t table) {
+		t.field("key", o.Key)
+		t.field("state", o.State)
+		t.field("outcome", o.Outcome)
+		t.field("failure", o.Failure)
+		t.field("stopping", o.Stopping)
+		t.field("revert reason", o.RevertReason)
+		if check := o.LastCheck; check != nil {
+			t.field("last check", fmt.Sprintf("block %d: %s", check.BlockNumber, text(&check.Failure)))
+		}
+		if o.ChainID != 0 {
+			t.request(&o.Request)
+		}
+		t.field("accepted", o.AcceptedAt)
+		t.field("expires", o.Deadline)
+		t.field("ended", o.EndedAt)
+		if o.Nonce == nil {
+			return
+		}
+		t.field("signer", o.Signer)
+		t.field("nonce", *o.Nonce)
+		t.field("transaction", o.TxHash)
+		if o.Outcome != "" {
+			t.field("block", o.BlockNumber)
+			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", o.FeePaid, o.GasUsed))
+		}
+		t.row()
+		t.header("ATTEMPT SIGNED EPOCH CHECKED GAS FEE_CAP TIP TRANSACTION")
+		for _, a := range o.Attempts {
+			t.row(a.Kind, a.At, a.Epoch, a.CheckedBlock, a.GasLimit, a.MaxFeePerGas, a.MaxPriorityFeePerGas, a.TxHash)
+		}
+	})
+}
+
+func (t table) request(r *client.Request) {
+	t.field("chain", r.ChainID)
+	t.field("to", r.To)
+	t.field("data", abridge(r.Data))
+	t.field("value", r.Value+" wei")
+	t.field("max fee", r.MaxFee)
+	t.field("oco", r.OCO)
+	if r.Exclusive {
+		t.field("exclusive", "yes")
+	}
+	if r.Revision != 0 {
+		t.field("revision", r.Revision)
+	}
+	if r.Trigger != nil {
+		t.field("trigger", condition(r.Trigger))
+	}
+	for i := range r.Preconditions {
+		t.field("precondition", condition(&r.Preconditions[i]))
+	}
+	t.field("not before", r.NotBefore)
+}
+
+func condition(c *client.Condition) string {
+	return fmt.Sprintf("word %d of %s(%s) %s %s", c.Word, c.To, abridge(c.Data), c.Op, c.Value)
+}
+
+func abridge(data []byte) string {
+	const most = 36
+	if len(data) > most {
+		return fmt.Sprintf("0x%x… (%d bytes)", data[:most], len(data))
+	}
+	return fmt.Sprintf("0x%x", data)
+}
+
+// note is the one thing most worth saying about an order besides its state.
+func note(o *client.Order) string {
+	switch {
+	case o.Failure != nil:
+		return text(o.Failure)
+	case o.Stopping != nil:
+		return "stopping, " + text(o.Stopping)
+	case o.LastCheck != nil && o.State == client.Waiting:
+		return "last check, " + text(&o.LastCheck.Failure)
+	}
+	return o.Outcome
+}
+
+// Orders prints a line for each order.
+func Orders(w io.Writer, orders []*client.Order) error {
+	return write(w, func(t table) {
+		t.header("KEY CHAIN STATE REVISION ACCEPTED NOTE")
+		for _, o := range orders {
+			t.row(o.Key, o.ChainID, o.State, o.Revision, o.AcceptedAt, note(o))
+		}
+	})
+}
+
+// Journal prints a line for each attempt of each slot.
+func Journal(w io.Writer, slots []*client.Order) error {
+	return write(w, func(t table) {
+		t.header("NONCE KEY STATE ATTEMPT EPOCH FEE_CAP TRANSACTION MINED_IN")
+		for _, o := range slots {
+			for _, a := range o.Attempts {
+				var block any = ""
+				if o.Outcome != "" && a.TxHash == o.TxHash {
+					block = o.BlockNumber
+				}
+				t.row(*o.Nonce, o.Key, o.State, a.Kind, a.Epoch, a.MaxFeePerGas, a.TxHash, block)
+			}
+		}
+	})
+}
+
+// Submitted prints what became of submissions.
+func Submitted(w io.Writer, results []client.Result) error {
+	return outcomes(w, results, "already saved", "saved", "not saved")
+}
+
+// Cancelled prints what became of cancellations.
+func Cancelled(w io.Writer, results []client.Result) error {
+	return outcomes(w, results, "will never execute", "signed, may still execute", "not cancelled")
+}
+
+func outcomes(w io.Writer, results []client.Result, ok, accepted, refused string) error {
+	return write(w, func(t table) {
+		t.header("KEY RESULT STATE NOTE")
+		for _, r := range results {
+			verdict, order := ok, cmp.Or(r.Order, &client.Order{})
+			switch {
+			case errors.Is(r.Err, client.ErrUnknown):
+				t.row(r.Key, "unknown", "", r.Err)
+				continue
+			case r.Err != nil:
+				t.row(r.Key, refused, order.State, r.Err)
+				continue
+			case r.Status == http.StatusAccepted:
+				verdict = accepted
+			}
+			t.row(r.Key, verdict, order.State, note(order))
+		}
+	})
+}
+
+// CancelSummary prints what became of a cancellation by prefix.
+func CancelSummary(w io.Writer, s *client.CancelSummary) error {
+	return write(w, func(t table) {
+		t.row("will never execute", s.Cancelled)
+		t.row("signed, may still execute", s.MayExecute)
+		t.row("already confirmed", s.Confirmed)
+	})
+}
+
+// Event prints one event as a line.
+func Event(w io.Writer, e *client.Event) error {
+	return write(w, func(t table) {
+		t.row(e.At, fmt.Sprintf("%-9s", e.State), e.Key, cmp.Or(e.Reason, e.Outcome))
+	})
+}
