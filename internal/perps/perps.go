@@ -13,7 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-//go:generate node compile.js
+//go:generate node compile.cjs
 
 //go:embed perps.hex
 var codeHex string

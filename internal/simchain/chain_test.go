@@ -12,6 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/pelletier/go-toml/v2"
@@ -62,6 +63,23 @@ func TestContractReverts(t *testing.T) {
 		same(t, "status", r.receipt(tx).Status, types.ReceiptStatusFailed)
 		same(t, "used all its gas", r.receipt(tx).GasUsed == tx.Gas(), burn)
 	}
+}
+
+func TestBlockHashOpcode(t *testing.T) {
+	r := newRig(t, gethLike)
+	r.mine(2)
+	// Deploys, as its code, the hash of the block two before.
+	initCode := common.FromHex("60024303405f5260205ff3")
+	hashOf := func(number int64) string {
+		return must(r.eth.HeaderByNumber(t.Context(), big.NewInt(number))).Hash().Hex()
+	}
+	same(t, "in a call", hexutil.Encode(must(r.eth.CallContract(t.Context(), ethereum.CallMsg{Data: initCode}, nil))), hashOf(0))
+	// Stores it instead.
+	tx := r.send(alice, 0, to(nil), data(common.FromHex("60024303405f55")))
+	r.mine(1)
+	r.reorg(simchain.Reorg{Depth: 3})
+	stored := must(r.eth.StorageAt(t.Context(), r.receipt(tx).ContractAddress, common.Hash{}, nil))
+	same(t, "in a new branch", hexutil.Encode(stored), hashOf(1))
 }
 
 func TestTagsAndPruning(t *testing.T) {
@@ -127,6 +145,12 @@ func TestRestartKeepsTheSurvivingBranch(t *testing.T) {
 	}))
 	same(t, "canonical transactions", fmt.Sprint(mined), fmt.Sprint([]common.Hash{kept.Hash()}))
 	same(t, "orphans", len(orphans) == 1 && orphans[0].Hash == orphan, true)
+	var written []uint64
+	r.ok(history.ReadBlocks(r.dir, func(b *history.Block) error {
+		written = append(written, b.Number)
+		return nil
+	}))
+	same(t, "blocks as written", fmt.Sprint(written), "[0 1 2 2 3]")
 }
 
 const childDirVariable = "SIMCHAIN_TEST_CHILD_DIR"

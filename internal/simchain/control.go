@@ -127,7 +127,8 @@ func (c *Control) SetBalance(ctx context.Context, address common.Address, wei *b
 
 // Delegate acts as a third party's EIP-7702 authorization, at once and in a block of its own: it uses up a nonce of
 // address with no transaction from it, and returns that nonce. While delegated, an address may have one transaction
-// in the pool. A zero target uses up a nonce and leaves the address undelegated.
+// in the pool, and others are acknowledged and dropped.
+// A zero target uses up a nonce and leaves the address undelegated.
 func (c *Control) Delegate(ctx context.Context, address, target common.Address) (uint64, error) {
 	return ask[uint64](ctx, c, "sim_delegate", address, target)
 }

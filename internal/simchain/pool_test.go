@@ -82,6 +82,20 @@ func TestSequencer(t *testing.T) {
 	same(t, "a first order fits OrderGas", r.position(alice), 1)
 }
 
+func TestSequencerDropsWhatItsNewTermsRuleOut(t *testing.T) {
+	r := newRig(t, sequencer)
+	noop := r.send(alice, 0, data(nil), to(&alice.address), gas(params.TxGas+r.cfg.ExtraGas))
+	r.send(alice, 1)
+	r.faults(simchain.Faults{ExtraGas: 1})
+	r.refused(r.try(noop), "intrinsic gas too low")
+	cheap := r.send(alice, 0)
+	r.faults(simchain.Faults{FeeSpike: simchain.FeeSpike{TipFloorFactor: 2}})
+	r.refused(r.try(cheap), "gas price below minimum")
+	r.send(alice, 0, fees(2*tip, feeCap))
+	r.mine(1)
+	same(t, "mined", r.nonce(alice), 1)
+}
+
 func TestSequencerAnswersWhenTheGapCloses(t *testing.T) {
 	r := newRig(t, sequencer, func(c *simchain.Config) { c.Pool.GapWait = simchain.Duration(patience) })
 	must(r.ctl.Hold(t.Context(), simchain.Hold{Sender: alice.address}))
@@ -186,7 +200,7 @@ func TestStrangersAtTheSignersKey(t *testing.T) {
 	same(t, "nonce used up", must(r.ctl.Delegate(t.Context(), alice.address, perps.Address)), 2)
 	same(t, "transactions in that block", r.head().TxHash, types.EmptyTxsHash)
 	pooled := r.send(alice, 3)
-	r.refused(r.try(r.tx(alice, 4)), "in-flight transaction limit reached")
+	r.wantWitness(r.send(alice, 4), "dropped", false)
 
 	had := must(r.ctl.SetBalance(t.Context(), alice.address, big.NewInt(0)))
 	r.refused(r.try(pooled), "insufficient funds")

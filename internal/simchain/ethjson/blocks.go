@@ -3,6 +3,7 @@ package ethjson
 import (
 	"encoding/hex"
 	"encoding/json"
+	"maps"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -80,6 +81,7 @@ func AppendTx(out []byte, tx *history.Tx, block *history.Block, index int) ([]by
 	if err := json.Unmarshal(encoded, &fields); err != nil {
 		return out, err
 	}
+	maps.DeleteFunc(fields, func(name string, value any) bool { return value == nil && name != "to" })
 	fields["from"], fields["gasPrice"] = tx.From, hexutil.Uint64(tx.FeeCap)
 	fields["blockHash"], fields["blockNumber"], fields["transactionIndex"] = nil, nil, nil
 	if block != nil {

@@ -42,6 +42,25 @@ func ReadChain(dir string, visit func(*Block) error) (orphans []Header, err erro
 	return orphans, nil
 }
 
+// ReadBlocks visits every block in the order written, orphans too: each was the head in its turn, or part of a reorg's
+// new branch. The block and everything in it are valid only during the visit.
+func ReadBlocks(dir string, visit func(*Block) error) error {
+	file, err := os.Open(filepath.Join(dir, blocksFile))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+
+	var block Block
+	_, err = scan(file, func(_ int64, payload []byte) error {
+		if _, err := block.UnmarshalMsg(payload); err != nil {
+			return err
+		}
+		return visit(&block)
+	})
+	return err
+}
+
 // Entry locates a block in the log. Its header lacks the Ethereum field.
 type Entry struct {
 	Header

@@ -12,10 +12,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/simchain/history"
 )
 
-var (
-	errSequencerBusy   = errors.New("sequencer temporarily not available")
-	errGappedDelegated = errors.New("gapped-nonce tx from delegated accounts")
-)
+var errSequencerBusy = errors.New("sequencer temporarily not available")
 
 // Fate is what a fault does to a transaction that the pool would have kept.
 type Fate int
@@ -51,6 +48,10 @@ func (p *Pool) Add(tx *Tx, endpoint uint64, fate Fate, now int64) Result {
 	if err := p.check(s, tx); err != nil {
 		p.rememberRival(tx)
 		return Result{Verdict: history.Refused, Err: err}
+	}
+	// geth gives a delegated sender one transaction in flight, and by default acknowledges the rest all the same.
+	if s.delegated && !p.rules.Sequencer && tx.Nonce != s.nonce && tx.Nonce >= s.nextNonce() {
+		fate = max(fate, Drop)
 	}
 	if fate = max(fate, p.aimedFate(tx)); fate != Keep {
 		if fate == DropKnown {
@@ -123,12 +124,7 @@ func (p *Pool) check(s *sender, tx *Tx) error {
 	if err := s.checkFunds(tx, pending); err != nil {
 		return err
 	}
-	switch limited := s.delegated && !p.rules.Sequencer && pending == nil; {
-	case limited && len(s.pending) > 0:
-		return txpool.ErrInflightTxLimitReached
-	case limited && tx.Nonce != s.nonce:
-		return errGappedDelegated
-	case old != nil && !p.rules.Sequencer && !tx.outbids(old, replacementPercent):
+	if old != nil && !p.rules.Sequencer && !tx.outbids(old, replacementPercent) {
 		return txpool.ErrReplaceUnderpriced
 	}
 	return nil

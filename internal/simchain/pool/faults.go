@@ -122,7 +122,7 @@ func (p *Pool) Attempts(tx *Tx, terms Terms) []*Tx {
 	rivals, _ := p.rivals.Peek(slot{tx.From, tx.Nonce})
 	attempts := slices.DeleteFunc(slices.Clone(rivals), func(rival *Tx) bool {
 		balance := p.state.Balance(tx.From)
-		return !rival.Pays(terms) || rival.Gas > terms.GasLimit || rival.cost.Gt(&balance)
+		return !rival.Pays(terms) || !rival.fits(terms) || rival.cost.Gt(&balance)
 	})
 	if !slices.ContainsFunc(attempts, tx.same) {
 		attempts = append(attempts, tx)

@@ -182,7 +182,7 @@ func (p *Pool) rebuild(s *sender, now int64) {
 	p.load(s)
 	s.pending, s.cost, s.includable, s.reported = nil, uint256.Int{}, 0, 0
 	s.gapped = p.filter(all, func(tx *Tx) bool {
-		return tx.Nonce >= s.nonce && !tx.cost.Gt(&s.balance) && tx.Gas <= p.terms.GasLimit &&
+		return tx.Nonce >= s.nonce && !tx.cost.Gt(&s.balance) && tx.fits(p.terms) &&
 			(!p.rules.Sequencer || tx.Pays(p.terms))
 	})
 	p.advance(s, now)

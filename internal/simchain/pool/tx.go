@@ -15,6 +15,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/simchain/evm"
 	"github.com/kestrel-perps/kestrel/internal/simchain/history"
 )
 
@@ -64,6 +65,26 @@ func (t *Tx) Message(baseFee uint64) *core.Message {
 	return msg
 }
 
+// fits reports whether the gas limit is neither too high nor too low for a block.
+func (t *Tx) fits(terms Terms) bool {
+	return t.Gas <= terms.GasLimit && (terms.ExtraGas == 0 || t.Gas >= t.leastGas()+terms.ExtraGas)
+}
+
+// gasRules price intrinsic gas, which is the same on every simulated chain.
+var gasRules = evm.ChainConfig(1).Rules(common.Big0, true, 0)
+
+// leastGas is the lowest valid gas limit, before any extra gas.
+func (t *Tx) leastGas() uint64 {
+	to := &t.To
+	if t.Creates {
+		to = nil
+	}
+	// Both fail only on an overflow, which the limit on size rules out.
+	intrinsic, _ := core.IntrinsicGas(t.Data(), t.accessList, t.auths, t.From, to, nil, gasRules)
+	floor, _ := core.FloorDataGas(gasRules, t.From, to, nil, t.Data(), t.accessList)
+	return max(intrinsic, floor)
+}
+
 // outbids reports whether t pays the given share more than old, in both tip and cap.
 func (t *Tx) outbids(old *Tx, percent uint64) bool {
 	raised := func(price, was uint64) bool {
@@ -75,14 +96,13 @@ func (t *Tx) outbids(old *Tx, percent uint64) bool {
 // Decoder makes the checks that need no state. It is safe for concurrent use.
 type Decoder struct {
 	signer  types.Signer
-	rules   params.Rules
 	options txpool.ValidationOptions
 }
 
 // NewDecoder returns a decoder that refuses tips under minTip.
 func NewDecoder(config *params.ChainConfig, minTip uint64) *Decoder {
 	return &Decoder{
-		signer: types.LatestSigner(config), rules: config.Rules(common.Big0, true, 0),
+		signer:  types.LatestSigner(config),
 		options: txpool.ValidationOptions{Config: config, Accept: acceptedTypes, MaxSize: maxTxSize, MinTip: new(big.Int).SetUint64(minTip)},
 	}
 }
@@ -111,10 +131,7 @@ func (d *Decoder) validate(signed *types.Transaction, tx *Tx, terms Terms) error
 	if err := txpool.ValidateTransaction(signed, &head, d.signer, &d.options); err != nil || terms.ExtraGas == 0 {
 		return err
 	}
-	// ValidateTransaction has ruled out their errors.
-	intrinsic, _ := core.IntrinsicGas(signed.Data(), tx.accessList, tx.auths, tx.From, signed.To(), nil, d.rules)
-	floor, _ := core.FloorDataGas(d.rules, tx.From, signed.To(), nil, signed.Data(), tx.accessList)
-	if needed := max(intrinsic, floor) + terms.ExtraGas; tx.Gas < needed {
+	if needed := tx.leastGas() + terms.ExtraGas; tx.Gas < needed {
 		return fmt.Errorf("%w: gas %d, minimum needed %d", core.ErrIntrinsicGas, tx.Gas, needed)
 	}
 	return nil
