@@ -39,6 +39,9 @@ type peer struct {
 	heardAt int
 	// probe lets one empty append through. Raft finds lost messages that way.
 	probe bool
+
+	batched bool
+	batch   *pb.Message
 }
 
 // New starts a replica behind its gate. applied is the machine's Durable index, which may be ahead of the disk.
@@ -249,7 +252,7 @@ func (c *Core) route(m *pb.Message) {
 		// carries the same news.
 		if p := c.peer(m.GetTo()); len(m.GetEntries()) > 0 || p.probe {
 			p.probe = false
-			c.deliver(m)
+			c.sendAppend(m)
 		}
 	default:
 		c.deliver(m)

@@ -87,6 +87,7 @@ func (c *Core) taskStalled() bool {
 }
 
 func (c *Core) tickLeader() {
+	c.tickBatches()
 	if (c.now-c.reign.since)%c.cfg.HeartbeatTicks == 0 {
 		c.raft.Tick()
 		if c.advance(); c.role != raft.StateLeader {
