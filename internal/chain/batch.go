@@ -45,7 +45,7 @@ var scratches = sync.Pool{New: func() any { return new(scratch) }}
 func (s *scratch) parse() (*fastjson.Value, error) {
 	text := s.reply.Bytes()
 	if len(text) > maxValues && bytes.Count(text, []byte(","))+bytes.Count(text, []byte("[")) > maxValues {
-		return nil, errTooLarge
+		return nil, errReplyLimit
 	}
 	v, err := s.parser.ParseBytes(text)
 	if err != nil {
@@ -66,8 +66,10 @@ func (c *Client) exchange(ctx context.Context, e *endpoint, b batch) error {
 		count, err := e.post(ctx, b, from, min(b.size, from+limit))
 		e.metrics.observe(ctx, count, time.Since(began), err)
 		if errors.Is(err, errTooLarge) && count > 1 {
-			limit = count / 2
-			c.learnBatchLimit(e, limit)
+			// A large reply is the fault of its calls, and says nothing of the next batch.
+			if limit = count / 2; errors.Is(err, errBatchLimit) {
+				c.learnBatchLimit(e, limit)
+			}
 			continue
 		}
 		if !responded(err) && !errors.Is(err, errMalformed) {
@@ -164,5 +166,5 @@ func decoding(read func(d *decoder, i int, result *fastjson.Value)) func(int, *f
 // responded reports whether an exchange that ended with err shows an endpoint that works.
 func responded(err error) bool {
 	_, refused := errors.AsType[*refusal](err)
-	return err == nil || refused || errors.Is(err, ErrNotFound)
+	return err == nil || refused || errors.Is(err, ErrNotFound) || errors.Is(err, errTooLarge)
 }

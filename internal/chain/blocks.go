@@ -98,21 +98,6 @@ func (c *Client) outlines(ctx context.Context, e *endpoint, from uint64, count i
 	return outlines[:linked], nil
 }
 
-// BlockByHash returns a block, canonical or not, with all of its receipts from signers.
-func (c *Client) BlockByHash(ctx context.Context, hash common.Hash, signers map[common.Address]bool) (wire.Block, error) {
-	o, err := fetch(ctx, c, job{work: blockWork, units: 1, suits: anyEndpoint},
-		func(r *request) { r.method("eth_getBlockByHash").hex(hash[:]).text(",false") },
-		func(d *decoder, result *fastjson.Value) outline {
-			o := d.outline(result)
-			d.require(o.Hash == hash)
-			return o
-		})
-	if err != nil {
-		return wire.Block{}, fmt.Errorf("block %s: %w", hash, err)
-	}
-	return c.scan(ctx, o, signers)
-}
-
 // Finalized returns the block that has the "finalized" tag.
 func (c *Client) Finalized(ctx context.Context) (order.BlockRef, error) {
 	head := c.current.Load()

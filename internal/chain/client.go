@@ -16,7 +16,7 @@ const (
 	// unknownRoundTrip stands in until an endpoint has answered.
 	unknownRoundTrip = 50 * time.Millisecond
 	// batchLimitLasts is how long a learnt limit holds. One huge batch must not shrink all for ever.
-	batchLimitLasts = 10 * time.Minute
+	batchLimitLasts = time.Minute
 )
 
 // Client is one chain's endpoints. Its methods may be called from any goroutine, and find no
@@ -243,7 +243,7 @@ func (c *Client) batchLimit(e *endpoint) int {
 }
 
 func (c *Client) learnBatchLimit(e *endpoint, limit int) {
-	e.log.Warn("RPC endpoint refused a batch as too large, and gets smaller ones", "calls", limit)
+	e.log.Info("RPC endpoint refused a batch as too large, and gets smaller ones", "calls", limit)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	e.batchLimit, e.batchLimitEnd = limit, time.Now().Add(batchLimitLasts)

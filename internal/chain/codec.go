@@ -35,8 +35,8 @@ func (r *request) quantity(n uint64) *request {
 }
 
 // pin names a block by hash. Without requireCanonical, geth would serve an orphan's state.
-func (r *request) pin(hash common.Hash) *request {
-	return r.text(`,{"blockHash":`).hex(hash[:]).text(`,"requireCanonical":true}`)
+func (r *request) pin(hash common.Hash) {
+	r.text(`,{"blockHash":`).hex(hash[:]).text(`,"requireCanonical":true}`)
 }
 
 // call writes a call with no gas price, so that neither the base fee nor the sender's means can fail it.

@@ -217,8 +217,8 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 				t.Errorf("receipt %d: %+v", i, r)
 			}
 		}
-		eventually(t, "the revert is explained", func() bool { return must(c.BlockByHash(ctx, head.Hash, ours)).Receipts[1].Revert == "too late" })
-		if block := must(c.BlockByHash(ctx, head.Hash, nil)); len(block.Receipts) != 0 {
+		eventually(t, "the revert is explained", func() bool { return must(c.Blocks(ctx, 2, 1, ours))[0].Receipts[1].Revert == "too late" })
+		if block := must(c.Blocks(ctx, 2, 1, nil))[0]; len(block.Receipts) != 0 {
 			t.Errorf("receipts of strangers: %+v", block)
 		}
 		if from, tx, err := c.Transaction(ctx, crypto.Keccak256Hash(raws[0])); err != nil || from != testSigner || !tx.Call.Equal(order.Call{To: echo, Data: []byte{7}}) {

@@ -64,7 +64,7 @@ func (c *Client) Nonces(ctx context.Context, signers []common.Address) ([]Nonces
 func (c *Client) awaitReachable(ctx context.Context, e *endpoint) bool {
 	for {
 		c.mu.Lock()
-		polled, reachable, changed := e.polled, e.reachable, c.changed
+		polled, reachable, changed := e.polled, e.reachable && !e.backingOff(time.Now()), c.changed
 		c.mu.Unlock()
 		if polled || !sleep(ctx, dialTimeout, changed) {
 			return reachable

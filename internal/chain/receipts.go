@@ -3,6 +3,7 @@ package chain
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -55,7 +56,7 @@ func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common
 			l1Fee := d.amount(field)
 			r.Fee.Add(&r.Fee, &l1Fee)
 		}
-		ours = append(ours, r)
+		ours = append(slices.Grow(ours, len(list)-i), r)
 	}
 	return ours
 }

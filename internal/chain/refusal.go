@@ -3,6 +3,7 @@ package chain
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"unicode"
@@ -18,7 +19,9 @@ var ErrNotFound = errors.New("not found")
 var (
 	errNoEndpoint  = errors.New("no current RPC endpoint")
 	errRateLimited = errors.New("rate limited")
-	errTooLarge    = errors.New("request or reply too large")
+	errTooLarge    = errors.New("too large")
+	errBatchLimit  = fmt.Errorf("batch %w", errTooLarge)
+	errReplyLimit  = fmt.Errorf("reply %w", errTooLarge)
 	errMalformed   = errors.New("malformed or incomplete reply")
 	errWrongChain  = errors.New("serves another chain")
 )
@@ -65,8 +68,10 @@ func (r *refusal) limit() error {
 	switch {
 	case r.reverted(): // A contract may give any reason, "rate limit" included.
 		return nil
-	case r.says("batch too large", "batch size", "batch limit", "too many rpc calls", "response too large"):
-		return errTooLarge
+	case r.says("batch too large", "batch size", "batch limit", "too many rpc calls"):
+		return errBatchLimit
+	case r.says("response too large"):
+		return errReplyLimit
 	case r.code == 429 || r.says("rate limit", "too many requests"):
 		return errRateLimited
 	}

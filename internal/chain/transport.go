@@ -129,7 +129,7 @@ func (t *transport) carry(ctx context.Context, body []byte, reply *bytes.Buffer)
 	case http.StatusOK:
 		return err
 	case http.StatusRequestEntityTooLarge:
-		return errTooLarge
+		return errBatchLimit
 	case http.StatusTooManyRequests:
 		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // Zero leaves it to our back-off.
 		return retryAfter(time.Duration(seconds) * time.Second)
@@ -147,7 +147,7 @@ func (s statusError) Error() string {
 func (t *transport) readAll(from io.Reader, reply *bytes.Buffer) error {
 	size, err := reply.ReadFrom(io.LimitReader(from, maxReply+1))
 	if size > maxReply {
-		return errTooLarge
+		return errReplyLimit
 	}
 	return t.hide(err)
 }

@@ -66,7 +66,7 @@ func (c *Client) nextPoll(e *endpoint, nudged bool) time.Time {
 		gap = time.Second
 	case nudged:
 		gap = 0
-	case !e.reachable || e.ill:
+	case !e.reachable:
 		gap = minPenalty / 2
 	case e.unsubscribe == nil || e.missed > 0:
 	case c.profile.EmptyBlocks:
@@ -74,6 +74,9 @@ func (c *Client) nextPoll(e *endpoint, nudged bool) time.Time {
 		gap = min(max(gap, overdue.Sub(e.lastPoll)), maxPollGap)
 	default:
 		gap = time.Second
+	}
+	if e.ill && e.reachable {
+		gap = min(gap, max(minPenalty/2, e.penaltyEnd.Sub(e.lastPoll)))
 	}
 	return e.lastPoll.Add(max(gap, e.backoffEnd.Sub(e.lastPoll)))
 }
@@ -130,6 +133,8 @@ func (c *Client) pollAnswered(e *endpoint, head header, began, now time.Time, wa
 	c.firstAnswer = cmp.Or(c.firstAnswer, now)
 	if wasPrompt {
 		e.pass(now)
+	} else if e.polled {
+		e.strike(now)
 	}
 	if e.pushed.After(began) && head.Number <= e.last.Number {
 		return // The subscription's news is newer.
