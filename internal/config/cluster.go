@@ -1,4 +1,5 @@
-// Package config reads, checks and writes a cluster's configuration and credentials.
+// Package config reads and checks a cluster's configuration and credentials. A mistake names its
+// file and its line or key, and stops the start. No message repeats an RPC URL.
 package config
 
 import (
@@ -65,6 +66,8 @@ type Key struct {
 // Chain is one chain: how to reach it, how it behaves and what may be signed for it.
 type Chain struct {
 	chain.Profile
+	// Preset means that the defaults were chosen for this chain ID, and are not the generic ones.
+	Preset bool
 	// RPC holds the endpoints' URLs, which may contain secrets.
 	RPC    []string
 	Policy policy.Rules

@@ -1,7 +1,10 @@
 package pki
 
 import (
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -9,6 +12,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 )
 
@@ -28,7 +32,7 @@ func NewAuthority(cluster string) (Pair, error) {
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		KeyUsage:              x509.KeyUsageCertSign,
-	}, nil)
+	}, nil, nodeKey())
 }
 
 // Issue makes a node's certificate.
@@ -42,20 +46,43 @@ func Issue(authority Pair, id Identity) (Pair, error) {
 		DNSNames:    []string{id.Name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}, &parent)
+	}, &parent, nodeKey())
 }
 
-// issue signs template with parent, or with its own new key if parent is nil.
-func issue(template *x509.Certificate, parent *tls.Certificate) (Pair, error) {
-	public, private, err := ed25519.GenerateKey(rand.Reader)
+// SelfSigned makes a certificate with which the public API can serve TLS on hosts. It has no part
+// in the trust between nodes. Its key is P-256, since browsers do not accept Ed25519.
+func SelfSigned(hosts []string) (Pair, error) {
+	template := &x509.Certificate{
+		Subject:     pkix.Name{CommonName: "kestrel API"},
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return Pair{}, err
 	}
+	return issue(template, nil, private)
+}
+
+func nodeKey() crypto.Signer {
+	_, private, _ := ed25519.GenerateKey(rand.Reader) // The system's random source never fails.
+	return private
+}
+
+// issue signs template with parent, or with its own key if parent is nil.
+func issue(template *x509.Certificate, parent *tls.Certificate, private crypto.Signer) (Pair, error) {
 	if parent == nil {
 		parent = &tls.Certificate{Leaf: template, PrivateKey: private}
 	}
 	template.NotBefore, template.NotAfter = time.Now().Add(-backdate), time.Now().Add(lifetime)
-	cert, err := x509.CreateCertificate(rand.Reader, template, parent.Leaf, public, parent.PrivateKey)
+	cert, err := x509.CreateCertificate(rand.Reader, template, parent.Leaf, private.Public(), parent.PrivateKey)
 	if err != nil {
 		return Pair{}, err
 	}
@@ -88,4 +115,15 @@ func TLS(authorityCert []byte, node Pair) (*tls.Config, error) {
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 	}, nil
+}
+
+// Verify checks that peers will take a configuration from TLS for id. A node with the wrong
+// certificate would otherwise start, and only ever fail its handshakes.
+func Verify(creds *tls.Config, id Identity) error {
+	cert := creds.Certificates[0].Leaf
+	if found := IdentityOf(cert); found != id {
+		return fmt.Errorf("the certificate is for the %s %s, not the %s %s", found.Role, found.Name, id.Role, id.Name)
+	}
+	_, err := cert.Verify(x509.VerifyOptions{Roots: creds.RootCAs})
+	return err
 }

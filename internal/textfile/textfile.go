@@ -2,7 +2,9 @@
 package textfile
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding"
@@ -22,5 +24,24 @@ func Read(path string) ([]byte, error) {
 	return Decode(text), err
 }
 
-// Replace writes a file whole or not at all. A file keeps its mode; a new one is its owner's alone.
-func Replace(path string, text []byte) error { return renameio.WriteFile(path, text, 0o600) }
+// ReadSecret is Read, but refuses a file that every user of the machine may read or change.
+func ReadSecret(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if info.Mode().Perm()&0o006 != 0 {
+		return nil, fmt.Errorf("%s holds a secret, and is open to all users: run chmod o-rw on it", path)
+	}
+	return Read(path)
+}
+
+// Replace writes a file whole or not at all. A file keeps its mode; a new file or directory is its
+// owner's alone.
+func Replace(path string, text []byte) error {
+	dir := filepath.Dir(path)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(dir))
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"crypto/ecdsa"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/config/setup"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/textfile"
+)
+
+func init() {
+	register("key", groupSetup, "Add, import or list signing keys.", &keyCmd{})
+}
+
+type keyCmd struct {
+	configFlag
+	Add    keyAddCmd    `cmd:"" help:"Make a key and print its address."`
+	Import keyImportCmd `cmd:"" help:"Take over an existing key, which nothing else may use from then on."`
+	List   keyListCmd   `cmd:"" help:"List the addresses and their shards."`
+}
+
+type keyAddCmd struct {
+	Shard *int `placeholder:"N" help:"The shard that owns the key's lanes (default: the one with the fewest keys)."`
+}
+
+func (c *keyAddCmd) Run(parent *keyCmd) error {
+	private, err := crypto.GenerateKey()
+	if err != nil {
+		return err
+	}
+	return c.add(parent.Config, private)
+}
+
+func (c *keyAddCmd) add(configFile string, private *ecdsa.PrivateKey) error {
+	key, err := setup.AddKey(configFile, private, c.Shard, keys.Standard)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Added a key to shard %d. Copy the configuration to every host, and the keystore to the signers.\n"+
+		"Restart the signers and then the stores, one at a time. Then fund this address:\n", key.Shard)
+	fmt.Println(key.Address)
+	return nil
+}
+
+type keyImportCmd struct {
+	keyAddCmd
+	File           string `arg:"" help:"An Ethereum keystore file, or a file that holds a private key as 64 hex digits."`
+	PassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of that keystore file."`
+}
+
+func (c *keyImportCmd) Run(parent *keyCmd) error {
+	var passphrase []byte
+	if c.PassphraseFile != "" {
+		var err error
+		if passphrase, err = textfile.Read(c.PassphraseFile); err != nil {
+			return fmt.Errorf("--passphrase-file: %w", withoutPath(err))
+		}
+	}
+	private, err := keys.Read(c.File, keys.Passphrase(passphrase))
+	if err != nil {
+		return fmt.Errorf("the key's file: %w", withoutPath(err))
+	}
+	return c.add(parent.Config, private)
+}
+
+// withoutPath keeps a secret that was typed in place of its file's name out of the error.
+func withoutPath(err error) error {
+	if failure, ok := errors.AsType[*os.PathError](err); ok {
+		return failure.Err
+	}
+	return err
+}
+
+type keyListCmd struct{}
+
+func (*keyListCmd) Run(parent *keyCmd) error {
+	cluster, err := config.Load(parent.Config)
+	if err != nil {
+		return err
+	}
+	for _, key := range cluster.Keys {
+		fmt.Printf("%s  shard %d\n", key.Address, key.Shard)
+	}
+	return nil
+}

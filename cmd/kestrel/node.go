@@ -1,0 +1,61 @@
+package main
+
+import (
+	"log/slog"
+	"os"
+	"runtime"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+)
+
+// configFlag finds a cluster's configuration, and with it the credentials beside it.
+type configFlag struct {
+	Config string `short:"c" type:"path" default:"cluster.toml" env:"KESTREL_CONFIG" placeholder:"FILE" help:"The cluster's configuration (default: ${default})."`
+}
+
+// nodeFlags say which node to be.
+type nodeFlags struct {
+	configFlag
+	Name      string     `required:"" help:"The node's name in the configuration."`
+	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
+}
+
+func (f *nodeFlags) logger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: f.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if f.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return slog.New(handler).With("node", f.Name)
+}
+
+func (f *nodeFlags) load(role pki.Role) (*config.Node, error) {
+	return config.LoadNode(f.Config, pki.Identity{Name: f.Name, Role: role}, f.logger())
+}
+
+// processFlags fit a long-running node to its machine.
+type processFlags struct {
+	CPUs     uint16 `name:"cpus" placeholder:"N" help:"The most cores to keep busy (default: all). Set it where nodes share a machine."`
+	LockFile string `type:"path" placeholder:"FILE" help:"Lock this file while running. It is how 'kestrel dev' finds a node that was restarted by hand."`
+}
+
+// run calls serve with the flags in force. The garbage collector lets the heap grow by slackMiB
+// more than it would: a busy node keeps little and discards much, and would collect all the time.
+func (f *processFlags) run(slackMiB int, serve func() error) error {
+	if f.CPUs > 0 {
+		runtime.GOMAXPROCS(int(f.CPUs))
+	}
+	if f.LockFile != "" {
+		lock, err := devnet.Lock(f.LockFile)
+		if err != nil {
+			return err
+		}
+		defer func() { _ = lock.Close() }() // The lock ends with the process anyway.
+	}
+	ballast := make([]byte, slackMiB<<20) // Never touched, so it takes no memory itself.
+	defer runtime.KeepAlive(ballast)
+	return serve()
+}

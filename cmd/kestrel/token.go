@@ -1,0 +1,71 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/tokens"
+)
+
+func init() {
+	register("token", groupSetup, "Add, remove or list API tokens. Executors follow the file without a restart.", &tokenCmd{})
+}
+
+type tokenCmd struct {
+	configFlag
+	Add    tokenAddCmd    `cmd:"" help:"Make a token and print its secret, which is kept nowhere."`
+	Remove tokenRemoveCmd `cmd:"" help:"Revoke a token."`
+	List   tokenListCmd   `cmd:"" help:"List the tokens' scopes and names."`
+}
+
+// file refuses a directory that holds no cluster, where a new token would never be seen.
+func (c *tokenCmd) file() (string, error) {
+	_, err := os.Stat(c.Config)
+	return config.PathsOf(c.Config).Tokens(), err
+}
+
+type tokenAddCmd struct {
+	Name  string       `arg:"" help:"Who holds it. Changes to lanes are recorded under this name."`
+	Scope tokens.Scope `required:"" placeholder:"read|submit|admin" help:"What it may do. Each scope includes those before it."`
+}
+
+func (c *tokenAddCmd) Run(parent *tokenCmd) error {
+	file, err := parent.file()
+	if err != nil {
+		return err
+	}
+	secret, err := tokens.Add(file, tokens.Token{Name: c.Name, Scope: c.Scope})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Added %s to %s. Copy that file to any executor that has its own.\n", c.Name, file)
+	fmt.Println(secret)
+	return nil
+}
+
+type tokenRemoveCmd struct {
+	Name string `arg:"" help:"The token's name."`
+}
+
+func (c *tokenRemoveCmd) Run(parent *tokenCmd) error {
+	file, err := parent.file()
+	if err != nil {
+		return err
+	}
+	if err := tokens.Remove(file, c.Name); err != nil {
+		return err
+	}
+	fmt.Printf("Removed %s from %s. Copy that file to any executor that has its own.\n", c.Name, file)
+	return nil
+}
+
+type tokenListCmd struct{}
+
+func (*tokenListCmd) Run(parent *tokenCmd) error {
+	list, err := tokens.List(config.PathsOf(parent.Config).Tokens())
+	for _, token := range list {
+		fmt.Printf("%-7s %s\n", token.Scope, token.Name)
+	}
+	return err
+}

@@ -1,0 +1,62 @@
+package signer
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// executors keeps every connected executor told of the shards that this signer reaches. It sends
+// under its lock, so the last message on a connection is always the current one.
+type executors struct {
+	mu      sync.Mutex
+	conns   map[*link.Conn]struct{}
+	reached map[int]struct{}
+}
+
+func newExecutors() *executors {
+	return &executors{conns: map[*link.Conn]struct{}{}, reached: map[int]struct{}{}}
+}
+
+func (e *executors) add(conn *link.Conn) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.conns[conn] = struct{}{}
+	e.tell(conn)
+}
+
+func (e *executors) remove(conn *link.Conn) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	delete(e.conns, conn)
+}
+
+func (e *executors) count() float64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return float64(len(e.conns))
+}
+
+func (e *executors) setReach(shard int, reached bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if _, was := e.reached[shard]; was == reached {
+		return
+	}
+	if reached {
+		e.reached[shard] = struct{}{}
+	} else {
+		delete(e.reached, shard)
+	}
+	for conn := range e.conns {
+		e.tell(conn)
+	}
+}
+
+func (e *executors) tell(conn *link.Conn) {
+	reach := &wire.Reach{Shards: slices.Sorted(maps.Keys(e.reached))}
+	_ = wire.Send(conn, &wire.Message{Reach: reach}) // It is told again when it reconnects.
+}

@@ -1,0 +1,75 @@
+// Package keys holds signing keys: in memory behind a small interface, and on disk as encrypted
+// Ethereum keystore files. No error or log of this package repeats a key or a passphrase.
+package keys
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"runtime"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/errgroup"
+)
+
+// minShare is the fewest signatures that are worth waking another thread for.
+const minShare = 4
+
+// Signature is r, s and the recovery bit.
+type Signature = [crypto.SignatureLength]byte
+
+// Key signs for one address. A remote key store would implement it too.
+type Key interface {
+	// Sign returns a signature for every digest, or an error.
+	Sign(ctx context.Context, digests []common.Hash) ([]Signature, error)
+}
+
+// Local returns a key that signs in this process. The same digest always gets the same signature.
+func Local(private *ecdsa.PrivateKey) Key { return local{private} }
+
+type local struct{ private *ecdsa.PrivateKey }
+
+func (k local) Sign(_ context.Context, digests []common.Hash) ([]Signature, error) {
+	signatures := make([]Signature, len(digests))
+	workers := min(len(digests)/minShare, runtime.GOMAXPROCS(0))
+	if workers <= 1 {
+		return signatures, k.fill(signatures, digests)
+	}
+	var group errgroup.Group
+	for worker := range workers {
+		from, to := worker*len(digests)/workers, (worker+1)*len(digests)/workers
+		group.Go(func() error { return k.fill(signatures[from:to], digests[from:to]) })
+	}
+	return signatures, group.Wait()
+}
+
+func (k local) fill(signatures []Signature, digests []common.Hash) error {
+	for i := range digests {
+		signature, err := crypto.Sign(digests[i][:], k.private)
+		if err != nil {
+			return err
+		}
+		signatures[i] = Signature(signature)
+	}
+	return nil
+}
+
+// Delayed models a remote key store, which is asked for all of a batch's signatures at once.
+func Delayed(key Key, delay time.Duration) Key { return delayed{key, delay} }
+
+type delayed struct {
+	key   Key
+	delay time.Duration
+}
+
+func (k delayed) Sign(ctx context.Context, digests []common.Hash) ([]Signature, error) {
+	answered := time.After(k.delay)
+	signatures, err := k.key.Sign(ctx, digests)
+	select {
+	case <-answered:
+		return signatures, err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

@@ -1,0 +1,160 @@
+// Package signer is the process that holds the keys. It signs what policy permits, and hands the
+// result to the journal and nowhere else: an executor is only ever told what was left out.
+//
+// It keeps no state, so any replica serves any lane, and a request may be repeated on another.
+package signer
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/ops"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// maxPending bounds the transactions being signed. Past it a request is declined at once, since
+// its check would be too old by its turn, and another signer may be idle.
+const maxPending = 16_384
+
+type signer struct {
+	log       *slog.Logger
+	keys      map[common.Address]keys.Key
+	shardOf   map[common.Address]int
+	rules     map[uint64]*policy.Rules
+	stores    *storeclient.Client
+	executors *executors
+	pending   *semaphore.Weighted
+	metrics   *metrics
+}
+
+// Run serves as the signer that node names, until ctx ends.
+func Run(ctx context.Context, node *config.Node) error {
+	s, err := newSigner(node)
+	if err != nil {
+		return err
+	}
+	self := node.Cluster.Signer(node.Name)
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", self.Listen)
+	if err != nil {
+		return err
+	}
+	s.log.Info("signer serving", "listen", self.Listen, "keys", len(s.keys), "chains", len(s.rules))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return ops.Serve(ctx, self.Ops, s.metrics.registry, s.stores.Ready) })
+	group.Go(func() error { s.stores.Run(ctx); return nil })
+	link.Serve(ctx, s.log, listener, node.TLS, func(conn *link.Conn) { s.serve(ctx, conn) })
+	return group.Wait()
+}
+
+func newSigner(node *config.Node) (*signer, error) {
+	s := &signer{
+		log: node.Log, shardOf: map[common.Address]int{}, rules: map[uint64]*policy.Rules{},
+		executors: newExecutors(), pending: semaphore.NewWeighted(maxPending),
+	}
+	for _, key := range node.Cluster.Keys {
+		s.shardOf[key.Address] = key.Shard
+	}
+	for i := range node.Cluster.Chains {
+		chain := &node.Cluster.Chains[i]
+		s.rules[chain.ID] = &chain.Policy
+	}
+	s.stores = storeclient.New(node, func(shard int, m *wire.Message) {
+		if m.Leader != nil {
+			s.executors.setReach(shard, m.Leader.Term != 0)
+		}
+	})
+	s.metrics = newMetrics(s.executors)
+	var err error
+	s.keys, err = loadKeys(node)
+	return s, err
+}
+
+func loadKeys(node *config.Node) (map[common.Address]keys.Key, error) {
+	keystore, err := keys.Open(node.KeystoreDir, node.PassphraseFile)
+	if err != nil {
+		return nil, err
+	}
+	addresses := node.Cluster.Addresses()
+	private, err := keystore.Load(addresses)
+	if err != nil {
+		return nil, err
+	}
+	loaded := make(map[common.Address]keys.Key, len(addresses))
+	for i, address := range addresses {
+		loaded[address] = keys.Local(private[i])
+		if delay := node.Cluster.Tuning.SignDelay; delay > 0 {
+			loaded[address] = keys.Delayed(loaded[address], delay)
+		}
+	}
+	return loaded, nil
+}
+
+// serve gives each of an executor's requests a goroutine, so that a slow one holds up no other.
+func (s *signer) serve(ctx context.Context, conn *link.Conn) {
+	if conn.Peer.Role != pki.Executor {
+		s.log.Warn("refused a peer that is not an executor", "peer", conn.Peer.Name, "role", conn.Peer.Role)
+		return
+	}
+	s.executors.add(conn)
+	defer s.executors.remove(conn)
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	wire.Receive(conn, func(m *wire.Message) {
+		request := m.Sign
+		if request == nil || len(request.Txs) == 0 {
+			return
+		}
+		weight := int64(min(len(request.Txs), maxPending))
+		if !s.pending.TryAcquire(weight) {
+			s.refuse(conn, causeOverload, decline(request, "this signer is overloaded"))
+			return
+		}
+		requests.Go(func() {
+			defer s.pending.Release(weight)
+			s.sign(ctx, conn, request)
+		})
+	})
+}
+
+func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) {
+	failpoint.Reach(failpoint.BeforeSign)
+	began := time.Now()
+	address := request.Lane.Signer
+	journal, refusal := Decide(ctx, request, s.keys[address], s.rules[request.Lane.ChainID])
+	if journal != nil {
+		s.metrics.signed(len(journal.Txs), time.Since(began))
+		failpoint.Reach(failpoint.AfterSign)
+		if !s.stores.Shards[s.shardOf[address]].Send(&wire.Message{Journal: journal}) {
+			// A policy refusal would claim that the transactions before it were handed over.
+			s.refuse(conn, causeNoLeader, decline(request, "this signer does not reach the store's leader"))
+			return
+		}
+	}
+	switch {
+	case refusal == nil:
+	case refusal.Order == 0:
+		s.refuse(conn, causeUnable, refusal)
+	default:
+		s.log.Warn("policy forbids a transaction", "executor", conn.Peer.Name, "lane", request.Lane, "order", refusal.Order, "rule", refusal.Detail)
+		s.refuse(conn, causePolicy, refusal)
+	}
+}
+
+func (s *signer) refuse(conn *link.Conn, cause string, refusal *wire.Refusal) {
+	s.metrics.refusals.WithLabelValues(cause).Inc()
+	_ = wire.Send(conn, &wire.Message{Refusal: refusal}) // An executor that has gone needs no answer.
+}
