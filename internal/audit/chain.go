@@ -105,7 +105,7 @@ func readChain(c Chain, signers []common.Address) (*chainFacts, error) {
 		f.lanes[signer] = &laneFacts{sent: map[uint64][]sighting{}, mined: map[uint64]receipt{}}
 	}
 	var readers errgroup.Group
-	readers.Go(func() error { return readBlocks(c.Dir, f.addBlock) })
+	readers.Go(func() error { return history.ReadBlocks(c.Dir, f.addBlock) })
 	readers.Go(func() error { return history.ReadWitness(c.Dir, f.addArrival) })
 	if err := readers.Wait(); err != nil {
 		return nil, fmt.Errorf("chain %d: %w", c.ID, err)

@@ -75,6 +75,8 @@ type Order struct {
 	Includable int64
 	// Included is when the canonical block with that call was made.
 	Included int64
+	// Ended is when Kestrel ended it, on the store's clock.
+	Ended int64
 	// Fee is the wei that the mined transaction paid, and LeastFee the least for which its block would have mined it.
 	Fee, LeastFee uint64
 	// Lane and Nonce are its slot, if it has one.

@@ -136,6 +136,9 @@ func (j *judge) checkKey(s *story, tag []*story) {
 		facts.Reason = s.last.Reason
 		j.Reasons[facts.Reason]++
 	}
+	if s.last != nil {
+		facts.Ended = s.last.ChangedAt
+	}
 	j.Orders = append(j.Orders, facts)
 }
 
