@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+)
+
+// corruptBytes is how much of a file one corruption overwrites.
+const corruptBytes = 64
+
+// damage is what befalls a disk.
+type damage int
+
+const (
+	emptied damage = iota
+	rolledBack
+	corrupted
+)
+
+var damages = []damage{emptied, rolledBack, corrupted}
+
+func (t *trial) dataDir(name string) string {
+	node, _ := t.cluster.Info().Node(name)
+	return node.DataDir
+}
+
+// harmDisks damages the disks of a minority, and returns only once those voters have caught up:
+// until then they count against the minority that may be damaged.
+func (t *trial) harmDisks(d dice, how damage, shard int, names []string) {
+	span := d.span()
+	switch how {
+	case emptied:
+		t.fault(survivable("empty the disks of %v", names), func() { t.withDisks(names, os.RemoveAll) })
+	case rolledBack:
+		t.fault(survivable("roll back the disks of %v by %s", names, span), func() {
+			t.withDisks(names, func(dir string) error { return os.CopyFS(dir+".old", os.DirFS(dir)) })
+			t.sleep(span + time.Second)
+			t.withDisks(names, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) })
+		})
+	case corrupted:
+		t.fault(survivable("corrupt the disks of %v for %s", names, span), func() {
+			t.allowExit(names, true)
+			t.withDisks(names, func(dir string) error { return corrupt(d.Uint64(), dir) })
+			t.sleep(span + time.Second)
+			// A node that has not stopped may yet read the damage, so it too gets a new disk.
+			t.withDisks(names, func(dir string) error {
+				t.allowExit(names, false)
+				return os.RemoveAll(dir)
+			})
+		})
+	}
+	t.awaitCaughtUp(shard, names...)
+}
+
+func (t *trial) allowExit(names []string, allowed bool) {
+	t.locked(func() {
+		for _, name := range names {
+			t.mayExit[name] = allowed
+		}
+	})
+}
+
+// withDisks kills nodes, changes their disks and starts them again.
+func (t *trial) withDisks(names []string, change func(dir string) error) {
+	t.check(t.cluster.Kill(names...))
+	for _, name := range names {
+		t.check(change(t.dataDir(name)))
+	}
+	t.check(t.cluster.Restart(names...))
+}
+
+// corrupt overwrites a little of one file, or cuts it short.
+func corrupt(seed uint64, dir string) error {
+	var files []string
+	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := entry.Info()
+		if err == nil && info.Mode().IsRegular() && info.Size() > 0 {
+			files = append(files, path)
+		}
+		return err
+	})
+	if err != nil || len(files) == 0 {
+		return err
+	}
+	d := newDice(seed, 0)
+	path := pick(d, files...)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	at := d.IntN(len(content))
+	if d.IntN(4) == 0 {
+		return os.Truncate(path, int64(at))
+	}
+	for i := at; i < min(at+corruptBytes, len(content)); i++ {
+		content[i] ^= byte(1 + d.IntN(255))
+	}
+	return os.WriteFile(path, content, 0o600)
+}
