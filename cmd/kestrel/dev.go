@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -17,7 +18,7 @@ func init() {
 	register("dev", groupTry, "Run a whole cluster on this machine until Ctrl-C.", &devCmd{})
 }
 
-// countFlags size a cluster. Zero leaves a count to the command's default.
+// countFlags size a cluster.
 type countFlags struct {
 	Stores    *int `placeholder:"N" help:"Store nodes in each shard."`
 	Signers   *int `placeholder:"N" help:"Signers."`
@@ -85,10 +86,10 @@ func (c *devCmd) Run(ctx context.Context) error {
 		options.RPC = append(options.RPC, endpoints(list))
 	}
 	cluster, err := devnet.Start(ctx, options)
+	if errors.Is(err, context.Canceled) {
+		return nil // Asked to stop, and did.
+	}
 	if err != nil {
-		if ctx.Err() != nil {
-			return nil // Asked to stop, and did.
-		}
 		return err
 	}
 	c.welcome(cluster)

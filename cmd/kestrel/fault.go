@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -93,12 +94,18 @@ type faultStatusCmd struct{}
 func (*faultStatusCmd) Run(ctx context.Context, on *faultCmd) error {
 	return on.each(ctx, func(ctx context.Context, chain *simchain.Control) (string, error) {
 		status, err := chain.Status(ctx)
-		report := fmt.Sprintf("head %d, final %d, base fee %d wei, %d pending, %d behind a gap, %d reorgs\n  faults: %s\n  holds: %s",
-			status.Head, status.Finalized, status.BaseFee, status.Pending, status.Gapped, status.Reorgs, compactJSON(status.Faults), compactJSON(status.Holds))
-		for i, endpoint := range status.Endpoints {
-			report += fmt.Sprintf("\n  endpoint %d, %s: %s", i+1, endpoint.URL, compactJSON(endpoint.Faults))
+		lines := []string{
+			fmt.Sprintf("head %d, final %d, base fee %d wei, %d pending, %d behind a gap, %d reorgs",
+				status.Head, status.Finalized, status.BaseFee, status.Pending, status.Gapped, status.Reorgs),
+			"faults: " + compactJSON(status.Faults),
 		}
-		return report, err
+		for _, hold := range status.Holds {
+			lines = append(lines, "hold: "+compactJSON(hold))
+		}
+		for i, endpoint := range status.Endpoints {
+			lines = append(lines, fmt.Sprintf("endpoint %d, %s: %s", i+1, endpoint.URL, compactJSON(endpoint.Faults)))
+		}
+		return strings.Join(lines, "\n  "), err
 	})
 }
 

@@ -19,7 +19,7 @@ type configFlag struct {
 type nodeFlags struct {
 	configFlag
 	Name      string     `required:"" help:"The node's name in the configuration."`
-	LogLevel  slog.Level `default:"info" help:"debug, info, warn or error."`
+	LogLevel  slog.Level `default:"info" env:"KESTREL_LOG_LEVEL" help:"debug, info, warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
 }
 

@@ -123,8 +123,8 @@ func decode(path string, text []byte, into any) error {
 		}
 		return errors.Join(all...)
 	}
-	if mistake, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return located(path, mistake, strings.TrimPrefix(mistake.Error(), "toml: "))
+	if wrong, ok := errors.AsType[*toml.DecodeError](err); ok {
+		return located(path, wrong, strings.TrimPrefix(wrong.Error(), "toml: "))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)

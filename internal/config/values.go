@@ -1,7 +1,6 @@
 package config
 
 import (
-	"errors"
 	"math/big"
 	"regexp"
 	"strings"
@@ -10,12 +9,15 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
+	"github.com/pelletier/go-toml/v2/unstable"
 )
 
-// No error in this file repeats its input, in case a secret was pasted in the wrong place. The
-// types are structs so that a bare TOML number or string cannot bypass their parsers.
+// mistake points into the file, which gives even a bare number's error its line. It does not repeat
+// the text, in case a secret was pasted in the wrong place.
+func mistake(text []byte, problem string) error { return unstable.NewParserError(text, "%s", problem) }
 
-// Duration is a length of time, written like "500ms" or "7d".
+// Duration is a length of time, written like "500ms" or "7d". Like the other quantities it is a
+// struct, so that a bare TOML number cannot bypass its parser.
 type Duration struct{ Value time.Duration }
 
 var timeUnits = []unit{{"d", 24 * 3600e9}, {"h", 3600e9}, {"m", 60e9}, {"s", 1e9}, {"ms", 1e6}, {"us", 1e3}, {"ns", 1}}
@@ -25,7 +27,7 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	if n, ok := parseQuantity(text, timeUnits); ok && n.IsInt64() {
 		d.Value = time.Duration(n.Int64())
 	} else if d.Value, err = time.ParseDuration(string(text)); err != nil || d.Value < 0 {
-		return errors.New(`expected a duration with its unit, such as "500ms", "2s" or "7d"`)
+		return mistake(text, `expected a duration with its unit, such as "500ms", "2s" or "7d"`)
 	}
 	return nil
 }
@@ -51,7 +53,7 @@ func (a *Amount) UnmarshalText(text []byte) error {
 	if strings.EqualFold(strings.TrimSpace(string(text)), unlimited) {
 		*a = *Unlimited()
 	} else if n, ok := parseQuantity(text, coinUnits); !ok || a.Wei.SetFromBig(n) {
-		return errors.New(`expected a whole number of wei with its unit, such as "200 gwei", "0.5 ether" or "1000 wei"`)
+		return mistake(text, `expected a whole number of wei with its unit, such as "200 gwei", "0.5 ether" or "1000 wei"`)
 	}
 	return nil
 }
@@ -76,7 +78,7 @@ var byteUnits = []unit{
 func (s *Size) UnmarshalText(text []byte) error {
 	n, ok := parseQuantity(text, byteUnits)
 	if !ok || !n.IsUint64() {
-		return errors.New(`expected a whole number of bytes with its unit, such as "500 MB" or "2 GiB"`)
+		return mistake(text, `expected a whole number of bytes with its unit, such as "500 MB" or "2 GiB"`)
 	}
 	s.Bytes = n.Uint64()
 	return nil
@@ -129,12 +131,12 @@ type Address common.Address
 func (a *Address) UnmarshalText(text []byte) error {
 	written := strings.TrimSpace(string(text))
 	if !common.IsHexAddress(written) {
-		return errors.New("expected an address: 0x and 40 hex digits")
+		return mistake(text, "expected an address: 0x and 40 hex digits")
 	}
 	address := common.HexToAddress(written)
 	digits := written[len(written)-2*common.AddressLength:]
 	if digits != strings.ToLower(digits) && digits != strings.ToUpper(digits) && digits != address.Hex()[2:] {
-		return errors.New("the address fails its checksum, so it may be mistyped")
+		return mistake(text, "the address fails its checksum, so it may be mistyped")
 	}
 	*a = Address(address)
 	return nil
@@ -161,7 +163,7 @@ func (s *Selector) UnmarshalText(text []byte) error {
 	} else if signature.MatchString(written) {
 		*s = Selector(crypto.Keccak256([]byte(written)))
 	} else {
-		return errors.New(`expected a selector such as "0xa9059cbb", or a signature with full types and no parameter names, such as "transfer(address,uint256)"`)
+		return mistake(text, `expected a selector such as "0xa9059cbb", or a signature with full types and no parameter names, such as "transfer(address,uint256)"`)
 	}
 	return nil
 }

@@ -68,7 +68,7 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, condition func
 		case time.Now().After(deadline):
 			return fmt.Errorf("%w after %s: %w", errTimedOut, limit, err)
 		case !sleep(ctx, pollPeriod):
-			return fmt.Errorf("%w while waiting: %w", context.Cause(ctx), err)
+			return fmt.Errorf("%w while waiting: %w", ctx.Err(), err)
 		}
 	}
 }

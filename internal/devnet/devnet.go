@@ -99,7 +99,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	if err := c.start(ctx); err != nil {
 		_ = c.Stop() // The first error is the cause.
-		return nil, err
+		return nil, errors.Join(err, ctx.Err())
 	}
 	return c, nil
 }

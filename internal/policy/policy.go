@@ -16,6 +16,11 @@ import (
 // ErrFees marks a refusal of a transaction's price, not of its call.
 var ErrFees = errors.New("fees above the ceiling")
 
+var (
+	errAddress  = errors.New("to: the address is not on the chain's allow list")
+	errSelector = errors.New("data: the function selector is not allowed for this address")
+)
+
 // Rules are one chain's policy.
 type Rules struct {
 	Allow []Allow
@@ -33,28 +38,29 @@ type Allow struct {
 	MaxValue  uint256.Int
 }
 
-// Call returns the rule that forbids a call, or nil.
+// Call returns the rule that forbids a call, or nil. Of several entries for one address any may
+// permit it, and the refusal is that of the one that came closest.
 func (r *Rules) Call(call order.Call) error {
-	refusal := errors.New("to: the address is not on the chain's allow list")
+	refusal := errAddress
 	for i := range r.Allow {
-		if allow := &r.Allow[i]; allow.To == call.To {
-			if refusal = allow.call(call); refusal == nil {
-				break
+		switch allow := &r.Allow[i]; {
+		case allow.To != call.To:
+		case !allow.selects(call.Data):
+			if errors.Is(refusal, errAddress) {
+				refusal = errSelector
 			}
+		case call.Value.Gt(&allow.MaxValue):
+			refusal = fmt.Errorf("value: above the %s wei allowed for this address", allow.MaxValue.Dec())
+		default:
+			return nil
 		}
 	}
 	return refusal
 }
 
-func (a *Allow) call(call order.Call) error {
+func (a *Allow) selects(data []byte) bool {
 	const selectorSize = 4
-	if len(a.Selectors) > 0 && (len(call.Data) < selectorSize || !slices.Contains(a.Selectors, [selectorSize]byte(call.Data))) {
-		return errors.New("data: the function selector is not allowed for this address")
-	}
-	if call.Value.Gt(&a.MaxValue) {
-		return fmt.Errorf("value: above the %s wei allowed for this address", a.MaxValue.Dec())
-	}
-	return nil
+	return len(a.Selectors) == 0 || len(data) >= selectorSize && slices.Contains(a.Selectors, [selectorSize]byte(data))
 }
 
 // Tx returns the rule that forbids signing a transaction, or nil.

@@ -1,0 +1,132 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"reflect"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+var (
+	private  = must(crypto.GenerateKey())
+	lane     = order.LaneID{ChainID: 9001, Signer: crypto.PubkeyToAddress(private.PublicKey)}
+	contract = common.Address{9}
+	rules    = &policy.Rules{
+		Allow:    []policy.Allow{{To: contract, MaxValue: *uint256.NewInt(5)}},
+		Ceilings: order.Ceilings{Call: 100, Noop: 200}, MaxGas: 100_000,
+	}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// request asks for count permitted transactions, of the orders from 1.
+func request(write uint64, count int) *wire.Sign {
+	sign := &wire.Sign{Lane: lane, Epoch: 7, Write: write, Stamp: wire.Stamp{Term: 3}, Checked: order.BlockRef{Number: 12}}
+	for i := range count {
+		sign.Txs = append(sign.Txs, wire.Unsigned{
+			Order: order.ID(i + 1), Nonce: order.Nonce(40 + i), Kind: order.Original, Fees: order.Fees{Gas: 90_000, Tip: 1, Cap: 100},
+			Call: order.Call{To: contract, Value: *uint256.NewInt(5), Data: make([]byte, 100+i)},
+		})
+	}
+	return sign
+}
+
+// The oracle is go-ethereum's own transaction type, which shares no code with order.Tx.
+func TestSignaturesAreThoseOfTheRequestedTransactions(t *testing.T) {
+	for _, count := range []int{1, 3, 67} {
+		sign := request(1, count)
+		sign.Txs[0].Kind = order.Noop
+		journal, refusal := Decide(t.Context(), sign, keys.Local(private), rules)
+		if refusal != nil || len(journal.Txs) != count {
+			t.Fatalf("got %v and %v", journal, refusal)
+		}
+		if journal.Lane != lane || journal.Epoch != 7 || journal.Write != 1 || journal.Stamp != sign.Stamp || journal.Checked != sign.Checked {
+			t.Errorf("the journal's fence differs from the request's: %+v", journal)
+		}
+		for i, signed := range journal.Txs {
+			asked := sign.Txs[i]
+			want := &types.DynamicFeeTx{Nonce: uint64(asked.Nonce), Gas: 90_000, GasTipCap: big.NewInt(1), GasFeeCap: big.NewInt(100), To: &lane.Signer}
+			if i > 0 {
+				want.To, want.Value, want.Data = &contract, big.NewInt(5), make([]byte, 100+i)
+			}
+			if tx := types.MustSignNewTx(private, types.LatestSignerForChainID(big.NewInt(9001)), want); tx.Hash() != signed.Hash {
+				t.Errorf("transaction %d of %d is not the one requested", i, count)
+			}
+			if order.NewTx(order.Slot{Lane: lane, Nonce: asked.Nonce}, asked.Kind, asked.Call, asked.Fees).Hash(&signed.Signature) != signed.Hash {
+				t.Errorf("signature %d of %d does not give its hash", i, count)
+			}
+			if asked.Call = (order.Call{}); !reflect.DeepEqual(signed.Tx, asked) {
+				t.Errorf("got %+v, want %+v", signed.Tx, asked)
+			}
+		}
+	}
+}
+
+func TestNothingIsSignedFromTheFirstForbiddenTransactionOn(t *testing.T) {
+	for _, c := range []struct {
+		at     int
+		forbid func(*wire.Unsigned)
+		fees   bool
+	}{
+		{0, func(tx *wire.Unsigned) { tx.Call.To = lane.Signer }, false},
+		{2, func(tx *wire.Unsigned) { tx.Call.Value.SetUint64(6) }, false},
+		{3, func(tx *wire.Unsigned) { tx.Fees.Cap++ }, true},
+	} {
+		sign := request(1, 5)
+		c.forbid(&sign.Txs[c.at])
+		journal, refusal := Decide(t.Context(), sign, keys.Local(private), rules)
+		if (journal == nil) != (c.at == 0) || journal != nil && len(journal.Txs) != c.at {
+			t.Errorf("forbidden at %d: signed %+v", c.at, journal)
+		}
+		if refusal == nil || refusal.Order != sign.Txs[c.at].Order || refusal.Fees != c.fees || refusal.Write != 1 || refusal.Epoch != 7 {
+			t.Errorf("forbidden at %d: refused %+v", c.at, refusal)
+		}
+	}
+}
+
+type brokenKey struct{}
+
+func (brokenKey) Sign(context.Context, []common.Hash) ([]keys.Signature, error) {
+	return nil, errors.New("unreachable")
+}
+
+func TestASignerThatCannotServeBlamesNoOrder(t *testing.T) {
+	sign := request(1, 2)
+	sign.Txs[1].Call.To = common.Address{}
+	for name, c := range map[string]struct {
+		key   keys.Key
+		rules *policy.Rules
+	}{"unknown key": {nil, rules}, "unknown chain": {keys.Local(private), nil}, "failed key store": {brokenKey{}, rules}} {
+		if journal, refusal := Decide(t.Context(), sign, c.key, c.rules); journal != nil || refusal == nil || refusal.Order != 0 {
+			t.Errorf("%s: got %+v and %+v", name, journal, refusal)
+		}
+	}
+}
+
+func BenchmarkDecide(b *testing.B) {
+	for _, count := range []int{1, 4, 8, 16, 64, 256} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			sign, key := request(1, count), keys.Local(private)
+			for b.Loop() {
+				Decide(b.Context(), sign, key, rules)
+			}
+		})
+	}
+}
