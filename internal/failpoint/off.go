@@ -18,3 +18,6 @@ func Wall() time.Time { return time.Now() }
 
 // Register adds nothing to mux.
 func Register(*http.ServeMux) {}
+
+// Armed reports whether Reach would stop at a step.
+func Armed(Step) bool { return false }

@@ -44,3 +44,9 @@ func Register(mux *http.ServeMux) {
 		skew.Store(int64(by))
 	})
 }
+
+// Armed reports whether Reach would stop at a step.
+func Armed(step Step) bool {
+	at := armed.Load()
+	return at != nil && *at == step
+}

@@ -3,6 +3,7 @@ package order
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -60,6 +61,12 @@ func (p Probe) Read(result []byte) (word uint256.Int, ok bool) {
 	}
 	word.SetBytes32(result[start:])
 	return word, true
+}
+
+// Digest names the probe.
+func (p Probe) Digest() common.Hash {
+	encoded, _ := p.MarshalMsg(nil) // Encoding to memory cannot fail.
+	return sha256.Sum256(encoded)
 }
 
 // Holds reports whether the condition is true of word.

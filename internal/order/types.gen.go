@@ -324,8 +324,8 @@ func (z Ceilings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendString(o, z.Follower)
@@ -348,7 +348,6 @@ func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Final)
-	o = msgp.AppendUint64(o, z.Settled)
 	return
 }
 
@@ -512,14 +511,6 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Settled, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Settled")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -534,7 +525,7 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Chain) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1615,8 +1606,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -1630,6 +1621,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendInt64(o, int64(z.AcceptedAt))
 	o = msgp.AppendInt64(o, int64(z.EndedAt))
+	o = msgp.AppendBool(o, z.Early)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
 	o = msgp.AppendUint64(o, z.MinBlock)
 	if z.Failure == nil {
@@ -1747,6 +1739,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			z.EndedAt = Time(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Early, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Early")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1919,7 +1919,7 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += z.Spec.Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
+	s += msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.Int64Size + msgp.Uint64Size
 	if z.Failure == nil {
 		s += msgp.NilSize
 	} else {

@@ -135,6 +135,8 @@ type Order struct {
 	State      State
 	AcceptedAt Time
 	EndedAt    Time
+	// Early means that a Waiting order waits for Spec.NotBefore, not yet for its trigger.
+	Early bool
 	// Deadline is Spec.ExpiresAt or its default.
 	Deadline Time
 	// MinBlock is Spec.MinBlock, or the block that fired the trigger if that is later.
@@ -142,7 +144,8 @@ type Order struct {
 	// Failure is why a Failed order failed. On an open order it is why the call is being replaced
 	// by a no-op, and is dropped if the call wins.
 	Failure *Failure
-	// LastCheck is the check that last sent a triggered order back to rest.
+	// LastCheck is the check that last sent a triggered order back to rest or, without a reason,
+	// why a queued order cannot be signed yet.
 	LastCheck *LastCheck
 	// Signer and Nonce are set for ever with the first attempt.
 	Signer    common.Address
@@ -288,9 +291,8 @@ type Chain struct {
 	Halt string
 	// Cursor is the newest block followed. Its hash is zero before the first.
 	Cursor BlockRef
-	// Final is the newest final block, and Settled the newest whose orders have all ended.
-	Final   uint64
-	Settled uint64
+	// Final is the number of the newest final block.
+	Final uint64
 }
 
 // Event is one change of an order's state.

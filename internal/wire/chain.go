@@ -11,10 +11,9 @@ import (
 // and in answer to each Observation. One that names another follower takes the lease away.
 type ChainState struct {
 	Chain order.Chain
-	// Reset starts the stream. Hashes then holds those of every block that the ledger remembers,
-	// ending with the cursor's.
-	Reset  bool
-	Hashes []common.Hash
+	// Next is the number of the block to send next. It steps back while the ledger looks for the
+	// point at which a reorg forked.
+	Next uint64
 	// Signers are the shard's lanes, and Unstarted those of them that have no first nonce.
 	Signers   []common.Address
 	Unstarted []common.Address
@@ -23,8 +22,8 @@ type ChainState struct {
 	// Probes are the distinct trigger calls. They are sent only with NewProbes.
 	NewProbes bool
 	Probes    []order.Probe
-	// Explain lists transactions that the journal does not hold. The observation was not applied,
-	// and must be sent again with them as Strangers.
+	// Explain lists transactions of block Next that the journal does not hold. It must be sent
+	// again with them as Strangers.
 	Explain []common.Hash
 }
 
@@ -32,14 +31,11 @@ type ChainState struct {
 type Observation struct {
 	ChainID uint64
 	Epoch   order.Epoch
-	// Blocks are consecutive. The first is a child of a block that the ledger remembers; if that is
-	// not the cursor, they replace everything after it.
+	// Blocks are consecutive and canonical.
 	Blocks    []Block
 	Strangers []Stranger
-	// Lost means that the canonical chain descends from no block that the ledger remembers.
-	Lost bool
-	// Final is a final block, if one is known.
-	Final order.BlockRef
+	// Final is a final block, if one is known. Without a hash, it is final by its depth under At.
+	Final *order.BlockRef
 	// At is the block whose state Accounts and Readings show. They count only if it is the cursor
 	// once Blocks are applied.
 	At       order.BlockRef
@@ -88,6 +84,7 @@ type Account struct {
 
 // Reading is the value of a trigger's probe.
 type Reading struct {
-	Probe order.Probe
+	// Probe is the probe's digest.
+	Probe common.Hash
 	Value uint256.Int
 }

@@ -11,9 +11,8 @@ import (
 type LaneState struct {
 	Lane  order.Lane
 	Chain order.Chain
-	// Reset starts the stream. Orders then holds the first unmined slots, and further messages
-	// hold the rest. Otherwise Orders holds the unmined slots that are new or changed.
-	Reset  bool
+	// Orders holds the unmined slots that are new to this holder or have changed. If they are
+	// many, further messages bring the rest.
 	Orders []*order.Order
 	// Write, if not zero, is a Sign of the holder's that has been dealt with, whatever came of it.
 	Write uint64
@@ -49,15 +48,15 @@ type Work struct {
 	Epoch order.Epoch
 	Batch uint64
 	Stamp Stamp
-	Items []Item
+	// MinBlock is the newest block that the store has seen. No older one may be checked.
+	MinBlock uint64
+	Items    []Item
 }
 
 // Item is one due order.
 type Item struct {
 	Order order.ID
 	Spec  *order.Spec
-	// MinBlock is the oldest block that may be checked.
-	MinBlock uint64
 	// After lists the slots of earlier exclusive orders with this tag that are not yet final. The
 	// checked block must have consumed them all.
 	After []order.Slot

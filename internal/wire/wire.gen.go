@@ -200,53 +200,45 @@ func (z *Block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
 		return
 	}
-	o = msgp.AppendBool(o, z.Reset)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
-	for za0001 := range z.Hashes {
-		o, err = (*packedHash)(&z.Hashes[za0001]).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Hashes", za0001)
-			return
-		}
-	}
+	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Signers)))
-	for za0002 := range z.Signers {
-		o, err = (*packedAddress)(&z.Signers[za0002]).MarshalMsg(o)
+	for za0001 := range z.Signers {
+		o, err = (*packedAddress)(&z.Signers[za0001]).MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Signers", za0002)
+			err = msgp.WrapError(err, "Signers", za0001)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unstarted)))
-	for za0003 := range z.Unstarted {
-		o, err = (*packedAddress)(&z.Unstarted[za0003]).MarshalMsg(o)
+	for za0002 := range z.Unstarted {
+		o, err = (*packedAddress)(&z.Unstarted[za0002]).MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Unstarted", za0003)
+			err = msgp.WrapError(err, "Unstarted", za0002)
 			return
 		}
 	}
 	o = msgp.AppendBool(o, z.Compare)
 	o = msgp.AppendBool(o, z.NewProbes)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
-	for za0004 := range z.Probes {
-		o, err = z.Probes[za0004].MarshalMsg(o)
+	for za0003 := range z.Probes {
+		o, err = z.Probes[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Probes", za0004)
+			err = msgp.WrapError(err, "Probes", za0003)
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Explain)))
-	for za0005 := range z.Explain {
-		o, err = (*packedHash)(&z.Explain[za0005]).MarshalMsg(o)
+	for za0004 := range z.Explain {
+		o, err = (*packedHash)(&z.Explain[za0004]).MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Explain", za0005)
+			err = msgp.WrapError(err, "Explain", za0004)
 			return
 		}
 	}
@@ -270,9 +262,9 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Reset, bts, err = msgp.ReadBoolBytes(bts)
+		z.Next, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Reset")
+			err = msgp.WrapError(err, "Next")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -281,18 +273,18 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0002 uint32
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Hashes")
+			err = msgp.WrapError(err, "Signers")
 			return
 		}
-		if cap(z.Hashes) >= int(zb0002) {
-			z.Hashes = (z.Hashes)[:zb0002]
+		if cap(z.Signers) >= int(zb0002) {
+			z.Signers = (z.Signers)[:zb0002]
 		} else {
-			z.Hashes = make([]common.Hash, zb0002)
+			z.Signers = make([]common.Address, zb0002)
 		}
-		for za0001 := range z.Hashes {
-			bts, err = (*packedHash)(&z.Hashes[za0001]).UnmarshalMsg(bts)
+		for za0001 := range z.Signers {
+			bts, err = (*packedAddress)(&z.Signers[za0001]).UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Hashes", za0001)
+				err = msgp.WrapError(err, "Signers", za0001)
 				return
 			}
 		}
@@ -302,39 +294,18 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Signers")
-			return
-		}
-		if cap(z.Signers) >= int(zb0003) {
-			z.Signers = (z.Signers)[:zb0003]
-		} else {
-			z.Signers = make([]common.Address, zb0003)
-		}
-		for za0002 := range z.Signers {
-			bts, err = (*packedAddress)(&z.Signers[za0002]).UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Signers", za0002)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "Unstarted")
 			return
 		}
-		if cap(z.Unstarted) >= int(zb0004) {
-			z.Unstarted = (z.Unstarted)[:zb0004]
+		if cap(z.Unstarted) >= int(zb0003) {
+			z.Unstarted = (z.Unstarted)[:zb0003]
 		} else {
-			z.Unstarted = make([]common.Address, zb0004)
+			z.Unstarted = make([]common.Address, zb0003)
 		}
-		for za0003 := range z.Unstarted {
-			bts, err = (*packedAddress)(&z.Unstarted[za0003]).UnmarshalMsg(bts)
+		for za0002 := range z.Unstarted {
+			bts, err = (*packedAddress)(&z.Unstarted[za0002]).UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Unstarted", za0003)
+				err = msgp.WrapError(err, "Unstarted", za0002)
 				return
 			}
 		}
@@ -357,42 +328,42 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Probes")
 			return
 		}
-		if cap(z.Probes) >= int(zb0005) {
-			z.Probes = (z.Probes)[:zb0005]
+		if cap(z.Probes) >= int(zb0004) {
+			z.Probes = (z.Probes)[:zb0004]
 		} else {
-			z.Probes = make([]order.Probe, zb0005)
+			z.Probes = make([]order.Probe, zb0004)
 		}
-		for za0004 := range z.Probes {
-			bts, err = z.Probes[za0004].UnmarshalMsg(bts)
+		for za0003 := range z.Probes {
+			bts, err = z.Probes[za0003].UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Probes", za0004)
+				err = msgp.WrapError(err, "Probes", za0003)
 				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Explain")
 			return
 		}
-		if cap(z.Explain) >= int(zb0006) {
-			z.Explain = (z.Explain)[:zb0006]
+		if cap(z.Explain) >= int(zb0005) {
+			z.Explain = (z.Explain)[:zb0005]
 		} else {
-			z.Explain = make([]common.Hash, zb0006)
+			z.Explain = make([]common.Hash, zb0005)
 		}
-		for za0005 := range z.Explain {
-			bts, err = (*packedHash)(&z.Explain[za0005]).UnmarshalMsg(bts)
+		for za0004 := range z.Explain {
+			bts, err = (*packedHash)(&z.Explain[za0004]).UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Explain", za0005)
+				err = msgp.WrapError(err, "Explain", za0004)
 				return
 			}
 		}
@@ -413,25 +384,21 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChainState) Msgsize() (s int) {
-	s = 1 + z.Chain.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Hashes {
-		s += (*packedHash)(&z.Hashes[za0001]).Msgsize()
+	s = 1 + z.Chain.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Signers {
+		s += (*packedAddress)(&z.Signers[za0001]).Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Signers {
-		s += (*packedAddress)(&z.Signers[za0002]).Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Unstarted {
-		s += (*packedAddress)(&z.Unstarted[za0003]).Msgsize()
+	for za0002 := range z.Unstarted {
+		s += (*packedAddress)(&z.Unstarted[za0002]).Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0004 := range z.Probes {
-		s += z.Probes[za0004].Msgsize()
+	for za0003 := range z.Probes {
+		s += z.Probes[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Explain {
-		s += (*packedHash)(&z.Explain[za0005]).Msgsize()
+	for za0004 := range z.Explain {
+		s += (*packedHash)(&z.Explain[za0004]).Msgsize()
 	}
 	return
 }
@@ -872,8 +839,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -888,7 +855,6 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.MinBlock)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.After)))
 	for za0001 := range z.After {
 		o, err = z.After[za0001].MarshalMsg(o)
@@ -933,14 +899,6 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Spec")
 				return
 			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MinBlock, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MinBlock")
-			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -994,7 +952,7 @@ func (z *Item) Msgsize() (s int) {
 	} else {
 		s += z.Spec.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	s += msgp.ArrayHeaderSize
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
@@ -1171,8 +1129,8 @@ func (z *Journal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -1183,7 +1141,6 @@ func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Chain")
 		return
 	}
-	o = msgp.AppendBool(o, z.Reset)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0001 := range z.Orders {
 		if z.Orders[za0001] == nil {
@@ -1221,14 +1178,6 @@ func (z *LaneState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		bts, err = z.Chain.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Chain")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Reset, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reset")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1296,7 +1245,7 @@ func (z *LaneState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LaneState) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Chain.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + z.Lane.Msgsize() + z.Chain.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Orders {
 		if z.Orders[za0001] == nil {
 			s += msgp.NilSize
@@ -2255,8 +2204,8 @@ func (z *Message) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -2291,11 +2240,14 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.Lost)
-	o, err = z.Final.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Final")
-		return
+	if z.Final == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Final.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Final")
+			return
+		}
 	}
 	o, err = z.At.MarshalMsg(o)
 	if err != nil {
@@ -2314,7 +2266,7 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0004 := range z.Readings {
 		// array header, size 2
 		o = append(o, 0x92)
-		o, err = z.Readings[za0004].Probe.MarshalMsg(o)
+		o, err = (*packedHash)(&z.Readings[za0004].Probe).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Readings", za0004, "Probe")
 			return
@@ -2430,18 +2382,21 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Lost, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lost")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Final.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Final")
-			return
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Final = nil
+		} else {
+			if z.Final == nil {
+				z.Final = new(order.BlockRef)
+			}
+			bts, err = z.Final.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Final")
+				return
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2494,7 +2449,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				return
 			}
 			for zb0007 > 0 {
-				bts, err = z.Readings[za0004].Probe.UnmarshalMsg(bts)
+				bts, err = (*packedHash)(&z.Readings[za0004].Probe).UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Readings", za0004, "Probe")
 					return
@@ -2552,13 +2507,18 @@ func (z *Observation) Msgsize() (s int) {
 	for za0002 := range z.Strangers {
 		s += 1 + (*packedHash)(&z.Strangers[za0002].Hash).Msgsize() + z.Strangers[za0002].Nonce.Msgsize() + z.Strangers[za0002].Call.Msgsize()
 	}
-	s += msgp.BoolSize + z.Final.Msgsize() + z.At.Msgsize() + msgp.ArrayHeaderSize
+	if z.Final == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Final.Msgsize()
+	}
+	s += z.At.Msgsize() + msgp.ArrayHeaderSize
 	for za0003 := range z.Accounts {
 		s += z.Accounts[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Readings {
-		s += 1 + z.Readings[za0004].Probe.Msgsize() + (*packedAmount)(&z.Readings[za0004].Value).Msgsize()
+		s += 1 + (*packedHash)(&z.Readings[za0004].Probe).Msgsize() + (*packedAmount)(&z.Readings[za0004].Value).Msgsize()
 	}
 	s += msgp.BoolSize
 	return
@@ -2955,7 +2915,7 @@ func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	o, err = z.Probe.MarshalMsg(o)
+	o, err = (*packedHash)(&z.Probe).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
 		return
@@ -2977,7 +2937,7 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Probe.UnmarshalMsg(bts)
+		bts, err = (*packedHash)(&z.Probe).UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Probe")
 			return
@@ -3007,7 +2967,7 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reading) Msgsize() (s int) {
-	s = 1 + z.Probe.Msgsize() + (*packedAmount)(&z.Value).Msgsize()
+	s = 1 + (*packedHash)(&z.Probe).Msgsize() + (*packedAmount)(&z.Value).Msgsize()
 	return
 }
 
@@ -5250,8 +5210,8 @@ func (z *Verdict) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -5272,6 +5232,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Stamp", "Wall")
 		return
 	}
+	o = msgp.AppendUint64(o, z.MinBlock)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Items)))
 	for za0001 := range z.Items {
 		o, err = z.Items[za0001].MarshalMsg(o)
@@ -5358,6 +5319,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MinBlock, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinBlock")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
@@ -5393,7 +5362,7 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Work) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.DurationSize + z.Stamp.Wall.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.DurationSize + z.Stamp.Wall.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}

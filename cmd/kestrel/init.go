@@ -1,0 +1,147 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/config/setup"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
+)
+
+func init() {
+	register("init", groupSetup, "Make a cluster's configuration, keys and certificates.", &initCmd{})
+}
+
+type initCmd struct {
+	Dir string `type:"path" required:"" placeholder:"DIR" help:"A new or empty directory."`
+	countFlags
+	StoreHosts     []string `placeholder:"HOST" help:"Hosts for the stores, which are dealt to them in turn. Each role runs on loopback unless it is given hosts, and by default has one node on each."`
+	SignerHosts    []string `placeholder:"HOST" help:"Hosts for the signers."`
+	ExecutorHosts  []string `placeholder:"HOST" help:"Hosts for the executors."`
+	ChainHosts     []string `placeholder:"HOST" help:"Hosts for three simulated chains. A cluster on loopback gets them if it has no --chain."`
+	FirstPort      uint16   `default:"7400" help:"Ports count up from this one."`
+	BehindTLSProxy bool     `name:"behind-tls-proxy" help:"Serve the API over plain HTTP, for a proxy that adds TLS. Otherwise, off loopback, it gets a self-signed certificate."`
+	Chain          []string `sep:"none" placeholder:"ID=RPC[,RPC…]" help:"A real chain. An RPC endpoint is a URL, env:NAME or file:PATH. Repeat it for each chain."`
+	policyFlags
+}
+
+func (c *initCmd) Run() error {
+	plan, err := c.plan()
+	if err != nil {
+		return err
+	}
+	cluster, err := setup.Create(c.Dir, plan)
+	if err != nil {
+		return err
+	}
+	local := len(c.StoreHosts) == 0
+	if local {
+		if err := foundStores(config.Paths(c.Dir).Config(), cluster); err != nil {
+			return err
+		}
+	}
+	return c.explain(cluster, plan, local)
+}
+
+func (c *initCmd) plan() (setup.Plan, error) {
+	port := int(c.FirstPort) - 1
+	plan := setup.Plan{
+		StoreHosts: hostNames(c.StoreHosts), SignerHosts: hostNames(c.SignerHosts),
+		ExecutorHosts: hostNames(c.ExecutorHosts), ChainHosts: hostNames(c.ChainHosts),
+		Shards: countOr(c.Shards, 1), Port: func() (int, error) { port++; return port, nil },
+		BehindTLSProxy: c.BehindTLSProxy, Allow: c.allowed(), Confirmations: c.Confirmations, Strength: keys.Standard,
+	}
+	plan.Stores = countOr(c.Stores, cmp.Or(len(plan.StoreHosts)/plan.Shards, 3))
+	plan.Signers = countOr(c.Signers, cmp.Or(len(plan.SignerHosts), 2))
+	plan.Executors = countOr(c.Executors, cmp.Or(len(plan.ExecutorHosts), 3))
+	plan.Keys = countOr(c.Keys, max(4, plan.Shards))
+	for i, flag := range c.Chain {
+		id, list, _ := strings.Cut(flag, "=")
+		chainID, err := strconv.ParseUint(strings.TrimSpace(id), 10, 64)
+		if err != nil {
+			return plan, fmt.Errorf("--chain number %d: expected a chain ID, \"=\" and its endpoints, such as 8453=env:BASE_RPC", i+1)
+		}
+		plan.Chains = append(plan.Chains, config.ChainFile{ID: chainID, RPC: endpoints(list)})
+	}
+	if len(plan.Chains) == 0 || len(plan.ChainHosts) > 0 {
+		plan.Simulated = simchain.Defaults()
+	}
+	remote := func(hosts []string) bool {
+		return slices.ContainsFunc(hosts, func(host string) bool { return !config.IsLoopback(host) })
+	}
+	switch {
+	case remote(slices.Concat(plan.SignerHosts, plan.ExecutorHosts)) && !remote(plan.StoreHosts):
+		return plan, errors.New("other hosts could not reach stores on loopback: add --store-hosts")
+	case remote(plan.ExecutorHosts) && !remote(plan.SignerHosts):
+		return plan, errors.New("other hosts could not reach signers on loopback: add --signer-hosts")
+	case remote(plan.ExecutorHosts) && len(plan.Simulated) > 0 && !remote(plan.ChainHosts):
+		return plan, errors.New("the executors need a chain: add --chain, or --chain-hosts for simulated ones")
+	}
+	return plan, nil
+}
+
+func hostNames(flag []string) []string { return endpoints(strings.Join(flag, ",")) }
+
+func foundStores(configFile string, cluster *config.Cluster) error {
+	for _, store := range cluster.Stores {
+		var bootstrap storeBootstrapCmd
+		bootstrap.Config, bootstrap.Name = configFile, store.Name
+		if err := bootstrap.Run(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool) error {
+	paths := config.Paths(c.Dir)
+	fmt.Printf("Wrote %s. In that directory, or a copy with the files listed, run:\n\n", paths.Config())
+	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
+	row := func(columns ...string) { _, _ = fmt.Fprintln(table, "  "+strings.Join(columns, "\t")) } // Flush reports a failure.
+	node := func(role pki.Role, at config.Endpoint, more string) {
+		host, _, _ := net.SplitHostPort(at.Address) // The configuration is checked.
+		credential := config.Paths(".").Credential(pki.Identity{Name: at.Name, Role: role})
+		row(host, fmt.Sprintf("kestrel %s --name %s", role, at.Name), credential+more)
+	}
+	row("HOST", "COMMAND", "FILES BESIDES cluster.toml AND ca.crt")
+	for i, simulated := range plan.Simulated {
+		name := setup.ChainName(simulated.ChainID)
+		row(setup.HostOf(plan.ChainHosts, i), "kestrel chain --name "+name, config.Paths(".").Simulator(name))
+	}
+	for _, store := range cluster.Stores {
+		node(pki.Store, store.Endpoint, "")
+	}
+	for _, signer := range cluster.Signers {
+		node(pki.Signer, signer.Endpoint, " signer/keystore signer/passphrase")
+	}
+	scheme, files := "http", " executor/tokens"
+	if cluster.Executors[0].TLSCert != "" {
+		scheme, files = "https", files+" executor/api.crt executor/api.key"
+	}
+	for _, executor := range cluster.Executors {
+		node(pki.Executor, executor.Endpoint, files)
+	}
+	if err := table.Flush(); err != nil {
+		return err
+	}
+	if !founded {
+		fmt.Println("\nBefore a store's first start, and never again, run `kestrel store bootstrap --name NAME` on its host.")
+	}
+	fmt.Printf("\nThe API will be at %s://%s, and its admin token is in %s.\n", scheme, cluster.Executors[0].Address, paths.AdminToken())
+	fmt.Printf("Back up %s, and keep %s off the nodes' hosts.\n", filepath.Dir(paths.Keystore()), filepath.Dir(paths.AuthorityKey()))
+	if len(plan.Chains) > 0 {
+		fmt.Println("Fund the addresses that `kestrel key list` shows, and review each chain's allow list.")
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/store"
+	"github.com/kestrel-perps/kestrel/internal/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func init() {
+	register("store", groupNodes, "Run a store node, which keeps orders and the journal; or found, replace or recover one.", &storeCmd{})
+}
+
+const storeSlackMiB = 192
+
+type storeCmd struct {
+	Run          storeRunCmd       `cmd:"" default:"withargs" help:"Run the node. This is the default. An empty data directory counts as a lost disk."`
+	Bootstrap    storeBootstrapCmd `cmd:"" help:"Write a founding voter's first disk. Run it once, when the cluster is new, and never from a start script."`
+	Replace      storeReplaceCmd   `cmd:"" help:"Swap a dead voter for a new one, which must be in the configuration and running on an empty disk."`
+	ForceRecover storeRecoverCmd   `cmd:"" help:"UNSAFE: make this stopped node its shard's only voter, after a majority is lost for good."`
+}
+
+type storeFlags struct {
+	nodeFlags
+	DataDir string `type:"path" placeholder:"DIR" help:"Where the node keeps its state (default: data/NAME beside the configuration)."`
+}
+
+func (f *storeFlags) open() (*config.Node, error) {
+	node, err := f.load(pki.Store)
+	if err != nil {
+		return nil, err
+	}
+	if f.DataDir != "" {
+		node.DataDir = f.DataDir
+	}
+	// The log holds signatures that the journal refused, so the disk is secret.
+	return node, os.MkdirAll(node.DataDir, 0o700)
+}
+
+type storeRunCmd struct {
+	storeFlags
+	processFlags
+}
+
+func (c *storeRunCmd) Run(ctx context.Context) error {
+	node, err := c.open()
+	if err != nil {
+		return err
+	}
+	return c.run(storeSlackMiB, func() error { return store.Run(ctx, node) })
+}
+
+type storeBootstrapCmd struct{ storeFlags }
+
+func (c *storeBootstrapCmd) Run() error {
+	node, err := c.open()
+	if err != nil {
+		return err
+	}
+	return store.Bootstrap(node)
+}
+
+type storeRecoverCmd struct {
+	storeFlags
+	Unsafe bool `help:"Confirm that the shard's other voters will never run again, and that accepted orders may be lost."`
+}
+
+func (c *storeRecoverCmd) Run() error {
+	if !c.Unsafe {
+		return errors.New("this can forget accepted orders and signed transactions, so that a repeated order runs twice. " +
+			"If a majority of the shard's disks still exists, start those nodes instead. To go on, add --unsafe")
+	}
+	node, err := c.open()
+	if err != nil {
+		return err
+	}
+	if err := store.ForceRecover(node); err != nil {
+		return err
+	}
+	fmt.Printf("%s is now its shard's only voter, and every chain is paused.\n"+
+		"Start it, add voters with `kestrel store replace --new NAME`, and compare the journal with each chain before you resume it.\n", c.Name)
+	return nil
+}
+
+type storeReplaceCmd struct {
+	configFlag
+	Old     string        `placeholder:"NAME" help:"The voter to remove. Leave it out only to regrow a shard after force-recover."`
+	New     string        `required:"" placeholder:"NAME" help:"The store that takes its place."`
+	Timeout time.Duration `default:"30m" help:"How long to wait for the new store to copy the state."`
+}
+
+func (c *storeReplaceCmd) Run(ctx context.Context) error {
+	node, err := config.LoadNode(c.Config, config.Operator, slog.Default())
+	if err != nil {
+		return err
+	}
+	fresh := node.Cluster.Store(c.New)
+	if fresh == nil {
+		return fmt.Errorf("%s has no [[store]] named %q: add it, run `kestrel cert issue %[2]s`, and start it", c.Config, c.New)
+	}
+	stores := storeclient.New(node, nil)
+	var connected sync.WaitGroup
+	defer connected.Wait()
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	connected.Go(func() { stores.Run(ctx) })
+
+	replace := &wire.Replace{Old: c.Old, Fresh: wire.Member{Name: fresh.Name, Address: fresh.Address}}
+	reply, _, err := stores.Shards[fresh.Shard].Do(ctx, wire.Request{Replace: replace})
+	if err != nil {
+		return fmt.Errorf("shard %d: %w; it is safe to run this again", fresh.Shard, err)
+	}
+	if reply.Problem != 0 {
+		return fmt.Errorf("shard %d refused: %s", fresh.Shard, reply.Detail)
+	}
+	fmt.Printf("%s is now a voter of shard %d.\n", fresh.Name, fresh.Shard)
+	if node.Cluster.Store(c.Old) != nil {
+		fmt.Printf("Remove %s from %s, and copy the file to every host.\n", c.Old, c.Config)
+	}
+	return nil
+}

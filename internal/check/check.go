@@ -1,0 +1,157 @@
+// Package check turns orders into reads of one block, and the answers into verdicts.
+//
+// Only a false condition or a revert counts against an order. Anything else is unknown, and one
+// order's trouble never changes another's verdict.
+package check
+
+import (
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Plan collects the reads of one batch. Equal reads of probes and nonces are made once.
+type Plan struct {
+	Queries []chain.Query
+	shared  map[sharedRead]int
+}
+
+type sharedRead struct {
+	kind    chain.QueryKind
+	address common.Address
+	data    string
+}
+
+// Add adds a read and returns the index of its answer.
+func (p *Plan) Add(query chain.Query) int {
+	p.Queries = append(p.Queries, query)
+	return len(p.Queries) - 1
+}
+
+// Probe adds a read of a probe's call.
+func (p *Plan) Probe(probe *order.Probe) int {
+	query := chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}}
+	return p.share(sharedRead{chain.Call, probe.To, string(probe.Data)}, query)
+}
+
+// Nonce adds a read of an account's nonce.
+func (p *Plan) Nonce(account common.Address) int {
+	return p.share(sharedRead{kind: chain.Nonce, address: account}, chain.Query{Kind: chain.Nonce, From: account})
+}
+
+func (p *Plan) share(read sharedRead, query chain.Query) int {
+	at, ok := p.shared[read]
+	if !ok {
+		if p.shared == nil {
+			p.shared = map[sharedRead]int{}
+		}
+		at = p.Add(query)
+		p.shared[read] = at
+	}
+	return at
+}
+
+// Check is one order's part of a plan.
+type Check struct {
+	spec  *order.Spec
+	after []order.Slot
+	// reads are the answers' indexes: after's nonces, the preconditions, then the trigger.
+	reads []int
+	// run is the index of the simulation or estimate, or -1.
+	run int
+	gas uint64
+}
+
+// Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
+// block must have consumed every slot in after.
+func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after []order.Slot) Check {
+	c := Check{spec: spec, after: after, gas: gas, run: -1, reads: make([]int, 0, len(after)+len(spec.Preconditions)+1)}
+	for _, slot := range after {
+		c.reads = append(c.reads, p.Nonce(slot.Lane.Signer))
+	}
+	for i := range spec.Preconditions {
+		c.reads = append(c.reads, p.Probe(&spec.Preconditions[i].Probe))
+	}
+	if spec.Trigger != nil {
+		c.reads = append(c.reads, p.Probe(&spec.Trigger.Probe))
+	}
+	switch {
+	case gas == 0: // An estimate simulates the call too.
+		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call})
+	case !spec.SkipSimulate:
+		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Gas: gas})
+	}
+	return c
+}
+
+// Result is a check's verdict.
+type Result struct {
+	Passed bool
+	// Gas is the given gas limit, or else the bare estimate.
+	Gas uint64
+	// Failure says why the order did not pass. It has no reason if the cause is unknown.
+	Failure order.Failure
+}
+
+func unknown(format string, args ...any) Result {
+	return Result{Failure: order.Failure{Detail: fmt.Sprintf(format, args...)}}
+}
+
+func failed(reason order.Reason, format string, args ...any) Result {
+	return Result{Failure: order.Failure{Reason: reason, Detail: fmt.Sprintf(format, args...)}}
+}
+
+// Result reads the check's part of the plan's answers.
+func (c *Check) Result(answers []chain.Answer) Result {
+	for i, slot := range c.after {
+		if nonce := &answers[c.reads[i]]; nonce.Status != chain.Answered || order.Nonce(nonce.Number.Uint64()) <= slot.Nonce {
+			return unknown("the checked block does not show the previous exclusive order")
+		}
+	}
+	result := Result{Passed: true, Gas: c.gas}
+	for i, at := range c.reads[len(c.after):] {
+		if verdict := c.condition(i, &answers[at]); verdict.Failure.Reason != "" {
+			return verdict
+		} else if !verdict.Passed {
+			result = verdict
+		}
+	}
+	if !result.Passed || c.run < 0 {
+		return result
+	}
+	switch run := &answers[c.run]; {
+	case run.Status == chain.Reverted && c.spec.SkipSimulate:
+		return failed(order.SimulationReverted, "%s (gas cannot be estimated for a call that reverts; give gas_limit)", run.Detail)
+	case run.Status == chain.Reverted:
+		return failed(order.SimulationReverted, "%s", run.Detail)
+	case run.Status != chain.Answered:
+		return unknown("the call could not be simulated: %s", run.Detail)
+	case c.gas == 0:
+		result.Gas = run.Number.Uint64()
+	}
+	return result
+}
+
+// condition judges the ith precondition, or the trigger after the last.
+func (c *Check) condition(i int, answer *chain.Answer) Result {
+	condition, name := c.spec.Trigger, func() string { return "trigger" }
+	if i < len(c.spec.Preconditions) {
+		condition, name = &c.spec.Preconditions[i], func() string { return fmt.Sprintf("preconditions[%d]", i) }
+	}
+	word, long := condition.Probe.Read(answer.Data)
+	switch {
+	case answer.Status == chain.Reverted:
+		return failed(order.PreconditionFailed, "%s: its call reverted: %s", name(), answer.Detail)
+	case answer.Status != chain.Answered:
+		return unknown("%s could not be read: %s", name(), answer.Detail)
+	case !long:
+		return unknown("%s: its call returned %d bytes, too few for word %d", name(), len(answer.Data), condition.Probe.Word)
+	case !condition.Holds(&word):
+		return failed(order.PreconditionFailed, "%s: read %s, which is not %s %s", name(),
+			order.Decimal(&word, condition.Signed), condition.Op, order.Decimal(&condition.Value, condition.Signed))
+	}
+	return Result{Passed: true}
+}

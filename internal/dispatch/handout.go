@@ -1,0 +1,195 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// fullBatch is the size at which a batch goes out without waiting for its interval.
+	fullBatch = 128
+	// maxTicketsPerBatch bounds the time spent on tickets that turn out not to be ready.
+	maxTicketsPerBatch = 4096
+	// cycleSmoothing is how many batches the estimate of their duration spans.
+	cycleSmoothing = 16
+)
+
+// demand is what a lane's holder has asked for.
+type demand struct {
+	room   int
+	health wire.Health
+	detail string
+	batch  *batch
+}
+
+type batch struct {
+	id       uint64
+	handedAt time.Duration
+	tickets  []*ticket
+	items    []wire.Item
+}
+
+// pacing spaces a chain's batches.
+type pacing struct {
+	nextAt time.Duration
+	// cycle is how long a lane usually takes over a batch.
+	cycle time.Duration
+	// lastLane is the index of the lane that got the last batch.
+	lastLane int
+}
+
+func (ln *laneState) busy() bool { return ln.batch != nil }
+
+// open reports whether a lane may be given new orders.
+func (ln *laneState) open() bool {
+	return ln.holder != nil && !ln.granting && ln.configured && ln.state.Started &&
+		ln.state.ModeOn(ln.chain.state) == order.Active && ln.state.Mined <= ln.state.Next
+}
+
+func (l *Leader) ready(s *session, r *wire.Ready) {
+	ln := l.lanes[r.Lane]
+	if ln == nil || ln.holder != s || ln.state.Epoch != r.Epoch {
+		return
+	}
+	ln.health, ln.detail = r.Health, r.Detail
+	if ln.batch != nil && ln.batch.id != r.Batch {
+		return // It crossed a batch on its way, and another will follow that.
+	}
+	if ln.batch != nil {
+		ln.chain.cycle += (l.now.Monotonic - ln.batch.handedAt - ln.chain.cycle) / cycleSmoothing
+	}
+	l.release(ln, r.Verdicts)
+	ln.room = r.Room
+}
+
+// handOut gives a chain's due orders to lanes that have room, and returns when it could next.
+func (l *Leader) handOut(c *chainState) time.Duration {
+	ready, now := l.queue.of(c.state.ID).ready, l.now.Monotonic
+	for c.compared && ready.Len() > 0 {
+		if now < c.nextAt && ready.Len() < fullBatch {
+			return c.nextAt
+		}
+		ln, working, room := l.nextLane(c)
+		if ln == nil || room <= 0 {
+			break
+		}
+		if l.fill(ln, min(room, ln.room)) {
+			// When batches are slow, as with a remote key store, spacing them evenly keeps a lane
+			// coming free all the time instead of all at once.
+			c.nextAt = now + max(l.cfg.Tuning.BatchInterval, c.cycle/time.Duration(working))
+		}
+	}
+	return never
+}
+
+// nextLane returns the next free lane in turn, how many lanes are working, and how many more
+// transactions the chain has room for.
+func (l *Leader) nextLane(c *chainState) (free *laneState, working, room int) {
+	room = max(c.profile.MaxInFlight/l.cfg.Shards, 1)
+	first := c.lastLane + 1
+	for i := range c.lanes {
+		at := (first + i) % len(c.lanes)
+		ln := c.lanes[at]
+		room -= ln.state.Unmined()
+		switch {
+		case ln.batch != nil:
+			working++
+			room -= len(ln.batch.tickets)
+		case ln.room > 0 && ln.open():
+			if working++; free == nil {
+				free, c.lastLane = ln, at
+			}
+		}
+	}
+	return free, working, room
+}
+
+// fill hands a lane up to limit orders, and reports whether there were any.
+func (l *Leader) fill(ln *laneState, limit int) bool {
+	q, cursor := &l.queue, ln.chain.state.Cursor.Number
+	ready := q.of(ln.id.ChainID).ready
+	b := &batch{handedAt: l.now.Monotonic}
+	for size, tried := 0, 0; len(b.items) < limit && size < maxMessageBytes && tried < maxTicketsPerBatch; tried++ {
+		t, ok := ready.PopMin()
+		if !ok {
+			break
+		}
+		t.in = nil
+		spec := t.order.Spec
+		if t.order.MinBlock > cursor {
+			q.sleep(t, never, t.order.MinBlock)
+			q.passTurn(spec, "")
+			continue
+		}
+		item, blockedBy := l.item(t)
+		if blockedBy != "" {
+			q.park(t, blockedBy)
+			q.passTurn(spec, blockedBy)
+			continue
+		}
+		for _, group := range ledger.Groups(spec) {
+			q.turn(group).out = true
+		}
+		b.tickets, b.items, size = append(b.tickets, t), append(b.items, item), size+spec.Msgsize()
+	}
+	if len(b.items) == 0 {
+		return false
+	}
+	l.lastBatch++
+	b.id, ln.batch, ln.room = l.lastBatch, b, 0
+	ln.holder.Send(&wire.Message{Work: &wire.Work{
+		Lane: ln.id, Epoch: ln.state.Epoch, Batch: b.id, Stamp: l.stamp(), MinBlock: cursor, Items: b.items,
+	}})
+	return true
+}
+
+// item keeps two orders of one group from being out together, since the ledger would refuse the
+// second and with it the rest of its batch.
+func (l *Leader) item(t *ticket) (item wire.Item, blockedBy string) {
+	for _, group := range ledger.Groups(t.order.Spec) {
+		if line := l.queue.turns[group]; line != nil && line.out {
+			return item, group
+		}
+	}
+	return l.ledger.Item(t.order)
+}
+
+// reclaimBatches takes back the batches whose stamps are too old for a journal write.
+func (l *Leader) reclaimBatches() {
+	for _, c := range l.chains {
+		for _, ln := range c.lanes {
+			if ln.batch != nil && l.now.Monotonic-ln.batch.handedAt > l.cfg.Tuning.MaxCheckAge {
+				l.release(ln, nil)
+			}
+		}
+	}
+}
+
+// release ends a lane's batch, if it has one. Orders that got no slot keep their place in line.
+func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
+	b := ln.batch
+	if b == nil {
+		return
+	}
+	ln.batch = nil
+	verdictOf := make(map[order.ID]*wire.Verdict, len(verdicts))
+	for i := range verdicts {
+		verdictOf[verdicts[i].Order] = &verdicts[i]
+	}
+	var ruled rulings
+	for i, t := range b.tickets {
+		if verdict := verdictOf[t.order.ID]; verdict != nil && !t.void {
+			l.judge(ln.chain, b, i, verdict, &ruled)
+		} else {
+			l.queue.makeReady(t)
+		}
+		for _, group := range ledger.Groups(t.order.Spec) {
+			l.queue.turn(group).out = false
+		}
+		l.queue.passTurn(t.order.Spec, "")
+	}
+	l.proposeRulings(ruled)
+}

@@ -1,0 +1,103 @@
+package dispatch
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+)
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// proposalInterval is the least time between log entries. Each costs every voter a wake-up
+	// and an fsync, whatever its size.
+	proposalInterval = 2 * time.Millisecond
+	// maxProposalBytes is the size past which an entry takes no more operations.
+	maxProposalBytes = 1 << 20
+	// maxProposalsInFlight is reached only by full entries. Otherwise there is one at a time, and
+	// whatever arrives meanwhile forms the next.
+	maxProposalsInFlight = 4
+	// maxPendingBytes is the backlog past which clients' requests are refused.
+	maxPendingBytes = 32 << 20
+)
+
+type proposals struct {
+	// urgent go before requests, so that a flood of new orders cannot starve accepted ones.
+	urgent, requests []proposal
+	pendingBytes     int
+	inFlight         [][]func(ledger.Outcome)
+	lastSent         time.Duration
+}
+
+type proposal struct {
+	op   ledger.Op
+	size int
+	then func(ledger.Outcome)
+}
+
+// propose queues an operation. then is called once it is applied.
+func (l *Leader) propose(op ledger.Op, then func(ledger.Outcome)) {
+	l.proposals.add(&l.proposals.urgent, op, then)
+}
+
+// proposeRequest queues a client's operation, behind the cluster's own.
+func (l *Leader) proposeRequest(op ledger.Op, then func(ledger.Outcome)) {
+	l.proposals.add(&l.proposals.requests, op, then)
+}
+
+func (p *proposals) add(list *[]proposal, op ledger.Op, then func(ledger.Outcome)) {
+	size := op.Msgsize()
+	*list = append(*list, proposal{op, size, then})
+	p.pendingBytes += size
+}
+
+// sendProposal proposes what it can, and returns when it could next.
+func (l *Leader) sendProposal() time.Duration {
+	p := &l.proposals
+	for p.pendingBytes >= maxProposalBytes && len(p.inFlight) < maxProposalsInFlight {
+		l.sendCommand()
+	}
+	if len(p.inFlight) > 0 || p.pendingBytes == 0 && !l.ledger.Due(l.now.Wall) {
+		return never
+	}
+	if at := p.lastSent + proposalInterval; l.now.Monotonic < at {
+		return at
+	}
+	l.sendCommand()
+	return never
+}
+
+func (l *Leader) sendCommand() {
+	p := &l.proposals
+	command := &ledger.Command{Time: l.now.Wall}
+	var thens []func(ledger.Outcome)
+	for _, list := range []*[]proposal{&p.urgent, &p.requests} {
+		taken := takeBytes(*list, maxProposalBytes, func(p proposal) int { return p.size })
+		for _, next := range taken {
+			command.Ops, thens = append(command.Ops, next.op), append(thens, next.then)
+			p.pendingBytes -= next.size
+		}
+		*list = slices.Delete(*list, 0, len(taken))
+	}
+	p.inFlight, p.lastSent = append(p.inFlight, thens), l.now.Monotonic
+	l.host.Propose(command)
+}
+
+// takeBytes returns the start of list, up to the item with which its size reaches limit.
+func takeBytes[T any](list []T, limit int, size func(T) int) []T {
+	count := 0
+	for ; count < len(list) && limit > 0; count++ {
+		limit -= size(list[count])
+	}
+	return list[:count]
+}
+
+func (l *Leader) finishProposal(outcomes []ledger.Outcome) {
+	p := &l.proposals
+	thens := p.inFlight[0]
+	p.inFlight[0], p.inFlight = nil, p.inFlight[1:]
+	for i, then := range thens {
+		then(outcomes[i])
+	}
+}

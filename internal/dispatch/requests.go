@@ -1,0 +1,135 @@
+package dispatch
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxSpecBytes bounds the memory of open orders, however large each is.
+	maxSpecBytes = 2 << 30
+	// maxProbes bounds the distinct trigger calls that are read for each block of a chain.
+	maxProbes = 10_000
+)
+
+func (s *session) reply(request *wire.Request, reply *wire.Reply) {
+	reply.ID = request.ID
+	s.Send(&wire.Message{Reply: reply})
+}
+
+// request answers after the request's own place in the log has been applied, reads included. A
+// deposed leader commits nothing, so it cannot answer from stale state.
+func (l *Leader) request(s *session, r *wire.Request) {
+	switch {
+	case l.proposals.pendingBytes > maxPendingBytes:
+		s.reply(r, &wire.Reply{Problem: wire.Busy})
+	case len(r.Submit) > 0:
+		if submissions, refused := l.admit(r.Submit); refused != nil {
+			s.reply(r, &wire.Reply{Results: refused})
+		} else {
+			l.submit(s, r, submissions)
+		}
+	case r.Cancel != nil:
+		l.proposeRequest(ledger.Op{Cancel: r.Cancel}, func(out ledger.Outcome) { s.reply(r, resultsReply(out.Results)) })
+	case r.Configure != nil:
+		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
+	default:
+		l.proposeRequest(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
+	}
+}
+
+// submit splits a large request, so that it fits in log entries and others can pass between them.
+func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submission) {
+	var results []wire.Result
+	for len(submissions) > 0 {
+		part := takeBytes(submissions, maxProposalBytes, func(s ledger.Submission) int { return s.Msgsize() })
+		submissions = submissions[len(part):]
+		l.proposeRequest(ledger.Op{Submit: part}, func(out ledger.Outcome) {
+			if results = append(results, out.Results...); len(results) == len(r.Submit) {
+				s.reply(r, resultsReply(results))
+			}
+		})
+	}
+}
+
+// admit marks the orders that may not be saved now. If that is all of them, and for want of room,
+// it returns their results too: "try later" needs no place in the log.
+func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused []wire.Result) {
+	out = make([]ledger.Submission, len(in))
+	for i, submission := range in {
+		out[i].Spec = submission.Spec
+		if submission.Refused || submission.Spec == nil {
+			out[i].Refusal = wire.Forbidden
+		} else if status := l.room(submission.Spec); status != 0 && l.ledger.Order(submission.Spec.Key) == nil {
+			out[i].Refusal = status
+			refused = append(refused, wire.Result{Status: status})
+		}
+	}
+	if len(refused) < len(in) {
+		return out, nil
+	}
+	return nil, refused
+}
+
+// room returns why there is no room for a new order, or zero.
+func (l *Leader) room(spec *order.Spec) wire.Status {
+	counts := l.ledger.Counts()
+	full := l.queue.of(spec.ChainID).tickets >= l.cfg.Tuning.MaxQueued
+	if spec.Trigger != nil || spec.NotBefore > l.now.Wall {
+		full = counts[order.Waiting] >= uint64(l.cfg.Tuning.MaxWaiting)
+	}
+	if probes, _ := l.ledger.Probes(spec.ChainID); spec.Trigger != nil && probes >= maxProbes {
+		full = full || !l.ledger.Watches(spec.ChainID, &spec.Trigger.Probe)
+	}
+	switch {
+	case l.host.DiskFull():
+		return wire.DiskFull
+	case full || l.ledger.SpecBytes() > maxSpecBytes:
+		return wire.Overloaded
+	}
+	return 0
+}
+
+func resultsReply(results []wire.Result) *wire.Reply {
+	size := 0
+	for i := range results {
+		o := results[i].Order
+		if o == nil {
+			continue
+		}
+		// A small request can name large saved orders. An accepted one is no larger than its request.
+		accepted := results[i].Status == wire.Saved || results[i].Status == wire.AlreadySaved
+		if size += o.Msgsize(); size > ledger.MaxReplyBytes && !accepted {
+			o = nil
+		}
+		results[i].Order = o.Redacted()
+	}
+	return &wire.Reply{Results: results}
+}
+
+func (l *Leader) configured(s *session, r *wire.Request, out ledger.Outcome) {
+	if out.Missing {
+		s.reply(r, &wire.Reply{Problem: wire.NotFound})
+		return
+	}
+	for _, c := range l.chains {
+		l.streamChain(c)
+	}
+	s.reply(r, &wire.Reply{Overview: l.Overview()})
+}
+
+func (l *Leader) read(s *session, r *wire.Request) {
+	switch {
+	case r.Get != nil:
+		l.get(s, r)
+	case r.Events != nil:
+		l.events(s, r)
+	case r.List != nil, r.Slots != nil:
+		l.host.Scan(s.Peer, r)
+	case r.Overview:
+		s.reply(r, &wire.Reply{Overview: l.Overview()})
+	default:
+		s.reply(r, &wire.Reply{Problem: wire.Denied})
+	}
+}

@@ -1,0 +1,79 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// An order without a verdict is tried again after firstNap, then twice as long each time.
+const (
+	firstNap       = 5 * time.Millisecond
+	maxDoubling    = 8
+	napsUntilShown = 5
+)
+
+// doubt is an order's first failed check, which may not yet count against it.
+type doubt struct {
+	block uint64
+	at    time.Duration
+	// after are the slots of earlier exclusive orders that the check saw before they were final.
+	after []order.Slot
+}
+
+type rulings struct {
+	list    []ledger.Ruling
+	tickets []*ticket
+}
+
+// judge decides what a lane's verdict on the ith order of a batch means.
+func (l *Leader) judge(c *chainState, b *batch, i int, verdict *wire.Verdict, ruled *rulings) {
+	t, now := b.tickets[i], l.now.Monotonic
+	nap := func() {
+		l.queue.sleep(t, now+firstNap<<min(t.naps, maxDoubling), 0)
+		t.naps++
+	}
+	switch verdict.Failure.Reason {
+	case "":
+		// A delay that lasts is shown on the order, once.
+		if shown := t.order.LastCheck; t.naps < napsUntilShown || shown != nil && shown.Failure.Reason == "" {
+			nap()
+			return
+		}
+	case order.PreconditionFailed, order.SimulationReverted:
+		if t.doubt == nil {
+			t.doubt = &doubt{block: verdict.Block, at: now, after: b.items[i].After}
+		}
+		// The client may have seen a newer block than the one checked, unless it said which it saw.
+		// A later head, or the same one a block interval later, cannot be older than the client's.
+		stayedAt := t.doubt.at + c.profile.BlockTime
+		if t.order.MinBlock == 0 && verdict.Block <= t.doubt.block && b.handedAt < stayedAt {
+			l.queue.sleep(t, stayedAt, t.doubt.block+1)
+			return
+		}
+		// A reorg could still undo the earlier order that made the check fail. Once that is final,
+		// it takes one more check, which this one may have begun too early to be.
+		if len(t.doubt.after) > 0 {
+			t.doubt.after = l.ledger.NotFinal(t.doubt.after)
+			nap()
+			return
+		}
+	}
+	ruled.tickets = append(ruled.tickets, t)
+	ruled.list = append(ruled.list, ledger.Ruling{
+		Order: t.order.ID, Revision: t.order.Spec.Revision, Block: verdict.Block, Failure: verdict.Failure,
+	})
+}
+
+func (l *Leader) proposeRulings(ruled rulings) {
+	if len(ruled.list) == 0 {
+		return
+	}
+	l.propose(ledger.Op{Rulings: ruled.list}, func(ledger.Outcome) {
+		for _, t := range ruled.tickets {
+			l.queue.makeReady(t) // It is void unless the order is still queued.
+		}
+	})
+}

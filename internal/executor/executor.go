@@ -1,0 +1,208 @@
+// Package executor is the executor process. It serves the API, and connects the lanes and chains
+// that it is leased to sockets and clocks. Packages lane and follow make the decisions. It keeps
+// nothing: all that it knows comes from the store's leaders and from the chains.
+package executor
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/api"
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/ops"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	heartbeatsPerLease = 4
+	// handoverTimeout is how long a shutdown waits for its leases to move.
+	handoverTimeout = 2 * time.Second
+	handoverPoll    = 5 * time.Millisecond
+)
+
+type executor struct {
+	node *config.Node
+	// life outlasts the signal to stop, until the leases are handed over. tasks ends with it.
+	life  context.Context
+	tasks sync.WaitGroup
+	began time.Time
+
+	store   *storeclient.Client
+	signers *signers
+	chains  map[uint64]*chainLink
+	// stamps holds each shard's latest.
+	stamps  []atomic.Pointer[heardStamp]
+	leaving atomic.Bool
+	// changed asks for heartbeats ahead of time.
+	changed chan struct{}
+
+	mu        sync.RWMutex
+	lanes     map[order.LaneID]*heldLane
+	followers map[followerID]*follower
+}
+
+type chainLink struct {
+	*chain.Client
+	config  *config.Chain
+	current atomic.Bool
+}
+
+type heardStamp struct {
+	wire.Stamp
+	at time.Duration
+}
+
+// Run serves until ctx ends, then hands its leases over.
+func Run(ctx context.Context, node *config.Node) error {
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	e := &executor{
+		node: node, life: life, began: time.Now().Add(-time.Second), changed: make(chan struct{}, 1),
+		chains: map[uint64]*chainLink{}, stamps: make([]atomic.Pointer[heardStamp], node.Cluster.Shards),
+		lanes: map[order.LaneID]*heldLane{}, followers: map[followerID]*follower{},
+	}
+	registry := ops.NewRegistry()
+	e.store = storeclient.New(node, e.fromLeader)
+	e.signers = newSigners(node, registry, e.refused, e.beatNow)
+	for i := range node.Cluster.Chains {
+		link := &chainLink{config: &node.Cluster.Chains[i]}
+		link.Client = chain.New(link.config.Profile, link.config.RPC, node.Log, registry, func() { e.headChanged(link) })
+		e.chains[link.config.ID] = link
+	}
+	for _, link := range e.chains {
+		e.tasks.Go(func() { link.Run(life) })
+	}
+	// Losing each leader drops its leases, so no lane is left to start a task when this returns.
+	e.tasks.Go(func() { e.store.Run(life) })
+	e.tasks.Go(func() { e.signers.run(life) })
+	e.tasks.Go(e.beat)
+
+	defer context.AfterFunc(ctx, e.leave)()
+	err := api.Serve(ctx, api.Deps{Node: node, Store: e.store, Registry: registry, Ready: e.store.Ready, FindTx: e.findTx})
+	e.leave()
+	for deadline := time.Now().Add(handoverTimeout); e.leases() > 0 && time.Now().Before(deadline); {
+		time.Sleep(handoverPoll)
+	}
+	end()
+	e.tasks.Wait()
+	return err
+}
+
+// now reads the monotonic clock. It is never zero.
+func (e *executor) now() time.Duration { return time.Since(e.began) }
+
+func (e *executor) leave() {
+	e.leaving.Store(true)
+	e.beatNow()
+}
+
+func (e *executor) leases() int {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	return len(e.lanes) + len(e.followers)
+}
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+func (e *executor) beatNow() { signal(e.changed) }
+
+func (e *executor) beat() {
+	ticker := time.NewTicker(e.node.Cluster.Tuning.Lease / heartbeatsPerLease)
+	defer ticker.Stop()
+	ids := slices.Sorted(maps.Keys(e.chains))
+	for {
+		select {
+		case <-ticker.C:
+		case <-e.changed:
+		case <-e.life.Done():
+			return
+		}
+		chains := slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !e.chains[id].current.Load() })
+		for _, shard := range e.store.Shards {
+			shard.Send(&wire.Message{Heartbeat: &wire.Heartbeat{
+				Chains: chains, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load(),
+			}})
+		}
+	}
+}
+
+func (e *executor) fromLeader(shard int, m *wire.Message) {
+	switch {
+	case m.Leader != nil:
+		// The next leader streams afresh whatever is still ours.
+		e.dropLeases(shard)
+		e.stamps[shard].Store(nil)
+		e.beatNow()
+	case m.Stamp != nil:
+		e.stamps[shard].Store(&heardStamp{*m.Stamp, e.now()})
+	case m.LaneState != nil:
+		e.laneState(shard, m.LaneState)
+	case m.Work != nil:
+		if held := e.lane(m.Work.Lane, m.Work.Epoch); held != nil {
+			held.do(func(now time.Duration) { held.core.Work(m.Work, now) })
+		}
+	case m.ChainState != nil:
+		e.chainState(shard, m.ChainState)
+	}
+}
+
+func (e *executor) dropLeases(shard int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for id, held := range e.lanes {
+		if held.shard == shard {
+			held.stop()
+			delete(e.lanes, id)
+		}
+	}
+	for id, f := range e.followers {
+		if id.shard == shard {
+			f.stop()
+			delete(e.followers, id)
+		}
+	}
+}
+
+func (e *executor) headChanged(link *chainLink) {
+	if _, current := link.Current(); link.current.Swap(current) != current {
+		e.beatNow()
+	}
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	for _, f := range e.followers {
+		if f.chain == link {
+			signal(f.headChanged)
+		}
+	}
+	for _, held := range e.lanes {
+		if held.chain == link {
+			held.do(func(time.Duration) {})
+		}
+	}
+}
+
+// findTx asks the chains for a transaction's slot, which spares the store an index by hash.
+func (e *executor) findTx(ctx context.Context, hash common.Hash) (order.Slot, bool) {
+	for id, link := range e.chains {
+		if _, current := link.Current(); !current {
+			continue
+		}
+		if from, tx, err := link.Transaction(ctx, hash); err == nil {
+			return order.Slot{Lane: order.LaneID{ChainID: id, Signer: from}, Nonce: tx.Nonce}, true
+		}
+	}
+	return order.Slot{}, false
+}

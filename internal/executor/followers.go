@@ -1,0 +1,108 @@
+package executor
+
+import (
+	"context"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/follow"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	observeTimeout = 20 * time.Second
+	// followPoll is how often a follower looks again when no head has come, or a read has failed.
+	followPoll = 100 * time.Millisecond
+	// warnAfter is how long a follower's reads may fail before it says so, and then says so again.
+	warnAfter = 5 * time.Second
+)
+
+type followerID struct {
+	shard   int
+	chainID uint64
+}
+
+// follower runs one lease on following a chain. It has one observation in flight at a time.
+type follower struct {
+	epoch       order.Epoch
+	chain       *chainLink
+	stop        context.CancelFunc
+	told        chan *wire.ChainState
+	headChanged chan struct{}
+}
+
+func (e *executor) chainState(shard int, m *wire.ChainState) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	id := followerID{shard, m.Chain.ID}
+	f := e.followers[id]
+	if f != nil && f.epoch != m.Chain.Epoch {
+		f.stop()
+		delete(e.followers, id)
+		f = nil
+	}
+	if f == nil {
+		link := e.chains[id.chainID]
+		if m.Chain.Follower != e.node.Name || link == nil {
+			return
+		}
+		e.node.Log.Info("following chain", "chain", id.chainID, "shard", shard, "epoch", m.Chain.Epoch)
+		ctx, stop := context.WithCancel(e.life)
+		f = &follower{epoch: m.Chain.Epoch, chain: link, stop: stop, told: make(chan *wire.ChainState, 1), headChanged: make(chan struct{}, 1)}
+		e.followers[id] = f
+		e.tasks.Go(func() { e.follow(ctx, id, f) })
+	}
+	select {
+	case f.told <- m:
+	default: // The leader answers each observation once, so there is always room.
+	}
+}
+
+func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
+	core := follow.New(f.chain.config.Profile, f.chain)
+	last := &wire.ChainState{}
+	for {
+		select {
+		case state := <-f.told:
+			core.Tell(state)
+			if stuck := state.Chain.Cursor == last.Chain.Cursor && state.Next == last.Next; stuck {
+				f.pause(ctx)
+			}
+			last = state
+		case <-ctx.Done():
+			return
+		}
+		if seen := e.observe(ctx, f, core); seen != nil {
+			e.store.Shards[id.shard].Send(&wire.Message{Observation: seen})
+		}
+	}
+}
+
+// observe waits until there is something to report. It returns nil if ctx ends first.
+func (e *executor) observe(ctx context.Context, f *follower, core *follow.Follower) *wire.Observation {
+	for quietUntil := e.now() + warnAfter; ctx.Err() == nil; f.pause(ctx) {
+		head, current := f.chain.Current()
+		if !current || !core.Due(head, e.now()) {
+			continue
+		}
+		limited, cancel := context.WithTimeout(ctx, observeTimeout)
+		seen, err := core.Observe(limited, head, e.now())
+		cancel()
+		if err == nil && ctx.Err() == nil {
+			return seen
+		}
+		if err != nil && e.now() > quietUntil {
+			quietUntil = e.now() + warnAfter
+			e.node.Log.Warn("cannot follow the chain", "chain", f.chain.config.ID, "error", err)
+		}
+	}
+	return nil
+}
+
+func (f *follower) pause(ctx context.Context) {
+	select {
+	case <-f.headChanged:
+	case <-time.After(followPoll):
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,137 @@
+package executor
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/lane"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// sendTimeout ends a send that hangs. The lane has repeated it long before.
+const sendTimeout = 3 * time.Second
+
+// heldLane runs one lane's core, and is its world. Whoever has news takes the lock and steps it.
+type heldLane struct {
+	executor *executor
+	id       order.LaneID
+	epoch    order.Epoch
+	shard    int
+	chain    *chainLink
+
+	mu      sync.Mutex
+	core    *lane.Lane
+	timer   *time.Timer
+	stopped bool
+}
+
+func (e *executor) lane(id order.LaneID, epoch order.Epoch) *heldLane {
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	if held := e.lanes[id]; held != nil && held.epoch == epoch {
+		return held
+	}
+	return nil
+}
+
+func (e *executor) laneState(shard int, m *wire.LaneState) {
+	held := e.lane(m.Lane.ID, m.Lane.Epoch)
+	if held == nil {
+		e.takeLane(shard, m)
+		return
+	}
+	if len(m.Orders) > 0 {
+		failpoint.Reach(failpoint.AfterCommit)
+	}
+	held.do(func(time.Duration) { held.core.State(m) })
+}
+
+// takeLane ends any earlier lease on a lane, and begins the new one if it is ours.
+func (e *executor) takeLane(shard int, m *wire.LaneState) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	id := m.Lane.ID
+	if former := e.lanes[id]; former != nil {
+		former.stop()
+		delete(e.lanes, id)
+	}
+	link := e.chains[id.ChainID]
+	if m.Lane.Holder != e.node.Name || link == nil {
+		return
+	}
+	e.node.Log.Info("holding lane", "lane", id, "epoch", m.Lane.Epoch, "unmined", m.Lane.Unmined())
+	held := &heldLane{executor: e, id: id, epoch: m.Lane.Epoch, shard: shard, chain: link}
+	held.core = lane.New(lane.Config{Profile: link.config.Profile, Policy: &link.config.Policy, MaxCheckAge: e.node.Cluster.Tuning.MaxCheckAge}, held)
+	held.timer = time.AfterFunc(time.Hour, func() { held.do(func(time.Duration) {}) })
+	e.lanes[id] = held
+	held.do(func(time.Duration) { held.core.State(m) })
+}
+
+func (h *heldLane) do(event func(now time.Duration)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !h.stopped {
+		now := h.executor.now()
+		event(now)
+		h.timer.Reset(h.core.Step(now))
+	}
+}
+
+func (h *heldLane) stop() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stopped = true
+	h.timer.Stop()
+}
+
+func (e *executor) refused(refusal *wire.Refusal) {
+	if held := e.lane(refusal.Lane, refusal.Epoch); held != nil {
+		held.do(func(time.Duration) { held.core.Refused(refusal) })
+	}
+}
+
+func (h *heldLane) Head() (chain.Head, bool) { return h.chain.Current() }
+
+func (h *heldLane) Stamp() (wire.Stamp, bool) {
+	heard := h.executor.stamps[h.shard].Load()
+	if heard == nil {
+		return wire.Stamp{}, false
+	}
+	return heard.Stamp, h.executor.now()-heard.at < h.executor.node.Cluster.Tuning.Lease/2
+}
+
+func (h *heldLane) Ready(ready *wire.Ready) {
+	h.executor.store.Shards[h.shard].Send(&wire.Message{Ready: ready})
+}
+
+func (h *heldLane) Sign(request *wire.Sign, again bool) {
+	failpoint.Reach(failpoint.AfterCheck)
+	h.executor.signers.sign(h.shard, request, again)
+}
+
+func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
+	h.call(h.executor.node.Cluster.Tuning.MaxCheckAge, func(ctx context.Context) {
+		answers := h.chain.Read(ctx, at, queries)
+		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
+	})
+}
+
+func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
+	h.call(sendTimeout, func(ctx context.Context) {
+		sent := h.chain.Send(ctx, h.id.Signer, raws, again)
+		h.do(func(now time.Duration) { h.core.Sent(id, sent, now) })
+	})
+}
+
+// call lets a request finish even if the lease ends meanwhile: what it sends is journaled.
+func (h *heldLane) call(timeout time.Duration, request func(context.Context)) {
+	h.executor.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(h.executor.life, timeout)
+		defer cancel()
+		request(ctx)
+	})
+}

@@ -1,0 +1,121 @@
+package executor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// avoidFor is how long a signer that was slow is used only if the others have been slow since.
+const avoidFor = 10 * time.Second
+
+// signers keeps a connection to every signer, and chooses among them.
+type signers struct {
+	node    *config.Node
+	refused func(*wire.Refusal)
+	changed func()
+	hedges  prometheus.Counter
+
+	mu sync.Mutex
+	// all is in this executor's order of preference, which differs from its neighbours'.
+	all []*signer
+	// asked is whom each lane asked last.
+	asked map[order.LaneID]*signer
+}
+
+type signer struct {
+	config.Endpoint
+	conn   *link.Conn
+	shards []int
+	slowAt time.Time
+}
+
+func newSigners(node *config.Node, registry prometheus.Registerer, refused func(*wire.Refusal), changed func()) *signers {
+	s := &signers{node: node, refused: refused, changed: changed, asked: map[order.LaneID]*signer{}}
+	s.hedges = promauto.With(registry).NewCounter(prometheus.CounterOpts{
+		Name: "kestrel_executor_sign_hedges_total", Help: "Requests for signatures that were repeated to another signer.",
+	})
+	cluster := node.Cluster
+	first := slices.IndexFunc(cluster.Executors, func(e config.Executor) bool { return e.Name == node.Name })
+	for i := range cluster.Signers {
+		s.all = append(s.all, &signer{Endpoint: cluster.Signers[(first+i)%len(cluster.Signers)].Endpoint})
+	}
+	return s
+}
+
+func (s *signers) run(ctx context.Context) {
+	var dials sync.WaitGroup
+	defer dials.Wait()
+	for _, peer := range s.all {
+		dials.Go(func() {
+			link.Maintain(ctx, s.node.Log, s.node.TLS, peer.Address, pki.Identity{Name: peer.Name, Role: pki.Signer}, func(conn *link.Conn) {
+				wire.Receive(conn, func(m *wire.Message) {
+					if m.Reach != nil {
+						s.set(peer, conn, m.Reach.Shards)
+					} else if m.Refusal != nil {
+						s.refused(m.Refusal)
+					}
+				})
+				s.set(peer, nil, nil)
+			})
+		})
+	}
+}
+
+func (s *signers) set(peer *signer, conn *link.Conn, shards []int) {
+	s.mu.Lock()
+	peer.conn, peer.shards = conn, shards
+	s.mu.Unlock()
+	s.changed()
+}
+
+// reach reports whether some signer can write to a shard.
+func (s *signers) reach(shard int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.best(shard) != nil
+}
+
+func (s *signers) best(shard int) (best *signer) {
+	for _, peer := range s.all {
+		switch {
+		case !slices.Contains(peer.shards, shard):
+		case time.Since(peer.slowAt) > avoidFor:
+			return peer
+		case best == nil || peer.slowAt.Before(best.slowAt):
+			best = peer
+		}
+	}
+	return best
+}
+
+// sign sends a request if it can. If it cannot, the lane asks again.
+func (s *signers) sign(shard int, request *wire.Sign, again bool) {
+	s.mu.Lock()
+	if slow := s.asked[request.Lane]; again && slow != nil {
+		slow.slowAt = time.Now()
+		s.hedges.Inc()
+	}
+	peer := s.best(shard)
+	if s.asked[request.Lane] = peer; peer == nil {
+		s.mu.Unlock()
+		return
+	}
+	conn := peer.conn
+	s.mu.Unlock()
+	if wire.Send(conn, &wire.Message{Sign: request}) == nil && failpoint.Armed(failpoint.AtSigner) {
+		_ = conn.Drain(context.Background()) // The step is reached once the request has left.
+		failpoint.Reach(failpoint.AtSigner)
+	}
+}

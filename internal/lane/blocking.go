@@ -1,0 +1,96 @@
+package lane
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// noopAfter is how long a slot may block a live chain before a no-op takes its place. It
+	// leaves time to have the no-op out within 30 s.
+	noopAfter = 25 * time.Second
+	// maxEscalations bounds how often a call's tip is doubled for no reason that the market shows.
+	maxEscalations = 8
+	// liveBlocks is how many block times may pass without a block before a chain counts as halted.
+	liveBlocks = 3
+)
+
+// blocking watches the first unmined slot. Only it is ever bumped for being slow: the rest may
+// just be waiting behind it.
+type blocking struct {
+	nonce order.Nonce
+	// The present round of waiting began at this block and time.
+	block uint64
+	since time.Duration
+	// rounds counts those that ended with the slot unmined. stalled means that one has.
+	rounds  int
+	stalled bool
+	// escalate asks for a higher tip.
+	escalate bool
+	// blockedFor counts only time in which the slot could have been mined.
+	blockedFor time.Duration
+	// cursor has been the newest followed block since cursorAt.
+	cursor   uint64
+	cursorAt time.Duration
+}
+
+// watchBlocking counts the blocks that the store has followed, not those that this executor has
+// seen, since only for those is it known that the slot was not mined.
+func (l *Lane) watchBlocking(elapsed time.Duration) {
+	b, profile, cursor := &l.blocking, &l.cfg.Profile, l.chain.Cursor.Number
+	if cursor != b.cursor {
+		b.cursor, b.cursorAt = cursor, l.now
+		l.repair.hurry(l.now)
+	}
+	s := l.slots[l.state.Mined]
+	if s == nil || b.since == 0 || b.nonce != l.state.Mined {
+		*b = blocking{nonce: l.state.Mined, cursor: cursor, cursorAt: b.cursorAt}
+		if s != nil {
+			b.block, b.since = max(cursor, s.seenBlock), l.now
+		}
+		return
+	}
+	refused := l.broadcast.pooled == b.nonce
+	live := l.now-b.cursorAt < liveBlocks*profile.BlockTime || refused && !profile.EmptyBlocks
+	if l.current && l.broadcast.answering && live {
+		b.blockedFor += min(elapsed, 2*waitingPeriod)
+	}
+	patience := max(profile.InclusionBlocks, 1) * uint64(1+min(b.rounds, maxEscalations)/2)
+	// Some chains make no block until a transaction is good enough, so time has to count too.
+	overdue := !profile.EmptyBlocks && l.now-b.since >= 2*time.Duration(patience)*profile.BlockTime
+	if cursor < b.block+patience && !overdue {
+		return
+	}
+	b.block, b.since, b.stalled = cursor, l.now, true
+	b.rounds++
+	if !profile.PendingNonce {
+		l.resendFrom(b.nonce)
+	}
+	// A higher tip helps only a transaction that nodes have seen and could pay for.
+	seen := !s.due && profile.PendingNonce || b.rounds > 1
+	mayRaise := b.rounds <= maxEscalations || s.attempt.Kind == order.Noop
+	b.escalate = seen && mayRaise && l.broadcast.answering && s.complaint != chain.NoFunds
+	l.repair.hurry(l.now)
+}
+
+var complaints = map[chain.Class]string{
+	chain.NonceGap:  "the node lacks an earlier nonce",
+	chain.Cheap:     "the node says that it is underpriced or that the pool is full",
+	chain.NoFunds:   "the node says that the balance is too low",
+	chain.BadGas:    "the node refuses its gas limit",
+	chain.Delegated: "the signer has an EIP-7702 delegation, so nodes take few of its transactions",
+}
+
+func (l *Lane) whyStuck() string {
+	nonce, why := l.state.Mined, "it is not being mined"
+	if !l.blocking.stalled {
+		nonce, why = l.broadcast.pooled, "no node has taken it"
+	}
+	if s := l.slots[nonce]; s != nil && complaints[s.complaint] != "" {
+		why = complaints[s.complaint]
+	}
+	return fmt.Sprintf("nonce %d: %s", nonce, why)
+}

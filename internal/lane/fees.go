@@ -1,0 +1,158 @@
+package lane
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	plainGas = params.TxGas
+	// delegatedNoopGas is for a signer with code whose no-op cannot be estimated because it reverts.
+	delegatedNoopGas = 100_000
+	// storageMargin covers two storage slots that are empty when the call runs but were not when
+	// it was estimated.
+	storageMargin = 2 * params.SstoreSetGas
+	// nodeFeeCap is the most wei that nodes let one transaction offer for gas.
+	nodeFeeCap = params.Ether
+)
+
+// market is what the chain last suggested.
+type market struct {
+	tip uint64
+	// block is the head at which tip was asked for.
+	block   order.BlockRef
+	noopGas uint64
+}
+
+// prices are what a transaction must offer now, in wei per gas.
+type prices struct {
+	base, tip uint64
+	// headroom is how many times base a generous cap covers.
+	headroom uint64
+}
+
+func (l *Lane) prices() prices {
+	return prices{base: l.head.BaseFee, tip: max(l.market.tip, l.cfg.Profile.MinTip), headroom: l.cfg.Profile.FeeHeadroom}
+}
+
+func (m *market) note(answer *chain.Answer, at order.BlockRef) {
+	if m.block = at; answer.Status == chain.Answered {
+		m.tip = answer.Number.Uint64()
+	}
+}
+
+// modest returns prices whose cap only covers the next few blocks, for a lane short of funds.
+func (p prices) modest() prices {
+	p.headroom = 0
+	return p
+}
+
+func (p prices) covered(fees order.Fees) bool {
+	return fees.Cap >= add(p.base, p.tip) && fees.Tip >= p.tip
+}
+
+// first prices a new transaction, or reports that the ceiling does not allow one now.
+func (p prices) first(gas, ceiling uint64) (order.Fees, bool) {
+	fees := p.offer(gas, add(p.tip, p.tip/2), ceiling)
+	return fees, p.covered(fees)
+}
+
+// offer caps generously, since only the base fee of the block is paid, but leaves half of the
+// ceiling for replacements unless the next few blocks need it.
+func (p prices) offer(gas, tip, ceiling uint64) order.Fees {
+	generous := min(add(times(p.base, p.headroom), tip), ceiling/2)
+	feeCap := min(max(generous, add(times(p.base, 2), tip)), ceiling)
+	return order.Fees{Gas: gas, Tip: min(tip, feeCap), Cap: feeCap}
+}
+
+// replace prices a replacement, or reports that the ceiling does not allow one. It starts from
+// the last attempt as well as from the market: pools want a tenth more on the tip and the cap, and
+// Besu on the effective price. escalate doubles the tip.
+func (p prices) replace(last order.Fees, gas, ceiling uint64, escalate bool) (order.Fees, bool) {
+	outbid := func(price uint64) uint64 { return add(price, price/10+1) }
+	tip := add(outbid(last.Tip), p.base/10)
+	if escalate {
+		tip = add(tip, last.Tip)
+	}
+	fees := p.offer(gas, max(tip, add(p.tip, p.tip/2)), ceiling)
+	fees.Cap = max(fees.Cap, outbid(last.Cap))
+	return fees, fees.Cap <= ceiling && fees.Tip >= outbid(last.Tip) && p.covered(fees)
+}
+
+func add(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
+
+func times(a, b uint64) uint64 {
+	if high, low := bits.Mul64(a, b); high == 0 {
+		return low
+	}
+	return math.MaxUint64
+}
+
+func (l *Lane) ceilings() order.Ceilings {
+	return l.cfg.Policy.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings)
+}
+
+// callCeiling returns the highest cap for an order's call with this gas limit.
+func (l *Lane) callCeiling(spec *order.Spec, gas uint64) uint64 {
+	budget := uint64(nodeFeeCap)
+	if !spec.MaxFee.IsZero() && spec.MaxFee.LtUint64(budget) {
+		budget = spec.MaxFee.Uint64()
+	}
+	return min(l.ceilings().Call, budget/max(gas, 1))
+}
+
+func (l *Lane) noopCeiling(gas uint64) uint64 { return min(l.ceilings().Noop, nodeFeeCap/max(gas, 1)) }
+
+// withMargin turns an estimate into a gas limit.
+func (l *Lane) withMargin(estimate uint64, call order.Call) uint64 {
+	if estimate == plainGas {
+		return estimate
+	}
+	limit := add(estimate, estimate/4)
+	if len(call.Data) > 0 {
+		limit = add(limit, storageMargin)
+	}
+	return max(estimate, min(limit, l.cfg.Policy.MaxGas, l.head.GasLimit))
+}
+
+// cost is the balance to set aside for a slot: enough for its transaction, or for a no-op at the
+// ceiling should that have to replace it.
+func (l *Lane) cost(tx order.Tx) uint256.Int {
+	cost, noop := tx.MaxCost(), order.Fees{Gas: l.market.noopGas, Cap: l.noopCeiling(l.market.noopGas)}.MaxFee()
+	if cost.Lt(&noop) {
+		cost = noop
+	}
+	if _, overflow := cost.AddOverflow(&cost, uint256.NewInt(l.cfg.Profile.L1FeeReserve)); overflow {
+		cost.SetAllOne()
+	}
+	return cost
+}
+
+// spare returns the balance that no slot needs.
+func (l *Lane) spare() (spare uint256.Int) {
+	if l.state.Balance.Gt(&l.reserved) {
+		spare.Sub(&l.state.Balance, &l.reserved)
+	}
+	return spare
+}
+
+// priceWithin prices a call generously if the budget allows, or else modestly, and takes its cost
+// from the budget. allowed is false if a ceiling is in the way, and funded if the budget is.
+func (l *Lane) priceWithin(budget *uint256.Int, call order.Call, price func(prices) (order.Fees, bool)) (fees order.Fees, allowed, funded bool) {
+	for _, p := range [...]prices{l.prices(), l.prices().modest()} {
+		if fees, allowed = price(p); !allowed {
+			break
+		}
+		if cost := l.cost(order.Tx{Call: call, Fees: fees}); !cost.Gt(budget) {
+			budget.Sub(budget, &cost)
+			return fees, true, true
+		}
+	}
+	return fees, allowed, false
+}

@@ -1,0 +1,161 @@
+package lane
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/check"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxBatch is the most orders checked and signed together.
+	maxBatch = 256
+	// headPatience is how long a batch waits for this executor to see the block that the store has.
+	headPatience = 50 * time.Millisecond
+	// missesShown is how many stale writes in a row show in the lane's health.
+	missesShown = 3
+)
+
+type intake struct {
+	// work is the batch in hand, since arrived. job is its check and write.
+	work    *wire.Work
+	arrived time.Duration
+	job     *job
+	checks  []check.Check
+	// done is the last batch finished, with its verdicts. told is the last that the leader heard.
+	done     uint64
+	verdicts []wire.Verdict
+	told     wire.Ready
+}
+
+// Work takes a batch of due orders.
+func (l *Lane) Work(work *wire.Work, now time.Duration) {
+	l.floor = work.MinBlock
+	l.intake = intake{work: work, arrived: now, told: l.intake.told}
+}
+
+func (l *Lane) stepIntake() {
+	in := &l.intake
+	if in.work != nil && in.job == nil {
+		switch room, health, _ := l.room(); {
+		case room >= len(in.work.Items):
+			l.check(in.work)
+		case health != wire.ChainUnreachable || l.now-in.arrived > headPatience:
+			in.finish(in.work)
+		}
+	}
+	if in.work != nil {
+		return
+	}
+	room, health, detail := l.room()
+	if told := &in.told; told.Batch != in.done || told.Room != room || told.Health != health {
+		*told = wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Batch: in.done, Room: room, Health: health, Detail: detail}
+		ready := *told
+		ready.Verdicts, in.verdicts = in.verdicts, nil
+		l.world.Ready(&ready)
+	}
+}
+
+func (in *intake) finish(work *wire.Work) {
+	if in.work == work {
+		in.done, in.work, in.job, in.checks = work.Batch, nil, nil, nil
+	}
+}
+
+// room returns how many new orders the lane can take, with its health. A lane that is in trouble
+// asks for none, so that a stuck nonce strands only what is already signed.
+func (l *Lane) room() (int, wire.Health, string) {
+	least, spare := l.cost(order.Tx{}), l.spare()
+	_, feesAllowed := l.prices().first(plainGas, l.ceilings().Call)
+	switch b := &l.broadcast; {
+	case !l.current:
+		return 0, wire.ChainUnreachable, "no endpoint has a current head"
+	case !l.state.Started:
+		return 0, wire.Starting, ""
+	case len(l.slots) < l.state.Unmined() || !b.probed:
+		return 0, wire.Reconciling, "reading the open slots and the chain's nonce"
+	case b.pending > max(l.state.Next, l.state.Mined):
+		return 0, wire.Reconciling, fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", l.state.Next)
+	case l.blocking.stalled || l.unsent():
+		return 0, wire.Stuck, l.whyStuck()
+	case spare.Lt(&least):
+		return 0, wire.Unfunded, fmt.Sprintf("a slot needs at least %s wei, and %s are unreserved", least.Dec(), spare.Dec())
+	case !feesAllowed:
+		return 0, wire.FeesTooHigh, fmt.Sprintf("the base fee is %d wei, and the ceiling %d", l.head.BaseFee, l.ceilings().Call)
+	}
+	room := max(min(maxBatch, l.cfg.Profile.MaxInFlightPerSigner-len(l.slots)), 0)
+	if l.signing.staleWrites >= missesShown {
+		return room, wire.SlowChecks, "checks and signatures keep taking longer than max_check_age"
+	}
+	return room, wire.Healthy, ""
+}
+
+func (l *Lane) check(work *wire.Work) {
+	in := &l.intake
+	j := l.newJob(work.Stamp, func() { in.finish(work) })
+	j.refused = func(refusal *wire.Refusal) {
+		failure := order.Failure{Reason: order.Policy, Detail: refusal.Detail}
+		if refusal.Fees {
+			failure.Reason = ""
+		}
+		if in.work == work {
+			in.verdicts = append(in.verdicts, wire.Verdict{Order: refusal.Order, Failure: failure, Block: j.head.Number})
+		}
+	}
+	in.job, in.checks = j, make([]check.Check, len(work.Items))
+	for i, item := range work.Items {
+		in.checks[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After)
+	}
+	l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
+}
+
+// checked gives consecutive nonces to the orders that passed. They are only a proposal: a nonce
+// exists once the journal has committed it.
+func (l *Lane) checked(j *job, answers []chain.Answer) {
+	in := &l.intake
+	l.noteMarket(j, answers)
+	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
+	for i := range in.checks {
+		item, result := &in.work.Items[i], in.checks[i].Result(answers)
+		fees, failure := order.Fees{}, &result.Failure
+		if result.Passed {
+			fees, failure = l.priceOriginal(item.Spec, result.Gas, &budget)
+		}
+		if failure != nil {
+			in.verdicts = append(in.verdicts, wire.Verdict{Order: item.Order, Failure: *failure, Block: j.head.Number})
+			continue
+		}
+		txs = append(txs, wire.Unsigned{
+			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original,
+			Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees, Call: item.Spec.Call,
+		})
+	}
+	l.sign(j, txs)
+}
+
+// priceOriginal returns an order's first fees, or why it cannot be signed now.
+func (l *Lane) priceOriginal(spec *order.Spec, gas uint64, budget *uint256.Int) (order.Fees, *order.Failure) {
+	if spec.GasLimit == 0 {
+		gas = l.withMargin(gas, spec.Call)
+	}
+	if err := l.cfg.Policy.Gas(gas); err != nil {
+		return order.Fees{}, &order.Failure{Reason: order.Policy, Detail: err.Error()}
+	}
+	if gas > l.head.GasLimit {
+		return order.Fees{}, &order.Failure{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, l.head.GasLimit)}
+	}
+	ceiling := l.callCeiling(spec, gas)
+	fees, allowed, funded := l.priceWithin(budget, spec.Call, func(p prices) (order.Fees, bool) { return p.first(gas, ceiling) })
+	switch {
+	case !allowed:
+		return fees, &order.Failure{Detail: fmt.Sprintf("the base fee is %d wei, and its limit allows %d a gas", l.head.BaseFee, ceiling)}
+	case !funded:
+		return fees, &order.Failure{Detail: "the signer's balance does not cover its value and fees"}
+	}
+	return fees, nil
+}

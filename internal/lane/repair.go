@@ -1,0 +1,232 @@
+package lane
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/check"
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// reviewPeriod is how often the open slots are looked over when nothing has happened.
+	reviewPeriod = 250 * time.Millisecond
+	// minReviewGap keeps a slot that cannot be repaired from being read in a tight loop.
+	minReviewGap = 20 * time.Millisecond
+)
+
+type repair struct {
+	job   *job
+	cases []repairCase
+	// nonce and noopGas are the indexes of those answers.
+	nonce, noopGas int
+	// nextAt is when to look over the slots again, and lastAt when that was last done.
+	nextAt, lastAt time.Duration
+	// consumed is the chain's nonce at block consumedAt, which the store may not have followed yet.
+	consumed   order.Nonce
+	consumedAt uint64
+}
+
+type repairCase struct {
+	slot *slot
+	// check is nil if the slot is to get a no-op whatever the chain's state.
+	check *check.Check
+}
+
+func (r *repair) hurry(now time.Duration) { r.nextAt = min(r.nextAt, max(now, r.lastAt+minReviewGap)) }
+
+func (l *Lane) stepRepair() {
+	r := &l.repair
+	stamp, fresh := l.world.Stamp()
+	if r.job != nil || len(l.slots) == 0 || l.now < r.nextAt || !fresh || !l.current || !l.broadcast.probed {
+		return
+	}
+	r.nextAt, r.lastAt, r.cases = l.now+reviewPeriod, l.now, nil
+	j := l.newJob(stamp, func() { r.job, r.cases = nil, nil })
+	j.refused = l.bumpRefused
+	from := l.state.Mined
+	if r.consumedAt > l.chain.Cursor.Number {
+		from = max(from, r.consumed)
+	}
+	for s := range l.unmined(from) {
+		l.condemn(s, stamp.Wall)
+		switch {
+		case l.wantsNoop(s):
+			r.cases = append(r.cases, repairCase{slot: s})
+		case l.wantsBump(s) || s.due && !l.sendable(s) && !s.stopping():
+			recheck := j.plan.Order(s.order.Spec, l.state.ID.Signer, s.attempt.Fees.Gas, nil)
+			r.cases = append(r.cases, repairCase{slot: s, check: &recheck})
+		}
+		if len(r.cases) == maxBatch {
+			break
+		}
+	}
+	// A slot that a block has passed over may be underpriced, so the tip is worth a read by itself.
+	first := l.slots[l.state.Mined]
+	if passedOver := first != nil && (first.seenBlock < l.chain.Cursor.Number || first.complaint == chain.Cheap); len(r.cases) == 0 && (j.tip < 0 || !passedOver) {
+		return
+	}
+	if len(r.cases) > 0 {
+		signer := l.state.ID.Signer
+		r.nonce = j.plan.Nonce(signer)
+		r.noopGas = j.plan.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: order.Call{To: signer}})
+	}
+	r.job = j
+	l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
+}
+
+// stopping reports whether a slot's call is to be replaced by a no-op.
+func (s *slot) stopping() bool {
+	return s.attempt.Kind != order.Noop && (s.doom != nil || s.order.Failure != nil && !s.order.Ended())
+}
+
+// condemn looks for a reason to replace a slot's call with a no-op.
+func (l *Lane) condemn(s *slot, now order.Time) {
+	switch {
+	case s.attempt.Kind == order.Noop || s.stopping():
+	case !s.order.Ended() && s.order.ExpiredAt(now):
+		s.doom = &order.Failure{Reason: order.Expired, Detail: "not mined before its expiry"}
+	case s.complaint == chain.BadGas || s.attempt.Fees.Gas > l.head.GasLimit:
+		s.doom = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the chain does not take a gas limit of %d", s.attempt.Fees.Gas)}
+	case l.givenUp(s):
+		s.doom = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("it blocked its lane for %s (%s)", noopAfter, l.whyStuck())}
+	}
+}
+
+func (l *Lane) givenUp(s *slot) bool {
+	return s.order.Nonce == l.blocking.nonce && l.blocking.blockedFor >= noopAfter
+}
+
+// replaceable reports whether a new attempt could get past the one that nodes hold.
+func (l *Lane) replaceable(s *slot) bool {
+	return l.cfg.Profile.Replacement || s.due || s.order.Nonce >= l.broadcast.pooled || l.givenUp(s)
+}
+
+func (l *Lane) escalating(s *slot) bool {
+	return l.blocking.escalate && s.order.Nonce == l.blocking.nonce
+}
+
+// outbid reports whether a slot needs higher fees. One that is underpriced gets at most one bump
+// a block, and is given a block's chance if only its tip is low.
+func (l *Lane) outbid(s *slot) bool {
+	fees := s.attempt.Fees
+	hadChance := s.seenBlock < l.chain.Cursor.Number || s.complaint == chain.Cheap
+	return l.escalating(s) || !l.prices().covered(fees) && (hadChance || fees.Cap < l.head.BaseFee)
+}
+
+func (l *Lane) wantsNoop(s *slot) bool {
+	again := s.attempt.Kind == order.Noop && (l.outbid(s) || s.complaint == chain.BadGas)
+	return (again || s.stopping()) && l.replaceable(s)
+}
+
+func (l *Lane) wantsBump(s *slot) bool {
+	return s.attempt.Kind != order.Noop && !s.stopping() && !s.order.Ended() &&
+		l.state.ModeOn(&l.chain) != order.Paused && l.outbid(s) && l.replaceable(s)
+}
+
+func (l *Lane) rechecked(j *job, answers []chain.Answer) {
+	r := &l.repair
+	tip := l.market.tip
+	if l.noteMarket(j, answers); l.market.tip > tip || len(r.cases) == maxBatch {
+		r.hurry(l.now)
+	}
+	if len(r.cases) == 0 || answers[r.nonce].Status != chain.Answered {
+		j.finish()
+		return
+	}
+	r.consumed, r.consumedAt = order.Nonce(answers[r.nonce].Number.Uint64()), j.head.Number
+	switch estimate := &answers[r.noopGas]; estimate.Status {
+	case chain.Answered:
+		l.market.noopGas = l.withMargin(estimate.Number.Uint64(), order.Call{})
+	case chain.Reverted:
+		l.market.noopGas = delegatedNoopGas
+	case chain.Unknown:
+	}
+	var txs []wire.Unsigned
+	budget := l.spare()
+	for _, c := range r.cases {
+		if tx, ok := l.remedy(j, c, answers, &budget); ok {
+			txs = append(txs, tx)
+			l.blocking.escalate = l.blocking.escalate && tx.Nonce != l.blocking.nonce
+		}
+	}
+	l.sign(j, txs)
+}
+
+// remedy returns the transaction that a slot needs, if it needs one.
+func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint256.Int) (tx wire.Unsigned, ok bool) {
+	s, o := c.slot, c.slot.order
+	if l.slots[o.Nonce] != s {
+		return tx, false
+	}
+	if o.Nonce < l.repair.consumed {
+		// The slot is mined. A recheck would be seeing the order's own effect.
+		s.due, s.takenAt = false, l.now
+		return tx, false
+	}
+	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts)}
+	if c.check != nil {
+		switch result := c.check.Result(answers); {
+		case result.Passed:
+			s.checkedAt = j.began
+		case result.Failure.Reason != "":
+			s.doom = &result.Failure
+		default:
+			return tx, false
+		}
+		if l.wantsBump(s) {
+			if tx.Fees, ok = l.priceBump(s, budget); ok {
+				tx.Kind, tx.Call = order.FeeBump, o.Spec.Call
+				return tx, true
+			}
+		}
+	}
+	if !l.wantsNoop(s) || tx.Position >= ledger.MaxAttempts {
+		return tx, false
+	}
+	gas := l.market.noopGas
+	if s.attempt.Kind == order.Noop && s.complaint == chain.BadGas {
+		gas = min(max(gas, 2*s.attempt.Fees.Gas), l.cfg.Policy.MaxGas, l.head.GasLimit)
+	}
+	tx.Kind, tx.Why = order.Noop, cmp.Or(o.Failure, s.doom)
+	tx.Fees, ok = l.prices().replace(o.Newest().Fees, gas, l.noopCeiling(gas), l.escalating(s))
+	return tx, ok
+}
+
+// priceBump returns a call's next fees. If a ceiling forbids them, the slot gets a no-op instead.
+// If only the balance does, it waits: a top-up revives the attempt that it has.
+func (l *Lane) priceBump(s *slot, budget *uint256.Int) (order.Fees, bool) {
+	last, spec := s.attempt.Fees, s.order.Spec
+	ceiling := l.callCeiling(spec, last.Gas)
+	var own uint256.Int
+	own.Add(budget, &s.cost)
+	fees, allowed, funded := l.priceWithin(&own, spec.Call, func(p prices) (order.Fees, bool) {
+		return p.replace(last, last.Gas, ceiling, l.escalating(s))
+	})
+	if !allowed || len(s.order.Attempts) >= ledger.MaxCallAttempts {
+		s.doom = &order.Failure{Reason: order.FeeLimit, Detail: fmt.Sprintf("it was not mined at a cap of %d wei a gas, and its limit is %d", last.Cap, ceiling)}
+		return fees, false
+	}
+	if funded {
+		*budget = own
+	}
+	return fees, funded
+}
+
+// bumpRefused turns a bump that the signer's policy forbids into a no-op.
+func (l *Lane) bumpRefused(refusal *wire.Refusal) {
+	for _, c := range l.repair.cases {
+		if c.slot.order.ID == refusal.Order && c.slot.doom == nil {
+			c.slot.doom = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
+			if refusal.Fees {
+				c.slot.doom.Reason = order.FeeLimit
+			}
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Format is the version of log entries and of the state on disk.
+const Format = 1
+
+// Encode returns a command as a log entry.
+func Encode(command *Command) []byte {
+	data, _ := command.MarshalMsg(append(make([]byte, 0, command.Msgsize()+1), Format)) // Encoding to memory cannot fail.
+	return data
+}
+
+// Decode reads a log entry. A node that cannot must stop, since skipping it would fork the state.
+func Decode(data []byte) (*Command, error) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	if data[0] != Format {
+		return nil, fmt.Errorf("the log holds an entry of format %d, and this version of Kestrel reads format %d: upgrade it", data[0], Format)
+	}
+	command := new(Command)
+	if _, err := command.UnmarshalMsg(data[1:]); err != nil {
+		return nil, fmt.Errorf("unreadable log entry: %w", err)
+	}
+	return command, nil
+}
+
+// Apply applies the log entry at index, which is nil if it is not a command. It returns one
+// outcome for each operation, and the changed orders in order; those are valid until the next call.
+func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
+	l.meta.Applied = index
+	if command == nil {
+		return nil, nil
+	}
+	clear(l.changes)
+	l.now, l.changes = command.Time, l.changes[:0]
+	l.prefetchKeys(command)
+	outcomes := make([]Outcome, len(command.Ops))
+	for i := range command.Ops {
+		outcomes[i] = l.apply(&command.Ops[i])
+	}
+	l.runTimers()
+	l.settle()
+	l.evict()
+	return outcomes, l.changes
+}
+
+func (l *Ledger) apply(op *Op) (out Outcome) {
+	switch {
+	case op.Submit != nil:
+		out.Results = make([]wire.Result, len(op.Submit))
+		for i, submission := range op.Submit {
+			out.Results[i] = l.submit(submission)
+		}
+	case op.Cancel != nil:
+		out.Results = make([]wire.Result, len(op.Cancel))
+		for i, key := range op.Cancel {
+			out.Results[i] = l.cancel(key)
+		}
+	case op.Configure != nil:
+		out.Missing = !l.configure(op.Configure)
+	case op.Journal != nil:
+		out.Committed, out.Refusal = l.journal(op.Journal)
+	case op.Observation != nil:
+		out.Followed = l.observe(op.Observation)
+	case op.AddLanes != nil:
+		l.addLanes(op.AddLanes)
+	case op.Grant != nil:
+		l.grant(op.Grant)
+	case op.Rulings != nil:
+		for i := range op.Rulings {
+			l.rule(&op.Rulings[i])
+		}
+	case op.HaltAll != "":
+		for _, c := range l.chains {
+			c.Halt = op.HaltAll
+		}
+	}
+	return out
+}

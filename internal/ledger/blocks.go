@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// finalBlocksKept is how deep into final blocks a reorg can still be followed.
+	finalBlocksKept = 256
+	// settlementsPerApply bounds a command's time when many blocks become final together.
+	settlementsPerApply = 2048
+)
+
+func (c *chain) block(number uint64) *block {
+	if len(c.blocks) == 0 || number < c.blocks[0].Ref.Number || number > c.Cursor.Number {
+		return nil
+	}
+	return &c.blocks[number-c.blocks[0].Ref.Number]
+}
+
+func (c *chain) push(b block) {
+	c.blocks, c.Cursor = append(c.blocks, b), b.Ref
+	c.unsavedFrom = min(c.unsavedFrom, b.Ref.Number)
+}
+
+// advance moves a lane's mined nonce to end, and records that in the cursor's block.
+func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
+	b := c.block(c.Cursor.Number)
+	i := slices.IndexFunc(b.Moves, func(m move) bool { return m.Signer == ln.ID.Signer })
+	if i < 0 {
+		i, b.Moves = len(b.Moves), append(b.Moves, move{Signer: ln.ID.Signer, From: ln.Mined})
+	}
+	b.Moves[i].To, ln.Mined = end, end
+	c.unsavedFrom = min(c.unsavedFrom, b.Ref.Number)
+	if b.Ref.Number <= c.Final {
+		ln.Due, l.unsettled = end, true
+	}
+}
+
+// rewind undoes every block from a number on.
+func (l *Ledger) rewind(c *chain, from uint64) {
+	if from <= c.Final && from <= c.Cursor.Number {
+		c.Halt = fmt.Sprintf("final block %d was reorganised away, so ended orders may be wrong", from)
+		c.Final = from - 1
+	}
+	for len(c.blocks) > 0 && c.Cursor.Number >= from {
+		last := len(c.blocks) - 1
+		for _, m := range c.blocks[last].Moves {
+			ln := c.lane(m.Signer)
+			for nonce := m.From; nonce < min(m.To, ln.Next); nonce++ {
+				l.include(ln, nonce, nil)
+			}
+			ln.Mined, ln.Due, ln.Final = m.From, min(ln.Due, m.From), min(ln.Final, m.From)
+		}
+		if c.blocks = c.blocks[:last]; last > 0 {
+			c.Cursor = c.blocks[last-1].Ref
+		}
+	}
+}
+
+// finalize makes the blocks up to a number final. settle ends their orders.
+func (l *Ledger) finalize(c *chain, final uint64) {
+	for number := max(c.Final+1, c.blocks[0].Ref.Number); number <= final; number++ {
+		for _, m := range c.block(number).Moves {
+			c.lane(m.Signer).Due, l.unsettled = m.To, true
+		}
+	}
+	c.Final = max(c.Final, final)
+}
+
+// settle ends some of the orders whose slots are final.
+func (l *Ledger) settle() {
+	if l.unsettled {
+		budget := settlementsPerApply
+		for _, c := range l.sortedChains() {
+			for _, ln := range c.lanes {
+				budget -= l.settleLane(ln, budget)
+			}
+		}
+		l.unsettled = budget == 0
+	}
+	for _, c := range l.chains {
+		c.forgetOldBlocks()
+	}
+}
+
+func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
+	for ; ln.Final < ln.Due && used < budget; used++ {
+		if ln.Final == ln.Next {
+			// A stranger's nonces beyond the journal are skipped only now: while a reorg could free
+			// them, skipping might leave a gap that no slot fills.
+			ln.Next++
+			ln.ids = append(ln.ids, 0)
+		}
+		if o := l.order(ln.orderAt(ln.Final)); o != nil && !o.Ended() {
+			l.end(o)
+		}
+		ln.Final++
+	}
+	return used
+}
+
+func (l *Ledger) end(o *order.Order) {
+	o = l.update(o, func(o *order.Order) {
+		o.State = order.Failed
+		switch in := o.Inclusion; in.Outcome {
+		case order.CallSucceeded:
+			o.State, o.Failure = order.Confirmed, nil
+		case order.CallReverted:
+			o.Failure = &order.Failure{Reason: order.Reverted, Detail: in.Revert}
+		case order.TakenByStranger:
+			o.Failure = &order.Failure{Reason: order.NonceTaken, Detail: "its nonce was used without a transaction from the signer"}
+			if in.Hash != (common.Hash{}) {
+				o.Failure.Detail = "its nonce was used by outside transaction " + in.Hash.Hex()
+			}
+		case order.NoopMined: // The failure was recorded with the first no-op.
+		}
+	})
+	if o.State == order.Confirmed && o.Spec.OCO != "" {
+		l.winOCO(o)
+	}
+}
+
+// forgetOldBlocks drops long-final blocks, and their slots, from memory.
+func (c *chain) forgetOldBlocks() {
+	for len(c.blocks) > 0 && c.blocks[0].Ref.Number+finalBlocksKept < c.Final {
+		moves := c.blocks[0].Moves
+		if slices.ContainsFunc(moves, func(m move) bool { return c.lane(m.Signer).Final < m.To }) {
+			return
+		}
+		for _, m := range moves {
+			ln := c.lane(m.Signer)
+			ln.ids, ln.Base = ln.ids[m.To-ln.Base:], m.To
+		}
+		c.blocks = c.blocks[1:]
+	}
+}

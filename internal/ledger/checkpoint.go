@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	eventsPerPage = 256
+	// savedEventsKept stay in memory, for subscribers that are only just behind.
+	savedEventsKept = 8192
+)
+
+// Checkpoint is everything that changed since the one before. Taking it is quick; writing it may
+// be done on another goroutine while the ledger goes on.
+type Checkpoint struct {
+	// Applied is the log index whose state the disk holds once this is written.
+	Applied uint64
+
+	number  uint64
+	small   []write
+	orders  []Change
+	entries []*entry
+	// events end with number lastEvent.
+	events    []order.Event
+	lastEvent uint64
+}
+
+// write deletes its key if it has no value.
+type write struct{ key, value []byte }
+
+// Unsaved returns how many orders have changed since the last checkpoint was taken.
+func (l *Ledger) Unsaved() int { return len(l.orders.dirty) }
+
+// Checkpoint takes a checkpoint. Each must be written, and passed to Saved, before the next is taken.
+func (l *Ledger) Checkpoint() *Checkpoint {
+	l.checkpoints++
+	cp := &Checkpoint{
+		Applied: l.meta.Applied, number: l.checkpoints, entries: l.orders.dirty, lastEvent: l.meta.LastEvent,
+		events: l.events[len(l.events)-int(l.meta.LastEvent-l.eventsTaken):],
+		orders: make([]Change, len(l.orders.dirty)),
+	}
+	l.orders.dirty, l.eventsTaken = make([]*entry, 0, len(cp.entries)), l.meta.LastEvent
+	for i, e := range cp.entries {
+		cp.orders[i], e.written = Change{Old: e.written, New: e.order}, e.order
+	}
+	cp.set([]byte{tableMeta}, encode([]byte{Format}, &l.meta))
+	for name, g := range l.groups {
+		cp.set(groupKey(name), encode(nil, &g.group))
+	}
+	for _, c := range l.chains {
+		cp.takeChain(c)
+	}
+	return cp
+}
+
+func (cp *Checkpoint) set(key, value []byte) { cp.small = append(cp.small, write{key, value}) }
+
+func (cp *Checkpoint) takeChain(c *chain) {
+	cp.set(numberKey(tableChain, c.ID), encode(nil, &c.Chain))
+	for _, ln := range c.lanes {
+		cp.set(laneKey(tableLane, ln.ID), encode(nil, &ln.laneRecord))
+	}
+	if len(c.blocks) == 0 {
+		return
+	}
+	for number := c.savedFrom; number < c.savedTo; number++ {
+		if c.block(number) == nil {
+			cp.set(numberKey(tableBlock, c.ID, number), nil)
+		}
+	}
+	c.savedFrom, c.savedTo = c.blocks[0].Ref.Number, c.Cursor.Number+1
+	for number := max(c.unsavedFrom, c.savedFrom); number < c.savedTo; number++ {
+		cp.set(numberKey(tableBlock, c.ID, number), encode(nil, c.block(number)))
+	}
+	c.unsavedFrom = math.MaxUint64
+}
+
+// Write adds the checkpoint to a batch.
+func (cp *Checkpoint) Write(batch Batch) {
+	for _, w := range cp.small {
+		if w.value == nil {
+			batch.Delete(w.key)
+		} else {
+			batch.Set(w.key, w.value)
+		}
+	}
+	var buf []byte
+	for _, change := range cp.orders {
+		buf = encode(buf[:0], change.New)
+		batch.Set(orderKey(change.New.ID), buf)
+		writeIndexes(batch, change.Old, change.New)
+	}
+	last := cp.lastEvent - uint64(len(cp.events))
+	for page := range slices.Chunk(cp.events, eventsPerPage) {
+		last += uint64(len(page))
+		buf = encode(buf[:0], eventPage(page))
+		batch.Set(numberKey(tableEvents, last), buf)
+	}
+}
+
+func writeIndexes(batch Batch, written, o *order.Order) {
+	id := encodeID(o.ID)
+	if written == nil {
+		batch.Set(keyKey(o.Spec.Key), id)
+	}
+	if o.HasSlot() && (written == nil || !written.HasSlot()) {
+		batch.Set(slotKey(o.Slot()), id)
+	}
+	switch listed := written != nil && !written.Ended(); {
+	case !listed && !o.Ended():
+		batch.Set(openKey(o.Spec.Key), id)
+	case listed && o.Ended():
+		batch.Delete(openKey(o.Spec.Key))
+	}
+}
+
+// Saved tells the ledger that its disk now shows a checkpoint, so memory may let go of it.
+func (l *Ledger) Saved(cp *Checkpoint) {
+	l.saved = cp.number
+	l.orders.saved = append(l.orders.saved, cp.entries...)
+	maps.DeleteFunc(l.groups, func(_ string, g *cachedGroup) bool { return g.checkpoint <= cp.number })
+
+	keep := min(len(l.events), int(l.meta.LastEvent-cp.lastEvent)+savedEventsKept)
+	l.events = l.events[len(l.events)-keep:]
+}

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+//go:generate go tool msgp -io=false -tests=false -o command.gen.go
+//msgp:vartuple Command Op Submission Grant Ruling
+//msgp:ignore Outcome Change Followed
+
+// Command is one log entry. Even one without operations moves time on.
+type Command struct {
+	// Time is the leader's clock when it proposed the command.
+	Time order.Time
+	Ops  []Op
+}
+
+// Op is one operation: at most one of its fields is set. An empty one does nothing, and serves as
+// the barrier for a read.
+type Op struct {
+	Submit      []Submission
+	Cancel      []string
+	Configure   *wire.Configure
+	Journal     *wire.Journal
+	Observation *wire.Observation
+	AddLanes    []order.LaneID
+	Grant       *Grant
+	Rulings     []Ruling
+	// HaltAll pauses every chain, for this reason.
+	HaltAll string
+}
+
+// Submission is an order to save.
+type Submission struct {
+	Spec *order.Spec
+	// Refusal, if set, is the answer should the order not be saved already.
+	Refusal wire.Status
+}
+
+// Grant gives a lane to an executor, or the following of a whole chain if the signer is zero.
+type Grant struct {
+	Lane order.LaneID
+	// Holder is empty to leave it with nobody.
+	Holder string
+}
+
+// Ruling is a failed check of a queued order, which ends it or sends it back to rest. One without a
+// reason only records why the order is delayed.
+type Ruling struct {
+	Order    order.ID
+	Revision uint64
+	Block    uint64
+	Failure  order.Failure
+}
+
+// Outcome is what came of one Op.
+type Outcome struct {
+	// Results answers Submit and Cancel.
+	Results []wire.Result
+	// Missing means that Configure named no lane or chain of this shard.
+	Missing bool
+	// Committed is how many transactions of a Journal were committed, and Refusal why no more were.
+	Committed int
+	Refusal   error
+	// Followed answers an Observation that had the current epoch.
+	Followed *Followed
+}
+
+// Followed tells a chain's follower how to go on.
+type Followed struct {
+	Next    uint64
+	Explain []common.Hash
+	// Compared means that every lane has been compared with the chain's nonces.
+	Compared bool
+}
+
+// Change is one order's replacement. Old is nil for a new order.
+type Change struct {
+	Old, New *order.Order
+}

@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A group is the exclusive orders of one tag, or one oco set. Its orders take turns.
+
+// cachedGroup is a group that no saved checkpoint holds as it is.
+type cachedGroup struct {
+	group
+	checkpoint uint64
+}
+
+var superseded = &order.Failure{Reason: order.Superseded, Detail: "another order of its oco set confirmed"}
+
+func tagGroup(spec *order.Spec) string { return "{" + order.Tag(spec.Key) + "}" }
+func ocoGroup(spec *order.Spec) string { return tagGroup(spec) + spec.OCO }
+
+// Groups returns the names of the groups in which an order takes turns.
+func Groups(spec *order.Spec) (names []string) {
+	if spec.Exclusive {
+		names = append(names, tagGroup(spec))
+	}
+	if spec.OCO != "" {
+		names = append(names, ocoGroup(spec))
+	}
+	return names
+}
+
+func (l *Ledger) group(name string) (g group) {
+	if cached := l.groups[name]; cached != nil {
+		return cached.group
+	}
+	if value := l.disk.Get(groupKey(name))[0]; value != nil {
+		mustDecode(value, &g)
+	}
+	return g
+}
+
+func (l *Ledger) putGroup(name string, g group) {
+	l.groups[name] = &cachedGroup{group: g, checkpoint: l.checkpoints + 1}
+}
+
+// Item returns what a lane needs to check a queued order, or else the group that it must wait for.
+func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
+	item = wire.Item{Order: o.ID, Spec: o.Spec}
+	if o.Spec.OCO != "" {
+		// An included member may yet be reorged into its call, so only its end lets the next go.
+		if g := l.group(ocoGroup(o.Spec)); g.Won || len(l.NotFinal(g.Slots)) > 0 {
+			return item, ocoGroup(o.Spec)
+		}
+	}
+	if o.Spec.Exclusive {
+		g := l.group(tagGroup(o.Spec))
+		item.Turn = g.Turns
+		for _, slot := range l.NotFinal(g.Slots) {
+			if _, ln := l.lane(slot.Lane); ln.Mined <= slot.Nonce {
+				return item, tagGroup(o.Spec)
+			}
+			if slot.Lane.ChainID == o.Spec.ChainID {
+				item.After = append(item.After, slot)
+			}
+		}
+	}
+	return item, ""
+}
+
+// NotFinal returns those of slots that are not settled by a final block.
+func (l *Ledger) NotFinal(slots []order.Slot) (open []order.Slot) {
+	for _, slot := range slots {
+		if _, ln := l.lane(slot.Lane); ln.Final <= slot.Nonce {
+			open = append(open, slot)
+		}
+	}
+	return open
+}
+
+// takeTurn records an order's new slot in its groups. A lane's slots are consumed in order, so
+// only its newest matters.
+func (l *Ledger) takeTurn(o *order.Order) {
+	slot := o.Slot()
+	for _, name := range Groups(o.Spec) {
+		g := l.group(name)
+		g.Turns++
+		g.Slots = append(slices.DeleteFunc(l.NotFinal(g.Slots), func(s order.Slot) bool { return s.Lane == slot.Lane }), slot)
+		l.putGroup(name, g)
+	}
+}
+
+// winOCO fails the other members of a confirmed order's set, and all that come later.
+func (l *Ledger) winOCO(winner *order.Order) {
+	name := ocoGroup(winner.Spec)
+	l.putGroup(name, group{Won: true})
+	for _, id := range slices.Sorted(maps.Keys(l.ocoSets[name])) {
+		l.stop(l.order(id), superseded)
+	}
+}
+
+func (l *Ledger) joinOCO(o *order.Order) {
+	if o.Spec.OCO == "" {
+		return
+	}
+	name := ocoGroup(o.Spec)
+	if l.ocoSets[name] == nil {
+		l.ocoSets[name] = map[order.ID]struct{}{}
+	}
+	l.ocoSets[name][o.ID] = struct{}{}
+}
+
+func (l *Ledger) leaveOCO(o *order.Order) {
+	if o.Spec.OCO == "" {
+		return
+	}
+	name := ocoGroup(o.Spec)
+	if delete(l.ocoSets[name], o.ID); len(l.ocoSets[name]) == 0 {
+		delete(l.ocoSets, name)
+	}
+}

@@ -1,0 +1,141 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// MaxCallAttempts and MaxAttempts bound a slot's record. The difference is kept for no-ops.
+const (
+	MaxCallAttempts = 24
+	MaxAttempts     = 96
+)
+
+// Why a journal write, or the rest of one, is refused.
+var (
+	ErrFenced   = errors.New("not the lane's current epoch")
+	ErrMode     = errors.New("the lane's mode forbids it")
+	ErrNonce    = errors.New("not the lane's next nonce")
+	ErrOrder    = errors.New("the order is not as it was when checked")
+	ErrGroup    = errors.New("another order of its tag or oco set came first")
+	ErrSlot     = errors.New("the slot is not as it was when checked")
+	ErrStopped  = errors.New("only a no-op may fill the slot")
+	ErrOldCheck = errors.New("the checked block is older than the order's min_block")
+	ErrFees     = errors.New("the fees exceed a ceiling")
+	ErrCall     = errors.New("the signature is not for the order's call")
+)
+
+// Fenced reports whether a write lacks its lane's current epoch.
+func (l *Ledger) Fenced(write *wire.Journal) bool {
+	_, ln := l.lane(write.Lane)
+	return ln == nil || !ln.Started || ln.Holder == "" || ln.Epoch != write.Epoch
+}
+
+// journal commits a write's longest valid prefix.
+func (l *Ledger) journal(write *wire.Journal) (int, error) {
+	if l.Fenced(write) {
+		return 0, ErrFenced
+	}
+	c, ln := l.lane(write.Lane)
+	for i := range write.Txs {
+		signed := &write.Txs[i]
+		o := l.order(signed.Tx.Order)
+		if err := l.admit(c, ln, o, signed, write.Checked); err != nil {
+			return i, err
+		}
+		l.record(ln, o, signed, write.Checked)
+	}
+	return len(write.Txs), nil
+}
+
+func (l *Ledger) admit(c *chain, ln *lane, o *order.Order, signed *wire.Signed, checked order.BlockRef) error {
+	tx := &signed.Tx
+	if o == nil || o.Spec.ChainID != c.ID || o.Spec.Revision != tx.Revision {
+		return ErrOrder
+	}
+	var err error
+	switch tx.Kind {
+	case order.Original:
+		err = l.admitOriginal(c, ln, o, tx)
+	case order.FeeBump, order.Noop:
+		err = admitReplacement(ln, o, tx)
+	default:
+		err = ErrSlot
+	}
+	if err == nil && tx.Kind != order.Noop {
+		err = l.admitCall(c, ln, o, tx, checked)
+	}
+	if err != nil {
+		return err
+	}
+	slot := order.Slot{Lane: ln.ID, Nonce: tx.Nonce}
+	if order.NewTx(slot, tx.Kind, o.Spec.Call, tx.Fees).Hash(&signed.Signature) != signed.Hash {
+		return ErrCall
+	}
+	return nil
+}
+
+func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned) error {
+	switch {
+	case ln.ModeOn(&c.Chain) != order.Active:
+		return ErrMode
+	case tx.Nonce != ln.Next || ln.Mined > ln.Next:
+		return ErrNonce
+	case o.State != order.Queued:
+		return ErrOrder
+	}
+	if item, blockedBy := l.Item(o); blockedBy != "" || item.Turn != tx.Turn {
+		return ErrGroup
+	}
+	return nil
+}
+
+func admitReplacement(ln *lane, o *order.Order, tx *wire.Unsigned) error {
+	if tx.Nonce < ln.Mined || ln.orderAt(tx.Nonce) != o.ID || tx.Position != len(o.Attempts) || tx.Position >= MaxAttempts {
+		return ErrSlot
+	}
+	return nil
+}
+
+// admitCall holds the rules for every transaction that moves money.
+func (l *Ledger) admitCall(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned, checked order.BlockRef) error {
+	ceiling, maxFee := ln.Ceilings.Lower(c.Ceilings).Call, tx.Fees.MaxFee()
+	switch {
+	case ln.ModeOn(&c.Chain) == order.Paused:
+		return ErrMode
+	// A no-op always leaves a Failure on an open order, so this also keeps calls from following one.
+	case o.Failure != nil || o.Ended() || o.ExpiredAt(l.now) || len(o.Attempts) >= MaxCallAttempts:
+		return ErrStopped
+	case checked.Number < o.MinBlock:
+		return ErrOldCheck
+	case ceiling != 0 && tx.Fees.Cap > ceiling, !o.Spec.MaxFee.IsZero() && maxFee.Gt(&o.Spec.MaxFee):
+		return ErrFees
+	}
+	return nil
+}
+
+func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked order.BlockRef) {
+	tx := &signed.Tx
+	o = l.update(o, func(o *order.Order) {
+		o.Attempts = append(slices.Clip(o.Attempts), order.Attempt{
+			Kind: tx.Kind, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature,
+			Epoch: ln.Epoch, Checked: checked, At: l.now,
+		})
+		if tx.Kind == order.Original {
+			o.State, o.Signer, o.Nonce = order.Sent, ln.ID.Signer, tx.Nonce
+		}
+		if tx.Kind == order.Noop && o.Failure == nil && !o.Ended() {
+			if o.Failure = tx.Why; o.Failure == nil {
+				o.Failure = &order.Failure{Reason: order.Unincludable}
+			}
+		}
+	})
+	if tx.Kind == order.Original {
+		ln.ids = append(ln.ids, o.ID)
+		ln.Next++
+		l.takeTurn(o)
+	}
+}

@@ -1,0 +1,161 @@
+// Package ledger is a shard's replicated state machine: its orders, leases and journal.
+//
+// It enforces these itself, so that no buggy or stale executor can break them:
+//
+//  1. A key has at most one slot, for ever, and is never forgotten.
+//  2. A slot carries one call, for ever, or no-ops. After a no-op come only no-ops.
+//  3. A nonce is allocated by the write that journals its transaction, and in no other way.
+//  4. Every write for a lane or chain carries its current epoch.
+//  5. Only a final block ends an order that has a slot, and an ended order never changes its end.
+//
+// Apply is deterministic: it depends on the state and the command alone, never on what happens to
+// be cached, and a bad command gets a refusal, never a panic. Open orders without a block live in
+// memory. The rest is written behind, in checkpoints, and read back on demand; the Raft log covers
+// what a crash loses.
+//
+// A Ledger is not safe for concurrent use.
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Ledger is one shard's state.
+type Ledger struct {
+	disk          Disk
+	shard, shards int
+	meta          meta
+	chains        map[uint64]*chain
+
+	orders orderCache
+	groups map[string]*cachedGroup
+	// events are the newest events: all that no saved checkpoint holds.
+	events []order.Event
+	// checkpoints counts those taken, and saved those written. eventsTaken is the number of the
+	// last event in one.
+	checkpoints, saved uint64
+	eventsTaken        uint64
+
+	// These index the orders that are in memory for certain. Only reindex changes them.
+	queued    map[order.ID]struct{}
+	timers    *btree.BTreeG[timer]
+	ocoSets   map[string]map[order.ID]struct{}
+	specBytes int
+	// unsettled means that some lane may have final slots whose orders have not ended.
+	unsettled bool
+
+	// now and changes belong to the command being applied.
+	now     order.Time
+	changes []Change
+}
+
+// chain is a chain's state with its lanes and remembered blocks.
+type chain struct {
+	order.Chain
+	// lanes is sorted by signer.
+	lanes []*lane
+	// blocks are consecutive and end with the cursor. Those from unsavedFrom on are not in a checkpoint.
+	blocks      []block
+	unsavedFrom uint64
+	// savedFrom and savedTo bound the block numbers that checkpoints hold.
+	savedFrom, savedTo uint64
+	triggers           triggers
+}
+
+// lane is a lane's state with its recent slots.
+type lane struct {
+	laneRecord
+	// ids[i] is the order at nonce Base+i, or zero where a stranger had the nonce. It ends at Next.
+	ids []order.ID
+}
+
+func (l *lane) orderAt(nonce order.Nonce) order.ID {
+	if nonce < l.Base || nonce >= l.Next {
+		return 0
+	}
+	return l.ids[nonce-l.Base]
+}
+
+func (c *chain) findLane(signer common.Address) (int, bool) {
+	return slices.BinarySearchFunc(c.lanes, signer, func(l *lane, s common.Address) int { return l.ID.Signer.Cmp(s) })
+}
+
+func (c *chain) lane(signer common.Address) *lane {
+	if i, ok := c.findLane(signer); ok {
+		return c.lanes[i]
+	}
+	return nil
+}
+
+// chain returns a chain's state, which exists from its first mention.
+func (l *Ledger) chain(id uint64) *chain {
+	c := l.chains[id]
+	if c == nil {
+		c = &chain{Chain: order.Chain{ID: id, Mode: order.Active}}
+		l.chains[id] = c
+	}
+	return c
+}
+
+func (l *Ledger) lane(id order.LaneID) (*chain, *lane) {
+	if c := l.chains[id.ChainID]; c != nil {
+		return c, c.lane(id.Signer)
+	}
+	return nil, nil
+}
+
+func (l *Ledger) sortedChains() []*chain {
+	return slices.SortedFunc(maps.Values(l.chains), func(a, b *chain) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// Applied returns the index of the last log entry applied.
+func (l *Ledger) Applied() uint64 { return l.meta.Applied }
+
+// Counts returns how many orders are in each state, indexed by order.State.
+func (l *Ledger) Counts() [order.Failed + 1]uint64 { return l.meta.Counts }
+
+// SpecBytes estimates the memory taken by the orders that cannot leave it.
+func (l *Ledger) SpecBytes() int { return l.specBytes }
+
+// Chain returns a chain's live state, or nil. The caller must not change it.
+func (l *Ledger) Chain(id uint64) *order.Chain {
+	if c := l.chains[id]; c != nil {
+		return &c.Chain
+	}
+	return nil
+}
+
+// Lanes returns every lane's live state, in order. The caller must not change them.
+func (l *Ledger) Lanes() []*order.Lane {
+	var lanes []*order.Lane
+	for _, c := range l.sortedChains() {
+		for _, ln := range c.lanes {
+			lanes = append(lanes, &ln.Lane)
+		}
+	}
+	return lanes
+}
+
+// At returns the order in a slot that is not long final, or nil.
+func (l *Ledger) At(slot order.Slot) *order.Order {
+	if _, ln := l.lane(slot.Lane); ln != nil {
+		return l.order(ln.orderAt(slot.Nonce))
+	}
+	return nil
+}
+
+// Queued returns the due orders that have no slot, oldest first.
+func (l *Ledger) Queued() []*order.Order {
+	queued := make([]*order.Order, 0, len(l.queued))
+	for _, id := range slices.Sorted(maps.Keys(l.queued)) {
+		queued = append(queued, l.order(id))
+	}
+	return queued
+}

@@ -1,0 +1,234 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// observe brings a chain up to what its follower saw. It returns nil for a fenced follower.
+func (l *Ledger) observe(seen *wire.Observation) *Followed {
+	c := l.chains[seen.ChainID]
+	if c == nil || c.Follower == "" || c.Epoch != seen.Epoch {
+		return nil
+	}
+	if len(c.blocks) == 0 {
+		// Following starts at the head. A reorg of that is followed from the final block instead.
+		if seen.Final == nil || len(seen.Blocks) == 0 {
+			return &Followed{}
+		}
+		c.Final = min(seen.Final.Number, seen.Blocks[0].Ref.Number)
+		c.push(block{Ref: seen.Blocks[0].Ref})
+	}
+	next := c.Cursor.Number + 1
+	for i := range seen.Blocks {
+		if stopped := l.follow(c, &seen.Blocks[i], seen.Strangers); stopped != nil {
+			return stopped
+		}
+		next = seen.Blocks[i].Ref.Number + 1
+	}
+	atCursor := seen.At == c.Cursor
+	if atCursor {
+		for i := range seen.Accounts {
+			l.compare(c, &seen.Accounts[i])
+		}
+		l.fire(c, seen.Readings, c.Cursor.Number)
+	}
+	if final := seen.Final; final != nil {
+		if b := c.block(final.Number); b != nil && (b.Ref == *final || atCursor && final.Hash == (common.Hash{})) {
+			l.finalize(c, final.Number)
+		}
+	}
+	return &Followed{Next: next, Compared: atCursor && seen.Compared}
+}
+
+// follow makes b the cursor unless it is remembered already. If it cannot, it says what it needs.
+func (l *Ledger) follow(c *chain, b *wire.Block, strangers []wire.Stranger) *Followed {
+	number, oldest := b.Ref.Number, c.blocks[0].Ref.Number
+	if known := c.block(number); known != nil && known.Ref == b.Ref {
+		return nil
+	}
+	parent := c.block(number - 1)
+	switch {
+	case number > c.Cursor.Number+1:
+		return &Followed{Next: c.Cursor.Number + 1}
+	case parent != nil && parent.Ref.Hash == b.Parent:
+		l.rewind(c, number)
+	case c.Final < oldest && number <= c.Final:
+		// This block was final before any lane started, so it holds nothing of ours.
+		l.rewind(c, oldest)
+		c.push(block{Ref: b.Ref})
+		return nil
+	case c.Final < oldest && number <= oldest+1:
+		return &Followed{Next: c.Final}
+	case number <= oldest+1:
+		c.Halt = fmt.Sprintf("the chain no longer descends from final block %d", oldest)
+		return &Followed{Next: oldest + 1}
+	default: // Step back twice as far.
+		return &Followed{Next: number - min(max(c.Cursor.Number+1-number, 1), number-oldest-1)}
+	}
+	uses, unexplained := l.explain(c, b.Receipts, strangers)
+	if len(unexplained) > 0 {
+		return &Followed{Next: number, Explain: unexplained}
+	}
+	c.push(block{Ref: b.Ref})
+	for _, u := range uses {
+		l.consume(c, u)
+	}
+	l.suspectLostJournal(c, strangers)
+	return nil
+}
+
+// use is a mined transaction with its nonce.
+type use struct {
+	lane    *lane
+	nonce   order.Nonce
+	receipt *wire.Receipt
+	// attempt is nil for a stranger's transaction.
+	attempt *order.Attempt
+}
+
+// explain finds each receipt's nonce, from the journal or else from strangers.
+func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Stranger) (uses []use, unexplained []common.Hash) {
+	expected := map[*lane]order.Nonce{}
+	for i := range receipts {
+		receipt := &receipts[i]
+		ln := c.lane(receipt.Signer)
+		if ln == nil || !ln.Started {
+			continue
+		}
+		u := use{lane: ln, receipt: receipt}
+		u.nonce, u.attempt = l.findAttempt(ln, max(ln.Mined, expected[ln]), receipt.Hash)
+		if u.attempt == nil {
+			at := slices.IndexFunc(strangers, func(s wire.Stranger) bool { return s.Hash == receipt.Hash })
+			if at < 0 {
+				unexplained = append(unexplained, receipt.Hash)
+				continue
+			}
+			u.nonce = strangers[at].Nonce
+		}
+		expected[ln] = u.nonce + 1
+		uses = append(uses, u)
+	}
+	return uses, unexplained
+}
+
+// findAttempt searches every attempt of every slot from a nonce on, since any of them can win.
+func (l *Ledger) findAttempt(ln *lane, from order.Nonce, hash common.Hash) (order.Nonce, *order.Attempt) {
+	for nonce := from; nonce < ln.Next; nonce++ {
+		o := l.order(ln.orderAt(nonce))
+		for i := 0; o != nil && i < len(o.Attempts); i++ {
+			if o.Attempts[i].Hash == hash {
+				return nonce, &o.Attempts[i]
+			}
+		}
+	}
+	return 0, nil
+}
+
+// consume records that the cursor's block used a nonce.
+func (l *Ledger) consume(c *chain, u use) {
+	ln, receipt := u.lane, u.receipt
+	if u.nonce < ln.Mined {
+		return // It is from before the lane's first nonce, and a reorg has brought it again.
+	}
+	l.consumeUnseen(c, ln, u.nonce)
+	inclusion := &order.Inclusion{Block: c.Cursor, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee}
+	switch {
+	case u.attempt == nil:
+		inclusion = &order.Inclusion{Block: c.Cursor, Hash: receipt.Hash, Outcome: order.TakenByStranger}
+		c.halt(ln, fmt.Sprintf("nonce %d was used by transaction %s, which the journal does not hold", u.nonce, receipt.Hash))
+	case u.attempt.Kind == order.Noop:
+		inclusion.Outcome = order.NoopMined
+	case receipt.Reverted:
+		inclusion.Outcome, inclusion.Revert = order.CallReverted, receipt.Revert
+	default:
+		inclusion.Outcome = order.CallSucceeded
+	}
+	l.include(ln, u.nonce, inclusion)
+	l.advance(c, ln, u.nonce+1)
+}
+
+// consumeUnseen records that the nonces below end were used without a transaction from the signer,
+// as an EIP-7702 authorization does. Every block up to the cursor has been scanned in full, so
+// none of their attempts was mined.
+func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
+	if end <= ln.Mined {
+		return
+	}
+	c.halt(ln, fmt.Sprintf("nonce %d was used without a transaction from the signer, as by an EIP-7702 delegation", ln.Mined))
+	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
+		l.include(ln, nonce, &order.Inclusion{Block: c.Cursor, Outcome: order.TakenByStranger})
+	}
+	l.advance(c, ln, end)
+}
+
+// include sets what the canonical chain did with a slot, or nil once a reorg undoes it.
+func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion) {
+	o := l.order(ln.orderAt(nonce))
+	if o == nil {
+		return
+	}
+	if o.Ended() {
+		// Only a reorg of a final block comes here. The order stays as it ended, but its holder
+		// must learn that the slot needs filling again.
+		l.changes = append(l.changes, Change{Old: o, New: o})
+		return
+	}
+	state := order.Sent
+	if inclusion != nil && inclusion.Outcome == order.TakenByStranger {
+		ln.Strayed = max(ln.Strayed, nonce+1)
+	} else if inclusion != nil {
+		state = order.Included
+	}
+	l.update(o, func(o *order.Order) { o.State, o.Inclusion = state, inclusion })
+}
+
+// compare sets a new lane's first nonce, or holds a lane against its account at the cursor.
+func (l *Ledger) compare(c *chain, account *wire.Account) {
+	ln := c.lane(account.Signer)
+	if ln == nil {
+		return
+	}
+	ln.Balance = account.Balance
+	if !ln.Started {
+		if n := account.Nonce; account.Quiet {
+			ln.Started, ln.First, ln.Base, ln.Final, ln.Due, ln.Mined, ln.Next = true, n, n, n, n, n, n
+		}
+		return
+	}
+	l.consumeUnseen(c, ln, account.Nonce)
+	if account.Nonce < ln.Mined {
+		c.halt(ln, fmt.Sprintf("the chain's nonce is %d, below the journal's %d", account.Nonce, ln.Mined))
+	}
+	if known := max(ln.Next, ln.Mined); account.Pending > known {
+		c.halt(ln, fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", known))
+	}
+}
+
+// halt stops a lane. One stranger may be a person with the key; two suggest a journal that lost data.
+func (c *chain) halt(ln *lane, why string) {
+	if ln.Halt != "" {
+		return
+	}
+	if c.Halt == "" && slices.ContainsFunc(c.lanes, func(other *lane) bool { return other.Halt != "" }) {
+		c.Halt = "two lanes have nonces that the journal cannot explain, so it may have lost data"
+	}
+	ln.Halt = why
+}
+
+// suspectLostJournal pauses the chain if a stranger made the very call of an order that we may
+// still send: that is how a forgotten slot would look.
+func (l *Ledger) suspectLostJournal(c *chain, strangers []wire.Stranger) {
+	for _, stranger := range strangers {
+		for _, e := range l.orders.byID {
+			if o := e.order; c.Halt == "" && resident(o) && o.Spec.ChainID == c.ID && o.Spec.Call.Equal(stranger.Call) {
+				c.Halt = fmt.Sprintf("transaction %s is not in the journal but makes an open order's call, so the journal may have lost data", stranger.Hash)
+			}
+		}
+	}
+}

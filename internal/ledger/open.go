@@ -1,0 +1,93 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// loadChunk is how many orders are read from the disk at a time.
+const loadChunk = 8192
+
+// Open returns the ledger that a disk holds, which is a new one if the disk is empty.
+func Open(disk Disk, shard, shards int) (*Ledger, error) {
+	l := &Ledger{
+		disk: disk, shard: shard, shards: shards, meta: meta{Shards: shards},
+		chains:  map[uint64]*chain{},
+		orders:  orderCache{byID: map[order.ID]*entry{}, byKey: map[string]*entry{}},
+		groups:  map[string]*cachedGroup{},
+		queued:  map[order.ID]struct{}{},
+		timers:  newTree(timer.before),
+		ocoSets: map[string]map[order.ID]struct{}{},
+	}
+	if value := disk.Get([]byte{tableMeta})[0]; value != nil {
+		if value[0] != Format {
+			return nil, fmt.Errorf("the store's data has format %d, and this version of Kestrel reads format %d: upgrade it", value[0], Format)
+		}
+		mustDecode(value[1:], &l.meta)
+	}
+	if l.meta.Shards != shards {
+		return nil, fmt.Errorf("the store's data is from a cluster of %d shards, but the configuration has %d: the count cannot change", l.meta.Shards, shards)
+	}
+	l.eventsTaken = l.meta.LastEvent
+	l.loadChains()
+	l.loadResidentOrders(l.loadLanes())
+	return l, nil
+}
+
+func (l *Ledger) loadChains() {
+	for _, value := range scanTable(l.disk, tableChain) {
+		c := &chain{unsavedFrom: math.MaxUint64}
+		mustDecode(value, &c.Chain)
+		l.chains[c.ID] = c
+		for _, value := range l.disk.Scan(numberKey(tableBlock, c.ID), numberKey(tableBlock, c.ID, math.MaxUint64)) {
+			var b block
+			mustDecode(value, &b)
+			c.blocks = append(c.blocks, b)
+		}
+		if len(c.blocks) > 0 {
+			c.savedFrom, c.savedTo = c.blocks[0].Ref.Number, c.Cursor.Number+1
+		}
+	}
+}
+
+// loadLanes returns the orders that are in a block and can stay on disk, sorted.
+func (l *Ledger) loadLanes() (included []order.ID) {
+	for _, value := range scanTable(l.disk, tableLane) {
+		ln := new(lane)
+		mustDecode(value, &ln.laneRecord)
+		c := l.chains[ln.ID.ChainID]
+		c.lanes = append(c.lanes, ln)
+		l.unsettled = l.unsettled || ln.Final < ln.Due
+		ln.ids = make([]order.ID, ln.Next-ln.Base)
+		for key, id := range l.disk.Scan(slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Base}), slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Next})) {
+			ln.ids[order.Nonce(lastNumber(key))-ln.Base] = decodeID(id)
+		}
+		if ln.Strayed <= ln.Final {
+			included = append(included, ln.ids[ln.Final-ln.Base:min(ln.Mined, ln.Next)-ln.Base]...)
+		}
+	}
+	slices.Sort(included)
+	return included
+}
+
+func (l *Ledger) loadResidentOrders(included []order.ID) {
+	var ids []order.ID
+	for _, value := range scanTable(l.disk, tableOpen) {
+		id := decodeID(value)
+		if _, onDisk := slices.BinarySearch(included, id); !onDisk {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	for chunk := range slices.Chunk(ids, loadChunk) {
+		for _, o := range readOrders(l.disk, chunk) {
+			if resident(o) {
+				l.orders.add(o, o)
+				l.reindex(nil, o)
+			}
+		}
+	}
+}

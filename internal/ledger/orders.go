@@ -1,0 +1,194 @@
+package ledger
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// maxIncludedCached is how many orders may await finality before further ones wait on disk.
+	maxIncludedCached = 200_000
+	// evictionsPerApply spreads the work of a saved checkpoint over many commands.
+	evictionsPerApply = 1024
+)
+
+// orderCache holds every order that is open without a block, or that no saved checkpoint holds.
+type orderCache struct {
+	byID  map[order.ID]*entry
+	byKey map[string]*entry
+	// dirty have changed since the last checkpoint was taken. saved were in one that has been
+	// written, and may be fit to evict.
+	dirty, saved []*entry
+	// onDisk holds what the disk said, ahead of the present command, of keys that are not cached.
+	onDisk map[string]order.ID
+}
+
+type entry struct {
+	order *order.Order
+	// written is the version in the newest checkpoint, or nil.
+	written *order.Order
+	// checkpoint is the number of the checkpoint that does, or will, hold the order as it is.
+	checkpoint uint64
+}
+
+// Order returns the order saved under a key, or nil.
+func (l *Ledger) Order(key string) *order.Order {
+	if e := l.orders.byKey[key]; e != nil {
+		return e.order
+	}
+	id, known := l.orders.onDisk[key]
+	if !known {
+		id = readID(l.disk, key)
+	}
+	return l.order(id)
+}
+
+func (l *Ledger) order(id order.ID) *order.Order {
+	if e := l.orders.byID[id]; e != nil {
+		return e.order
+	}
+	if id == 0 || id > l.meta.LastOrder {
+		return nil
+	}
+	return readOrders(l.disk, []order.ID{id})[0]
+}
+
+// prefetchKeys looks a command's new keys up together, which the disk can do in parallel.
+func (l *Ledger) prefetchKeys(command *Command) {
+	var names []string
+	var keys [][]byte
+	for i := range command.Ops {
+		for _, submission := range command.Ops[i].Submit {
+			if spec := submission.Spec; spec != nil && l.orders.byKey[spec.Key] == nil {
+				names, keys = append(names, spec.Key), append(keys, keyKey(spec.Key))
+			}
+		}
+	}
+	if len(keys) == 0 {
+		return
+	}
+	l.orders.onDisk = make(map[string]order.ID, len(keys))
+	for i, value := range l.disk.Get(keys...) {
+		l.orders.onDisk[names[i]] = decodeID(value)
+	}
+}
+
+// create saves a new order.
+func (l *Ledger) create(o order.Order) *order.Order {
+	l.meta.LastOrder++
+	o.ID, o.AcceptedAt = l.meta.LastOrder, l.now
+	return l.put(nil, &o)
+}
+
+// update replaces an order with an edited copy. edit must replace what the order points to, never
+// change it, since other goroutines may be reading the old version.
+func (l *Ledger) update(old *order.Order, edit func(*order.Order)) *order.Order {
+	fresh := *old
+	edit(&fresh)
+	return l.put(old, &fresh)
+}
+
+func (l *Ledger) put(old, fresh *order.Order) *order.Order {
+	e := l.orders.byID[fresh.ID]
+	if e == nil {
+		e = l.orders.add(old, fresh)
+	}
+	e.order = fresh
+	if e.checkpoint <= l.checkpoints {
+		e.checkpoint = l.checkpoints + 1
+		l.orders.dirty = append(l.orders.dirty, e)
+	}
+	if old != nil {
+		l.meta.Counts[old.State]--
+	}
+	l.meta.Counts[fresh.State]++
+	if fresh.Ended() && fresh.EndedAt == 0 {
+		fresh.EndedAt = l.now
+	}
+	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec {
+		l.emit(fresh)
+	}
+	l.reindex(old, fresh)
+	l.changes = append(l.changes, Change{Old: old, New: fresh})
+	return fresh
+}
+
+func (c *orderCache) add(written, o *order.Order) *entry {
+	e := &entry{order: o, written: written}
+	c.byID[o.ID], c.byKey[o.Spec.Key] = e, e
+	return e
+}
+
+// resident reports whether an order must stay in memory.
+func resident(o *order.Order) bool { return o != nil && o.State < order.Included }
+
+// reindex moves an order within every index. Either version may be nil.
+func (l *Ledger) reindex(old, fresh *order.Order) {
+	if was, is := timerOf(old), timerOf(fresh); was != is {
+		if was.at != 0 {
+			l.timers.Delete(was)
+		}
+		if is.at != 0 {
+			l.timers.Set(is)
+		}
+	}
+	if resident(old) {
+		l.specBytes -= old.Spec.Msgsize()
+		delete(l.queued, old.ID)
+		l.leaveOCO(old)
+		if resting(old) {
+			l.chain(old.Spec.ChainID).triggers.remove(old)
+		}
+	}
+	if resident(fresh) {
+		l.specBytes += fresh.Spec.Msgsize()
+		if fresh.State == order.Queued {
+			l.queued[fresh.ID] = struct{}{}
+		}
+		l.joinOCO(fresh)
+		if resting(fresh) {
+			l.chain(fresh.Spec.ChainID).triggers.add(fresh)
+		}
+	}
+}
+
+// evict drops some orders that the disk holds as they are.
+func (l *Ledger) evict() {
+	c := &l.orders
+	c.onDisk = nil
+	keepIncluded := l.meta.Counts[order.Included] <= maxIncludedCached
+	n := min(len(c.saved), max(evictionsPerApply, 2*len(l.changes)))
+	for _, e := range c.saved[:n] {
+		o := e.order
+		if e.checkpoint > l.saved || resident(o) || keepIncluded && !o.Ended() || c.byID[o.ID] != e {
+			continue
+		}
+		delete(c.byID, o.ID)
+		delete(c.byKey, o.Spec.Key)
+	}
+	clear(c.saved[:n])
+	c.saved = c.saved[n:]
+}
+
+func (l *Ledger) emit(o *order.Order) {
+	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now}
+	if o.State == order.Failed {
+		event.Reason = o.Failure.Reason
+	}
+	if o.State >= order.Included && o.Inclusion != nil {
+		event.Outcome = o.Inclusion.Outcome
+	}
+	l.events = append(l.events, event)
+	l.meta.LastEvent++
+}
+
+// LastEvent returns the number of the newest event.
+func (l *Ledger) LastEvent() uint64 { return l.meta.LastEvent }
+
+// RecentEvents returns up to limit events that follow number after, or false if only the disk has them.
+func (l *Ledger) RecentEvents(after uint64, limit int) ([]order.Event, bool) {
+	if after > l.meta.LastEvent || l.meta.LastEvent-after > uint64(len(l.events)) {
+		return nil, false
+	}
+	events := l.events[len(l.events)-int(l.meta.LastEvent-after):]
+	return events[:min(limit, len(events))], true
+}

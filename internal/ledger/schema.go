@@ -1,0 +1,109 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Disk reads the saved checkpoints. A disk that cannot read must stop the process: "not found"
+// would let a key be used twice.
+type Disk interface {
+	// Get returns each key's value, or nil.
+	Get(keys ...[]byte) [][]byte
+	// Scan visits the keys from lo up to hi in order. What it yields is valid until the next step.
+	Scan(lo, hi []byte) iter.Seq2[[]byte, []byte]
+}
+
+// Batch collects writes that reach the disk all together or not at all. It copies its arguments.
+type Batch interface {
+	Set(key, value []byte)
+	Delete(key []byte)
+}
+
+// The first byte of a key names its table. Order records are keyed by arrival, so that the bulk of
+// the data is written once and in order; only the small indexes have scattered keys.
+const (
+	tableBlock  = 'b' // chain, number → block
+	tableChain  = 'c' // chain → order.Chain
+	tableEvents = 'e' // number of the last event → eventPage
+	tableGroup  = 'g' // bucket, name → group
+	tableKey    = 'k' // bucket, key → order ID
+	tableLane   = 'l' // chain, signer → laneRecord
+	tableMeta   = 'm' // → format, meta
+	tableOrder  = 'o' // order ID → order.Order
+	tableOpen   = 'p' // key of an open order → order ID
+	tableSlot   = 's' // chain, signer, nonce → order ID
+)
+
+func numberKey(table byte, numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 1+8*len(numbers)), table)
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return key
+}
+
+// bucketKey keeps a bucket's keys together, so that it can move to another shard.
+func bucketKey(table byte, name string) []byte {
+	key := append(make([]byte, 0, 3+len(name)), table)
+	return append(binary.BigEndian.AppendUint16(key, order.Bucket(name)), name...)
+}
+
+func keyKey(key string) []byte    { return bucketKey(tableKey, key) }
+func groupKey(name string) []byte { return bucketKey(tableGroup, name) }
+func openKey(key string) []byte   { return append([]byte{tableOpen}, key...) }
+func orderKey(id order.ID) []byte { return numberKey(tableOrder, uint64(id)) }
+
+func laneKey(table byte, id order.LaneID) []byte {
+	return append(numberKey(table, id.ChainID), id.Signer[:]...)
+}
+
+func slotKey(slot order.Slot) []byte {
+	return binary.BigEndian.AppendUint64(laneKey(tableSlot, slot.Lane), uint64(slot.Nonce))
+}
+
+// lastNumber reads the number that ends a key.
+func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+func scanTable(disk Disk, table byte) iter.Seq2[[]byte, []byte] {
+	return disk.Scan([]byte{table}, []byte{table + 1})
+}
+
+func encodeID(id order.ID) []byte { return binary.AppendUvarint(nil, uint64(id)) }
+
+func decodeID(value []byte) order.ID {
+	id, _ := binary.Uvarint(value)
+	return order.ID(id)
+}
+
+func readID(disk Disk, key string) order.ID { return decodeID(disk.Get(keyKey(key))[0]) }
+
+func readOrders(disk Disk, ids []order.ID) []*order.Order {
+	keys := make([][]byte, len(ids))
+	for i, id := range ids {
+		keys[i] = orderKey(id)
+	}
+	orders := make([]*order.Order, len(ids))
+	for i, value := range disk.Get(keys...) {
+		orders[i] = new(order.Order)
+		mustDecode(value, orders[i])
+	}
+	return orders
+}
+
+// mustDecode stops the node if its own disk holds nonsense. Only this node is affected.
+func mustDecode(value []byte, into msgp.Unmarshaler) {
+	if _, err := into.UnmarshalMsg(value); err != nil {
+		panic(fmt.Sprintf("the store's disk is corrupt (%T: %v); empty its data directory and start it again", into, err))
+	}
+}
+
+func encode(buf []byte, record msgp.Marshaler) []byte {
+	buf, _ = record.MarshalMsg(buf) // Encoding to memory cannot fail.
+	return buf
+}

@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// defaultLifetime is how long an order without an expiry or a trigger may wait.
+const defaultLifetime = time.Hour
+
+func (l *Ledger) owns(key string) bool { return order.ShardOf(key, l.shards) == l.shard }
+
+// submit looks the key up before it applies any rule, so that a retry gets the first try's answer
+// even after the rules have changed.
+func (l *Ledger) submit(s Submission) wire.Result {
+	spec := s.Spec
+	if spec == nil || spec.ChainID == 0 {
+		return wire.Result{Status: wire.Forbidden}
+	}
+	if !l.owns(spec.Key) {
+		return wire.Result{Status: wire.WrongShard}
+	}
+	saved := l.Order(spec.Key)
+	if saved != nil {
+		if status := compareSaved(saved, spec); status != wire.Saved {
+			return wire.Result{Status: status, Order: saved}
+		}
+	}
+	switch {
+	case s.Refusal != 0:
+		return wire.Result{Status: s.Refusal}
+	case spec.ExpiresAt != 0 && l.now > spec.ExpiresAt:
+		return wire.Result{Status: wire.AlreadyExpired}
+	}
+	fresh := l.accept(spec)
+	if saved == nil {
+		return wire.Result{Status: wire.Saved, Order: l.create(fresh)}
+	}
+	fresh.ID, fresh.AcceptedAt = saved.ID, saved.AcceptedAt
+	return wire.Result{Status: wire.Saved, Order: l.put(saved, &fresh)}
+}
+
+// compareSaved returns Saved if spec may replace the saved order, or else the answer to it.
+func compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
+	switch {
+	case saved.CancelledInAdvance():
+		return wire.Conflict
+	case spec.Revision < saved.Spec.Revision:
+		return wire.StaleRevision
+	case spec.Revision == saved.Spec.Revision && spec.Equal(saved.Spec):
+		return wire.AlreadySaved
+	case spec.Revision == saved.Spec.Revision:
+		return wire.Conflict
+	case saved.HasSlot() || saved.Ended():
+		return wire.TooLate
+	}
+	return wire.Saved
+}
+
+// accept returns the order as it starts out.
+func (l *Ledger) accept(spec *order.Spec) order.Order {
+	o := order.Order{Spec: spec, State: startState(spec), Deadline: spec.ExpiresAt, MinBlock: spec.MinBlock}
+	if o.Deadline == 0 && spec.Trigger == nil {
+		o.Deadline = l.now.Add(defaultLifetime)
+	}
+	switch {
+	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
+		o.State, o.Failure = order.Failed, superseded
+	case spec.NotBefore > l.now:
+		o.State, o.Early = order.Waiting, true
+	}
+	return o
+}
+
+// startState is an order's state once its time has come.
+func startState(spec *order.Spec) order.State {
+	if spec.Trigger != nil {
+		return order.Waiting
+	}
+	return order.Queued
+}
+
+func (l *Ledger) cancel(key string) wire.Result {
+	if !l.owns(key) {
+		return wire.Result{Status: wire.WrongShard}
+	}
+	o := l.Order(key)
+	if o == nil {
+		failure := &order.Failure{Reason: order.Cancelled, Detail: "cancelled before it was submitted"}
+		o = l.create(order.Order{Spec: &order.Spec{Key: key}, State: order.Failed, Failure: failure})
+	}
+	o = l.stop(o, &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"})
+	switch o.State {
+	case order.Failed:
+		return wire.Result{Status: wire.NeverExecutes, Order: o}
+	case order.Confirmed:
+		return wire.Result{Status: wire.Executed, Order: o}
+	}
+	return wire.Result{Status: wire.MayExecute, Order: o}
+}
+
+// stop fails an open order that has no slot. One that has is only marked for a no-op, since its
+// signed call may still be mined.
+func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
+	if o.Ended() || o.Failure != nil {
+		return o
+	}
+	return l.update(o, func(o *order.Order) {
+		o.Failure = why
+		if !o.HasSlot() {
+			o.State, o.Early = order.Failed, false
+		}
+	})
+}
+
+func (l *Ledger) rule(r *Ruling) {
+	o := l.order(r.Order)
+	if o == nil || o.State != order.Queued || o.Spec.Revision != r.Revision {
+		return
+	}
+	mayPass := r.Failure.Reason == order.PreconditionFailed || r.Failure.Reason == order.SimulationReverted
+	check := &order.LastCheck{Block: r.Block, At: l.now, Failure: r.Failure}
+	switch {
+	case r.Failure.Reason == "":
+		l.update(o, func(o *order.Order) { o.LastCheck = check })
+	case mayPass && r.Block < o.MinBlock: // The check is older than the order's reason to act.
+	case mayPass && o.Spec.Trigger != nil:
+		l.update(o, func(o *order.Order) { o.State, o.LastCheck = order.Waiting, check })
+	default:
+		l.stop(o, new(r.Failure))
+	}
+}

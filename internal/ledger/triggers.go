@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// firingsPerBlock bounds a command's time. Orders beyond it fire on the next reading.
+const firingsPerBlock = 25_000
+
+// triggers indexes one chain's resting orders by probe, then by threshold, so that a reading costs
+// only as much as it fires.
+type triggers struct {
+	watches map[common.Hash]*watch
+	// version changes whenever the set of probes does.
+	version uint64
+}
+
+type watch struct {
+	probe  order.Probe
+	orders *btree.BTreeG[threshold]
+}
+
+type threshold struct {
+	*order.Condition
+	id order.ID
+}
+
+func (a threshold) class() int {
+	if a.Signed {
+		return -int(a.Op)
+	}
+	return int(a.Op)
+}
+
+func (a threshold) before(b threshold) bool {
+	return cmp.Or(cmp.Compare(a.class(), b.class()), order.Compare(&a.Value, &b.Value, a.Signed), cmp.Compare(a.id, b.id)) < 0
+}
+
+func resting(o *order.Order) bool { return o.State == order.Waiting && !o.Early }
+
+func (t *triggers) add(o *order.Order) {
+	name := o.Spec.Trigger.Probe.Digest()
+	if t.watches[name] == nil {
+		if t.watches == nil {
+			t.watches = map[common.Hash]*watch{}
+		}
+		t.watches[name] = &watch{probe: o.Spec.Trigger.Probe, orders: newTree(threshold.before)}
+		t.version++
+	}
+	t.watches[name].orders.Set(threshold{o.Spec.Trigger, o.ID})
+}
+
+func (t *triggers) remove(o *order.Order) {
+	name := o.Spec.Trigger.Probe.Digest()
+	w := t.watches[name]
+	if w.orders.Delete(threshold{o.Spec.Trigger, o.ID}); w.orders.Len() == 0 {
+		delete(t.watches, name)
+		t.version++
+	}
+}
+
+func newTree[T any](before func(a, b T) bool) *btree.BTreeG[T] {
+	return btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})
+}
+
+// passed visits the orders whose trigger is true of word, until visit returns false.
+func (w *watch) passed(word *uint256.Int, visit func(order.ID) bool) {
+	for op := order.Eq; op <= order.Gte; op++ {
+		for _, signed := range []bool{false, true} {
+			// The true thresholds start at the word for these, and at the lowest value for the rest.
+			from := threshold{Condition: &order.Condition{Op: op, Signed: signed}}
+			if op == order.Eq || op == order.Lt || op == order.Lte {
+				from.Value = *word
+			} else if signed {
+				from.Value.Lsh(uint256.NewInt(1), 255)
+			}
+			w.orders.Ascend(from, func(t threshold) bool {
+				if t.class() != from.class() {
+					return false
+				}
+				if t.Holds(word) {
+					return visit(t.id)
+				}
+				return op == order.Lt || op == order.Ne // They skip the word itself and go on.
+			})
+		}
+	}
+}
+
+// fire queues the orders whose triggers are true at a block.
+func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
+	var fired []*order.Order
+	for i := range readings {
+		w := c.triggers.watches[readings[i].Probe]
+		if w == nil {
+			continue
+		}
+		w.passed(&readings[i].Value, func(id order.ID) bool {
+			o := l.order(id)
+			alreadyChecked := o.LastCheck != nil && o.LastCheck.Block >= block
+			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !alreadyChecked {
+				fired = append(fired, o)
+			}
+			return len(fired) < firingsPerBlock
+		})
+	}
+	for _, o := range fired {
+		l.update(o, func(o *order.Order) { o.State, o.MinBlock = order.Queued, block })
+	}
+}
+
+// Probes returns how many distinct trigger calls a chain has, and a number that changes when they do.
+func (l *Ledger) Probes(chainID uint64) (count int, version uint64) {
+	if c := l.chains[chainID]; c != nil {
+		return len(c.triggers.watches), c.triggers.version
+	}
+	return 0, 0
+}
+
+// Watches reports whether a resting order already has this probe.
+func (l *Ledger) Watches(chainID uint64, probe *order.Probe) bool {
+	c := l.chains[chainID]
+	return c != nil && c.triggers.watches[probe.Digest()] != nil
+}
+
+// ListProbes returns a chain's distinct trigger calls.
+func (l *Ledger) ListProbes(chainID uint64) (probes []order.Probe) {
+	watches := l.chains[chainID].triggers.watches
+	for _, name := range slices.SortedFunc(maps.Keys(watches), common.Hash.Cmp) {
+		probes = append(probes, watches[name].probe)
+	}
+	return probes
+}

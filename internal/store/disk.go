@@ -1,0 +1,187 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"iter"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	stateDir = "state"
+	// stagedDir holds a complete snapshot that is to replace stateDir, should a crash come between.
+	stagedDir = "state.new"
+
+	cacheBytes    = 512 << 20
+	memTableBytes = 64 << 20
+	// filterBitsPerKey lets nearly every new key be ruled out without reading a data block.
+	filterBitsPerKey = 10
+	// keysPerReader is the share of a lookup that is worth a goroutine, and maxReaders bounds them.
+	keysPerReader = 128
+	maxReaders    = 8
+)
+
+// disk is the ledger's state in Pebble. It has no write-ahead log: a batch is atomic, and durable
+// once flushed.
+type disk struct {
+	db     *pebble.DB
+	log    diskLog
+	closed bool
+}
+
+// diskLog is Pebble's logger.
+type diskLog struct{ *slog.Logger }
+
+func (l diskLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
+func (l diskLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf stops the node. Carrying on after a failed read or sync could give a wrong answer.
+func (l diskLog) Fatalf(format string, args ...any) {
+	l.Error(distrust(fmt.Errorf(format, args...)).Error())
+	os.Exit(1)
+}
+
+func distrust(err error) error {
+	return fmt.Errorf("the store's state cannot be trusted: %w; check the disk, then empty this node's data directory and start it again", err)
+}
+
+func options(log diskLog) *pebble.Options {
+	opts := &pebble.Options{
+		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, Logger: log,
+		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 8,
+		L0CompactionThreshold: 4, L0StopWritesThreshold: 1000, LBaseMaxBytes: 512 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { log.Fatalf("%v", err) },
+		},
+	}
+	opts.TargetFileSizes[0] = 16 << 20
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
+	opts.Levels[0].BlockSize = 16 << 10
+	opts.EnsureDefaults()
+	return opts
+}
+
+func openDisk(dataDir string, log *slog.Logger) (*disk, error) {
+	if err := os.MkdirAll(dataDir, 0o700); err != nil {
+		return nil, err
+	}
+	state, staged := filepath.Join(dataDir, stateDir), filepath.Join(dataDir, stagedDir)
+	if _, err := os.Stat(staged); !errors.Is(err, fs.ErrNotExist) {
+		if err := os.RemoveAll(state); err != nil {
+			return nil, err
+		}
+		if err := renameDurably(staged, state); err != nil {
+			return nil, err
+		}
+	}
+	db, err := pebble.Open(state, options(diskLog{log}))
+	if pebble.IsCorruptionError(err) {
+		err = distrust(err)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening %s: %w", state, err)
+	}
+	return &disk{db: db, log: diskLog{log}}, nil
+}
+
+// stageState makes dir the state that the next openDisk finds.
+func stageState(dataDir, dir string) error {
+	return renameDurably(dir, filepath.Join(dataDir, stagedDir))
+}
+
+func renameDurably(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
+}
+
+func (d *disk) close() error {
+	if d.closed {
+		return nil
+	}
+	d.closed = true
+	return d.db.Close()
+}
+
+func (d *disk) must(err error) {
+	if err != nil {
+		d.log.Fatalf("%v", err)
+	}
+}
+
+func (d *disk) Get(keys ...[]byte) [][]byte {
+	values := make([][]byte, len(keys))
+	share := max(keysPerReader, len(keys)/maxReaders+1)
+	var readers sync.WaitGroup
+	for from := share; from < len(keys); from += share {
+		readers.Go(func() { d.get(keys[from:min(from+share, len(keys))], values[from:]) })
+	}
+	d.get(keys[:min(share, len(keys))], values)
+	readers.Wait()
+	return values
+}
+
+// get uses an iterator because Pebble's own Get skips the filters of the last level, which is
+// where nearly all keys are.
+func (d *disk) get(keys, values [][]byte) {
+	it, err := d.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	d.must(err)
+	for i, key := range keys {
+		if it.SeekPrefixGE(key) {
+			values[i] = bytes.Clone(it.Value())
+		}
+		d.must(it.Error())
+	}
+	d.must(it.Close())
+}
+
+func (d *disk) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+		d.must(err)
+		for more := it.First(); more; {
+			more = yield(it.Key(), it.Value()) && it.Next()
+		}
+		d.must(it.Close())
+	}
+}
+
+// verify checks a snapshot's tables before they are sent, so that damage which this node has not
+// yet come across does not spread to another.
+func (d *disk) verify(dir string) {
+	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
+	d.must(err)
+	readerOptions := options(d.log).MakeReaderOptions()
+	for _, path := range tables {
+		file, err := vfs.Default.Open(path)
+		d.must(err)
+		readable, err := sstable.NewSimpleReadable(file)
+		d.must(err)
+		table, err := sstable.NewReader(context.Background(), readable, readerOptions)
+		d.must(err)
+		d.must(errors.Join(table.ValidateBlockChecksums(), table.Close()))
+	}
+}
+
+// batch is a ledger.Batch. Pebble's Set and Delete fail only on a batch with an index.
+type batch struct{ *pebble.Batch }
+
+func (b batch) Set(key, value []byte) { _ = b.Batch.Set(key, value, nil) }
+func (b batch) Delete(key []byte)     { _ = b.Batch.Delete(key, nil) }

@@ -1,0 +1,134 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The store is the replica's state machine, and the dispatcher's host.
+var (
+	_ replica.Machine = (*store)(nil)
+	_ dispatch.Host   = (*store)(nil)
+)
+
+func (s *store) clock() dispatch.Clock {
+	return dispatch.Clock{Monotonic: time.Since(s.began), Wall: order.TimeOf(failpoint.Wall())}
+}
+
+// lead gives the dispatcher an event, and reports whether this node leads.
+func (s *store) lead(event func(now dispatch.Clock)) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.leadLocked(event)
+}
+
+func (s *store) leadLocked(event func(now dispatch.Clock)) bool {
+	if s.leader == nil {
+		return false
+	}
+	now := s.clock()
+	event(now)
+	if next := s.leader.Step(now); next != s.wakeAt {
+		s.wakeAt = next
+		s.timer.Reset(next - now.Monotonic)
+	}
+	return true
+}
+
+func (s *store) Apply(entries []replica.Entry) error {
+	for _, entry := range entries {
+		command, err := ledger.Decode(entry.Data)
+		if err != nil {
+			return err
+		}
+		s.apply(entry.Index, command)
+	}
+	return nil
+}
+
+func (s *store) apply(index uint64, command *ledger.Command) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	outcomes, changes := s.ledger.Apply(index, command)
+	if command != nil {
+		s.leadLocked(func(now dispatch.Clock) {
+			s.metrics.count(changes)
+			s.leader.Applied(outcomes, changes, now)
+		})
+	}
+}
+
+func (s *store) Lead(term uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.node.Log.Info("leading", "shard", s.shard, "term", term)
+	s.leader, s.term, s.wakeAt = dispatch.New(s.dispatchConfig(), s.ledger, s, term, s.clock()), term, 0
+	for p := range s.peers {
+		s.leader.Connect(p, p.Peer)
+	}
+	s.announce()
+	s.leadLocked(func(dispatch.Clock) {})
+}
+
+func (s *store) Follow() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.node.Log.Info("no longer leading", "shard", s.shard, "term", s.term)
+	s.leader, s.term = nil, 0
+	s.announce()
+}
+
+func (s *store) Durable() uint64 { return s.saver.durable.Load() }
+
+func (s *store) Checkpoint(dir string) (uint64, error) {
+	s.saver.mu.Lock()
+	err := s.save(true)
+	if err == nil {
+		err = s.disk.db.Checkpoint(dir)
+	}
+	index := s.Durable()
+	s.saver.mu.Unlock()
+	if err == nil {
+		s.disk.verify(dir)
+	}
+	return index, err
+}
+
+func (s *store) Restore(dir string, index uint64) error {
+	s.saver.mu.Lock()
+	defer s.saver.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := errors.Join(stageState(s.node.DataDir, dir), s.disk.close()); err != nil {
+		return err
+	}
+	if err := s.load(); err != nil {
+		return err
+	}
+	if s.ledger.Applied() != index {
+		return errors.New("the snapshot holds the state of another log index")
+	}
+	return nil
+}
+
+func (s *store) Propose(command *ledger.Command) {
+	_ = s.replica.Propose(s.term, ledger.Encode(command)) // After an error, Follow ends the term.
+}
+
+func (s *store) Stores() (views []wire.StoreView) {
+	for _, m := range s.replica.Status().Members {
+		views = append(views, wire.StoreView{Member: wire.Member(m.Member), Healthy: m.Live, Match: m.Match})
+	}
+	return views
+}
+
+func (s *store) DiskFull() bool { return s.saver.free.Load() < s.node.Cluster.Tuning.MinFreeDisk }
+
+func (s *store) Waited(wait time.Duration) { s.metrics.wait.Observe(wait.Seconds()) }

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("kestrel_"+name, help, labels, nil)
+}
+
+var (
+	storeLeader = describe("store_leader", "1 on the shard's leader.", "shard")
+	diskFree    = describe("store_disk_free_bytes", "Free space under the data directory.")
+	ordersIn    = describe("orders", "Orders in each state.", "state")
+	chainHalted = describe("chain_halted", "1 if the chain is paused because the journal may be wrong.", "chain")
+	chainQueued = describe("chain_queued", "Due orders that have no slot yet.", "chain")
+	laneGap     = describe("lane_gap_seconds", "How long the first unmined nonce has been the first.", "chain", "signer")
+	laneBalance = describe("lane_balance_wei", "The signer's balance.", "chain", "signer")
+	laneHalted  = describe("lane_halted", "1 if the lane is paused because chain and journal disagree.", "chain", "signer")
+	laneHealthy = describe("lane_healthy", "1 if the lane takes new orders.", "chain", "signer")
+	laneUnmined = describe("lane_unmined", "Slots that wait for a block.", "chain", "signer")
+)
+
+// metrics reports lanes, chains and ended orders from the leader only, so that sums count each once.
+type metrics struct {
+	store *store
+	ended *prometheus.CounterVec
+	wait  prometheus.Histogram
+}
+
+func newMetrics(s *store, registry prometheus.Registerer) *metrics {
+	m := &metrics{
+		store: s,
+		ended: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "kestrel_orders_ended_total", Help: "Orders that ended while this node led.",
+		}, []string{"state", "reason"}),
+		wait: prometheus.NewHistogram(prometheus.HistogramOpts{
+			Name: "kestrel_order_wait_seconds", Help: "From when an order was due until its transaction was journaled.",
+			Buckets: prometheus.ExponentialBuckets(0.001, 2, 17),
+		}),
+	}
+	// A series that appears with its first failure would hide that one from rate().
+	m.ended.WithLabelValues(order.Confirmed.String(), "")
+	m.ended.WithLabelValues(order.Failed.String(), string(order.Reverted))
+	registry.MustRegister(m, m.ended, m.wait)
+	return m
+}
+
+func (m *metrics) count(changes []ledger.Change) {
+	confirmed := 0
+	for _, change := range changes {
+		switch o := change.New; {
+		case change.Old != nil && change.Old.Ended():
+		case o.State == order.Confirmed:
+			confirmed++
+		case o.State == order.Failed:
+			m.ended.WithLabelValues(o.State.String(), string(o.Failure.Reason)).Inc()
+		}
+	}
+	if confirmed > 0 {
+		m.ended.WithLabelValues(order.Confirmed.String(), "").Add(float64(confirmed))
+	}
+}
+
+// Describe sends nothing, since the series come and go with leadership.
+func (*metrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m *metrics) Collect(out chan<- prometheus.Metric) {
+	s := m.store
+	s.mu.Lock()
+	counts, leads, view := s.ledger.Counts(), s.leader != nil, &wire.Overview{}
+	if leads {
+		view = s.leader.Overview()
+	}
+	s.mu.Unlock()
+	gauge := func(desc *prometheus.Desc, value float64, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, value, labels...)
+	}
+	flag := map[bool]float64{true: 1}
+	gauge(storeLeader, flag[leads], strconv.Itoa(s.shard))
+	gauge(diskFree, float64(s.saver.free.Load()))
+	for state := order.Waiting; state <= order.Failed; state++ {
+		gauge(ordersIn, float64(counts[state]), state.String())
+	}
+	for _, c := range view.Chains {
+		id := strconv.FormatUint(c.Chain.ID, 10)
+		gauge(chainHalted, flag[c.Chain.Halt != ""], id)
+		gauge(chainQueued, float64(c.Queued), id)
+	}
+	for _, l := range view.Lanes {
+		labels := []string{strconv.FormatUint(l.Lane.ID.ChainID, 10), l.Lane.ID.Signer.Hex()}
+		gauge(laneGap, l.BlockedFor.Seconds(), labels...)
+		gauge(laneBalance, l.Lane.Balance.Float64(), labels...)
+		gauge(laneHalted, flag[l.Lane.Halt != ""], labels...)
+		gauge(laneHealthy, flag[l.Health == wire.Healthy], labels...)
+		gauge(laneUnmined, float64(l.Lane.Unmined()), labels...)
+	}
+}

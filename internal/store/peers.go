@@ -1,0 +1,89 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/kestrel-perps/kestrel/internal/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// peer is a connected executor, signer or operator.
+type peer struct{ *link.Conn }
+
+// Send loses a message only by closing the connection, which its reader reports.
+func (p *peer) Send(m *wire.Message) { _ = wire.Send(p.Conn, m) }
+
+func (p *peer) refuse(request *wire.Request, problem wire.Problem, detail string) {
+	p.Send(&wire.Message{Reply: &wire.Reply{ID: request.ID, Problem: problem, Detail: detail}})
+}
+
+func (s *store) serve(ctx context.Context, conn *link.Conn) {
+	if conn.Peer.Role == pki.Store {
+		s.replica.Accept(conn)
+		return
+	}
+	p := &peer{conn}
+	s.join(p)
+	defer s.part(p)
+	var replacing sync.WaitGroup
+	defer replacing.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	wire.Receive(conn, func(m *wire.Message) {
+		if m.Request != nil && m.Request.Replace != nil && conn.Peer.Role == pki.Operator {
+			replacing.Go(func() { s.replace(ctx, p, m.Request) })
+		} else if !s.lead(func(now dispatch.Clock) { s.leader.Receive(p, m, now) }) && m.Request != nil {
+			p.refuse(m.Request, wire.NotLeader, "")
+		}
+	})
+}
+
+func (s *store) join(p *peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.peers[p] = struct{}{}
+	s.leadLocked(func(dispatch.Clock) {
+		s.leader.Connect(p, p.Peer)
+		p.Send(s.claim())
+	})
+}
+
+func (s *store) part(p *peer) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.peers, p)
+	s.leadLocked(func(now dispatch.Clock) { s.leader.Disconnect(p, now) })
+}
+
+func (s *store) claim() *wire.Message {
+	claim := &wire.Leader{Term: s.term}
+	for _, view := range s.Stores() {
+		claim.Members = append(claim.Members, view.Member)
+	}
+	return &wire.Message{Leader: claim}
+}
+
+// announce tells every peer whether this node leads, and who the voters are.
+func (s *store) announce() {
+	claim := s.claim()
+	for p := range s.peers {
+		p.Send(claim)
+	}
+}
+
+func (s *store) replace(ctx context.Context, p *peer, request *wire.Request) {
+	switch err := s.replica.Replace(ctx, request.Replace.Old, replica.Member(request.Replace.Fresh)); {
+	case errors.Is(err, replica.ErrNotLeader):
+		p.refuse(request, wire.Indeterminate, "")
+	case err != nil:
+		p.refuse(request, wire.Denied, err.Error())
+	default:
+		s.lead(func(dispatch.Clock) { s.announce() })
+		p.Send(&wire.Message{Reply: &wire.Reply{ID: request.ID}})
+	}
+}

@@ -1,0 +1,138 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-perps/kestrel/internal/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// A checkpoint is made durable every savePeriod, or sooner once maxUnsaved orders wait. Most
+	// orders change several times in between and are written once.
+	savePeriod = 5 * time.Second
+	maxUnsaved = 150_000
+	saverPoll  = 250 * time.Millisecond
+	// maxScans bounds the range reads that wait for a checkpoint.
+	maxScans = 1024
+)
+
+// saver writes the ledger behind. The Raft log is its write-ahead log.
+type saver struct {
+	// mu is held while the disk is written or scanned, and is taken before the store's.
+	mu sync.Mutex
+	// written is the log index of the last checkpoint, and durable of the last that a crash would leave.
+	written uint64
+	durable atomic.Uint64
+	free    atomic.Uint64
+	scans   chan scan
+}
+
+type scan struct {
+	peer    dispatch.Peer
+	request *wire.Request
+}
+
+func (s *store) Scan(p dispatch.Peer, request *wire.Request) {
+	select {
+	case s.saver.scans <- scan{p, request}:
+	default:
+		p.Send(&wire.Message{Reply: &wire.Reply{ID: request.ID, Problem: wire.Busy}})
+	}
+}
+
+func (s *store) keepSaving(ctx context.Context) error {
+	poll := time.NewTicker(saverPoll)
+	defer poll.Stop()
+	savedAt, err := time.Now(), s.measureDisk()
+	for err == nil {
+		select {
+		case first := <-s.saver.scans:
+			err = s.scan(first)
+		case <-poll.C:
+			s.mu.Lock()
+			unsaved := s.ledger.Unsaved()
+			s.mu.Unlock()
+			if unsaved >= maxUnsaved || time.Since(savedAt) >= savePeriod {
+				savedAt, err = time.Now(), s.saveDurably()
+			}
+			err = errors.Join(err, s.measureDisk())
+		case <-ctx.Done():
+			return s.saveDurably()
+		}
+	}
+	return err
+}
+
+func (s *store) measureDisk() error {
+	usage, err := vfs.Default.GetDiskUsage(s.node.DataDir)
+	s.saver.free.Store(usage.AvailBytes)
+	return err
+}
+
+// scan answers every range read that waits, from one checkpoint.
+func (s *store) scan(first scan) error {
+	scans := []scan{first}
+	for range len(s.saver.scans) {
+		scans = append(scans, <-s.saver.scans)
+	}
+	s.saver.mu.Lock()
+	defer s.saver.mu.Unlock()
+	if err := s.save(false); err != nil {
+		return err
+	}
+	for _, next := range scans {
+		next.peer.Send(&wire.Message{Reply: ledger.Scan(s.disk, next.request)})
+	}
+	return nil
+}
+
+func (s *store) saveDurably() error {
+	s.saver.mu.Lock()
+	defer s.saver.mu.Unlock()
+	return s.save(true)
+}
+
+// save writes a checkpoint. The caller holds the saver's lock.
+func (s *store) save(durably bool) error {
+	if s.disk.closed {
+		return errors.New("the store's state could not be reopened")
+	}
+	s.mu.Lock()
+	var checkpoint *ledger.Checkpoint
+	if s.ledger.Applied() != s.saver.written {
+		checkpoint = s.ledger.Checkpoint()
+	}
+	s.mu.Unlock()
+	if checkpoint != nil {
+		writes := batch{s.disk.db.NewBatch()}
+		checkpoint.Write(writes)
+		if durably {
+			ledger.ExpireEvents(s.disk, writes, order.TimeOf(failpoint.Wall()).Add(-s.node.Cluster.Tuning.EventRetention))
+		}
+		if err := errors.Join(writes.Commit(pebble.NoSync), writes.Close()); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.ledger.Saved(checkpoint)
+		s.mu.Unlock()
+		s.saver.written = checkpoint.Applied
+	}
+	if durably && s.Durable() != s.saver.written {
+		if err := s.disk.db.Flush(); err != nil {
+			return err
+		}
+		s.saver.durable.Store(s.saver.written)
+	}
+	return nil
+}

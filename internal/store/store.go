@@ -1,0 +1,179 @@
+// Package store is the store process: one voter of one shard. It joins the replicated log
+// (replica), the state machine (ledger) and, while it leads, the dispatcher (dispatch) to sockets,
+// disks and clocks.
+//
+// One mutex guards the ledger and the dispatcher. Whoever has news takes it, and nothing that holds
+// it waits for a peer or for a write to disk. Only the leader answers anyone.
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/ops"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/replica"
+)
+
+// heartbeatsPerElection is how many of the leader's heartbeats a follower may miss.
+const heartbeatsPerElection = 5
+
+type store struct {
+	node    *config.Node
+	shard   int
+	began   time.Time
+	replica *replica.Node
+	metrics *metrics
+	saver   saver
+
+	mu     sync.Mutex
+	disk   *disk
+	ledger *ledger.Ledger
+	peers  map[*peer]struct{}
+	// leader is set while this node leads, in term. timer steps it at wakeAt.
+	leader *dispatch.Leader
+	term   uint64
+	timer  *time.Timer
+	wakeAt time.Duration
+}
+
+// Run serves until ctx ends and leadership has been handed over, or until the node fails.
+func Run(ctx context.Context, node *config.Node) (err error) {
+	self, cfg, err := replicaConfig(node)
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", self.Listen)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }() // Serve has closed it, unless the start failed.
+	s, err := open(node, self.Shard)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.disk.close()) }()
+	registry := ops.NewRegistry()
+	s.metrics, cfg.Metrics = newMetrics(s, registry), registry
+	if s.replica, err = replica.Open(cfg, s); err != nil {
+		return err
+	}
+	// Peers stay connected until the replica has handed over.
+	life, end := context.WithCancel(context.WithoutCancel(ctx))
+	tasks, running := errgroup.WithContext(ctx)
+	tasks.Go(func() error { defer end(); return s.replica.Run(running) })
+	tasks.Go(func() error { return s.keepSaving(life) })
+	tasks.Go(func() error { return ops.Serve(life, self.Ops, registry, s.ready) })
+	tasks.Go(func() error {
+		link.Serve(life, node.Log, listener, node.TLS, func(conn *link.Conn) { s.serve(life, conn) })
+		return nil
+	})
+	return tasks.Wait()
+}
+
+func open(node *config.Node, shard int) (s *store, err error) {
+	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}}
+	s.saver.scans = make(chan scan, maxScans)
+	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })
+	return s, s.load()
+}
+
+// load opens the state on disk. Nothing else may be using the store.
+func (s *store) load() (err error) {
+	if s.disk, err = openDisk(s.node.DataDir, s.node.Log); err != nil {
+		return err
+	}
+	if s.ledger, err = ledger.Open(s.disk, s.shard, s.node.Cluster.Shards); err != nil {
+		return errors.Join(err, s.disk.close())
+	}
+	s.saver.written = s.ledger.Applied()
+	s.saver.durable.Store(s.ledger.Applied())
+	return nil
+}
+
+func (s *store) ready() error {
+	switch status := s.replica.Status(); {
+	case status.Gate != replica.GateOpen:
+		return fmt.Errorf("the restart gate is not open: %s", status.Gate)
+	case status.Leader == "":
+		return errors.New("the shard has no leader")
+	}
+	return nil
+}
+
+func replicaConfig(node *config.Node) (config.Store, replica.Config, error) {
+	cluster := node.Cluster
+	at := slices.IndexFunc(cluster.Stores, func(s config.Store) bool { return s.Name == node.Name })
+	if at < 0 {
+		return config.Store{}, replica.Config{}, fmt.Errorf("the configuration has no store named %q", node.Name)
+	}
+	self := cluster.Stores[at]
+	cfg := replica.Config{
+		Name: node.Name, Dir: filepath.Join(node.DataDir, "raft"), Cluster: cluster.ID, Shard: self.Shard, Logger: node.Log,
+		ElectionTimeout: cluster.Tuning.ElectionTimeout, Heartbeat: cluster.Tuning.ElectionTimeout / heartbeatsPerElection,
+		Dial: func(ctx context.Context, m replica.Member) (*link.Conn, error) {
+			return link.Dial(ctx, node.TLS, m.Address, pki.Identity{Name: m.Name, Role: pki.Store})
+		},
+	}
+	for _, other := range cluster.Stores {
+		if other.Shard == self.Shard {
+			cfg.Members = append(cfg.Members, replica.Member{Name: other.Name, Address: other.Address})
+		}
+	}
+	return self, cfg, nil
+}
+
+func (s *store) dispatchConfig() dispatch.Config {
+	cluster := s.node.Cluster
+	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Chains: map[uint64]chain.Profile{}}
+	for _, c := range cluster.Chains {
+		cfg.Chains[c.ID] = c.Profile
+		for _, key := range cluster.Keys {
+			if key.Shard == s.shard {
+				cfg.Lanes = append(cfg.Lanes, order.LaneID{ChainID: c.ID, Signer: key.Address})
+			}
+		}
+	}
+	return cfg
+}
+
+// Bootstrap writes a founding voter's first disk.
+func Bootstrap(node *config.Node) error {
+	_, cfg, err := replicaConfig(node)
+	if err != nil {
+		return err
+	}
+	return replica.Bootstrap(cfg)
+}
+
+// ForceRecover makes a stopped node its shard's only voter. It is unsafe, since whatever only the
+// others held is lost, so it pauses every chain.
+func ForceRecover(node *config.Node) error {
+	self, cfg, err := replicaConfig(node)
+	if err != nil {
+		return err
+	}
+	s, err := open(node, self.Shard)
+	if err != nil {
+		return err
+	}
+	halt := ledger.Encode(&ledger.Command{
+		Time: order.TimeOf(time.Now()),
+		Ops:  []ledger.Op{{HaltAll: "the store was force-recovered, so the journal may have lost data"}},
+	})
+	return errors.Join(replica.ForceRecover(cfg, s.Durable(), halt), s.disk.close())
+}
