@@ -2,8 +2,10 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -124,12 +126,24 @@ func decode(path string, text []byte, into any) error {
 		return errors.Join(all...)
 	}
 	if wrong, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return located(path, wrong, strings.TrimPrefix(wrong.Error(), "toml: "))
+		return located(path, wrong, plainly(strings.TrimPrefix(wrong.Error(), "toml: ")))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+var mismatch = regexp.MustCompile(`^cannot decode TOML (.+) into .* of type \*?(\[\]|u?int|bool|string)`)
+
+// plainly rewords the library's message for a value of the wrong type, which speaks of Go's types.
+func plainly(problem string) string {
+	parts := mismatch.FindStringSubmatch(problem)
+	if parts == nil {
+		return problem
+	}
+	wanted := map[string]string{"[]": "a list in [brackets]", "bool": "true or false", "string": "text in quotes"}[parts[2]]
+	return fmt.Sprintf("expected %s, not this %s", cmp.Or(wanted, "a whole number"), parts[1])
 }
 
 func located(path string, at *toml.DecodeError, problem string) error {

@@ -14,7 +14,7 @@ import (
 )
 
 // minShare is the fewest signatures that are worth waking another thread for.
-const minShare = 4
+const minShare = 8
 
 // Signature is r, s and the recovery bit.
 type Signature = [crypto.SignatureLength]byte
