@@ -35,7 +35,7 @@ groups:
         expr: max by (chain, signer) (kestrel_lane_halted) == 1 unless on (chain) (kestrel_chain_halted == 1)
         labels: {severity: page}
         annotations:
-          summary: Something else used a nonce of {{ $labels.signer }} on chain {{ $labels.chain }}.
+          summary: Chain {{ $labels.chain }} and the journal disagree about a nonce of {{ $labels.signer }}.
           runbook: docs/operations.md#kestrellanehalted
 
       - alert: KestrelNonceGap

@@ -64,7 +64,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, chain: "9001", signer: "0xa"}
             exp_annotations:
-              summary: Something else used a nonce of 0xa on chain 9001.
+              summary: Chain 9001 and the journal disagree about a nonce of 0xa.
               runbook: docs/operations.md#kestrellanehalted
       - eval_time: 15s
         alertname: KestrelChainHalted

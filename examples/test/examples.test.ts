@@ -1,5 +1,6 @@
 // Runs every example on every chain while nodes are killed and restarted, then checks the promises against the chains.
 import assert from "node:assert/strict";
+import { setMaxListeners } from "node:events";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Kestrel, type State } from "@kestrel-perps/client";
@@ -39,6 +40,7 @@ async function killNodes(signal: AbortSignal): Promise<string[]> {
 }
 
 test("the examples trade exactly once while nodes are killed", { timeout: 300_000 }, async (t) => {
+  setMaxListeners(0, t.signal);
   const finished = new AbortController();
   const states = new Map<string, State>();
   const following = (async () => {

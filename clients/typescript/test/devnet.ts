@@ -23,6 +23,7 @@ interface Node {
   name: string;
   role: string;
   pid: number;
+  ops?: string;
   argv: [string, ...string[]];
 }
 

@@ -110,7 +110,7 @@ function openOrder(query: string): void {
     if (lookup !== mine) return false;
     show("order-problem", error !== undefined && (order ? "Stale. " : "") + messageOf(error));
     show("history", ...(order ? drawOrder(order) : []));
-    // A search by hash reads every lane, so only an order that was found is followed.
+    // A search by hash asks every chain, so only an order that was found is followed.
     return order !== undefined && order.state !== "confirmed" && order.state !== "failed";
   });
 }

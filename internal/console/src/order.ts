@@ -11,14 +11,16 @@ export async function findOrder(query: string, read: (path: string) => Promise<O
   const paths = keys.map((key) => `orders/${encodeURIComponent(key)}`);
   const hash = /^(?:0x)?([\da-f]{64})$/i.exec(query.trim())?.[1];
   if (hash) paths.push(`transactions/0x${hash}`);
+  let why = "";
   for (const path of paths) {
     try {
       return await read(path);
     } catch (error) {
       if (!(error instanceof ApiError && [400, 404].includes(error.status))) throw error;
+      if (hash) why = ` As a hash: ${error.message}.`;
     }
   }
-  throw new ApiError(404, `No order has the ${hash ? "key or transaction hash" : "key"} “${query.trim()}”.`);
+  throw new ApiError(404, `No order has the key “${query.trim()}”.${why}`);
 }
 
 const tones = {
