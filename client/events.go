@@ -23,37 +23,53 @@ const (
 // streamSilence is how long a stream may be silent. An executor sends a keep-alive every second.
 const streamSilence = 3 * time.Second
 
+// Cursor returns where the event stream stands now. Take it before submitting, and Events will
+// miss nothing of what follows.
+func (c *Client) Cursor(ctx context.Context) (string, error) {
+	s := subscription{call: call{Client: c}}
+	err := s.run(ctx)
+	return s.cursor, err
+}
+
 // Events yields every change of state after cursor, at least once and in order per key, moving to
 // another executor whenever one fails. The last item is an error: the context's, or a *Problem
 // that no retry can cure, such as CodeCursorGone.
 func (c *Client) Events(ctx context.Context, cursor string) iter.Seq2[*Event, error] {
 	return func(yield func(*Event, error) bool) {
 		s := subscription{call: call{Client: c}, cursor: cursor, yield: yield}
-		for !s.stopped {
-			next, wait := s.pick()
-			select {
-			case <-ctx.Done():
-				yield(nil, ctx.Err())
-				return
-			case <-time.After(wait):
-			}
-			t := &Try{Executor: next.url, Method: http.MethodGet, Path: "/v1/events?cursor=" + url.QueryEscape(s.cursor), executor: next}
-			if s.follow(ctx, t); settles(t.Status) {
-				yield(nil, t.problem)
-				return
-			}
-			if !s.stopped && ctx.Err() == nil {
-				s.failed(t)
-			}
+		if err := s.run(ctx); err != nil {
+			yield(nil, err)
 		}
 	}
 }
 
 type subscription struct {
 	call
-	cursor  string
+	cursor string
+	// yield is nil if only a cursor is wanted.
 	yield   func(*Event, error) bool
 	stopped bool
+}
+
+func (s *subscription) run(ctx context.Context) error {
+	var last *Try
+	for !s.stopped {
+		next, wait := s.pick()
+		select {
+		case <-ctx.Done():
+			return gaveUp(ctx, last)
+		case <-time.After(wait):
+		}
+		t := &Try{Executor: next.url, Method: http.MethodGet, Path: "/v1/events?cursor=" + url.QueryEscape(s.cursor), executor: next}
+		if s.follow(ctx, t); settles(t.Status) {
+			return t.problem
+		}
+		if !s.stopped && ctx.Err() == nil {
+			last = t
+			s.failed(t)
+		}
+	}
+	return nil
 }
 
 // follow reads one stream until it breaks. It sets the try's status only if it is refused.
@@ -63,7 +79,7 @@ func (s *subscription) follow(ctx context.Context, t *Try) {
 	silence := time.AfterFunc(streamSilence, hangUp)
 	defer silence.Stop()
 	response, err := s.open(ctx, t)
-	if err != nil {
+	if t.Err = err; err != nil {
 		return
 	}
 	defer response.Body.Close() //nolint:errcheck // The stream is over either way.
@@ -72,6 +88,7 @@ func (s *subscription) follow(ctx context.Context, t *Try) {
 		return
 	}
 	s.consume(response.Body, silence)
+	t.Err = io.ErrUnexpectedEOF
 }
 
 func (s *subscription) consume(stream io.Reader, silence *time.Timer) {
@@ -90,7 +107,9 @@ func (s *subscription) consume(stream io.Reader, silence *time.Timer) {
 		case len(lines.Bytes()) == 0:
 			// The cursor moves only with a whole event, so one that is cut short comes again.
 			s.cursor = cmp.Or(id, s.cursor)
-			if event != nil {
+			if s.yield == nil {
+				s.stopped = s.cursor != ""
+			} else if event != nil {
 				s.call = call{Client: s.Client}
 				s.stopped = !s.yield(event, nil)
 			}

@@ -156,14 +156,21 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 		c.note(<-done, &end)
 	}
 	if end.answer == nil {
-		if end.err = ctx.Err(); !errors.Is(context.Cause(ctx), end.err) {
-			end.err = fmt.Errorf("%w: %w", context.Cause(ctx), end.err)
-		}
-		if lastFailed != nil {
-			end.err = fmt.Errorf("%w; last from %s: %w", end.err, lastFailed.Executor, lastFailed.failure())
-		}
+		end.err = gaveUp(ctx, lastFailed)
 	}
 	return end
+}
+
+// gaveUp says why ctx ended, and what kept the call from succeeding until then.
+func gaveUp(ctx context.Context, last *Try) error {
+	err := ctx.Err()
+	if cause := context.Cause(ctx); !errors.Is(cause, err) {
+		err = fmt.Errorf("%w: %w", cause, err)
+	}
+	if last != nil {
+		err = fmt.Errorf("%w; last from %s: %w", err, last.Executor, last.failure())
+	}
+	return err
 }
 
 func (c *call) note(t *Try, end *outcome) {

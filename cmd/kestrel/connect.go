@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/api/tables"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/textfile"
 )
 
@@ -23,7 +23,7 @@ const defaultAPITimeout = 10 * time.Second
 // apiFlags say how a command reaches a cluster's API. No flag takes the token itself, because
 // other users of the machine can read a command line.
 type apiFlags struct {
-	Dir       string        `placeholder:"DIR" xor:"cluster" help:"The directory of a 'kestrel dev' cluster (or set KESTREL_DIR)."`
+	Dir       string        `placeholder:"DIR" xor:"cluster" help:"The directory of a 'kestrel dev' cluster (or set KESTREL_DIR). The default is .kestrel."`
 	API       []string      `placeholder:"URL" xor:"cluster" help:"Executors' URLs, separated by commas (or set KESTREL_API)."`
 	TokenFile string        `placeholder:"FILE" help:"A file that holds the token (or set KESTREL_TOKEN)."`
 	Timeout   time.Duration `placeholder:"10s" help:"How long to keep trying. Waiting has no limit unless this is given."`
@@ -38,14 +38,14 @@ func (f *apiFlags) config() (config client.Config, err error) {
 	switch {
 	case dir != "" && len(urls) > 0:
 		return config, errors.New("both KESTREL_DIR and KESTREL_API are set; unset one, or choose with --dir or --api")
-	case dir != "":
-		if config, err = devClientConfig(dir); err != nil {
-			return config, err
-		}
 	case len(urls) > 0:
 		config = client.Config{URLs: urls, Token: os.Getenv("KESTREL_TOKEN")}
 	default:
-		return config, errors.New("name a cluster with --dir (one from 'kestrel dev') or --api URL")
+		info, err := devnet.ReadInfo(cmp.Or(dir, ".kestrel"))
+		if err != nil {
+			return config, fmt.Errorf("%w, or name another cluster with --dir or --api", err)
+		}
+		config = client.Config{URLs: info.API, Token: info.Token}
 	}
 	if f.TokenFile != "" {
 		token, err := textfile.Read(f.TokenFile)
@@ -59,21 +59,6 @@ func (f *apiFlags) config() (config client.Config, err error) {
 		return config, errors.New("give a token with --token-file or KESTREL_TOKEN")
 	}
 	return config, nil
-}
-
-func devClientConfig(dir string) (client.Config, error) {
-	var cluster struct {
-		API   []string `json:"api"`
-		Token string   `json:"token"`
-	}
-	text, err := textfile.Read(filepath.Join(dir, "cluster.json"))
-	if err == nil {
-		err = json.Unmarshal(text, &cluster)
-	}
-	if err != nil {
-		err = fmt.Errorf("no cluster from 'kestrel dev --dir %s' is known: %w", dir, err)
-	}
-	return client.Config{URLs: cluster.API, Token: cluster.Token}, err
 }
 
 // withClient runs use, whose context has no deadline. Its error is escaped, as it may quote a reply.

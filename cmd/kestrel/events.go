@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -18,15 +19,16 @@ type eventsCommand struct {
 
 func (c *eventsCommand) Run(ctx context.Context) error {
 	return c.withClient(func(api *client.Client) error {
-		// The stream retries in silence, which would hide a wrong address.
+		// The stream retries in silence, which would hide a wrong address; this gives up.
 		trying, cancel := c.trying(ctx)
 		defer cancel()
-		if _, err := api.Status(trying); err != nil {
+		now, err := api.Cursor(trying)
+		if err != nil {
 			return err
 		}
 		ctx, stop := c.waiting(ctx)
 		defer stop()
-		for event, err := range api.Events(ctx, c.Cursor) {
+		for event, err := range api.Events(ctx, cmp.Or(c.Cursor, now)) {
 			if err == nil {
 				err = printAnswer(&c.apiFlags, tables.Event, event)
 			}

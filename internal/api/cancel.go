@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"sync"
@@ -40,8 +41,8 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 	ctx, done := s.whileServing(x)
 	defer done()
 	w := &sweep{prefix: prefix}
-	refusal = onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem { return w.run(ctx, shard) })
-	switch {
+	refusals := onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem { return w.run(ctx, shard) })
+	switch refusal = cmp.Or(refusals...); {
 	case refusal == nil:
 		x.sendValue(w.summary)
 	case w.wrote:

@@ -74,14 +74,14 @@ func (s *server) events(x *exchange) *client.Problem {
 	defer done()
 
 	// Positions are fixed before the reply starts, so whatever the client does next is in the stream.
-	refusal := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
 		reply, refusal := read(ctx, shard, wire.Request{Events: &wire.Events{After: at[shard.Number], Limit: 1}})
 		if refusal == nil {
 			at[shard.Number] = reply.Cursor - uint64(len(reply.Events))
 		}
 		return refusal
 	})
-	if refusal != nil {
+	if refusal := cmp.Or(refusals...); refusal != nil {
 		return refusal
 	}
 	pages := make(chan eventPage)

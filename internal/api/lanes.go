@@ -145,12 +145,11 @@ func (s *server) setChain(x *exchange) *client.Problem {
 	}
 	change.Lane.ChainID = id
 	overviews := make([]*wire.Overview, len(s.Store.Shards))
-	refusals := make([]*client.Problem, len(s.Store.Shards))
-	refusal := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		overviews[shard.Number], refusals[shard.Number] = s.configure(x, shard, change)
-		return refusals[shard.Number]
+	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) (refusal *client.Problem) {
+		overviews[shard.Number], refusal = s.configure(x, shard, change)
+		return refusal
 	})
-	if refusal != nil {
+	if refusal := cmp.Or(refusals...); refusal != nil {
 		if slices.ContainsFunc(refusals, func(p *client.Problem) bool { return p == nil || p.Code == client.CodeOutcomeUnknown }) {
 			return problem(client.CodeOutcomeUnknown, "the change may have reached only some shards; send the same request again, to any executor")
 		}

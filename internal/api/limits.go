@@ -40,7 +40,7 @@ const (
 	idleTimeout   = 2 * time.Minute
 	storeTimeout  = 2 * time.Second
 	shutdownGrace = storeTimeout + time.Second
-	defaultWait   = 10 * time.Second
+	defaultWait   = "10s"
 	maxWait       = 5 * time.Minute
 	// retryAfter is in seconds, the header's smallest unit.
 	retryAfter = "1"

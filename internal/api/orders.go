@@ -55,11 +55,9 @@ func (s *server) get(x *exchange) *client.Problem {
 
 // wait reads the parameters of a long poll. The timeout is zero if there is none.
 func (x *exchange) wait() (order.State, time.Duration, *client.Problem) {
-	timeout, valid := defaultWait, true
-	if text := x.query.Get("timeout"); text != "" {
-		if timeout, valid = parseDuration(text); !valid {
-			return 0, 0, fieldProblem(client.CodeInvalidField, "timeout", "must be a duration, such as 10s or 500ms")
-		}
+	timeout, valid := parseDuration(cmp.Or(x.query.Get("timeout"), defaultWait))
+	if !valid {
+		return 0, 0, fieldProblem(client.CodeInvalidField, "timeout", "must be a duration, such as 10s or 500ms")
 	}
 	name := x.query.Get("wait")
 	if name == "" {
@@ -113,11 +111,11 @@ func (s *server) list(x *exchange) *client.Problem {
 	}
 	list := &wire.List{Prefix: x.query.Get("prefix"), After: x.query.Get("after"), Limit: limit}
 	pages := make([]*wire.Reply, len(s.Store.Shards))
-	refusal = onEach(s.shardsWith(list.Prefix), func(shard *storeclient.Shard) (refusal *client.Problem) {
+	refusals := onEach(s.shardsWith(list.Prefix), func(shard *storeclient.Shard) (refusal *client.Problem) {
 		pages[shard.Number], refusal = read(x.request.Context(), shard, wire.Request{List: list})
 		return refusal
 	})
-	if refusal != nil {
+	if refusal := cmp.Or(refusals...); refusal != nil {
 		return refusal
 	}
 	orders, more := mergePages(pages, limit)

@@ -21,10 +21,9 @@ func (s *server) overviews(ctx context.Context) ([]*wire.Overview, []*client.Pro
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
 	overviews := make([]*wire.Overview, len(s.Store.Shards))
-	refusals := make([]*client.Problem, len(s.Store.Shards))
-	onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
 		reply, refusal := read(ctx, shard, wire.Request{Overview: true})
-		if refusals[shard.Number] = refusal; refusal == nil {
+		if refusal == nil {
 			overviews[shard.Number] = reply.Overview
 		}
 		return refusal

@@ -53,8 +53,8 @@ func write(shard *storeclient.Shard, request wire.Request) (reply *wire.Reply, u
 	return reply, unsure, refusal
 }
 
-// onEach visits shards concurrently, and returns the first one's problem that has any.
-func onEach(shards []*storeclient.Shard, visit func(*storeclient.Shard) *client.Problem) *client.Problem {
+// onEach visits shards concurrently, and returns each one's problem, or nil, in the same order.
+func onEach(shards []*storeclient.Shard, visit func(*storeclient.Shard) *client.Problem) []*client.Problem {
 	refusals := make([]*client.Problem, len(shards))
 	var visits sync.WaitGroup
 	for i := 1; i < len(shards); i++ {
@@ -62,5 +62,5 @@ func onEach(shards []*storeclient.Shard, visit func(*storeclient.Shard) *client.
 	}
 	refusals[0] = visit(shards[0])
 	visits.Wait()
-	return cmp.Or(refusals...)
+	return refusals
 }

@@ -64,9 +64,14 @@ func unwrap(value jsontext.Value) []jsontext.Value {
 		return orders
 	}
 	// With anything beside one "orders" it is no batch, and the API names the field.
-	var members map[string]jsontext.Value
-	if json.Unmarshal(value, &members) == nil && len(members) == 1 && members["orders"].Kind() == '[' {
-		return unwrap(members["orders"])
+	members := jsontext.NewDecoder(bytes.NewBuffer(value), lenient)
+	for _, want := range []string{"{", "orders"} {
+		if token, err := members.ReadToken(); err != nil || token.String() != want {
+			return []jsontext.Value{value.Clone()}
+		}
+	}
+	if list, err := members.ReadValue(); err == nil && json.Unmarshal(list, &orders, lenient) == nil && members.PeekKind() == '}' {
+		return orders
 	}
 	return []jsontext.Value{value.Clone()}
 }
