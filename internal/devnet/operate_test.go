@@ -1,0 +1,186 @@
+package devnet_test
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/textfile"
+)
+
+// operated is a cluster with its operator's tools.
+type operated struct {
+	*devnet.Cluster
+	t      *testing.T
+	binary string
+	api    *client.Client
+}
+
+func operate(t *testing.T, layout devnet.Layout) *operated {
+	binary := devnettest.Binary(t)
+	cluster := devnettest.Start(t, devnet.Options{Binary: binary, Chains: oneChain(), Layout: layout})
+	return &operated{Cluster: cluster, t: t, binary: binary, api: connect(t, cluster.Info())}
+}
+
+func (o *operated) run(args ...string) string {
+	o.t.Helper()
+	return kestrel(o.t, o.binary, append(args, "--config", o.Paths().Config())...)
+}
+
+func (o *operated) edit(change func(*config.File)) {
+	var file config.File
+	check(o.t, config.ReadTOML(o.Paths().Config(), &file))
+	change(&file)
+	check(o.t, config.WriteTOML(o.Paths().Config(), &file))
+}
+
+func (o *operated) roll(role string) {
+	for _, name := range o.Names(role) {
+		check(o.t, o.Terminate(name))
+		check(o.t, o.Restart(name))
+		node, _ := o.Info().Node(name)
+		eventually(o.t, name+" is ready", func() bool { return ready(node) })
+	}
+}
+
+func (o *operated) lane(signer common.Address) (found client.Lane) {
+	for _, lane := range must(o.api.Lanes(patient(o.t))) {
+		if lane.Signer == signer {
+			found = lane
+		}
+	}
+	return found
+}
+
+func (o *operated) addStore(name string) {
+	o.edit(func(f *config.File) {
+		f.Stores = append(f.Stores, config.StoreFile{NodeFile: config.NodeFile{Name: name, Address: must(o.FreeAddress())}, Ops: must(o.FreeAddress())})
+	})
+	o.run("cert", "issue", name)
+	check(o.t, o.Restart(name))
+}
+
+func TestAKeyIsReplacedUnderLoad(t *testing.T) {
+	t.Parallel()
+	o := operate(t, devnet.Layout{Keys: 1})
+	old := o.Info().Addresses[0]
+	stop := trading(t, o.api, "rotate")
+
+	fresh := common.HexToAddress(o.run("key", "add"))
+	o.roll(devnet.RoleSigner)
+	o.roll(devnet.RoleStore)
+	eventually(t, "the new lane asks for funds", func() bool { return o.lane(fresh).Health == "unfunded" })
+	kestrel(t, o.binary, "fault", "balance", fresh.Hex(), "10 ether", "--dir", o.Dir())
+	eventually(t, "the new lane signs", func() bool { return o.lane(fresh).NextNonce > 0 })
+	must(o.api.SetLane(patient(t), chainID, old, client.Settings{Mode: client.Draining}))
+	last := o.lane(old).NextNonce
+	eventually(t, "the old lane is drained", func() bool { return o.lane(old).FinalNonce >= last })
+
+	o.edit(func(f *config.File) { f.Keys = f.Keys[1:] })
+	o.roll(devnet.RoleStore)
+	o.roll(devnet.RoleSigner)
+	signed := map[common.Address]uint64{}
+	for _, key := range stop() {
+		signed[confirmed(t, o.api, key).Signer]++
+	}
+	if signed[old] != last || last == 0 || signed[fresh] == 0 {
+		t.Errorf("the old key was drained at nonce %d, and the keys signed %v", last, signed)
+	}
+}
+
+func TestTokensRotateWithoutARestart(t *testing.T) {
+	t.Parallel()
+	o := operate(t, devnet.Layout{Stores: 1, Signers: 1, Executors: 1})
+	desk := o.Info()
+	desk.Token = o.run("token", "add", "desk", "--scope", "submit")
+	api := connect(t, desk)
+	accepted := func() bool { _, err := api.Submit(patient(t), trade("desk")); return err == nil }
+	eventually(t, "the new token works", accepted)
+	if _, err := api.SetChain(patient(t), chainID, client.Settings{Mode: client.Paused}); err == nil {
+		t.Error("a submit token paused a chain")
+	}
+	if list := strings.Fields(o.run("token", "list")); !slices.Equal(list, []string{"admin", "admin", "submit", "desk"}) {
+		t.Errorf("the tokens are %v", list)
+	}
+	o.run("token", "remove", "desk")
+	eventually(t, "the token is refused", func() bool { return !accepted() })
+}
+
+func TestADeadStoreIsReplaced(t *testing.T) {
+	t.Parallel()
+	o := operate(t, devnet.Layout{})
+	stop := trading(t, o.api, "replace")
+	check(t, o.Kill("store-1"))
+	o.addStore("store-4")
+	o.run("store", "replace", "--old", "store-1", "--new", "store-4")
+	// No other node's configuration names store-4, and now there is no majority without it.
+	check(t, o.Kill("store-2"))
+	confirm(t, o.api, trade("after"))
+	for _, key := range stop() {
+		confirmed(t, o.api, key)
+	}
+}
+
+func TestForceRecoverPausesEveryChain(t *testing.T) {
+	t.Parallel()
+	o := operate(t, devnet.Layout{})
+	confirm(t, o.api, trade("before"))
+	survivor := must(o.api.Status(patient(t))).Shards[0].Leader
+	check(t, o.Kill(o.Names(devnet.RoleStore)...))
+	refused(t, "--unsafe", o.binary, "store", "force-recover", "--name", survivor, "--config", o.Paths().Config())
+	o.run("store", "force-recover", "--name", survivor, "--unsafe")
+	check(t, o.Restart(survivor))
+	confirmed(t, o.api, "before")
+
+	o.addStore("store-4")
+	o.run("store", "replace", "--new", "store-4")
+	must(o.api.Submit(patient(t), trade("after")))
+	briefly, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if order, err := o.api.Wait(briefly, "after", client.Sent); err == nil {
+		t.Fatalf("an order was signed before anyone resumed the chain: %+v", order)
+	}
+	must(o.api.SetChain(patient(t), chainID, client.Settings{Mode: client.Active}))
+	confirmed(t, o.api, "after")
+}
+
+// TestInitMakesAClusterThatRuns runs the commands that init prints, and serves the API over TLS.
+func TestInitMakesAClusterThatRuns(t *testing.T) {
+	t.Parallel()
+	binary, paths := devnettest.Binary(t), config.Paths(t.TempDir())
+	first := devnet.ClaimBlock(t)
+	printed := kestrel(t, binary, "init", "--dir", string(paths), "--first-port", fmt.Sprint(first), "--stores", "1", "--signers", "1", "--executors", "1", "--keys", "1")
+	refused(t, "not empty", binary, "init", "--dir", string(paths))
+
+	pair := must(pki.SelfSigned([]string{"127.0.0.1"}))
+	check(t, textfile.Replace(paths.Resolve("api.pem"), slices.Concat(pair.Cert, pair.Key)))
+	text := strings.Replace(string(must(os.ReadFile(paths.Config()))), "[[executor]]", "[[executor]]\ntls_cert = 'api.pem'\ntls_key = 'api.pem'", 1)
+	check(t, textfile.Replace(paths.Config(), []byte(text)))
+	for line := range strings.Lines(printed) {
+		if words := strings.Fields(line); len(words) > 4 && words[0] == "127.0.0.1" {
+			startDaemon(t, []string{"KESTREL_CONFIG=" + paths.Config()}, append([]string{binary}, words[2:5]...)...)
+		}
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM(pair.Cert)
+	api := must(client.New(client.Config{
+		URLs: []string{"https://" + must(config.Load(paths.Config())).Executors[0].Address}, Token: string(must(os.ReadFile(paths.AdminToken()))),
+		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}},
+	}))
+	defer api.Close()
+	confirm(t, api, trade("first"))
+}
