@@ -81,10 +81,10 @@ func (l *Lane) room() (int, wire.Health, string) {
 		return 0, wire.Reconciling, "reading the open slots and the chain's nonce"
 	case b.pending > max(l.state.Next, l.state.Mined):
 		return 0, wire.Reconciling, fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", l.state.Next)
-	case l.blocking.stalled || l.unsent():
-		return 0, wire.Stuck, l.whyStuck()
 	case spare.Lt(&least):
 		return 0, wire.Unfunded, fmt.Sprintf("a slot needs at least %s wei, and %s are unreserved", least.Dec(), spare.Dec())
+	case l.blocking.stalled || l.unsent():
+		return 0, wire.Stuck, l.whyStuck()
 	case !feesAllowed:
 		return 0, wire.FeesTooHigh, fmt.Sprintf("the base fee is %d wei, and the ceiling %d", l.head.BaseFee, l.ceilings().Call)
 	}

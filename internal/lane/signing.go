@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -81,8 +82,8 @@ func (l *Lane) hedgeDelay(j *job) time.Duration {
 // stepSigning hedges slow writes, and gives up on those too old to commit. Silence says nothing
 // about the journal, but the ledger takes each nonce and position once, so repeating is harmless.
 func (l *Lane) stepSigning() {
-	for i := len(l.signing.jobs) - 1; i >= 0; i-- {
-		switch j := l.signing.jobs[i]; {
+	for _, j := range slices.Backward(l.signing.jobs) {
+		switch {
 		case l.now-j.askedAt > l.cfg.MaxCheckAge+minHedge:
 			l.written(j.id, true)
 		case l.now >= j.hedgeAt && j.hedges < maxHedges:
@@ -94,12 +95,7 @@ func (l *Lane) stepSigning() {
 }
 
 func (s *signing) find(id uint64) int {
-	for i, j := range s.jobs {
-		if j.id == id {
-			return i
-		}
-	}
-	return -1
+	return slices.IndexFunc(s.jobs, func(j *job) bool { return j.id == id })
 }
 
 // written ends a write that the leader has dealt with.

@@ -1,0 +1,39 @@
+// Package memdisk is a ledger's disk in memory, for tests and simulations.
+package memdisk
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/tidwall/btree"
+)
+
+// Disk is a ledger.Disk, and a ledger.Batch that writes to it at once.
+type Disk struct{ tree btree.Map[string, []byte] }
+
+// Clone returns an independent copy, cheaply.
+func (d *Disk) Clone() *Disk { return &Disk{*d.tree.Copy()} }
+
+// Get implements ledger.Disk.
+func (d *Disk) Get(keys ...[]byte) [][]byte {
+	values := make([][]byte, len(keys))
+	for i, key := range keys {
+		values[i], _ = d.tree.Get(string(key))
+	}
+	return values
+}
+
+// Scan implements ledger.Disk.
+func (d *Disk) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		d.tree.Copy().Ascend(string(lo), func(key string, value []byte) bool {
+			return key < string(hi) && yield([]byte(key), value)
+		})
+	}
+}
+
+// Set implements ledger.Batch.
+func (d *Disk) Set(key, value []byte) { d.tree.Set(string(key), bytes.Clone(value)) }
+
+// Delete implements ledger.Batch.
+func (d *Disk) Delete(key []byte) { d.tree.Delete(string(key)) }
