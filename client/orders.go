@@ -109,7 +109,7 @@ type Order struct {
 	Failure *Failure `json:"failure,omitzero"`
 	// Stopping is why an open order's call is being replaced by a no-op. The call may still win.
 	Stopping *Failure `json:"stopping,omitzero"`
-	// LastCheck is the check that last sent a triggered order back to rest.
+	// LastCheck is the check that last sent a triggered order back to rest, or why a queued one is Delayed.
 	LastCheck  *LastCheck `json:"last_check,omitzero"`
 	AcceptedAt time.Time  `json:"accepted_at,omitzero"`
 	EndedAt    time.Time  `json:"ended_at,omitzero"`
@@ -134,6 +134,9 @@ type Failure struct {
 	Reason string `json:"reason"`
 	Detail string `json:"detail"`
 }
+
+// Delayed is the reason of a LastCheck that found nothing against the order, but could not pass it yet.
+const Delayed = "delayed"
 
 // LastCheck is a failed check that did not end its order.
 type LastCheck struct {

@@ -15,7 +15,7 @@ var (
 	// or cancel its key; never submit it under a new key.
 	ErrUnknown = errors.New("the outcome is unknown")
 	// ErrConflict means that the saved order, which comes with it, stands in the way.
-	ErrConflict = errors.New("the key is taken")
+	ErrConflict = errors.New("the saved order stands in the way")
 )
 
 // Problem is an RFC 9457 problem document.

@@ -20,7 +20,11 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	x.sendAnswer(answerTo(reply.Results[0], unsure))
+	a := answerTo(reply.Results[0], unsure)
+	if a.saved != nil && a.saved.CancelledInAdvance() {
+		a.saved.Failure.Detail += x.bracesHint(key) // The order that was meant may still be live.
+	}
+	x.sendAnswer(a)
 	return nil
 }
 

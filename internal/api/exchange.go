@@ -126,7 +126,13 @@ func (x *exchange) key() (string, *client.Problem) {
 	return key, nil
 }
 
-func (x *exchange) fromCurl() bool { return strings.HasPrefix(x.request.UserAgent(), "curl/") }
+// bracesHint is for a key that names no order. curl reads {tag} as a list of one and drops the braces.
+func (x *exchange) bracesHint(key string) string {
+	if !strings.HasPrefix(x.request.UserAgent(), "curl/") || strings.Contains(key, "{") {
+		return ""
+	}
+	return "; if you typed a {tag}, curl dropped its braces and this is another key: give curl -g"
+}
 
 // begin starts the reply, and the time that the client has to read it.
 func (x *exchange) begin(status int, contentType []string) {

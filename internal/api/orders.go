@@ -43,11 +43,7 @@ func (s *server) get(x *exchange) *client.Problem {
 		}
 	}
 	if len(reply.Orders) == 0 {
-		refusal := problem(client.CodeNotFound, "no order has the key %q", key)
-		if x.fromCurl() && !strings.Contains(key, "{") {
-			refusal.Detail += "; curl drops the braces of a tag unless it is given -g"
-		}
-		return refusal
+		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
 	}
 	x.sendOrder(http.StatusOK, reply.Orders[0])
 	return nil

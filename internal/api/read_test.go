@@ -87,6 +87,13 @@ func TestAnyKeyTravelsInAPath(t *testing.T) {
 	r.expect("POST /v1/orders/a%2Fb/cancel", "", 400, client.CodeInvalidField)
 	r.always(wire.Reply{})
 	r.expect("GET /v1/orders/k?wait=sent", "", 404, client.CodeNotFound)
+
+	r.always(verdict(wire.NeverExecutes, &order.Order{Spec: &order.Spec{Key: "a:bc"}, State: order.Failed, Failure: &order.Failure{Reason: order.Cancelled}}))
+	globbed := r.request("POST /v1/orders/a:bc/cancel", "")
+	globbed.Header.Set("User-Agent", "curl/8.5.0")
+	if got := as[client.Order](t, r.send(globbed)); !strings.Contains(got.Failure.Detail, "curl -g") {
+		t.Errorf("curl is not warned: %+v", got.Failure)
+	}
 }
 
 func TestLongWaitIsHeldInParts(t *testing.T) {

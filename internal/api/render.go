@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/hex"
 	"strconv"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -100,7 +102,7 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 // failure leaves its object open.
 func (o *object) failure(name string, f *order.Failure) {
 	o.raw(name, "{")
-	o.text("reason", string(f.Reason))
+	o.text("reason", cmp.Or(string(f.Reason), client.Delayed)) // Only a last check has none.
 	o.text("detail", f.Detail)
 }
 

@@ -87,7 +87,7 @@ func note(o *client.Order) string {
 		return text(o.Failure)
 	case o.Stopping != nil:
 		return "stopping, " + text(o.Stopping)
-	case o.LastCheck != nil && o.State == client.Waiting:
+	case o.LastCheck != nil && o.Nonce == nil:
 		return "last check, " + text(&o.LastCheck.Failure)
 	}
 	return o.Outcome
@@ -119,12 +119,12 @@ func Journal(w io.Writer, slots []*client.Order) error {
 	})
 }
 
-// Submitted prints what became of submissions.
+// Submitted prints what became of submissions. Each that failed must have its Problem.
 func Submitted(w io.Writer, results []client.Result) error {
-	return outcomes(w, results, "already saved", "saved", "not saved")
+	return outcomes(w, results, "already saved", "saved", "refused")
 }
 
-// Cancelled prints what became of cancellations.
+// Cancelled does the same for cancellations.
 func Cancelled(w io.Writer, results []client.Result) error {
 	return outcomes(w, results, "will never execute", "signed, may still execute", "not cancelled")
 }
@@ -138,8 +138,8 @@ func outcomes(w io.Writer, results []client.Result, ok, accepted, refused string
 			case errors.Is(r.Err, client.ErrUnknown):
 				t.row(r.Key, "unknown", "", r.Err)
 				continue
-			case r.Err != nil:
-				t.row(r.Key, refused, order.State, r.Err)
+			case r.Problem != nil:
+				t.row(r.Key, refused, order.State, r.Problem)
 				continue
 			case r.Status == http.StatusAccepted:
 				verdict = accepted

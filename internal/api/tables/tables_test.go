@@ -14,7 +14,7 @@ func TestStrangersTextStaysText(t *testing.T) {
 	var out strings.Builder
 	err := errors.Join(
 		Order(&out, o), Orders(&out, []*client.Order{o}), Journal(&out, []*client.Order{o}), Event(&out, &client.Event{Key: nasty}),
-		Submitted(&out, []client.Result{{Key: nasty, Err: errors.New(nasty)}}),
+		Submitted(&out, []client.Result{{Key: nasty, Problem: client.NewProblem(client.CodePolicy, nasty)}}),
 		Lane(&out, &client.Lane{Diagnosis: client.Diagnosis{Detail: nasty}, Blocking: &client.Blocking{Key: nasty}}),
 	)
 	if got := out.String(); err != nil || strings.ContainsAny(got, "\x1b\t\u202e\ufffd") || strings.Contains(got, "\nforged") || !strings.Contains(got, `\x1b[2J\nforged`) {
