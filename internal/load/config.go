@@ -26,8 +26,8 @@ const (
 	BurstBatch = 500
 	// defaultPatience outlasts any fault that the cluster promises to survive.
 	defaultPatience = 90 * time.Second
-	// maxInFlight bounds the arrivals being served, and so sockets and memory. Later ones wait, and keep their clocks.
-	maxInFlight = 8192
+	// maxInFlight bounds the arrivals being served, and so memory. Later ones wait, and keep their clocks.
+	maxInFlight = 1 << 16
 )
 
 // Config describes a load. Chains is required.
@@ -41,13 +41,15 @@ type Config struct {
 	Stages []Stage
 	Bursts []Burst
 	Mix    Mix
+	// Bare leaves out preconditions and simulation, for comparison with systems that have neither.
+	Bare bool
 	// Batch, if above 1, makes orders arrive that many at a time, in one request. It suits only the kinds of Standard.
 	Batch int
 	// Patience is how long after its time an order's client keeps trying. The default is 90 s.
 	Patience time.Duration
 	// Mine puts a call to the perps contract in a block, as an oracle would. With it, prices swing in a few
 	// markets of their own, which the kinds that depend on a price use. Without it those prices stand still.
-	Mine func(ctx context.Context, chainID uint64, data []byte) error
+	Mine func(ctx context.Context, chainID uint64, data []byte) error `json:"-"`
 }
 
 // Stage is a steady rate of arrivals a second.

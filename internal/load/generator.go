@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -35,6 +36,7 @@ type Generator struct {
 	config   Config
 	client   *client.Client
 	record   Recorder
+	finished atomic.Bool
 
 	mu       sync.Mutex
 	counts   Counts
@@ -75,7 +77,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	}
 	for b := range schedule(g.config) {
 		meant := start.Add(b.at)
-		if Sleep(ctx, time.Until(meant)) != nil {
+		if Sleep(ctx, time.Until(meant)) != nil || g.finished.Load() {
 			break
 		}
 		if b.burst || g.config.Batch > 1 {
@@ -86,12 +88,17 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 			launch(meant, func(ctx context.Context) { g.play(ctx, meant, g.exchange.draw(b.first+n)) })
 		}
 	}
-	_ = Sleep(ctx, time.Until(start.Add(g.config.Duration()))) // The return reports it.
+	if !g.finished.Load() {
+		_ = Sleep(ctx, time.Until(start.Add(g.config.Duration()))) // The return reports it.
+	}
 	arrivals.Wait()
 	settle()
 	oracles.Wait()
 	return ctx.Err()
 }
+
+// Finish ends the schedule early. Requests that have begun are seen through.
+func (g *Generator) Finish() { g.finished.Store(true) }
 
 func (g *Generator) ordersOf(b bunch) []client.Request {
 	orders := make([]client.Request, b.count)

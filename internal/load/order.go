@@ -63,7 +63,7 @@ func (e *Exchange) Order(n uint64) *client.Request { return e.draw(n).order() }
 type ticket struct {
 	*rand.Rand
 	kind                    Kind
-	estimated               bool
+	estimated, bare         bool
 	seed, number            uint64
 	chainID, trader, market uint64
 }
@@ -71,7 +71,7 @@ type ticket struct {
 func (e *Exchange) draw(n uint64) *ticket {
 	// PCG's first outputs for consecutive seeds are alike unless the seeds are spread first.
 	const spread = 0x9e3779b97f4a7c15
-	t := &ticket{Rand: rand.New(rand.NewPCG(e.config.Seed, n*spread)), kind: Plain, seed: e.config.Seed, number: n}
+	t := &ticket{Rand: rand.New(rand.NewPCG(e.config.Seed, n*spread)), kind: Plain, seed: e.config.Seed, number: n, bare: e.config.Bare}
 	t.chainID = e.config.Chains[n%uint64(len(e.config.Chains))]
 	t.trader, t.market = e.traders.draw(t.Rand), e.markets.draw(t.Rand)
 	roll := t.Float64()
@@ -123,6 +123,9 @@ func (t *ticket) orderNamed(key string) *client.Request {
 	}
 	if t.kind == Doomed {
 		order.Preconditions[0].Op = client.Lt
+	}
+	if t.bare {
+		order.Preconditions, order.Simulate = nil, new(false)
 	}
 	return order
 }

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/bench"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
+)
+
+func init() {
+	register("bench", groupTry, "Measure a cluster under open-loop load, and audit the run.", &benchCmd{})
+}
+
+type benchCmd struct {
+	Case    string   `default:"T1" placeholder:"NAME" help:"What to measure (default: ${default})."`
+	List    bool     `help:"List the cases and their parts."`
+	Only    []string `placeholder:"PART" help:"Run only the parts whose names contain this, such as store-leader or paused."`
+	Seconds *int     `placeholder:"N" help:"How long the load lasts."`
+	Seed    *uint64  `placeholder:"N" help:"Decides the keys, orders and arrival times (default: a new one)."`
+	JSON    bool     `help:"Print one JSON object."`
+	Plot    string   `type:"path" placeholder:"FILE.svg" help:"Draw the wait against time, with the faults marked."`
+	Profile string   `type:"path" placeholder:"DIR" help:"Save a CPU profile of each node. It needs a build with -tags faults."`
+	Dir     string   `type:"existingdir" placeholder:"DIR" help:"Make the cluster on this disk (default: the temporary directory)."`
+	Keep    bool     `help:"Keep the logs, chains and record. A failed run keeps them anyway."`
+
+	Rate       *int `group:"Load" placeholder:"N" help:"Orders a second."`
+	Batch      int  `group:"Load" placeholder:"N" help:"Orders arrive N at a time, in one request."`
+	Orders     *int `group:"Load" placeholder:"N" help:"The size of the burst in T2, T6 and triggers."`
+	Resting    *int `group:"Load" placeholder:"N" help:"Resting orders in triggers."`
+	StoredKeys *int `group:"Load" placeholder:"N" help:"Ended orders that the stores start with."`
+	Bare       bool `group:"Load" help:"Send orders without preconditions or simulation."`
+
+	Shape      string `group:"Cluster" placeholder:"small|brief" help:"brief, unless the case says otherwise."`
+	countFlags `group:"Cluster"`
+	CPUs       map[string]int    `group:"Cluster" name:"cpus" placeholder:"ROLE=N" help:"Threads for each node of a role. Repeatable."`
+	Set        map[string]string `group:"Cluster" placeholder:"NAME=VALUE" help:"Change a setting, such as tuning.lease=300ms or chain.fee_headroom=2. Repeatable."`
+	RPC        []string          `group:"Cluster" name:"rpc" sep:"none" placeholder:"URL" help:"A fresh anvil node for --case anvil. Repeat it for each chain."`
+
+	Cluster string   `group:"Separate machines" type:"existingfile" placeholder:"FILE" help:"Use the running cluster of this cluster.toml or cluster.json."`
+	Witness []string `group:"Separate machines" placeholder:"HOST:PORT" help:"Sidecars on the chains' machines."`
+	Loader  []string `group:"Separate machines" placeholder:"HOST:PORT" help:"Sidecars that share the load. This process then sends none of it."`
+	Sidecar string   `group:"Separate machines" placeholder:"HOST:PORT" help:"Be a sidecar for --cluster: listen here until Ctrl-C."`
+}
+
+// Validate implements kong's hook.
+func (c *benchCmd) Validate() error {
+	names := []string{"seconds", "rate", "orders", "resting", "stored-keys"}
+	for i, count := range []*int{c.Seconds, c.Rate, c.Orders, c.Resting, c.StoredKeys} {
+		if count != nil && *count < 1 {
+			return fmt.Errorf("--%s must be at least 1", names[i])
+		}
+	}
+	if c.Sidecar != "" && c.Cluster == "" {
+		return errors.New("--sidecar needs --cluster")
+	}
+	if c.Plot != "" && !strings.HasSuffix(strings.ToLower(c.Plot), ".svg") {
+		return errors.New("--plot writes SVG, so its file must end in .svg")
+	}
+	return c.countFlags.Validate()
+}
+
+func (c *benchCmd) options() bench.Options {
+	o := bench.Options{
+		Case: c.Case, Only: c.Only, Seed: c.Seed, Seconds: countOr(c.Seconds, 0), Rate: countOr(c.Rate, 0), Batch: c.Batch,
+		Orders: countOr(c.Orders, 0), Resting: countOr(c.Resting, 0), StoredKeys: countOr(c.StoredKeys, 0), Bare: c.Bare,
+		Layout: devnet.Layout{
+			Shape: c.Shape, Stores: countOr(c.Stores, 0), Signers: countOr(c.Signers, 0), Executors: countOr(c.Executors, 0),
+			Keys: countOr(c.Keys, 0), Shards: countOr(c.Shards, 0),
+		},
+		CPUs: c.CPUs, Set: c.Set, Dir: c.Dir, Keep: c.Keep, Profile: c.Profile,
+		Cluster: c.Cluster, Witnesses: c.Witness, Loaders: c.Loader, Progress: os.Stderr,
+	}
+	for _, list := range c.RPC {
+		o.Layout.RPC = append(o.Layout.RPC, endpoints(list))
+	}
+	return o
+}
+
+func (c *benchCmd) Run(ctx context.Context) error {
+	switch {
+	case c.List:
+		_, err := fmt.Print(bench.List())
+		return err
+	case c.Sidecar != "":
+		return bench.Sidecar(ctx, c.Sidecar, c.Cluster, os.Stderr)
+	}
+	result, err := bench.Run(ctx, c.options())
+	if err != nil {
+		return err
+	}
+	text := []byte(result.String())
+	if c.JSON {
+		if text, err = result.JSON(); err != nil {
+			return err
+		}
+	}
+	_, err = os.Stdout.Write(text)
+	if c.Plot != "" {
+		err = errors.Join(err, os.WriteFile(c.Plot, result.SVG(), 0o644))
+	}
+	return errors.Join(err, result.Err())
+}

@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/kestrel-perps/kestrel/internal/bench"
+)
+
+func init() {
+	register("demo", groupTry, "Run a short cascade on a local cluster while its nodes fail, and audit it.", &demoCmd{})
+}
+
+type demoCmd struct {
+	Seed *uint64 `placeholder:"N" help:"Decides the keys, orders and arrival times (default: a new one)."`
+}
+
+func (c *demoCmd) Run(ctx context.Context) error {
+	fmt.Print("Kestrel will start 3 stores, 2 signers, 3 executors and 3 simulated chains on this machine, send\n",
+		"them a cascade of orders, kill and pause nodes meanwhile, and then audit the chains.\n\n")
+	result, err := bench.Demo(ctx, bench.Options{Seed: c.Seed, Progress: os.Stdout})
+	if err != nil {
+		return err
+	}
+	fmt.Print("\n", result.Summary())
+	return result.Err()
+}

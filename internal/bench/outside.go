@@ -1,0 +1,198 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/big"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"regexp"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/audit"
+	"github.com/kestrel-perps/kestrel/internal/perps"
+)
+
+var (
+	sendMethod = []byte(`"eth_sendRawTransaction"`)
+	// rawTransaction matches the only parameter of a send. No other call's first parameter is so long.
+	rawTransaction = regexp.MustCompile(`"params":\s*\[\s*"(0x[0-9a-fA-F]{130,})"`)
+	funds          = new(big.Int).Mul(big.NewInt(1_000_000), big.NewInt(params.Ether))
+)
+
+// tap is a proxy that notes when sends pass through it, and may withhold their replies.
+type tap struct {
+	replyLoss float64
+
+	mu     sync.Mutex
+	random *rand.Rand
+	sends  []tapped
+}
+
+// tapped is a request, which is not decoded until the load is over.
+type tapped struct {
+	at   time.Time
+	body []byte
+}
+
+func (t *tap) proxyTo(target *url.URL) http.Handler {
+	proxy := &httputil.ReverseProxy{
+		Rewrite: func(request *httputil.ProxyRequest) {
+			*request.Out.URL, request.Out.Host = *target, ""
+		},
+		Transport: &http.Transport{MaxIdleConnsPerHost: maxSockets},
+		// The default would log the URL, which may hold a secret.
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		body, err := io.ReadAll(request.Body)
+		if err != nil {
+			return
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if lost := t.note(body); lost {
+			proxy.ServeHTTP(discardedReply{}, request)
+			<-request.Context().Done()
+			return
+		}
+		proxy.ServeHTTP(w, request)
+	})
+}
+
+// note draws the loss for each send, so a batch is lost as often as any of its sends would be.
+func (t *tap) note(body []byte) (lost bool) {
+	now, sends := time.Now(), bytes.Count(body, sendMethod)
+	if sends == 0 {
+		return false
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sends = append(t.sends, tapped{now, body})
+	return t.random.Float64() >= math.Pow(1-t.replyLoss, float64(sends))
+}
+
+type discardedReply struct{}
+
+func (discardedReply) Header() http.Header         { return http.Header{} }
+func (discardedReply) Write(p []byte) (int, error) { return len(p), nil }
+func (discardedReply) WriteHeader(int)             {}
+
+// replay shows the audit each distinct transaction at its first arrival.
+func (t *tap) replay(a *plainAudit) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	seen := map[common.Hash]bool{}
+	for _, send := range t.sends {
+		for _, match := range rawTransaction.FindAllSubmatch(send.body, -1) {
+			var tx types.Transaction
+			if err := tx.UnmarshalBinary(common.FromHex(string(match[1]))); err != nil {
+				return err
+			}
+			if seen[tx.Hash()] {
+				continue
+			}
+			seen[tx.Hash()] = true
+			from, err := types.LatestSignerForChainID(tx.ChainId()).Sender(&tx)
+			if err != nil {
+				return err
+			}
+			a.saw(slot{audit.Lane{ChainID: tx.ChainId().Uint64(), Signer: from}, tx.Nonce()}, tx.Data(), send.at.UnixNano())
+		}
+	}
+	return nil
+}
+
+// startOutside starts a cluster on chains that take anvil's methods for setting code, storage and balances.
+func (r *run) startOutside(ctx context.Context) error {
+	t := &tap{replyLoss: r.replyLoss, random: rand.New(rand.NewPCG(*r.Seed, 0))}
+	var proxies [][]string
+	var direct []string
+	for i, endpoints := range r.Layout.RPC {
+		target, err := url.Parse(endpoints[0])
+		if err != nil || len(endpoints) > 1 || target.Scheme != "http" && target.Scheme != "https" {
+			return fmt.Errorf("--rpc number %d must be one http or https URL", i+1)
+		}
+		address, stop, err := serve(anyLoopbackPort, t.proxyTo(target))
+		if err != nil {
+			return err
+		}
+		r.onClose(stop)
+		proxies, direct = append(proxies, []string{address}), append(direct, address)
+	}
+	r.Layout.Allow = []common.Address{perps.Address}
+	if err := r.startLocal(ctx, proxies); err != nil {
+		return err
+	}
+	for i, address := range direct {
+		if err := furnish(ctx, address, r.info.Addresses); err != nil {
+			return fmt.Errorf("--rpc number %d did not take the contract and the funds, as anvil would: %w", i+1, err)
+		}
+	}
+	a := r.usePlainAudit()
+	r.check = func(ctx context.Context) (*audit.Report, error) {
+		if err := errors.Join(r.readEnds(ctx, a), t.replay(a)); err != nil {
+			return nil, err
+		}
+		return a.conclude(ctx, direct)
+	}
+	return r.local.AwaitLanes(ctx)
+}
+
+func furnish(ctx context.Context, url string, signers []common.Address) error {
+	chain, err := rpc.DialContext(ctx, url)
+	if err != nil {
+		return err
+	}
+	defer chain.Close()
+	call := func(method string, args ...any) {
+		if err == nil {
+			err = chain.CallContext(ctx, nil, method, args...)
+		}
+	}
+	call("anvil_setCode", perps.Address, hexutil.Bytes(perps.Code()))
+	for slot, value := range perps.Storage() {
+		call("anvil_setStorageAt", perps.Address, slot, value)
+	}
+	for _, signer := range signers {
+		call("anvil_setBalance", signer, (*hexutil.Big)(funds))
+	}
+	// Checks read a named block, and only a new one shows the changes.
+	call("anvil_mine", hexutil.Uint64(1))
+	return err
+}
+
+// readEnds waits for every order to end, and takes from the journals when Kestrel says that each did.
+func (r *run) readEnds(ctx context.Context, a *plainAudit) error {
+	await(ctx, settleLimit, func(ctx context.Context) bool {
+		status, err := r.probe.Status(ctx)
+		return err == nil && status.Counts.Queued+status.Counts.Sent+status.Counts.Included == 0
+	})
+	lanes, err := ask(ctx, r.probe.Lanes)
+	for _, lane := range lanes {
+		for o, err := range r.probe.Journal(ctx, lane.ChainID, lane.Signer, 0) {
+			if err != nil {
+				return err
+			}
+			if facts := a.orders[perps.KeyHash(o.Key)]; facts != nil && o.State == client.Confirmed {
+				facts.Accepted, facts.Ended = o.AcceptedAt.UnixNano(), o.EndedAt.UnixNano()
+			} else {
+				a.violate(audit.NeverLost, "not_confirmed", o.Key, fmt.Sprintf("the journal shows it %s", o.State))
+			}
+		}
+	}
+	return err
+}

@@ -1,0 +1,113 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/big"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/ethclient"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/audit"
+	"github.com/kestrel-perps/kestrel/internal/perps"
+)
+
+// plainAudit stands in for the full one where there is no journal, or no chain history. Its load dooms no order,
+// so it demands that each key takes effect exactly once, and that no nonce carries two calls.
+type plainAudit struct {
+	mu     sync.Mutex
+	orders map[common.Hash]*audit.Order
+	slots  map[slot]common.Hash
+	report audit.Report
+}
+
+type slot struct {
+	audit.Lane
+	nonce uint64
+}
+
+// usePlainAudit replaces the run's record.
+func (r *run) usePlainAudit() *plainAudit {
+	a := &plainAudit{orders: map[common.Hash]*audit.Order{}, slots: map[slot]common.Hash{}}
+	r.record, r.recorder, r.onTry = nil, a, func(*client.Try) {}
+	return a
+}
+
+func (a *plainAudit) Intend(key string, at time.Time) {
+	hash := perps.KeyHash(key)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.orders[hash] = &audit.Order{Key: key, Meant: at.UnixNano()}
+}
+
+func (a *plainAudit) violate(promise audit.Promise, rule, subject, detail string) {
+	const examples = 10
+	if a.report.Violations++; len(a.report.Examples) < examples {
+		a.report.Examples = append(a.report.Examples, audit.Violation{Promise: promise, Rule: rule, Subject: subject, Detail: detail})
+	}
+}
+
+// saw notes a transaction, which was ready at a time or, if that is zero, never.
+func (a *plainAudit) saw(at slot, data []byte, ready int64) {
+	a.report.Transactions++
+	hash, isOrder := perps.KeyHashOf(data)
+	if !isOrder {
+		a.report.Noops++
+		return
+	}
+	if other, taken := a.slots[at]; taken && other != hash {
+		a.violate(audit.OneCallPerNonce, "two_calls", fmt.Sprintf("%s nonce %d", at.Lane, at.nonce), "it carried two orders")
+	}
+	a.slots[at] = hash
+	if o := a.orders[hash]; o != nil && ready != 0 && (o.Includable == 0 || ready < o.Includable) {
+		o.ChainID, o.Includable = at.ChainID, ready
+	}
+}
+
+// conclude counts each key's effects in the chains' logs.
+func (a *plainAudit) conclude(ctx context.Context, urls []string) (*audit.Report, error) {
+	effects := map[common.Hash]int{}
+	for _, url := range urls {
+		if err := countEffects(ctx, url, effects); err != nil {
+			return nil, err
+		}
+	}
+	a.report.Verdicts = map[audit.Verdict]int{}
+	for hash, o := range a.orders {
+		switch o.Verdict = audit.Confirmed; effects[hash] {
+		case 0:
+			o.Verdict = audit.Lost
+			a.violate(audit.NeverLost, "no_effect", o.Key, "it never took effect")
+		case 1:
+		default:
+			a.violate(audit.AtMostOnce, "double_effect", o.Key, fmt.Sprintf("it took effect %d times", effects[hash]))
+		}
+		a.report.Verdicts[o.Verdict]++
+		a.report.Orders = append(a.report.Orders, *o)
+	}
+	return &a.report, nil
+}
+
+func countEffects(ctx context.Context, url string, effects map[common.Hash]int) error {
+	chain, err := ethclient.DialContext(ctx, url)
+	if err != nil {
+		return err
+	}
+	defer chain.Close()
+	head, err := chain.BlockNumber(ctx)
+	for n := uint64(1); err == nil && n <= head; n++ {
+		block := new(big.Int).SetUint64(n)
+		logs, logsErr := chain.FilterLogs(ctx, ethereum.FilterQuery{FromBlock: block, ToBlock: block, Addresses: []common.Address{perps.Address}})
+		for _, log := range logs {
+			if effect, ok := perps.DecodeExecuted(log.Address, log.Topics, log.Data); ok {
+				effects[effect.KeyHash]++
+			}
+		}
+		err = logsErr
+	}
+	return err
+}
