@@ -50,7 +50,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 			m.Unstarted = append(m.Unstarted, ln.id.Signer)
 		}
 	}
-	if _, version := l.ledger.Probes(c.state.ID); version != c.toldProbes {
+	if version := l.ledger.ProbesVersion(c.state.ID); version != c.toldProbes {
 		m.NewProbes, m.Probes, c.toldProbes = true, l.ledger.ListProbes(c.state.ID), version
 	}
 	c.holder.Send(&wire.Message{ChainState: m})

@@ -6,12 +6,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// maxSpecBytes bounds the memory of open orders, however large each is.
-	maxSpecBytes = 2 << 30
-	// maxProbes bounds the distinct trigger calls that are read for each block of a chain.
-	maxProbes = 10_000
-)
+// maxSpecBytes bounds the memory of open orders, however large each is.
+const maxSpecBytes = 2 << 30
 
 func (s *session) reply(request *wire.Request, reply *wire.Reply) {
 	reply.ID = request.ID
@@ -79,8 +75,8 @@ func (l *Leader) room(spec *order.Spec) wire.Status {
 	if spec.Trigger != nil || spec.NotBefore > l.now.Wall {
 		full = counts[order.Waiting] >= uint64(l.cfg.Tuning.MaxWaiting)
 	}
-	if probes, _ := l.ledger.Probes(spec.ChainID); spec.Trigger != nil && probes >= maxProbes {
-		full = full || !l.ledger.Watches(spec.ChainID, &spec.Trigger.Probe)
+	if spec.Trigger != nil {
+		full = full || !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)
 	}
 	switch {
 	case l.host.DiskFull():

@@ -13,8 +13,13 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// firingsPerBlock bounds a command's time. Orders beyond it fire on the next reading.
-const firingsPerBlock = 25_000
+const (
+	// firingsPerBlock bounds a command's time. Orders beyond it fire on the next reading.
+	firingsPerBlock = 25_000
+	// maxProbes and maxProbeBytes bound the distinct trigger calls that are read for each block.
+	maxProbes     = 10_000
+	maxProbeBytes = 4 << 20
+)
 
 // triggers indexes one chain's resting orders by probe, then by threshold, so that a reading costs
 // only as much as it fires.
@@ -22,6 +27,8 @@ type triggers struct {
 	watches map[common.Hash]*watch
 	// version changes whenever the set of probes does.
 	version uint64
+	// bytes is the size of the probes.
+	bytes int
 }
 
 type watch struct {
@@ -54,6 +61,7 @@ func (t *triggers) add(o *order.Order) {
 			t.watches = map[common.Hash]*watch{}
 		}
 		t.watches[name] = &watch{probe: o.Spec.Trigger.Probe, orders: newTree(threshold.before)}
+		t.bytes += o.Spec.Trigger.Probe.Msgsize()
 		t.version++
 	}
 	t.watches[name].orders.Set(threshold{o.Spec.Trigger, o.ID})
@@ -64,6 +72,7 @@ func (t *triggers) remove(o *order.Order) {
 	w := t.watches[name]
 	if w.orders.Delete(threshold{o.Spec.Trigger, o.ID}); w.orders.Len() == 0 {
 		delete(t.watches, name)
+		t.bytes -= w.probe.Msgsize()
 		t.version++
 	}
 }
@@ -118,18 +127,13 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 	}
 }
 
-// Probes returns how many distinct trigger calls a chain has, and a number that changes when they do.
-func (l *Ledger) Probes(chainID uint64) (count int, version uint64) {
-	if c := l.chains[chainID]; c != nil {
-		return len(c.triggers.watches), c.triggers.version
-	}
-	return 0, 0
-}
+// ProbesVersion returns a number that changes when a chain's distinct trigger calls do.
+func (l *Ledger) ProbesVersion(chainID uint64) uint64 { return l.chains[chainID].triggers.version }
 
-// Watches reports whether a resting order already has this probe.
-func (l *Ledger) Watches(chainID uint64, probe *order.Probe) bool {
+// CanWatch reports whether a probe is watched already, or there is room for it.
+func (l *Ledger) CanWatch(chainID uint64, probe *order.Probe) bool {
 	c := l.chains[chainID]
-	return c != nil && c.triggers.watches[probe.Digest()] != nil
+	return c == nil || len(c.triggers.watches) < maxProbes && c.triggers.bytes < maxProbeBytes || c.triggers.watches[probe.Digest()] != nil
 }
 
 // ListProbes returns a chain's distinct trigger calls.
