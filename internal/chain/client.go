@@ -119,13 +119,6 @@ func (c *Client) Current() (Head, bool) {
 	return Head{}, false
 }
 
-// RoundTrip returns how long the best endpoint takes over a small request.
-func (c *Client) RoundTrip() time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.bestRoundTrip()
-}
-
 // announce calls onHead. A head can expire with no event, so it also wakes by the clock.
 func (c *Client) announce(ctx context.Context) {
 	var announced Head
