@@ -54,7 +54,6 @@ export interface Second {
 
 export interface Status {
   node: string;
-  now: string;
   shards: Shard[];
   executors: Node[];
   signers: Node[];

@@ -23,8 +23,7 @@ function axisTop(peak: number): number {
 export function chart(series: Series[], history: Second[], width: number): Element[] {
   const end = history.at(-1)?.at.getTime() ?? Date.now();
   const start = Math.min(history[0]?.at.getTime() ?? end, end - minSpanMs);
-  const peak = ({ value }: Series) => Math.max(0, ...history.map((second) => value(second) ?? 0));
-  const top = axisTop(Math.max(...series.map(peak)));
+  const top = axisTop(Math.max(...series.flatMap(({ value }) => history.map((second) => value(second) ?? 0))));
   const x = (ms: number) => margin.left + ((ms - start) / (end - start)) * (width - margin.left - margin.right);
   const y = (value: number) => margin.top + (1 - value / top) * (height - margin.top - margin.bottom);
 
@@ -52,13 +51,11 @@ export function chart(series: Series[], history: Second[], width: number): Eleme
   const legend = series.map((one) => {
     const last = history.at(-1);
     const now = last && one.value(last);
-    const figures = ` ${now === undefined ? "–" : count(Math.round(now))} `;
     return h(
       "span",
       {},
-      h("b", { class: one.tone }, `━ ${one.name}`),
-      figures,
-      h("span", { class: "muted" }, `peak ${count(Math.round(peak(one)))}`),
+      h("span", { class: one.tone }, `━ ${one.name} `),
+      now === undefined ? "–" : count(Math.round(now)),
     );
   });
   return [

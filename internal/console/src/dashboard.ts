@@ -7,12 +7,14 @@ import { bySeverity, problems, toneOf, words } from "./problems.ts";
 
 /** Below this, a healthy lane's first unmined nonce is only waiting for the next block. */
 const blockingAfterMs = 4000;
+/** Beyond this many in a role, more than a shard has voters, only those that are down are named. */
+const maxNamedNodes = 9;
 
 const throughput: Series[] = [
-  { name: "failed", tone: "bad", value: (s) => s.failed },
   { name: "accepted", tone: "muted", value: (s) => s.accepted },
   { name: "sent", tone: "info", value: (s) => s.sent },
   { name: "confirmed", tone: "good", value: (s) => s.confirmed },
+  { name: "failed", tone: "bad", value: (s) => s.failed },
 ];
 const wait: Series[] = [
   { name: "p50", tone: "info", value: (s) => (s.sent ? s.waitP50Ms : undefined) },
@@ -32,7 +34,7 @@ const chainColumns: Column<Chain>[] = [
 
 function blocking({ blocking, health }: Lane): Child[] {
   if (!blocking || (health === "healthy" && blocking.forMs < blockingAfterMs)) return [];
-  const link = h("a", { href: `#order=${encodeURIComponent(blocking.key)}` }, `nonce ${count(blocking.nonce)}`);
+  const link = h("a", { href: `#order=${encodeURIComponent(blocking.key)}` }, `nonce ${blocking.nonce}`);
   return [link, ` for ${duration(blocking.forMs)}`];
 }
 
@@ -43,18 +45,24 @@ const laneColumns: Column<Lane>[] = [
   ["Holder", (lane) => [lane.holder || "none", h("span", { class: "muted" }, ` epoch ${lane.epoch}`)]],
   ["Mode", (lane) => lane.mode],
   ["Balance", (lane) => coins(lane.balance), "number"],
-  ["Next nonce", (lane) => count(lane.nextNonce), "number"],
+  ["Next nonce", (lane) => String(lane.nextNonce), "number"],
   ["Unmined", (lane) => count(Math.max(lane.nextNonce - lane.minedNonce, 0)), "number"],
   ["Blocked by", (lane) => [...blocking(lane), lane.detail && h("div", { class: "muted" }, lane.detail)], "prose"],
 ];
 
 function nodes(members: Node[], known: boolean, leader?: string): Element {
-  const chips = members.map(({ name, healthy }) => {
-    if (name === leader) return h("span", { class: "chip good leader" }, `${name} leader`);
-    if (!known) return chip("muted", `${name} unknown`);
-    return healthy ? chip("good", name) : chip("bad", `${name} down`);
-  });
-  return h("div", { class: "chips" }, ...chips);
+  const many = members.length > maxNamedNodes;
+  const chips = members
+    .filter((node) => !many || (known && !node.healthy))
+    .map(({ name, healthy }) => {
+      if (name === leader) return h("span", { class: "chip good leader" }, `${name} leader`);
+      if (!known) return chip("muted", `${name} unknown`);
+      return healthy ? chip("good", name) : chip("bad", `${name} down`);
+    });
+  const total = known
+    ? chip("good", `${members.length - chips.length} up`)
+    : chip("muted", `${members.length} unknown`);
+  return h("div", { class: "chips" }, many && total, ...chips);
 }
 
 function drawLanes(lanes: Lane[]): void {

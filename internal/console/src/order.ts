@@ -73,7 +73,7 @@ export function drawOrder(order: Order): Child[] {
     ["Expires", !order.endedAt && instant(order.deadline)],
     ["Ended", instant(order.endedAt)],
     ["Chain", order.chainId?.toString()],
-    ["Slot", order.nonce !== undefined && h("span", {}, `nonce ${count(order.nonce)} of `, code(order.signer))],
+    ["Slot", order.nonce !== undefined && h("span", {}, `nonce ${order.nonce} of `, code(order.signer))],
     ["Block", order.blockNumber !== undefined && h("span", {}, `${count(order.blockNumber)} `, code(order.blockHash))],
     ["Gas paid", feePaid !== undefined && `${gwei(feePaid)} gwei for ${count(order.gasUsed ?? 0)} gas`],
   ]);

@@ -1,12 +1,15 @@
 // Turns the cluster's state into the short list at the top of the page: one entry for each cause, worst first.
 import type { Diagnosis, Lane, Node, Status } from "./api.ts";
-import { plural } from "./format.ts";
+import { duration, plural } from "./format.ts";
 
 export interface Problem {
   tone: "bad" | "warn";
   title: string;
   text: string;
 }
+
+const recentSeconds = 5;
+const slowWaitMs = 1000;
 
 /** Causes that an operator chose, or that pass unaided. Any other, even one that this page predates, is bad. */
 const mild = new Set(["starting", "reconciling", "draining", "paused"]);
@@ -56,6 +59,13 @@ function nodeProblems({ shards, executors, signers }: Status): Problem[] {
   ];
 }
 
+function slowness({ history }: Status): Problem[] {
+  const worst = Math.max(...history.slice(-recentSeconds).map((second) => second.waitP99Ms));
+  if (worst < slowWaitMs) return [];
+  const text = `In the last ${recentSeconds} s, the p99 wait to be signed reached ${duration(worst)}. Look for a chain with a queue.`;
+  return [{ tone: "warn", title: "Orders are waiting", text }];
+}
+
 export function problems(status: Status, lanes: Lane[]): Problem[] {
   const chains = status.chains.filter((chain) => chain.health !== "healthy");
   // A lane that only shares its chain's trouble adds nothing.
@@ -65,6 +75,7 @@ export function problems(status: Status, lanes: Lane[]): Problem[] {
   const causes = new Map(sick.map((lane) => [lane.health, lane]));
   return [
     ...nodeProblems(status),
+    ...slowness(status),
     ...chains.map((chain) => diagnosed(`Chain ${chain.chainId}`, chain)),
     ...[...causes].map(([health, lane]) =>
       diagnosed(plural(sick.filter((l) => l.health === health).length, "lane"), lane),

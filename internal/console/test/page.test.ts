@@ -1,6 +1,7 @@
 // The page in Chromium, against a real cluster. Set CHROMIUM if the browser is not `chromium` on the PATH.
 import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Kestrel } from "@kestrel-perps/client";
 import { chromium, type Page } from "playwright-core";
 import { parseEther, toHex } from "viem";
@@ -85,7 +86,8 @@ test("an order is found by key or hash, and a key made of HTML stays text", asyn
 
   await lookUp(page, "<i>nobody");
   await sees(page, "#order-problem", "No order has the key “<i>nobody”.");
-  await sees(page, "#throughput .legend span", /confirmed .* peak 1/);
+  await sees(page, "#counts", /confirmed1failed0/);
+  assert.match((await page.locator("#wait path").first().getAttribute("d")) ?? "", /^M[\d.]+ [\d.]+h0$/);
 });
 
 test("an unfunded lane comes first, with its advice, until it is funded", async (t) => {
@@ -109,6 +111,19 @@ test("a blocking nonce links to its order, and keeps the focus across refreshes"
   await until("a refresh", async () => (await page.locator("#source").textContent()) !== source);
   await page.keyboard.press("Enter");
   await sees(page, "#history", /held a\+b&c.*original/);
+});
+
+test("a paused chain is one problem, and the orders that it delayed are another", async (t) => {
+  const page = await open(t);
+  const setMode = (mode: string) => run(dev.binary, ["set", "chain", "9002", `--mode=${mode}`, `--dir=${dev.dir}`]);
+  await sees(page, "#problems", "All healthy");
+  await setMode("paused");
+  await sees(page, "#problems", "Chain 9002: paused");
+  await kestrel.submit({ ...buy("delayed", chain), chainId: 9002 });
+  await sleep(1500);
+  await until("one problem", async () => (await page.locator(".problem").count()) === 1);
+  await setMode("active");
+  await sees(page, "#problems", "Orders are waiting");
 });
 
 test("of 480 lanes, the unhealthy one is first and a filter finds any other", async (t) => {
