@@ -16,6 +16,7 @@ func init() {
 type auditCommand struct {
 	Record   string            `arg:"" type:"existingdir" help:"The directory in which the run's record was saved."`
 	ChainDir map[uint64]string `placeholder:"ID=DIR" help:"Where a chain's data directory is now, if it has moved. Repeatable."`
+	Key      string            `help:"Instead, print all that clients, the journal and the chain saw of this key."`
 	JSON     bool              `help:"Print one JSON object."`
 }
 
@@ -28,6 +29,11 @@ func (c *auditCommand) Run(context.Context) error {
 		if err := record.MoveChain(chainID, dir); err != nil {
 			return err
 		}
+	}
+	if c.Key != "" {
+		timeline, err := audit.Explain(record, c.Key)
+		fmt.Print(timeline)
+		return err
 	}
 	report, err := audit.Check(record)
 	if err != nil {

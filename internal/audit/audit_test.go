@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -282,4 +283,15 @@ func BenchmarkCheck(b *testing.B) {
 	}
 	b.ReportMetric(float64(size)/float64(b.N), "record-B/op")
 	b.ReportMetric(float64(recording)/float64(b.N), "record-ns/op")
+}
+
+func TestExplainTellsOneKeysStoryInOrder(t *testing.T) {
+	rest := must(Explain(honest().record(t), "stuck"))
+	for _, step := range []string{"submit", "journaled original", "first received", "journaled noop", "block 41 used", "is final", "failed unincludable"} {
+		_, after, found := strings.Cut(rest, step)
+		if !found {
+			t.Fatalf("no %q in:\n%s", step, rest)
+		}
+		rest = after
+	}
 }

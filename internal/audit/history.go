@@ -134,21 +134,10 @@ func (j *judge) checkHistory(s *story) {
 		}
 	}
 	if result := porcupine.CheckOperationsTimeout(keyModel, history, searchLimit); result != porcupine.Ok {
-		j.violate(notLinearizable, s.key, "the search for an order of its requests ended %s:%s", result, describe(ops))
-	}
-}
-
-func describe(ops []operation) string {
-	names := map[entryKind]string{submitted: "submit", cancelled: "cancel", fetched: "read", journaled: "journal"}
-	var b strings.Builder
-	for _, op := range ops {
-		fmt.Fprintf(&b, "\n      %s-%s %s", clock(op.Start), clock(op.End), names[op.Kind])
-		if op.Spec != nil {
-			fmt.Fprintf(&b, " revision %d content %04x", op.Spec.Revision, uint16(op.content))
+		var listing strings.Builder
+		for _, op := range ops {
+			fmt.Fprintf(&listing, "\n      %s %s", clock(op.Start), op.entry)
 		}
-		if fmt.Fprintf(&b, ": %d %s", op.Status, op.Code); op.View != nil {
-			fmt.Fprintf(&b, " %s revision %d content %04x", op.View.State, op.View.Revision, uint16(op.View.Content))
-		}
+		j.violate(notLinearizable, s.key, "the search for an order of its requests ended %s:%s", result, &listing)
 	}
-	return b.String()
 }

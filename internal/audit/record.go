@@ -149,12 +149,12 @@ func tagOf(key string) string {
 	return ""
 }
 
+func (r *Record) shardOf(key string) *shard {
+	return &r.shards[crc32.ChecksumIEEE([]byte(cmp.Or(tagOf(key), key)))%shardCount]
+}
+
 func (r *Record) add(e *entry) {
-	group := e.Key
-	if tag := tagOf(group); tag != "" {
-		group = tag
-	}
-	s := &r.shards[crc32.ChecksumIEEE([]byte(group))%shardCount]
+	s := r.shardOf(e.Key)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open, _ = e.MarshalMsg(s.open) // Every field has an encoding.

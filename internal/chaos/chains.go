@@ -38,16 +38,12 @@ func (d dice) winner() simchain.Winner {
 	return pick(d, simchain.WinnerPooled, simchain.WinnerFirst, simchain.WinnerLast, simchain.WinnerRandom)
 }
 
-// reorg stops short of finality. Half of them move a price, so that orphaned orders may revert.
+// reorg stops short of finality.
 func (d dice) reorg(chainID uint64) simchain.Reorg {
-	reorg := simchain.Reorg{
+	return simchain.Reorg{
 		Depth: 1 + d.Uint64N(finality(chainID)-1), Winner: d.winner(),
 		Orphans: pick(d, simchain.OrphansRemined, simchain.OrphansReordered, simchain.OrphansForgotten, simchain.OrphansMixed),
 	}
-	if market := load.Markets + d.Uint64N(4); d.coin() {
-		reorg.First = []simchain.Outside{{To: perps.Address, Data: perps.SetPrice(market, perps.InitialPrice(market)*pick[uint64](d, 8, 12)/10)}}
-	}
-	return reorg
 }
 
 func (t *trial) harmChain(d dice, chainID uint64) {
@@ -55,6 +51,10 @@ func (t *trial) harmChain(d dice, chainID uint64) {
 	switch d.IntN(10) {
 	case 0, 1:
 		reorg := d.reorg(chainID)
+		// A price that moves in the new branch makes some orphaned orders revert.
+		if market := load.Markets + d.Uint64N(4); d.coin() {
+			reorg.First = []simchain.Outside{{To: perps.Address, Data: perps.SetPrice(market, perps.InitialPrice(market)*pick[uint64](d, 8, 12)/10)}}
+		}
 		t.fault(onChain(chainID, false, "reorg of %d, orphans %q, winner %q", reorg.Depth, reorg.Orphans, reorg.Winner), func() {
 			t.mineFinality(chainID, true)
 			t.check(second(chain.Reorg(t.ctx, reorg)))

@@ -168,10 +168,14 @@ func (t *trial) awaitFlow() {
 func (t *trial) awaitRecovery() {
 	start := time.Now()
 	signed := map[audit.Lane]uint64{}
-	_, ok := t.awaitLanes("every lane recovers", func(lane client.Lane) error {
-		if _, known := signed[idOf(lane)]; !known {
-			signed[idOf(lane)] = lane.NextNonce
-		}
+	lanes, ok := t.awaitLanes("the lanes are listed", anyLane)
+	if !ok {
+		return
+	}
+	for _, lane := range lanes {
+		signed[idOf(lane)] = lane.NextNonce
+	}
+	_, ok = t.awaitLanes("every lane recovers", func(lane client.Lane) error {
 		return unless(lane.Health == client.Healthy && lane.MinedNonce >= signed[idOf(lane)], "it should be healthy and mined to %d", signed[idOf(lane)])
 	})
 	if ok {

@@ -184,7 +184,7 @@ func attemptsOf(o *client.Order) []client.Attempt {
 }
 
 func restartWithPending(t *trial) {
-	pending := size[uint64](t, 5000, 300)
+	pending := size(t, 5000, 1000)
 	setFaults := func(faults simchain.Faults) {
 		for _, chain := range t.chains {
 			t.check(chain.SetFaults(t.ctx, faults))
@@ -193,10 +193,10 @@ func restartWithPending(t *trial) {
 	t.fault(survivable("2%% of sends hang"), func() {
 		t.fault(blocking("mine nothing until %d are pending, and kill every executor", pending), func() {
 			setFaults(simchain.Faults{Send: ambiguous, HaltInclusion: true})
-			t.awaitStatus("enough are pending", func(s *client.Status) error { return unless(s.Counts.Sent >= pending, "%+v", s.Counts) })
+			// A lane stops signing once it sees that it is stuck, so the orders must come before that.
+			t.burst(pending * 6 / 5)
+			t.awaitStatus("enough are pending", func(s *client.Status) error { return unless(s.Counts.Sent >= uint64(pending), "%+v", s.Counts) })
 			t.restart(false, 0, t.cluster.Names(devnet.RoleExecutor)...)
-			// New work must not wait for the old to settle.
-			t.awaitOrder(t.probe(9003), "is signed", func(o *client.Order) bool { return len(o.Attempts) > 0 })
 			setFaults(simchain.Faults{Send: ambiguous})
 		})
 		t.awaitRecovery()

@@ -86,18 +86,11 @@ func (t *trial) startLoad(scenario Scenario) (stop func()) {
 	going, end := context.WithCancel(t.ctx)
 	var loads sync.WaitGroup
 	room := make(chan struct{}, openSeconds)
-	run := func(ctx context.Context, config load.Config, start time.Time) {
-		config.Chains = t.chainIDs
-		generator, err := load.New(config, t.api, t.record)
-		if t.check(err) {
-			_ = generator.Run(ctx, start) // It fails only when ctx ends.
-		}
-	}
 	var mix load.Mix
 	if scenario.everything {
 		mix = load.Everything()
 		swings := load.Config{Stages: []load.Stage{{Duration: seedsPerRun * time.Second}}, Mine: t.mine}
-		loads.Go(func() { run(going, swings, time.Now()) })
+		loads.Go(func() { t.send(going, swings, time.Now()) })
 	}
 	loads.Go(func() {
 		for n, start := uint64(1), time.Now(); load.Sleep(going, time.Until(start)) == nil; n++ {
@@ -106,7 +99,7 @@ func (t *trial) startLoad(scenario Scenario) (stop func()) {
 			room <- struct{}{}
 			loads.Go(func() {
 				defer func() { <-room }()
-				run(t.ctx, config, from)
+				t.send(t.ctx, config, from)
 			})
 			start = start.Add(time.Second)
 		}
@@ -115,6 +108,19 @@ func (t *trial) startLoad(scenario Scenario) (stop func()) {
 		end()
 		loads.Wait()
 	}
+}
+
+func (t *trial) send(ctx context.Context, config load.Config, start time.Time) {
+	config.Chains = t.chainIDs
+	if generator, err := load.New(config, t.api, t.record); t.check(err) {
+		_ = generator.Run(ctx, start) // It fails only when ctx ends.
+	}
+}
+
+// burst submits more orders at one instant. A run has one at most.
+func (t *trial) burst(orders int) {
+	stages := []load.Stage{{Duration: time.Millisecond}}
+	t.send(t.ctx, load.Config{Seed: (t.Seed+1)*seedsPerRun - 1, Stages: stages, Bursts: []load.Burst{{Orders: orders}}}, time.Now())
 }
 
 func (t *trial) mine(ctx context.Context, chainID uint64, data []byte) error {
