@@ -38,11 +38,11 @@ func (f *countFlags) Validate() error {
 	return nil
 }
 
-func countOr(count *int, otherwise int) int {
-	if count == nil {
+func countOr(flag *int, otherwise int) int {
+	if flag == nil {
 		return otherwise
 	}
-	return *count
+	return *flag
 }
 
 // policyFlags apply to every chain of a new cluster.

@@ -103,7 +103,7 @@ func (*faultStatusCmd) Run(ctx context.Context, on *faultCmd) error {
 			lines = append(lines, "hold: "+compactJSON(hold))
 		}
 		for i, endpoint := range status.Endpoints {
-			lines = append(lines, fmt.Sprintf("endpoint %d, %s: %s", i+1, endpoint.URL, compactJSON(endpoint.Faults)))
+			lines = append(lines, fmt.Sprintf("endpoint %d, %s: %s", i, endpoint.URL, compactJSON(endpoint.Faults)))
 		}
 		return strings.Join(lines, "\n  "), err
 	})
@@ -131,7 +131,7 @@ func (c *faultSendCmd) Run(ctx context.Context, on *faultCmd) error {
 }
 
 type faultEndpointCmd struct {
-	Number         uint8         `arg:"" optional:"" help:"The endpoint, counted from 1 (default: all). With no flags it is healed."`
+	Number         *int          `arg:"" optional:"" help:"The endpoint, counted from 0 (default: all). With no flags it is healed."`
 	Down           bool          `help:"Reset every connection."`
 	Paused         bool          `help:"Stall every request."`
 	Delay          time.Duration `help:"Add this to each round trip."`
@@ -147,10 +147,7 @@ func (c *faultEndpointCmd) Run(ctx context.Context, on *faultCmd) error {
 		Down: c.Down, Paused: c.Paused, Delay: simchain.Duration(c.Delay), RateLimit: c.RateLimit, Lag: c.Lag,
 		NullReceipts: c.NullReceipts, PartialBatches: c.PartialBatches, ShuffleBatches: c.ShuffleBatches,
 	}
-	index := simchain.AllEndpoints
-	if c.Number > 0 {
-		index = int(c.Number) - 1
-	}
+	index := countOr(c.Number, simchain.AllEndpoints)
 	return on.each(ctx, func(ctx context.Context, chain *simchain.Control) (string, error) {
 		return "endpoint faults are now " + compactJSON(faults), chain.SetEndpointFaults(ctx, index, faults)
 	})

@@ -160,3 +160,25 @@ func TestAResizedSimulatorIsDeclared(t *testing.T) {
 		t.Errorf("max_in_flight is %d and %d", chains[0].MaxInFlight, chains[1].MaxInFlight)
 	}
 }
+
+// While ca.crt holds both authorities, nodes can be given new certificates one at a time.
+func TestTheAuthorityCanBeReplaced(t *testing.T) {
+	paths, cluster := create(t)
+	fresh, _ := create(t)
+	renewed, left := cluster.Identities()[0], cluster.Identities()[1]
+	loads := func(id pki.Identity) bool {
+		_, err := config.LoadNode(paths.Config(), id, slog.Default())
+		return err == nil
+	}
+	both := slices.Concat(must(os.ReadFile(fresh.AuthorityCert())), must(os.ReadFile(paths.AuthorityCert())))
+	check(t, os.WriteFile(paths.AuthorityCert(), both, 0o600))
+	check(t, os.Rename(fresh.AuthorityKey(), paths.AuthorityKey()))
+	must(IssueCertificate(paths.Config(), renewed.Name))
+	if !loads(renewed) || !loads(left) {
+		t.Error("with both authorities, a certificate is not trusted")
+	}
+	check(t, os.Rename(fresh.AuthorityCert(), paths.AuthorityCert()))
+	if !loads(renewed) || loads(left) {
+		t.Error("with only the new authority, exactly the new certificate must be trusted")
+	}
+}
