@@ -57,7 +57,7 @@ type Part struct {
 	LeaseMoves int     `json:"lease_moves"`
 	Figures    Figures `json:",embed"`
 
-	turn
+	turn `json:"-"`
 }
 
 // Result is what a case measured. With several runs, it is the worst run's, with each wait the worst of
