@@ -152,6 +152,13 @@ var planted = []struct {
 		w.accept("k", crashBlock, guard).become(client.Failed, "precondition_failed", moment(crashBlock, 20))
 	}},
 	{"an order expires early", falseReason, func(w *world) { w.accept("k", 2, expiring(9)).become(client.Failed, "expired", moment(3, 0)) }},
+	{"a call that was never tried is given up", falseReason, func(w *world) {
+		o := w.accept("k", 2)
+		w.sign(o, original, 2)
+		w.txs = nil
+		w.sign(o, noop, 30)
+		o.mine(31, client.Failed, "unincludable")
+	}},
 	{"nobody cancelled it", falseReason, func(w *world) { w.accept("k", 2).become(client.Failed, "cancelled", moment(3, 0)) }},
 	{"a failed order confirms", endChanged, func(w *world) {
 		o := w.confirm("k", 2)

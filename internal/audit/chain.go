@@ -27,6 +27,7 @@ type block struct {
 	number     uint64
 	hash       common.Hash
 	least      uint64 // the lowest price for gas that it would mine
+	gasLimit   uint64
 	made       int64
 	outdated   int64 // when the next block was made
 	final      int64
@@ -130,7 +131,7 @@ func (f *chainFacts) addBlock(b *history.Block) error {
 	f.path = append(f.path[:b.Number], at)
 	f.byHash[b.Hash] = at
 	f.blocks = append(f.blocks, block{
-		number: b.Number, hash: b.Hash, least: b.BaseFee + b.TipFloor,
+		number: b.Number, hash: b.Hash, least: b.BaseFee + b.TipFloor, gasLimit: b.GasLimit,
 		made: b.Time, outdated: never, final: never, orphanedBy: never,
 	})
 	if b.Number >= f.FinalityDepth {

@@ -33,8 +33,8 @@ func (z *addressBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Kind)
 	o, err = (*hashBytes)(&z.Hash).MarshalMsg(o)
 	if err != nil {
@@ -42,6 +42,7 @@ func (z *attempt) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendUint64(o, z.GasLimit)
 	o = msgp.AppendUint64(o, z.CheckedNumber)
 	o, err = (*hashBytes)(&z.CheckedHash).MarshalMsg(o)
 	if err != nil {
@@ -60,8 +61,8 @@ func (z *attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.Kind, bts, err = msgp.ReadStringBytes(bts)
@@ -77,6 +78,11 @@ func (z *attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Epoch")
+		return
+	}
+	z.GasLimit, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "GasLimit")
 		return
 	}
 	z.CheckedNumber, bts, err = msgp.ReadUint64Bytes(bts)
@@ -100,7 +106,7 @@ func (z *attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *attempt) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Kind) + (*hashBytes)(&z.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + (*hashBytes)(&z.CheckedHash).Msgsize() + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Kind) + (*hashBytes)(&z.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*hashBytes)(&z.CheckedHash).Msgsize() + msgp.Int64Size
 	return
 }
 

@@ -102,6 +102,7 @@ type attempt struct {
 	Kind          string
 	Hash          common.Hash
 	Epoch         uint64
+	GasLimit      uint64
 	CheckedNumber uint64
 	CheckedHash   common.Hash
 	// SignedAt is on the store's clock.

@@ -206,7 +206,7 @@ func viewOf(o *client.Order) *view {
 		v.Nonce = *o.Nonce
 	}
 	for _, a := range o.Attempts {
-		v.Attempts = append(v.Attempts, attempt{a.Kind, a.TxHash, a.Epoch, a.CheckedBlock, a.CheckedBlockHash, nanos(a.At)})
+		v.Attempts = append(v.Attempts, attempt{a.Kind, a.TxHash, a.Epoch, a.GasLimit, a.CheckedBlock, a.CheckedBlockHash, nanos(a.At)})
 	}
 	return v
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"slices"
@@ -219,11 +220,13 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	case "precondition_failed", "simulation_reverted":
 		return j.objectToCheck(s, decided)
 	case "fee_limit":
-		return unless(s.spec.MaxFee != common.Hash{} || s.blocked(decided) || s.chain.dearerDuring(s.sentAt, decided), "fees never rose")
+		dear := j.inSight(s, decided, func(b block) bool { return b.least > s.chain.blocks[0].least })
+		return unless(dear || s.spec.MaxFee != common.Hash{} || s.blocked(decided), "fees never rose")
 	case "policy":
 		return unless(s.spec.To != perps.Address || s.blocked(decided), "it calls the allowed contract")
 	case "unincludable":
-		return unless(s.blocked(decided) || !s.signed() && s.spec.GasLimit > perps.OrderGas, "no chain ever refused its call or left it waiting")
+		tooBig := j.inSight(s, decided, func(b block) bool { return b.gasLimit < s.gas() })
+		return unless(tooBig || s.blocked(decided), "its call fits every block, and the chain neither refused it nor left it waiting")
 	}
 	return "the audit knows no such reason"
 }
@@ -293,7 +296,16 @@ func (s *story) blocked(until int64) bool {
 	return false
 }
 
-// dearerDuring reports whether gas cost more than at genesis at some time in a span.
-func (f *chainFacts) dearerDuring(from, to int64) bool {
-	return slices.ContainsFunc(f.blocks[f.headAt(from):max(f.headAt(from), f.headAt(to))+1], func(b block) bool { return b.least > f.blocks[0].least })
+// inSight reports whether any block that Kestrel could take for the head while it had the order meets a condition.
+func (j *judge) inSight(s *story, until int64, meets func(block) bool) bool {
+	first := s.chain.headAt(s.sentAt - j.staleLimit(s.chain))
+	return slices.ContainsFunc(s.chain.blocks[first:max(first, s.chain.headAt(until))+1], meets)
+}
+
+// gas is the gas limit of the order's call, or a bound on it if it was never estimated.
+func (s *story) gas() uint64 {
+	if s.signed() {
+		return s.last.Attempts[0].GasLimit
+	}
+	return cmp.Or(s.spec.GasLimit, 2*perps.OrderGas)
 }

@@ -158,7 +158,7 @@ func (w *world) sign(o *fakeOrder, kind string, block uint64) *fakeTx {
 	o.tx = w.send(*o.final.Nonce, to, data, block)
 	o.final.TxHash = o.tx.Hash
 	o.final.Attempts = append(o.final.Attempts,
-		client.Attempt{Kind: kind, TxHash: o.tx.Hash, Epoch: 2, CheckedBlock: block, CheckedBlockHash: blockHash(block), At: moment(block, 20)})
+		client.Attempt{Kind: kind, TxHash: o.tx.Hash, Epoch: 2, GasLimit: perps.OrderGas, CheckedBlock: block, CheckedBlockHash: blockHash(block), At: moment(block, 20)})
 	return o.tx
 }
 
@@ -181,7 +181,7 @@ func (w *world) writeChain(dir string) {
 	blocks := make([]*history.Block, lastBlock+1)
 	for n := range uint64(len(blocks)) {
 		blocks[n] = &history.Block{Header: history.Header{
-			Number: n, Hash: blockHash(n), Parent: blockHash(n - 1), Time: moment(n, 0).UnixNano(), BaseFee: 100, TipFloor: 1,
+			Number: n, Hash: blockHash(n), Parent: blockHash(n - 1), Time: moment(n, 0).UnixNano(), BaseFee: 100, TipFloor: 1, GasLimit: 1e6,
 		}}
 	}
 	for slot, price := range perps.Storage() {
