@@ -37,9 +37,12 @@ type Config struct {
 	// HedgeAfter is how long a try may go unanswered before another executor is asked too.
 	// The default is 250 ms.
 	HedgeAfter time.Duration
+	// Separate gives each Submit an HTTP request of its own, however many are made at once.
+	Separate bool
 	// Transport replaces the default one, for example to trust a private certificate authority.
 	Transport http.RoundTripper
-	// OnTry sees every HTTP try except event streams, before the call that made it returns.
+	// OnTry sees every HTTP try except event streams, before the call that made it returns
+	// (but a Submit that gives up does not wait for a request that it shares with others).
 	// Calls that run concurrently run it concurrently. It must not change what it is shown.
 	OnTry func(*Try)
 }
@@ -51,6 +54,7 @@ type Client struct {
 	header    http.Header
 	executors []executor
 	turn      atomic.Uint64
+	gatherer  gatherer
 }
 
 // New returns a client. It makes no connection yet.

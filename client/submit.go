@@ -29,16 +29,20 @@ type Encoded struct {
 }
 
 // Submit saves an order. The error, which is the result's Err, is nil once the order is saved.
+// Calls that come within a millisecond of each other share a request, unless Config.Separate is set.
 func (c *Client) Submit(ctx context.Context, order *Request) (Result, error) {
 	body, err := json.Marshal(order)
 	if err != nil {
 		err = verdict(err, false)
 		return Result{Key: order.Key, Err: err}, err
 	}
-	return c.SubmitEncoded(ctx, Encoded{Key: order.Key, JSON: body})
+	if c.config.Separate || len(body) > maxGathered {
+		return c.SubmitEncoded(ctx, Encoded{Key: order.Key, JSON: body})
+	}
+	return c.gather(ctx, Encoded{Key: order.Key, JSON: body})
 }
 
-// SubmitEncoded is Submit for an order that is already JSON.
+// SubmitEncoded is Submit for an order that is already JSON. It always makes its own request.
 func (c *Client) SubmitEncoded(ctx context.Context, order Encoded) (Result, error) {
 	return c.write(ctx, order.Key, "/v1/orders", order.JSON)
 }
@@ -140,6 +144,9 @@ type item struct {
 	Encoded
 	result *Result
 	unsure bool
+	// A gathered order has a caller, who waits for done to be closed.
+	caller context.Context
+	done   chan struct{}
 }
 
 // submit sends items as one request, and returns those that must be sent again.
@@ -164,6 +171,10 @@ func (c *call) submit(ctx context.Context, items []*item) (again []*item) {
 			}
 		} else if !it.settle(reply.Results[i]) {
 			again = append(again, it)
+			continue
+		}
+		if it.done != nil {
+			close(it.done)
 		}
 	}
 	if len(again) > 0 {

@@ -103,6 +103,7 @@ func (c *submitCommand) await(ctx context.Context, api *client.Client, results [
 // printResults returns an error if any result has one.
 func printResults(f *apiFlags, table func(io.Writer, []client.Result) error, results []client.Result) error {
 	var refused, unknown int
+	var first error
 	for i := range results {
 		switch result := &results[i]; {
 		case errors.Is(result.Err, client.ErrUnknown):
@@ -115,6 +116,9 @@ func printResults(f *apiFlags, table func(io.Writer, []client.Result) error, res
 		case result.Err != nil:
 			refused++
 		}
+		if first == nil && results[i].Err != nil {
+			first = fmt.Errorf("number %d: %w", i+1, results[i].Problem)
+		}
 	}
 	switch err := printAnswers(f, table, results); {
 	case err != nil:
@@ -122,7 +126,7 @@ func printResults(f *apiFlags, table func(io.Writer, []client.Result) error, res
 	case unknown > 0:
 		return fmt.Errorf("%d of %d unknown, %d refused; run the same command again, with the same keys", unknown, len(results), refused)
 	case refused > 0:
-		return fmt.Errorf("%d of %d refused", refused, len(results))
+		return fmt.Errorf("%d of %d refused; %w", refused, len(results), first)
 	}
 	return nil
 }

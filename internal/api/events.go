@@ -3,8 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
 	"encoding/binary"
+	"encoding/hex"
 	"hash/crc32"
 	"net/http"
 	"slices"
@@ -36,7 +36,7 @@ func (c cursor) encode(cluster string) string {
 		b = binary.AppendUvarint(b, position)
 	}
 	sum := crc32.Update(crc32.ChecksumIEEE([]byte(cluster)), crc32.IEEETable, b)
-	return base64.RawURLEncoding.EncodeToString(binary.BigEndian.AppendUint32(b, sum))
+	return hex.EncodeToString(binary.BigEndian.AppendUint32(b, sum))
 }
 
 func parseCursor(text, cluster string, shards int) (cursor, bool) {
@@ -46,7 +46,7 @@ func parseCursor(text, cluster string, shards int) (cursor, bool) {
 	case client.FromOldest:
 		return slices.Repeat(cursor{wire.Oldest}, shards), true
 	}
-	b, _ := base64.RawURLEncoding.DecodeString(text) // Whatever is wrong with it shows when it is encoded again.
+	b, _ := hex.DecodeString(text) // Whatever is wrong with it shows when it is encoded again.
 	c := make(cursor, shards)
 	for i := range c {
 		position, n := binary.Uvarint(b)
@@ -104,7 +104,7 @@ func follow(ctx context.Context, shard *storeclient.Shard, after uint64, pages c
 	for heard := time.Now(); ctx.Err() == nil && time.Since(heard) < maxOutage; {
 		reply, _, refusal := ask(ctx, shard, keepAlive, wire.Request{Events: &wire.Events{After: after, Limit: maxPage, Timeout: keepAlive}})
 		switch {
-		case refusal != nil && !mayPass(refusal.Status):
+		case refusal != nil && !mustWait(refusal.Status):
 			return
 		case refusal != nil:
 			time.Sleep(retryPause)

@@ -141,7 +141,7 @@ func (x *exchange) begin(status int, contentType []string) {
 	if status == http.StatusUnauthorized {
 		header.Set("WWW-Authenticate", "Bearer")
 	}
-	if mayPass(status) {
+	if mustWait(status) {
 		x.askToRetry()
 	}
 	x.extendDeadline()

@@ -135,7 +135,7 @@ func (d *decoder) condition(at place) (c order.Condition) {
 		case "signed":
 			c.Signed, signedGiven = d.boolean(), true
 		case "value":
-			c.Value, negative = d.integer(exactBits)
+			c.Value, negative = d.integer(true)
 		}
 	})
 	if negative {

@@ -52,7 +52,7 @@ func TestEqualMeaningGivesEqualSpecs(t *testing.T) {
 		{
 			plain, "\ufeff" + plain, string(wide), "\r\n\t " + plain + "\r\n", strings.ToLower(plain),
 			strings.Replace(plain, contract[2:], strings.ToUpper(contract[2:]), 1), strings.Replace(plain, `"key":"k"`, `"\u006bey":"\u006b"`, 1),
-			strings.Replace(plain, "9001", `"9001"`, 1), strings.Replace(plain, "9001", `"0x2329"`, 1),
+			strings.Replace(plain, "9001", `"9001"`, 1), strings.Replace(plain, "9001", `"0x2329"`, 1), strings.Replace(plain, "9001", "9001.0", 1),
 			with(`"data":"0x","value":0,"preconditions":[],"simulate":true,"exclusive":false,"revision":0,"min_block":0`),
 			with(`"data":null,"value":null,"gas_limit":null,"trigger":null,"expires_at":null,"simulate":null,"oco":null`),
 		},
@@ -60,7 +60,7 @@ func TestEqualMeaningGivesEqualSpecs(t *testing.T) {
 		{with(`"value":9007199254740991`), with(`"value":"0x1fffffffffffff"`)},
 		{
 			with(`"expires_at":"2027-01-05T10:05:00Z"`), with(`"expires_at":"2027-01-05T10:05:00.000Z"`),
-			with(`"expires_at":"2027-01-05 05:05:00-05:00"`), with(`"expires_at":"2027-01-05t10:05:00z"`),
+			with(`"expires_at":"2027-01-05 05:05:00-05:00"`), with(`"expires_at":"2027-01-05t10:05:00z"`), with(`"expires_at":"2027-01-05T11:05:00+0100"`),
 		},
 		{
 			with(precondition(`"op":"ne","value":-1`)), with(precondition(`"op":"ne","value":"-0x1","signed":true,"word":0`)),
@@ -112,6 +112,7 @@ func TestParseNamesTheFault(t *testing.T) {
 		{with(`"data":"0x` + strings.Repeat("00", maxCalldata+1) + `"`), tooLarge, "data", "limit"},
 		{with(`"value":9007199254740992`), invalid, "value", "string"},
 		{with(`"value":1e18`), invalid, "value", "exponent"},
+		{with(`"value":1.0`), invalid, "value", "point"},
 		{with(`"value":"1.5"`), invalid, "value", ""},
 		{with(`"value":"1_000"`), invalid, "value", ""},
 		{with(`"value":"0+1"`), invalid, "value", ""},

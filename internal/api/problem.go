@@ -20,9 +20,9 @@ func fieldProblem(code, field, format string, args ...any) *client.Problem {
 	return p
 }
 
-// mayPass reports whether the same request could succeed later.
-func mayPass(status int) bool {
-	return status == http.StatusTooManyRequests || status >= http.StatusServiceUnavailable
+// mustWait reports whether the same request could succeed later, but not at once.
+func mustWait(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable
 }
 
 // excerpt bounds a user's text before it is repeated in a reply.

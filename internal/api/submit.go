@@ -71,7 +71,7 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 		}
 		return nil
 	})
-	if slices.ContainsFunc(entries, func(e *entry) bool { return mayPass(e.code()) }) {
+	if slices.ContainsFunc(entries, func(e *entry) bool { return mustWait(e.code()) }) {
 		x.askToRetry()
 	}
 	sendList(x, "results", entries, appendEntry, "")
@@ -126,6 +126,10 @@ func (s *server) forbids(spec *order.Spec) *client.Problem {
 
 // answerTo translates the store's verdict on a submission or a cancellation.
 func answerTo(result wire.Result, unsure bool) answer {
+	// The lost try may be what saved the order, and these two would deny that this request did.
+	if unsure && (result.Status == wire.AlreadySaved || result.Status == wire.StaleRevision) {
+		return answer{refusal: outcomeUnknown()}
+	}
 	saved := result.Order
 	switch result.Status {
 	case wire.Saved, wire.MayExecute:

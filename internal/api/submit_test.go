@@ -55,9 +55,12 @@ func TestEachVerdictHasItsStatus(t *testing.T) {
 	}
 }
 
-func TestRefusalAfterALostTryIsUnknown(t *testing.T) {
+func TestDenialAfterALostTryIsUnknown(t *testing.T) {
 	r := newRig(t, 1)
-	for _, second := range []wire.Reply{verdict(wire.Overloaded, nil), verdict(wire.AlreadyExpired, nil), {Problem: wire.Busy}} {
+	for _, second := range []wire.Reply{
+		verdict(wire.Overloaded, nil), verdict(wire.AlreadyExpired, nil), {Problem: wire.Busy},
+		verdict(wire.AlreadySaved, openOrder("k")), verdict(wire.StaleRevision, openOrder("k")),
+	} {
 		var tries atomic.Int32
 		r.play(func(int, *wire.Request) *wire.Reply {
 			if tries.Add(1) == 1 {

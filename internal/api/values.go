@@ -108,7 +108,7 @@ func (d *decoder) data(limit int) []byte {
 }
 
 // checksummed caches spellings that passed EIP-55. Orders name the same few contracts again and
-// again, and the hash costs more than the rest of an address's parsing several times over.
+// again, and each check is a Keccak hash.
 var checksummed [256]atomic.Pointer[string]
 
 func parseAddress(text []byte) (address common.Address, fault string) {
@@ -162,41 +162,44 @@ func parseMagnitude(text []byte) (n uint256.Int, ok bool) {
 	return n, err == nil
 }
 
-// integer reads a whole number, bare or in a string. A bare one has at most bareBits bits.
-func (d *decoder) integer(bareBits int) (magnitude uint256.Int, negative bool) {
+// exactBits is how many bits every JSON library keeps of a number.
+const exactBits = 53
+
+// integer reads a whole number, bare or in a string. An amount is refused wherever a float may
+// have touched it, or its writer may have meant whole coins.
+func (d *decoder) integer(isAmount bool) (magnitude uint256.Int, negative bool) {
 	raw := d.value()
 	text := unquote(raw)
 	bare := text == nil
 	if bare {
-		text = raw
+		if text = raw; !isAmount {
+			text = bytes.TrimSuffix(text, []byte(".0"))
+		}
 	}
 	text, negative = bytes.CutPrefix(text, []byte("-"))
 	magnitude, ok := parseMagnitude(text)
 	switch {
 	case !ok:
 		d.invalid("%s is not a whole number below 2^256 in decimal or 0x digits, with no point, exponent, space or separator", excerpt([]byte(raw)))
-	case bare && magnitude.BitLen() > bareBits:
-		d.invalid("a JSON number of 2^%d or more may have been rounded on its way; write it as a string", bareBits)
+	case bare && isAmount && magnitude.BitLen() > exactBits:
+		d.invalid("a JSON number of 2^%d or more may have been rounded on its way; write it as a string", exactBits)
 	}
 	return magnitude, negative && !magnitude.IsZero()
 }
 
-// exactBits is how many bits every JSON library keeps of a number.
-const exactBits = 53
-
-func (d *decoder) unsigned(bareBits int) uint256.Int {
-	n, negative := d.integer(bareBits)
+func (d *decoder) unsigned(isAmount bool) uint256.Int {
+	n, negative := d.integer(isAmount)
 	if negative {
 		d.invalid("must not be negative")
 	}
 	return n
 }
 
-func (d *decoder) amount() uint256.Int { return d.unsigned(exactBits) }
+func (d *decoder) amount() uint256.Int { return d.unsigned(true) }
 
 // count reads a number that is not an amount of money.
 func (d *decoder) count(least, most uint64) uint64 {
-	n := d.unsigned(256)
+	n := d.unsigned(false)
 	if n.LtUint64(least) {
 		d.invalid("must be at least %d", least)
 	} else if n.GtUint64(most) {
@@ -207,9 +210,12 @@ func (d *decoder) count(least, most uint64) uint64 {
 
 func (d *decoder) time() order.Time {
 	const lastYear = 9999
-	text := excerpt(unquote(d.value()))
-	// RFC 3339 allows lower case, and a space for the T.
-	t, err := time.Parse(time.RFC3339, strings.Replace(strings.ToUpper(text), " ", "T", 1))
+	// RFC 3339 allows lower case and a space for the T, and strftime writes a zone without its colon.
+	text := strings.Replace(strings.ToUpper(excerpt(unquote(d.value()))), " ", "T", 1)
+	t, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		t, err = time.Parse("2006-01-02T15:04:05Z0700", text)
+	}
 	switch {
 	case err != nil:
 		d.invalid(`must be a string with an RFC 3339 time and its zone, such as "2027-01-05T10:05:00Z"`)
