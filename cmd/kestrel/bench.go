@@ -27,12 +27,13 @@ type benchCmd struct {
 	Dir     string   `type:"existingdir" placeholder:"DIR" help:"Make the cluster on this disk (default: the temporary directory)."`
 	Keep    bool     `help:"Keep the logs, chains and record. A failed run keeps them anyway."`
 
-	Rate       *int `group:"Load" placeholder:"N" help:"Orders a second."`
-	Batch      int  `group:"Load" placeholder:"N" help:"Orders arrive N at a time, in one request."`
-	Orders     *int `group:"Load" placeholder:"N" help:"The size of the burst in T2, T6 and triggers."`
-	Resting    *int `group:"Load" placeholder:"N" help:"Resting orders in triggers."`
-	StoredKeys *int `group:"Load" placeholder:"N" help:"Ended orders that the stores start with."`
-	Bare       bool `group:"Load" help:"Send orders without preconditions or simulation."`
+	Rate       *int   `group:"Load" placeholder:"N" help:"Orders a second."`
+	Requests   string `group:"Load" enum:",separate,gathered" default:"" placeholder:"separate|gathered" help:"One HTTP request for each order, or for each millisecond's orders (the default from 30,000/s)."`
+	Batch      int    `group:"Load" placeholder:"N" help:"Orders arrive N at a time, in one request."`
+	Orders     *int   `group:"Load" placeholder:"N" help:"The size of the burst in T2, T6 and triggers."`
+	Resting    *int   `group:"Load" placeholder:"N" help:"Resting orders in triggers."`
+	StoredKeys *int   `group:"Load" placeholder:"N" help:"Ended orders that the stores start with."`
+	Bare       bool   `group:"Load" help:"Send orders without preconditions or simulation."`
 
 	Shape      string `group:"Cluster" placeholder:"small|brief" help:"brief, unless the case says otherwise."`
 	countFlags `group:"Cluster"`
@@ -65,7 +66,7 @@ func (c *benchCmd) Validate() error {
 
 func (c *benchCmd) options() bench.Options {
 	o := bench.Options{
-		Case: c.Case, Only: c.Only, Seed: c.Seed, Seconds: countOr(c.Seconds, 0), Rate: countOr(c.Rate, 0), Batch: c.Batch,
+		Case: c.Case, Only: c.Only, Seed: c.Seed, Seconds: countOr(c.Seconds, 0), Rate: countOr(c.Rate, 0), Batch: c.Batch, Requests: c.Requests,
 		Orders: countOr(c.Orders, 0), Resting: countOr(c.Resting, 0), StoredKeys: countOr(c.StoredKeys, 0), Bare: c.Bare,
 		Layout: devnet.Layout{
 			Shape: c.Shape, Stores: countOr(c.Stores, 0), Signers: countOr(c.Signers, 0), Executors: countOr(c.Executors, 0),
@@ -80,7 +81,14 @@ func (c *benchCmd) options() bench.Options {
 	return o
 }
 
+// benchSlackMiB keeps the load's garbage collector from making it late.
+const benchSlackMiB = 1024
+
 func (c *benchCmd) Run(ctx context.Context) error {
+	return new(processFlags).run(benchSlackMiB, func() error { return c.run(ctx) })
+}
+
+func (c *benchCmd) run(ctx context.Context) error {
 	switch {
 	case c.List:
 		_, err := fmt.Print(bench.List())

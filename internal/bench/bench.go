@@ -17,6 +17,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 )
 
+// How orders that arrive one by one become HTTP requests.
+const (
+	// Separate gives each its own.
+	Separate = "separate"
+	// Gathered lets the Go client join those of one millisecond, as it does by default.
+	Gathered = "gathered"
+)
+
 // Options choose a case and say how to depart from it. A zero field keeps the case's value.
 type Options struct {
 	Case string
@@ -30,6 +38,8 @@ type Options struct {
 	Orders, Resting int
 	// StoredKeys is how many ended orders the stores start with.
 	StoredKeys int
+	// Requests is Separate or Gathered.
+	Requests string
 	// Bare sends orders without preconditions or simulation.
 	Bare   bool
 	Layout devnet.Layout

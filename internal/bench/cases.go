@@ -126,6 +126,7 @@ func fullStores(p *plan) { p.StoredKeys = 100_000_000 }
 
 func tenfold(p *plan) {
 	p.Rate, p.traders, p.Layout.Keys = 10*standardRate, 10*load.DefaultTraders, 160
+	p.Requests = Gathered
 }
 
 func shards(name string, count int) scenario {

@@ -101,7 +101,7 @@ func (p *plan) override(o Options) {
 	p.Seconds, p.Rate = cmp.Or(o.Seconds, own.Seconds), cmp.Or(o.Rate, own.Rate)
 	p.Seconds = max(p.Seconds, len(p.episodes)*int(p.leastTurn.Seconds()))
 	p.Orders, p.Resting = cmp.Or(o.Orders, own.Orders), cmp.Or(o.Resting, own.Resting)
-	p.StoredKeys = cmp.Or(o.StoredKeys, own.StoredKeys)
+	p.StoredKeys, p.Requests = cmp.Or(o.StoredKeys, own.StoredKeys), cmp.Or(o.Requests, own.Requests)
 	l := &p.Layout
 	l.Shape, l.Keys, l.Shards = cmp.Or(l.Shape, own.Layout.Shape), cmp.Or(l.Keys, own.Layout.Keys), cmp.Or(l.Shards, own.Layout.Shards)
 	l.Confirmations = cmp.Or(l.Confirmations, own.Layout.Confirmations)
@@ -119,6 +119,7 @@ func (p *plan) listChanges() {
 	note(p.Seconds != standardSeconds, "%d s", p.Seconds)
 	note(p.traders != load.DefaultTraders, "%d traders", p.traders)
 	note(p.Batch > 1, "orders arrive and are submitted in batches of %d", p.Batch)
+	note(p.Requests == Gathered, "the client gathers each millisecond's orders into one request")
 	note(p.Bare, "no preconditions or simulation")
 	note(!maps.Equal(p.mix, load.Standard()), "no doomed or exclusive orders")
 	note(p.patience > 0, "clients give up after %s", p.patience)

@@ -179,7 +179,7 @@ func runUntil(ctx context.Context, generator *load.Generator, start time.Time, f
 
 func (r *run) connect() (err error) {
 	if r.sender == nil {
-		if r.sender, err = newSender(r.api, r.onTry); err == nil {
+		if r.sender, err = newSender(r.api, r.Requests, r.onTry); err == nil {
 			r.onClose(r.sender.Close)
 		}
 	}

@@ -37,8 +37,8 @@ type sender struct {
 	refusals []time.Duration
 }
 
-func newSender(api client.Config, onTry func(*client.Try)) (s *sender, err error) {
-	s = &sender{}
+func newSender(api client.Config, requests string, onTry func(*client.Try)) (s *sender, err error) {
+	s, api.Separate = &sender{}, requests != Gathered
 	transport := &http.Transport{DisableCompression: true}
 	if given, ok := api.Transport.(*http.Transport); ok {
 		transport.TLSClientConfig = given.TLSClientConfig

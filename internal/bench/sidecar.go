@@ -38,9 +38,10 @@ type greeting struct {
 
 // share is a part of the load. Start is on the coordinator's clock, which the loader's is Ahead of.
 type share struct {
-	Config load.Config
-	Start  time.Time
-	Ahead  time.Duration
+	Config   load.Config
+	Start    time.Time
+	Ahead    time.Duration
+	Requests string
 }
 
 // sidecar serves a benchmark that runs on another machine. It sends load only to the cluster in its own file.
@@ -142,7 +143,7 @@ func (s *sidecar) sendLoad(w io.Writer, request *http.Request) error {
 		return err
 	}
 	record := shifted{audit.NewRecord(audit.Setup{}), part.Ahead}
-	sender, err := newSender(s.api, record.Observe)
+	sender, err := newSender(s.api, part.Requests, record.Observe)
 	if err != nil {
 		return err
 	}
