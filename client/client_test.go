@@ -24,9 +24,15 @@ const patience = 30 * time.Second
 
 var order = client.Request{Key: "k", ChainID: 9001, To: common.Address{1}}
 
-func accept(w http.ResponseWriter, _ *http.Request) {
+// accept saves one order, which may come in a batch if it closely follows another.
+func accept(w http.ResponseWriter, r *http.Request) {
+	const saved = `{"key":"k","state":"queued","attempts":[],"added_later":1}`
+	if r.URL.Path == "/v1/orders/batch" {
+		_, _ = io.WriteString(w, `{"results":[{"key":"k","status":202,"order":`+saved+`}]}`)
+		return
+	}
 	w.WriteHeader(http.StatusAccepted)
-	_, _ = io.WriteString(w, `{"key":"k","state":"queued","attempts":[],"added_later":1}`)
+	_, _ = io.WriteString(w, saved)
 }
 
 func hang(_ http.ResponseWriter, r *http.Request) {
