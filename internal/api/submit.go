@@ -135,10 +135,6 @@ func answerTo(result wire.Result, unsure bool) answer {
 	case wire.Saved, wire.MayExecute:
 		return answer{status: http.StatusAccepted, saved: saved}
 	case wire.AlreadySaved, wire.NeverExecutes:
-		// An earlier try of this very request may be what saved it, and then 200 would be untrue.
-		if unsure && result.Status == wire.AlreadySaved {
-			return answer{refusal: outcomeUnknown()}
-		}
 		return answer{status: http.StatusOK, saved: saved}
 	case wire.Conflict, wire.StaleRevision, wire.TooLate, wire.Executed:
 		return answer{refusal: conflict(result.Status, saved), saved: saved}
