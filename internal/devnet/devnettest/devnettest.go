@@ -34,7 +34,7 @@ func Start(t testing.TB, options devnet.Options) *devnet.Cluster {
 	}
 	cluster, err := devnet.Start(t.Context(), options)
 	if err != nil {
-		showLogs(t, options.Dir)
+		ShowLogs(t, options.Dir)
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
@@ -42,13 +42,14 @@ func Start(t testing.TB, options devnet.Options) *devnet.Cluster {
 			t.Error(err)
 		}
 		if t.Failed() {
-			showLogs(t, options.Dir)
+			ShowLogs(t, options.Dir)
 		}
 	})
 	return cluster
 }
 
-func showLogs(t testing.TB, dir string) {
+// ShowLogs logs the end of each node's output, for the cluster in dir.
+func ShowLogs(t testing.TB, dir string) {
 	logs := os.DirFS(filepath.Join(dir, "logs"))
 	names, _ := fs.Glob(logs, "*.log") // The pattern is well formed.
 	for _, name := range names {
