@@ -57,8 +57,7 @@ func Open(cfg Config, m Machine) (*Node, error) {
 		return nil, err
 	}
 	n.core, err = consensus.New(consensus.Config{
-		SpareFollowers: 1,
-		Name:           cfg.Name, Seed: n.boot, CacheBytes: int(min(cacheBytes, cfg.RetainBytes/4)), HeartbeatTicks: ticksPerHeartbeat,
+		Name: cfg.Name, Seed: n.boot, CacheBytes: int(min(cacheBytes, cfg.RetainBytes/4)), HeartbeatTicks: ticksPerHeartbeat,
 		ElectionTicks: int(cfg.ElectionTimeout / cfg.tick()), StallTicks: int(cfg.StallTimeout / cfg.tick()),
 	}, n.log, m.Durable())
 	if err != nil {

@@ -11,6 +11,9 @@ import (
 
 // A commit needs only a quorum, so a leader sends each entry at once to its prompt followers, and to the rest once a
 // tick. Those then wake, sync and reply once for many entries.
+//
+// spareFollowers are prompt beyond what a quorum needs, so that one slow follower delays nothing.
+const spareFollowers = 1
 
 // sendAppend sends m, or adds it to a follower's batch.
 func (c *Core) sendAppend(m *pb.Message) {
@@ -48,7 +51,7 @@ func (c *Core) tickBatches() {
 		}
 	})
 	slices.SortStableFunc(followers, func(a, b follower) int { return cmp.Compare(b.match, a.match) })
-	prompt := len(c.log.Roster.voters())/2 + c.cfg.SpareFollowers
+	prompt := len(c.log.Roster.voters())/2 + spareFollowers
 	for _, f := range followers[min(prompt, len(followers)):] {
 		f.batched = true
 	}

@@ -52,7 +52,6 @@ type Config struct {
 	HeartbeatTicks int
 	ElectionTicks  int // the silence after which followers give up on a leader
 	StallTicks     int // how long a leader's write or task may take
-	SpareFollowers int // sent each entry at once, beyond those that a quorum needs
 	CacheBytes     int // written entries kept in memory
 }
 

@@ -40,7 +40,7 @@ type peer struct {
 	// probe lets one empty append through. Raft finds lost messages that way.
 	probe bool
 
-	batched bool
+	batched bool // it is not among the prompt followers
 	batch   *pb.Message
 }
 

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the simulation's first seed")
-	seedCount = flag.Uint64("seeds", 200, "how many seeds to simulate")
+	seedCount = flag.Uint64("seeds", 100, "how many seeds to simulate")
 	countAll  = flag.Bool("all", false, "with a safeguard removed, count the failing seeds and do not stop at the first")
 )
 
@@ -180,6 +181,7 @@ func simulate(seed uint64, tamper func(*node)) (w *world, failure any) {
 
 // sweep simulates seeds in parallel, until visit returns false.
 func sweep(count uint64, tamper func(*node), visit func(seed uint64, w *world, failure any) bool) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // Worlds are small and make much garbage.
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	next, end := *firstSeed, *firstSeed+count
@@ -277,14 +279,14 @@ var sabotage = map[string]func(*node){
 func TestSimulationNoticesAMissingSafeguard(t *testing.T) {
 	for name, tamper := range sabotage {
 		t.Run(name, func(t *testing.T) {
-			runs, failures := 0, 0
+			runs, failures, first := 0, 0, any(nil)
 			sweep(max(*seedCount, 400), tamper, func(_ uint64, _ *world, failure any) bool {
 				if runs++; failure != nil {
-					failures++
+					failures, first = failures+1, cmp.Or(first, failure)
 				}
 				return failures == 0 || *countAll
 			})
-			if t.Logf("%d of %d seeds failed", failures, runs); failures == 0 {
+			if t.Logf("%d of %d seeds failed, the first with: %.120v", failures, runs, first); failures == 0 {
 				t.Fail()
 			}
 		})

@@ -10,8 +10,10 @@ import (
 	"strconv"
 )
 
-// stepsPerTick makes a step of the world a quarter of a tick.
-const stepsPerTick = 4
+const (
+	stepsPerTick = 4
+	maxPackets   = 20_000 // in flight at once
+)
 
 func testConfig(name string, seed uint64) Config {
 	return Config{Name: name, Seed: seed, HeartbeatTicks: 4, ElectionTicks: 25, StallTicks: 62, CacheBytes: 2000}
@@ -75,6 +77,7 @@ type world struct {
 	// Rates, and the longest delays in steps.
 	loss, repeat, stall float64
 	netDelay, diskDelay int
+	disksStalledUntil   int
 	oneWay              bool        // a partition lets packets through from higher sides to lower
 	tamper              func(*node) // removes a safeguard
 
@@ -158,7 +161,9 @@ func (n *node) crash(closes bool) {
 
 func (n *node) post(p packet) {
 	p.due, p.boot = n.w.delay(n.w.netDelay), n.boot
-	n.w.packets = append(n.w.packets, p)
+	if n.w.packets = append(n.w.packets, p); len(n.w.packets) > maxPackets {
+		violate("a storm of messages")
+	}
 }
 
 // do calls the core, and then does its owner's duties.
@@ -254,7 +259,7 @@ func (w *world) step() {
 		}
 	}
 	for i, n := range w.nodes {
-		if n.awake() && n.write != nil && n.writeDue <= w.now {
+		if n.awake() && n.write != nil && max(n.writeDue, w.disksStalledUntil) <= w.now {
 			n.disk.Write(*n.write)
 			n.write = nil
 			n.do((*Core).Wrote)

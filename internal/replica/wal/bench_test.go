@@ -9,16 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
-	"github.com/kestrel-perps/kestrel/internal/replica/wal/pebblelog"
 )
-
-type benchLog interface {
-	consensus.Disk
-	Write(consensus.Write) error
-	Close() error
-}
 
 func usage() (cpu time.Duration, written int64) {
 	var u syscall.Rusage
@@ -29,16 +20,13 @@ func usage() (cpu time.Duration, written int64) {
 // BenchmarkWrite syncs one entry at a time, at a fixed rate, and keeps 256 MiB of log. Use -benchtime 20000x or more.
 func BenchmarkWrite(b *testing.B) {
 	for _, load := range []struct{ size, rate int }{{1 << 10, 1000}, {30 << 10, 1000}, {1 << 20, 30}} {
-		b.Run(fmt.Sprintf("%dKiB/flat", load.size>>10), func(b *testing.B) {
+		b.Run(fmt.Sprintf("%dKiB", load.size>>10), func(b *testing.B) {
 			benchWrite(b, must(Open(Options{FS: vfs.Default, Dir: b.TempDir(), SegmentBytes: 16 << 20})), load.size, load.rate)
-		})
-		b.Run(fmt.Sprintf("%dKiB/pebble", load.size>>10), func(b *testing.B) {
-			benchWrite(b, must(pebblelog.Open(b.TempDir())), load.size, load.rate)
 		})
 	}
 }
 
-func benchWrite(b *testing.B, l benchLog, size, rate int) {
+func benchWrite(b *testing.B, l *Log, size, rate int) {
 	defer func() { check(l.Close()) }()
 	data, keep := make([]byte, size), uint64(256<<20/size)
 	must(rand.Read(data))

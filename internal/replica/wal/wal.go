@@ -219,7 +219,7 @@ func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 			break
 		}
 		data := make([]byte, p.size)
-		if _, err := p.segment.file.ReadAt(data, p.offset); err != nil {
+		if n, err := p.segment.file.ReadAt(data, p.offset); n < len(data) {
 			return nil, fmt.Errorf("read entry %d: %w", index, err)
 		}
 		if crc32.Checksum(data, castagnoli) != p.sum {
