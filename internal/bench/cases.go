@@ -102,7 +102,9 @@ var cases = []benchCase{
 	})},
 	{name: "catch-up", title: "A wiped store catches up on 100 million keys under steady load", scenarios: one(scenario{
 		plan: fullStores, goals: []goal{p99(25), keptPace, smallStores},
-		episodes: []episode{{name: "store-wiped", play: wipeStore, goals: []goal{atMost("caught_up_ms", millis(overtime))}}},
+		episodes: []episode{{
+			name: "store-wiped", play: wipeStore, goals: []goal{atMost("caught_up_ms", millis(overtime)), atLeast("disk_regained", 0.8)},
+		}},
 	})},
 	{name: "anvil", title: "Outside chains: the wait ends when a proxy in front of them receives the transaction", scenarios: []scenario{
 		{name: "healthy", plan: outside(0), goals: []goal{keptPace}},

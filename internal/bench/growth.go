@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -193,27 +192,4 @@ func countIncluded(context.Context, *run) (measure, error) {
 			figures["included_waiting"] = max(figures["included_waiting"], float64(s.counts.Included))
 		}
 	}, nil
-}
-
-// wipeStore empties a follower's disk, and times its return.
-func wipeStore(ctx context.Context, r *run, part *Part) error {
-	name, err := r.pickNode(ctx, follower)
-	if err != nil {
-		return err
-	}
-	node, _ := r.info.Node(name)
-	undone := r.begin(part, name, false)
-	if err := cmp.Or(r.local.Kill(name), os.RemoveAll(node.DataDir), load.Sleep(ctx, outage), r.local.Restart(name)); err != nil {
-		return err
-	}
-	part.Figures["caught_up_ms"] = timeUntil(ctx, undone(), overtime, r.whole)
-	return nil
-}
-
-// preload fills the stores with ended orders, with the cluster stopped.
-func (r *run) preload(context.Context) error {
-	if r.StoredKeys == 0 {
-		return nil
-	}
-	return errors.New("this build cannot fill stores in advance")
 }

@@ -14,11 +14,13 @@ import (
 	"net/url"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -28,6 +30,7 @@ import (
 )
 
 var (
+	anyMethod  = []byte(`"method"`)
 	sendMethod = []byte(`"eth_sendRawTransaction"`)
 	// rawTransaction matches the only parameter of a send. No other call's first parameter is so long.
 	rawTransaction = regexp.MustCompile(`"params":\s*\[\s*"(0x[0-9a-fA-F]{130,})"`)
@@ -37,6 +40,8 @@ var (
 // tap is a proxy that notes when sends pass through it, and may withhold their replies.
 type tap struct {
 	replyLoss float64
+	// calls and requests count what the chains were asked.
+	calls, requests atomic.Uint64
 
 	mu     sync.Mutex
 	random *rand.Rand
@@ -76,6 +81,8 @@ func (t *tap) proxyTo(target *url.URL) http.Handler {
 // note draws the loss for each send, so a batch is lost as often as any of its sends would be.
 func (t *tap) note(body []byte) (lost bool) {
 	now, sends := time.Now(), bytes.Count(body, sendMethod)
+	t.requests.Add(1)
+	t.calls.Add(uint64(bytes.Count(body, anyMethod)))
 	if sends == 0 {
 		return false
 	}
@@ -120,7 +127,6 @@ func (t *tap) replay(a *plainAudit) error {
 func (r *run) startOutside(ctx context.Context) error {
 	t := &tap{replyLoss: r.replyLoss, random: rand.New(rand.NewPCG(*r.Seed, 0))}
 	var proxies [][]string
-	var direct []string
 	for i, endpoints := range r.Layout.RPC {
 		target, err := url.Parse(endpoints[0])
 		if err != nil || len(endpoints) > 1 || target.Scheme != "http" && target.Scheme != "https" {
@@ -131,14 +137,18 @@ func (r *run) startOutside(ctx context.Context) error {
 			return err
 		}
 		r.onClose(stop)
-		proxies, direct = append(proxies, []string{address}), append(direct, address)
+		proxies = append(proxies, []string{address})
 	}
 	r.Layout.Allow = []common.Address{perps.Address}
 	if err := r.startLocal(ctx, proxies); err != nil {
 		return err
 	}
-	for i, address := range direct {
-		if err := furnish(ctx, address, r.info.Addresses); err != nil {
+	r.tap = t
+	// Earlier blocks may hold the same keys, sent by an earlier run's cluster.
+	firstBlocks := map[string]uint64{}
+	for i, proxy := range proxies {
+		var err error
+		if firstBlocks[proxy[0]], err = furnish(ctx, proxy[0], r.info.Addresses); err != nil {
 			return fmt.Errorf("--rpc number %d did not take the contract and the funds, as anvil would: %w", i+1, err)
 		}
 	}
@@ -147,15 +157,16 @@ func (r *run) startOutside(ctx context.Context) error {
 		if err := errors.Join(r.readEnds(ctx, a), t.replay(a)); err != nil {
 			return nil, err
 		}
-		return a.conclude(ctx, direct)
+		return a.conclude(ctx, firstBlocks)
 	}
 	return r.local.AwaitLanes(ctx)
 }
 
-func furnish(ctx context.Context, url string, signers []common.Address) error {
+// furnish installs the contract, funds the signers and returns the head's number.
+func furnish(ctx context.Context, url string, signers []common.Address) (uint64, error) {
 	chain, err := rpc.DialContext(ctx, url)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer chain.Close()
 	call := func(method string, args ...any) {
@@ -172,7 +183,10 @@ func furnish(ctx context.Context, url string, signers []common.Address) error {
 	}
 	// Checks read a named block, and only a new one shows the changes.
 	call("anvil_mine", hexutil.Uint64(1))
-	return err
+	if err != nil {
+		return 0, err
+	}
+	return ethclient.NewClient(chain).BlockNumber(ctx)
 }
 
 // readEnds waits for every order to end, and takes from the journals when Kestrel says that each did.

@@ -68,11 +68,11 @@ func (a *plainAudit) saw(at slot, data []byte, ready int64) {
 	}
 }
 
-// conclude counts each key's effects in the chains' logs.
-func (a *plainAudit) conclude(ctx context.Context, urls []string) (*audit.Report, error) {
+// conclude counts each key's effects in the logs of the chains at some URLs, each from a block on.
+func (a *plainAudit) conclude(ctx context.Context, firstBlocks map[string]uint64) (*audit.Report, error) {
 	effects := map[common.Hash]int{}
-	for _, url := range urls {
-		if err := countEffects(ctx, url, effects); err != nil {
+	for url, first := range firstBlocks {
+		if err := countEffects(ctx, url, first, effects); err != nil {
 			return nil, err
 		}
 	}
@@ -92,14 +92,14 @@ func (a *plainAudit) conclude(ctx context.Context, urls []string) (*audit.Report
 	return &a.report, nil
 }
 
-func countEffects(ctx context.Context, url string, effects map[common.Hash]int) error {
+func countEffects(ctx context.Context, url string, first uint64, effects map[common.Hash]int) error {
 	chain, err := ethclient.DialContext(ctx, url)
 	if err != nil {
 		return err
 	}
 	defer chain.Close()
 	head, err := chain.BlockNumber(ctx)
-	for n := uint64(1); err == nil && n <= head; n++ {
+	for n := first; err == nil && n <= head; n++ {
 		block := new(big.Int).SetUint64(n)
 		logs, logsErr := chain.FilterLogs(ctx, ethereum.FilterQuery{FromBlock: block, ToBlock: block, Addresses: []common.Address{perps.Address}})
 		for _, log := range logs {

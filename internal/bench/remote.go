@@ -87,7 +87,9 @@ func (r *run) readyLoaders(ctx context.Context) (func(context.Context, <-chan st
 				config.Stages[n].Rate = (config.Stages[n].Rate + i) / len(loaders)
 			}
 			dir := filepath.Join(r.dir, fmt.Sprint("loader-", i))
-			shares.Go(func() error { return r.delegate(ctx, loader, share{config, r.start, loader.ahead, r.Requests}, dir, finish) })
+			shares.Go(func() error {
+				return r.delegate(ctx, loader, share{config, r.start, loader.ahead, r.Requests}, dir, finish)
+			})
 		}
 		return shares.Wait()
 	}, nil

@@ -42,17 +42,17 @@ type rig struct {
 
 // standIn points the run's load at a rig. The cluster's own nodes stay idle.
 func standIn(ctx context.Context, r *run) (measure, error) {
-	if r.local == nil || r.Batch > 1 {
-		return nil, errors.New("the rig takes neither --cluster nor --batch")
+	if r.local == nil {
+		return nil, errors.New("the rig needs chains of its own, so it cannot use --cluster")
 	}
 	g := &rig{queues: map[uint64]chan *client.Request{}, transport: &http.Transport{MaxIdleConnsPerHost: rigLanes}}
 	ctx, cancel := context.WithCancel(ctx)
 	var lanes sync.WaitGroup
 	r.onClose(func() { cancel(); lanes.Wait() })
-	var urls []string
+	firstBlocks := map[string]uint64{}
 	for i, chain := range r.info.Chains {
 		queue := make(chan *client.Request, rigQueue)
-		g.queues[chain.ChainID], urls = queue, append(urls, chain.Control)
+		g.queues[chain.ChainID], firstBlocks[chain.Control] = queue, 1
 		for n := range rigLanes {
 			key, err := crypto.GenerateKey()
 			if err != nil {
@@ -82,23 +82,40 @@ func standIn(ctx context.Context, r *run) (measure, error) {
 		if err := r.readHistories(ctx, a); err != nil {
 			return nil, err
 		}
-		return a.conclude(ctx, urls)
+		return a.conclude(ctx, firstBlocks)
 	}
 	return nil, nil
 }
 
+// ServeHTTP answers submits. The client counts a reply that does not arrive.
 func (g *rig) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	order := &client.Order{State: client.Queued}
-	if err := json.UnmarshalRead(request.Body, &order.Request); err != nil || g.queues[order.ChainID] == nil {
+	var body struct {
+		client.Request
+		Orders []client.Request `json:"orders"`
+	}
+	if err := json.UnmarshalRead(request.Body, &body); err != nil {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}
+	if body.Orders == nil {
+		result := g.accept(&body.Request)
+		w.WriteHeader(result.Status)
+		_ = json.MarshalWrite(w, result.Order)
+		return
+	}
+	var reply client.BatchReply
+	for i := range body.Orders {
+		reply.Results = append(reply.Results, g.accept(&body.Orders[i]))
+	}
+	_ = json.MarshalWrite(w, reply)
+}
+
+func (g *rig) accept(order *client.Request) client.Result {
 	select {
-	case g.queues[order.ChainID] <- &order.Request:
-		w.WriteHeader(http.StatusAccepted)
-		_ = json.MarshalWrite(w, order) // The client counts a reply that does not arrive.
+	case g.queues[order.ChainID] <- order:
+		return client.Result{Key: order.Key, Status: http.StatusAccepted, Order: &client.Order{Request: *order, State: client.Queued}}
 	default:
-		w.WriteHeader(http.StatusTooManyRequests)
+		return client.Result{Key: order.Key, Status: http.StatusTooManyRequests, Problem: &client.Problem{Status: http.StatusTooManyRequests}}
 	}
 }
 

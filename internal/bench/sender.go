@@ -3,6 +3,7 @@ package bench
 import (
 	"net/http"
 	"regexp"
+	"strings"
 	"sync"
 	"time"
 
@@ -57,7 +58,7 @@ func newSender(api client.Config, requests string, onTry func(*client.Try)) (s *
 }
 
 func refused(t *client.Try) bool {
-	if t.Status == http.StatusOK && len(t.Keys) > 1 {
+	if t.Status == http.StatusOK && strings.HasSuffix(t.Path, "/batch") {
 		return batchRefusal.Match(t.Reply)
 	}
 	return t.Status == http.StatusTooManyRequests || t.Status == http.StatusServiceUnavailable

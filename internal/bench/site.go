@@ -33,6 +33,8 @@ type site struct {
 	// local is nil for a cluster that the run did not start, and network unless the plan is routed.
 	local   *devnet.Cluster
 	network *cut.Network
+	// tap stands in front of outside chains.
+	tap *tap
 	// witnesses holds the sidecar beside each chain that is on another machine.
 	witnesses map[uint64]*remote
 	// clockError is the most by which a wait may be wrong because it spans two clocks.
@@ -71,7 +73,26 @@ func (r *run) open(ctx context.Context) (err error) {
 		r.record = audit.NewRecord(r.setup)
 		r.recorder, r.onTry = r.record, r.record.Observe
 	}
+	if r.StoredKeys > 0 {
+		if err := r.preload(ctx); err != nil {
+			return err
+		}
+	}
+	r.settle(ctx)
 	return nil
+}
+
+// settle lets a new cluster finish spreading its leases, which is no failover.
+func (r *run) settle(ctx context.Context) {
+	const quiet = 750 * time.Millisecond
+	last := sample{at: time.Now()}
+	await(ctx, askLimit, func(ctx context.Context) bool {
+		now := sample{at: time.Now()}
+		if !now.askCluster(ctx, r.probe) || now.epochs != last.epochs {
+			last = now
+		}
+		return now.at.Sub(last.at) >= quiet
+	})
 }
 
 // startLocal starts a cluster, with rpc in place of the simulated chains if it is given.
@@ -107,7 +128,7 @@ func (r *run) startLocal(ctx context.Context, rpc [][]string) (err error) {
 		return err
 	}
 	s.api.Token = s.info.Token
-	return r.preload(ctx)
+	return nil
 }
 
 // routesToAPI lets a cut separate an executor from its clients too.

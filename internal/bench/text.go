@@ -130,7 +130,7 @@ func (r *Result) writeRun(p page) {
 		if len(r.Parts) == 1 && len(r.Figures) > len(figures) {
 			figures = r.Figures
 		}
-		p.row("%s\tp99 %s, max %s; %d elections, %d lease moves; %s", part.Name, ms(part.ReadyP99), ms(part.ReadyMax), part.Elections, part.LeaseMoves, figures)
+		p.row("%s\tp99 %s, max %s; %d elections, %d lease moves  %s", part.Name, ms(part.ReadyP99), ms(part.ReadyMax), part.Elections, part.LeaseMoves, figures)
 	}
 	r.writeAudit(p)
 }

@@ -105,6 +105,9 @@ func (s *sample) askCluster(ctx context.Context, probe *client.Client) bool {
 }
 
 func (s *sample) askChains(ctx context.Context, at *site) error {
+	if at.tap != nil {
+		s.calls, s.requests = at.tap.calls.Load(), at.tap.requests.Load()
+	}
 	return at.everyChain(func(c *simchain.Control) error {
 		status, err := c.Status(ctx)
 		for _, calls := range status.Calls {

@@ -1,0 +1,132 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// PreloadRun is how many consecutive IDs, from 1, share a table of about the size that compaction makes.
+const PreloadRun = 1 << 18
+
+// Preload gives all the stopped voters of a new shard the same past of count ended orders, for benchmarks.
+// Their directories must be on one filesystem, since they share the tables by hard links. The orders of each
+// PreloadRun must be in lanes of their own, which the cluster does not have.
+func Preload(ctx context.Context, dataDirs []string, shard, shards, count int, ended func(order.ID) *order.Order) (err error) {
+	scratch, err := os.MkdirTemp(filepath.Dir(dataDirs[0]), "preload-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
+	past := ledger.NewPreload(shard, shards)
+	newTable := func(kind string, i int) *table {
+		return &table{path: filepath.Join(scratch, fmt.Sprint(kind, i, ".sst"))}
+	}
+	err = inParallel(ctx, (count+PreloadRun-1)/PreloadRun, func(i int) (err error) {
+		tables := []*table{newTable("orders-", i)}
+		slots := func(chainID uint64) ledger.Batch {
+			tables = append(tables, newTable(fmt.Sprint("slots-", chainID, "-"), i))
+			return tables[len(tables)-1]
+		}
+		past.Orders(order.ID(1+i*PreloadRun), min(PreloadRun, count-i*PreloadRun), ended, tables[0], slots)
+		for _, t := range tables {
+			err = errors.Join(err, t.close())
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = inParallel(ctx, order.Buckets, func(bucket int) error {
+		keys := newTable("keys-", bucket)
+		past.Keys(bucket, keys)
+		return keys.close()
+	})
+	for i := 0; err == nil && i < len(dataDirs); i++ {
+		err = adopt(ctx, dataDirs[i], scratch, past)
+	}
+	return err
+}
+
+func inParallel(ctx context.Context, count int, work func(int) error) error {
+	workers, running := errgroup.WithContext(ctx)
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for i := 0; i < count && running.Err() == nil; i++ {
+		workers.Go(func() error { return work(i) })
+	}
+	return cmp.Or(workers.Wait(), ctx.Err())
+}
+
+func adopt(ctx context.Context, dataDir, scratch string, past *ledger.Preload) (err error) {
+	d, err := openDisk(dataDir, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, d.close()) }()
+	writes := batch{d.db.NewBatch()}
+	if err := past.Adopt(d, writes); err != nil {
+		return err
+	}
+	tables, err := filepath.Glob(filepath.Join(scratch, "*.sst"))
+	// Ingesting removes the names that it is given.
+	for i := 0; err == nil && i < len(tables); i++ {
+		err = os.Link(tables[i], tables[i]+".link")
+		tables[i] += ".link"
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(d.db.Ingest(ctx, tables), writes.Commit(pebble.NoSync), d.db.Flush())
+}
+
+// table is a ledger.Batch whose keys come in order. It makes no file until it has one.
+type table struct {
+	path   string
+	writer *sstable.Writer
+	err    error
+}
+
+func (t *table) open() bool {
+	if t.writer == nil && t.err == nil {
+		var file vfs.File
+		if file, t.err = vfs.Default.Create(t.path, vfs.WriteCategoryUnspecified); t.err == nil {
+			const lastLevel = 6
+			opts := options(diskLog{slog.Default()})
+			t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts.MakeWriterOptions(lastLevel, opts.FormatMajorVersion.MaxTableFormat()))
+		}
+	}
+	return t.err == nil
+}
+
+func (t *table) Set(key, value []byte) {
+	if t.open() {
+		t.err = t.writer.Set(key, value)
+	}
+}
+
+func (t *table) Delete(key []byte) {
+	if t.open() {
+		t.err = t.writer.Delete(key)
+	}
+}
+
+func (t *table) close() error {
+	if t.writer == nil {
+		return t.err
+	}
+	return errors.Join(t.err, t.writer.Close())
+}
