@@ -56,6 +56,8 @@ type chainFacts struct {
 	effects   map[common.Hash][]place // the blocks, orphans too, that emitted each key's hash
 	lanes     map[common.Address]*laneFacts
 	malformed []common.Hash
+	// blocking holds the faults under which its lanes may stand still, by their starts.
+	blocking []Fault
 }
 
 // laneFacts is what a chain saw of one signer.

@@ -97,10 +97,6 @@ func (j *judge) checkSightings(lane Lane, nonce uint64, c claim, sightings []sig
 // measureGaps finds how long each nonce kept its lane waiting.
 func (j *judge) measureGaps(lane Lane, claims []claim) {
 	chain := j.chains[lane.ChainID]
-	blocking := slices.DeleteFunc(slices.Clone(j.Faults), func(f Fault) bool {
-		return !f.Blocking || f.ChainID != 0 && f.ChainID != lane.ChainID
-	})
-	slices.SortFunc(blocking, func(a, b Fault) int { return a.Start.Compare(b.Start) })
 	gap := Gap{Lane: lane}
 	var free int64 // when the nonce before was used
 	for _, c := range claims {
@@ -113,7 +109,7 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 			gap.Nonce, gap.Longest = c.nonce, length
 		}
 		if time.Duration(until-from) > min(gap.AfterFault, GapLimit) {
-			unexcused := longestWithout(blocking, from, until)
+			unexcused := chain.unblocked(from, until)
 			if gap.AfterFault = max(gap.AfterFault, unexcused); unexcused > GapLimit {
 				j.violate(longGap, slotName(lane, c.nonce), "%s held it from %s to %s, for %s of which nothing blocked it",
 					c.key, clock(from), clock(until), unexcused.Round(time.Millisecond))
@@ -124,12 +120,12 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 	j.Gaps = append(j.Gaps, gap)
 }
 
-// longestWithout returns the longest part of a span that none of the faults, sorted by start, covers.
-func longestWithout(faults []Fault, from, until int64) time.Duration {
+// unblocked returns the longest part of a span in which no blocking fault was in force.
+func (f *chainFacts) unblocked(from, until int64) time.Duration {
 	var longest int64
-	for _, f := range faults {
-		longest = max(longest, min(f.Start.UnixNano(), until)-from)
-		from = max(from, f.End.UnixNano())
+	for _, fault := range f.blocking {
+		longest = max(longest, min(fault.Start.UnixNano(), until)-from)
+		from = max(from, fault.End.UnixNano())
 	}
 	return time.Duration(max(longest, until-from))
 }

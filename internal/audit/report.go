@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -113,6 +114,10 @@ type Report struct {
 	Gaps                 []Gap         `json:"gaps"`
 	LongestGap           time.Duration `json:"longest_gap"`
 	LongestGapAfterFault time.Duration `json:"longest_gap_after_fault"`
+	// SlowestKey is the order that took longest to be includable, SlowestWait, with no blocking fault
+	// in force. Orders that wait for a time, a trigger or their turn are left out. No promise bounds it.
+	SlowestKey  string        `json:"slowest_key"`
+	SlowestWait time.Duration `json:"slowest_wait"`
 }
 
 // Counts says how much evidence an audit weighed.
@@ -174,6 +179,9 @@ func (r *Report) merge(part *Report) {
 	r.Checks += part.Checks
 	r.Unknowable += part.Unknowable
 	r.StalestCheck = max(r.StalestCheck, part.StalestCheck)
+	if part.SlowestWait > r.SlowestWait {
+		r.SlowestKey, r.SlowestWait = part.SlowestKey, part.SlowestWait
+	}
 	for _, gap := range part.Gaps {
 		r.Gaps = append(r.Gaps, gap)
 		r.LongestGap = max(r.LongestGap, gap.Longest)
@@ -212,6 +220,7 @@ func (r *Report) String() string {
 		r.Checks, r.Unknowable, r.StalestCheck.Round(time.Millisecond))
 	line("longest gap", "%s, or %s outside blocking faults",
 		r.LongestGap.Round(time.Millisecond), r.LongestGapAfterFault.Round(time.Millisecond))
+	line("longest ready wait", "%s outside blocking faults, for %s", r.SlowestWait.Round(time.Millisecond), cmp.Or(r.SlowestKey, "no order"))
 	for _, promise := range Promises {
 		if count := r.ByPromise[promise]; count == 0 {
 			line(string(promise), "kept")

@@ -60,6 +60,7 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 			facts.Includable = seen.includable
 		}
 	}
+	j.noteWait(s, facts)
 	if r, isNoop, ok := s.mined(); ok {
 		b := s.chain.blocks[r.at]
 		facts.Fee, facts.LeastFee = r.gasUsed*r.price, r.gasUsed*b.least
@@ -69,6 +70,16 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 		}
 	}
 	return true
+}
+
+func (j *judge) noteWait(s *story, facts *Order) {
+	q := s.spec
+	if q.Exclusive || q.OCO != "" || q.Trigger != nil || q.NotBefore != 0 || time.Duration(facts.Includable-facts.Meant) <= j.SlowestWait {
+		return
+	}
+	if wait := s.chain.unblocked(facts.Meant, facts.Includable); wait > j.SlowestWait {
+		j.SlowestKey, j.SlowestWait = s.key, wait
+	}
 }
 
 func (j *judge) checkFee(s *story, paid uint64) {
