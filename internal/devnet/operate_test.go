@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/textfile"
 )
 
@@ -102,6 +103,28 @@ func TestAKeyIsReplacedUnderLoad(t *testing.T) {
 	}
 }
 
+func TestAChainIsAddedUnderLoad(t *testing.T) {
+	t.Parallel()
+	o := operate(t, devnet.Layout{Executors: 2})
+	stop := trading(t, o.api, "old")
+	added := simchain.Default(chainID + 1)
+	added.Fund = o.Info().Addresses
+	chain := must(simchain.Start(added, t.TempDir()))
+	t.Cleanup(func() { check(t, chain.Close()) })
+	o.edit(func(f *config.File) {
+		f.Chains = append(f.Chains, config.ChainFile{ID: added.ChainID, RPC: chain.URLs(), Allow: f.Chains[0].Allow})
+	})
+	for _, role := range []string{devnet.RoleSigner, devnet.RoleStore, devnet.RoleExecutor} {
+		o.roll(role)
+	}
+	request := trade("new")
+	request.ChainID = added.ChainID
+	confirm(t, o.api, request)
+	for _, key := range stop() {
+		confirmed(t, o.api, key)
+	}
+}
+
 func TestTokensRotateWithoutARestart(t *testing.T) {
 	t.Parallel()
 	o := operate(t, devnet.Layout{Stores: 1, Signers: 1, Executors: 1})
@@ -120,10 +143,16 @@ func TestTokensRotateWithoutARestart(t *testing.T) {
 	eventually(t, "the token is refused", func() bool { return !accepted() })
 }
 
-func TestADeadStoreIsReplaced(t *testing.T) {
+func TestALostDiskAndThenADeadStoreAreReplaced(t *testing.T) {
 	t.Parallel()
 	o := operate(t, devnet.Layout{})
 	stop := trading(t, o.api, "replace")
+	emptied, _ := o.Info().Node("store-3")
+	check(t, o.Kill(emptied.Name))
+	check(t, os.RemoveAll(emptied.DataDir))
+	check(t, o.Restart(emptied.Name))
+	eventually(t, "the store has the state again", func() bool { return ready(emptied) })
+
 	check(t, o.Kill("store-1"))
 	o.addStore("store-4")
 	o.run("store", "replace", "--old", "store-1", "--new", "store-4")
