@@ -1,0 +1,2 @@
+// Package sim simulates the whole system from one seed.
+package sim

@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/follow"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	followPoll    = 100 * time.Millisecond
+	followTimeout = time.Second
+)
+
+var errNoAnswer = errors.New("no answer")
+
+// follower runs a production follower as a coroutine, so that the world moves on during each of
+// its blocking reads. It is that follower's follow.Source.
+type follower struct {
+	*rpcClient
+	executor *executor
+	epoch    order.Epoch
+	told     *wire.ChainState
+	nudged   bool
+	alarm    alarm
+	resume   func() (struct{}, bool)
+	yield    func(struct{}) bool
+	ended    bool
+}
+
+func (e *executor) chainState(m *wire.ChainState) {
+	index := e.w.chain(m.Chain.ID).index
+	f := e.followers[index]
+	if f == nil || f.epoch != m.Chain.Epoch {
+		if e.followers[index] = nil; m.Chain.Follower != e.Name {
+			return
+		}
+		f = &follower{rpcClient: e.chains[index], executor: e, epoch: m.Chain.Epoch}
+		f.alarm = alarm{owner: e.process, ring: f.nudge}
+		var stop func()
+		f.resume, stop = iter.Pull(f.follow)
+		e.followers[index], e.w.coroutines = f, append(e.w.coroutines, stop)
+	}
+	f.told = m
+	f.wake()
+}
+
+func (f *follower) wake() {
+	if f.executor.followers[f.chain.index] == f {
+		f.resume()
+	}
+}
+
+func (f *follower) nudge() {
+	f.nudged = true
+	f.wake()
+}
+
+// await returns false if the run ends first.
+func (f *follower) await(done func() bool) bool {
+	for !f.ended && !done() {
+		f.ended = !f.yield(struct{}{})
+	}
+	return !f.ended
+}
+
+func (f *follower) rest() {
+	f.alarm.set(followPoll)
+	f.await(func() bool { return f.nudged })
+	f.nudged = false
+}
+
+func (f *follower) follow(yield func(struct{}) bool) {
+	f.yield = yield
+	core, last := follow.New(f.chain.Profile, f), &wire.ChainState{}
+	for f.await(func() bool { return f.told != last }) {
+		state := f.told
+		if core.Tell(state); state.Chain.Cursor == last.Chain.Cursor && state.Next == last.Next {
+			f.rest()
+		}
+		for last = state; !f.ended && !f.report(core); {
+			f.rest()
+		}
+	}
+}
+
+func (f *follower) report(core *follow.Follower) bool {
+	head, current := f.Head()
+	if !current || !core.Due(head, f.monotonic()) {
+		return false
+	}
+	seen, err := core.Observe(context.Background(), head, f.monotonic())
+	if err == nil && !f.ended {
+		f.executor.store.send(&wire.Message{Observation: seen})
+	}
+	return err == nil
+}
+
+// fetch makes one call, which serve answers on the chain's side.
+func fetch[T any](f *follower, serve func() (T, bool)) (result T, err error) {
+	var served T
+	var found, done bool
+	err = errNoAnswer
+	f.call(followTimeout, f.w.rates.hungRead, func() { served, found = serve() }, func(answered bool) {
+		if done = true; answered && found {
+			result, err = served, nil
+		}
+		f.wake()
+	})
+	f.await(func() bool { return done })
+	return result, err
+}
+
+func (f *follower) Blocks(_ context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
+	head := f.head
+	return fetch(f, func() ([]wire.Block, bool) { return f.chain.blocksFrom(head, from, count, signers) })
+}
+
+func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	answers, err := fetch(f, func() ([]chain.Answer, bool) { return f.chain.read(at, queries), true })
+	if err != nil {
+		return make([]chain.Answer, len(queries))
+	}
+	return answers
+}
+
+func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
+	return fetch(f, func() (order.BlockRef, bool) { return f.chain.anyNode().final.BlockRef, true })
+}
+
+func (f *follower) Nonces(_ context.Context, signers []common.Address) ([]chain.Nonces, error) {
+	return fetch(f, func() ([]chain.Nonces, bool) { return f.chain.nonces(signers), true })
+}
+
+func (f *follower) Transaction(_ context.Context, hash common.Hash) (common.Address, wire.Stranger, error) {
+	tx, err := fetch(f, func() (*transaction, bool) { return f.chain.transactions[hash], true })
+	if err != nil {
+		return common.Address{}, wire.Stranger{}, err
+	}
+	return tx.from, wire.Stranger{Hash: hash, Nonce: tx.nonce, Call: tx.call}, nil
+}
