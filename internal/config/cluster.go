@@ -83,7 +83,7 @@ type Tuning struct {
 	ElectionTimeout time.Duration
 	// BatchInterval is the least time between two batches of one chain, unless a full one waits.
 	BatchInterval time.Duration
-	// MaxQueued and MaxWaiting bound a shard's due and resting orders.
+	// MaxQueued bounds a shard's due orders for each chain, and MaxWaiting all of its resting orders.
 	MaxQueued  int
 	MaxWaiting int
 	// MinFreeDisk is the bytes below which a store refuses new orders.
@@ -101,7 +101,7 @@ func DefaultTuning() Tuning {
 		Lease:           400 * time.Millisecond,
 		ElectionTimeout: 200 * time.Millisecond,
 		BatchInterval:   4 * time.Millisecond,
-		MaxQueued:       100_000,
+		MaxQueued:       50_000,
 		MaxWaiting:      2_000_000,
 		MinFreeDisk:     1 << 30,
 		EventRetention:  7 * 24 * time.Hour,

@@ -15,6 +15,8 @@ const (
 	maxTicketsPerBatch = 4096
 	// cycleSmoothing is how many batches the estimate of their duration spans.
 	cycleSmoothing = 16
+	// A chain's window starts at firstWindow, and stays between the others.
+	minWindow, firstWindow, maxWindow = 256, 4096, 65536
 )
 
 // demand is what a lane's holder has asked for.
@@ -39,6 +41,20 @@ type pacing struct {
 	cycle time.Duration
 	// lastLane is the index of the lane that got the last batch.
 	lastLane int
+	// out is how many orders lanes have in hand, and window how many they may. Without it, a
+	// backlog slows every check past max_check_age, and all the work is thrown away again and again.
+	out, window int
+}
+
+// finished takes account of a batch that has ended. One that came near limit narrows the window.
+func (p *pacing) finished(size int, took, limit time.Duration) {
+	switch {
+	case took > limit*3/5:
+		p.window = max(p.window-size/2-1, minWindow)
+	case p.out > p.window/2:
+		p.window = min(p.window+size/8+1, maxWindow)
+	}
+	p.out -= size
 }
 
 func (ln *laneState) busy() bool { return ln.batch != nil }
@@ -68,7 +84,7 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 // handOut gives a chain's due orders to lanes that have room, and returns when it could next.
 func (l *Leader) handOut(c *chainState) time.Duration {
 	ready, now := l.queue.of(c.state.ID).ready, l.now.Monotonic
-	for c.compared && ready.Len() > 0 {
+	for c.compared && ready.Len() > 0 && c.out < c.window {
 		if now < c.nextAt && ready.Len() < fullBatch {
 			return c.nextAt
 		}
@@ -88,7 +104,7 @@ func (l *Leader) handOut(c *chainState) time.Duration {
 // nextLane returns the next free lane in turn, how many lanes are working, and how many more
 // transactions the chain has room for.
 func (l *Leader) nextLane(c *chainState) (free *laneState, working, room int) {
-	room = max(c.profile.MaxInFlight/l.cfg.Shards, 1)
+	room = max(c.profile.MaxInFlight/l.cfg.Shards, 1) - c.out
 	first := c.lastLane + 1
 	for i := range c.lanes {
 		at := (first + i) % len(c.lanes)
@@ -97,7 +113,6 @@ func (l *Leader) nextLane(c *chainState) (free *laneState, working, room int) {
 		switch {
 		case ln.batch != nil:
 			working++
-			room -= len(ln.batch.tickets)
 		case ln.room > 0 && ln.open():
 			if working++; free == nil {
 				free, c.lastLane = ln, at
@@ -139,6 +154,7 @@ func (l *Leader) fill(ln *laneState, limit int) bool {
 		return false
 	}
 	l.lastBatch++
+	ln.chain.out += len(b.items)
 	b.id, ln.batch, ln.room = l.lastBatch, b, 0
 	ln.holder.Send(&wire.Message{Work: &wire.Work{
 		Lane: ln.id, Epoch: ln.state.Epoch, Batch: b.id, Stamp: l.stamp(), MinBlock: cursor, Items: b.items,
@@ -175,6 +191,7 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 		return
 	}
 	ln.batch = nil
+	ln.chain.finished(len(b.items), l.now.Monotonic-b.handedAt, l.cfg.Tuning.MaxCheckAge)
 	verdictOf := make(map[order.ID]*wire.Verdict, len(verdicts))
 	for i := range verdicts {
 		verdictOf[verdicts[i].Order] = &verdicts[i]

@@ -88,8 +88,8 @@ type Leader struct {
 type session struct {
 	Peer
 	pki.Identity
-	// joined and heard are the times of an executor's first and last heartbeat.
-	joined, heard time.Duration
+	// heard is the time of an executor's last heartbeat, and steady of the last that told of a change.
+	heard, steady time.Duration
 	beat          *wire.Heartbeat
 	leases        int
 	closed        bool

@@ -11,7 +11,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// settleIn is how long an executor must have been up before leases move to it only for balance.
+// settleIn is how long an executor's health must have held before it is given a live holder's
+// lease. When a chain is in trouble everyone's health flickers, and moving leases only adds to it.
 const settleIn = 300 * time.Millisecond
 
 // lease is the right to write for a lane, or to follow a chain.
@@ -67,7 +68,7 @@ func (l *Leader) trackLanes() {
 		}
 		c := l.chain(state.ID.ChainID)
 		if c == nil {
-			c = &chainState{state: l.ledger.Chain(state.ID.ChainID), profile: l.cfg.Chains[state.ID.ChainID]}
+			c = &chainState{state: l.ledger.Chain(state.ID.ChainID), profile: l.cfg.Chains[state.ID.ChainID], pacing: pacing{window: firstWindow}}
 			c.lease = lease{id: order.LaneID{ChainID: c.state.ID}, recorded: &c.state.Follower, inherited: true, user: c}
 			l.chains = append(l.chains, c)
 		}
@@ -103,10 +104,10 @@ func (l *Leader) heartbeat(s *session, beat *wire.Heartbeat) {
 	s.beat, s.heard = beat, l.now.Monotonic
 	s.Send(&wire.Message{Stamp: new(l.stamp())})
 	if former == nil {
-		s.joined = l.now.Monotonic
 		l.adopt(s)
 	}
 	if former == nil || former.Leaving != beat.Leaving || former.CanSign != beat.CanSign || !slices.Equal(former.Chains, beat.Chains) {
+		s.steady = l.now.Monotonic
 		l.reviewLeases()
 	}
 }
@@ -133,10 +134,10 @@ func (l *Leader) fit(s *session, ls *lease) bool {
 	return l.alive(s) && !s.beat.Leaving && (follows || s.beat.CanSign) && slices.Contains(s.beat.Chains, ls.id.ChainID)
 }
 
-// candidate returns the fit executor with the fewest leases, or nil.
-func (l *Leader) candidate(ls *lease) (best *session) {
+// candidate returns the executor with the fewest leases of those that have been fit for a time, or nil.
+func (l *Leader) candidate(ls *lease, fitFor time.Duration) (best *session) {
 	for _, s := range l.sessions {
-		if (best == nil || s.leases < best.leases) && l.fit(s, ls) {
+		if (best == nil || s.leases < best.leases) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) {
 			best = s
 		}
 	}
@@ -162,20 +163,20 @@ func (l *Leader) review(ls *lease, fewest int) {
 	switch {
 	case ls.inherited && *ls.recorded != "" && now-l.began.Monotonic <= lease/2:
 	case !l.alive(ls.holder) || ls.holder.beat.Leaving:
-		if next := l.candidate(ls); next != nil || *ls.recorded != "" {
+		if next := l.candidate(ls, 0); next != nil || *ls.recorded != "" {
 			l.grant(ls, next)
 		}
 	case !l.fit(ls.holder, ls):
 		// A holder keeps its lease through a blip, and through an outage that everyone shares.
 		if ls.unfitSince = cmp.Or(ls.unfitSince, now); now-ls.unfitSince > lease/2 {
-			if next := l.candidate(ls); next != nil {
+			if next := l.candidate(ls, settleIn); next != nil {
 				l.grant(ls, next)
 			}
 		}
 	default:
 		ls.unfitSince = 0
 		if ls.holder.leases > fewest+1 && !ls.user.busy() {
-			if next := l.candidate(ls); ls.holder.leases > next.leases+1 && now-next.joined > settleIn {
+			if next := l.candidate(ls, settleIn); next != nil && ls.holder.leases > next.leases+1 {
 				l.grant(ls, next)
 			}
 		}
