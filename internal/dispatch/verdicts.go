@@ -19,8 +19,6 @@ const (
 type doubt struct {
 	block uint64
 	at    time.Duration
-	// after are the slots of earlier exclusive orders that the check saw before they were final.
-	after []order.Slot
 }
 
 type rulings struct {
@@ -44,7 +42,7 @@ func (l *Leader) judge(c *chainState, b *batch, i int, verdict *wire.Verdict, ru
 		}
 	case order.PreconditionFailed, order.SimulationReverted:
 		if t.doubt == nil {
-			t.doubt = &doubt{block: verdict.Block, at: now, after: b.items[i].After}
+			t.doubt = &doubt{block: verdict.Block, at: now}
 		}
 		// The client may have seen a newer block than the one checked, unless it said which it saw.
 		// A later head, or the same one a block interval later, cannot be older than the client's.
@@ -53,10 +51,9 @@ func (l *Leader) judge(c *chainState, b *batch, i int, verdict *wire.Verdict, ru
 			l.queue.sleep(t, stayedAt, t.doubt.block+1)
 			return
 		}
-		// A reorg could still undo the earlier order that made the check fail. Once that is final,
-		// it takes one more check, which this one may have begun too early to be.
-		if len(t.doubt.after) > 0 {
-			t.doubt.after = l.ledger.NotFinal(t.doubt.after)
+		// A reorg could still undo the earlier exclusive order that made the check fail. That may be
+		// one that took its turn since the first doubt, so every check answers for itself.
+		if len(b.items[i].After) > 0 {
 			nap()
 			return
 		}

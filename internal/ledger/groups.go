@@ -51,14 +51,14 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	item = wire.Item{Order: o.ID, Spec: o.Spec}
 	if o.Spec.OCO != "" {
 		// An included member may yet be reorged into its call, so only its end lets the next go.
-		if g := l.group(ocoGroup(o.Spec)); g.Won || len(l.NotFinal(g.Slots)) > 0 {
+		if g := l.group(ocoGroup(o.Spec)); g.Won || len(l.notFinal(g.Slots)) > 0 {
 			return item, ocoGroup(o.Spec)
 		}
 	}
 	if o.Spec.Exclusive {
 		g := l.group(tagGroup(o.Spec))
 		item.Turn = g.Turns
-		for _, slot := range l.NotFinal(g.Slots) {
+		for _, slot := range l.notFinal(g.Slots) {
 			if _, ln := l.lane(slot.Lane); ln.Mined <= slot.Nonce {
 				return item, tagGroup(o.Spec)
 			}
@@ -70,8 +70,8 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	return item, ""
 }
 
-// NotFinal returns those of slots that are not settled by a final block.
-func (l *Ledger) NotFinal(slots []order.Slot) (open []order.Slot) {
+// notFinal returns those of slots that are not settled by a final block.
+func (l *Ledger) notFinal(slots []order.Slot) (open []order.Slot) {
 	for _, slot := range slots {
 		if _, ln := l.lane(slot.Lane); ln.Final <= slot.Nonce {
 			open = append(open, slot)
@@ -87,7 +87,7 @@ func (l *Ledger) takeTurn(o *order.Order) {
 	for _, name := range Groups(o.Spec) {
 		g := l.group(name)
 		g.Turns++
-		g.Slots = append(slices.DeleteFunc(l.NotFinal(g.Slots), func(s order.Slot) bool { return s.Lane == slot.Lane }), slot)
+		g.Slots = append(slices.DeleteFunc(l.notFinal(g.Slots), func(s order.Slot) bool { return s.Lane == slot.Lane }), slot)
 		l.putGroup(name, g)
 	}
 }
