@@ -164,6 +164,33 @@ func TestResumedLaneSkipsAStrangersNonceOnlyOnceFinal(t *testing.T) {
 	})
 }
 
+func TestNonceReadFromALaterBlockTakesNoSlot(t *testing.T) {
+	run(t, func(r *rig) {
+		report := func(nonce order.Nonce) {
+			r.observe(wire.Observation{At: r.Chain(1).Cursor, Final: new(r.Chain(1).Cursor), Accounts: []wire.Account{{Signer: laneA.Signer, Nonce: nonce}}})
+		}
+		a, b := r.sent(laneA, "a"), r.sent(laneA, "b")
+		r.sent(laneA, "c")
+		report(1)
+		report(1)
+		r.pass(time.Minute)
+		r.mine(a)
+		report(2)
+		r.mine(b)
+		report(3)
+		r.expect("a", order.Confirmed, "")
+		r.expect("b", order.Confirmed, "")
+		r.expect("c", order.Sent, "")
+		if halt := r.lane(laneA).Halt; halt != "" {
+			r.Fatal(halt)
+		}
+		// A nonce that no receipt ever accounts for was a stranger's after all.
+		r.pass(time.Minute)
+		report(3)
+		r.expect("c", order.Failed, order.NonceTaken)
+	})
+}
+
 func TestPendingNonceBeyondTheJournalHaltsTheLane(t *testing.T) {
 	run(t, func(r *rig) {
 		r.sent(laneA, "a")

@@ -3,12 +3,16 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+// receiptPatience is how long a used nonce may lack a receipt before it counts as a stranger's.
+const receiptPatience = 3 * time.Second
 
 // observe brings a chain up to what its follower saw. It returns nil for a fenced follower.
 func (l *Ledger) observe(seen *wire.Observation) *Followed {
@@ -201,13 +205,29 @@ func (l *Ledger) compare(c *chain, account *wire.Account) {
 		}
 		return
 	}
-	l.consumeUnseen(c, ln, account.Nonce)
+	l.consumeUnseen(c, ln, ln.believed(account.Nonce, l.now))
 	if account.Nonce < ln.Mined {
 		c.halt(ln, fmt.Sprintf("the chain's nonce is %d, below the journal's %d", account.Nonce, ln.Mined))
 	}
 	if known := max(ln.Next, ln.Mined); account.Pending > known {
 		c.halt(ln, fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", known))
 	}
+}
+
+// believed returns how much of a reported nonce to believe. Asked for one block's state, a node may
+// answer from the next, as anvil does while it mines. That would fail an order whose call has run,
+// so a nonce that passes an open slot counts only once receipts have had time to account for it.
+func (ln *lane) believed(nonce order.Nonce, now order.Time) order.Nonce {
+	switch {
+	case nonce <= ln.Mined || ln.Unmined() == 0:
+		ln.Ahead = 0
+		return nonce
+	case ln.Ahead <= ln.Mined:
+		ln.Ahead, ln.AheadAt = nonce, now
+	case now >= ln.AheadAt.Add(receiptPatience):
+		return min(nonce, ln.Ahead)
+	}
+	return ln.Mined
 }
 
 // halt stops a lane. One stranger may be a person with the key; two suggest a journal that lost data.

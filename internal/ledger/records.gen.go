@@ -255,8 +255,8 @@ func (z *group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -275,6 +275,16 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Strayed.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Strayed")
+		return
+	}
+	o, err = z.Ahead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ahead")
+		return
+	}
+	o, err = z.AheadAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "AheadAt")
 		return
 	}
 	return
@@ -321,6 +331,22 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Ahead.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ahead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.AheadAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AheadAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -335,7 +361,7 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.Due.Msgsize() + z.Strayed.Msgsize()
+	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.Due.Msgsize() + z.Strayed.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize()
 	return
 }
 

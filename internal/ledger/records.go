@@ -32,6 +32,9 @@ type laneRecord struct {
 	Due  order.Nonce
 	// Strayed is above every nonce at which a stranger took an order's slot.
 	Strayed order.Nonce
+	// Ahead is a nonce that the chain reported, at AheadAt, before receipts accounted for it.
+	Ahead   order.Nonce
+	AheadAt order.Time
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.
