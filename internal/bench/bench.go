@@ -136,6 +136,9 @@ func (c benchCase) run(ctx context.Context, o Options) (*Result, error) {
 	if len(scenarios) == 0 {
 		return nil, fmt.Errorf("--only matches no part of %s; it has: %s", c.name, strings.Join(c.partNames(), ", "))
 	}
+	if len(scenarios) > 1 && o.Cluster != "" {
+		return nil, fmt.Errorf("the runs of %s need different clusters, so choose with --only among: %s", c.name, strings.Join(c.partNames(), ", "))
+	}
 	var runs []*Result
 	for _, s := range scenarios {
 		p, err := makePlan(c.name, s, o)

@@ -47,14 +47,24 @@ func overload(ctx context.Context, r *run, part *Part) error {
 		figures["peak_per_s"], figures["overloaded_per_s"] = all.readyRate(r.start, from), all.readyRate(from, to)
 		figures["throughput_kept"] = ratio(figures["overloaded_per_s"], figures["peak_per_s"])
 		figures["accepted_p99_ms"] = all.between(from, to).waits(func(o *audit.Order) bool { return timed(o) && o.Accepted != 0 }).ReadyP99
-		figures["recovery_ms"] = 0
-		for at := to; at.Before(r.end); at = at.Add(timelineStep) {
-			if all.between(at, at.Add(timelineStep)).waits(timed).ReadyP99 > carriedP99 {
-				figures["recovery_ms"] = millis(at.Add(timelineStep).Sub(to))
-			}
-		}
+		figures["recovery_ms"] = all.recovery(to, r.start.Add(3*third))
 	}
 	return cmp.Or(err, r.sleepUntil(ctx, 3*third))
+}
+
+// recovery returns the milliseconds from one time until waits were short again for good. If they were not for the
+// last second before end, that is Forever.
+func (all orders) recovery(from, end time.Time) float64 {
+	recovered := from
+	for at := from; at.Before(end); at = at.Add(timelineStep) {
+		if all.between(at, at.Add(timelineStep)).waits(timed).ReadyP99 > carriedP99 {
+			recovered = at.Add(timelineStep)
+		}
+	}
+	if end.Sub(recovered) < time.Second {
+		return Forever
+	}
+	return millis(recovered.Sub(from))
 }
 
 // readyRate returns how many orders a second became includable between two times.

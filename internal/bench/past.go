@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/load"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -88,32 +90,34 @@ func fillWithNoise(bytes []byte, seed uint64) {
 
 // preload stops the new cluster, fills its stores, and starts it again.
 func (r *run) preload(ctx context.Context) error {
-	config := r.loadConfig()
-	config.Seed = subSeed(config.Seed, pastSeed)
-	exchange, err := load.NewExchange(config)
+	earlier := r.loadConfig()
+	earlier.Seed = subSeed(earlier.Seed, pastSeed)
+	exchange, err := load.NewExchange(earlier)
 	if err != nil {
 		return err
 	}
 	p := past{exchange, order.TimeOf(time.Now().Add(-time.Duration(r.StoredKeys)*pastSpacing - time.Hour))}
 	stopped := r.local.Names(devnet.RoleExecutor, devnet.RoleStore)
-	if err := r.local.Kill(stopped...); err != nil {
+	cluster, err := config.Load(r.info.Config)
+	if err = cmp.Or(err, r.local.Terminate(r.local.Names(devnet.RoleExecutor)...), r.local.Terminate(stopped...)); err != nil {
 		return err
 	}
-	dirs := map[int][]string{}
+	shards := make([][]*config.Node, cluster.Shards)
 	for _, node := range r.info.Nodes {
 		if node.Role == devnet.RoleStore {
-			dirs[node.Shard] = append(dirs[node.Shard], node.DataDir)
+			voter := &config.Node{Name: node.Name, Cluster: cluster, DataDir: node.DataDir, Log: slog.New(slog.DiscardHandler)}
+			shards[node.Shard] = append(shards[node.Shard], voter)
 		}
 	}
 	r.say("storing %d ended orders", r.StoredKeys)
 	began := time.Now()
-	for shard, voters := range dirs {
-		if err := store.Preload(ctx, voters, shard, len(dirs), r.StoredKeys, p.ended); err != nil {
+	for _, voters := range shards {
+		if err := store.Preload(ctx, voters, r.StoredKeys, p.ended); err != nil {
 			return err
 		}
 	}
 	debug.FreeOSMemory() // Or it would count as the load's.
-	r.say("that took %s, and %.0f MiB in a store", time.Since(began).Round(time.Second), dirMiB(dirs[0][0]))
+	r.say("that took %s, and %.0f MiB in a store", time.Since(began).Round(time.Second), dirMiB(shards[0][0].DataDir))
 	if err := cmp.Or(r.local.Restart(stopped...), r.local.AwaitLanes(ctx)); err != nil {
 		return err
 	}
@@ -146,6 +150,8 @@ func wipeStore(ctx context.Context, r *run, part *Part) error {
 		return err
 	}
 	node, _ := r.info.Node(name)
+	// A leader that remembers what the disk once held must begin a new term.
+	part.elects = true
 	had, undone := dirMiB(node.DataDir), r.begin(part, name, false)
 	if err := cmp.Or(r.local.Kill(name), os.RemoveAll(node.DataDir), load.Sleep(ctx, outage), r.local.Restart(name)); err != nil {
 		return err

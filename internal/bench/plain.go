@@ -76,6 +76,10 @@ func (a *plainAudit) conclude(ctx context.Context, firstBlocks map[string]uint64
 			return nil, err
 		}
 	}
+	return a.judge(effects), nil
+}
+
+func (a *plainAudit) judge(effects map[common.Hash]int) *audit.Report {
 	a.report.Verdicts = map[audit.Verdict]int{}
 	for hash, o := range a.orders {
 		switch o.Verdict = audit.Confirmed; effects[hash] {
@@ -89,7 +93,7 @@ func (a *plainAudit) conclude(ctx context.Context, firstBlocks map[string]uint64
 		a.report.Verdicts[o.Verdict]++
 		a.report.Orders = append(a.report.Orders, *o)
 	}
-	return &a.report, nil
+	return &a.report
 }
 
 func countEffects(ctx context.Context, url string, first uint64, effects map[common.Hash]int) error {

@@ -27,6 +27,8 @@ const (
 	overtime = 30 * time.Minute
 )
 
+var roles = []string{devnet.RoleExecutor, devnet.RoleSigner, devnet.RoleStore, devnet.RoleChain}
+
 // plan is a scenario with every number settled.
 type plan struct {
 	scenario
@@ -78,6 +80,11 @@ func makePlan(caseName string, s scenario, o Options) (*plan, error) {
 
 // accepts refuses an option that the case could only ignore.
 func (p *plan) accepts(o Options) error {
+	for role, threads := range o.CPUs {
+		if !slices.Contains(roles, role) || threads < 1 {
+			return fmt.Errorf("--cpus %s=%d is not a role (%s) and a number from 1", role, threads, strings.Join(roles, ", "))
+		}
+	}
 	l := o.Layout
 	shaped := l.Shape != "" || l.Stores+l.Signers+l.Executors+l.Keys+l.Shards+len(o.CPUs)+len(o.Set)+o.StoredKeys != 0
 	switch {

@@ -113,7 +113,7 @@ func (r *run) startLocal(ctx context.Context, rpc [][]string) (err error) {
 	r.site, s.info = s, s.local.Info()
 	r.onClose(func() {
 		// Nothing that a clean shutdown would save is needed again.
-		_ = s.local.Kill(s.local.Names(devnet.RoleExecutor, devnet.RoleSigner, devnet.RoleStore, devnet.RoleChain)...)
+		_ = s.local.Kill(s.local.Names(roles...)...)
 		_ = s.local.Stop()
 	})
 	for i, chain := range chains {

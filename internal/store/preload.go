@@ -16,23 +16,26 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/replica"
 )
 
 // PreloadRun is how many consecutive IDs, from 1, share a table of about the size that compaction makes.
 const PreloadRun = 1 << 18
 
-// Preload gives all the stopped voters of a new shard the same past of count ended orders, for benchmarks.
+// Preload gives all the cleanly stopped voters of a new shard the same past of count ended orders, for benchmarks.
 // Their directories must be on one filesystem, since they share the tables by hard links. The orders of each
 // PreloadRun must be in lanes of their own, which the cluster does not have.
-func Preload(ctx context.Context, dataDirs []string, shard, shards, count int, ended func(order.ID) *order.Order) (err error) {
-	scratch, err := os.MkdirTemp(filepath.Dir(dataDirs[0]), "preload-")
+func Preload(ctx context.Context, voters []*config.Node, count int, ended func(order.ID) *order.Order) (err error) {
+	scratch, err := os.MkdirTemp(filepath.Dir(voters[0].DataDir), "preload-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	past := ledger.NewPreload(shard, shards)
+	cluster := voters[0].Cluster
+	past := ledger.NewPreload(cluster.Store(voters[0].Name).Shard, cluster.Shards)
 	newTable := func(kind string, i int) *table {
 		return &table{path: filepath.Join(scratch, fmt.Sprint(kind, i, ".sst"))}
 	}
@@ -56,8 +59,8 @@ func Preload(ctx context.Context, dataDirs []string, shard, shards, count int, e
 		past.Keys(bucket, keys)
 		return keys.close()
 	})
-	for i := 0; err == nil && i < len(dataDirs); i++ {
-		err = adopt(ctx, dataDirs[i], scratch, past)
+	for i := 0; err == nil && i < len(voters); i++ {
+		err = adopt(ctx, voters[i], scratch, past)
 	}
 	return err
 }
@@ -71,11 +74,16 @@ func inParallel(ctx context.Context, count int, work func(int) error) error {
 	return cmp.Or(workers.Wait(), ctx.Err())
 }
 
-func adopt(ctx context.Context, dataDir, scratch string, past *ledger.Preload) (err error) {
-	d, err := openDisk(dataDir, slog.New(slog.DiscardHandler))
+func adopt(ctx context.Context, node *config.Node, scratch string, past *ledger.Preload) (err error) {
+	self, cfg, err := replicaConfig(node)
 	if err != nil {
 		return err
 	}
+	s, err := open(node, self.Shard)
+	if err != nil {
+		return err
+	}
+	d := s.disk
 	defer func() { err = errors.Join(err, d.close()) }()
 	writes := batch{d.db.NewBatch()}
 	if err := past.Adopt(d, writes); err != nil {
@@ -90,7 +98,7 @@ func adopt(ctx context.Context, dataDir, scratch string, past *ledger.Preload) (
 	if err != nil {
 		return err
 	}
-	return cmp.Or(d.db.Ingest(ctx, tables), writes.Commit(pebble.NoSync), d.db.Flush())
+	return cmp.Or(d.db.Ingest(ctx, tables), writes.Commit(pebble.NoSync), d.db.Flush(), replica.Forget(cfg, s.Durable()))
 }
 
 // table is a ledger.Batch whose keys come in order. It makes no file until it has one.
