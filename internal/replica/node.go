@@ -179,11 +179,18 @@ func sleep[T any](n *Node, c <-chan T) bool {
 	}
 }
 
+// tickLoop makes up for missed ticks, but for no more than a heartbeat's worth at each wake-up. So a busy node keeps
+// time, while one that was descheduled reads its sockets several times before it can blame its leader.
 func (n *Node) tickLoop() {
-	ticker := time.NewTicker(n.cfg.tick()) // It drops the ticks that a descheduled process misses.
+	period := n.cfg.tick()
+	ticker := time.NewTicker(period)
 	defer ticker.Stop()
-	for sleep(n, ticker.C) {
-		n.with((*consensus.Core).Tick)
+	for counted := time.Now().Add(-period / 2); sleep(n, ticker.C); {
+		due := int(time.Since(counted) / period)
+		counted = counted.Add(time.Duration(due) * period)
+		for range min(due, ticksPerHeartbeat) {
+			n.with((*consensus.Core).Tick)
+		}
 	}
 }
 

@@ -160,6 +160,7 @@ type workers struct {
 	b     *testing.B
 	all   []*worker
 	leads chan event
+	term  uint64 // when they last settled
 }
 
 func startWorkers(b *testing.B, size, rate int) *workers {
@@ -230,6 +231,7 @@ func (ws *workers) settle() (leader *worker, term uint64) {
 	for len(ws.leads) > 0 {
 		<-ws.leads
 	}
+	ws.term = term
 	return leader, term
 }
 
@@ -244,14 +246,15 @@ func reportSpread(b *testing.B, times []time.Duration) {
 func (ws *workers) reportLoad() {
 	var latencies []time.Duration
 	var cpu time.Duration
+	var term uint64
 	for _, w := range ws.all {
 		e := w.report()
-		latencies, cpu = append(latencies, e.Latencies...), cpu+e.CPU
+		latencies, cpu, term = append(latencies, e.Latencies...), cpu+e.CPU, max(term, e.Status.Term)
 	}
 	reportSpread(ws.b, latencies)
 	ws.b.ReportMetric(float64(cpu.Microseconds())/float64(len(latencies)), "cpu-µs/entry")
 	ws.b.ReportMetric(float64(len(latencies))/ws.b.Elapsed().Seconds(), "entries/s")
-	ws.b.ReportMetric(float64(len(ws.leads)), "elections")
+	ws.b.ReportMetric(float64(term-ws.term), "extra-terms")
 }
 
 // BenchmarkCommit counts seconds of steady load.

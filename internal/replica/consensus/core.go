@@ -105,7 +105,7 @@ func (c *Core) send(m Message) {
 	c.outbox = append(c.outbox, m)
 }
 
-// Tick advances time. The owner drops the ticks that it misses: time spent descheduled says nothing about the leader.
+// Tick advances time. The owner leaves out time spent descheduled, which says nothing about the leader.
 func (c *Core) Tick() {
 	c.now++
 	c.machine.limit = c.log.Commit
