@@ -74,7 +74,7 @@ func (b *broadcast) resendDelay(txs int) time.Duration {
 // sendable reports whether a slot may go out as it is. A call that has waited is checked again
 // first, and one that is to be stopped waits for its no-op.
 func (l *Lane) sendable(s *slot) bool {
-	if s.attempt.Kind == order.Noop || s.order.Ended() {
+	if s.attempt.Kind == order.Noop || s.order.State == order.Confirmed {
 		return true
 	}
 	return s.order.Failure == nil && s.doom == nil && s.checkedAt != 0 && l.now-s.checkedAt < checkLifetime

@@ -166,10 +166,10 @@ func (l *Lane) learn(o *order.Order) {
 }
 
 // attemptToSend returns the newest attempt, which outbids the others. If a reorg of a final block
-// has reopened an ended order's slot, it returns the one that the order ended with, so that the
-// answer already given comes true again.
+// has reopened a confirmed order's slot, it returns the one that the order ended with, so that the
+// answer already given comes true again. A failed order's call is stopped, for the same reason.
 func attemptToSend(o *order.Order) *order.Attempt {
-	if o.Ended() && o.Newest().At <= o.EndedAt {
+	if o.State == order.Confirmed && o.Newest().At <= o.EndedAt {
 		for i := range o.Attempts {
 			if o.Attempts[i].Hash == o.Inclusion.Hash {
 				return &o.Attempts[i]

@@ -99,6 +99,9 @@ func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 		}
 		if o := l.order(ln.orderAt(ln.Final)); o != nil && !o.Ended() {
 			l.end(o)
+		} else if o != nil {
+			// A reorg of a final block had reopened its slot, and its oco set has waited again.
+			l.changes = append(l.changes, Change{Old: o, New: o})
 		}
 		ln.Final++
 	}

@@ -206,7 +206,9 @@ func (l *Ledger) compare(c *chain, account *wire.Account) {
 		return
 	}
 	l.consumeUnseen(c, ln, ln.believed(account.Nonce, l.now))
-	if account.Nonce < ln.Mined {
+	if account.Nonce < ln.First {
+		c.halt(ln, fmt.Sprintf("a reorg undid an outside transaction from before the lane's first nonce, %d: use nonce %d again with another wallet", ln.First, account.Nonce))
+	} else if account.Nonce < ln.Mined {
 		c.halt(ln, fmt.Sprintf("the chain's nonce is %d, below the journal's %d", account.Nonce, ln.Mined))
 	}
 	if known := max(ln.Next, ln.Mined); account.Pending > known {
