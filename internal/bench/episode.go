@@ -82,18 +82,22 @@ func (r *run) begin(part *Part, subject string, blocking bool) (undone func() ti
 	}
 }
 
-// whole reports whether every node is connected, and every lane takes orders.
+// whole reports whether every node is connected, every voter holds what was applied a moment ago, and every lane
+// takes orders.
 func (r *run) whole(ctx context.Context) bool {
+	earlier, err := r.probe.Status(ctx)
+	if err != nil || load.Sleep(ctx, pollPeriod) != nil {
+		return false
+	}
 	status, err := r.probe.Status(ctx)
 	if err != nil {
 		return false
 	}
 	nodes := slices.Concat(status.Executors, status.Signers)
-	for _, shard := range status.Shards {
+	for i, shard := range status.Shards {
+		nodes = append(nodes, client.Node{Healthy: shard.Leader != "" && earlier.Shards[i].Leader != ""})
 		for _, store := range shard.Stores {
-			// A voter within a second's entries of the leader has caught up.
-			const nearby = 1000
-			nodes = append(nodes, client.Node{Healthy: store.Healthy && store.Match+nearby >= shard.Applied})
+			nodes = append(nodes, client.Node{Healthy: store.Healthy && store.Match >= earlier.Shards[i].Applied})
 		}
 	}
 	lanes, err := r.probe.Lanes(ctx)
