@@ -123,6 +123,10 @@ func (c *devCmd) welcome(cluster *devnet.Cluster) {
 		if !cluster.Resumed && len(c.Allow) == 0 {
 			fmt.Println("No --allow was given, so every order will be refused until the configuration allows an address.")
 		}
+		if !cluster.Resumed && (c.Confirmations == nil || *c.Confirmations > 0) {
+			fmt.Println("An order stays \"included\" until later blocks make its own final. A node that mines only when it has a\n" +
+				"transaction, as plain anvil does, makes none: for that, use a new directory with --confirmations 0.")
+		}
 		fmt.Println()
 	}
 	fmt.Printf("Next, in another terminal: kestrel status --dir %s\nCtrl-C stops the cluster.\n", c.Dir)

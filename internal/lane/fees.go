@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"fmt"
 	"math"
 	"math/bits"
 
@@ -35,6 +36,10 @@ type prices struct {
 	base, tip uint64
 	// headroom is how many times base a generous cap covers.
 	headroom uint64
+}
+
+func (p prices) String() string {
+	return fmt.Sprintf("the base fee is %d wei and the suggested tip %d", p.base, p.tip)
 }
 
 func (l *Lane) prices() prices {

@@ -86,7 +86,7 @@ func (l *Lane) room() (int, wire.Health, string) {
 	case l.blocking.stalled || l.unsent():
 		return 0, wire.Stuck, l.whyStuck()
 	case !feesAllowed:
-		return 0, wire.FeesTooHigh, fmt.Sprintf("the base fee is %d wei, and the ceiling %d", l.head.BaseFee, l.ceilings().Call)
+		return 0, wire.FeesTooHigh, fmt.Sprintf("%s, and the ceiling is %d", l.prices(), l.ceilings().Call)
 	}
 	room := max(min(maxBatch, l.cfg.Profile.MaxInFlightPerSigner-len(l.slots)), 0)
 	if l.signing.staleWrites >= missesShown {
@@ -153,7 +153,7 @@ func (l *Lane) priceOriginal(spec *order.Spec, gas uint64, budget *uint256.Int) 
 	fees, allowed, funded := l.priceWithin(budget, spec.Call, func(p prices) (order.Fees, bool) { return p.first(gas, ceiling) })
 	switch {
 	case !allowed:
-		return fees, &order.Failure{Detail: fmt.Sprintf("the base fee is %d wei, and its limit allows %d a gas", l.head.BaseFee, ceiling)}
+		return fees, &order.Failure{Detail: fmt.Sprintf("%s, and its limit allows %d a gas", l.prices(), ceiling)}
 	case !funded:
 		return fees, &order.Failure{Detail: "the signer's balance does not cover its value and fees"}
 	}

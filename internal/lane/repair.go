@@ -44,7 +44,9 @@ func (r *repair) hurry(now time.Duration) { r.nextAt = min(r.nextAt, max(now, r.
 func (l *Lane) stepRepair() {
 	r := &l.repair
 	stamp, fresh := l.world.Stamp()
-	if r.job != nil || len(l.slots) == 0 || l.now < r.nextAt || !fresh || !l.current || !l.broadcast.probed {
+	// A lane that takes no orders for their price would otherwise never learn that the tip has fallen.
+	pricedOut := l.intake.told.Health == wire.FeesTooHigh
+	if r.job != nil || len(l.slots) == 0 && !pricedOut || l.now < r.nextAt || !fresh || !l.current || !l.broadcast.probed {
 		return
 	}
 	r.nextAt, r.lastAt, r.cases = l.now+reviewPeriod, l.now, nil
@@ -69,7 +71,8 @@ func (l *Lane) stepRepair() {
 	}
 	// A slot that a block has passed over may be underpriced, so the tip is worth a read by itself.
 	first := l.slots[l.state.Mined]
-	if passedOver := first != nil && (first.seenBlock < l.chain.Cursor.Number || first.complaint == chain.Cheap); len(r.cases) == 0 && (j.tip < 0 || !passedOver) {
+	passedOver := first != nil && (first.seenBlock < l.chain.Cursor.Number || first.complaint == chain.Cheap)
+	if len(r.cases) == 0 && (j.tip < 0 || !passedOver && !pricedOut) {
 		return
 	}
 	if len(r.cases) > 0 {
@@ -83,7 +86,7 @@ func (l *Lane) stepRepair() {
 
 // stopping reports whether a slot's call is to be replaced by a no-op.
 func (s *slot) stopping() bool {
-	return s.attempt.Kind != order.Noop && (s.doom != nil || s.order.Failure != nil && !s.order.Ended())
+	return s.attempt.Kind != order.Noop && (s.doom != nil || s.order.Failure != nil)
 }
 
 // condemn looks for a reason to replace a slot's call with a no-op.

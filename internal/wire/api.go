@@ -218,7 +218,7 @@ const (
 	Stuck            Health = "stuck"
 	// SlowChecks means that checks keep exceeding max_check_age.
 	SlowChecks Health = "slow_checks"
-	// FeesTooHigh means that the base fee is above the ceiling.
+	// FeesTooHigh means that the base fee and the suggested tip together are above the ceiling.
 	FeesTooHigh Health = "fees_too_high"
 	Halted      Health = "halted"
 	Paused      Health = "paused"

@@ -15,6 +15,9 @@ func Order(w io.Writer, o *client.Order) error {
 	return write(w, func(t table) {
 		t.field("key", o.Key)
 		t.field("state", o.State)
+		if o.State == client.Included {
+			t.field("waits for", fmt.Sprintf("block %d to become final; `kestrel status` shows the chain's head and final block", o.BlockNumber))
+		}
 		t.field("outcome", o.Outcome)
 		t.field("failure", o.Failure)
 		t.field("stopping", o.Stopping)
@@ -89,6 +92,8 @@ func note(o *client.Order) string {
 		return "stopping, " + text(o.Stopping)
 	case o.LastCheck != nil && o.Nonce == nil:
 		return "last check, " + text(&o.LastCheck.Failure)
+	case o.State == client.Included:
+		return fmt.Sprintf("%s, but block %d is not final yet", o.Outcome, o.BlockNumber)
 	}
 	return o.Outcome
 }

@@ -1,0 +1,168 @@
+package test_test
+
+import (
+	"bytes"
+	"math/big"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/perps"
+)
+
+var payee = common.Address{0xbb}
+
+// dev is `kestrel dev --rpc`, with its user and the node behind it.
+type dev struct {
+	*user
+	node        *node
+	binary, dir string
+	// killed counts the nodes that the test has ended.
+	killed int
+}
+
+// startDev starts a cluster whose keys have no funds. Later flags win.
+func startDev(n *node, rpc string, flags ...string) *dev {
+	t := n.t
+	d := &dev{node: n, binary: devnettest.Binary(t), dir: t.TempDir()}
+	command := exec.Command(d.binary, append([]string{
+		"dev", "--dir", d.dir, "--rpc", rpc, "--allow", perps.Address.Hex(), "--allow", payee.Hex(),
+		"--stores", "1", "--signers", "1", "--executors", "2", "--keys", "2",
+	}, flags...)...)
+	output := must(os.Create(filepath.Join(d.dir, "output")))
+	command.Stdout, command.Stderr = output, output
+	check(t, command.Start())
+	t.Cleanup(func() {
+		_ = command.Process.Signal(syscall.SIGTERM) // Wait reports one that has ended already.
+		if err := command.Wait(); err != nil || strings.Count(d.output(), "run its argv") > d.killed {
+			t.Errorf("dev or a node ended badly (%v):\n%s", err, d.output())
+		}
+		if _ = output.Close(); t.Failed() {
+			devnettest.ShowLogs(t, d.dir)
+		}
+	})
+	eventually(t, "dev is up", func() bool {
+		if strings.Contains(d.output(), "kestrel:") {
+			t.FailNow()
+		}
+		return strings.Contains(d.output(), "Ctrl-C")
+	})
+	d.user = newUser(t, must(devnet.ReadInfo(d.dir)))
+	return d
+}
+
+// startFunded returns once every lane takes orders. It mines one block.
+func startFunded(n *node, rpc string, flags ...string) *dev {
+	d := startDev(n, rpc, flags...)
+	n.fund(d.info.Addresses)
+	n.mine()
+	d.lanesSay(client.Healthy)
+	return d
+}
+
+func (d *dev) output() string { return string(must(os.ReadFile(filepath.Join(d.dir, "output")))) }
+
+// kestrel runs a command against the cluster, and returns all that it said.
+func (d *dev) kestrel(args ...string) string {
+	output, _ := exec.CommandContext(d.ctx(), d.binary, append(args, "--dir", d.dir)...).CombinedOutput() // Callers judge the words.
+	return string(output)
+}
+
+func (d *dev) kill(name string) {
+	process, _ := d.info.Node(name)
+	check(d.t, syscall.Kill(process.PID, syscall.SIGKILL))
+	d.killed++
+}
+
+// delivered waits until the node has an attempt of each order: of this kind, unless it is empty.
+func (d *dev) delivered(kind string, keys ...string) {
+	d.t.Helper()
+	for _, key := range keys {
+		eventually(d.t, "the node has "+key+" "+kind, func() bool {
+			return slices.ContainsFunc(d.order(key).Attempts, func(a client.Attempt) bool {
+				return (kind == "" || a.Kind == kind) && d.node.has(a.TxHash)
+			})
+		})
+	}
+}
+
+// mined is a transaction from one of the cluster's keys, as the chain has it.
+type mined struct {
+	*types.Transaction
+	from    common.Address
+	receipt *types.Receipt
+}
+
+func (d *dev) minedByHash() map[common.Hash]mined {
+	ctx, found := d.ctx(), map[common.Hash]mined{}
+	for height := range d.node.head().Number.Uint64() + 1 {
+		for _, tx := range must(d.node.BlockByNumber(ctx, number(height))).Transactions() {
+			if from := must(types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)); slices.Contains(d.info.Addresses, from) {
+				found[tx.Hash()] = mined{tx, from, must(d.node.TransactionReceipt(ctx, tx.Hash()))}
+			}
+		}
+	}
+	return found
+}
+
+// audit holds every order, all of which must have ended, against the chain itself: each of the
+// keys' transactions is one order's, and the effects are those of the confirmed orders.
+func (d *dev) audit() {
+	d.t.Helper()
+	unexplained := d.minedByHash()
+	trades, paid := new(big.Int), new(big.Int)
+	for _, key := range d.keys {
+		o := d.order(key)
+		if o.State == client.Failed && len(o.Attempts) == 0 {
+			continue
+		}
+		tx, ok := unexplained[o.TxHash]
+		if delete(unexplained, o.TxHash); !ok || !o.State.Ended() || !agrees(o, tx) {
+			d.t.Fatalf("%s is %+v\nand the chain has %+v", key, o, tx.receipt)
+		}
+		if o.State == client.Confirmed && o.To == perps.Address {
+			trades.Add(trades, common.Big1)
+		} else if o.State == client.Confirmed {
+			paid.Add(paid, o.Value.Big())
+		}
+	}
+	fills := must(d.node.CallContract(d.ctx(), ethereum.CallMsg{To: &perps.Address, Data: perps.Fills(trader, 0)}, nil))
+	balance := must(d.node.BalanceAt(d.ctx(), payee, nil))
+	if len(unexplained) > 0 || trades.Cmp(new(big.Int).SetBytes(fills)) != 0 || paid.Cmp(balance) != 0 {
+		d.t.Fatalf("%d transactions belong to no order; %s trades confirmed and %#x filled; %s wei confirmed and %s paid",
+			len(unexplained), trades, fills, paid, balance)
+	}
+}
+
+func agrees(o *client.Order, tx mined) bool {
+	r := tx.receipt
+	fee := new(big.Int).Mul(number(r.GasUsed), r.EffectiveGasPrice)
+	if tx.from != o.Signer || tx.Nonce() != *o.Nonce || r.BlockHash != o.BlockHash || fee.Cmp(o.FeePaid.Big()) != 0 {
+		return false
+	}
+	if o.Outcome == "noop" {
+		return o.State == client.Failed && *tx.To() == tx.from && tx.Value().Sign() == 0 && len(tx.Data()) == 0
+	}
+	sameCall := *tx.To() == o.To && tx.Value().Cmp(o.Value.Big()) == 0 && bytes.Equal(tx.Data(), o.Data)
+	return sameCall && (r.Status == types.ReceiptStatusSuccessful) == (o.State == client.Confirmed)
+}
+
+func contains(t *testing.T, text string, words ...string) {
+	t.Helper()
+	for _, want := range words {
+		if !strings.Contains(text, want) {
+			t.Errorf("want %q in:\n%s", want, text)
+		}
+	}
+}
