@@ -73,6 +73,11 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 	seen := !s.due && profile.PendingNonce || b.rounds > 1
 	mayRaise := b.rounds <= maxEscalations || s.attempt.Kind == order.Noop
 	b.escalate = seen && mayRaise && l.broadcast.answering && s.complaint != chain.NoFunds
+	if profile.Replacement && len(s.order.Attempts) > 1 {
+		// The pending nonce cannot show that a node dropped this attempt and kept an older one.
+		s.due = true
+		l.broadcast.offer(b.nonce)
+	}
 	l.repair.hurry(l.now)
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"time"
 
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
@@ -21,13 +22,16 @@ const (
 	storageMargin = 2 * params.SstoreSetGas
 	// nodeFeeCap is the most wei that nodes let one transaction offer for gas.
 	nodeFeeCap = params.Ether
+	// tipLifetime ends a suggestion when no block does: a chain may make none while its tip is too high for us.
+	tipLifetime = time.Second
 )
 
 // market is what the chain last suggested.
 type market struct {
 	tip uint64
-	// block is the head at which tip was asked for.
+	// block is the head at which tip was asked for, at askedAt.
 	block   order.BlockRef
+	askedAt time.Duration
 	noopGas uint64
 }
 
@@ -46,8 +50,8 @@ func (l *Lane) prices() prices {
 	return prices{base: l.head.BaseFee, tip: max(l.market.tip, l.cfg.Profile.MinTip), headroom: l.cfg.Profile.FeeHeadroom}
 }
 
-func (m *market) note(answer *chain.Answer, at order.BlockRef) {
-	if m.block = at; answer.Status == chain.Answered {
+func (m *market) note(answer *chain.Answer, at order.BlockRef, now time.Duration) {
+	if m.block, m.askedAt = at, now; answer.Status == chain.Answered {
 		m.tip = answer.Number.Uint64()
 	}
 }

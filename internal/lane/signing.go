@@ -50,7 +50,7 @@ type signing struct {
 // newJob starts a check of the head. finish is called once, whatever comes of it.
 func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
 	j := &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, tip: -1, finish: finish}
-	if l.market.block != l.head.BlockRef {
+	if l.market.block != l.head.BlockRef || l.now-l.market.askedAt >= tipLifetime {
 		j.tip = j.plan.Add(chain.Query{Kind: chain.Tip})
 	}
 	return j
@@ -58,7 +58,7 @@ func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
 
 func (l *Lane) noteMarket(j *job, answers []chain.Answer) {
 	if j.tip >= 0 {
-		l.market.note(&answers[j.tip], j.head.BlockRef)
+		l.market.note(&answers[j.tip], j.head.BlockRef, j.began)
 	}
 }
 
