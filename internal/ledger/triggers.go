@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -19,6 +20,9 @@ const (
 	// maxProbes and maxProbeBytes bound the distinct trigger calls that are read for each block.
 	maxProbes     = 10_000
 	maxProbeBytes = 4 << 20
+	// restAfterCheck is how long a failed check holds for its block's number. A reorg may put
+	// another block there, and on a chain without empty blocks no later one need come.
+	restAfterCheck = 5 * time.Second
 )
 
 // triggers indexes one chain's resting orders by probe, then by threshold, so that a reading costs
@@ -115,7 +119,7 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 		}
 		w.passed(&readings[i].Value, func(id order.ID) bool {
 			o := l.order(id)
-			alreadyChecked := o.LastCheck != nil && o.LastCheck.Block >= block
+			alreadyChecked := o.LastCheck != nil && o.LastCheck.Block >= block && l.now < o.LastCheck.At.Add(restAfterCheck)
 			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !alreadyChecked {
 				fired = append(fired, o)
 			}
