@@ -189,6 +189,9 @@ func (c *modelChain) calm() {
 	for _, n := range c.nodes {
 		n.lag = 0
 	}
+	for _, r := range c.clients {
+		r.hidden = nil
+	}
 	clear(c.cutFrom)
 }
 
@@ -232,7 +235,7 @@ func (c *modelChain) mine(evenIfEmpty bool) {
 		}
 		if c.delegating[key] {
 			b.nonces[key]++
-			c.delegating[key], c.delegated[key] = false, true
+			c.delegating[key], c.delegated[key] = false, !c.w.healed
 		}
 	}
 	if evenIfEmpty || b.nonces != parent.nonces {
@@ -291,6 +294,9 @@ func (c *modelChain) fork(number uint64, kept bool) {
 		}
 	}
 	c.final = c.final.ancestor(number)
+	if c.EmptyBlocks && c.w.chance(c.w.rates.shorterFork) {
+		height = min(number+1, height)
+	}
 	for c.head.Number < height {
 		c.mine(true)
 	}

@@ -40,8 +40,6 @@ type checker struct {
 	slotOf map[string]order.Slot
 	// turns holds the orders with slots of each exclusive tag and oco set, oldest first.
 	turns map[string][]*record
-	// finalReorged means that the run has left the fault model, so ended orders may be wrong.
-	finalReorged bool
 }
 
 type logged struct {
@@ -54,6 +52,8 @@ type laneRecord struct {
 	order.Lane
 	epoch order.Epoch
 	mode  order.Mode
+	// firstFollowed is a chain's first cursor.
+	firstFollowed uint64
 }
 
 // record is all that is known of one key.
@@ -65,8 +65,8 @@ type record struct {
 	cancelAnswers        []wire.Status
 	// versions are the order as the log has had it, oldest first.
 	versions []*order.Order
-	// failedAt are the numbers of the blocks at which a lane found its check false.
-	failedAt []uint64
+	// ruledAt is the number of the block of the last ruling against it.
+	ruledAt uint64
 }
 
 func (r *record) order() *order.Order {
@@ -193,15 +193,6 @@ func (k *checker) checkBegan(tx *wire.Unsigned, at order.BlockRef, reads map[rea
 func (k *checker) arrived(write *wire.Journal) {
 	for i := range write.Txs {
 		k.w.signatureAt(write.Txs[i].Signature[:]).arrived = k.w.now
-	}
-}
-
-func (k *checker) verdicts(ready *wire.Ready) {
-	k.w.logf("lane %d/%x is %s, with room for %d; %s %v", ready.Lane.ChainID, ready.Lane.Signer[0], ready.Health, ready.Room, ready.Detail, ready.Verdicts)
-	for _, verdict := range ready.Verdicts {
-		if r := k.byID[verdict.Order]; verdict.Failure.Reason != "" {
-			r.failedAt = append(r.failedAt, verdict.Block)
-		}
 	}
 }
 

@@ -92,7 +92,7 @@ func (w *world) get(key string, wait order.State) {
 }
 
 func (w *world) configure(change wire.Configure) {
-	w.logf("the operator sets %+v", change)
+	w.logf("the operator configures %s: %s", change.Lane, change.Mode)
 	w.ask(wire.Request{Configure: &change}, func(*wire.Reply) bool { return true })
 }
 
@@ -229,4 +229,20 @@ func (w *world) submitSome() {
 	if w.chance(0.1) {
 		w.after(w.upTo(pick(w, 0, 20*time.Millisecond)), func() { w.cancel(specs[0].Key) })
 	}
+}
+
+// cascade submits more orders at once than one batch or one send holds.
+func (w *world) cascade() {
+	if c := pick(w, w.chains...); w.inFlight > 100 && w.tuning.MaxQueued > 100 {
+		w.submitPlain(c, 600)
+	}
+}
+
+func (w *world) submitPlain(c *modelChain, count int) []*order.Spec {
+	specs := make([]*order.Spec, count)
+	for i := range specs {
+		specs[i] = w.newOrder(c, 0)
+	}
+	w.submit(specs...)
+	return specs
 }

@@ -194,7 +194,7 @@ func (h *heldLane) Stamp() (wire.Stamp, bool) {
 }
 
 func (h *heldLane) Ready(ready *wire.Ready) {
-	h.w.checker.verdicts(ready)
+	h.w.logf("lane %d/%x is %s, with room for %d; %s %v", ready.Lane.ChainID, ready.Lane.Signer[0], ready.Health, ready.Room, ready.Detail, ready.Verdicts)
 	h.executor.store.send(&wire.Message{Ready: ready})
 }
 

@@ -53,6 +53,19 @@ var faults = []fault{
 		c.reorg(1+w.rand.Uint64N(finalityBlocks), w.chance(0.5))
 		w.rates = usual
 	})},
+	{"reorg of a final block", 1, onChain(func(w *world, c *modelChain) {
+		// The ledger cannot follow a reorg below the first block that it saw.
+		if first := w.checker.lane(order.LaneID{ChainID: c.ID}).firstFollowed; first != 0 && c.final.Number > first+3 && w.chance(0.3) {
+			w.finalReorged = true
+			w.counts["final blocks reorged"]++
+			c.fork(c.final.Number-1-w.rand.Uint64N(3), w.chance(0.5))
+		}
+	})},
+	{"hidden node", 1, onChain(func(w *world, c *modelChain) {
+		if len(c.nodes) > 1 && len(c.clients) > 0 {
+			change(w, &pick(w, c.clients...).hidden, c.anyNode(), nil)
+		}
+	})},
 	{"emptied pools", 2, onChain(func(_ *world, c *modelChain) { c.emptyPools() })},
 	{"halted chain", 1, onChain(func(w *world, c *modelChain) { change(w, &c.halted, true, false) })},
 	{"lagging node", 2, onChain(func(w *world, c *modelChain) { change(w, &c.anyNode().lag, w.upTo(4*c.BlockTime), 0) })},
@@ -63,6 +76,11 @@ var faults = []fault{
 		c.tipFloor = pick[uint64](w, 0, 2, 10, 100) * usualTip
 		c.suggestedTip = pick(w, c.tipFloor, usualTip)
 	})},
+	{"tip spike", 1, onChain(func(w *world, c *modelChain) { change(w, &c.suggestedTip, pick[uint64](w, 10, 80)*gwei, usualTip) })},
+	{"low ceiling", 1, func(w *world) {
+		id := pick(w, w.lanes...)
+		w.configure(wire.Configure{Lane: id, CallCeiling: new(pick[uint64](w, 1, 2, 10) * usualBaseFee), NoopCeiling: new(pick[uint64](w, 0, gwei))})
+	}},
 	{"low gas limit", 1, onChain(func(w *world, c *modelChain) {
 		change(w, &c.gasLimit, pick[uint64](w, 80_000, 1_000_000), usualGasLimit)
 	})},
@@ -86,7 +104,11 @@ func onChain(strike func(*world, *modelChain)) func(*world) {
 // change sets a value for the length of an outage.
 func change[T any](w *world, value *T, to, back T) {
 	*value = to
-	w.after(w.outage(), func() { *value = back })
+	w.after(w.outage(), func() {
+		if !w.healed {
+			*value = back
+		}
+	})
 }
 
 func (w *world) outage() time.Duration {
@@ -184,6 +206,7 @@ func (w *world) drawWorld() {
 		latency: pick(w, ms, ms, 5*ms, 20*ms), diskLatency: pick(w, ms, 5*ms, 20*ms), signLatency: pick(w, ms, 30*ms, 300*ms),
 		slowPacket: rate(0.005), keyFailure: rate(0.2), hungRead: rate(0.05), failedRead: rate(0.1), failedBlocks: rate(0.2),
 		hungSend: rate(0.2), droppedSend: rate(0.2), rerouting: rate(1), slowInclusion: rate(0.4), oldAttempt: rate(0.5),
+		earlyNonce: rate(0.5), shorterFork: rate(0.5),
 	}
 }
 
@@ -216,6 +239,9 @@ func (w *world) storm() {
 		w.after(w.upTo(2*meanGap), again)
 	}
 	repeat(end/pick[time.Duration](w, 20, 50, 100), w.act)
+	if w.chance(0.03) {
+		w.after(w.upTo(end), w.cascade)
+	}
 	repeat(pick(w, 200*time.Millisecond, time.Second), func() {
 		c := pick(w, w.chains...)
 		c.price = min(max(c.price+w.rand.Int64N(5)-2, -20), 20)

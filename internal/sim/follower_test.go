@@ -124,7 +124,12 @@ func (f *follower) Blocks(_ context.Context, from uint64, count int, signers map
 }
 
 func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
-	answers, err := fetch(f, func() ([]chain.Answer, bool) { return f.chain.read(at, queries), true })
+	answers, err := fetch(f, func() ([]chain.Answer, bool) {
+		if c := f.chain; queries[0].Kind == chain.Nonce && f.w.chance(f.w.rates.earlyNonce) && c.head.descendsFrom(c.blocks[at.Hash]) {
+			at = c.head.BlockRef
+		}
+		return f.chain.read(at, queries), true
+	})
 	if err != nil {
 		return make([]chain.Answer, len(queries))
 	}

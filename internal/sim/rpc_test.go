@@ -231,6 +231,8 @@ type rpcClient struct {
 	head    *block
 	current bool
 	changed func(flipped bool)
+	// hidden is a node whose heads this client misses.
+	hidden *node
 	// homes are the nodes that each key's transactions go to.
 	homes [maxKeys]*node
 }
@@ -248,6 +250,9 @@ func (r *rpcClient) poll() {
 	head, current := r.head, r.current
 	if r.current = r.reaches(r.chain.host); r.current {
 		for _, n := range r.chain.nodes {
+			if n == r.hidden {
+				continue
+			}
 			if r.head == nil || n.head.Number > r.head.Number || n.head.Number == r.head.Number && n.head.minedAt > r.head.minedAt {
 				r.head = n.head
 			}

@@ -23,15 +23,19 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		case op.Journal != nil:
 			k.auditWrite(op.Journal, outcomes[i])
 		}
+		for _, ruling := range op.Rulings {
+			k.byID[ruling.Order].ruledAt = ruling.Block
+		}
 	}
 	for _, change := range changes {
 		k.auditChange(change.New, command.Time)
 	}
 	for _, lane := range state.Lanes() {
 		chain := state.Chain(lane.ID.ChainID)
-		k.lane(lane.ID).Lane, k.lane(order.LaneID{ChainID: chain.ID}).Halt = *lane, chain.Halt
+		whole := k.lane(order.LaneID{ChainID: chain.ID})
+		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		halt := cmp.Or(lane.Halt, chain.Halt)
-		require(halt == "" || k.w.chain(chain.ID).meddled || k.finalReorged, "a false alarm halts lane %s: %s", lane.ID, halt)
+		require(halt == "" || k.w.chain(chain.ID).meddled || k.w.finalReorged, "a false alarm halts lane %s: %s", lane.ID, halt)
 	}
 }
 
@@ -120,7 +124,7 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 		require(k.w.wall().Add(maxSkew) >= spec.NotBefore, "%s is signed before its time", r.key)
 		require(k.slots[o.Slot()] == nil, "slot %v has two orders", o.Slot())
 		k.slots[o.Slot()] = r
-		k.auditTurn(r, checked)
+		k.takeTurn(r, checked)
 	}
 }
 
@@ -129,7 +133,7 @@ func setOf(spec *order.Spec) string { return tagOf(spec) + "/" + spec.OCO }
 
 func consumed(b *block, o *order.Order) bool { return b.nonces[keyOf(o.Signer)] > o.Nonce }
 
-func (k *checker) auditTurn(r *record, checked *block) {
+func (k *checker) takeTurn(r *record, checked *block) {
 	spec := r.order().Spec
 	if spec.OCO != "" {
 		for _, earlier := range k.turns[setOf(spec)] {
@@ -141,7 +145,7 @@ func (k *checker) auditTurn(r *record, checked *block) {
 		for _, earlier := range k.turns[tagOf(spec)] {
 			o := earlier.order()
 			require(o.Inclusion != nil, "%s is signed while exclusive %s is in flight", r.key, earlier.key)
-			require(o.Spec.ChainID != spec.ChainID || consumed(checked, o), "%s is checked at a block without exclusive %s", r.key, earlier.key)
+			require(k.w.finalReorged || o.Spec.ChainID != spec.ChainID || consumed(checked, o), "%s is checked at a block without exclusive %s", r.key, earlier.key)
 		}
 		k.turns[tagOf(spec)] = append(k.turns[tagOf(spec)], r)
 	}
@@ -157,6 +161,9 @@ func (k *checker) auditEnd(r *record, now order.Time) {
 	}
 	if !o.HasSlot() {
 		require(o.State == order.Failed, "%s confirms without a slot", r.key)
+		return
+	}
+	if k.w.finalReorged {
 		return
 	}
 	final := k.w.chain(o.Spec.ChainID).final
@@ -211,10 +218,8 @@ func (k *checker) checkWasFalse(r *record) bool {
 		}
 		return false
 	}
-	return o.Spec.Trigger == nil && slices.ContainsFunc(r.failedAt, func(number uint64) bool {
-		return number >= o.Spec.MinBlock && slices.ContainsFunc(c.atHeight[number], func(b *block) bool {
-			return !b.market.permits(o.Spec) && !k.restsOnOpenTurn(o, b, c.final)
-		})
+	return o.Spec.Trigger == nil && r.ruledAt >= o.Spec.MinBlock && slices.ContainsFunc(c.atHeight[r.ruledAt], func(b *block) bool {
+		return !b.market.permits(o.Spec) && (k.w.finalReorged || !k.restsOnOpenTurn(o, b, c.final))
 	})
 }
 

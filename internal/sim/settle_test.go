@@ -18,9 +18,12 @@ const recoveryLimit = 60 * time.Second
 // heal ends every fault. Clocks stay as wrong as they are.
 func (w *world) heal() {
 	w.logf("everything heals")
-	w.rates = calmRates
+	w.rates, w.healed = calmRates, true
 	clear(w.ambushes)
 	for _, c := range w.chains {
+		if w.finalReorged { // A confirmed order's call is sent again as it was, since it can have no bump.
+			c.tipFloor = 0
+		}
 		c.calm()
 	}
 	w.mendNetwork()
@@ -62,9 +65,16 @@ func (l lazy) String() string { return l() }
 func (w *world) operate() {
 	for _, c := range w.chains {
 		for _, id := range append(slices.Clone(w.lanes[c.index*w.keys:][:w.keys]), order.LaneID{ChainID: c.ID}) {
-			if lane := w.checker.lane(id); lane.Halt != "" || lane.mode != order.Active {
-				w.configure(wire.Configure{Lane: id, Mode: order.Active})
+			if lane := w.checker.lane(id); lane.Halt != "" || lane.mode != order.Active || lane.Ceilings != (order.Ceilings{}) {
+				w.configure(wire.Configure{Lane: id, Mode: order.Active, CallCeiling: new(uint64), NoopCeiling: new(uint64)})
 			}
+		}
+	}
+	for _, id := range w.lanes {
+		// A reorg has undone an outside transaction, and no slot has its nonce. Its sender sends another.
+		c, key := w.chain(id.ChainID), keyOf(id.Signer)
+		if nonce := c.head.nonces[key]; c.meddled && nonce < w.checker.lane(id).Next && w.checker.slots[order.Slot{Lane: id, Nonce: nonce}] == nil {
+			c.meddle(key, order.Call{})
 		}
 	}
 	for _, r := range w.checker.records {
@@ -106,7 +116,7 @@ func (w *world) describe() string {
 	for _, r := range w.checker.records {
 		if o := r.order(); o != nil && !o.Ended() && shown < 5 {
 			shown++
-			fmt.Fprintf(&text, "\norder %d %s: %s at %d/%x/%d, %d attempts, %v %v", o.ID, r.key, o.State, o.Spec.ChainID, o.Signer[0], o.Nonce, len(o.Attempts), o.Failure, o.LastCheck)
+			fmt.Fprintf(&text, "\norder %d %s: %s at %d/%x/%d, %d attempts, %v %v\n\t%+v", o.ID, r.key, o.State, o.Spec.ChainID, o.Signer[0], o.Nonce, len(o.Attempts), o.Failure, o.LastCheck, *o.Spec)
 		}
 	}
 	return text.String()
@@ -133,9 +143,10 @@ func (k *checker) auditEffects() {
 			}
 		}
 		require(len(effects) <= 1, "%s has %d effects", r.key, len(effects))
-		if !k.finalReorged {
-			r.auditAnswers(effects)
+		if k.w.finalReorged {
+			continue
 		}
+		r.auditAnswers(effects)
 		if len(effects) == 1 && effects[0].OCO != "" {
 			set := setOf(effects[0])
 			require(winners[set] == "", "%s and %s of one oco set both take effect", winners[set], r.key)

@@ -18,7 +18,7 @@ var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
 	seedCount   = flag.Uint64("seeds", 150, "how many seeds to run")
 	maxFailures = flag.Int("failures", 5, "how many seeds may fail before the rest are skipped")
-	tracing     = flag.Bool("trace", false, "print what happens")
+	tracing     = flag.Bool("story", false, "print what happens")
 )
 
 func TestMain(m *testing.M) {
@@ -70,7 +70,7 @@ func TestSeeds(t *testing.T) {
 				w := tracedWorld(seed)
 				failure := w.play(w.storm)
 				if failure != "" {
-					t.Errorf("go test ./internal/sim -run TestSeeds -seed %d -seeds 1 -trace\n%s", seed, failure)
+					t.Errorf("go test ./internal/sim -run TestSeeds -seed %d -seeds 1 -story\n%s", seed, failure)
 				}
 				if !all.add(seed, w, failure != "") {
 					return

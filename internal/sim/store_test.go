@@ -1,17 +1,14 @@
 package sim
 
 import (
-	"bytes"
-	"iter"
 	"slices"
 	"strconv"
 	"time"
 
-	"github.com/tidwall/btree"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/ledger/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -19,35 +16,17 @@ import (
 
 const raftTick = 10 * time.Millisecond
 
-// disk is an ordered store in memory, as a ledger.Disk and a ledger.Batch.
+// disk holds a ledger's checkpoints, the last of them taken at log index applied.
 type disk struct {
-	pairs *btree.Map[string, []byte]
-	// applied is the log index of the last checkpoint written.
+	*memdisk.Disk
 	applied uint64
 }
 
 func (d disk) clone() disk {
-	if d.pairs == nil {
-		return disk{pairs: new(btree.Map[string, []byte])}
+	if d.Disk == nil {
+		return disk{Disk: new(memdisk.Disk)}
 	}
-	return disk{d.pairs.Copy(), d.applied}
-}
-
-func (d disk) Set(key, value []byte) { d.pairs.Set(string(key), bytes.Clone(value)) }
-func (d disk) Delete(key []byte)     { d.pairs.Delete(string(key)) }
-
-func (d disk) Get(keys ...[]byte) [][]byte {
-	values := make([][]byte, len(keys))
-	for i, key := range keys {
-		values[i], _ = d.pairs.Get(string(key))
-	}
-	return values
-}
-
-func (d disk) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		d.pairs.Ascend(string(lo), func(key string, value []byte) bool { return key < string(hi) && yield([]byte(key), value) })
-	}
+	return disk{d.Clone(), d.applied}
 }
 
 // storage is what survives a crash. A copy is a backup.
@@ -219,7 +198,7 @@ func (s *store) save(then ...func()) {
 	}
 	waiters, state, checkpoint := s.waiters, s.ledger, s.ledger.Checkpoint()
 	s.waiters, s.saving = nil, true
-	s.after(s.diskDelay()+s.w.upTo(s.w.savePeriod/4), func() {
+	s.after(s.diskDelay()+s.w.upTo(min(s.w.savePeriod/4, time.Second)), func() {
 		if state == s.ledger {
 			checkpoint.Write(s.disk)
 			s.disk.applied = checkpoint.Applied

@@ -24,8 +24,11 @@ type rates struct {
 	slowPacket, keyFailure                       float64
 	hungRead, failedRead, failedBlocks, hungSend float64
 	droppedSend, rerouting                       float64
+	// earlyNonce answers the follower from the newest block, not the one that it named.
+	earlyNonce float64
 	// slowInclusion leaves a key out of the rest of a block. oldAttempt mines any attempt ever seen.
 	slowInclusion, oldAttempt float64
+	shorterFork               float64
 }
 
 var calmRates = rates{latency: time.Millisecond, diskLatency: time.Millisecond, signLatency: time.Millisecond}
@@ -70,6 +73,9 @@ type world struct {
 	clients clients
 	checker *checker
 	counts  map[string]int
+	// finalReorged means that the run has left the fault model, so ended orders may be wrong.
+	finalReorged bool
+	healed       bool
 	// recovery is how long settle took.
 	recovery time.Duration
 }

@@ -1,0 +1,151 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Each of these is a bug that the simulation found.
+
+func TestALeaderWhoseStateIsAheadOfItsCommitIndexSendsSnapshots(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		leader, followers := w.leader(), w.followers()
+		s := leader.running
+		checkpoint := func() {
+			taken := s.ledger.Checkpoint()
+			taken.Write(s.disk)
+			s.ledger.Saved(taken)
+			s.disk.applied = taken.Applied
+			s.flush()
+		}
+		followers[0].kill()
+		spec := w.send(c)
+		checkpoint()
+		s.with(func(core *consensus.Core) { core.Compact(s.Durable(), s.Durable(), s.Durable()) })
+		w.run(time.Second)
+		w.await("an entry whose commit is not on disk", func() bool { return s.ledger.Applied() > leader.log.State().Commit })
+		checkpoint()
+		leader.powerOff()
+		followers[1].powerOff()
+		followers[1].storage = storage{}
+		w.startAll()
+		w.confirms(spec, w.send(c))
+	}, func(w *world) { w.savePeriod = time.Hour })
+}
+
+func TestAnExclusiveOrderDoesNotFailOnOneThatOvertookIt(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		overtaken, other := w.newOrder(c, 0), w.newOrder(c, 0)
+		overtaken.Exclusive, other.Exclusive = true, true
+		overtaken.Preconditions = []order.Condition{*priceIs(order.Eq, 1), *condition(readPosition, 0, order.Eq, 0)}
+		other.Call = w.call(trade, 0, 0)
+		head := c.head
+		w.await("a new block", func() bool { return c.head != head })
+		w.run(blockTime / 10)
+		w.submit(overtaken, other) // The first check is false of a price that is about to change.
+		w.awaitState(order.Sent, other)
+		c.price = 1
+		w.awaitState(order.Included, other)
+		w.run(blockTime)
+		c.price = -1
+		c.reorg(finalityBlocks, true)
+		c.price = 1
+		w.fails(order.Reverted, other)
+		w.confirms(overtaken)
+	})
+}
+
+// undo reorgs an ended order's final block away, and waits for the chain to halt.
+func (w *world) undo(c *modelChain, spec *order.Spec, kept bool) {
+	w.finalReorged = true
+	c.fork(w.order(spec).Inclusion.Block.Number-1, kept)
+	w.await("the halt", func() bool { return w.checker.lane(order.LaneID{ChainID: c.ID}).Halt != "" })
+}
+
+func TestAnOCOSetGoesOnAfterAFinalBlockIsReorged(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		first, second := w.newOrder(c, 0), w.newOrder(c, 0)
+		first.OCO, second.OCO, first.Call = "bracket", "bracket", w.call(trap, 0, anyPrice)
+		w.submit(first)
+		w.fails(order.Reverted, first)
+		c.shunned = everything
+		w.undo(c, first, true)
+		c.shunned = nil
+		w.await("the slot being filled again", func() bool { return w.lane().Mined == 1 })
+		w.resume(c)
+		w.submit(second)
+		w.confirms(second)
+	})
+}
+
+func TestAFailedOrderIsNotResentAfterAFinalBlockIsReorged(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.ambush(inBroadcast, func(*host) { c.meddle(0, order.Call{}) })
+		spec := w.send(c)
+		w.fails(order.NonceTaken, spec)
+		w.undo(c, spec, false)
+		w.settle()
+		require(c.head.market.positions[0] == 0, "an order that had failed took effect")
+	})
+}
+
+func TestAGapBelowALanesFirstNonceIsExplained(t *testing.T) {
+	w := tracedWorld(*firstSeed)
+	failure := w.play(func() {
+		w.addChain(publicPool, time.Second, 1, true)
+		c := w.chains[0]
+		c.meddle(0, order.Call{})
+		w.run(time.Second)
+		w.found()
+		w.await("the first nonce", func() bool { return w.lane().First == 1 })
+		c.reorg(finalityBlocks, false)
+		w.await("the halt", func() bool { return w.lane().Halt != "" })
+		require(strings.Contains(w.lane().Halt, "another wallet"), "the halt does not say what to do: %s", w.lane().Halt)
+		w.settle()
+		w.confirms(w.send(c))
+	})
+	if failure != "" {
+		t.Error(failure)
+	}
+}
+
+func TestAReplacementThatANodeDroppedIsSentAgain(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.tipFloor = gwei
+		spec := w.send(c)
+		// The pool keeps the call, so the pending nonce shows no gap. The no-op is at its ceiling, so no other follows it.
+		w.rates.droppedSend, c.suggestedTip = 1, 80*gwei
+		w.awaitAttempts(spec, 2)
+		w.rates.droppedSend = 0
+		w.fails(order.FeeLimit, spec)
+	})
+}
+
+func TestAnIdleChainsTipIsReadAgain(t *testing.T) {
+	scenario(t, idlePool, func(w *world, c *modelChain) {
+		c.suggestedTip = 80 * gwei
+		spec := w.submitPlain(c, 1)[0]
+		w.await("the lane being priced out", func() bool { return w.health() == wire.FeesTooHigh })
+		c.suggestedTip = usualTip
+		w.confirms(spec)
+	})
+}
+
+func TestAStopFiresWhenAReorgReplacesTheBlockOfItsFailedCheck(t *testing.T) {
+	scenario(t, idlePool, func(w *world, c *modelChain) {
+		stop := w.newOrder(c, 0)
+		stop.Trigger, stop.Preconditions = priceIs(order.Lt, 0), []order.Condition{*priceIs(order.Ne, -1)}
+		w.submit(stop)
+		w.run(2 * time.Second)
+		c.price = -1
+		w.await("a failed check", func() bool { return w.order(stop).LastCheck != nil })
+		c.price = -2
+		c.reorg(1, true)
+		w.confirms(stop)
+	})
+}

@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// These hold the system to bounds and behaviour that a random run, with its single deadline, cannot see.
+
+func TestACalmChainCostsOneTransactionForEachOrder(t *testing.T) {
+	for _, f := range flavours {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, f, func(w *world, c *modelChain) {
+				specs := w.flow(c, 50, 3*time.Second)
+				w.run(10 * time.Second)
+				specs = append(specs, w.flow(c, 1, 5*time.Second)...)
+				w.confirms(specs...)
+				require(len(w.signatures) == len(specs) && w.counts["sends"] == len(specs),
+					"%d orders took %d signatures and %d sends", len(specs), len(w.signatures), w.counts["sends"])
+			})
+		})
+	}
+}
+
+func TestASlotThatBumpsCannotClearHasItsNoopWithin30Seconds(t *testing.T) {
+	for name, takeOver := range map[string]func(*world){
+		"calm":              nil,
+		"its holder dies":   func(w *world) { w.holder().kill() },
+		"the leader dies":   func(w *world) { w.leader().kill() },
+		"its holder pauses": func(w *world) { w.holder().pause(time.Second) },
+	} {
+		variant(t, name, func(w *world, c *modelChain) {
+			c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && calls(tx) }
+			stuck, since := w.send(c), w.now
+			behind := w.flow(c, 10, 20*time.Second)
+			if takeOver != nil {
+				takeOver(w)
+				since = w.now // A new holder counts afresh.
+			}
+			w.await("the no-op", func() bool { return c.head.nonces[0] > 0 })
+			require(w.now-since < 30*time.Second, "the no-op took %s", w.now-since)
+			w.confirms(behind...)
+			require(w.order(stuck).Inclusion.Outcome == order.NoopMined, "the slot was cleared otherwise")
+		})
+	}
+}
+
+func TestATakeoverChecksAgainBeforeItResends(t *testing.T) {
+	for reason, meanwhile := range map[order.Reason]func(*world, *modelChain, *order.Spec){
+		order.Expired:            func(w *world, _ *modelChain, _ *order.Spec) { w.run(10 * time.Second) },
+		order.PreconditionFailed: func(_ *world, c *modelChain, _ *order.Spec) { c.price = 1 },
+		order.Cancelled:          func(w *world, _ *modelChain, spec *order.Spec) { w.cancel(spec.Key) },
+	} {
+		variant(t, string(reason), func(w *world, c *modelChain) {
+			spec := w.newOrder(c, 0)
+			spec.Preconditions, spec.ExpiresAt = []order.Condition{*priceIs(order.Eq, 0)}, w.wall().Add(8*time.Second)
+			w.ambush(inBroadcast, func(*host) {
+				for _, e := range w.executors {
+					w.cut(e.host, c.host)
+				}
+			})
+			w.submit(spec)
+			w.awaitState(order.Sent, spec)
+			meanwhile(w, c, spec)
+			w.run(2 * time.Second)
+			w.heal()
+			w.fails(reason, spec)
+			require(len(c.transactions) == 1, "the call was sent as well as its no-op")
+		})
+	}
+}
+
+func TestASignatureThatOutlivesItsCheckIsRefused(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		spec := w.newOrder(c, 0)
+		spec.Preconditions = []order.Condition{*priceIs(order.Eq, 0)}
+		w.ambush(afterSign, func(signer *host) {
+			signer.pause(w.tuning.MaxCheckAge + blockTime)
+			c.price = 1
+		})
+		w.submit(spec)
+		w.fails(order.PreconditionFailed, spec)
+	}, func(w *world) { w.signerCount = 1 })
+}
+
+func TestAFormerHoldersWriteIsFenced(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		former := w.lane().Epoch
+		w.ambush(afterSign, func(signer *host) {
+			signer.pause(w.tuning.MaxCheckAge / 2)
+			w.holder().kill()
+		})
+		spec := w.send(c)
+		require(w.order(spec).Attempts[0].Epoch > former && w.signatures[0].arrived != 0 && !w.signatures[0].committed, "the write was not refused")
+	}, func(w *world) { w.signerCount = 1 })
+}
+
+func TestAnOldDiskCannotOutvoteAnAcceptedOrder(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		leader, followers := w.leader(), w.followers()
+		behind, forgetful, backup := followers[0], followers[1], followers[1].storage
+		behind.kill()
+		spec := w.send(c)
+		leader.kill()
+		forgetful.kill()
+		forgetful.storage = backup
+		behind.start()
+		forgetful.start()
+		w.run(5 * time.Second)
+		require(w.leader() == nil, "two voters that lack the order elected a leader")
+		leader.start()
+		w.confirms(spec)
+	})
+}
+
+func (w *world) followers() (followers []*storeHost) {
+	for _, s := range w.stores {
+		if s != w.leader() {
+			followers = append(followers, s)
+		}
+	}
+	return followers
+}
+
+func TestACheckBehindTheClientIsNoVerdict(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.nodes[0].lag = blockTime / 2
+		w.run(time.Second)
+		c.price = 1
+		w.await("the block that the client sees", func() bool { return c.head.market.price == 1 })
+		spec := w.newOrder(c, 0)
+		spec.Preconditions = []order.Condition{*priceIs(order.Eq, 1)}
+		w.submit(spec)
+		w.confirms(spec)
+	})
+}
+
+func TestAWickDoesNotDeleteAStop(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop := w.newOrder(c, 0)
+		stop.Trigger = priceIs(order.Lte, -5)
+		w.submit(stop)
+		w.configure(wire.Configure{Lane: w.lanes[0], Mode: order.Draining})
+		c.price = -5
+		w.awaitState(order.Queued, stop)
+		c.price = 0
+		w.run(time.Second)
+		w.resume(c)
+		w.await("its rest", func() bool { return w.order(stop).State == order.Waiting })
+		c.price = -6
+		w.confirms(stop)
+	})
+}

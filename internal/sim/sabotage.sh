@@ -1,0 +1,47 @@
+#!/usr/bin/env bash
+# Removes each safeguard in turn, through a build overlay, and lists the tests that notice.
+# It fails if none does. Its arguments go to the tests, as in: -seeds 1000
+set -euo pipefail
+cd "$(dirname "$0")/.."
+scratch=$(mktemp -d)
+trap 'rm -r "$scratch"' EXIT
+flags=("$@")
+go test ./sim "${flags[@]}"
+
+# without NAME FILE TEXT REPLACEMENT
+without() {
+  local source
+  source=$(<"$2")
+  [[ $source == *"$3"* ]] || { echo "$2 no longer holds: $3" >&2; exit 1; }
+  printf '%s\n' "${source/"$3"/"$4"}" >"$scratch/changed.go"
+  printf '{"Replace": {"%s": "%s"}}' "$PWD/$2" "$scratch/changed.go" >"$scratch/overlay.json"
+  go test -overlay "$scratch/overlay.json" -c -o "$scratch/test" ./sim
+  echo "Without $1:"
+  if "$scratch/test" -failures 1000000 "${flags[@]}" >"$scratch/out"; then
+    echo "  no test noticed"
+    exit 1
+  fi
+  grep -E '^--- FAIL|seeds failed' "$scratch/out" | sed -E 's/^--- FAIL: ([^ ]+).*/  \1/; s/.*: ([0-9]+ of [0-9]+ seeds failed).*/    \1/'
+  grep -A1 -m1 'run TestSeeds' "$scratch/out" | sed -n '2s/^ */  for example, /p' || true
+}
+
+without "the epoch check" ledger/journal.go ' || ln.Epoch != write.Epoch' ''
+without "commit before broadcast" dispatch/stream.go 'failpoint.Reach(failpoint.BeforePropose)' '
+  for _, s := range write.Txs {
+    if t := l.queue.tickets[s.Tx.Order]; t != nil {
+      o, m := *t.order, ln.header()
+      o.Signer, o.Nonce = ln.id.Signer, s.Tx.Nonce
+      o.Attempts = []order.Attempt{{Kind: s.Tx.Kind, Fees: s.Tx.Fees, Hash: s.Hash, Signature: s.Signature}}
+      m.Orders = []*order.Order{&o}
+      ln.holder.Send(&wire.Message{LaneState: m})
+    }
+  }'
+without "the freshness stamp" dispatch/stream.go 'stale = stale && movesMoney' 'stale = false && movesMoney'
+without "waiting for finality" ledger/observe.go 'l.finalize(c, final.Number)' 'l.finalize(c, c.Cursor.Number)'
+without "the restart gate" replica/consensus/core.go 'c.shutGate()' 'c.shutGate(); c.openGate(0, Position{})'
+without "one slot for each key" ledger/journal.go 'case o.State != order.Queued:' 'case o.Ended():'
+without "the check of a revision" ledger/journal.go ' || o.Spec.Revision != tx.Revision' ''
+without "only no-ops after a stop" ledger/journal.go 'case o.Failure != nil || ' 'case '
+without "exclusive turns" ledger/groups.go 'ln.Mined <= slot.Nonce' 'ln == nil'
+without "oco turns" ledger/groups.go 'g.Won || len(l.notFinal(g.Slots)) > 0' 'g.Won'
+without "saving changed blocks" ledger/blocks.go 'c.unsavedFrom = min(c.unsavedFrom, b.Ref.Number)' ''
