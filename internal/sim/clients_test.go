@@ -197,24 +197,31 @@ func (w *world) act() {
 		return
 	}
 	recent := pick(w, specs[max(len(specs)-pick(w, 3, 10, 100), 0):]...)
-	switch changed := *recent; w.rand.IntN(7) {
+	switch w.rand.IntN(7) {
 	case 0, 1:
 		w.cancel(recent.Key)
 	case 2:
 		w.submit(recent)
 	case 3, 4:
-		// One in four keeps its revision, and so conflicts.
-		changed.Revision += min(w.rand.Uint64N(4), 1)
-		changed.Call = w.call(trade, positionOf(recent.Call), anyPrice)
-		if w.chance(0.3) {
-			changed.Trigger, changed.Exclusive, changed.OCO, changed.Preconditions = nil, false, "", nil
-			w.addConditions(&changed, positionOf(recent.Call), w.chain(recent.ChainID).head.market)
-		}
-		w.clients.specs = append(w.clients.specs, &changed)
-		w.submit(&changed)
+		w.revise(recent)
 	default:
 		w.get(recent.Key, pick(w, 0, order.Sent, order.Included, order.Confirmed))
 	}
+}
+
+// revise changes an order's call, its conditions or both. One in four keeps its revision, and so conflicts.
+func (w *world) revise(spec *order.Spec) {
+	changed, position := *spec, positionOf(spec.Call)
+	changed.Revision += min(w.rand.Uint64N(4), 1)
+	if w.chance(0.5) {
+		changed.Call = w.call(trade, position, anyPrice)
+	}
+	if w.chance(0.7) {
+		changed.Trigger, changed.Exclusive, changed.OCO, changed.Preconditions = nil, false, "", nil
+		w.addConditions(&changed, position, w.chain(spec.ChainID).head.market)
+	}
+	w.clients.specs = append(w.clients.specs, &changed)
+	w.submit(&changed)
 }
 
 func (w *world) submitSome() {
@@ -226,8 +233,8 @@ func (w *world) submitSome() {
 	if w.chance(0.1) {
 		w.submit(specs...)
 	}
-	if w.chance(0.1) {
-		w.after(w.upTo(pick(w, 0, 20*time.Millisecond)), func() { w.cancel(specs[0].Key) })
+	if w.chance(0.25) {
+		w.after(w.upTo(pick(w, 0, 20*time.Millisecond)), pick(w, func() { w.cancel(specs[0].Key) }, func() { w.revise(specs[0]) }))
 	}
 }
 

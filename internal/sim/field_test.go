@@ -200,9 +200,9 @@ func TestField12EvictedTransactionsAreResent(t *testing.T) {
 
 func TestField13AStaleNonceFromALoadBalancer(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		for behind := range time.Duration(3) {
+		for behind := 1; behind <= 3; behind++ {
 			c.addNode()
-			c.nodes[behind+1].lag = (behind + 1) * blockTime
+			c.nodes[behind].lag = time.Duration(behind) * blockTime
 		}
 		w.rates.rerouting = 1
 		specs := w.flow(c, 20, 3*time.Second)

@@ -79,9 +79,11 @@ func TestASignatureThatOutlivesItsCheckIsRefused(t *testing.T) {
 		spec.Preconditions = []order.Condition{*priceIs(order.Eq, 0)}
 		w.ambush(afterSign, func(signer *host) {
 			signer.pause(w.tuning.MaxCheckAge + blockTime)
-			c.price = 1
+			c.price, w.rates.failedRead = 1, 1 // No later check ends the order first.
 		})
 		w.submit(spec)
+		w.run(time.Second)
+		w.rates.failedRead = 0
 		w.fails(order.PreconditionFailed, spec)
 	}, func(w *world) { w.signerCount = 1 })
 }

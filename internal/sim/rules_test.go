@@ -48,7 +48,7 @@ func (k *checker) auditWrite(write *wire.Journal, outcome ledger.Outcome) {
 	mode := max(lane.mode, k.lane(order.LaneID{ChainID: write.Lane.ChainID}).mode)
 	for _, tx := range write.Txs[:outcome.Committed] {
 		signed := k.w.signatureAt(tx.Signature[:])
-		signed.committed = true
+		signed.committed, signed.revision = true, tx.Tx.Revision
 		require(write.Epoch == lane.epoch, "lane %s commits a write of epoch %d in epoch %d", write.Lane, write.Epoch, lane.epoch)
 		if tx.Tx.Kind == order.Noop {
 			continue
@@ -112,6 +112,7 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 		return
 	}
 	checked, fee := k.w.chain(spec.ChainID).blocks[attempt.Checked.Hash], attempt.Fees.MaxFee()
+	require(k.w.signatureAt(attempt.Signature[:]).revision == spec.Revision, "%s is signed on the check of another revision", r.key)
 	require(checked.Number >= spec.MinBlock, "%s is checked before its min_block", r.key)
 	rechecked := *spec
 	rechecked.GasLimit = attempt.Fees.Gas

@@ -21,7 +21,8 @@ without() {
     echo "  no test noticed"
     exit 1
   fi
-  grep -E '^--- FAIL|seeds failed' "$scratch/out" | sed -E 's/^--- FAIL: ([^ ]+).*/  \1/; s/.*: ([0-9]+ of [0-9]+ seeds failed).*/    \1/'
+  awk '/^--- FAIL/ && $3 != "TestSeeds" { if (n++ < 3) names = names " " $3 } END { print "  " n + 0 " scenarios failed" names }' "$scratch/out"
+  sed -nE 's/.*: ([0-9]+ of [0-9]+ seeds failed).*/  \1/p' "$scratch/out"
   grep -A1 -m1 'run TestSeeds' "$scratch/out" | sed -n '2s/^ */  for example, /p' || true
 }
 

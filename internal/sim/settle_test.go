@@ -137,7 +137,12 @@ func (k *checker) auditEffects() {
 	winners := map[string]string{}
 	for _, r := range k.records {
 		var effects []*order.Spec
-		for _, spec := range r.sent {
+		// Revisions may share a call, which then counts as that of the one last saved.
+		specs := r.sent
+		if o := r.order(); o != nil {
+			specs = append([]*order.Spec{o.Spec}, specs...)
+		}
+		for _, spec := range specs {
 			for ; executed[string(spec.Call.Data)] > 0; executed[string(spec.Call.Data)]-- {
 				effects = append(effects, spec)
 			}
@@ -160,7 +165,7 @@ func (r *record) auditAnswers(effects []*order.Spec) {
 	require(executed == (o != nil && o.State == order.Confirmed), "%s has %d effects, against its end", r.key, len(effects))
 	require(!executed || !slices.Contains(r.cancelAnswers, wire.NeverExecutes), "%s executes after a cancellation said that it never would", r.key)
 	require(executed || !slices.Contains(r.cancelAnswers, wire.Executed), "a cancellation said that %s had executed", r.key)
-	require(!executed || !slices.Contains(r.refused, effects[0]), "%s executes a revision that was refused", r.key)
+	require(!executed || !slices.ContainsFunc(r.refused, effects[0].Equal), "%s executes a revision that was refused", r.key)
 	for _, spec := range r.saved {
 		require(o.Spec.Revision > spec.Revision || o.Spec.Equal(spec), "%s loses acknowledged revision %d", r.key, spec.Revision)
 	}

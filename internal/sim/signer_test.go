@@ -27,6 +27,8 @@ type signature struct {
 	// checkBegan is when the reads behind it were sent, and arrived when it reached a store.
 	checkBegan, arrived time.Duration
 	committed           bool
+	// revision is that of the order when it was checked.
+	revision uint64
 	// tx is set once the chain has seen it.
 	tx *transaction
 }
