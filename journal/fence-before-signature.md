@@ -23,8 +23,7 @@ These were weighed by argument and by model, not built.
 
 ## Choice
 
-4. It has the same number of hops as 1 (holder, signer, leader, holder, against holder, signer,
-holder, leader, holder: one fewer, in fact), and one commit. No message in `internal/wire` can carry
+The fourth. It takes three hops where the first takes four, and one commit. No message in `internal/wire` can carry
 a signature from a signer to an executor, so the mistake in 1 cannot be written.
 
 It also made hedging free. A signer's silence says nothing about the journal, and the ledger takes

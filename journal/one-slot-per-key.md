@@ -3,7 +3,7 @@
 ## Problem
 
 An order's nonce can be consumed by a no-op or by a stranger. It is tempting to give the order a new
-nonce then, since it "did not happen". Most double sends that other transaction managers have
+nonce then, since it "did not happen". Double sends that people running other transaction managers have
 reported come from exactly this: a retry under a fresh nonce, after evidence that the first attempt
 was dead which turned out to be wrong (a lost reply, a lagging node, a reorg).
 
@@ -17,7 +17,7 @@ was dead which turned out to be wrong (a lost reply, a lagging node, a reorg).
 
 ## Choice
 
-2. At most one effect then follows from two facts that need no chain reading at all: the ledger
+The second. At most one effect then follows from two facts that need no chain reading at all: the ledger
 gives a key one slot, and a chain mines one transaction a nonce. Every mistake about the chain can
 at worst misreport an outcome; none can move money twice.
 

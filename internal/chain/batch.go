@@ -24,7 +24,9 @@ const (
 
 // batch is a list of calls.
 type batch struct {
-	size int
+	// bulky means that the reply may be very large.
+	bulky bool
+	size  int
 	// write appends the method and parameters of call i.
 	write func(r *request, i int)
 	// read is given each call's result, which it must not keep, or its refusal. It may be given
@@ -40,7 +42,11 @@ type scratch struct {
 	seen    []bool
 }
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+// A block's receipts take a huge scratch. In one pool with the many small requests,
+// every scratch would in time grow to that size.
+var bulkyScratches, batchScratches = sync.Pool{New: newScratch}, sync.Pool{New: newScratch}
+
+func newScratch() any { return new(scratch) }
 
 func (s *scratch) parse() (*fastjson.Value, error) {
 	text := s.reply.Bytes()
@@ -83,6 +89,10 @@ func (c *Client) exchange(ctx context.Context, e *endpoint, b batch) error {
 
 // post sends calls from up to end, or as many as fit one request, and returns how many it sent.
 func (e *endpoint) post(ctx context.Context, b batch, from, end int) (int, error) {
+	scratches := &batchScratches
+	if b.bulky {
+		scratches = &bulkyScratches
+	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
 	count := s.request.encode(b, from, end)

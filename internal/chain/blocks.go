@@ -142,6 +142,7 @@ func fetch[T any](ctx context.Context, c *Client, j job, write func(*request), r
 		var value, none T
 		err := c.exchange(ctx, e, batch{
 			size:  1,
+			bulky: j.work == receiptWork,
 			write: func(r *request, _ int) { write(r) },
 			read:  decoding(func(d *decoder, _ int, result *fastjson.Value) { value = read(d, result) }),
 		})

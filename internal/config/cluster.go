@@ -99,7 +99,7 @@ func DefaultTuning() Tuning {
 	return Tuning{
 		MaxCheckAge:     500 * time.Millisecond,
 		Lease:           400 * time.Millisecond,
-		ElectionTimeout: 200 * time.Millisecond,
+		ElectionTimeout: 250 * time.Millisecond,
 		BatchInterval:   4 * time.Millisecond,
 		MaxQueued:       50_000,
 		MaxWaiting:      2_000_000,

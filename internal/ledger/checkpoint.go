@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -20,13 +22,20 @@ type Checkpoint struct {
 	// Applied is the log index whose state the disk holds once this is written.
 	Applied uint64
 
-	number  uint64
-	small   []write
-	orders  []Change
+	number uint64
+	// tables holds all writes but the orders' records, by the first byte of their keys.
+	tables  [tableSlot + 1][]write
+	orders  []version
 	entries []*entry
 	// events end with number lastEvent.
 	events    []order.Event
 	lastEvent uint64
+}
+
+// version is an order as it is, and as the disk has it.
+type version struct {
+	id             order.ID
+	written, order *order.Order
 }
 
 // write deletes its key if it has no value.
@@ -41,11 +50,11 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	cp := &Checkpoint{
 		Applied: l.meta.Applied, number: l.checkpoints, entries: l.orders.dirty, lastEvent: l.meta.LastEvent,
 		events: l.events[len(l.events)-int(l.meta.LastEvent-l.eventsTaken):],
-		orders: make([]Change, len(l.orders.dirty)),
+		orders: make([]version, len(l.orders.dirty)),
 	}
 	l.orders.dirty, l.eventsTaken = make([]*entry, 0, len(cp.entries)), l.meta.LastEvent
 	for i, e := range cp.entries {
-		cp.orders[i], e.written = Change{Old: e.written, New: e.order}, e.order
+		cp.orders[i], e.written = version{e.id, e.written, e.order}, e.order
 	}
 	cp.set([]byte{tableMeta}, encode([]byte{Format}, &l.meta))
 	for name, g := range l.groups {
@@ -57,7 +66,9 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	return cp
 }
 
-func (cp *Checkpoint) set(key, value []byte) { cp.small = append(cp.small, write{key, value}) }
+func (cp *Checkpoint) set(key, value []byte) {
+	cp.tables[key[0]] = append(cp.tables[key[0]], write{key, value})
+}
 
 func (cp *Checkpoint) takeChain(c *chain) {
 	cp.set(numberKey(tableChain, c.ID), encode(nil, &c.Chain))
@@ -79,42 +90,54 @@ func (cp *Checkpoint) takeChain(c *chain) {
 	c.unsavedFrom = math.MaxUint64
 }
 
-// Write adds the checkpoint to a batch.
+// Write adds the checkpoint to a batch, in the order of its keys.
 func (cp *Checkpoint) Write(batch Batch) {
-	for _, w := range cp.small {
-		if w.value == nil {
-			batch.Delete(w.key)
-		} else {
-			batch.Set(w.key, w.value)
-		}
-	}
-	var buf []byte
-	for _, change := range cp.orders {
-		buf = encode(buf[:0], change.New)
-		batch.Set(orderKey(change.New.ID), buf)
-		writeIndexes(batch, change.Old, change.New)
-	}
 	last := cp.lastEvent - uint64(len(cp.events))
 	for page := range slices.Chunk(cp.events, eventsPerPage) {
 		last += uint64(len(page))
-		buf = encode(buf[:0], eventPage(page))
-		batch.Set(numberKey(tableEvents, last), buf)
+		cp.set(numberKey(tableEvents, last), encode(nil, eventPage(page)))
+	}
+	slices.SortFunc(cp.orders, func(a, b version) int { return cmp.Compare(a.id, b.id) })
+	for _, v := range cp.orders {
+		cp.index(v.written, v.order)
+	}
+	for table, writes := range &cp.tables {
+		writeSorted(batch, writes)
+		if table != tableOrder {
+			continue
+		}
+		var buf []byte
+		for _, v := range cp.orders {
+			buf = encode(buf[:0], v.order)
+			batch.Set(orderKey(v.id), buf)
+		}
 	}
 }
 
-func writeIndexes(batch Batch, written, o *order.Order) {
+func writeSorted(to Batch, writes []write) {
+	slices.SortFunc(writes, func(a, b write) int { return bytes.Compare(a.key, b.key) })
+	for _, w := range writes {
+		if w.value == nil {
+			to.Delete(w.key)
+		} else {
+			to.Set(w.key, w.value)
+		}
+	}
+}
+
+func (cp *Checkpoint) index(written, o *order.Order) {
 	id := encodeID(o.ID)
 	if written == nil {
-		batch.Set(keyKey(o.Spec.Key), id)
+		cp.set(keyKey(o.Spec.Key), id)
 	}
 	if o.HasSlot() && (written == nil || !written.HasSlot()) {
-		batch.Set(slotKey(o.Slot()), id)
+		cp.set(slotKey(o.Slot()), id)
 	}
 	switch listed := written != nil && !written.Ended(); {
 	case !listed && !o.Ended():
-		batch.Set(openKey(o.Spec.Key), id)
+		cp.set(openKey(o.Spec.Key), id)
 	case listed && o.Ended():
-		batch.Delete(openKey(o.Spec.Key))
+		cp.set(openKey(o.Spec.Key), nil)
 	}
 }
 

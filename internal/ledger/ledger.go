@@ -44,7 +44,6 @@ type Ledger struct {
 	eventsTaken        uint64
 
 	// These index the orders that are in memory for certain. Only reindex changes them.
-	queued    map[order.ID]struct{}
 	timers    *btree.BTreeG[timer]
 	ocoSets   map[string]map[order.ID]struct{}
 	specBytes int
@@ -153,9 +152,15 @@ func (l *Ledger) At(slot order.Slot) *order.Order {
 
 // Queued returns the due orders that have no slot, oldest first.
 func (l *Ledger) Queued() []*order.Order {
-	queued := make([]*order.Order, 0, len(l.queued))
-	for _, id := range slices.Sorted(maps.Keys(l.queued)) {
-		queued = append(queued, l.order(id))
+	queued := make([]*order.Order, 0, l.meta.Counts[order.Queued])
+	for o := range l.orders.byID.all {
+		if len(queued) == cap(queued) {
+			break
+		}
+		if o.State == order.Queued {
+			queued = append(queued, o)
+		}
 	}
+	slices.SortFunc(queued, func(a, b *order.Order) int { return cmp.Compare(a.ID, b.ID) })
 	return queued
 }

@@ -247,8 +247,8 @@ func (c *chain) halt(ln *lane, why string) {
 // still send: that is how a forgotten slot would look.
 func (l *Ledger) suspectLostJournal(c *chain, strangers []wire.Stranger) {
 	for _, stranger := range strangers {
-		for _, e := range l.orders.byID {
-			if o := e.order; c.Halt == "" && resident(o) && o.Spec.ChainID == c.ID && o.Spec.Call.Equal(stranger.Call) {
+		for o := range l.orders.byID.all {
+			if c.Halt == "" && resident(o) && o.Spec.ChainID == c.ID && o.Spec.Call.Equal(stranger.Call) {
 				c.Halt = fmt.Sprintf("transaction %s is not in the journal but makes an open order's call, so the journal may have lost data", stranger.Hash)
 			}
 		}

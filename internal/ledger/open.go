@@ -16,9 +16,8 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	l := &Ledger{
 		disk: disk, shard: shard, shards: shards, meta: meta{Shards: shards},
 		chains:  map[uint64]*chain{},
-		orders:  orderCache{byID: map[order.ID]*entry{}, byKey: map[string]*entry{}},
+		orders:  orderCache{byID: entries{}, byKey: map[string]*entry{}},
 		groups:  map[string]*cachedGroup{},
-		queued:  map[order.ID]struct{}{},
 		timers:  newTree(timer.before),
 		ocoSets: map[string]map[order.ID]struct{}{},
 	}

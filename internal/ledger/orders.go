@@ -13,7 +13,7 @@ const (
 
 // orderCache holds every order that is open without a block, or that no saved checkpoint holds.
 type orderCache struct {
-	byID  map[order.ID]*entry
+	byID  entries
 	byKey map[string]*entry
 	// dirty have changed since the last checkpoint was taken. saved were in one that has been
 	// written, and may be fit to evict.
@@ -23,6 +23,7 @@ type orderCache struct {
 }
 
 type entry struct {
+	id    order.ID
 	order *order.Order
 	// written is the version in the newest checkpoint, or nil.
 	written *order.Order
@@ -43,7 +44,7 @@ func (l *Ledger) Order(key string) *order.Order {
 }
 
 func (l *Ledger) order(id order.ID) *order.Order {
-	if e := l.orders.byID[id]; e != nil {
+	if e := l.orders.byID.get(id); e != nil {
 		return e.order
 	}
 	if id == 0 || id > l.meta.LastOrder {
@@ -88,7 +89,7 @@ func (l *Ledger) update(old *order.Order, edit func(*order.Order)) *order.Order 
 }
 
 func (l *Ledger) put(old, fresh *order.Order) *order.Order {
-	e := l.orders.byID[fresh.ID]
+	e := l.orders.byID.get(fresh.ID)
 	if e == nil {
 		e = l.orders.add(old, fresh)
 	}
@@ -113,8 +114,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 }
 
 func (c *orderCache) add(written, o *order.Order) *entry {
-	e := &entry{order: o, written: written}
-	c.byID[o.ID], c.byKey[o.Spec.Key] = e, e
+	e := &entry{id: o.ID, order: o, written: written}
+	c.byID.add(e)
+	c.byKey[o.Spec.Key] = e
 	return e
 }
 
@@ -131,9 +133,11 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 			l.timers.Set(is)
 		}
 	}
+	if resident(old) && resident(fresh) && old.Spec == fresh.Spec && resting(old) == resting(fresh) {
+		return
+	}
 	if resident(old) {
 		l.specBytes -= old.Spec.Msgsize()
-		delete(l.queued, old.ID)
 		l.leaveOCO(old)
 		if resting(old) {
 			l.chain(old.Spec.ChainID).triggers.remove(old)
@@ -141,9 +145,6 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 	}
 	if resident(fresh) {
 		l.specBytes += fresh.Spec.Msgsize()
-		if fresh.State == order.Queued {
-			l.queued[fresh.ID] = struct{}{}
-		}
 		l.joinOCO(fresh)
 		if resting(fresh) {
 			l.chain(fresh.Spec.ChainID).triggers.add(fresh)
@@ -159,10 +160,10 @@ func (l *Ledger) evict() {
 	n := min(len(c.saved), max(evictionsPerApply, 2*len(l.changes)))
 	for _, e := range c.saved[:n] {
 		o := e.order
-		if e.checkpoint > l.saved || resident(o) || keepIncluded && !o.Ended() || c.byID[o.ID] != e {
+		if e.checkpoint > l.saved || resident(o) || keepIncluded && !o.Ended() || c.byID.get(e.id) != e {
 			continue
 		}
-		delete(c.byID, o.ID)
+		c.byID.remove(e.id)
 		delete(c.byKey, o.Spec.Key)
 	}
 	clear(c.saved[:n])

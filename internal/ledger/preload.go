@@ -1,10 +1,8 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"slices"
 	"sync"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -71,13 +69,6 @@ func (p *Preload) Keys(bucket int, to Batch) {
 	}
 	p.index[bucket].entries = nil
 	writeSorted(to, writes)
-}
-
-func writeSorted(to Batch, writes []write) {
-	slices.SortFunc(writes, func(a, b write) int { return bytes.Compare(a.key, b.key) })
-	for _, w := range writes {
-		to.Set(w.key, w.value)
-	}
 }
 
 // Adopt writes what makes a disk count the past as its own. The shard must never have had an order, or the

@@ -16,15 +16,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
 )
 
 const (
 	stateDir = "state"
 	// stagedDir holds a complete snapshot that is to replace stateDir, should a crash come between.
 	stagedDir = "state.new"
+	// incomingDir holds a checkpoint's files while they are written.
+	incomingDir = "incoming"
 
 	cacheBytes    = 512 << 20
 	memTableBytes = 64 << 20
+	bytesPerSync  = 512 << 10
 	// filterBitsPerKey lets nearly every new key be ruled out without reading a data block.
 	filterBitsPerKey = 10
 	// keysPerReader is the share of a lookup that is worth a goroutine, and maxReaders bounds them.
@@ -32,12 +37,13 @@ const (
 	maxReaders    = 8
 )
 
-// disk is the ledger's state in Pebble. It has no write-ahead log: a batch is atomic, and durable
-// once flushed.
+// disk is the ledger's state in Pebble. It has no write-ahead log: a batch is atomic and is durable
+// once flushed, and ingested files are both at once.
 type disk struct {
-	db     *pebble.DB
-	log    diskLog
-	closed bool
+	db      *pebble.DB
+	dataDir string
+	log     diskLog
+	closed  bool
 }
 
 // diskLog is Pebble's logger.
@@ -69,6 +75,7 @@ func options(log diskLog) *pebble.Options {
 	opts.TargetFileSizes[0] = 16 << 20
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	opts.Levels[0].BlockSize = 16 << 10
+	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	opts.EnsureDefaults()
 	return opts
 }
@@ -93,7 +100,7 @@ func openDisk(dataDir string, log *slog.Logger) (*disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", state, err)
 	}
-	return &disk{db: db, log: diskLog{log}}, nil
+	return &disk{db: db, dataDir: dataDir, log: diskLog{log}}, nil
 }
 
 // stageState makes dir the state that the next openDisk finds.
@@ -178,6 +185,12 @@ func (d *disk) verify(dir string) {
 		d.must(err)
 		d.must(errors.Join(table.ValidateBlockChecksums(), table.Close()))
 	}
+}
+
+func (d *disk) commit(write func(ledger.Batch)) error {
+	writes := batch{d.db.NewBatch()}
+	write(writes)
+	return errors.Join(writes.Commit(pebble.NoSync), writes.Close())
 }
 
 // batch is a ledger.Batch. Pebble's Set and Delete fail only on a batch with an index.

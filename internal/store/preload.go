@@ -5,15 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
@@ -36,9 +32,7 @@ func Preload(ctx context.Context, voters []*config.Node, count int, ended func(o
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
 	cluster := voters[0].Cluster
 	past := ledger.NewPreload(cluster.Store(voters[0].Name).Shard, cluster.Shards)
-	newTable := func(kind string, i int) *table {
-		return &table{path: filepath.Join(scratch, fmt.Sprint(kind, i, ".sst"))}
-	}
+	newTable := func(kind string, i int) *table { return newTable(filepath.Join(scratch, fmt.Sprint(kind, i, ".sst"))) }
 	err = inParallel(ctx, (count+PreloadRun-1)/PreloadRun, func(i int) (err error) {
 		tables := []*table{newTable("orders-", i)}
 		slots := func(chainID uint64) ledger.Batch {
@@ -99,42 +93,4 @@ func adopt(ctx context.Context, node *config.Node, scratch string, past *ledger.
 		return err
 	}
 	return cmp.Or(d.db.Ingest(ctx, tables), writes.Commit(pebble.NoSync), d.db.Flush(), replica.Forget(cfg, s.Durable()))
-}
-
-// table is a ledger.Batch whose keys come in order. It makes no file until it has one.
-type table struct {
-	path   string
-	writer *sstable.Writer
-	err    error
-}
-
-func (t *table) open() bool {
-	if t.writer == nil && t.err == nil {
-		var file vfs.File
-		if file, t.err = vfs.Default.Create(t.path, vfs.WriteCategoryUnspecified); t.err == nil {
-			const lastLevel = 6
-			opts := options(diskLog{slog.Default()})
-			t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), opts.MakeWriterOptions(lastLevel, opts.FormatMajorVersion.MaxTableFormat()))
-		}
-	}
-	return t.err == nil
-}
-
-func (t *table) Set(key, value []byte) {
-	if t.open() {
-		t.err = t.writer.Set(key, value)
-	}
-}
-
-func (t *table) Delete(key []byte) {
-	if t.open() {
-		t.err = t.writer.Delete(key)
-	}
-}
-
-func (t *table) close() error {
-	if t.writer == nil {
-		return t.err
-	}
-	return errors.Join(t.err, t.writer.Close())
 }

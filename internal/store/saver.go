@@ -3,11 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-perps/kestrel/internal/dispatch"
@@ -21,7 +21,7 @@ const (
 	// A checkpoint is made durable every savePeriod, or sooner once maxUnsaved orders wait. Most
 	// orders change several times in between and are written once.
 	savePeriod = 5 * time.Second
-	maxUnsaved = 150_000
+	maxUnsaved = 300_000
 	saverPoll  = 250 * time.Millisecond
 	// maxScans bounds the range reads that wait for a checkpoint.
 	maxScans = 1024
@@ -54,7 +54,8 @@ func (s *store) Scan(p dispatch.Peer, request *wire.Request) {
 func (s *store) keepSaving(ctx context.Context) error {
 	poll := time.NewTicker(saverPoll)
 	defer poll.Stop()
-	savedAt, err := time.Now(), s.measureDisk()
+	// Voters save at different moments, so that a quorum of them is never busy with it at once.
+	savedAt, err := time.Now().Add(-rand.N(savePeriod)), s.measureDisk()
 	for err == nil {
 		select {
 		case first := <-s.saver.scans:
@@ -115,12 +116,7 @@ func (s *store) save(durably bool) error {
 	}
 	s.mu.Unlock()
 	if checkpoint != nil {
-		writes := batch{s.disk.db.NewBatch()}
-		checkpoint.Write(writes)
-		if durably {
-			ledger.ExpireEvents(s.disk, writes, order.TimeOf(failpoint.Wall()).Add(-s.node.Cluster.Tuning.EventRetention))
-		}
-		if err := errors.Join(writes.Commit(pebble.NoSync), writes.Close()); err != nil {
+		if err := s.write(checkpoint, durably); err != nil {
 			return err
 		}
 		s.mu.Lock()
@@ -135,4 +131,16 @@ func (s *store) save(durably bool) error {
 		s.saver.durable.Store(s.saver.written)
 	}
 	return nil
+}
+
+// write puts a range read's checkpoint in the memtable, since those are small and may be frequent.
+func (s *store) write(checkpoint *ledger.Checkpoint, durably bool) error {
+	if !durably {
+		return s.disk.commit(checkpoint.Write)
+	}
+	oldest := order.TimeOf(failpoint.Wall()).Add(-s.node.Cluster.Tuning.EventRetention)
+	if err := s.disk.ingest(checkpoint); err != nil {
+		return err
+	}
+	return s.disk.commit(func(writes ledger.Batch) { ledger.ExpireEvents(s.disk, writes, oldest) })
 }

@@ -30,7 +30,7 @@ import (
 )
 
 // heartbeatsPerElection is how many of the leader's heartbeats a follower may miss.
-const heartbeatsPerElection = 5
+const heartbeatsPerElection = 6
 
 type store struct {
 	node    *config.Node

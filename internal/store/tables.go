@@ -1,0 +1,107 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+)
+
+// A file ends at the end of one of the ledger's tables once it has minTableBytes, and anywhere once
+// it has maxTableBytes. Files of tables that only grow at their end then overlap nothing older, and
+// compactions can leave them alone.
+const (
+	minTableBytes = 256 << 10
+	maxTableBytes = 64 << 20
+)
+
+// table is a ledger.Batch whose keys come in order. It makes no file until it has one.
+type table struct {
+	path    string
+	options sstable.WriterOptions
+	writer  *sstable.Writer
+	bytes   int
+	err     error
+}
+
+func newTable(path string) *table {
+	opts := options(diskLog{})
+	return &table{path: path, options: opts.MakeWriterOptions(0, opts.FormatMajorVersion.MaxTableFormat())}
+}
+
+func (t *table) open() bool {
+	if t.writer == nil && t.err == nil {
+		var file vfs.File
+		if file, t.err = vfs.Default.Create(t.path, vfs.WriteCategoryUnspecified); t.err == nil {
+			// Syncing as it goes keeps the last sync from holding up the Raft log's on the same disk.
+			file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})
+			t.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.options)
+		}
+	}
+	return t.err == nil
+}
+
+func (t *table) Set(key, value []byte) {
+	if t.bytes += len(key) + len(value); t.open() {
+		t.err = t.writer.Set(key, value)
+	}
+}
+
+func (t *table) Delete(key []byte) {
+	if t.bytes += len(key); t.open() {
+		t.err = t.writer.Delete(key)
+	}
+}
+
+func (t *table) close() error {
+	if t.writer == nil {
+		return t.err
+	}
+	return errors.Join(t.err, t.writer.Close())
+}
+
+// tables is a ledger.Batch that spreads keys, which come in order, over files.
+type tables struct {
+	dir     string
+	paths   []string
+	current *table
+	// first is the first byte of the last key.
+	first byte
+	err   error
+}
+
+func (t *tables) Set(key, value []byte) { t.next(key).Set(key, value) }
+func (t *tables) Delete(key []byte)     { t.next(key).Delete(key) }
+
+func (t *tables) next(key []byte) *table {
+	if c := t.current; c == nil || c.bytes >= maxTableBytes || c.bytes >= minTableBytes && key[0] != t.first {
+		if c != nil {
+			t.err = errors.Join(t.err, c.close())
+		}
+		t.current = newTable(filepath.Join(t.dir, fmt.Sprint(len(t.paths), ".sst")))
+		t.paths = append(t.paths, t.current.path)
+	}
+	t.first = key[0]
+	return t.current
+}
+
+// ingest writes a checkpoint straight to table files, and adds them all at once and durably.
+func (d *disk) ingest(checkpoint *ledger.Checkpoint) error {
+	files := &tables{dir: filepath.Join(d.dataDir, incomingDir)}
+	// A file that a crash left here may be linked into the state, so it must not be written over.
+	if err := errors.Join(os.RemoveAll(files.dir), os.Mkdir(files.dir, 0o700)); err != nil {
+		return err
+	}
+	checkpoint.Write(files)
+	if err := errors.Join(files.err, files.current.close()); err != nil {
+		return err
+	}
+	return d.db.Ingest(context.Background(), files.paths)
+}
