@@ -32,10 +32,20 @@ func (c *Core) DescribeSnapshot(index uint64) (Snapshot, error) {
 	if c.role != raft.StateLeader {
 		return Snapshot{}, ErrNotLeader
 	}
-	if index < max(c.log.Base.Index, c.log.Roster.Index) || index > c.log.Commit {
+	// After a restart the machine may be ahead of the commit index, which cannot move until a follower
+	// has this snapshot. What the machine applied was committed, and a leader's log holds all of that.
+	if index < max(c.log.Base.Index, c.log.Roster.Index) || index > max(c.log.Commit, c.machine.applied) {
 		return Snapshot{}, fmt.Errorf("the log has no record of the members at index %d", index)
 	}
-	return Snapshot{Term: c.reign.term, At: c.log.at(index), Roster: c.log.Roster}, nil
+	roster := c.log.Roster
+	for _, e := range c.log.after(c.log.Commit) {
+		if e.GetIndex() <= index && e.GetType() == pb.EntryConfChangeV2 {
+			if _, later := c.decodeRoster(e); later.newerThan(roster) {
+				roster = later
+			}
+		}
+	}
+	return Snapshot{Term: c.reign.term, At: c.log.at(index), Roster: roster}, nil
 }
 
 // SnapshotSent ends a transfer.
