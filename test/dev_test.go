@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
@@ -121,7 +120,7 @@ func (d *dev) minedByHash() map[common.Hash]mined {
 func (d *dev) audit() {
 	d.t.Helper()
 	unexplained := d.minedByHash()
-	trades, paid := new(big.Int), new(big.Int)
+	trades, paid := 0, new(big.Int)
 	for _, key := range d.keys {
 		o := d.order(key)
 		if o.State == client.Failed && len(o.Attempts) == 0 {
@@ -132,15 +131,14 @@ func (d *dev) audit() {
 			d.t.Fatalf("%s is %+v\nand the chain has %+v", key, o, tx.receipt)
 		}
 		if o.State == client.Confirmed && o.To == perps.Address {
-			trades.Add(trades, common.Big1)
+			trades++
 		} else if o.State == client.Confirmed {
 			paid.Add(paid, o.Value.Big())
 		}
 	}
-	fills := must(d.node.CallContract(d.ctx(), ethereum.CallMsg{To: &perps.Address, Data: perps.Fills(trader, 0)}, nil))
-	balance := must(d.node.BalanceAt(d.ctx(), payee, nil))
-	if len(unexplained) > 0 || trades.Cmp(new(big.Int).SetBytes(fills)) != 0 || paid.Cmp(balance) != 0 {
-		d.t.Fatalf("%d transactions belong to no order; %s trades confirmed and %#x filled; %s wei confirmed and %s paid",
+	fills, balance := d.fillsOn(d.node.Client), must(d.node.BalanceAt(d.ctx(), payee, nil))
+	if len(unexplained) > 0 || trades != fills || paid.Cmp(balance) != 0 {
+		d.t.Fatalf("%d transactions belong to no order; %d trades confirmed and %d filled; %s wei confirmed and %s paid",
 			len(unexplained), trades, fills, paid, balance)
 	}
 }

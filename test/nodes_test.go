@@ -138,7 +138,7 @@ func (n *node) send(tip int64, txs ...types.DynamicFeeTx) {
 	ctx := n.t.Context()
 	signer := types.LatestSignerForChainID(must(n.ChainID(ctx)))
 	for _, tx := range txs {
-		tx.Nonce, tx.GasTipCap, tx.GasFeeCap = n.bankNonce, big.NewInt(tip*params.GWei), big.NewInt(300*params.GWei)
+		tx.Nonce, tx.GasTipCap, tx.GasFeeCap = n.bankNonce, big.NewInt(tip*params.GWei), big.NewInt((tip+10)*params.GWei)
 		n.bankNonce++
 		check(n.t, n.SendTransaction(ctx, types.MustSignNewTx(bankKey, signer, &tx)))
 	}

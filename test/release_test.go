@@ -1,0 +1,165 @@
+package test_test
+
+import (
+	"archive/zip"
+	"bytes"
+	"cmp"
+	"flag"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
+	"github.com/kestrel-perps/kestrel/internal/store"
+)
+
+// releasedData holds the data directories of a store and its chain, as format 1 wrote them. Every
+// later version must finish its orders. Until format 1 is released, this command makes it anew:
+//
+//	go test ./test -run TestMakeReleasedData -make-released-data
+const releasedData = "../internal/store/testdata/format-1.zip"
+
+var makeReleasedData = flag.Bool("make-released-data", false, "overwrite "+releasedData)
+
+// releasedOrders gives each order's state in the data, and how it must end: confirmed, or a reason.
+var releasedOrders = map[string]struct {
+	state client.State
+	end   string
+}{
+	"confirmed":  {client.Confirmed, "confirmed"},
+	"untrue":     {client.Failed, "precondition_failed"},
+	"triggered":  {client.Waiting, "confirmed"},
+	"included":   {client.Included, "confirmed"},
+	"sent":       {client.Sent, "confirmed"},
+	"stopping":   {client.Sent, "cancelled"},
+	"{tag}first": {client.Queued, "confirmed"},
+	"{tag}other": {client.Queued, "superseded"},
+}
+
+func (u *user) releasedOrder(key string) client.Request {
+	o := u.trade(key)
+	o.ExpiresAt = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+	switch key {
+	case "untrue":
+		o.Preconditions[0].Op = client.Lt
+	case "triggered":
+		o.Trigger = &client.Condition{To: perps.Address, Data: perps.Price(1), Op: client.Lte, Value: "5"}
+	case "{tag}first", "{tag}other":
+		o.OCO, o.Exclusive = "set", true
+	}
+	return o
+}
+
+// layOutReleased makes a stopped cluster with new ports and certificates, the data's cluster ID and
+// a key that anyone can derive. It has no data.
+func layOutReleased(t *testing.T) (dir string, paths config.Paths) {
+	c := startCluster(t, devnet.Options{Configure: func(f *config.File) { f.ID = "released" }})
+	check(t, c.Stop())
+	paths = c.Paths()
+	private := must(crypto.ToECDSA(crypto.Keccak256([]byte("a throwaway key for tests"))))
+	address := must(must(keys.Open(paths.Keystore(), paths.Passphrase())).Save(private, keys.Light))
+	editTOML(t, paths.Config(), func(f *config.File) { f.Keys[0].Address = config.Address(address) })
+	editTOML(t, paths.Simulator(simulatedChain), func(f *simchain.Config) { f.Fund = []common.Address{address} })
+	check(t, os.RemoveAll(paths.Data("")))
+	return c.Dir(), paths
+}
+
+func TestReleasedDataIsOpenedAndFinished(t *testing.T) {
+	t.Parallel()
+	dir, paths := layOutReleased(t)
+	archive := must(zip.OpenReader(releasedData))
+	check(t, cmp.Or(os.CopyFS(paths.Data(""), archive), archive.Close()))
+	c := startCluster(t, devnet.Options{Dir: dir})
+
+	// The chain was left draining, and its pool is gone.
+	c.unsigned("{tag}first", "{tag}other")
+	c.setMode(client.Active)
+	must(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(1, 5)}))
+	confirmed := 0
+	for key, want := range releasedOrders {
+		if again := must(c.api.Submit(c.ctx(), new(c.releasedOrder(key)))); again.Status != http.StatusOK {
+			t.Errorf("a repeat of %s was answered %+v", key, again)
+		}
+		if want.end != "confirmed" {
+			c.fails(key, want.end)
+			continue
+		}
+		c.reach(client.Confirmed, key)
+		confirmed++
+	}
+	if late, _ := c.api.Submit(c.ctx(), new(c.trade("forestalled"))); late.Status != http.StatusConflict {
+		t.Errorf("a key that was cancelled in advance was answered %+v", late)
+	}
+	if c.confirm(c.trade("new")); c.fills() != confirmed+1 {
+		t.Errorf("%d orders made %d trades", confirmed+1, c.fills())
+	}
+}
+
+func TestMakeReleasedData(t *testing.T) {
+	if !*makeReleasedData {
+		t.Skip("runs only with -make-released-data")
+	}
+	dir, paths := layOutReleased(t)
+	check(t, store.Bootstrap(loadNode(paths, pki.Identity{Name: "store-1", Role: pki.Store})))
+	c := startCluster(t, devnet.Options{Dir: dir})
+	submit := func(key string) string { return c.submit(c.releasedOrder(key))[0] }
+	c.reach(client.Confirmed, submit("confirmed"))
+	c.fails(submit("untrue"), "precondition_failed")
+	must(c.api.Cancel(c.ctx(), "forestalled"))
+	submit("triggered")
+	// What came so far is in the store's tables. What follows is only in its log.
+	check(t, cmp.Or(c.Terminate("store-1"), c.Restart("store-1"), c.AwaitLanes(c.ctx())))
+
+	c.reach(client.Included, submit("included"))
+	check(t, c.control().SetFaults(c.ctx(), simchain.Faults{Halt: true}))
+	c.reach(client.Sent, submit("sent"), submit("stopping"))
+	must(c.api.Cancel(c.ctx(), "stopping"))
+	eventually(t, "the no-op is journaled", func() bool { return len(c.order("stopping").Attempts) > 1 })
+	c.setMode(client.Draining)
+	submit("{tag}first")
+	submit("{tag}other")
+	for _, key := range slices.Sorted(maps.Keys(releasedOrders)) {
+		if got := c.order(key).State; got != releasedOrders[key].state {
+			t.Fatalf("%s is %s", key, got)
+		}
+	}
+	check(t, cmp.Or(c.Kill("store-1", "executor-1"), c.Stop()))
+	pack(t, os.DirFS(paths.Data("")))
+}
+
+// pack leaves out the zeros with which the log prepares its files.
+func pack(t *testing.T, data fs.FS) {
+	const logBlock = 4096
+	var packed bytes.Buffer
+	archive := zip.NewWriter(&packed)
+	check(t, fs.WalkDir(data, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content := must(fs.ReadFile(data, path))
+		if filepath.Dir(path) == "store-1/raft/log" {
+			content = content[:(len(bytes.TrimRight(content, "\x00"))+logBlock-1)/logBlock*logBlock]
+			if len(content) <= logBlock {
+				return nil
+			}
+		}
+		_, err = must(archive.Create(path)).Write(content)
+		return err
+	}))
+	check(t, cmp.Or(archive.Close(), os.MkdirAll(filepath.Dir(releasedData), 0o755)))
+	check(t, os.WriteFile(releasedData, packed.Bytes(), 0o644))
+}
