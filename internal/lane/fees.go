@@ -66,9 +66,14 @@ func (p prices) covered(fees order.Fees) bool {
 	return fees.Cap >= add(p.base, p.tip) && fees.Tip >= p.tip
 }
 
+// ampleTip adds half to the suggestion, but only up to a quarter of the base fee. Nodes suggest what
+// recent blocks paid, so where those are full of our own transactions a margin without a bound
+// would compound until it reached the ceiling, and stay there.
+func (p prices) ampleTip() uint64 { return max(p.tip, min(add(p.tip, p.tip/2), p.base/4)) }
+
 // first prices a new transaction, or reports that the ceiling does not allow one now.
 func (p prices) first(gas, ceiling uint64) (order.Fees, bool) {
-	fees := p.offer(gas, add(p.tip, p.tip/2), ceiling)
+	fees := p.offer(gas, p.ampleTip(), ceiling)
 	return fees, p.covered(fees)
 }
 
@@ -89,7 +94,7 @@ func (p prices) replace(last order.Fees, gas, ceiling uint64, escalate bool) (or
 	if escalate {
 		tip = add(tip, last.Tip)
 	}
-	fees := p.offer(gas, max(tip, add(p.tip, p.tip/2)), ceiling)
+	fees := p.offer(gas, max(tip, p.ampleTip()), ceiling)
 	fees.Cap = max(fees.Cap, outbid(last.Cap))
 	return fees, fees.Cap <= ceiling && fees.Tip >= outbid(last.Tip) && p.covered(fees)
 }

@@ -61,6 +61,8 @@ func (l *Lane) stepRepair() {
 		switch {
 		case l.wantsNoop(s):
 			r.cases = append(r.cases, repairCase{slot: s})
+		case l.head.Number < s.attempt.Checked.Number:
+			// An earlier holder saw further. This head may be from before the order's reason to act.
 		case l.wantsBump(s) || s.due && !l.sendable(s) && !s.stopping():
 			recheck := j.plan.Order(s.order.Spec, l.state.ID.Signer, s.attempt.Fees.Gas, nil)
 			r.cases = append(r.cases, repairCase{slot: s, check: &recheck})
