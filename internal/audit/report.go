@@ -115,7 +115,7 @@ type Report struct {
 	LongestGap           time.Duration `json:"longest_gap"`
 	LongestGapAfterFault time.Duration `json:"longest_gap_after_fault"`
 	// SlowestKey is the order that took longest to be includable, SlowestWait, with no blocking fault
-	// in force. Orders that wait for a time, a trigger or their turn are left out. No promise bounds it.
+	// in force. Orders whose own terms make them wait are left out. No promise bounds it.
 	SlowestKey  string        `json:"slowest_key"`
 	SlowestWait time.Duration `json:"slowest_wait"`
 }

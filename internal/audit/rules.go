@@ -1,5 +1,11 @@
 package audit
 
+// The names of the two rules that guard money most directly.
+const (
+	DoubleEffect = "double_effect"
+	TwoCalls     = "two_calls"
+)
+
 // Every rule that the audit checks, under the promise that implies it.
 var (
 	lostOrder       = rule{NeverLost, "lost"}
@@ -13,7 +19,7 @@ var (
 	badReply        = rule{NeverLost, "unreadable_reply"}
 	missedEvent     = rule{NeverLost, "missed_event"}
 
-	doubleEffect     = rule{AtMostOnce, "double_effect"}
+	doubleEffect     = rule{AtMostOnce, DoubleEffect}
 	secondSlot       = rule{AtMostOnce, "second_slot"}
 	wrongCall        = rule{AtMostOnce, "wrong_call"}
 	unchecked        = rule{AtMostOnce, "unchecked"}
@@ -25,7 +31,7 @@ var (
 	exclusiveOverlap = rule{AtMostOnce, "exclusive_overlap"}
 	ocoBroken        = rule{AtMostOnce, "oco_broken"}
 
-	twoCalls       = rule{OneCallPerNonce, "two_calls"}
+	twoCalls       = rule{OneCallPerNonce, TwoCalls}
 	notJournaled   = rule{OneCallPerNonce, "not_journaled"}
 	wrongKind      = rule{OneCallPerNonce, "wrong_kind"}
 	journalChanged = rule{OneCallPerNonce, "journal_changed"}

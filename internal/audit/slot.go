@@ -74,7 +74,8 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 
 func (j *judge) noteWait(s *story, facts *Order) {
 	q := s.spec
-	if q.Exclusive || q.OCO != "" || q.Trigger != nil || q.NotBefore != 0 || time.Duration(facts.Includable-facts.Meant) <= j.SlowestWait {
+	mayWait := q.Exclusive || q.OCO != "" || q.Trigger != nil || q.NotBefore != 0 || q.MinBlock != 0 || q.MaxFee != common.Hash{}
+	if mayWait || time.Duration(facts.Includable-facts.Meant) <= j.SlowestWait {
 		return
 	}
 	if wait := s.chain.unblocked(facts.Meant, facts.Includable); wait > j.SlowestWait {

@@ -120,7 +120,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	}
 	j.claimSlots(s)
 	facts, asked := j.tally(s)
-	if !asked && j.Setup.Used {
+	if !asked && s.meant == 0 && j.Setup.Used {
 		return
 	}
 	j.checkViews(s)

@@ -59,15 +59,20 @@ type Result struct {
 	// Findings are what went wrong besides: a crash, a stall, or an unmet expectation of the scenario.
 	Findings []string `json:"findings"`
 	Faults   int      `json:"faults"`
+	// BeyondModel means that the scenario breaks promises on purpose, and only its findings count.
+	BeyondModel bool `json:"beyond_model,omitempty"`
 }
 
 // OK reports whether the run passed.
-func (r *Result) OK() bool { return len(r.Findings) == 0 && r.Audit.OK() }
+func (r *Result) OK() bool { return len(r.Findings) == 0 && (r.BeyondModel || r.Audit.OK()) }
 
 func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%-20s%d\n", "faults", r.Faults)
-	if r.Audit != nil {
+	switch {
+	case r.Audit != nil && r.BeyondModel:
+		fmt.Fprintf(&b, "%-20s%v\n", "broken on purpose", r.Audit.ByRule)
+	case r.Audit != nil:
 		b.WriteString(r.Audit.String())
 	}
 	for _, finding := range r.Findings {
@@ -132,14 +137,19 @@ func Attach(ctx context.Context, options Options, info devnet.Info, clockError t
 }
 
 // play runs the load for as long as the scenario lasts, and then collects and saves the record.
-func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) error {
+func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (err error) {
 	if err := t.connect(info, setup); err != nil {
 		return err
 	}
 	defer t.api.Close()
-	stopFollowing, err := t.record.Follow(t.ctx, t.apiConfig)
-	if err != nil {
-		return err
+	defer t.separate.Close()
+	// Beyond the fault model, cursors break and orders need not end.
+	stopFollowing, patience := func() error { return nil }, time.Duration(0)
+	if scenario.stillHolds == nil {
+		if stopFollowing, err = t.record.Follow(t.ctx, t.apiConfig); err != nil {
+			return err
+		}
+		patience = endLimit
 	}
 	stopLoad := t.startLoad(scenario)
 	t.sleep(time.Second)
@@ -149,21 +159,26 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) err
 
 	ctx, cancel := context.WithTimeout(t.ctx, collectLimit)
 	defer cancel()
-	err = t.record.Collect(ctx, t.apiConfig, endLimit)
+	err = t.record.Collect(ctx, t.apiConfig, patience)
 	t.collected = err == nil
 	t.check(errors.Join(err, stopFollowing()))
 	return errors.Join(t.record.Save(filepath.Join(t.Dir, recordDir)), t.ctx.Err())
 }
 
 func (t *trial) judge(scenario Scenario) (*Result, error) {
-	result := &Result{Faults: t.faults}
+	result := &Result{Faults: t.faults, BeyondModel: scenario.stillHolds != nil}
 	if t.collected {
 		var err error
 		if result.Audit, err = audit.Check(t.record); err != nil {
 			return nil, err
 		}
-		t.expect(result.Audit.Verdicts[audit.Confirmed] > 0, "no order confirmed")
-		if !scenario.everything {
+		for _, rule := range scenario.stillHolds {
+			t.expect(result.Audit.ByRule[rule] == 0, "the rule %s was broken", rule)
+		}
+		if !result.BeyondModel {
+			t.expect(result.Audit.Verdicts[audit.Confirmed] > 0, "no order confirmed")
+		}
+		if !result.BeyondModel && !scenario.everything {
 			t.expectNoFailures(result.Audit)
 		}
 	}

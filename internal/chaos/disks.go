@@ -36,9 +36,9 @@ func (t *trial) harmDisks(d dice, how damage, shard int, names []string) {
 		t.fault(survivable("empty the disks of %v", names), func() { t.withDisks(names, os.RemoveAll) })
 	case rolledBack:
 		t.fault(survivable("roll back the disks of %v by %s", names, span), func() {
-			t.withDisks(names, func(dir string) error { return os.CopyFS(dir+".old", os.DirFS(dir)) })
+			t.withDisks(names, backUp)
 			t.sleep(span + time.Second)
-			t.withDisks(names, func(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) })
+			t.withDisks(names, restore)
 		})
 	case corrupted:
 		t.fault(survivable("corrupt the disks of %v for %s", names, span), func() {
@@ -54,6 +54,10 @@ func (t *trial) harmDisks(d dice, how damage, shard int, names []string) {
 	}
 	t.awaitCaughtUp(shard, names...)
 }
+
+func backUp(dir string) error { return os.CopyFS(dir+".old", os.DirFS(dir)) }
+
+func restore(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename(dir+".old", dir)) }
 
 func (t *trial) allowExit(names []string, allowed bool) {
 	t.locked(func() {

@@ -45,7 +45,11 @@ func (t *trial) harmProcesses(d dice, names []string, tooMany bool, steps []fail
 	named := func(format string, args ...any) audit.Fault {
 		return audit.Fault{Name: fmt.Sprintf("%s: %v for %s", fmt.Sprintf(format, args...), names, span), Blocking: tooMany}
 	}
-	switch choice := d.IntN(6); {
+	choice := d.IntN(6)
+	if choice < 2 && t.Failpoints {
+		names, tooMany = names[:1], tooMany && len(names) == 1
+	}
+	switch {
 	case choice == 0 && t.Failpoints:
 		f := named("skew the clock by %s", skew)
 		f.Skew = skew

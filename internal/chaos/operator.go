@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/exec"
 	"slices"
@@ -40,11 +41,22 @@ func (t *trial) expectHalt(chosen func(client.Lane) bool) {
 		return
 	}
 	t.sleep(watchTime)
-	after, ok := t.awaitLanes("the lanes are listed", anyLane)
+	after, _ := t.awaitLanes("the lanes are listed", anyLane)
 	for i, lane := range after {
-		// A halted lane may skip the nonces that a stranger used.
-		held := lane.Health == halted && lane.NextNonce <= max(before[i].NextNonce, lane.MinedNonce) && lane.NextNonce <= before[i].NextNonce+1
-		t.expect(!ok || !chosen(lane) || held, "lane %s halted at nonce %d, and is %s at %d", idOf(lane), before[i].NextNonce, lane.Health, lane.NextNonce)
+		if !chosen(lane) {
+			continue
+		}
+		t.expect(lane.Health == halted, "lane %s halted, and is now %s", idOf(lane), lane.Health)
+		// Its next nonce may move on, past those that a stranger used.
+		t.await("a halted lane has no new slot", func(ctx context.Context) error {
+			for order, err := range t.api.Journal(ctx, lane.ChainID, lane.Signer, before[i].NextNonce) {
+				if err != nil {
+					return err
+				}
+				return fmt.Errorf("lane %s gave nonce %v to %s", idOf(lane), nonceOf(order), order.Key)
+			}
+			return nil
+		})
 	}
 }
 
@@ -118,6 +130,22 @@ func orphanFinalBlock(t *trial) {
 		t.setChain(chainID, client.Active)
 	})
 	t.awaitRecovery()
+}
+
+// rollBackEveryDisk restores a backup that holds queued orders, which have been mined since.
+func rollBackEveryDisk(t *trial) {
+	stores, signers := t.cluster.Names(devnet.RoleStore), t.cluster.Names(devnet.RoleSigner)
+	t.fault(blocking("back up every disk while orders queue"), func() {
+		t.check(t.cluster.Kill(signers...))
+		t.sleep(time.Second)
+		t.withDisks(stores, backUp)
+		t.check(t.cluster.Restart(signers...))
+	})
+	t.awaitRecovery()
+	t.fault(blocking("restore every disk"), func() {
+		t.withDisks(stores, restore)
+		t.expectHalt(func(client.Lane) bool { return true })
+	})
 }
 
 // editStores changes the voters in the configuration, as an operator would.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/audit"
 	"github.com/kestrel-perps/kestrel/internal/cut"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/failpoint"
@@ -31,6 +32,9 @@ type Scenario struct {
 	// everything loads the cluster with every kind of order. Otherwise all are sound, and must confirm.
 	everything bool
 	failpoints bool
+	// stillHolds marks a scenario that goes beyond the fault model, and lists the audit's rules that
+	// must hold even there.
+	stillHolds []string
 	// keys, rate and chainID replace the defaults.
 	keys, rate int
 	chainID    uint64
@@ -48,9 +52,13 @@ var Scenarios = []Scenario{
 	{Name: "rolling-restart", About: "each node is stopped and started in turn, and no order fails", play: restartInTurn},
 	{Name: "full-restart", About: "the whole cluster is stopped and started, then killed and started", play: restartEverything},
 	{Name: "cut-off", About: "the leader, a holder and a signer are each cut off, both ways and one way", play: cutOffEach},
-	{Name: "damaged-disks", About: "the leader's disk is emptied, rolled back and corrupted", play: damageEachWay},
+	{Name: "damaged-disks", About: "the disks of the leader and a follower are emptied, rolled back and corrupted", play: damageEachWay},
 	{Name: "store-replace", About: "a dead voter is replaced, and the new one is then needed for a quorum", play: replaceStore},
 	{Name: "force-recover", About: "a shard is rebuilt from one voter, and its chains stay paused until resumed", play: forceRecover},
+	{
+		Name: "lost-journal", About: "beyond the fault model, every disk is rolled back: chains pause and nothing runs twice",
+		play: rollBackEveryDisk, stillHolds: []string{audit.DoubleEffect, audit.TwoCalls},
+	},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},
 	{Name: "outside-tx-twice", About: "strangers use two keys, which pauses the chain until it is resumed", play: haltTwoLanes, chainID: 9001},
 	{Name: "deep-reorg", About: "a final block is orphaned, which pauses the chain until it is resumed", play: orphanFinalBlock, chainID: 9001},
@@ -84,6 +92,7 @@ func pauseHolder(t *trial) {
 			})
 		})
 	}
+	t.freezeAll(devnet.RoleExecutor, failpoint.AfterCheck)
 }
 
 func pauseSigner(t *trial) {
@@ -91,6 +100,7 @@ func pauseSigner(t *trial) {
 	for i, step := range signerSteps {
 		t.freeze(signers[i%len(signers)], step, func() {})
 	}
+	t.freezeAll(devnet.RoleSigner, failpoint.AfterSign)
 }
 
 func pauseLeader(t *trial) {
@@ -120,19 +130,35 @@ func (t *trial) freeze(name string, step failpoint.Step, awaitTakeover func()) {
 	t.awaitRecovery()
 }
 
+// freezeAll stops a whole role at a step. Nobody takes the nonce meanwhile, so what the nodes hold
+// when they wake is refused only for being old. The span outlasts what the audit allows a check.
+func (t *trial) freezeAll(role string, step failpoint.Step) {
+	names, span := t.cluster.Names(role), size(t, 30*time.Second, 7*time.Second)
+	t.fault(blocking("freeze every %s at %s for %s", role, step, span), func() {
+		for _, name := range names {
+			t.tell(name, "freeze/"+string(step))
+		}
+		t.sleep(span)
+		t.thaw(names...)
+	})
+	t.awaitRecovery()
+}
+
 func (t *trial) frozen(ctx context.Context, name string) bool {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout/2)
 	defer cancel()
 	return errors.Is(t.ask(ctx, http.MethodGet, name, "/healthz"), context.DeadlineExceeded)
 }
 
-// thaw wakes a node that has reached its step, or may reach it at any moment.
-func (t *trial) thaw(name string) {
-	t.await(name+" wakes", func(ctx context.Context) error {
-		return errors.Join(t.cluster.Resume(name), t.ask(ctx, http.MethodPost, name, "/debug/freeze/nowhere"))
-	})
+// thaw wakes nodes that have reached their step, or may reach it at any moment.
+func (t *trial) thaw(names ...string) {
+	for _, name := range names {
+		t.await(name+" wakes", func(ctx context.Context) error {
+			return errors.Join(t.cluster.Resume(names...), t.ask(ctx, http.MethodPost, name, "/debug/freeze/nowhere"))
+		})
+	}
 	t.sleep(pollInterval)
-	t.check(t.cluster.Resume(name))
+	t.check(t.cluster.Resume(names...))
 }
 
 func clearByBump(t *trial) { t.stickNonce("fee_bump", client.Confirmed) }
@@ -242,6 +268,10 @@ func cutOffEach(t *trial) {
 func damageEachWay(t *trial) {
 	for _, damage := range damages {
 		t.harmDisks(newDice(t.Seed, 0), damage, 0, []string{t.leader(0)})
+		// A leader that stays in office remembers what a follower's disk has forgotten.
+		leader := t.leader(0)
+		followers := slices.DeleteFunc(t.voters(0), func(name string) bool { return name == leader })
+		t.harmDisks(newDice(t.Seed, 1), damage, 0, followers[:min(1, len(followers))])
 		t.awaitFlow()
 	}
 }

@@ -39,9 +39,10 @@ type trial struct {
 	chains    map[uint64]*simchain.Control
 	record    *audit.Record
 	apiConfig client.Config
-	api       *client.Client
-	probes    *load.Exchange
-	collected bool
+	// api gathers orders into batches, and separate sends each in a request of its own.
+	api, separate *client.Client
+	probes        *load.Exchange
+	collected     bool
 	// doomed holds the keys, and tolerated the reasons, of the failures that the scenario causes.
 	doomed, tolerated []string
 
@@ -77,7 +78,12 @@ func (t *trial) connect(info devnet.Info, setup audit.Setup) (err error) {
 	}
 	t.record = audit.NewRecord(setup)
 	t.apiConfig = client.Config{URLs: info.API, Token: info.Token, OnTry: t.record.Observe}
-	t.api, err = client.New(t.apiConfig)
+	if t.api, err = client.New(t.apiConfig); err != nil {
+		return err
+	}
+	config := t.apiConfig
+	config.Separate = true
+	t.separate, err = client.New(config)
 	return err
 }
 
@@ -91,6 +97,9 @@ func (t *trial) startLoad(scenario Scenario) (stop func()) {
 		mix = load.Everything()
 		swings := load.Config{Stages: []load.Stage{{Duration: seedsPerRun * time.Second}}, Mine: t.mine}
 		loads.Go(func() { t.send(going, swings, time.Now()) })
+		for _, chainID := range t.chainIDs {
+			loads.Go(func() { t.sendLimits(going, chainID) })
+		}
 	}
 	loads.Go(func() {
 		for n, start := uint64(1), time.Now(); load.Sleep(going, time.Until(start)) == nil; n++ {
@@ -112,7 +121,11 @@ func (t *trial) startLoad(scenario Scenario) (stop func()) {
 
 func (t *trial) send(ctx context.Context, config load.Config, start time.Time) {
 	config.Chains = t.chainIDs
-	if generator, err := load.New(config, t.api, t.record); t.check(err) {
+	api := t.api
+	if config.Seed%2 == 0 {
+		api = t.separate
+	}
+	if generator, err := load.New(config, api, t.record); t.check(err) {
 		_ = generator.Run(ctx, start) // It fails only when ctx ends.
 	}
 }
