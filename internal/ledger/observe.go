@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -152,9 +153,19 @@ func (l *Ledger) consume(c *chain, u use) {
 		inclusion.Outcome, inclusion.Revert = order.CallReverted, receipt.Revert
 	default:
 		inclusion.Outcome = order.CallSucceeded
+		ln.debit(&l.order(ln.orderAt(u.nonce)).Spec.Call.Value)
 	}
+	ln.debit(&receipt.Fee)
 	l.include(ln, u.nonce, inclusion)
 	l.advance(c, ln, u.nonce+1)
+}
+
+// debit lowers the balance until it is next read. A mined slot's reserve is freed at once, and
+// would otherwise be spent a second time.
+func (ln *lane) debit(amount *uint256.Int) {
+	if _, short := ln.Balance.SubOverflow(&ln.Balance, amount); short {
+		ln.Balance.Clear()
+	}
 }
 
 // consumeUnseen records that the nonces below end were used without a transaction from the signer,
