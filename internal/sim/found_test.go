@@ -149,3 +149,51 @@ func TestAStopFiresWhenAReorgReplacesTheBlockOfItsFailedCheck(t *testing.T) {
 		w.confirms(stop)
 	})
 }
+
+// Nodes suggest a tip from recent blocks, so where Kestrel fills the blocks they suggest its own.
+func TestTipsDoNotFeedOnThemselves(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.every(blockTime, func() {
+			if receipts := c.head.receipts; len(receipts) > 0 {
+				c.suggestedTip = c.head.tip(receipts[0].transaction)
+			}
+		})
+		w.confirms(w.flow(c, 8, 30*time.Second)...)
+		require(c.suggestedTip <= usualBaseFee/2, "the tip climbed to %d wei", c.suggestedTip)
+	})
+}
+
+func TestARecheckNeverUsesAnOlderBlockThanTheCheck(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.addNode()
+		c.nodes[1].lag = 4 * blockTime
+		for _, client := range c.clients {
+			if client.host != w.holder() {
+				client.hidden = c.nodes[0]
+			}
+		}
+		w.run(2 * time.Second)
+		c.price = 1
+		w.run(blockTime)
+		spec := w.newOrder(c, 0)
+		spec.Preconditions = []order.Condition{*priceIs(order.Eq, 1)}
+		w.ambush(inBroadcast, (*host).kill)
+		w.submit(spec)
+		w.confirms(spec)
+	})
+}
+
+func TestABalanceThatCannotBeReadIsNotSpentTwice(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		const value = 1e17
+		c.funds[0] = value * 3 / 2
+		w.run(3 * time.Second)
+		first, second := w.newOrder(c, 0), w.newOrder(c, 0)
+		first.Call.Value[0], second.Call.Value[0] = value, value
+		w.submit(first, second)
+		w.awaitAttempts(first, 1)
+		w.rates.failedBalance = 1
+		w.confirms(first)
+		require(w.attempts(second) == 0, "a call was signed that the balance does not cover")
+	})
+}

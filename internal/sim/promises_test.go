@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -155,4 +156,30 @@ func TestAWickDoesNotDeleteAStop(t *testing.T) {
 		c.price = -6
 		w.confirms(stop)
 	})
+}
+
+func TestAnOrderThatTwoLanesSignGetsOneSlot(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		// The first write is slow to commit, so its batch is taken back and given to another lane.
+		w.ambush(beforePropose, func(*host) {
+			for _, s := range w.stores {
+				s.stalledUntil = w.now + w.tuning.MaxCheckAge + 100*time.Millisecond
+			}
+		})
+		w.confirms(w.send(c))
+		require(slices.ContainsFunc(w.signatures, func(s *signature) bool { return s.signer != w.signatures[0].signer }), "only one lane signed it")
+	}, func(w *world) { w.keys = 2 })
+}
+
+func TestABumpThatCrossesACancellationIsRefused(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = calls
+		spec := w.send(c)
+		w.ambush(afterSign, func(signer *host) {
+			signer.pause(100 * time.Millisecond)
+			w.cancel(spec.Key)
+		})
+		w.fails(order.Cancelled, spec)
+		require(w.attempts(spec) == 2 && len(w.signatures) > 2, "%d of %d signatures were journaled", w.attempts(spec), len(w.signatures))
+	}, func(w *world) { w.signerCount = 1 })
 }

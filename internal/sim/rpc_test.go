@@ -172,6 +172,9 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 	case chain.Nonce:
 		number = uint64(b.nonces[keyOf(q.From)])
 	case chain.Balance:
+		if c.w.chance(c.w.rates.failedBalance) {
+			return chain.Answer{}
+		}
 		number = b.balance(keyOf(q.From))
 	case chain.Tip:
 		number = c.suggestedTip

@@ -212,7 +212,7 @@ func (k *checker) checkWasFalse(r *record) bool {
 		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
 		rechecked := *o.Spec
 		rechecked.GasLimit = o.Attempts[0].Fees.Gas
-		for number := o.Spec.MinBlock; number <= noop.Checked.Number; number++ {
+		for number := o.Attempts[0].Checked.Number; number <= noop.Checked.Number; number++ {
 			if slices.ContainsFunc(c.atHeight[number], func(b *block) bool { return !consumed(b, o) && !b.market.permits(&rechecked) }) {
 				return true
 			}

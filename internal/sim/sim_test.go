@@ -16,7 +16,7 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
-	seedCount   = flag.Uint64("seeds", 150, "how many seeds to run")
+	seedCount   = flag.Uint64("seeds", 300, "how many seeds to run")
 	maxFailures = flag.Int("failures", 5, "how many seeds may fail before the rest are skipped")
 	tracing     = flag.Bool("story", false, "print what happens")
 )
@@ -91,7 +91,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedRepeatsItsRun(t *testing.T) {
-	for seed := range max(*seedCount/15, 1) {
+	for seed := range max(*seedCount/30, 1) {
 		var traces [2]bytes.Buffer
 		var worlds [2]*world
 		for i := range worlds {

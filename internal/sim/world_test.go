@@ -24,6 +24,7 @@ type rates struct {
 	slowPacket, keyFailure                       float64
 	hungRead, failedRead, failedBlocks, hungSend float64
 	droppedSend, rerouting                       float64
+	failedBalance                                float64
 	// earlyNonce answers the follower from the newest block, not the one that it named.
 	earlyNonce float64
 	// slowInclusion leaves a key out of the rest of a block. oldAttempt mines any attempt ever seen.
