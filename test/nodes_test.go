@@ -2,7 +2,6 @@ package test_test
 
 import (
 	"bufio"
-	"context"
 	"io"
 	"math/big"
 	"os"
@@ -116,20 +115,18 @@ func (n *node) call(result any, method string, args ...any) {
 	}
 }
 
-func (n *node) every(period time.Duration, do func()) (stop func()) {
-	ctx, cancel := context.WithCancel(n.t.Context())
+// every does something over and over until the test ends.
+func (n *node) every(period time.Duration, do func()) {
 	var running sync.WaitGroup
 	running.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(period) {
+		for ; n.t.Context().Err() == nil; time.Sleep(period) {
 			do()
 		}
 	})
-	stop = func() { cancel(); running.Wait() }
-	n.t.Cleanup(stop)
-	return stop
+	n.t.Cleanup(running.Wait)
 }
 
-func (n *node) keepMining() (stop func()) { return n.every(blockTime, n.mine) }
+func (n *node) keepMining() { n.every(blockTime, n.mine) }
 
 func (n *node) head() *types.Header { return must(n.HeaderByNumber(n.t.Context(), nil)) }
 
