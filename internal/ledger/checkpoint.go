@@ -10,12 +10,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-const (
-	eventsPerPage = 256
-	// savedEventsKept stay in memory, for subscribers that are only just behind.
-	savedEventsKept = 8192
-)
-
 // Checkpoint is everything that changed since the one before. Taking it is quick; writing it may
 // be done on another goroutine while the ledger goes on.
 type Checkpoint struct {
@@ -24,11 +18,9 @@ type Checkpoint struct {
 
 	number uint64
 	// tables holds all writes but the orders' records, by the first byte of their keys.
-	tables  [tableSlot + 1][]write
-	orders  []version
-	entries []*entry
-	// events end with number lastEvent.
-	events    []order.Event
+	tables    [tableSlot + 1][]write
+	orders    []version
+	entries   []*entry
 	lastEvent uint64
 }
 
@@ -49,10 +41,12 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	l.checkpoints++
 	cp := &Checkpoint{
 		Applied: l.meta.Applied, number: l.checkpoints, entries: l.orders.dirty, lastEvent: l.meta.LastEvent,
-		events: l.events[len(l.events)-int(l.meta.LastEvent-l.eventsTaken):],
 		orders: make([]version, len(l.orders.dirty)),
 	}
-	l.orders.dirty, l.eventsTaken = make([]*entry, 0, len(cp.entries)), l.meta.LastEvent
+	for _, page := range l.events.pages[l.events.after(l.events.taken):] {
+		cp.set(numberKey(tableEvents, page.last), page.data)
+	}
+	l.orders.dirty, l.events.taken = make([]*entry, 0, len(cp.entries)), l.meta.LastEvent
 	for i, e := range cp.entries {
 		cp.orders[i], e.written = version{e.id, e.written, e.order}, e.order
 	}
@@ -92,11 +86,6 @@ func (cp *Checkpoint) takeChain(c *chain) {
 
 // Write adds the checkpoint to a batch, in the order of its keys.
 func (cp *Checkpoint) Write(batch Batch) {
-	last := cp.lastEvent - uint64(len(cp.events))
-	for page := range slices.Chunk(cp.events, eventsPerPage) {
-		last += uint64(len(page))
-		cp.set(numberKey(tableEvents, last), encode(nil, eventPage(page)))
-	}
 	slices.SortFunc(cp.orders, func(a, b version) int { return cmp.Compare(a.id, b.id) })
 	for _, v := range cp.orders {
 		cp.index(v.written, v.order)
@@ -147,6 +136,5 @@ func (l *Ledger) Saved(cp *Checkpoint) {
 	l.orders.saved = append(l.orders.saved, cp.entries...)
 	maps.DeleteFunc(l.groups, func(_ string, g *cachedGroup) bool { return g.checkpoint <= cp.number })
 
-	keep := min(len(l.events), int(l.meta.LastEvent-cp.lastEvent)+savedEventsKept)
-	l.events = l.events[len(l.events)-keep:]
+	l.events.pages = slices.Delete(l.events.pages, 0, max(l.events.after(cp.lastEvent)-savedPagesKept, 0))
 }

@@ -36,12 +36,9 @@ type Ledger struct {
 
 	orders orderCache
 	groups map[string]*cachedGroup
-	// events are the newest events: all that no saved checkpoint holds.
-	events []order.Event
-	// checkpoints counts those taken, and saved those written. eventsTaken is the number of the
-	// last event in one.
+	events eventLog
+	// checkpoints counts those taken, and saved those written.
 	checkpoints, saved uint64
-	eventsTaken        uint64
 
 	// These index the orders that are in memory for certain. Only reindex changes them.
 	timers    *btree.BTreeG[timer]

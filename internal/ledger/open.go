@@ -30,7 +30,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	if l.meta.Shards != shards {
 		return nil, fmt.Errorf("the store's data is from a cluster of %d shards, but the configuration has %d: the count cannot change", l.meta.Shards, shards)
 	}
-	l.eventsTaken = l.meta.LastEvent
+	l.events.taken = l.meta.LastEvent
 	l.loadChains()
 	l.loadResidentOrders(l.loadLanes())
 	return l, nil

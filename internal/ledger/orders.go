@@ -169,27 +169,3 @@ func (l *Ledger) evict() {
 	clear(c.saved[:n])
 	c.saved = c.saved[n:]
 }
-
-func (l *Ledger) emit(o *order.Order) {
-	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now}
-	if o.State == order.Failed {
-		event.Reason = o.Failure.Reason
-	}
-	if o.State >= order.Included && o.Inclusion != nil {
-		event.Outcome = o.Inclusion.Outcome
-	}
-	l.events = append(l.events, event)
-	l.meta.LastEvent++
-}
-
-// LastEvent returns the number of the newest event.
-func (l *Ledger) LastEvent() uint64 { return l.meta.LastEvent }
-
-// RecentEvents returns up to limit events that follow number after, or false if only the disk has them.
-func (l *Ledger) RecentEvents(after uint64, limit int) ([]order.Event, bool) {
-	if after > l.meta.LastEvent || l.meta.LastEvent-after > uint64(len(l.events)) {
-		return nil, false
-	}
-	events := l.events[len(l.events)-int(l.meta.LastEvent-after):]
-	return events[:min(limit, len(events))], true
-}

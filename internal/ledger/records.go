@@ -56,6 +56,3 @@ type group struct {
 	// Won means that a member of an oco set has confirmed.
 	Won bool
 }
-
-// eventPage is a run of events, stored under the number of its last.
-type eventPage []order.Event

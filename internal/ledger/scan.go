@@ -14,8 +14,6 @@ const (
 	MaxPage = 10_000
 	// MaxReplyBytes is the size past which a reply takes no more orders.
 	MaxReplyBytes = 16 << 20
-	// expiriesPerCheckpoint bounds the pages of events that one checkpoint deletes.
-	expiriesPerCheckpoint = 10_000
 )
 
 // Scan answers a List, Slots or Events request from a view of the disk. The view must hold a
@@ -38,7 +36,7 @@ func Scan(view Disk, request *wire.Request) *wire.Reply {
 		end := append(slotKey(order.Slot{Lane: from.Lane, Nonce: math.MaxUint64}), 0)
 		readPage(view, view.Scan(slotKey(from), end), request.Slots.Limit, reply)
 	case request.Events != nil:
-		readEvents(view, request.Events, reply)
+		scanEvents(view, request.Events, reply)
 	}
 	return reply
 }
@@ -54,46 +52,5 @@ func readPage(view Disk, index iter.Seq2[[]byte, []byte], limit int, reply *wire
 		}
 		o := readOrders(view, []order.ID{decodeID(id)})[0].Redacted()
 		reply.Orders, size = append(reply.Orders, o), size+o.Msgsize()
-	}
-}
-
-func readEvents(view Disk, request *wire.Events, reply *wire.Reply) {
-	oldest := request.After == wire.Oldest
-	if !oldest {
-		reply.Cursor = request.After
-	}
-	for key, value := range view.Scan(numberKey(tableEvents, reply.Cursor+1), []byte{tableEvents + 1}) {
-		var page eventPage
-		mustDecode(value, &page)
-		before := lastNumber(key) - uint64(len(page))
-		if before > reply.Cursor && !oldest {
-			reply.Problem = wire.Gone
-			return
-		}
-		reply.Cursor, oldest = max(reply.Cursor, before), false
-		page = page[reply.Cursor-before:]
-		page = page[:min(len(page), PageSize(request.Limit)-len(reply.Events))]
-		reply.Events, reply.Cursor = append(reply.Events, page...), reply.Cursor+uint64(len(page))
-		if len(reply.Events) == PageSize(request.Limit) {
-			return
-		}
-	}
-}
-
-// ExpireEvents deletes the oldest events, if they are from before a time. The newest page always
-// stays, so that a cursor behind it is known to be too old. Each node does this by its own clock.
-func ExpireEvents(disk Disk, batch Batch, before order.Time) {
-	var expired []byte
-	budget := expiriesPerCheckpoint
-	for key, value := range scanTable(disk, tableEvents) {
-		if expired != nil {
-			batch.Delete(expired)
-		}
-		var page eventPage
-		mustDecode(value, &page)
-		if budget--; budget == 0 || page[len(page)-1].At >= before {
-			return
-		}
-		expired = bytes.Clone(key)
 	}
 }

@@ -30,7 +30,7 @@ type Batch interface {
 const (
 	tableBlock  = 'b' // chain, number → block
 	tableChain  = 'c' // chain → order.Chain
-	tableEvents = 'e' // number of the last event → eventPage
+	tableEvents = 'e' // number of the last event → events
 	tableGroup  = 'g' // bucket, name → group
 	tableKey    = 'k' // bucket, key → order ID
 	tableLane   = 'l' // chain, signer → laneRecord
@@ -97,10 +97,12 @@ func readOrders(disk Disk, ids []order.ID) []*order.Order {
 }
 
 // mustDecode stops the node if its own disk holds nonsense. Only this node is affected.
-func mustDecode(value []byte, into msgp.Unmarshaler) {
-	if _, err := into.UnmarshalMsg(value); err != nil {
+func mustDecode(value []byte, into msgp.Unmarshaler) (rest []byte) {
+	rest, err := into.UnmarshalMsg(value)
+	if err != nil {
 		panic(fmt.Sprintf("the store's disk is corrupt (%T: %v); empty its data directory and start it again", into, err))
 	}
+	return rest
 }
 
 func encode(buf []byte, record msgp.Marshaler) []byte {

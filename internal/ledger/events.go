@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	eventPageBytes = 16 << 10
+	// savedPagesKept stay in memory, for subscribers that are only just behind.
+	savedPagesKept = 32
+	// expiriesPerCheckpoint bounds the pages that one checkpoint deletes.
+	expiriesPerCheckpoint = 10_000
+)
+
+// eventLog holds the newest events: all that no saved checkpoint does. They are kept encoded, in
+// small pages, because hundreds of thousands in one growing slice stall the garbage collector.
+type eventLog struct {
+	pages []eventPage
+	// taken is the number of the last event in a checkpoint. Its page takes no more.
+	taken uint64
+}
+
+// eventPage is encoded events, one after another. On disk it stands under the number of its last.
+type eventPage struct {
+	last uint64
+	data []byte
+}
+
+func (p eventPage) decode() (events []order.Event) {
+	for rest := p.data; len(rest) > 0; {
+		var event order.Event
+		rest = mustDecode(rest, &event)
+		events = append(events, event)
+	}
+	return events
+}
+
+func (l *Ledger) emit(o *order.Order) {
+	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now}
+	if o.State == order.Failed {
+		event.Reason = o.Failure.Reason
+	}
+	if o.State >= order.Included && o.Inclusion != nil {
+		event.Outcome = o.Inclusion.Outcome
+	}
+	log := &l.events
+	if log.taken == l.meta.LastEvent || len(log.pages[len(log.pages)-1].data)+event.Msgsize() > eventPageBytes {
+		log.pages = append(log.pages, eventPage{data: make([]byte, 0, eventPageBytes)})
+	}
+	l.meta.LastEvent++
+	page := &log.pages[len(log.pages)-1]
+	page.data, _ = event.MarshalMsg(page.data) // Encoding to memory cannot fail.
+	page.last = l.meta.LastEvent
+}
+
+// after returns the index of the first page that has events after a number.
+func (e *eventLog) after(number uint64) int {
+	i, _ := slices.BinarySearchFunc(e.pages, number, func(p eventPage, n uint64) int {
+		if p.last <= n {
+			return -1
+		}
+		return 1
+	})
+	return i
+}
+
+// LastEvent returns the number of the newest event.
+func (l *Ledger) LastEvent() uint64 { return l.meta.LastEvent }
+
+// RecentEvents returns up to limit events that follow number after, or false if only the disk has them.
+func (l *Ledger) RecentEvents(after uint64, limit int) ([]order.Event, bool) {
+	reply := wire.Reply{Cursor: after}
+	for _, page := range l.events.pages[l.events.after(after):] {
+		if !page.read(&reply, limit) {
+			break
+		}
+	}
+	return reply.Events, len(reply.Events) > 0 || after == l.meta.LastEvent
+}
+
+// read adds the page's events that follow the reply's cursor, and reports whether it wants more.
+func (p eventPage) read(reply *wire.Reply, limit int) bool {
+	events := p.decode()
+	before := p.last - uint64(len(events))
+	if reply.Cursor == wire.Oldest {
+		reply.Cursor = before
+	}
+	if before > reply.Cursor {
+		reply.Problem = wire.Gone
+		return false
+	}
+	events = events[reply.Cursor-before:]
+	events = events[:min(len(events), limit-len(reply.Events))]
+	reply.Events, reply.Cursor = append(reply.Events, events...), reply.Cursor+uint64(len(events))
+	return len(reply.Events) < limit
+}
+
+func scanEvents(view Disk, request *wire.Events, reply *wire.Reply) {
+	from := request.After + 1
+	if reply.Cursor = request.After; request.After == wire.Oldest {
+		from = 0
+	}
+	for key, value := range view.Scan(numberKey(tableEvents, from), []byte{tableEvents + 1}) {
+		if !(eventPage{lastNumber(key), value}).read(reply, PageSize(request.Limit)) {
+			return
+		}
+	}
+}
+
+// ExpireEvents deletes the oldest events, if they are from before a time. The newest page always
+// stays, so that a cursor behind it is known to be too old. Each node does this by its own clock.
+func ExpireEvents(disk Disk, batch Batch, before order.Time) {
+	var expired []byte
+	budget := expiriesPerCheckpoint
+	for key, value := range scanTable(disk, tableEvents) {
+		if expired != nil {
+			batch.Delete(expired)
+		}
+		events := eventPage{data: value}.decode()
+		if budget--; budget == 0 || events[len(events)-1].At >= before {
+			return
+		}
+		expired = slices.Clone(key)
+	}
+}
