@@ -306,6 +306,24 @@ func TestAnvilAsNewcomersRunIt(t *testing.T) {
 	}
 }
 
+// People reset their test chain and keep their cluster, whose journal is then of another history.
+func TestAChainThatWasResetIsNotCalledHealthy(t *testing.T) {
+	t.Parallel()
+	n := startAnvil(t)
+	d := startDev(n, n.url, "--confirmations", "0")
+	var start string
+	n.call(&start, "evm_snapshot")
+	n.fund(d.info.Addresses)
+	d.confirm(d.trade("before"))
+	n.call(nil, "evm_revert", start)
+	d.lanesSay("chain_unreachable")
+	d.unsigned(d.submit(d.trade("after"))...)
+	for range 10 {
+		n.mine()
+	}
+	d.lanesSay("halted")
+}
+
 // finalizedTag leaves finality to the node, whose tag trails by up to 64 blocks.
 func finalizedTag(n *node) *dev {
 	d := startFunded(n, n.url)

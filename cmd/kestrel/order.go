@@ -59,6 +59,8 @@ func (c *orderCommand) find(ctx context.Context, api *client.Client) (*client.Or
 func awaitOrder(ctx context.Context, api *client.Client, key string, state client.State) (*client.Order, error) {
 	order, err := api.Wait(ctx, key, state)
 	switch {
+	case order != nil && errors.Is(err, context.DeadlineExceeded):
+		err = fmt.Errorf("%s is not yet %s, but %s; `kestrel lanes` and `kestrel status` show what holds orders up", key, state, order.State)
 	case err != nil:
 		err = fmt.Errorf("%s is not yet %s: %w", key, state, err)
 	case order.Failure != nil && state != client.Failed:

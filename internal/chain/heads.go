@@ -33,7 +33,8 @@ type view struct {
 	reachable bool
 	// highest does not fall when a load balancer's next node is behind. last is the latest report.
 	highest, last sighting
-	heard         time.Time
+	// heard is when it last showed highest. A node that was reset answers, but confirms nothing.
+	heard time.Time
 }
 
 func (v *view) has(block order.BlockRef) bool {
@@ -51,9 +52,9 @@ type heads struct {
 func (h *heads) report(v *view, block header, now, wall time.Time) bool {
 	s := h.sight(block, now, wall)
 	news := s.Hash != v.last.Hash
-	v.last, v.heard = s, now
+	v.last = s
 	if s.Number >= v.highest.Number {
-		v.highest = s
+		v.highest, v.heard = s, now
 	}
 	return news
 }

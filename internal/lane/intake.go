@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -73,6 +74,8 @@ func (l *Lane) room() (int, wire.Health, string) {
 	least, spare := l.cost(order.Tx{}), l.spare()
 	_, feesAllowed := l.prices().first(plainGas, l.ceilings().Call)
 	switch b := &l.broadcast; {
+	case l.head.Hash != (common.Hash{}) && l.head.Number < l.floor:
+		return 0, wire.ChainUnreachable, fmt.Sprintf("the endpoints are at block %d, and the store has seen %d: they are behind, or the chain was reset", l.head.Number, l.floor)
 	case !l.current:
 		return 0, wire.ChainUnreachable, "no endpoint has a current head"
 	case !l.state.Started:
