@@ -73,12 +73,21 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 	seen := !s.due && profile.PendingNonce || b.rounds > 1
 	mayRaise := b.rounds <= maxEscalations || s.attempt.Kind == order.Noop
 	b.escalate = seen && mayRaise && l.broadcast.answering && s.complaint != chain.NoFunds
-	if profile.Replacement && len(s.order.Attempts) > 1 {
-		// The pending nonce cannot show that a node dropped this attempt and kept an older one.
-		s.due = true
-		l.broadcast.offer(b.nonce)
+	if profile.Replacement {
+		l.resendReplacements()
 	}
 	l.repair.hurry(l.now)
+}
+
+// resendReplacements is for a node that has dropped them and kept older attempts, which its
+// pending nonce cannot show.
+func (l *Lane) resendReplacements() {
+	for s := range l.unmined(l.state.Mined) {
+		if len(s.order.Attempts) > 1 {
+			s.due = true
+			l.broadcast.offer(s.order.Nonce)
+		}
+	}
 }
 
 var complaints = map[chain.Class]string{

@@ -97,9 +97,10 @@ type use struct {
 	attempt *order.Attempt
 }
 
-// explain finds each receipt's nonce, from the journal or else from strangers.
+// explain finds each receipt's nonce, from the journal or else from strangers. If strangers lacks
+// any, it asks for all of the block's: the follower's next answer holds only what it was asked for.
 func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Stranger) (uses []use, unexplained []common.Hash) {
-	expected := map[*lane]order.Nonce{}
+	expected, complete := map[*lane]order.Nonce{}, true
 	for i := range receipts {
 		receipt := &receipts[i]
 		ln := c.lane(receipt.Signer)
@@ -110,8 +111,8 @@ func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Str
 		u.nonce, u.attempt = l.findAttempt(ln, max(ln.Mined, expected[ln]), receipt.Hash)
 		if u.attempt == nil {
 			at := slices.IndexFunc(strangers, func(s wire.Stranger) bool { return s.Hash == receipt.Hash })
-			if at < 0 {
-				unexplained = append(unexplained, receipt.Hash)
+			if unexplained = append(unexplained, receipt.Hash); at < 0 {
+				complete = false
 				continue
 			}
 			u.nonce = strangers[at].Nonce
@@ -119,7 +120,10 @@ func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Str
 		expected[ln] = u.nonce + 1
 		uses = append(uses, u)
 	}
-	return uses, unexplained
+	if complete {
+		return uses, nil
+	}
+	return nil, unexplained
 }
 
 // findAttempt searches every attempt of every slot from a nonce on, since any of them can win.
