@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -114,15 +115,17 @@ func TestAGapBelowALanesFirstNonceIsExplained(t *testing.T) {
 	}
 }
 
-func TestAReplacementThatANodeDroppedIsSentAgain(t *testing.T) {
+func TestReplacementsThatANodeDroppedAreSentAgain(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.tipFloor = gwei
-		spec := w.send(c)
-		// The pool keeps the call, so the pending nonce shows no gap. The no-op is at its ceiling, so no other follows it.
-		w.rates.droppedSend, c.suggestedTip = 1, 80*gwei
-		w.awaitAttempts(spec, 2)
+		specs := w.submitPlain(c, 200)
+		last := specs[len(specs)-1]
+		w.awaitAttempts(last, 1)
+		// The pool keeps the calls, so the pending nonce shows no gap. The no-ops are at their ceiling, so no others follow.
+		w.rates.droppedSend, c.suggestedTip = 1, 99*gwei
+		w.awaitAttempts(last, 2)
 		w.rates.droppedSend = 0
-		w.fails(order.FeeLimit, spec)
+		w.fails(order.FeeLimit, last)
 	})
 }
 
@@ -195,5 +198,20 @@ func TestABalanceThatCannotBeReadIsNotSpentTwice(t *testing.T) {
 		w.rates.failedBalance = 1
 		w.confirms(first)
 		require(w.attempts(second) == 0, "a call was signed that the balance does not cover")
+	})
+}
+
+func TestAReorgThatAddsAStrangerDoesNotStopTheFollower(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.meddle(0, order.Call{})
+		w.await("the question about it", func() bool {
+			return slices.ContainsFunc(w.executors, func(e *executorHost) bool {
+				f := e.running.followers[0]
+				return f != nil && len(f.told.Explain) > 0
+			})
+		})
+		c.meddle(0, order.Call{})
+		c.reorg(1, true)
+		w.await("both being followed", func() bool { return w.lane().Mined == 2 })
 	})
 }
