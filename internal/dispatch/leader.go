@@ -42,6 +42,7 @@ type Clock struct {
 }
 
 // Peer is a connection. Send must not block, and may lose messages only by ending the connection.
+// A message is never changed once it is sent.
 type Peer interface {
 	Send(*wire.Message)
 }

@@ -15,9 +15,9 @@ const (
 	proposalInterval = 2 * time.Millisecond
 	// maxProposalBytes is the size past which an entry takes no more operations.
 	maxProposalBytes = 1 << 20
-	// maxProposalsInFlight is reached only by full entries. Otherwise there is one at a time, and
+	// MaxProposalsInFlight is reached only by full entries. Otherwise there is one at a time, and
 	// whatever arrives meanwhile forms the next.
-	maxProposalsInFlight = 4
+	MaxProposalsInFlight = 4
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
 )
@@ -55,7 +55,7 @@ func (p *proposals) add(list *[]proposal, op ledger.Op, then func(ledger.Outcome
 // sendProposal proposes what it can, and returns when it could next.
 func (l *Leader) sendProposal() time.Duration {
 	p := &l.proposals
-	for p.pendingBytes >= maxProposalBytes && len(p.inFlight) < maxProposalsInFlight {
+	for p.pendingBytes >= maxProposalBytes && len(p.inFlight) < MaxProposalsInFlight {
 		l.sendCommand()
 	}
 	if len(p.inFlight) > 0 || p.pendingBytes == 0 && !l.ledger.Due(l.now.Wall) {

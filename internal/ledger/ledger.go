@@ -47,7 +47,8 @@ type Ledger struct {
 	// unsettled means that some lane may have final slots whose orders have not ended.
 	unsettled bool
 
-	// now and changes belong to the command being applied.
+	// These belong to the command being applied.
+	lookup  *Lookup
 	now     order.Time
 	changes []Change
 }

@@ -18,8 +18,6 @@ type orderCache struct {
 	// dirty have changed since the last checkpoint was taken. saved were in one that has been
 	// written, and may be fit to evict.
 	dirty, saved []*entry
-	// onDisk holds what the disk said, ahead of the present command, of keys that are not cached.
-	onDisk map[string]order.ID
 }
 
 type entry struct {
@@ -36,11 +34,10 @@ func (l *Ledger) Order(key string) *order.Order {
 	if e := l.orders.byKey[key]; e != nil {
 		return e.order
 	}
-	id, known := l.orders.onDisk[key]
-	if !known {
-		id = readID(l.disk, key)
+	if l.lookup.lacks(key) {
+		return nil
 	}
-	return l.order(id)
+	return l.order(readID(l.disk, key))
 }
 
 func (l *Ledger) order(id order.ID) *order.Order {
@@ -51,26 +48,6 @@ func (l *Ledger) order(id order.ID) *order.Order {
 		return nil
 	}
 	return readOrders(l.disk, []order.ID{id})[0]
-}
-
-// prefetchKeys looks a command's new keys up together, which the disk can do in parallel.
-func (l *Ledger) prefetchKeys(command *Command) {
-	var names []string
-	var keys [][]byte
-	for i := range command.Ops {
-		for _, submission := range command.Ops[i].Submit {
-			if spec := submission.Spec; spec != nil && l.orders.byKey[spec.Key] == nil {
-				names, keys = append(names, spec.Key), append(keys, keyKey(spec.Key))
-			}
-		}
-	}
-	if len(keys) == 0 {
-		return
-	}
-	l.orders.onDisk = make(map[string]order.ID, len(keys))
-	for i, value := range l.disk.Get(keys...) {
-		l.orders.onDisk[names[i]] = decodeID(value)
-	}
 }
 
 // create saves a new order.
@@ -155,7 +132,6 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 // evict drops some orders that the disk holds as they are.
 func (l *Ledger) evict() {
 	c := &l.orders
-	c.onDisk = nil
 	keepIncluded := l.meta.Counts[order.Included] <= maxIncludedCached
 	n := min(len(c.saved), max(evictionsPerApply, 2*len(l.changes)))
 	for _, e := range c.saved[:n] {

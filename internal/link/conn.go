@@ -23,8 +23,9 @@ import (
 const (
 	// MaxFrame is the largest payload, in bytes.
 	MaxFrame = 64 << 20
-	// maxQueued is how many bytes may wait for a slow peer.
-	maxQueued = 128 << 20
+	// maxQueued is how many bytes may wait for a slow peer, and maxDeferred how many frames unencoded.
+	maxQueued   = 128 << 20
+	maxDeferred = 1 << 17
 	// maxSpare is the largest write buffer kept for reuse.
 	maxSpare   = 4 << 20
 	readBuffer = 64 << 10
@@ -65,6 +66,7 @@ type Conn struct {
 
 	mu       sync.Mutex
 	queue    []byte
+	deferred []frame
 	drains   []chan struct{}
 	spoke    bool
 	isClosed bool
@@ -97,26 +99,57 @@ func (l listening) Read(p []byte) (int, error) {
 func (c *Conn) Send(kind byte, payload Payload) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if len(c.queue) > maxQueued {
+	if err := c.admit(kind); err != nil {
+		return err
+	}
+	queue, err := appendFrame(c.queue, frame{kind, payload})
+	if c.queue = queue; err != nil {
+		c.closeLocked() // Later frames must not arrive without this one.
+	}
+	return err
+}
+
+// Defer is Send for a payload that will never change, by a caller with no time to encode it. The
+// writer does that. Its frames keep their order among themselves, but those of Send may pass them.
+func (c *Conn) Defer(kind byte, payload Payload) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	err := c.admit(kind)
+	if err == nil {
+		c.deferred = append(c.deferred, frame{kind, payload})
+	}
+	return err
+}
+
+func (c *Conn) admit(kind byte) error {
+	if len(c.queue) > maxQueued || len(c.deferred) > maxDeferred {
 		c.closeLocked()
 	}
 	if c.isClosed {
 		return ErrClosed
 	}
-	start := len(c.queue)
-	queue, err := payload.MarshalMsg(append(c.queue, 0, 0, 0, 0, kind))
-	size := len(queue) - start - headerSize
-	if err == nil && size > MaxFrame {
-		err = fmt.Errorf("link: a frame of %d bytes is too large", size)
-	}
-	if err != nil {
-		c.closeLocked() // Later frames must not arrive without this one.
-		return err
-	}
-	binary.BigEndian.PutUint32(queue[start:], uint32(size))
-	c.queue, c.spoke = queue, kind != kindPing
+	c.spoke = kind != kindPing
 	c.wakeWriter()
 	return nil
+}
+
+type frame struct {
+	kind    byte
+	payload Payload
+}
+
+func appendFrame(buf []byte, f frame) ([]byte, error) {
+	start := len(buf)
+	buf, err := f.payload.MarshalMsg(append(buf, 0, 0, 0, 0, f.kind))
+	if err != nil {
+		return nil, err
+	}
+	size := len(buf) - start - headerSize
+	if size > MaxFrame {
+		return nil, fmt.Errorf("link: a frame of %d bytes is too large", size)
+	}
+	binary.BigEndian.PutUint32(buf[start:], uint32(size))
+	return buf, nil
 }
 
 // Drain waits until every frame queued so far has been written to the socket.
@@ -176,7 +209,7 @@ func (c *Conn) closeLocked() {
 	if c.isClosed {
 		return
 	}
-	c.isClosed, c.queue = true, nil
+	c.isClosed, c.queue, c.deferred = true, nil, nil
 	c.watchdog.Stop()
 	close(c.closed)
 	_ = c.socket.Close() // Nothing can be done about a socket that fails to close.
@@ -198,10 +231,11 @@ func (c *Conn) write() {
 			return
 		}
 		c.mu.Lock()
-		out, drains := c.queue, c.drains
-		c.queue, c.drains = spare[:0], nil
+		out, deferred, drains := c.queue, c.deferred, c.drains
+		c.queue, c.deferred, c.drains = spare[:0], nil, nil
 		c.mu.Unlock()
-		if _, err := c.stream.Write(out); err != nil {
+		out, err := c.flush(out, deferred)
+		if err != nil {
 			c.Close()
 			return
 		}
@@ -211,6 +245,21 @@ func (c *Conn) write() {
 		if spare = out; cap(spare) > maxSpare {
 			spare = nil
 		}
+	}
+}
+
+// flush writes out, then the deferred frames, and returns the buffer for reuse.
+func (c *Conn) flush(out []byte, deferred []frame) (_ []byte, err error) {
+	for {
+		for ; len(deferred) > 0 && len(out) < maxSpare/2; deferred = deferred[1:] {
+			if out, err = appendFrame(out, deferred[0]); err != nil {
+				return nil, err
+			}
+		}
+		if _, err = c.stream.Write(out); err != nil || len(deferred) == 0 {
+			return out, err
+		}
+		out = out[:0]
 	}
 }
 

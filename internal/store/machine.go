@@ -44,18 +44,27 @@ func (s *store) leadLocked(event func(now dispatch.Clock)) bool {
 
 func (s *store) Apply(entries []replica.Entry) error {
 	for _, entry := range entries {
+		if s.proposer != nil && len(entry.Data) > 0 {
+			if entry.Term != s.term {
+				return errors.New("a leader was given another term's command")
+			}
+			own := s.proposer.committed()
+			s.apply(entry.Index, own.command, own.lookup)
+			continue
+		}
 		command, err := ledger.Decode(entry.Data)
 		if err != nil {
 			return err
 		}
-		s.apply(entry.Index, command)
+		s.apply(entry.Index, command, nil)
 	}
 	return nil
 }
 
-func (s *store) apply(index uint64, command *ledger.Command) {
+func (s *store) apply(index uint64, command *ledger.Command, lookup *ledger.Lookup) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.ledger.Use(lookup)
 	outcomes, changes := s.ledger.Apply(index, command)
 	if command != nil {
 		s.leadLocked(func(now dispatch.Clock) {
@@ -69,6 +78,7 @@ func (s *store) Lead(term uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.node.Log.Info("leading", "shard", s.shard, "term", term)
+	s.proposer = startProposer(s.replica, term)
 	s.leader, s.term, s.wakeAt = dispatch.New(s.dispatchConfig(), s.ledger, s, term, s.clock()), term, 0
 	for p := range s.peers {
 		s.leader.Connect(p, p.Peer)
@@ -81,7 +91,8 @@ func (s *store) Follow() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.node.Log.Info("no longer leading", "shard", s.shard, "term", s.term)
-	s.leader, s.term = nil, 0
+	s.proposer.stop()
+	s.leader, s.proposer, s.term = nil, nil, 0
 	s.announce()
 }
 
@@ -119,7 +130,7 @@ func (s *store) Restore(dir string, index uint64) error {
 }
 
 func (s *store) Propose(command *ledger.Command) {
-	_ = s.replica.Propose(s.term, ledger.Encode(command)) // After an error, Follow ends the term.
+	s.proposer.queue <- &proposal{command: command, lookup: s.ledger.NewLookup(), ready: make(chan struct{})}
 }
 
 func (s *store) Stores() (views []wire.StoreView) {

@@ -15,8 +15,9 @@ import (
 // peer is a connected executor, signer or operator.
 type peer struct{ *link.Conn }
 
-// Send loses a message only by closing the connection, which its reader reports.
-func (p *peer) Send(m *wire.Message) { _ = wire.Send(p.Conn, m) }
+// Send encodes nothing, since the store's lock is what limits a shard's rate. It loses a message
+// only by closing the connection, which its reader reports.
+func (p *peer) Send(m *wire.Message) { _ = wire.Defer(p.Conn, m) }
 
 func (p *peer) refuse(request *wire.Request, problem wire.Problem, detail string) {
 	p.Send(&wire.Message{Reply: &wire.Reply{ID: request.ID, Problem: problem, Detail: detail}})

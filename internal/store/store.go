@@ -45,10 +45,11 @@ type store struct {
 	ledger *ledger.Ledger
 	peers  map[*peer]struct{}
 	// leader is set while this node leads, in term. timer steps it at wakeAt.
-	leader *dispatch.Leader
-	term   uint64
-	timer  *time.Timer
-	wakeAt time.Duration
+	leader   *dispatch.Leader
+	term     uint64
+	proposer *proposer
+	timer    *time.Timer
+	wakeAt   time.Duration
 }
 
 // Run serves until ctx ends and leadership has been handed over, or until the node fails.

@@ -8,6 +8,9 @@ const frameKind = 1
 // Send queues a message. An error means that the peer will never see it.
 func Send(conn *link.Conn, m *Message) error { return conn.Send(frameKind, m) }
 
+// Defer queues a message that will never change, and leaves its encoding to the connection's writer.
+func Defer(conn *link.Conn, m *Message) error { return conn.Defer(frameKind, m) }
+
 // Receive calls handle with each message, until the connection closes or carries anything else.
 func Receive(conn *link.Conn, handle func(*Message)) {
 	defer conn.Close()
