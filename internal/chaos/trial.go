@@ -210,7 +210,10 @@ func size[T any](t *trial, full, short T) T {
 
 // await polls until a condition holds, for as long as a gap may last. The condition says what is amiss.
 func (t *trial) await(what string, condition func(context.Context) error) bool {
-	const limit = audit.GapLimit
+	limit := audit.GapLimit
+	if t.failed() {
+		limit = askTimeout // What follows a failure seldom says more, so the script hurries to its audit.
+	}
 	for deadline := time.Now().Add(limit); ; t.sleep(pollInterval) {
 		ctx, cancel := context.WithTimeout(t.ctx, askTimeout)
 		err := condition(ctx)

@@ -1,0 +1,61 @@
+# Fault runs on real processes
+
+## Problem
+
+The simulation drives the pure cores, and so never meets the shells: sockets, retries, signals, files and shutdown.
+Those need real processes, real faults and a judge that is not the product.
+
+## Decision
+
+`kestrel chaos` plays a scenario against a local cluster and audits it. `--list` names the scenarios.
+
+- **Rounds, not one long storm.** In each round of `mixed`, about six in ten of the tracks (stores, signers, executors,
+  the network, each chain, each chain's endpoints) cause three faults each, side by side. Then the cluster must recover
+  within 60 s. Under endless faults some fault always excuses a stalled lane, and a stall could not be traced to its cause.
+- **Each track has its own dice,** drawn from the seed and the round, so timing in one changes no choice in another.
+  A replay repeats the choices, not the interleaving. `kestrel audit DIR --key KEY` prints one key's timeline with the
+  faults around it, so that one failure is enough to work from.
+- **Partitions are TCP proxies** that hold bytes and closes back. They need no privileges. Unlike a real one-way loss,
+  the open direction keeps flowing, since its acknowledgements are local. Clients are never cut off.
+- **A damaged disk counts until its node holds an entry written after the restart.** A corrupted node that keeps running
+  is emptied too, since it may yet read the damage.
+- **Scenarios beyond the fault model keep the audit strict.** `deep-reorg` orphans only empty final blocks, and
+  `force-recover` keeps a voter that has every entry. `lost-journal` does lose data, and demands only that every chain
+  pauses, with no second effect and no nonce with two calls.
+
+## Results
+
+All on one 32-core machine that other work loaded heavily, so no figure here is a latency.
+
+Sixteen `mixed` runs of 2 to 4 minutes, at 150 to 700 orders/s, confirmed 614,593 orders with no violation. One had the
+`brief` shape and two had two shards. The longest gap was 23.9 s, or 6.1 s outside blocking faults.
+
+Before those, the runs found one defect. When a leader died during a submit, the executor asked the next leader, found
+the order saved and answered 200, so no request for that key was ever answered 202. It now answers 504.
+
+## Can they fail?
+
+Each safeguard was removed with `go build -overlay`, and a scenario run with `--short --rate 60 --seed 1`.
+
+| Removed | Scenario | Caught by |
+|---|---|---|
+| Waiting for finality (2 blocks instead of 8) | `outside-tx` | `ended_before_final`, 544 times |
+| The restart gate's new term after a lost disk | `damaged-disks` | The store crashes and never rejoins |
+| Comparing preconditions | `mixed` | `false_condition`, 156 times |
+| Delaying an order whose check could not be read | `mixed` | `untrue_reason`, 47 times |
+| Exclusive orders taking turns | `mixed` | `exclusive_overlap`, 462 times |
+| The epoch check and the freshness stamp | `paused-signer` | `stale_check`, 26 times |
+| The epoch check and the freshness stamp | `paused-holder` | Nothing |
+| The epoch check alone | `paused-holder` | Nothing |
+| The freshness stamp alone | `paused-signer` | Nothing |
+
+A pause long enough for the audit to call a check stale also costs the lease, so each of those two safeguards covers for
+the other here. Freezing one node at a time tests neither: a sibling takes the nonce, and the woken write fails on that.
+So `paused-signer` and `paused-holder` end by freezing the whole role. Commit before broadcast was not removed, as no
+small change gives an executor a signature.
+
+## Wrong guesses
+
+- Halting inclusion and waiting for thousands to be pending does not work: a lane stops signing once it is stuck, and
+  184 were. `restart-pending` now sends them in one burst.
+- A halted lane's next nonce does move, past the nonces that a stranger used. The scenarios read its journal instead.
