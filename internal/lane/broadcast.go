@@ -98,7 +98,7 @@ func (l *Lane) stepBroadcast() {
 	}
 	next := &send{at: l.now}
 	var raws [][]byte
-	if b.probed {
+	if b.probed && !l.suspectsGap() {
 		next.slots, raws = l.dueSlots()
 	}
 	settled := b.probed && len(l.slots) == 0 && b.pending <= max(l.state.Next, l.state.Mined)
@@ -109,6 +109,14 @@ func (l *Lane) stepBroadcast() {
 	again := b.overdue
 	b.sends, b.overdue = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false
 	l.world.Send(next.id, raws, again)
+}
+
+// suspectsGap makes every other repeat of a send that hangs a bare read of the pending nonce. A
+// sequencer holds a send whose nonce is ahead, and with it the read that would show what it lacks.
+func (l *Lane) suspectsGap() bool {
+	b := &l.broadcast
+	hanging := b.overdue && len(b.sends) > 0 && len(b.sends[len(b.sends)-1].slots) > 0
+	return hanging && b.setbacks%2 == 0 && l.cfg.Profile.PendingNonce
 }
 
 func (l *Lane) dueSlots() (slots []*slot, raws [][]byte) {

@@ -33,11 +33,16 @@ type market struct {
 	block   order.BlockRef
 	askedAt time.Duration
 	noopGas uint64
+	// head is the newest seen, and rise how fast the base fee was climbing then.
+	head chain.Head
+	rise uint64
 }
 
 // prices are what a transaction must offer now, in wei per gas.
 type prices struct {
 	base, tip uint64
+	// rise is how much base has lately climbed from one head to the next.
+	rise uint64
 	// headroom is how many times base a generous cap covers.
 	headroom uint64
 }
@@ -47,7 +52,21 @@ func (p prices) String() string {
 }
 
 func (l *Lane) prices() prices {
-	return prices{base: l.head.BaseFee, tip: max(l.market.tip, l.cfg.Profile.MinTip), headroom: l.cfg.Profile.FeeHeadroom}
+	return prices{
+		base: l.head.BaseFee, tip: max(l.market.tip, l.cfg.Profile.MinTip),
+		rise: l.market.rise, headroom: l.cfg.Profile.FeeHeadroom,
+	}
+}
+
+// see follows the base fee. A rise fades by half with each block, since one flat block does not end a rush.
+func (m *market) see(head chain.Head) {
+	if m.head.BlockRef == head.BlockRef {
+		return
+	}
+	if m.rise /= 2; m.head.BaseFee != 0 && head.BaseFee > m.head.BaseFee {
+		m.rise = max(m.rise, head.BaseFee-m.head.BaseFee)
+	}
+	m.head = head
 }
 
 func (m *market) note(answer *chain.Answer, at order.BlockRef, now time.Duration) {
@@ -66,10 +85,15 @@ func (p prices) covered(fees order.Fees) bool {
 	return fees.Cap >= add(p.base, p.tip) && fees.Tip >= p.tip
 }
 
-// ampleTip adds half to the suggestion, but only up to a quarter of the base fee. Nodes suggest what
-// recent blocks paid, so where those are full of our own transactions a margin without a bound
-// would compound until it reached the ceiling, and stay there.
-func (p prices) ampleTip() uint64 { return max(p.tip, min(add(p.tip, p.tip/2), p.base/4)) }
+// ampleTip adds a margin to the suggestion, which is only what past blocks paid: half of it, and the
+// base fee's rise, because that shows blocks filling before the suggestion does. The margin ends at a
+// quarter of the base fee. Where blocks are full of our own transactions, one without a bound would
+// compound until it reached the ceiling, and stay there.
+func (p prices) ampleTip() uint64 { return max(p.tip, min(add(add(p.tip, p.tip/2), p.rise), p.base/4)) }
+
+// thin reports whether a rush is about to overtake a tip: it is near the suggestion, and far below
+// what a new transaction offers. With a steady base fee, no tip that is covered is thin.
+func (p prices) thin(fees order.Fees) bool { return fees.Tip/2 < p.tip && fees.Tip < p.ampleTip()/2 }
 
 // first prices a new transaction, or reports that the ceiling does not allow one now.
 func (p prices) first(gas, ceiling uint64) (order.Fees, bool) {

@@ -112,7 +112,9 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.now = now
 	var known bool
 	l.head, known = l.world.Head()
-	l.current = known && l.head.Number >= l.floor
+	if l.current = known && l.head.Number >= l.floor; l.current {
+		l.market.see(l.head)
+	}
 	l.watchBlocking(elapsed)
 	l.stepBroadcast()
 	l.stepSigning()
@@ -156,6 +158,9 @@ func (l *Lane) learn(o *order.Order) {
 	if s := l.slots[o.Nonce]; s != nil && s.attempt.Hash == attempt.Hash {
 		s.order = o
 		return
+	} else if s != nil && s.complaint == chain.Cheap {
+		// The refusals were of the old attempt, so the new one does not wait out their back-off.
+		l.broadcast.setbacks, l.broadcast.nextAt = 0, 0
 	}
 	l.drop(o.Nonce)
 	s := &slot{order: o, attempt: attempt, due: true, seenBlock: max(l.head.Number, l.floor), checkedAt: l.signing.checkedAt(attempt)}

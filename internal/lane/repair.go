@@ -19,6 +19,8 @@ const (
 	reviewPeriod = 250 * time.Millisecond
 	// minReviewGap keeps a slot that cannot be repaired from being read in a tight loop.
 	minReviewGap = 20 * time.Millisecond
+	// maxPrecautions bounds the bumps of a call that is not yet underpriced.
+	maxPrecautions = 2
 )
 
 type repair struct {
@@ -73,7 +75,7 @@ func (l *Lane) stepRepair() {
 	}
 	// A slot that a block has passed over may be underpriced, so the tip is worth a read by itself.
 	first := l.slots[l.state.Mined]
-	passedOver := first != nil && (first.seenBlock < l.chain.Cursor.Number || first.complaint == chain.Cheap)
+	passedOver := first != nil && l.hadChance(first)
 	if len(r.cases) == 0 && (j.tip < 0 || !passedOver && !pricedOut) {
 		return
 	}
@@ -121,8 +123,26 @@ func (l *Lane) escalating(s *slot) bool {
 // a block, and is given a block's chance if only its tip is low.
 func (l *Lane) outbid(s *slot) bool {
 	fees := s.attempt.Fees
-	hadChance := s.seenBlock < l.chain.Cursor.Number || s.complaint == chain.Cheap
-	return l.escalating(s) || !l.prices().covered(fees) && (hadChance || fees.Cap < l.head.BaseFee)
+	return l.escalating(s) || !l.prices().covered(fees) && (l.hadChance(s) || fees.Cap < l.head.BaseFee)
+}
+
+// hadChance reports whether a block or a node has passed a slot over. One that a reorg or a
+// takeover has just brought here had its chance before.
+func (l *Lane) hadChance(s *slot) bool {
+	return min(s.seenBlock, s.attempt.Checked.Number+1) < l.chain.Cursor.Number || s.complaint == chain.Cheap
+}
+
+// slipping reports whether to bump a call before it is underpriced, which would show only a block
+// later and hold up every nonce behind it. A precaution must never turn a call into a no-op, so it
+// keeps clear of the limits on fees and attempts.
+func (l *Lane) slipping(s *slot) bool {
+	last, p := s.attempt.Fees, l.prices()
+	pricedEarlier := s.attempt.Checked.Number < l.chain.Cursor.Number
+	if !pricedEarlier || !p.thin(last) || len(s.order.Attempts) > maxPrecautions {
+		return false
+	}
+	_, allowed := p.replace(last, last.Gas, l.callCeiling(s.order.Spec, last.Gas)/4*3, false)
+	return allowed
 }
 
 func (l *Lane) wantsNoop(s *slot) bool {
@@ -132,7 +152,7 @@ func (l *Lane) wantsNoop(s *slot) bool {
 
 func (l *Lane) wantsBump(s *slot) bool {
 	return s.attempt.Kind != order.Noop && !s.stopping() && !s.order.Ended() &&
-		l.state.ModeOn(&l.chain) != order.Paused && l.outbid(s) && l.replaceable(s)
+		l.state.ModeOn(&l.chain) != order.Paused && (l.outbid(s) || l.slipping(s)) && l.replaceable(s)
 }
 
 func (l *Lane) rechecked(j *job, answers []chain.Answer) {
