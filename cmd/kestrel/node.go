@@ -55,7 +55,6 @@ func (f *processFlags) run(slackMiB int, serve func() error) error {
 		}
 		defer func() { _ = lock.Close() }() // The lock ends with the process anyway.
 	}
-	preferHugePages(12 * slackMiB)
 	ballast := make([]byte, slackMiB<<20) // Never touched, so it takes no memory itself.
 	defer runtime.KeepAlive(ballast)
 	return serve()
