@@ -54,6 +54,7 @@ type Client struct {
 	header    http.Header
 	executors []executor
 	turn      atomic.Uint64
+	hedgeDebt atomic.Int64
 	gatherer  gatherer
 }
 

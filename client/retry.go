@@ -17,6 +17,11 @@ const (
 	triesPerRound = 3
 	firstPause    = 20 * time.Millisecond
 	maxPause      = 250 * time.Millisecond
+	// A hedge adds hedgeCost to a debt that each request pays one of, and that may not pass
+	// maxHedgeDebt. One bad executor never reaches that. A cluster that is slow all over does, and
+	// then gets a tenth more requests instead of several times as many.
+	hedgeCost    = 10
+	maxHedgeDebt = 512 * hedgeCost
 )
 
 // started is the origin of executor.probeAt, which must not follow the wall clock.
@@ -121,6 +126,9 @@ type outcome struct {
 func (c *call) do(ctx context.Context, r request) (end outcome) {
 	tries, abandon := context.WithCancel(ctx)
 	defer abandon()
+	if c.hedgeDebt.Load() > 0 {
+		c.hedgeDebt.Add(-1)
+	}
 	done := make(chan *Try)
 	var open int
 	var newest, lastFailed *Try
@@ -138,7 +146,9 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
-			if wait = 0; next == nil {
+			if wait = 0; next == nil && !c.mayHedge() {
+				wait = c.config.HedgeAfter
+			} else if next == nil {
 				c.shun(newest.executor, 0)
 				next, wait = c.pick()
 			}
@@ -159,6 +169,14 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 		end.err = gaveUp(ctx, lastFailed)
 	}
 	return end
+}
+
+func (c *Client) mayHedge() bool {
+	if c.hedgeDebt.Load() >= maxHedgeDebt {
+		return false
+	}
+	c.hedgeDebt.Add(hedgeCost)
+	return true
 }
 
 // gaveUp says why ctx ended, and what kept the call from succeeding until then.

@@ -20,8 +20,9 @@ const (
 	restingQuiet = 2 * time.Second
 	// streamPatience is how long the event stream may be silent while it still owes events.
 	streamPatience = 15 * time.Second
-	// collectors bounds the requests that Collect has open.
-	collectors = 24
+	// collectors and orderReaders bound the requests that Collect has open for pages and for orders.
+	collectors   = 24
+	orderReaders = 256
 	// samplesPerShard is how many ended orders of each shard are read once more by their keys.
 	samplesPerShard = 4
 	// collectHedge is long, since a big page is slow without being stuck.
@@ -179,7 +180,7 @@ func (r *Record) awaitEvents(ctx context.Context, ended uint64) {
 func (r *Record) collectOrders(ctx context.Context, c *client.Client) error {
 	collectedAt := r.snapshot().CollectedAt
 	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(collectors)
+	readers.SetLimit(orderReaders)
 	for i := range r.shards {
 		readers.Go(func() error {
 			keys, err := r.shards[i].unsettled(collectedAt)

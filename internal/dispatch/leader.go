@@ -89,7 +89,7 @@ type Leader struct {
 type session struct {
 	Peer
 	pki.Identity
-	// heard is the time of an executor's last heartbeat, and steady of the last that told of a change.
+	// heard is the time of the last message, and steady of the last heartbeat that told of a change.
 	heard, steady time.Duration
 	beat          *wire.Heartbeat
 	leases        int
@@ -133,6 +133,7 @@ func (l *Leader) Disconnect(peer Peer, now Clock) {
 func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 	l.now = now
 	s := l.byPeer[peer]
+	s.heard = now.Monotonic // Under load, a heartbeat may be far back in the line.
 	switch executor := s.Role == pki.Executor; {
 	case m.Request != nil && executor:
 		l.request(s, m.Request)

@@ -101,7 +101,7 @@ func (l *Leader) leases(yield func(*lease) bool) {
 
 func (l *Leader) heartbeat(s *session, beat *wire.Heartbeat) {
 	former := s.beat
-	s.beat, s.heard = beat, l.now.Monotonic
+	s.beat = beat
 	s.Send(&wire.Message{Stamp: new(l.stamp())})
 	if former == nil {
 		l.adopt(s)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
@@ -20,6 +21,10 @@ const (
 	MaxProposalsInFlight = 4
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
+	// New orders are refused sooner, once more than standingBytes wait and the first has waited
+	// standingWait. A longer line makes clients hedge, and their repeats lengthen it further.
+	standingBytes = 2 << 20
+	standingWait  = 100 * time.Millisecond
 )
 
 type proposals struct {
@@ -33,23 +38,31 @@ type proposals struct {
 type proposal struct {
 	op   ledger.Op
 	size int
+	at   time.Duration
 	then func(ledger.Outcome)
 }
 
 // propose queues an operation. then is called once it is applied.
 func (l *Leader) propose(op ledger.Op, then func(ledger.Outcome)) {
-	l.proposals.add(&l.proposals.urgent, op, then)
+	l.enqueue(&l.proposals.urgent, op, then)
 }
 
 // proposeRequest queues a client's operation, behind the cluster's own.
 func (l *Leader) proposeRequest(op ledger.Op, then func(ledger.Outcome)) {
-	l.proposals.add(&l.proposals.requests, op, then)
+	l.enqueue(&l.proposals.requests, op, then)
 }
 
-func (p *proposals) add(list *[]proposal, op ledger.Op, then func(ledger.Outcome)) {
+func (l *Leader) enqueue(list *[]proposal, op ledger.Op, then func(ledger.Outcome)) {
 	size := op.Msgsize()
-	*list = append(*list, proposal{op, size, then})
-	p.pendingBytes += size
+	*list = append(*list, proposal{op, size, l.now.Monotonic, then})
+	l.proposals.pendingBytes += size
+}
+
+// tooBusyFor reports whether a request must be refused without a place in the log.
+func (l *Leader) tooBusyFor(r *wire.Request) bool {
+	p := &l.proposals
+	standing := p.pendingBytes > standingBytes && len(p.requests) > 0 && l.now.Monotonic-p.requests[0].at > standingWait
+	return p.pendingBytes > maxPendingBytes || standing && len(r.Submit) > 0
 }
 
 // sendProposal proposes what it can, and returns when it could next.

@@ -18,7 +18,7 @@ func (s *session) reply(request *wire.Request, reply *wire.Reply) {
 // deposed leader commits nothing, so it cannot answer from stale state.
 func (l *Leader) request(s *session, r *wire.Request) {
 	switch {
-	case l.proposals.pendingBytes > maxPendingBytes:
+	case l.tooBusyFor(r):
 		s.reply(r, &wire.Reply{Problem: wire.Busy})
 	case len(r.Submit) > 0:
 		if submissions, refused := l.admit(r.Submit); refused != nil {
