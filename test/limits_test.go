@@ -2,6 +2,7 @@ package test_test
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -36,6 +37,17 @@ func TestANearlyFullDiskRefusesNewOrdersAndFinishesTheRest(t *testing.T) {
 	leave(1)
 	c.submit(c.trade("late"))
 	c.finish()
+}
+
+func TestALeaderWithANearlyFullDiskHandsOver(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Stores: 3}})
+	stores := c.Names(devnet.RoleStore)
+	editTOML(t, c.info.Config, func(f *config.File) { f.Tuning.MinFreeDisk = &config.Size{Bytes: 1 << 60} })
+	check(t, c.Restart(stores...))
+	eventually(t, "a hand-over", func() bool {
+		return slices.ContainsFunc(stores, func(name string) bool { return c.logged(name, "its disk is nearly full") })
+	})
 }
 
 func TestAFullQueueAnswers429(t *testing.T) {

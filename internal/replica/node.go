@@ -289,6 +289,12 @@ func (n *Node) Propose(term uint64, data []byte) error {
 	return err
 }
 
+// Yield hands leadership over, if this node has it and another voter is live, and reports whether it began to.
+func (n *Node) Yield(why string) (began bool) {
+	n.with(func(c *consensus.Core) { began = c.Yield(why) })
+	return began
+}
+
 // Replace swaps the voter old for fresh, which must be running with an empty disk. With no old, it only adds. Call it
 // on the leader. After ErrNotLeader or a timeout, the same call on the current leader goes on from where this stopped.
 func (n *Node) Replace(ctx context.Context, old string, fresh Member) (err error) {

@@ -74,6 +74,16 @@ func (c *Core) Retire() {
 	}
 }
 
+// Yield hands leadership over, if this node has it and another voter is live, and reports whether it began to.
+func (c *Core) Yield(why string) bool {
+	if heir, _ := c.heir(); c.role != raft.StateLeader || heir == raft.None {
+		return false
+	}
+	c.resign(why)
+	c.advance()
+	return true
+}
+
 func (c *Core) writeStalled() bool {
 	return c.writes.busy && c.now-c.writes.startedAt >= c.cfg.StallTicks
 }
