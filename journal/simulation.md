@@ -1,0 +1,103 @@
+# Simulating the whole system from one seed
+
+## Problem
+
+The promises are about what happens when faults overlap: a reorg during a takeover, a cancellation
+that crosses a bump, an old disk during an election. A run of real processes meets few such overlaps
+in a minute and cannot repeat any.
+
+## Choices
+
+These were weighed by argument; only the chosen ones were built.
+
+- **One goroutine and an event queue**, not the real shells under `testing/synctest`, whose
+  scheduling no seed controls. The price is that `internal/sim` has stand-ins for the shells. The
+  follower's blocking reads run as a coroutine, so the chain moves between them. Raft needed no
+  pinning: the consensus core draws its election times from its own seed.
+- **Signatures are serial numbers with a mark.** The checker searches the bytes of every message to
+  an executor for the mark, so it needs to know no field. Each number leads back to when the reads
+  behind that signature were sent. The chain decodes transactions with go-ethereum.
+- **No reference model.** The first replica to apply an index is held to rules, and every other must
+  produce the same digest whatever it has cached, evicted or reloaded. At the end their saved states
+  must be equal, and clients' answers are held against the canonical chain.
+- **Each seed leaves out about half of the kinds of fault** and draws its own rates. With all of them
+  on, little would get far enough to be at risk.
+
+## What it found
+
+Each is a scenario in `found_test.go`, which failed before its fix.
+
+| Bug | Found by |
+|---|---|
+| A restarted leader whose state was ahead of its commit index refused to send the snapshot that its quorum needed. The shard never recovered. | 6 of the first 3,000 seeds |
+| An exclusive order could fail on the effect of one that had overtaken it and was not final. | Reading; a stricter rule then failed 300 of 1,280 seeds |
+| A node that dropped a replacement and kept the older attempt showed no gap, so a no-op at its ceiling was never sent again. | Seeds |
+| The first fix for that resent one slot a stall, so a long line took over a minute. | 1 of 60,000 seeds |
+| After a reorg added a second outside transaction to a block, the ledger and the follower traded one for the other for ever. | 1 of 60,000 seeds |
+| A lane priced out on a chain without empty blocks waited for a block before it read the tip again. | Seeds |
+| On such a chain, a stop whose failed check was reorged away did not fire again. | 1 of 10,000 seeds |
+| After a reorg of a final block, an oco set waited for ever. | 1 of 6,000 seeds |
+| After such a reorg, a failed order's call was sent again, and could take effect. | Reading a seed's story |
+| A reorg of an outside transaction from before a lane's first nonce halted the lane without saying what to do. | 2 of the first 3,000 seeds |
+| A tip of 1.5 times the suggestion compounded where our transactions fill the blocks. Sent by that rule, go-ethereum's suggestion went from 0.001 to 288 gwei in 246 blocks, and stayed there through 50 empty ones. | Reading |
+| A new holder could recheck at an older block than the first check, and replace a good order with a no-op. | Reading |
+| A mined slot's reserve was freed before the balance was read again, so a lane could sign what it could not pay for. | Reading |
+
+No seed gave a key two effects or a slot two calls. The seeds missed the last three, for the model
+was too kind: its suggested tip ignored the blocks, and its healing tops every balance up.
+
+Wrong guesses: the first rule for exclusive orders accepted any earlier false check as cause, and so
+passed the second bug. Revisions at first always changed the call, so the ledger's hash check hid
+the removal of its revision check.
+
+## The long run
+
+Seeds 1 to 100,000 at commit 3eb650b: none failed. They took 10 min 19 s on 6 cores of a shared
+machine (35 ms of CPU a seed) and covered 357 simulated hours. The longest recovery took 22.25 s.
+
+| Exercised | Count |
+|---|---|
+| Faults, of 27 kinds | 3.3 million |
+| Orders; of them confirmed | 8,148,962; 3,738,548 |
+| First attempts; bumps; no-ops | 4,216,565; 161,571; 238,801 |
+| Slots that an earlier attempt won | 41,936 |
+| Transactions reorged; reorgs of final blocks | 365,245; 11,400 |
+| Terms; lease grants | 402,238; 1,289,031 |
+| Old or empty disks; snapshots restored | 153,335; 81,192 |
+| Triggers fired; revisions | 929,185; 345,717 |
+
+The default 300 seeds and all scenarios take 12 s on two cores, and 77 s with the race detector.
+
+## Removing safeguards
+
+`internal/sim/sabotage.sh` removes each through a build overlay. At the same commit:
+
+| Removed | Of 300 seeds | Scenario | What the first seed shows |
+|---|---|---|---|
+| The epoch check | 11 | `TestAFormerHoldersWriteIsFenced` | A write of epoch 3 commits in epoch 4 |
+| Commit before broadcast | 300 | 40, among them `TestField01TwoWorkersPrepareOneOrder` | An executor is sent an uncommitted signature |
+| The freshness stamp | 19 | `TestASignatureThatOutlivesItsCheckIsRefused` | A check 569 ms old is journaled |
+| Waiting for finality | 298 | 36, among them `TestField04TheEarlierAttemptWins` | An order ends before its slot is final |
+| The restart gate | 50 | `TestAnOldDiskCannotOutvoteAnAcceptedOrder` | Raft panics over a log that has lost entries |
+| One slot for each key | 2 | `TestAnOrderThatTwoLanesSignGetsOneSlot` | An order changes its slot |
+| The check of a revision | 36 | none | An order is signed on another revision's check |
+| Only no-ops after a stop | 2 | `TestABumpThatCrossesACancellationIsRefused` | A stopped order gets a call |
+| Exclusive turns | 20 | none | Two orders of a tag are in flight |
+| Oco turns | 109 | none | Two members of a set are in flight |
+| Saving changed blocks | 285 | 39 | Replicas' states differ |
+
+The first three are caught as broken rules, at the step that breaks them, not as doubled effects.
+
+## What it does not cover
+
+- The shells, sockets, Pebble, the write-ahead log and the JSON-RPC adapter.
+- More than one shard, changes of membership, forced recovery, and monotonic clocks that drift.
+- After a reorg of a final block it no longer holds outcomes to the chain. It still requires one
+  effect a key, equal replicas and recovery.
+- Healing ends these, which Kestrel does not clear within a minute while they last:
+  - Miners that want more than nodes suggest. Each blocking slot then climbs by itself, which took
+    about 12 s a slot on a chain with half-second blocks.
+  - A call that miners shun on a chain that makes no other blocks. That looks like a halted chain,
+    so it gets no no-op before it expires.
+- A chain without empty blocks never reorgs to a shorter one here. Kestrel would wait for it to
+  regain its height.
