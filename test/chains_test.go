@@ -86,24 +86,25 @@ func mainJob(n *node) *dev {
 	return d
 }
 
-// feeBump crowds orders out of full blocks, until the base fee is above what they first offered.
+// feeBump crowds calls out of full blocks until the base fee is above all that they offered.
+// Meanwhile Kestrel cannot reach the node, or its first bump would leave room for an original.
 func feeBump(n *node) *dev {
-	d := startFunded(n, n.url, "--confirmations", "1")
-	keys, first := d.submit(d.trades("crowded", 10)...), map[string]client.Attempt{}
+	endpoint := n.proxy()
+	d := startFunded(n, endpoint.URL, "--confirmations", "1")
+	keys := d.submit(d.trades("crowded", 10)...)
+	d.delivered("", keys...)
+	endpoint.down.Store(true)
+	d.lanesSay("chain_unreachable")
 	for _, key := range keys {
-		d.reach(client.Sent, key)
-		first[key] = d.order(key).Attempts[0]
-	}
-	for _, attempt := range first {
-		for n.head().BaseFee.Cmp(attempt.MaxFeePerGas.Big()) <= 0 {
+		for offered := d.order(key).Attempts[0].MaxFeePerGas.Big(); n.head().BaseFee.Cmp(offered) <= 0; {
 			n.mineFull()
 		}
 	}
-	n.mineFull()
+	endpoint.down.Store(false)
 	d.delivered("fee_bump", keys...)
 	n.keepMining()
 	for _, key := range keys {
-		if o := d.reach(client.Confirmed, key); o.TxHash == first[key].TxHash {
+		if o := d.reach(client.Confirmed, key); o.TxHash == o.Attempts[0].TxHash {
 			n.t.Errorf("%s confirmed without its bump", key)
 		}
 	}

@@ -89,9 +89,12 @@ func (d *dev) delivered(kind string, keys ...string) {
 	d.t.Helper()
 	for _, key := range keys {
 		eventually(d.t, "the node has "+key+" "+kind, func() bool {
-			return slices.ContainsFunc(d.order(key).Attempts, func(a client.Attempt) bool {
-				return (kind == "" || a.Kind == kind) && d.node.has(a.TxHash)
-			})
+			o := d.order(key)
+			has := slices.ContainsFunc(o.Attempts, func(a client.Attempt) bool { return (kind == "" || a.Kind == kind) && d.node.has(a.TxHash) })
+			if !has && o.Outcome != "" {
+				d.t.Fatalf("%s was mined without its %s: %+v", key, kind, o)
+			}
+			return has
 		})
 	}
 }

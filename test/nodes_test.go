@@ -139,6 +139,8 @@ func (n *node) send(tip int64, txs ...types.DynamicFeeTx) {
 		n.bankNonce++
 		check(n.t, n.SendTransaction(ctx, types.MustSignNewTx(bankKey, signer, &tx)))
 	}
+	// go-ethereum answers before its miner can see a transaction.
+	eventually(n.t, "the bank's transactions are pending", func() bool { return must(n.PendingNonceAt(ctx, bank)) >= n.bankNonce })
 }
 
 func (n *node) fund(addresses []common.Address) {
@@ -149,7 +151,7 @@ func (n *node) fund(addresses []common.Address) {
 	n.send(1, txs...)
 }
 
-// mineFull makes a block with no room for anyone but the bank, which raises the base fee.
+// mineFull makes a block with no room for anyone who does not outbid the bank, which raises the base fee.
 func (n *node) mineFull() {
 	const parts = 20 // A node takes no transaction that offers more than one coin for gas.
 	n.send(20, slices.Repeat([]types.DynamicFeeTx{{To: &burner, Gas: n.head().GasLimit / parts}}, parts)...)
