@@ -57,7 +57,7 @@ machine (35 ms of CPU a seed) and covered 357 simulated hours. The longest recov
 
 | Exercised | Count |
 |---|---|
-| Faults, of 27 kinds | 3.3 million |
+| Faults, of 27 kinds | 3,248,676 |
 | Orders; of them confirmed | 8,148,962; 3,738,548 |
 | First attempts; bumps; no-ops | 4,216,565; 161,571; 238,801 |
 | Slots that an earlier attempt won | 41,936 |
