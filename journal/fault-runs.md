@@ -33,6 +33,14 @@ Sixteen `mixed` runs of 2 to 4 minutes, at 150 to 700 orders/s, confirmed 614,59
 Before those, the runs found one defect. When a leader died during a submit, the executor asked the next leader, found
 the order saved and answered 200, so no request for that key was ever answered 202. It now answers 504.
 
+## On starved cores
+
+Three `brief` clusters were once run on four shared cores, at 200 orders/s each. The two that could be audited broke no
+promise, but leaders and leases changed hands without end, more than half of the clients' tries went unanswered, and
+waits reached 200 s. The third had no leader for over two minutes after a total restart, and the run gave up: four
+voters kept passing the restart gate, and the only one above the floor was never elected. Its cause is not known. Given
+six cores each, the rolling and the total restart passed.
+
 ## Can they fail?
 
 Each safeguard was removed with `go build -overlay`, and a scenario run with `--short --rate 60 --seed 1`.
