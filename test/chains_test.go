@@ -28,6 +28,7 @@ var scenarios = map[string]func(*node) *dev{
 	"dead holder":    deadHolder,
 	"lost replies":   lostReplies,
 	"wrong chain ID": wrongChainID,
+	"slow node":      slowNode,
 	"automine":       automine,
 	"outage":         outage,
 	"finalized tag":  finalizedTag,
@@ -194,6 +195,22 @@ func lostReplies(n *node) *dev {
 	if endpoint.lost.Load() < 2 {
 		n.t.Errorf("only %d replies were lost", endpoint.lost.Load())
 	}
+	return d
+}
+
+// slowNode cannot check a full batch within max_check_age, so a backlog needs smaller ones. So do
+// the rechecks after a reorg.
+func slowNode(n *node) *dev {
+	endpoint := n.proxy()
+	endpoint.checkTime.Store(int64(15 * time.Millisecond))
+	d := startFunded(n, endpoint.URL, "--confirmations", "3", "--keys", "1")
+	keys, keep := d.submit(d.trades("backlog", 64)...), n.head().Number.Uint64()
+	d.delivered("", keys...)
+	n.mine()
+	d.reach(client.Included, keys...)
+	n.reorg(keep)
+	n.keepMining()
+	d.reach(client.Confirmed, keys...)
 	return d
 }
 

@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"sync/atomic"
+	"time"
 )
 
 // proxy is an RPC endpoint in front of a node. It serves plain HTTP, and no WebSocket.
@@ -20,6 +21,8 @@ type proxy struct {
 	otherChain atomic.Bool
 	// loseEvery, if set, loses the reply to one send in so many, after the node has taken it.
 	loseEvery atomic.Int64
+	// checkTime is added for each call and each gas estimate, as by a node that works through a batch in turn.
+	checkTime atomic.Int64
 	// sends and calls count what it forwarded, and lost the replies that it kept back.
 	sends, calls, lost atomic.Int64
 }
@@ -38,6 +41,8 @@ func (n *node) proxy() *proxy {
 			w.WriteHeader(http.StatusMethodNotAllowed)
 			return
 		}
+		checks := bytes.Count(body, []byte("eth_estimateGas")) + bytes.Count(body, []byte("eth_call"))
+		time.Sleep(time.Duration(p.checkTime.Load() * int64(checks)))
 		r.Body = io.NopCloser(bytes.NewReader(body))
 		r.Header.Del("Accept-Encoding")
 		recorded := httptest.NewRecorder()

@@ -16,6 +16,8 @@ import (
 const (
 	// maxBatch is the most orders checked and signed together.
 	maxBatch = 256
+	// minBatch is the least to which slow checks shrink a batch.
+	minBatch = 4
 	// headPatience is how long a batch waits for this executor to see the block that the store has.
 	headPatience = 50 * time.Millisecond
 	// missesShown is how many stale writes in a row show in the lane's health.
@@ -68,6 +70,16 @@ func (in *intake) finish(work *wire.Work) {
 	}
 }
 
+// fitBatch halves the batch after one that came too late. An endpoint that cannot check a full
+// one within MaxCheckAge would otherwise be given the same backlog for ever, and pass none of it.
+func (l *Lane) fitBatch(size int, began time.Duration) {
+	if l.now-began > l.cfg.MaxCheckAge*9/10 {
+		l.batchLimit = max(size/2, minBatch)
+	} else {
+		l.batchLimit = min(2*l.batchLimit, maxBatch)
+	}
+}
+
 // room returns how many new orders the lane can take, with its health. A lane that is in trouble
 // asks for none, so that a stuck nonce strands only what is already signed.
 func (l *Lane) room() (int, wire.Health, string) {
@@ -91,7 +103,7 @@ func (l *Lane) room() (int, wire.Health, string) {
 	case !feesAllowed:
 		return 0, wire.FeesTooHigh, fmt.Sprintf("%s, and the ceiling is %d", l.prices(), l.ceilings().Call)
 	}
-	room := max(min(maxBatch, l.cfg.Profile.MaxInFlightPerSigner-len(l.slots)), 0)
+	room := max(min(l.batchLimit, l.cfg.Profile.MaxInFlightPerSigner-len(l.slots)), 0)
 	if l.signing.staleWrites >= missesShown {
 		return room, wire.SlowChecks, "checks and signatures keep taking longer than max_check_age"
 	}
@@ -100,7 +112,11 @@ func (l *Lane) room() (int, wire.Health, string) {
 
 func (l *Lane) check(work *wire.Work) {
 	in := &l.intake
-	j := l.newJob(work.Stamp, func() { in.finish(work) })
+	began := in.arrived
+	j := l.newJob(work.Stamp, func() {
+		l.fitBatch(len(work.Items), began)
+		in.finish(work)
+	})
 	j.refused = func(refusal *wire.Refusal) {
 		failure := order.Failure{Reason: order.Policy, Detail: refusal.Detail}
 		if refusal.Fees {

@@ -69,6 +69,8 @@ type Lane struct {
 	// slots holds the unmined slots, and reserved the balance that they may need.
 	slots    map[order.Nonce]*slot
 	reserved uint256.Int
+	// batchLimit is the most orders to check at once.
+	batchLimit int
 
 	market    market
 	signing   signing
@@ -100,7 +102,7 @@ type slot struct {
 // New takes over a lane. State must be called next.
 func New(cfg Config, world World) *Lane {
 	return &Lane{
-		cfg: cfg, world: world, slots: map[order.Nonce]*slot{},
+		cfg: cfg, world: world, slots: map[order.Nonce]*slot{}, batchLimit: maxBatch,
 		market: market{noopGas: plainGas}, broadcast: broadcast{window: maxWindow},
 	}
 }

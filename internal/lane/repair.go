@@ -52,7 +52,12 @@ func (l *Lane) stepRepair() {
 		return
 	}
 	r.nextAt, r.lastAt, r.cases = l.now+reviewPeriod, l.now, nil
-	j := l.newJob(stamp, func() { r.job, r.cases = nil, nil })
+	j := l.newJob(stamp, func() {
+		if len(r.cases) > 0 {
+			l.fitBatch(len(r.cases), r.lastAt)
+		}
+		r.job, r.cases = nil, nil
+	})
 	j.refused = l.bumpRefused
 	from := l.state.Mined
 	if r.consumedAt > l.chain.Cursor.Number {
@@ -69,7 +74,7 @@ func (l *Lane) stepRepair() {
 			recheck := j.plan.Order(s.order.Spec, l.state.ID.Signer, s.attempt.Fees.Gas, nil)
 			r.cases = append(r.cases, repairCase{slot: s, check: &recheck})
 		}
-		if len(r.cases) == maxBatch {
+		if len(r.cases) == l.batchLimit {
 			break
 		}
 	}
@@ -158,7 +163,7 @@ func (l *Lane) wantsBump(s *slot) bool {
 func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 	r := &l.repair
 	tip := l.market.tip
-	if l.noteMarket(j, answers); l.market.tip > tip || len(r.cases) == maxBatch {
+	if l.noteMarket(j, answers); l.market.tip > tip || len(r.cases) >= l.batchLimit {
 		r.hurry(l.now)
 	}
 	if len(r.cases) == 0 || answers[r.nonce].Status != chain.Answered {
