@@ -47,3 +47,13 @@ This is evidence and not proof. Forced recovery and the connection rule below ar
 - **Random boot numbers have no order.** A late hello from a dead process must not displace the live one. A connection
   takes a local rank first, and counts only once the peer has answered after that. So an earlier process always ranks lower.
 - **A forced recovery starts a new generation.** Nodes of two generations refuse each other, since their committed entries differ.
+
+## A livelock that the simulation missed
+
+A fault run on starved cores had no leader for 134 s after a total restart. One node held the floor, and had backed off to
+one try in 2 to 4 s after several failed elections. The other four asked for a new floor every 1.25 s, and each raised the
+term as it did. Every pre-vote of the holder's was therefore out of date, and it answered each refusal by waiting again.
+
+Now a node whose try meets a later term stands again at once, and the wait for a new floor doubles each time. The first
+fix covered only pre-candidates and still failed: a majority had let the node become a candidate before the refusal came.
+`TestOnlyHolderOfTheFloorIsElectedDespiteBackoff` keeps the case.

@@ -158,6 +158,10 @@ func (c *Core) step(m *pb.Message) {
 		if !c.admitElection(m) {
 			return
 		}
+		// Voters below their floor keep raising the term, so a later try would be out of date too.
+		if c.role != raft.StateFollower && m.GetReject() && m.GetTerm() > c.log.State.Term {
+			defer c.standAgain()
+		}
 	default:
 		return // Peers send nothing else; snapshots have their own way in.
 	}

@@ -16,14 +16,15 @@ const (
 // election times a follower. Raft's own timer draws from an unseeded source over a whole timeout, so followers never
 // tick Raft: they forget the leader together, and then stand in turn.
 type election struct {
-	heardAt    int // when a leader last spoke
-	lastLeader ID
-	standAt    int
-	failures   int         // elections that this node has voted in since then
-	postponed  bool        // it has already waited for another's pre-vote
-	yielded    bool        // it has dropped its pre-vote for a better one
-	early      *pb.Message // a pre-vote that came while the leader still seemed alive
-	retired    bool
+	heardAt     int // when a leader last spoke
+	lastLeader  ID
+	standAt     int
+	failures    int         // elections that this node has voted in since then
+	floorsAsked int         // times that it has gone back to the gate since then
+	postponed   bool        // it has already waited for another's pre-vote
+	yielded     bool        // it has dropped its pre-vote for a better one
+	early       *pb.Message // a pre-vote that came while the leader still seemed alive
+	retired     bool
 }
 
 func (c *Core) heardLeader(id ID) {
@@ -51,7 +52,9 @@ func (c *Core) tickFollower() {
 			c.loseLeader()
 		}
 	case c.belowFloor():
-		if silence >= floorPatience*c.cfg.ElectionTicks {
+		// The wait grows, or on slow disks no election would finish before the term is raised again.
+		if silence >= floorPatience*c.cfg.ElectionTicks<<min(e.floorsAsked, maxBackoff) {
+			e.floorsAsked++
 			c.shutGate()
 		}
 	case c.writes.busy:

@@ -149,3 +149,26 @@ func TestRefusedProposalEndsTheTerm(t *testing.T) {
 		t.Error("the machine was not told to follow")
 	}
 }
+
+// The other voters raise the term each time that they ask for a new floor. A holder of the floor that
+// had backed off used to find its term out of date at every try, for ever.
+func TestOnlyHolderOfTheFloorIsElectedDespiteBackoff(t *testing.T) {
+	for seed := range uint64(50) {
+		w, holder := calm(t, seed)
+		holder.side = 1
+		w.busy(3)
+		for _, n := range w.nodes {
+			n.crash(false)
+		}
+		holder.side = 0
+		for _, n := range w.nodes {
+			n.start()
+		}
+		w.until(100, func() bool { return holder.core.raft != nil })
+		holder.core.election.failures = maxBackoff + 1
+		holder.core.waitForElection()
+		if w.until(1000, func() bool { return w.leader() != nil }) < 0 {
+			t.Fatalf("seed %d: no leader, at term %d", seed, holder.core.log.State.Term)
+		}
+	}
+}
