@@ -16,8 +16,9 @@ const (
 	proposalInterval = 2 * time.Millisecond
 	// maxProposalBytes is the size past which an entry takes no more operations.
 	maxProposalBytes = 1 << 20
-	// MaxProposalsInFlight is reached only by full entries. Otherwise there is one at a time, and
-	// whatever arrives meanwhile forms the next.
+	// With usualInFlight entries out, one is replicated while the last is applied, and whatever
+	// arrives meanwhile forms the next. Only full entries reach MaxProposalsInFlight.
+	usualInFlight        = 2
 	MaxProposalsInFlight = 4
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
@@ -71,7 +72,7 @@ func (l *Leader) sendProposal() time.Duration {
 	for p.pendingBytes >= maxProposalBytes && len(p.inFlight) < MaxProposalsInFlight {
 		l.sendCommand()
 	}
-	if len(p.inFlight) > 0 || p.pendingBytes == 0 && !l.ledger.Due(l.now.Wall) {
+	if len(p.inFlight) >= usualInFlight || p.pendingBytes == 0 && (len(p.inFlight) > 0 || !l.ledger.Due(l.now.Wall)) {
 		return never
 	}
 	if at := p.lastSent + proposalInterval; l.now.Monotonic < at {
