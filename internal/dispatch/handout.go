@@ -96,6 +96,9 @@ func (l *Leader) handOut(c *chainState) time.Duration {
 			// When batches are slow, as with a remote key store, spacing them evenly keeps a lane
 			// coming free all the time instead of all at once.
 			c.nextAt = now + max(l.cfg.Tuning.BatchInterval, c.cycle/time.Duration(working))
+			if unpaced {
+				c.nextAt = now
+			}
 		}
 	}
 	return never
@@ -106,6 +109,9 @@ func (l *Leader) handOut(c *chainState) time.Duration {
 func (l *Leader) nextLane(c *chainState) (free *laneState, working, room int) {
 	room = max(c.profile.MaxInFlight/l.cfg.Shards, 1) - c.out
 	first := c.lastLane + 1
+	if firstFree {
+		first = 0
+	}
 	for i := range c.lanes {
 		at := (first + i) % len(c.lanes)
 		ln := c.lanes[at]

@@ -10,9 +10,6 @@ import (
 
 const (
 	never = time.Duration(math.MaxInt64)
-	// proposalInterval is the least time between log entries. Each costs every voter a wake-up
-	// and an fsync, whatever its size.
-	proposalInterval = 2 * time.Millisecond
 	// maxProposalBytes is the size past which an entry takes no more operations.
 	maxProposalBytes = 1 << 20
 	// maxProposalsInFlight is reached only by full entries. Otherwise there is one at a time, and
