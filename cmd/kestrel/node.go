@@ -55,6 +55,9 @@ func (f *processFlags) run(slackMiB int, serve func() error) error {
 		}
 		defer func() { _ = lock.Close() }() // The lock ends with the process anyway.
 	}
+	if os.Getenv("TRIAL_BALLAST") == "off" {
+		slackMiB = 0
+	}
 	ballast := make([]byte, slackMiB<<20) // Never touched, so it takes no memory itself.
 	defer runtime.KeepAlive(ballast)
 	return serve()

@@ -98,6 +98,7 @@ func (e *endpoint) post(ctx context.Context, b batch, from, end int) (int, error
 	count := s.request.encode(b, from, end)
 	s.reply.Reset()
 	err := e.carry(ctx, s.request.buf, &s.reply)
+	meterOf(ctx).add(count, s.reply.Len())
 	if err == nil {
 		return count, e.deliver(s, b, from, count)
 	}

@@ -54,6 +54,7 @@ type chainLink struct {
 	*chain.Client
 	config  *config.Chain
 	current atomic.Bool
+	heads   chan struct{}
 }
 
 type heardStamp struct {
@@ -73,13 +74,17 @@ func Run(ctx context.Context, node *config.Node) error {
 	e.store = storeclient.New(node, e.fromLeader)
 	e.signers = newSigners(node, registry, e.refused, e.beatNow)
 	for i := range node.Cluster.Chains {
-		link := &chainLink{config: &node.Cluster.Chains[i]}
+		link := &chainLink{config: &node.Cluster.Chains[i], heads: make(chan struct{}, 1)}
 		link.Client = chain.New(link.config.Profile, link.config.RPC, node.Log, registry, func() { e.headChanged(link) })
 		e.chains[link.config.ID] = link
 	}
 	for _, link := range e.chains {
 		e.tasks.Go(func() { link.Run(life) })
+		if trialFollow != "" {
+			e.tasks.Go(func() { e.shadow(link) })
+		}
 	}
+	go e.logMeters()
 	// Losing each leader drops its leases, so no lane is left to start a task when this returns.
 	e.tasks.Go(func() { e.store.Run(life) })
 	e.tasks.Go(func() { e.signers.run(life) })
@@ -177,6 +182,7 @@ func (e *executor) dropLeases(shard int) {
 }
 
 func (e *executor) headChanged(link *chainLink) {
+	signal(link.heads)
 	if _, current := link.Current(); link.current.Swap(current) != current {
 		e.beatNow()
 	}

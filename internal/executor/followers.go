@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/follow"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -47,7 +48,7 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 			return
 		}
 		e.node.Log.Info("following chain", "chain", id.chainID, "shard", shard, "epoch", m.Chain.Epoch)
-		ctx, stop := context.WithCancel(e.life)
+		ctx, stop := context.WithCancel(chain.Metered(e.life, &sharedMeter))
 		f = &follower{epoch: m.Chain.Epoch, chain: link, stop: stop, told: make(chan *wire.ChainState, 1), headChanged: make(chan struct{}, 1)}
 		e.followers[id] = f
 		e.tasks.Go(func() { e.follow(ctx, id, f) })

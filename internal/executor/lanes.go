@@ -27,6 +27,7 @@ type heldLane struct {
 	core    *lane.Lane
 	timer   *time.Timer
 	stopped bool
+	own     own
 }
 
 func (e *executor) lane(id order.LaneID, epoch order.Epoch) *heldLane {
@@ -47,7 +48,7 @@ func (e *executor) laneState(shard int, m *wire.LaneState) {
 	if len(m.Orders) > 0 {
 		failpoint.Reach(failpoint.AfterCommit)
 	}
-	held.do(func(time.Duration) { held.core.State(m) })
+	held.do(func(time.Duration) { held.core.State(m); held.own.note(m) })
 }
 
 // takeLane ends any earlier lease on a lane, and begins the new one if it is ours.
