@@ -107,7 +107,9 @@ func ramp(ctx context.Context, r *run, part *Part) error {
 		for i, stage := range ran {
 			from := r.start.Add(time.Duration(i) * stage.Duration)
 			step, sofar := r.orders().between(from, from.Add(stage.Duration)), r.orders().between(r.start, from.Add(stage.Duration))
-			if p99 := step.waits(timed).ReadyP99; p99 <= carriedP99 && sofar.fallenBehind(r.chainIDs()) == 0 {
+			p99 := step.waits(timed).ReadyP99
+			figures[fmt.Sprint("p99_ms_at_", stage.Rate)] = p99
+			if p99 <= carriedP99 && sofar.fallenBehind(r.chainIDs()) == 0 {
 				figures["carried_per_s"], figures["carried_p99_ms"] = float64(stage.Rate), p99
 			}
 		}
