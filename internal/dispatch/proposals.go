@@ -9,6 +9,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// MaxProposalsInFlight is reached only by full entries. Otherwise there is one at a time, and
+// whatever arrives meanwhile forms the next.
+const MaxProposalsInFlight = 4
+
 const (
 	never = time.Duration(math.MaxInt64)
 	// proposalInterval is the least time between log entries. Each costs every voter a wake-up
@@ -16,10 +20,6 @@ const (
 	proposalInterval = 2 * time.Millisecond
 	// maxProposalBytes is the size past which an entry takes no more operations.
 	maxProposalBytes = 1 << 20
-	// With usualInFlight entries out, one is replicated while the last is applied, and whatever
-	// arrives meanwhile forms the next. Only full entries reach MaxProposalsInFlight.
-	usualInFlight        = 2
-	MaxProposalsInFlight = 4
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
 	// New orders are refused sooner, once more than standingBytes wait and the first has waited
@@ -72,7 +72,7 @@ func (l *Leader) sendProposal() time.Duration {
 	for p.pendingBytes >= maxProposalBytes && len(p.inFlight) < MaxProposalsInFlight {
 		l.sendCommand()
 	}
-	if len(p.inFlight) >= usualInFlight || p.pendingBytes == 0 && (len(p.inFlight) > 0 || !l.ledger.Due(l.now.Wall)) {
+	if len(p.inFlight) > 0 || p.pendingBytes == 0 && !l.ledger.Due(l.now.Wall) {
 		return never
 	}
 	if at := p.lastSent + proposalInterval; l.now.Monotonic < at {
