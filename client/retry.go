@@ -17,7 +17,7 @@ const (
 	triesPerRound = 3
 	firstPause    = 20 * time.Millisecond
 	maxPause      = 250 * time.Millisecond
-	// A hedge adds hedgeCost to a debt that each request pays one of, and that may not pass
+	// A hedge, or a prompt retry after a refusal, adds hedgeCost to a debt that each request pays one of, and that may not pass
 	// maxHedgeDebt. One bad executor never reaches that. A cluster that is slow all over does, and
 	// then gets a tenth more requests instead of several times as many.
 	hedgeCost    = 10
@@ -105,7 +105,7 @@ func (c *call) failed(t *Try) {
 		pause -= rand.N(pause / 2)
 	}
 	if t.retryAfter > 0 {
-		if c.refusals++; c.refusals%round == 0 {
+		if c.refusals++; c.refusals%round == 0 || !c.mayHedge() {
 			pause += t.retryAfter // So many refusals speak for the cluster, not for one executor.
 		}
 	}

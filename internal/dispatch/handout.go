@@ -16,7 +16,7 @@ const (
 	// cycleSmoothing is how many batches the estimate of their duration spans.
 	cycleSmoothing = 16
 	// A chain's window starts at firstWindow, and stays between the others.
-	minWindow, firstWindow, maxWindow = 256, 4096, 65536
+	minWindow, firstWindow, maxWindow = 1024, 4096, 65536
 )
 
 // demand is what a lane's holder has asked for.
@@ -49,7 +49,7 @@ type pacing struct {
 // finished takes account of a batch that has ended. One that came near limit narrows the window.
 func (p *pacing) finished(size int, took, limit time.Duration) {
 	switch {
-	case took > limit*3/5:
+	case took > limit*4/5:
 		p.window = max(p.window-size/2-1, minWindow)
 	case p.out > p.window/2:
 		p.window = min(p.window+size/8+1, maxWindow)

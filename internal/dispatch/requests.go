@@ -49,20 +49,20 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 	}
 }
 
-// admit marks the orders that may not be saved now. If that is all of them, and for want of room,
-// it returns their results too: "try later" needs no place in the log.
+// admit marks the orders that may not be saved now. If that is all of them, for want of room, and
+// none is saved already, it returns their results too: "try later" needs no place in the log.
 func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused []wire.Result) {
 	out = make([]ledger.Submission, len(in))
+	var crowded []string
 	for i, submission := range in {
 		out[i].Spec = submission.Spec
 		if submission.Refused || submission.Spec == nil {
 			out[i].Refusal = wire.Forbidden
-		} else if status := l.room(submission.Spec); status != 0 && l.ledger.Order(submission.Spec.Key) == nil {
-			out[i].Refusal = status
-			refused = append(refused, wire.Result{Status: status})
+		} else if out[i].Refusal = l.room(submission.Spec); out[i].Refusal != 0 {
+			crowded, refused = append(crowded, submission.Spec.Key), append(refused, wire.Result{Status: out[i].Refusal})
 		}
 	}
-	if len(refused) < len(in) {
+	if len(refused) < len(in) || l.ledger.AnySaved(crowded) {
 		return out, nil
 	}
 	return nil, refused

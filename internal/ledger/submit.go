@@ -29,7 +29,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 		}
 	}
 	switch {
-	case s.Refusal != 0:
+	case s.Refusal == wire.Forbidden, s.Refusal != 0 && saved == nil: // A revision needs no more room.
 		return wire.Result{Status: s.Refusal}
 	case spec.ExpiresAt != 0 && l.now > spec.ExpiresAt:
 		return wire.Result{Status: wire.AlreadyExpired}
