@@ -8,6 +8,11 @@ import (
 	"github.com/tinylib/msgp/msgp"
 )
 
+// Size limits for msgp deserialization
+const (
+	z120873c7limitArrays = 1048576
+)
+
 // MarshalMsg implements msgp.Marshaler
 func (z *Account) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
@@ -161,6 +166,10 @@ func (z *Block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Receipts")
 			return
 		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Receipts) >= int(zb0002) {
 			z.Receipts = (z.Receipts)[:zb0002]
 		} else {
@@ -276,6 +285,10 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Signers")
 			return
 		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Signers) >= int(zb0002) {
 			z.Signers = (z.Signers)[:zb0002]
 		} else {
@@ -295,6 +308,10 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unstarted")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Unstarted) >= int(zb0003) {
@@ -334,6 +351,10 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Probes")
 			return
 		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Probes) >= int(zb0004) {
 			z.Probes = (z.Probes)[:zb0004]
 		} else {
@@ -353,6 +374,10 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Explain")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Explain) >= int(zb0005) {
@@ -787,6 +812,10 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Chains")
 			return
 		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Chains) >= int(zb0002) {
 			z.Chains = (z.Chains)[:zb0002]
 		} else {
@@ -907,6 +936,10 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.After) >= int(zb0002) {
@@ -1090,6 +1123,10 @@ func (z *Journal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Txs")
 			return
 		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Txs) >= int(zb0003) {
 			z.Txs = (z.Txs)[:zb0003]
 		} else {
@@ -1187,6 +1224,10 @@ func (z *LaneState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Orders) >= int(zb0002) {
@@ -1382,6 +1423,10 @@ func (z *Leader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Members")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Members) >= int(zb0002) {
@@ -1783,6 +1828,10 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Leader", "Members")
 					return
 				}
+				if zb0003 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
 				if cap(z.Leader.Members) >= int(zb0003) {
 					z.Leader.Members = (z.Leader.Members)[:zb0003]
 				} else {
@@ -2083,6 +2132,10 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Reach", "Shards")
 					return
 				}
+				if zb0007 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
 				if cap(z.Reach.Shards) >= int(zb0007) {
 					z.Reach.Shards = (z.Reach.Shards)[:zb0007]
 				} else {
@@ -2312,6 +2365,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Blocks")
 			return
 		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Blocks) >= int(zb0002) {
 			z.Blocks = (z.Blocks)[:zb0002]
 		} else {
@@ -2331,6 +2388,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Strangers")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Strangers) >= int(zb0003) {
@@ -2415,6 +2476,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Accounts")
 			return
 		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Accounts) >= int(zb0005) {
 			z.Accounts = (z.Accounts)[:zb0005]
 		} else {
@@ -2434,6 +2499,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Readings")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Readings) >= int(zb0006) {
@@ -2640,6 +2709,10 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Stores")
 			return
 		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Stores) >= int(zb0002) {
 			z.Stores = (z.Stores)[:zb0002]
 		} else {
@@ -2659,6 +2732,10 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Executors")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Executors) >= int(zb0003) {
@@ -2682,6 +2759,10 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Signers")
 			return
 		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Signers) >= int(zb0004) {
 			z.Signers = (z.Signers)[:zb0004]
 		} else {
@@ -2701,6 +2782,10 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Chains")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Chains) >= int(zb0005) {
@@ -2724,6 +2809,10 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lanes")
 			return
 		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Lanes) >= int(zb0006) {
 			z.Lanes = (z.Lanes)[:zb0006]
 		} else {
@@ -2745,6 +2834,10 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Counts")
 			return
 		}
+		if zb0007 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Counts) >= int(zb0007) {
 			z.Counts = (z.Counts)[:zb0007]
 		} else {
@@ -2764,6 +2857,10 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "History")
+			return
+		}
+		if zb0008 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.History) >= int(zb0008) {
@@ -2875,6 +2972,10 @@ func (z *Reach) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Shards")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Shards) >= int(zb0002) {
@@ -3046,6 +3147,10 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Verdicts")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Verdicts) >= int(zb0002) {
@@ -3524,6 +3629,10 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Results")
 			return
 		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Results) >= int(zb0003) {
 			z.Results = (z.Results)[:zb0003]
 		} else {
@@ -3543,6 +3652,10 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Orders) >= int(zb0004) {
@@ -3583,6 +3696,10 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Events")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Events) >= int(zb0005) {
@@ -3779,6 +3896,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Submit")
 			return
 		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
 		if cap(z.Submit) >= int(zb0002) {
 			z.Submit = (z.Submit)[:zb0002]
 		} else {
@@ -3835,6 +3956,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Cancel")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Cancel) >= int(zb0004) {
@@ -4475,6 +4600,10 @@ func (z *Sign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Txs")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Txs) >= int(zb0003) {
@@ -5331,6 +5460,10 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Items")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
 		if cap(z.Items) >= int(zb0003) {

@@ -14,6 +14,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported -file . -o wire.gen.go
+//msgp:limit arrays:1048576
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
