@@ -98,11 +98,25 @@ func (s *store) load() (err error) {
 	if s.disk, err = openDisk(s.node.DataDir, s.node.Log); err != nil {
 		return err
 	}
-	if s.ledger, err = ledger.Open(s.disk, s.shard, s.node.Cluster.Shards); err != nil {
+	if s.ledger, err = ledger.Open(s.disk, s.shard, s.node.Cluster.Shards); err == nil {
+		err = keysStayed(s.ledger.Lanes(), s.node.Cluster.Keys, s.shard)
+	}
+	if err != nil {
 		return errors.Join(err, s.disk.close())
 	}
 	s.saver.written = s.ledger.Applied()
 	s.saver.durable.Store(s.ledger.Applied())
+	return nil
+}
+
+// keysStayed refuses a configuration that gives one of this shard's keys to another, where a
+// second journal would hand out the same nonces.
+func keysStayed(lanes []*order.Lane, keys []config.Key, shard int) error {
+	for _, key := range keys {
+		if key.Shard != shard && slices.ContainsFunc(lanes, func(l *order.Lane) bool { return l.ID.Signer == key.Address }) {
+			return fmt.Errorf("the configuration puts key %s in shard %d, but its journal is in shard %d: a key cannot change shards", key.Address, key.Shard, shard)
+		}
+	}
 	return nil
 }
 
