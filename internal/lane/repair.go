@@ -103,7 +103,7 @@ func (l *Lane) condemn(s *slot, now order.Time) {
 	switch {
 	case s.attempt.Kind == order.Noop || s.stopping():
 	case !s.order.Ended() && s.order.ExpiredAt(now):
-		s.doom = &order.Failure{Reason: order.Expired, Detail: "not mined before its expiry"}
+		s.doom = s.order.Expiry()
 	case s.complaint == chain.BadGas || s.attempt.Fees.Gas > l.head.GasLimit:
 		s.doom = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the chain does not take a gas limit of %d", s.attempt.Fees.Gas)}
 	case l.givenUp(s):

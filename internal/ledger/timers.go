@@ -25,8 +25,6 @@ func timerOf(o *order.Order) timer {
 	return timer{}
 }
 
-var expired = &order.Failure{Reason: order.Expired, Detail: "not mined before its expiry"}
-
 func (l *Ledger) runTimers() {
 	for range timersPerApply {
 		next, ok := l.timers.Min()
@@ -34,7 +32,7 @@ func (l *Ledger) runTimers() {
 			return
 		}
 		if o := l.order(next.id); o.ExpiredAt(l.now) {
-			l.stop(o, expired)
+			l.stop(o, o.Expiry())
 		} else {
 			l.update(o, func(o *order.Order) { o.State, o.Early = startState(o.Spec), false })
 		}

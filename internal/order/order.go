@@ -28,6 +28,17 @@ func (o *Order) CancelledInAdvance() bool { return o.Spec.ChainID == 0 }
 // ExpiredAt reports whether the call may no longer be signed at time now.
 func (o *Order) ExpiredAt(now Time) bool { return o.Deadline != 0 && now > o.Deadline }
 
+// Expiry is the failure of an order whose time has run out.
+func (o *Order) Expiry() *Failure {
+	switch {
+	case o.HasSlot():
+		return &Failure{Reason: Expired, Detail: "not mined before its expiry"}
+	case o.LastCheck != nil:
+		return &Failure{Reason: Expired, Detail: "not signed before its expiry: " + o.LastCheck.Failure.Detail}
+	}
+	return &Failure{Reason: Expired, Detail: "not signed before its expiry"}
+}
+
 // Redacted returns the order without its signatures, for anyone but its lane's holder.
 func (o *Order) Redacted() *Order {
 	if o == nil || !o.HasSlot() {
