@@ -176,6 +176,7 @@ func (c *Cluster) describeChain(info *Info, configured *config.Chain, chains int
 			node.listens = append(node.listens, endpoint.Listen)
 		}
 		chain.Perps, chain.Control, chain.DataDir = perps.Address, "http://"+simulated.Control, node.DataDir
+		node.Ops = chain.Control
 		info.Nodes = append(info.Nodes, node)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err

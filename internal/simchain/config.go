@@ -47,7 +47,7 @@ type Config struct {
 	Fsync bool `json:"fsync" toml:"fsync"`
 	// BatchLimit is the most calls in one JSON-RPC batch.
 	BatchLimit int `json:"batch_limit" toml:"batch_limit"`
-	// Control is the host:port of an endpoint that no fault touches.
+	// Control is the host:port of an endpoint that no fault touches. It also serves health and metrics.
 	Control   string           `json:"control" toml:"control"`
 	Endpoints []EndpointConfig `json:"endpoints" toml:"endpoints"`
 	// Faults are on from the start.

@@ -14,6 +14,8 @@ import (
 
 	"github.com/gorilla/websocket"
 	"golang.org/x/time/rate"
+
+	"github.com/kestrel-perps/kestrel/internal/ops"
 )
 
 // These are geth's limits.
@@ -67,6 +69,12 @@ func newEndpoint(c *Chain, i int) (*endpoint, error) {
 	e.server = &http.Server{
 		Handler: e, ReadHeaderTimeout: readTimeout, IdleTimeout: idleTimeout, ConnState: e.track,
 		BaseContext: func(net.Listener) context.Context { return c.ctx },
+	}
+	if number == controlEndpoint {
+		mux := http.NewServeMux()
+		ops.Register(mux, ops.NewRegistry(), c.ctx.Err)
+		mux.Handle("/", e)
+		e.server.Handler = mux
 	}
 	e.setFaults(cfg.Faults)
 	return e, nil
