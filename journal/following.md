@@ -1,0 +1,50 @@
+# Following a chain: one follower for each shard
+
+Someone must learn which attempts were mined, in which block, and when that block is final. Twenty-four executors must not cost
+24 times the RPC, since providers charge by the call and limit the bytes.
+
+| Side | Reads for each new block | How far it was built |
+|---|---|---|
+| Shared | One leased executor reads the block, all its receipts, the final block, and the accounts that it touched. The store applies them. | Whole |
+| Blocks | Every executor does that for each chain on which it has a lane. | The reads and decoding, by the same code |
+| Receipts | Each lane with open slots reads its nonce and balance, then the receipts of its attempts below that nonce. It reads the final block while it awaits one. | The reads and decoding |
+
+The two alternatives, in commit 087daa4, ran beside the shared follower and reported nothing to the store. Each found 2,970 to 3,000
+receipts a second at 3,000 orders/s, so they did all the reading. Neither handles reorgs, takeovers or outside transactions, and
+neither pays for its reports to the store. Their figures are lower bounds.
+
+## Figures
+
+The standard shape has 48 lanes on 24 executors and three chains. Busy is T1 for 15 s, with seeds 1 and 2. Idle is one run. The 32 cores
+were shared, with a load average of 13 to 61. RPC was counted in the executors, for following alone, over 10 s.
+
+| | Shared | Blocks | Receipts |
+|---|---|---|---|
+| Busy: calls per order | 0.105, 0.105 | 0.24, 0.20 | 1.14, 1.14 |
+| Busy: requests a second | 36, 36 | 576, 412 | 432, 432 |
+| Busy: reply kB per order | 2.0, 1.9 | 31, 24 | 2.8, 2.8 |
+| Idle: calls a second | 63 | 331 | 0 |
+| Idle: reply kB a second | 34 | 518 | 0 |
+
+Everything else takes 4.1 calls and 0.7 kB for each order, and 58 calls a second when idle.
+
+CPU is for whole roles. The alternatives' columns include the shared follower, so their excess over the first column is their own cost.
+
+| | Shared | Shared and blocks | Shared and receipts |
+|---|---|---|---|
+| Busy: executors, µs per order | 1,018, 1,075 | 1,197, 1,234 | 1,133, 1,144 |
+| Busy: chains, µs per order | 376, 386 | 421, 430 | 411, 422 |
+| Idle: executors, cores | 0.42 | 0.50 | 0.42 |
+| Idle: chains, cores | 0.057 | 0.085 | 0.055 |
+
+Runs of one side differ by up to about 60 µs in the executors, so these are rough: blocks add about 170 µs, and receipts about 90.
+
+## Choice
+
+The shared follower stays. Blocks in every executor take 12 to 16 times its bytes, and grow with the executors. A lane's own receipts
+take 11 times its calls, a quarter more RPC calls in all, and grow with the orders.
+
+A lane's own receipts do win in two places. They cost nothing when idle. And here every transaction in a block is ours: on a public
+chain where few are, the shared follower reads everyone else's receipts too, and would lose on bytes. I did not measure that. But
+receipts by hash cannot prove that none of a slot's attempts was mined, which `nonce_taken` needs, so that side would need the block
+scan as well.
