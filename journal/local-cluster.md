@@ -27,4 +27,15 @@ that were shared and saturated (load average 89 to 200).
 | No ballast | 4.12, 4.11, 3.51 | 2,180, 2,145, 2,176 |
 
 The machine's load moved the figures more than either setting, and a saturated machine leaves no idle core to spin on. All that this
-shows is the ballast's price, about 1.2 GiB. Both stay until they are measured on a quiet machine.
+shows is the ballast's price, about 1.2 GiB.
+
+A second trial ran T1 for 15 s, seeds 1 and 2, at a load average of 24 to 49. Commit 087daa4 has the switch for the ballast.
+
+| | Cores used by Kestrel's roles | p99, ms | Peak memory of executors and stores, MiB |
+|---|---|---|---|
+| Both | 5.06, 6.06 | 45, 27 | 3,563, 3,416 |
+| 32 threads for every node | 6.72, 6.02 | 37, 38 | 3,599, 3,454 |
+| No ballast | 5.45, 6.39 | 50, 62 | 2,099, 2,132 |
+
+Without the ballast, both seeds took about 0.35 more cores and had a longer p99. That is less than one setting varies from run to run,
+so neither benefit is proven at T1. Both stay until they are measured on a quiet machine.
