@@ -34,7 +34,7 @@ closing their connections, and dropped its unsynced writes. The store was starte
 | All five stores at once | 4 |
 
 All five promises held: 211,690 orders confirmed, 41,794 rightly failed, 98 still rested, and **no accepted order was lost**. Another
-7,243 were never saved, and none of those had been acknowledged. After a total loss there was a leader 1.4 to 2.6 s after the restart.
+7,243 were never saved, and none of those had been acknowledged. After a total loss there was a leader 1.7 to 2.9 s after the restart.
 
 **Can this test fail?** The same loss was given to three stores built without the log's sync. They came back at term 1, with
 9 s of accepted orders gone from the log, and the run failed. It failed as "a shard has no leader", not as lost orders: the store that
@@ -93,3 +93,7 @@ clean, with every order ready and no no-op.
 | Signer | 59 | 99 | 136 | 97 | 108 | 118 |
 
 The left half is b01705e with seed 121, and the right half d03002f with seed 141. Each run had six elections, one for each fault of a leader.
+
+## T11: not measured
+
+It needs 20 store machines, and about as many more for the other roles. Neither 44 nor 18 machines were to be had.
