@@ -172,3 +172,12 @@ func TestOnlyHolderOfTheFloorIsElectedDespiteBackoff(t *testing.T) {
 		}
 	}
 }
+
+func TestYieldingBehindTheGateDoesNothing(t *testing.T) {
+	_, n := calm(t, 1)
+	n.crash(true)
+	n.start()
+	if n.core.Yield("its disk is nearly full") {
+		t.Fatal("a node that has not passed the gate handed over")
+	}
+}

@@ -76,7 +76,10 @@ func (c *Core) Retire() {
 
 // Yield hands leadership over, if this node has it and another voter is live, and reports whether it began to.
 func (c *Core) Yield(why string) bool {
-	if heir, _ := c.heir(); c.role != raft.StateLeader || heir == raft.None {
+	if c.role != raft.StateLeader {
+		return false
+	}
+	if heir, _ := c.heir(); heir == raft.None {
 		return false
 	}
 	c.resign(why)
