@@ -137,7 +137,7 @@ func (d *decoder) header(block *fastjson.Value) header {
 	h := header{timestamp: d.uint64(block.Get("timestamp"))}
 	h.BlockRef = d.ref(block)
 	h.Parent = d.hash(block.Get("parentHash"))
-	h.GasLimit = d.uint64(block.Get("gasLimit"))
+	h.GasLimit, h.GasUsed = d.uint64(block.Get("gasLimit")), d.uint64(block.Get("gasUsed"))
 	if field := block.Get("baseFeePerGas"); !isNull(field) {
 		fee := d.amount(field)
 		if h.BaseFee = fee.Uint64(); !fee.IsUint64() {

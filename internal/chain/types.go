@@ -49,6 +49,7 @@ type Head struct {
 	Parent   common.Hash
 	BaseFee  uint64
 	GasLimit uint64
+	GasUsed  uint64
 }
 
 // Query is one read of a block's state.

@@ -30,6 +30,8 @@ type blocking struct {
 	stalled bool
 	// escalate asks for a higher tip.
 	escalate bool
+	// climbed is the slot's tip if it has had to be raised. lastClimbed is that of the slot just before.
+	climbed, lastClimbed uint64
 	// blockedFor counts only time in which the slot could have been mined.
 	blockedFor time.Duration
 	// cursor has been the newest followed block since cursorAt.
@@ -47,11 +49,17 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 	}
 	s := l.slots[l.state.Mined]
 	if s == nil || b.since == 0 || b.nonce != l.state.Mined {
-		*b = blocking{nonce: l.state.Mined, cursor: cursor, cursorAt: b.cursorAt}
+		if l.state.Mined != b.nonce+1 {
+			b.climbed = 0
+		}
+		*b = blocking{nonce: l.state.Mined, lastClimbed: b.climbed, cursor: cursor, cursorAt: b.cursorAt}
 		if s != nil {
 			b.block, b.since = max(cursor, s.seenBlock), l.now
 		}
 		return
+	}
+	if b.stalled && s.attempt.Kind == order.FeeBump {
+		b.climbed = s.attempt.Fees.Tip
 	}
 	refused := l.broadcast.pooled == b.nonce
 	live := l.now-b.cursorAt < liveBlocks*profile.BlockTime || refused && !profile.EmptyBlocks
@@ -73,6 +81,11 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 	seen := !s.due && profile.PendingNonce || b.rounds > 1
 	mayRaise := b.rounds <= maxEscalations || s.attempt.Kind == order.Noop
 	b.escalate = seen && mayRaise && l.broadcast.answering && s.complaint != chain.NoFunds
+	// One slot was mined only at a raised tip, and the next is passed over by blocks that have room:
+	// miners want more than nodes suggest. In full blocks, lanes would only be outbidding each other.
+	if b.escalate && b.lastClimbed > s.attempt.Fees.Tip && l.head.GasUsed < l.head.GasLimit/2 {
+		l.market.proven, l.market.provenUntil = b.lastClimbed, l.now+provenLifetime
+	}
 	if profile.Replacement {
 		l.resendReplacements()
 	}

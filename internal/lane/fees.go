@@ -24,6 +24,8 @@ const (
 	nodeFeeCap = params.Ether
 	// tipLifetime ends a suggestion when no block does: a chain may make none while its tip is too high for us.
 	tipLifetime = time.Second
+	// provenLifetime is how long a tip that had to be paid overrides a lower suggestion.
+	provenLifetime = time.Minute
 )
 
 // market is what the chain last suggested.
@@ -33,6 +35,9 @@ type market struct {
 	block   order.BlockRef
 	askedAt time.Duration
 	noopGas uint64
+	// proven is a tip that miners took when they would not take the suggestion.
+	proven      uint64
+	provenUntil time.Duration
 	// head is the newest seen, and rise how fast the base fee was climbing then.
 	head chain.Head
 	rise uint64
@@ -52,10 +57,11 @@ func (p prices) String() string {
 }
 
 func (l *Lane) prices() prices {
-	return prices{
-		base: l.head.BaseFee, tip: max(l.market.tip, l.cfg.Profile.MinTip),
-		rise: l.market.rise, headroom: l.cfg.Profile.FeeHeadroom,
+	tip := max(l.market.tip, l.cfg.Profile.MinTip)
+	if l.now < l.market.provenUntil {
+		tip = max(tip, l.market.proven)
 	}
+	return prices{base: l.head.BaseFee, tip: tip, rise: l.market.rise, headroom: l.cfg.Profile.FeeHeadroom}
 }
 
 // see follows the base fee. A rise fades by half with each block, since one flat block does not end a rush.

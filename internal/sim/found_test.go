@@ -215,3 +215,13 @@ func TestAReorgThatAddsAStrangerDoesNotStopTheFollower(t *testing.T) {
 		w.await("both being followed", func() bool { return w.lane().Mined == 2 })
 	})
 }
+
+// Each slot used to climb from the suggestion by itself, so a long lane took many minutes to clear.
+func TestALaneLearnsATipThatNodesDoNotSuggest(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.tipFloor = 20 * usualTip
+		specs, since := w.submitPlain(c, 200), w.now
+		w.confirms(specs...)
+		require(w.now-since < 30*time.Second, "the lane took %s to clear", w.now-since)
+	})
+}

@@ -39,7 +39,6 @@ func TestASlotThatBumpsCannotClearHasItsNoopWithin30Seconds(t *testing.T) {
 			behind := w.flow(c, 10, 20*time.Second)
 			if takeOver != nil {
 				takeOver(w)
-				since = w.now // A new holder counts afresh.
 			}
 			w.await("the no-op", func() bool { return c.head.nonces[0] > 0 })
 			require(w.now-since < 30*time.Second, "the no-op took %s", w.now-since)

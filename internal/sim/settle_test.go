@@ -73,7 +73,8 @@ func (w *world) operate() {
 	for _, id := range w.lanes {
 		// A reorg has undone an outside transaction, and no slot has its nonce. Its sender sends another.
 		c, key := w.chain(id.ChainID), keyOf(id.Signer)
-		if nonce := c.head.nonces[key]; c.meddled && nonce < w.checker.lane(id).Next && w.checker.slots[order.Slot{Lane: id, Nonce: nonce}] == nil {
+		if nonce := c.head.nonces[key]; c.meddled && (w.finalReorged || nonce < w.checker.lane(id).First) &&
+			nonce < w.checker.lane(id).Next && w.checker.slots[order.Slot{Lane: id, Nonce: nonce}] == nil {
 			c.meddle(key, order.Call{})
 		}
 	}
