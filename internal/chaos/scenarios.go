@@ -56,7 +56,7 @@ var Scenarios = []Scenario{
 	{Name: "store-replace", About: "a dead voter is replaced, and the new one is then needed for a quorum", play: replaceStore},
 	{Name: "force-recover", About: "a shard is rebuilt from one voter, and its chains stay paused until resumed", play: forceRecover},
 	{
-		Name: "lost-journal", About: "beyond the fault model, every disk is rolled back: chains pause and nothing runs twice",
+		Name: "lost-journal", About: "beyond the fault model, every disk is rolled back: chains pause once two lanes show it",
 		play: rollBackEveryDisk, stillHolds: []string{audit.DoubleEffect, audit.TwoCalls},
 	},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},

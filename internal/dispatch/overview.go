@@ -77,6 +77,8 @@ func (l *Leader) laneView(ln *laneState) wire.LaneView {
 	view.Health = cmp.Or(modeHealth(view.Detail, state.ModeOn(chain)), l.leaseHealth(&ln.lease))
 	switch {
 	case view.Health != "":
+	case !ln.configured && state.Unmined() > 0:
+		view.Health, view.Detail = wire.NoSigner, "the key or the chain has left the configuration with slots open, which cannot be bumped until it is back"
 	case !ln.configured:
 		view.Health, view.Detail = wire.Draining, "the key or the chain is not in the leader's configuration"
 	case !state.Started:
