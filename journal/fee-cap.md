@@ -60,3 +60,12 @@ preset keeps 8: its base fee rises at most an eighth a block, so that lasts 17 f
 - The longest gap is still 5 to 7 s, and inclusion p99 is 6 to 8 s. In the 7 s gap that I traced, the nonce was mined, a reorg undid
   that 3 s later, it was includable again in 40 ms, and the slow chain took 3 more blocks.
 - A chain with no base fee gets no margin. The new rule has run only against simulated chains.
+
+## When miners want more than nodes suggest
+
+The independent check raised the tip floor 20-fold and left the suggestion alone. Each blocking slot cleared in 1.3 s, so no audit
+objected, but the next began again from the suggestion: 0.8 slots a second, and 7.5 simulated minutes for a lane of 200.
+
+A lane now keeps a tip that had to be paid, for a minute, once the following slot is passed over too. One held nonce therefore
+raises nothing else. It does so only while blocks are under half full. In full blocks, our own lanes would outbid each other, each
+starting from the last one's winning tip, up to the ceiling. The same lane now clears in under 30 simulated seconds.
