@@ -29,8 +29,13 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/replica"
 )
 
-// heartbeatsPerElection is how many of the leader's heartbeats a follower may miss.
-const heartbeatsPerElection = 6
+const (
+	// heartbeatsPerElection is how many of the leader's heartbeats a follower may miss.
+	heartbeatsPerElection = 6
+	// closePatience bounds a stop. Closing Pebble waits for its compactions, which grow with the
+	// data, and leaving without that is only a crash.
+	closePatience = 2 * time.Second
+)
 
 type store struct {
 	node    *config.Node
@@ -52,8 +57,9 @@ type store struct {
 	wakeAt   time.Duration
 }
 
-// Run serves until ctx ends and leadership has been handed over, or until the node fails.
-func Run(ctx context.Context, node *config.Node) (err error) {
+// Run serves until ctx ends and leadership has been handed over, or until the node fails. The
+// process should then exit, since a slow disk may still be closing.
+func Run(ctx context.Context, node *config.Node) error {
 	self, cfg, err := replicaConfig(node)
 	if err != nil {
 		return err
@@ -67,11 +73,10 @@ func Run(ctx context.Context, node *config.Node) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, s.disk.close()) }()
 	registry := ops.NewRegistry()
 	s.metrics, cfg.Metrics = newMetrics(s, registry), registry
 	if s.replica, err = replica.Open(cfg, s); err != nil {
-		return err
+		return errors.Join(err, s.disk.close())
 	}
 	// Peers stay connected until the replica has handed over.
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
@@ -83,7 +88,19 @@ func Run(ctx context.Context, node *config.Node) (err error) {
 		link.Serve(life, node.Log, listener, node.TLS, func(conn *link.Conn) { s.serve(life, conn) })
 		return nil
 	})
-	return tasks.Wait()
+	closed := make(chan error, 1)
+	go func() { closed <- errors.Join(tasks.Wait(), s.disk.close()) }()
+	<-life.Done()
+	select {
+	case err := <-closed:
+		return err
+	case <-time.After(closePatience):
+		node.Log.Info("stopping before the state is saved and closed; the log holds all of it")
+		if ctx.Err() != nil {
+			return nil
+		}
+		return context.Cause(running)
+	}
 }
 
 func open(node *config.Node, shard int) (s *store, err error) {
