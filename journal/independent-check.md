@@ -1,0 +1,74 @@
+# The independent check
+
+## Problem
+
+The audit, the fault runs and the simulation were written beside the product, and could share its blind spots. So the promises
+of the README and docs/ were checked once more from outside, by a model that had written none of them.
+
+## Method
+
+A throwaway recorder, with none of the project's code, drove `kestrel dev` over plain HTTP and JSON-RPC. It is not kept in the tree.
+
+- **Its own proxies on every link** made the partitions, and recorded every transaction and precondition read that an executor
+  sent. So a call that was never mined still counted against its nonce, and a check's age was measured outside Kestrel.
+- **Orders of 15 kinds:** repeated and rival submissions, cancellations, revisions, `exclusive` and `oco` pairs, triggers on a moving
+  price, short expiries and reverts.
+- **Faults:** kill, stop, pause, cuts both ways and one way, wiped and rolled-back disks, a total restart with *f* damaged disks,
+  a holder paused for 30 s, and the chains' faults. Five windows had no quorum, no signer, or an unreachable, lagging or halted chain.
+- **The judge** was the chains' receipts and logs. Preconditions were run again at each attempt's block, by hash.
+
+## Results
+
+One 32-core machine, which other work kept at a load of 20 to 80.
+
+| Commit | Cluster | Orders | Faults | Violations | Slowest filling of gaps after healing |
+|---|---|---|---|---|---|
+| 25b7f9f | 5 stores | 20,562 | 194 | 0 | 3.4 s |
+| 25b7f9f | 2 shards of 3 | 12,355 | 177 | 0 | 3.8 s |
+| 72903a4 | 5 stores | 22,362 | 241 | 0 | 3.8 s |
+| 72903a4 | 2 shards of 3 | 13,475 | 181 | 0 | 3.0 s |
+
+The oldest check behind a signature was 503 ms, from the proxy's read to the journal's time. To show that the checker can fail, it
+was given a build without five safeguards, and reported doubled effects, false preconditions and wrong confirmations.
+
+A second script made 393 checks of the commands, `cluster.json` and the API. A third stepped over each edge of the fault model,
+and [the guarantees](../docs/guarantees.md#the-fault-model) say what it saw. Lying endpoints and starved CPUs were not run again.
+
+## The long run
+
+`kestrel chaos --minutes 30 --rate 3000 --shape brief --seed 20270105`, built with `-tags faults` from a clean export.
+
+| Commit | Lasted | Confirmed | Rightly failed | Never saved | Faults | Violations | Longest gap; outside blocking faults |
+|---|---|---|---|---|---|---|---|
+| 0ebe6c9 | **8 of 30 minutes; failed** | 1,218,838 | 271,567 | 21,302 | 253 | 0 | 20.9 s; 11.0 s |
+
+The first run ended early. In a stop of every node, two stores took more than the harness's 5 s to exit, at a load of 70, and the
+harness ends a run at its first finding. A store saves a checkpoint and closes Pebble on its way out; which step was slow is not known.
+It was started again with the same seed and limits.
+
+## What it found
+
+| Finding | Outcome |
+|---|---|
+| When miners wanted more than nodes suggested, each slot climbed by itself: 47 of 200 cleared in 60 s. No audit saw it, as each single gap was short. | Fixed: the lane learns the tip, and all 200 clear within 3 s. |
+| That fix can learn too much. After 6 s of empty blocks and a held nonce, a lane tipped 900 times the suggestion, and an order with a `max_fee` expired. | Open |
+| With two of three disks rolled back and one transaction lost, only its lane halted. Its key was submitted again and ran twice. | Beyond the fault model; documented |
+| A stop whose recheck fails after signing ends for good, though the docs said that it rests again: 31 of 3,133 stops in the first run. | Documented |
+| A reorg of more than 256 final blocks can never be resumed. | Documented |
+| A key deleted with open slots showed only `draining`. | It shows `no_signer`, with the cause. |
+| An order that was never signed expired as "not mined". A simulated chain served no `/healthz`. | Fixed |
+
+## Tests that their authors had changed
+
+| Change | As strict? |
+|---|---|
+| The client's stand-in executor answers batches | Yes. No assertion changed. |
+| `TestTruncationBoundsTheFiles` | Its first form was never committed. This one fails if a segment too few is kept, or none is dropped, but not if the cap on recycled files is removed. |
+| The simulator drops a delegated sender's second transaction silently | Yes. go-ethereum's `SendTx` does so by default, and silence is the harder case. |
+| The benchmark's wait for a whole cluster | Stricter: it wants a leader, and allows no slack of 1,000 entries. |
+| The audit accepts `unincludable` if a block's gas limit was below the call's | Looser for a signed order, with cause; stricter for an unsigned one. One such block is enough. The same commit starts `fee_limit`'s evidence 3.25 s earlier. |
+| A halted lane's journal is read, not its next nonce | Stricter: the old form let one new slot pass. |
+| The simulation's temporary faults do not revert after healing | Yes, since healing resets each of them. But healing also raises the suggested tip to the miners', which hid the first finding above. |
+| It does not hold outcomes to the chain after a reorg of a final block | Looser than needed: it excuses every chain and every order of that seed. |
+| Its operator fills nonces that have no slot | It could have hidden a gap of Kestrel's making. It is now limited to nonces before a lane's first, and to reorgs of final blocks. |
+| The 30 s before a no-op counted from a takeover | Looser, and needlessly: the test passes when counted from the start, as it now is. |
