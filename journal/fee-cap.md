@@ -66,6 +66,10 @@ preset keeps 8: its base fee rises at most an eighth a block, so that lasts 17 f
 The independent check raised the tip floor 20-fold and left the suggestion alone. Each blocking slot cleared in 1.3 s, so no audit
 objected, but the next began again from the suggestion: 0.8 slots a second, and 7.5 simulated minutes for a lane of 200.
 
-A lane now keeps a tip that had to be paid, for a minute, once the following slot is passed over too. One held nonce therefore
+A lane now bumps its open slots to a tip that had to be paid, once the following slot is passed over too. One held nonce therefore
 raises nothing else. It does so only while blocks are under half full. In full blocks, our own lanes would outbid each other, each
 starting from the last one's winning tip, up to the ceiling. The same lane now clears in under 30 simulated seconds.
+
+The first version (`0202190`) kept that tip for a minute, for new orders too. The same check then made two unrelated stalls in a
+row: the lane took 900 times the suggestion for the market, and an order with a modest `max_fee` expired unsigned. So the tip now
+applies only to slots that were open, and only within their ceilings. Under a lasting hidden floor, each new lot of orders climbs again.

@@ -84,7 +84,7 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 	// One slot was mined only at a raised tip, and the next is passed over by blocks that have room:
 	// miners want more than nodes suggest. In full blocks, lanes would only be outbidding each other.
 	if b.escalate && b.lastClimbed > s.attempt.Fees.Tip && l.head.GasUsed < l.head.GasLimit/2 {
-		l.market.proven, l.market.provenUntil = b.lastClimbed, l.now+provenLifetime
+		l.market.proven, l.market.provenBelow = b.lastClimbed, l.state.Next
 	}
 	if profile.Replacement {
 		l.resendReplacements()

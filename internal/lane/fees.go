@@ -24,8 +24,6 @@ const (
 	nodeFeeCap = params.Ether
 	// tipLifetime ends a suggestion when no block does: a chain may make none while its tip is too high for us.
 	tipLifetime = time.Second
-	// provenLifetime is how long a tip that had to be paid overrides a lower suggestion.
-	provenLifetime = time.Minute
 )
 
 // market is what the chain last suggested.
@@ -35,9 +33,10 @@ type market struct {
 	block   order.BlockRef
 	askedAt time.Duration
 	noopGas uint64
-	// proven is a tip that miners took when they would not take the suggestion.
+	// proven is a tip that miners took when they would not take the suggestion. It holds for the
+	// nonces below provenBelow, which were open then.
 	proven      uint64
-	provenUntil time.Duration
+	provenBelow order.Nonce
 	// head is the newest seen, and rise how fast the base fee was climbing then.
 	head chain.Head
 	rise uint64
@@ -58,10 +57,22 @@ func (p prices) String() string {
 
 func (l *Lane) prices() prices {
 	tip := max(l.market.tip, l.cfg.Profile.MinTip)
-	if l.now < l.market.provenUntil {
-		tip = max(tip, l.market.proven)
-	}
 	return prices{base: l.head.BaseFee, tip: tip, rise: l.market.rise, headroom: l.cfg.Profile.FeeHeadroom}
+}
+
+// pricesFor raises the tip to the proven one if that holds for a slot. The evidence for it is thin,
+// so it never pushes a call past its ceiling and into a no-op.
+func (l *Lane) pricesFor(s *slot) prices {
+	usual, last := l.prices(), s.attempt.Fees
+	if s.order.Nonce >= l.market.provenBelow || l.market.proven <= usual.tip {
+		return usual
+	}
+	raised := usual
+	raised.tip = l.market.proven
+	if _, allowed := raised.replace(last, last.Gas, l.callCeiling(s.order.Spec, last.Gas), false); !allowed {
+		return usual
+	}
+	return raised
 }
 
 // see follows the base fee. A rise fades by half with each block, since one flat block does not end a rush.
@@ -188,8 +199,8 @@ func (l *Lane) spare() (spare uint256.Int) {
 
 // priceWithin prices a call generously if the budget allows, or else modestly, and takes its cost
 // from the budget. allowed is false if a ceiling is in the way, and funded if the budget is.
-func (l *Lane) priceWithin(budget *uint256.Int, call order.Call, price func(prices) (order.Fees, bool)) (fees order.Fees, allowed, funded bool) {
-	for _, p := range [...]prices{l.prices(), l.prices().modest()} {
+func (l *Lane) priceWithin(budget *uint256.Int, call order.Call, market prices, price func(prices) (order.Fees, bool)) (fees order.Fees, allowed, funded bool) {
+	for _, p := range [...]prices{market, market.modest()} {
 		if fees, allowed = price(p); !allowed {
 			break
 		}

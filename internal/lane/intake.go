@@ -169,7 +169,7 @@ func (l *Lane) priceOriginal(spec *order.Spec, gas uint64, budget *uint256.Int) 
 		return order.Fees{}, &order.Failure{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, l.head.GasLimit)}
 	}
 	ceiling := l.callCeiling(spec, gas)
-	fees, allowed, funded := l.priceWithin(budget, spec.Call, func(p prices) (order.Fees, bool) { return p.first(gas, ceiling) })
+	fees, allowed, funded := l.priceWithin(budget, spec.Call, l.prices(), func(p prices) (order.Fees, bool) { return p.first(gas, ceiling) })
 	switch {
 	case !allowed:
 		return fees, &order.Failure{Detail: fmt.Sprintf("%s, and its limit allows %d a gas", l.prices(), ceiling)}

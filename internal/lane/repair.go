@@ -128,7 +128,7 @@ func (l *Lane) escalating(s *slot) bool {
 // a block, and is given a block's chance if only its tip is low.
 func (l *Lane) outbid(s *slot) bool {
 	fees := s.attempt.Fees
-	return l.escalating(s) || !l.prices().covered(fees) && (l.hadChance(s) || fees.Cap < l.head.BaseFee)
+	return l.escalating(s) || !l.pricesFor(s).covered(fees) && (l.hadChance(s) || fees.Cap < l.head.BaseFee)
 }
 
 // hadChance reports whether a block or a node has passed a slot over. One that a reorg or a
@@ -225,7 +225,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint
 		gas = min(max(gas, 2*s.attempt.Fees.Gas), l.cfg.Policy.MaxGas, l.head.GasLimit)
 	}
 	tx.Kind, tx.Why = order.Noop, cmp.Or(o.Failure, s.doom)
-	tx.Fees, ok = l.prices().replace(o.Newest().Fees, gas, l.noopCeiling(gas), l.escalating(s))
+	tx.Fees, ok = l.pricesFor(s).replace(o.Newest().Fees, gas, l.noopCeiling(gas), l.escalating(s))
 	return tx, ok
 }
 
@@ -236,7 +236,7 @@ func (l *Lane) priceBump(s *slot, budget *uint256.Int) (order.Fees, bool) {
 	ceiling := l.callCeiling(spec, last.Gas)
 	var own uint256.Int
 	own.Add(budget, &s.cost)
-	fees, allowed, funded := l.priceWithin(&own, spec.Call, func(p prices) (order.Fees, bool) {
+	fees, allowed, funded := l.priceWithin(&own, spec.Call, l.pricesFor(s), func(p prices) (order.Fees, bool) {
 		return p.replace(last, last.Gas, ceiling, l.escalating(s))
 	})
 	if !allowed || len(s.order.Attempts) >= ledger.MaxCallAttempts {
