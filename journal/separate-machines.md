@@ -36,6 +36,8 @@ closing their connections, and dropped its unsynced writes. The store was starte
 All five promises held: 211,690 orders confirmed, 41,794 rightly failed, 98 still rested, and **no accepted order was lost**. Another
 7,243 were never saved, and none of those had been acknowledged. After a total loss there was a leader 1.7 to 2.9 s after the restart.
 
+This was before 25b7f9f, which replicates one entry while the last is applied, and was not repeated after it.
+
 **Can this test fail?** The same loss was given to three stores built without the log's sync. They came back at term 1, with
 9 s of accepted orders gone from the log, and the run failed. It failed as "a shard has no leader", not as lost orders: the store that
 was elected never began to serve and did not log why. The cause was not found; a saved state that is ahead of every log would explain it.
@@ -51,7 +53,8 @@ was elected never began to serve and did not log why. The cause was not found; a
 | Then filled to the last byte | It handed over and exited 1 s later. With room made, it rejoined in 0.6 s on the same directory. | |
 
 The second row was a bug: one disk of five closed the shard, and a nearly full disk was worse than a full one. Since 42e07be such
-a leader hands over, at most once in 10 s because every voter may be as full.
+a leader hands over, at most once in 10 s because every voter may be as full. A test with real processes on one machine
+shows the hand-over. The run above was not repeated.
 
 A start on the still full disk advised emptying the data directory. That is safe, but making room was enough.
 
@@ -96,4 +99,6 @@ The left half is b01705e with seed 121, and the right half d03002f with seed 141
 
 ## T11: not measured
 
-It needs 20 store machines, and about as many more for the other roles. Neither 44 nor 18 machines were to be had.
+It needs 20 store machines, and about as many for the other roles. Three tries to get machines failed: for 44, for 18
+and for 12. So there is no figure for one shard or for four, and nothing here shows that shards add capacity. The sidecars that
+it needs have run only on loopback: four shards, two loaders and a ramp to 800 orders/s, with a clean audit.
