@@ -41,6 +41,7 @@ This was before 25b7f9f, which replicates one entry while the last is applied, a
 **Can this test fail?** The same loss was given to three stores built without the log's sync. They came back at term 1, with
 9 s of accepted orders gone from the log, and the run failed. It failed as "a shard has no leader", not as lost orders: the store that
 was elected never began to serve and did not log why. The cause was not found; a saved state that is ahead of every log would explain it.
+A node that is elected in that condition now stops, and says so.
 
 ## Slow and full disks (c89ced0)
 

@@ -41,6 +41,9 @@ var (
 	ErrNotLeader = errors.New("this store node is not the leader")
 	// ErrRemoved stops a node that has been replaced.
 	ErrRemoved = errors.New("this store node was replaced, and its name cannot rejoin the shard")
+	// ErrLostCommits stops a node whose state shows that too many disks have lost synced writes.
+	ErrLostCommits = errors.New("this store has applied entries that no voter's log holds, so the disks have lost synced writes; " +
+		"keep its data directory, and see `kestrel store force-recover`")
 )
 
 // Config holds a Core's settings. Times are counts of Tick calls.

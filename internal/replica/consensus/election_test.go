@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -180,4 +181,19 @@ func TestYieldingBehindTheGateDoesNothing(t *testing.T) {
 	if n.core.Yield("its disk is nearly full") {
 		t.Fatal("a node that has not passed the gate handed over")
 	}
+}
+
+func TestALeaderWhoseStateIsAheadOfEveryLogStops(t *testing.T) {
+	w, _ := calm(t, 1)
+	for _, n := range w.nodes {
+		n.crash(true)
+		n.state.index += 1000
+		n.start()
+	}
+	defer func() {
+		if got, _ := recover().(violation); !strings.Contains(string(got), ErrLostCommits.Error()) {
+			t.Fatalf("ended with %q", got)
+		}
+	}()
+	w.until(100, func() bool { return false })
 }

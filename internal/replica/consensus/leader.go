@@ -29,6 +29,10 @@ func (c *Core) setRole(role raft.StateType, leader ID) {
 	c.role, c.leader = role, leader
 	if role == raft.StateLeader {
 		c.reign = reign{term: c.log.State.Term, since: c.now}
+		// A leader's log holds every commit. Going on would give the applied indexes to other entries.
+		if c.machine.applied >= c.log.end().Index {
+			c.fail(ErrLostCommits)
+		}
 	}
 }
 

@@ -176,6 +176,8 @@ func (n *node) do(f func(*Core)) {
 		n.removed, n.damaged = true, false
 		n.crash(true)
 		return
+	} else if errors.Is(err, ErrLostCommits) {
+		violate("%s: %v", n.name, err)
 	} else if err != nil {
 		panic(err)
 	}
