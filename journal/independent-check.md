@@ -19,7 +19,7 @@ A throwaway recorder, with none of the project's code, drove `kestrel dev` over 
 
 ## Results
 
-One 32-core machine, which other work kept at a load of 20 to 80.
+One 32-core machine, which other work kept at a load of 20 to 100.
 
 | Commit | Cluster | Orders | Faults | Violations | Slowest filling of gaps after healing |
 |---|---|---|---|---|---|
@@ -27,9 +27,15 @@ One 32-core machine, which other work kept at a load of 20 to 80.
 | 25b7f9f | 2 shards of 3 | 12,355 | 177 | 0 | 3.8 s |
 | 72903a4 | 5 stores | 22,362 | 241 | 0 | 3.8 s |
 | 72903a4 | 2 shards of 3 | 13,475 | 181 | 0 | 3.0 s |
+| 90041e9 | 5 stores | 22,140 | 196 | 0 | 3.9 s |
+| 90041e9 | 2 shards of 3 | 13,527 | 232 | **3** | 3.7 s |
 
-The oldest check behind a signature was 503 ms, from the proxy's read to the journal's time. To show that the checker can fail, it
-was given a build without five safeguards, and reported doubled effects, false preconditions and wrong confirmations.
+The three were one batch, journaled 555 ms after its preconditions were read, as the signers woke from a pause. The checker allows
+550 ms for a `max_check_age` of 500. The likely cause is that the leader tests the age on admission, and the write then waits for the
+entry in flight. The conditions were true. In the other runs the oldest check was 503 ms.
+
+To show that the checker can fail, it was given a build without five safeguards. It reported doubled effects, false
+preconditions and wrong confirmations.
 
 A second script made 393 checks of the commands, `cluster.json` and the API. A third stepped over each edge of the fault model,
 and [the guarantees](../docs/guarantees.md#the-fault-model) say what it saw. Lying endpoints and starved CPUs were not run again.
@@ -37,21 +43,28 @@ and [the guarantees](../docs/guarantees.md#the-fault-model) say what it saw. Lyi
 ## The long run
 
 `kestrel chaos --minutes 30 --rate 3000 --shape brief --seed 20270105`, built with `-tags faults` from a clean export.
+**It has not been completed.** Three tries each failed early, with no promise broken. The third was set to 15 minutes.
 
-| Commit | Lasted | Confirmed | Rightly failed | Never saved | Faults | Violations | Longest gap; outside blocking faults |
+| Commit | Failed after | Confirmed | Rightly failed | Never saved | Faults | Violations | Longest gap; outside blocking faults |
 |---|---|---|---|---|---|---|---|
-| 0ebe6c9 | **8 of 30 minutes; failed** | 1,218,838 | 271,567 | 21,302 | 253 | 0 | 20.9 s; 11.0 s |
+| 0ebe6c9 | 8 min | 1,218,838 | 271,567 | 21,302 | 253 | 0 | 20.9 s; 11.0 s |
+| 2f6da61 | 8 min | 1,245,985 | 274,241 | 25,914 | 253 | 0 | 20.2 s; 9.8 s |
+| bbb1208 | 5 min | 797,098 | 178,205 | 20,789 | 168 | 0 | 16.2 s; 8.8 s |
 
-The first run ended early. In a stop of every node, two stores took more than the harness's 5 s to exit, at a load of 70, and the
-harness ends a run at its first finding. A store saves a checkpoint and closes Pebble on its way out; which step was slow is not known.
-It was started again with the same seed and limits.
+Each time, in a stop of every node, a store took more than the harness's 5 s to exit, and the harness ends a run at its first finding.
+The machine's load was 60 to 90.
+
+- The first was taken for the harness's limit on a busy machine, and started again. That guess was wrong: the second failed at the same step.
+- Closing Pebble waits for its compactions, so 4e51d75 bounds a stop at 2 s.
+- In the third, the store had been started in the same instant. Opening Pebble does not heed a signal, and starts took 6 to 9 s
+  in these runs. On that store's directory and a quieter machine, a signal 0.1 s after the start took 2.6 s. This was open at 90041e9.
 
 ## What it found
 
 | Finding | Outcome |
 |---|---|
 | When miners wanted more than nodes suggested, each slot climbed by itself: 47 of 200 cleared in 60 s. No audit saw it, as each single gap was short. | Fixed: the lane learns the tip, and all 200 clear within 3 s. |
-| That fix can learn too much. After 6 s of empty blocks and a held nonce, a lane tipped 900 times the suggestion, and an order with a `max_fee` expired. | Open |
+| That fix learnt too much. After 6 s of empty blocks and a held nonce, a lane tipped 900 times the suggestion, and an order with a `max_fee` expired. | Fixed: the tip applies only to slots that were open. |
 | With two of three disks rolled back and one transaction lost, only its lane halted. Its key was submitted again and ran twice. | Beyond the fault model; documented |
 | A stop whose recheck fails after signing ends for good, though the docs said that it rests again: 31 of 3,133 stops in the first run. | Documented |
 | A reorg of more than 256 final blocks can never be resumed. | Documented |
