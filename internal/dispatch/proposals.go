@@ -89,6 +89,9 @@ func (l *Leader) sendCommand() {
 	for _, list := range []*[]proposal{&p.urgent, &p.requests} {
 		taken := takeBytes(*list, maxProposalBytes, func(p proposal) int { return p.size })
 		for _, next := range taken {
+			if write := next.op.Journal; write != nil && l.refuseLate(l.lanes[write.Lane], write) {
+				next.op = ledger.Op{}
+			}
 			command.Ops, thens = append(command.Ops, next.op), append(thens, next.then)
 			p.pendingBytes -= next.size
 		}

@@ -58,12 +58,7 @@ func (l *Leader) journal(write *wire.Journal) {
 	if ln == nil || ln.holder == nil || l.ledger.Fenced(write) || slices.Contains(ln.proposed[:], write.Write) {
 		return
 	}
-	movesMoney := slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Kind != order.Noop })
-	stale := write.Stamp.Term != l.term || l.now.Monotonic-write.Stamp.Monotonic > l.cfg.Tuning.MaxCheckAge
-	if stale = stale && movesMoney; stale || !ln.chain.compared {
-		refusal := ln.header()
-		refusal.Write, refusal.Stale = write.Write, stale
-		ln.holder.Send(&wire.Message{LaneState: refusal})
+	if l.refuseLate(ln, write) {
 		return
 	}
 	failpoint.Reach(failpoint.BeforePropose)
@@ -75,6 +70,22 @@ func (l *Leader) journal(write *wire.Journal) {
 			l.touch(ln)
 		}
 	})
+}
+
+// refuseLate refuses a write whose check is too old, or that comes before its chain is compared.
+// It is asked again as the write enters the log, since it may have waited for the entry before.
+func (l *Leader) refuseLate(ln *laneState, write *wire.Journal) bool {
+	movesMoney := slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Kind != order.Noop })
+	stale := write.Stamp.Term != l.term || l.now.Monotonic-write.Stamp.Monotonic > l.cfg.Tuning.MaxCheckAge
+	if stale = stale && movesMoney; !stale && ln.chain.compared {
+		return false
+	}
+	if ln.holder != nil && ln.state.Epoch == write.Epoch {
+		refusal := ln.header()
+		refusal.Write, refusal.Stale = write.Write, stale
+		ln.holder.Send(&wire.Message{LaneState: refusal})
+	}
+	return true
 }
 
 func (l *Leader) touch(ln *laneState) {
