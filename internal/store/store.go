@@ -32,9 +32,9 @@ import (
 const (
 	// heartbeatsPerElection is how many of the leader's heartbeats a follower may miss.
 	heartbeatsPerElection = 6
-	// closePatience bounds a stop. Closing Pebble waits for its compactions, which grow with the
-	// data, and leaving without that is only a crash.
-	closePatience = 2 * time.Second
+	// stopPatience bounds a stop, and leaves time to hand over. Opening the log and closing Pebble
+	// both take longer as data grows, and leaving in the middle of either is only a crash.
+	stopPatience = 2 * time.Second
 )
 
 type store struct {
@@ -58,8 +58,25 @@ type store struct {
 }
 
 // Run serves until ctx ends and leadership has been handed over, or until the node fails. The
-// process should then exit, since a slow disk may still be closing.
+// process should then exit, since a slow disk may still be at work.
 func Run(ctx context.Context, node *config.Node) error {
+	ended := make(chan error, 1)
+	go func() { ended <- run(ctx, node) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stopPatience):
+		node.Log.Info("stopping without waiting for the disk; the log holds everything")
+		return nil
+	}
+}
+
+func run(ctx context.Context, node *config.Node) error {
 	self, cfg, err := replicaConfig(node)
 	if err != nil {
 		return err
@@ -88,19 +105,7 @@ func Run(ctx context.Context, node *config.Node) error {
 		link.Serve(life, node.Log, listener, node.TLS, func(conn *link.Conn) { s.serve(life, conn) })
 		return nil
 	})
-	closed := make(chan error, 1)
-	go func() { closed <- errors.Join(tasks.Wait(), s.disk.close()) }()
-	<-life.Done()
-	select {
-	case err := <-closed:
-		return err
-	case <-time.After(closePatience):
-		node.Log.Info("stopping before the state is saved and closed; the log holds all of it")
-		if ctx.Err() != nil {
-			return nil
-		}
-		return context.Cause(running)
-	}
+	return errors.Join(tasks.Wait(), s.disk.close())
 }
 
 func open(node *config.Node, shard int) (s *store, err error) {
