@@ -2,18 +2,30 @@ package cut
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net"
 	"sync"
+	"time"
 )
 
 // bufferSize bounds what a proxy holds for one direction of one connection.
-const bufferSize = 32 << 10
+const (
+	bufferSize  = 32 << 10
+	acceptPause = 100 * time.Millisecond
+)
 
 func (n *Network) serve(listener net.Listener, r route) {
 	for {
 		caller, err := listener.Accept()
-		if err != nil {
+		if errors.Is(err, net.ErrClosed) {
 			return
+		}
+		if err != nil {
+			// Giving up, as when file descriptors run out for a moment, would be a cut that nobody heals.
+			slog.Warn("a proxy could not accept", "from", r.from, "to", r.to, "error", err)
+			time.Sleep(acceptPause)
+			continue
 		}
 		n.running.Go(func() { n.connect(caller, r) })
 	}
