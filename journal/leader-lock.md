@@ -26,7 +26,12 @@ and 1,219 ms at 14.6 to 14.9 cores, to 95 to 150 ms at 12.1 to 12.7 cores, apart
 
 CPU on the one machine. Kestrel takes 12 cores, the chains 6 and the load 2.5 to 3. Within the leader, a block of chain 9003 brings 10,000 receipts in one
 entry, which takes 15 to 45 ms to apply; each second's orders wait behind it. Splitting an observation across
-entries is the next thing to try. More shards remove the limit outright.
+entries is one thing to try.
+
+The other is compaction. Over the full two minutes the stores use 9.8 cores, against 6.6 to 7 in 20 s runs, and with 100 million keys
+they use 10 at only 3,000 orders/s. Every checkpoint's keys span the whole key index, so we expect that each is merged into far more
+old data than it adds. That has not been profiled. Holding new keys in memory for many checkpoints, or giving the index a database of
+its own with a deeper level 0, would test it.
 
 ## Messages between nodes
 
