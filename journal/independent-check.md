@@ -30,6 +30,9 @@ One 32-core machine, which other work kept at a load of 20 to 100.
 | 90041e9 | 5 stores | 22,140 | 196 | 0 | 3.9 s |
 | 90041e9 | 2 shards of 3 | 13,527 | 232 | **3** | 3.7 s |
 
+After the fix for those three, both runs and the 393 interface checks were repeated at d3c5223. There was no violation, the oldest check
+was 491 ms, and the slowest gap was filled 4.1 s after healing.
+
 The three were one batch, journaled 555 ms after its preconditions were read, as the signers woke from a pause. The checker allows
 550 ms for a `max_check_age` of 500. The likely cause is that the leader tests the age on admission, and the write then waits for the
 entry in flight. The conditions were true. In the other runs the oldest check was 503 ms.
@@ -57,7 +60,19 @@ The machine's load was 60 to 90.
 - The first was taken for the harness's limit on a busy machine, and started again. That guess was wrong: the second failed at the same step.
 - Closing Pebble waits for its compactions, so 4e51d75 bounds a stop at 2 s.
 - In the third, the store had been started in the same instant. Opening Pebble does not heed a signal, and starts took 6 to 9 s
-  in these runs. On that store's directory and a quieter machine, a signal 0.1 s after the start took 2.6 s. This was open at 90041e9.
+  in these runs. On that store's directory and a quieter machine, a signal 0.1 s after the start took 2.6 s. d3c5223 bounds that stop too; why the start is slow is not known.
+
+Two more tries were set to 13 minutes, with the same seed:
+
+| Commit | Ended | Confirmed | Rightly failed | Never saved | Faults | Violations | Longest gap; outside blocking faults |
+|---|---|---|---|---|---|---|---|
+| d3c5223 | Failed after 4 min | 632,502 | 140,272 | 13,096 | 105 | 0 | 14.5 s; 9.5 s |
+| 51c3301 | **Passed** | 1,996,827 | 445,570 | 56,738 | 393 | 0 | 70.6 s; 11.3 s |
+
+In the first, no new connection reached an emptied store, so it never got its snapshot. The harness's proxies stopped listening after any
+error, and we took a shortage of file descriptors to be the cause. With that fixed, the second run logged exactly that shortage, for
+over a minute of its 17th round. That was an unplanned partition, and is probably where its 70 s gap came from. The load's connections,
+which share the proxies' process, still need a bound.
 
 ## What it found
 
