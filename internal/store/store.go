@@ -152,13 +152,12 @@ func (s *store) ready() error {
 	return nil
 }
 
-func replicaConfig(node *config.Node) (config.Store, replica.Config, error) {
+func replicaConfig(node *config.Node) (*config.Store, replica.Config, error) {
 	cluster := node.Cluster
-	at := slices.IndexFunc(cluster.Stores, func(s config.Store) bool { return s.Name == node.Name })
-	if at < 0 {
-		return config.Store{}, replica.Config{}, fmt.Errorf("the configuration has no store named %q", node.Name)
+	self := cluster.Store(node.Name)
+	if self == nil {
+		return nil, replica.Config{}, fmt.Errorf("the configuration has no store named %q", node.Name)
 	}
-	self := cluster.Stores[at]
 	cfg := replica.Config{
 		Name: node.Name, Dir: filepath.Join(node.DataDir, "raft"), Cluster: cluster.ID, Shard: self.Shard, Logger: node.Log,
 		ElectionTimeout: cluster.Tuning.ElectionTimeout, Heartbeat: cluster.Tuning.ElectionTimeout / heartbeatsPerElection,
