@@ -26,6 +26,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/audit"
+	"github.com/kestrel-perps/kestrel/internal/load"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 )
 
@@ -59,7 +60,7 @@ func (t *tap) proxyTo(target *url.URL) http.Handler {
 		Rewrite: func(request *httputil.ProxyRequest) {
 			*request.Out.URL, request.Out.Host = *target, ""
 		},
-		Transport: &http.Transport{MaxIdleConnsPerHost: maxSockets},
+		Transport: &http.Transport{MaxIdleConnsPerHost: load.MaxSockets},
 		// The default would log the URL, which may hold a secret.
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
 	}

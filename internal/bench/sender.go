@@ -11,9 +11,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/load"
 )
 
-// maxSockets keeps the load within an ordinary limit on open files. Further requests wait, and keep their clocks.
-const maxSockets = 6000
-
 // batchRefusal spares the load a second parse of each batch's reply.
 var batchRefusal = regexp.MustCompile(`"status":(429|503)`)
 
@@ -40,12 +37,6 @@ type sender struct {
 
 func newSender(api client.Config, requests string, onTry func(*client.Try)) (s *sender, err error) {
 	s, api.Separate = &sender{}, requests != Gathered
-	transport := &http.Transport{DisableCompression: true}
-	if given, ok := api.Transport.(*http.Transport); ok {
-		transport.TLSClientConfig = given.TLSClientConfig
-	}
-	transport.MaxConnsPerHost = maxSockets / len(api.URLs)
-	transport.MaxIdleConnsPerHost, api.Transport = transport.MaxConnsPerHost, transport
 	api.OnTry = func(t *client.Try) {
 		if onTry(t); refused(t) {
 			s.mu.Lock()
@@ -53,7 +44,7 @@ func newSender(api client.Config, requests string, onTry func(*client.Try)) (s *
 			s.refusals = append(s.refusals, t.End.Sub(t.Start))
 		}
 	}
-	s.Client, err = client.New(api)
+	s.Client, err = client.New(load.BoundSockets(api))
 	return s, err
 }
 

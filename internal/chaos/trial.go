@@ -77,7 +77,7 @@ func (t *trial) connect(info devnet.Info, setup audit.Setup) (err error) {
 		return err
 	}
 	t.record = audit.NewRecord(setup)
-	t.apiConfig = client.Config{URLs: info.API, Token: info.Token, OnTry: t.record.Observe}
+	t.apiConfig = load.BoundSockets(client.Config{URLs: info.API, Token: info.Token, OnTry: t.record.Observe})
 	if t.api, err = client.New(t.apiConfig); err != nil {
 		return err
 	}
