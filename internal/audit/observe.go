@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"net/http"
 	"slices"
@@ -141,9 +142,16 @@ func (e *entry) unknown() bool {
 // refused reports whether a try certainly changed nothing, and said nothing of the order.
 func (e *entry) refused() bool { return e.View == nil && !e.unknown() }
 
+// bareAmounts reads an amount that is a JSON integer, as the API allows and the TypeScript client sends.
+var bareAmounts = json.WithUnmarshalers(json.UnmarshalFunc(func(text []byte, a *client.Amount) error {
+	*a = client.Amount(bytes.Trim(text, `"`))
+	return nil
+}))
+
 func parseSpec(body []byte) *spec {
 	var request client.Request
-	if json.Unmarshal(body, &request) != nil {
+	// The option slows every field, so a benchmark's requests are read without it.
+	if json.Unmarshal(body, &request) != nil && json.Unmarshal(body, &request, bareAmounts) != nil {
 		return nil
 	}
 	return specOf(&request)
