@@ -1,20 +1,53 @@
-// Runs every example on every chain while nodes are killed and restarted, then checks the promises against the chains.
+// Runs every example on every chain while nodes are killed and restarted. A proxy records each request and reply,
+// and `kestrel audit` judges them against the journals and the chains' history.
 import assert from "node:assert/strict";
 import { setMaxListeners } from "node:events";
-import { test } from "node:test";
+import { existsSync } from "node:fs";
+import { mkdir } from "node:fs/promises";
+import { join } from "node:path";
+import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Kestrel, type State } from "@kestrel-perps/client";
-import { keccak256, parseAbiItem, stringToHex } from "viem";
-import { root, rpcOf, run, startDevnet, until } from "../../clients/typescript/test/devnet.ts";
+import { Kestrel } from "@kestrel-perps/client";
+import { root, run, sim, startDevnet, until } from "../../clients/typescript/test/devnet.ts";
 
 const examples = ["bracket", "trailing-stop", "twap"];
-const executed = parseAbiItem(
-  "event Executed(bytes32 indexed keyHash, address indexed trader, uint256 market, int256 size, uint256 price, int256 position)",
-);
+const ordersPerChain = 3 + 2 + 300;
 const downMs = 500;
 
 const dev = await startDevnet();
 const kestrel = new Kestrel(dev);
+const record = join(dev.dir, "record");
+
+/** Starts the proxy, whose cluster.json is in `record`. The function that it returns saves the record there. */
+async function startRecording(): Promise<() => Promise<unknown>> {
+  const recorder = `${dev.binary}-recorder`;
+  await run("go", ["build", "-o", recorder, "./examples/test/recorder"], { cwd: root });
+  await mkdir(record);
+  const running = run(recorder, [dev.dir, record]);
+  after(() => void running.child.kill());
+  await Promise.race([running, until("the recorder", () => existsSync(join(record, "cluster.json")))]);
+  return () => {
+    running.child.stdin?.end();
+    return running;
+  };
+}
+
+/** Runs `kestrel audit`, and returns its report and exit code. */
+async function audit() {
+  const { stdout, stderr, code = 0 } = await run(dev.binary, ["audit", "--json", record]).catch((failure) => failure);
+  assert(stdout, stderr);
+  return { code, ...JSON.parse(stdout) };
+}
+
+/** Follows the stream with the TypeScript client until every order has ended, and returns the keys that confirmed. */
+async function followToTheEnd(signal: AbortSignal): Promise<string[]> {
+  const ends = new Map<string, string>();
+  for await (const { key, state } of kestrel.events({ cursor: "oldest", signal })) {
+    if (state === "confirmed" || state === "failed") ends.set(key, state);
+    if (ends.size === dev.chains.length * ordersPerChain) break;
+  }
+  return [...ends.keys()].filter((key) => ends.get(key) === "confirmed");
+}
 
 /** Kills the store leader, an executor and a signer in turn, until `signal` aborts. Returns the victims. */
 async function killNodes(signal: AbortSignal): Promise<string[]> {
@@ -39,40 +72,38 @@ async function killNodes(signal: AbortSignal): Promise<string[]> {
   return victims;
 }
 
-test("the examples trade exactly once while nodes are killed", { timeout: 300_000 }, async (t) => {
+test("the examples run while nodes are killed, and the audit is clean", { timeout: 300_000 }, async (t) => {
   setMaxListeners(0, t.signal);
-  const finished = new AbortController();
-  const states = new Map<string, State>();
-  const following = (async () => {
-    for await (const event of kestrel.events({ cursor: "oldest", signal: t.signal })) {
-      if (event.key === "last") return;
-      states.set(event.key, event.state);
-    }
-  })();
-
+  const saveRecord = await startRecording();
+  const following = followToTheEnd(t.signal);
   const runs = dev.chains.flatMap(({ chain_id }) =>
     examples.map((name, market) => {
-      const flags = [`--dir=${dev.dir}`, `--chain=${chain_id}`, `--market=${market}`];
+      const flags = [`--dir=${record}`, `--chain=${chain_id}`, `--market=${market}`];
       return run(process.execPath, ["--import=tsx", `examples/${name}.ts`, ...flags], { cwd: root, signal: t.signal });
     }),
   );
+  const finished = new AbortController();
   const [victims] = await Promise.all([killNodes(finished.signal), Promise.all(runs).finally(() => finished.abort())]);
+  await saveRecord();
+
+  const report = await audit();
+  const { verdicts, reasons, requests, unanswered, events, checks } = report;
   t.diagnostic(`killed ${victims.join(", ")}`);
+  t.diagnostic(JSON.stringify({ verdicts, reasons, requests, unanswered, events, checks }));
+  assert.equal(report.code, 0, JSON.stringify(report.examples, null, 2));
 
-  // With one shard, this key's event follows all the others.
-  await kestrel.cancel("last");
-  await following;
-  const open = [...states].filter(([, state]) => state !== "confirmed" && state !== "failed");
-  assert.deepEqual(open, [], "every order ends");
-  assert.equal(states.size, dev.chains.length * (3 + 2 + 300), "the stream misses no order");
+  // A record that missed the examples' orders, or whose checks could not be worked out, would be clean too.
+  const confirmed = await following;
+  assert.deepEqual(verdicts, {
+    confirmed: confirmed.length,
+    rightly_failed: dev.chains.length * ordersPerChain - confirmed.length,
+  });
+  assert(checks >= confirmed.length && report.unknowable === 0 && unanswered > 0);
 
-  const logs = await Promise.all(
-    dev.chains.map((chain) => rpcOf(chain).getLogs({ address: chain.perps, event: executed, fromBlock: 0n })),
-  );
-  const effects = logs.flat().map((log) => log.args.keyHash);
-  const confirmed = [...states]
-    .filter(([, state]) => state === "confirmed")
-    .map(([key]) => keccak256(stringToHex(key)));
-  assert.deepEqual(effects.sort(), confirmed.sort(), "each confirmed order has one effect, and no other order has any");
-  t.diagnostic(`${states.size} orders, ${effects.length} effects`);
+  await t.test("the audit fails once a stop has traded a second time", async () => {
+    const { key, chainId, to, data } = await kestrel.get(confirmed.find((key) => key.endsWith("}stop")) ?? "");
+    await sim(dev.chains.find((chain) => chain.chain_id === chainId) ?? assert.fail(), "sim_mineOutside", { to, data });
+    const { code, by_rule, examples } = await audit();
+    assert.deepEqual([code, by_rule, examples[0].subject], [1, { double_effect: 1 }, key]);
+  });
 });
