@@ -23,6 +23,7 @@ const (
 	kindFile
 	kindChunk
 	kindChecksum
+	kindBackoff
 )
 
 type raftFrame struct{ *pb.Message }
@@ -44,6 +45,8 @@ func encodeMessage(m consensus.Message) (kind byte, payload link.Payload) {
 		return kindAsk, jsonFrame{m.Ask}
 	case m.Report != nil:
 		return kindReport, jsonFrame{m.Report}
+	case m.Backoff != nil:
+		return kindBackoff, jsonFrame{m.Backoff}
 	}
 	return kindRaft, raftFrame{m.Raft}
 }
@@ -59,6 +62,8 @@ func receiveMessage(c *link.Conn) (m consensus.Message, err error) {
 		err = json.Unmarshal(payload, &m.Ask)
 	case kind == kindReport:
 		err = json.Unmarshal(payload, &m.Report)
+	case kind == kindBackoff:
+		err = json.Unmarshal(payload, &m.Backoff)
 	default:
 		err = unexpected(kind)
 	}

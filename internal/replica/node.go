@@ -276,6 +276,12 @@ func (n *Node) viewChanged(view consensus.View) {
 	if view.Resigning != "" && old.Resigning == "" {
 		log.Warn("giving up leadership", "reason", view.Resigning, "term", view.Term)
 	}
+	if view.Doublings > old.Doublings {
+		log.Warn("a live leader was replaced, so timeouts lengthen; check this shard's CPUs, disks and network",
+			"election_timeout", n.cfg.ElectionTimeout<<view.Doublings)
+	} else if view.Doublings < old.Doublings {
+		log.Info("timeouts are back to normal", "election_timeout", n.cfg.ElectionTimeout)
+	}
 	if view.Leader != 0 && (view.Leader != old.Leader || view.Term != old.Term) {
 		log.Info("new leader", "leader", n.core.Status().Leader, "term", view.Term)
 	}

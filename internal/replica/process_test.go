@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/json"
@@ -288,6 +289,7 @@ func BenchmarkFailover(b *testing.B) {
 				}
 				stalls, extra = append(stalls, e.At.Sub(began)), extra+e.Led-term-1
 				if fault == syscall.SIGSTOP {
+					time.Sleep(10 * cmp.Or(*electionTimeout, 250*time.Millisecond)) // A leader that woke sooner would lengthen the timeouts.
 					check(leader.cmd.Process.Signal(syscall.SIGCONT))
 					continue
 				}

@@ -53,7 +53,7 @@ type Config struct {
 	Seed uint64
 
 	HeartbeatTicks int
-	ElectionTicks  int // the silence after which followers give up on a leader
+	ElectionTicks  int // the silence after which followers give up on a leader, before any back-off
 	StallTicks     int // how long a leader's write or task may take
 	CacheBytes     int // written entries kept in memory
 }
@@ -90,13 +90,14 @@ type Disk interface {
 	Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error)
 }
 
-// Message passes between two nodes. One of its last four fields is set.
+// Message passes between two nodes. One of its last five fields is set.
 type Message struct {
 	From, To ID
 
-	Raft   *pb.Message
-	Ask    *Ask
-	Report *Report
+	Raft    *pb.Message
+	Ask     *Ask
+	Report  *Report
+	Backoff *Backoff
 	// NeedsSnapshot is for the sender's owner, who sends the machine's state to To: see DescribeSnapshot.
 	NeedsSnapshot bool
 }

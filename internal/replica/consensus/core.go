@@ -30,13 +30,15 @@ type Core struct {
 
 	gate     gate
 	election election
+	backoff  backoff
 	reign    reign
 	writes   writes
 	machine  machine
 }
 
 type peer struct {
-	heardAt int
+	heardAt    int
+	answeredAt int // when it last replied to this node as its leader
 	// probe lets one empty append through. Raft finds lost messages that way.
 	probe bool
 
@@ -61,12 +63,12 @@ func New(cfg Config, disk Disk, applied uint64) (*Core, error) {
 	return c, nil
 }
 
-// startRaft makes a follower from the log in memory. Raft has no call to step down, so this serves as one too.
+// startRaft makes a follower from the log in memory.
 func (c *Core) startRaft() {
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        c.id,
 		HeartbeatTick:             1,
-		ElectionTick:              max(2, c.cfg.ElectionTicks/c.cfg.HeartbeatTicks),
+		ElectionTick:              2 * c.longestTimeout() / c.cfg.HeartbeatTicks, // It is fixed, so tickLeader acts first.
 		Storage:                   c.log,
 		Applied:                   c.log.Commit,
 		AsyncStorageWrites:        true,
@@ -109,6 +111,7 @@ func (c *Core) send(m Message) {
 func (c *Core) Tick() {
 	c.now++
 	c.machine.limit = c.log.Commit
+	c.tickBackoff()
 	switch {
 	case c.raft == nil:
 		c.tickGate()
@@ -130,10 +133,13 @@ func (c *Core) Receive(m Message) {
 		c.send(Message{To: m.From, Report: &Report{Roster: c.log.Roster}})
 	case m.Ask != nil:
 		c.onAsk(m.From, m.Ask)
+	case m.Backoff != nil:
+		c.backOff(m.Backoff.Doublings)
 	case m.Raft != nil && c.raft != nil && m.Raft.GetFrom() == m.From:
 		c.step(m.Raft)
 	}
 	c.advance()
+	c.settleDoubt(m.From)
 }
 
 func (c *Core) step(m *pb.Message) {
@@ -146,9 +152,10 @@ func (c *Core) step(m *pb.Message) {
 			return
 		}
 	case pb.MsgHeartbeatResp:
+		c.noteAnswer(m)
 		c.peer(m.GetFrom()).probe = true
 	case pb.MsgAppResp:
-		if m.GetReject() {
+		if c.noteAnswer(m); m.GetReject() {
 			c.peer(m.GetFrom()).probe = true
 		}
 		if c.role == raft.StateLeader && m.GetTerm() > c.log.State.Term {
@@ -171,13 +178,13 @@ func (c *Core) step(m *pb.Message) {
 func (c *Core) peer(id ID) *peer {
 	p := c.peers[id]
 	if p == nil {
-		p = &peer{heardAt: -c.cfg.ElectionTicks}
+		p = &peer{heardAt: -c.longestTimeout()}
 		c.peers[id] = p
 	}
 	return p
 }
 
-func (c *Core) live(id ID) bool { return c.now-c.peer(id).heardAt < c.cfg.ElectionTicks }
+func (c *Core) live(id ID) bool { return c.now-c.peer(id).heardAt < c.timeout() }
 
 // Connected says that a connection to a peer has opened. It only saves time.
 func (c *Core) Connected(id ID) {
@@ -188,7 +195,7 @@ func (c *Core) Connected(id ID) {
 
 // Disconnected says that a peer's connection has closed, as it does when the peer is killed. It only saves time.
 func (c *Core) Disconnected(id ID) {
-	c.peer(id).heardAt = c.now - c.cfg.ElectionTicks
+	c.peer(id).heardAt = c.now - c.longestTimeout()
 	switch {
 	case c.role == raft.StateLeader:
 		c.raft.ReportUnreachable(id)

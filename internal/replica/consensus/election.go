@@ -6,11 +6,11 @@ import (
 )
 
 const (
-	maxBackoff = 4 // doublings of the wait after failed elections
+	maxRetryDoublings = 4 // of the wait after failed elections
 	// maxApplyLag is how many entries a machine may be behind, and still make a leader that serves at once.
 	maxApplyLag = 2048
-	// unfitPatience is how many election timeouts a slow node leaves for the others to elect one of themselves.
-	unfitPatience = 3
+	// unfitPatience is how many further election timeouts a slow node leaves for the others to elect one of themselves.
+	unfitPatience = 2
 )
 
 // election times a follower. Raft's own timer draws from an unseeded source over a whole timeout, so followers never
@@ -48,12 +48,13 @@ func (c *Core) tickFollower() {
 	silence := c.now - e.heardAt
 	switch {
 	case c.leader != raft.None:
-		if silence >= c.cfg.ElectionTicks {
+		if silence >= c.timeout() {
+			c.doubtLeader()
 			c.loseLeader()
 		}
 	case c.belowFloor():
 		// The wait grows, or on slow disks no election would finish before the term is raised again.
-		if silence >= floorPatience*c.cfg.ElectionTicks<<min(e.floorsAsked, maxBackoff) {
+		if silence >= c.stretch(floorPatience*c.cfg.ElectionTicks, e.floorsAsked) {
 			e.floorsAsked++
 			c.shutGate()
 		}
@@ -91,7 +92,7 @@ func (c *Core) unfit() bool {
 
 func (c *Core) stand() {
 	e := &c.election
-	if e.retired || c.belowFloor() || c.unfit() && c.now-e.heardAt < unfitPatience*c.cfg.ElectionTicks {
+	if e.retired || c.belowFloor() || c.unfit() && c.now-e.heardAt < c.timeout()+unfitPatience*c.cfg.ElectionTicks {
 		return
 	}
 	e.postponed, e.yielded = false, false
@@ -101,7 +102,9 @@ func (c *Core) stand() {
 
 // waitForElection gives an election time to finish. The wait grows while elections fail, as on slow disks they do.
 func (c *Core) waitForElection() {
-	wait := max(1, c.cfg.ElectionTicks/2) << min(max(c.election.failures-1, 0), maxBackoff)
+	wait := c.stretch(max(1, c.cfg.ElectionTicks/2), c.election.failures-1)
+	// A vote waits for the write in flight, and then for its own.
+	wait = max(wait, min(2*c.writes.took, c.longestTimeout()))
 	c.election.standAt = c.now + wait + c.rand.IntN(wait)
 }
 
@@ -161,6 +164,6 @@ func (c *Core) noteVote(m *pb.Message) {
 	case m.GetType() == pb.MsgPreVoteResp && m.GetTo() != c.id && !e.postponed:
 		// Only once, or a node that can speak but not hear would hold off every other.
 		e.postponed = true
-		e.standAt = max(e.standAt, c.now+c.cfg.ElectionTicks/4+c.turn())
+		e.standAt = max(e.standAt, c.now+c.timeout()/4+c.turn())
 	}
 }

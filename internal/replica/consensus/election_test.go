@@ -20,6 +20,8 @@ func calm(t *testing.T, seed uint64) (*world, *node) {
 	return w, w.leader()
 }
 
+func (w *world) idle(ticks int) { w.until(ticks, func() bool { return false }) }
+
 // busy proposes an entry at every step.
 func (w *world) busy(ticks int) {
 	w.until(ticks, func() bool {
@@ -111,7 +113,7 @@ func TestLostDiskCostsOneQuickElection(t *testing.T) {
 
 func TestCommitsAreNotAnnounced(t *testing.T) {
 	w, leader := calm(t, 1)
-	w.until(10, func() bool { return false })
+	w.idle(10)
 	clear(w.counts)
 	const entries = 100
 	for range entries {
@@ -166,7 +168,7 @@ func TestOnlyHolderOfTheFloorIsElectedDespiteBackoff(t *testing.T) {
 			n.start()
 		}
 		w.until(100, func() bool { return holder.core.raft != nil })
-		holder.core.election.failures = maxBackoff + 1
+		holder.core.election.failures = maxRetryDoublings + 1
 		holder.core.waitForElection()
 		if w.until(1000, func() bool { return w.leader() != nil }) < 0 {
 			t.Fatalf("seed %d: no leader, at term %d", seed, holder.core.log.State.Term)
@@ -195,5 +197,5 @@ func TestALeaderWhoseStateIsAheadOfEveryLogStops(t *testing.T) {
 			t.Fatalf("ended with %q", got)
 		}
 	}()
-	w.until(100, func() bool { return false })
+	w.idle(100)
 }

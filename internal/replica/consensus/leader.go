@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -91,16 +92,38 @@ func (c *Core) Yield(why string) bool {
 	return true
 }
 
-func (c *Core) writeStalled() bool {
-	return c.writes.busy && c.now-c.writes.startedAt >= c.cfg.StallTicks
+func (c *Core) writeTook(ticks int) bool { return c.writes.busy && c.now-c.writes.startedAt >= ticks }
+
+func (c *Core) taskTook(ticks int) bool {
+	if c.machine.task.Lead != 0 {
+		ticks *= leadAllowance
+	}
+	return c.machine.busy && c.now-c.machine.startedAt >= ticks
 }
 
-func (c *Core) taskStalled() bool {
-	limit := c.cfg.StallTicks
-	if c.machine.task.Lead != 0 {
-		limit *= leadAllowance
+func (c *Core) writeStalled() bool { return c.writeTook(c.cfg.StallTicks << c.backoff.doublings) }
+
+func (c *Core) taskStalled() bool { return c.taskTook(c.cfg.StallTicks << c.backoff.doublings) }
+
+// noteAnswer counts only replies in this reign. A peer that asks for a floor or a vote is alive, but follows nobody.
+func (c *Core) noteAnswer(m *pb.Message) {
+	if c.leads(m.GetTerm()) {
+		c.peer(m.GetFrom()).answeredAt = c.now
 	}
-	return c.machine.busy && c.now-c.machine.startedAt >= limit
+}
+
+// answeredWithin reports whether a majority has followed this leader so recently.
+func (c *Core) answeredWithin(ticks int) bool {
+	voters, answered := 0, 0
+	c.raft.WithProgress(func(id ID, _ raft.ProgressType, p tracker.Progress) {
+		if p.IsLearner {
+			return
+		}
+		if voters++; id == c.id || c.now-max(c.peer(id).answeredAt, c.reign.since) < ticks {
+			answered++
+		}
+	})
+	return answered > voters/2
 }
 
 func (c *Core) tickLeader() {
@@ -112,20 +135,31 @@ func (c *Core) tickLeader() {
 		}
 	}
 	switch {
+	case !c.answeredWithin(c.timeout() * 3 / 2): // An answer travels twice as far as a heartbeat.
+		c.doubtLeader()
+		c.stepDown()
 	case c.reign.resigning != "":
 		c.handOver()
 	case c.election.retired:
 		c.Retire()
 	case c.taskStalled():
 		if heir, _ := c.heir(); heir != raft.None {
+			c.doubtLeader()
 			c.resign("its state machine has stalled")
 		}
 	case c.writeStalled():
 		// When every disk is as slow, an election would only add to the wait.
 		if _, match := c.heir(); match > c.log.written {
+			c.doubtLeader()
 			c.resign("its disk has stalled")
 		}
 	}
+}
+
+// stepDown makes Raft afresh from the log in memory, since it has no call for this.
+func (c *Core) stepDown() {
+	c.advance()
+	c.startRaft()
 }
 
 // heir picks the live voter with the longest log.
@@ -141,7 +175,7 @@ func (c *Core) heir() (heir ID, match uint64) {
 
 func (c *Core) resign(why string) {
 	if c.reign.resigning == "" {
-		c.reign.resigning, c.reign.resignBy = why, c.now+c.cfg.ElectionTicks
+		c.reign.resigning, c.reign.resignBy = why, c.now+c.timeout()
 		c.handOver()
 	}
 }
@@ -152,8 +186,7 @@ func (c *Core) handOver() {
 	settled := c.log.Commit == c.log.last
 	switch {
 	case c.now >= c.reign.resignBy, settled && heir == raft.None:
-		c.advance()
-		c.startRaft()
+		c.stepDown()
 	case settled && match == c.log.last:
 		c.raft.TransferLeader(heir)
 	}

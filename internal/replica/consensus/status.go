@@ -41,12 +41,16 @@ type View struct {
 	Leader     ID
 	Gate       string
 	Generation uint64
+	Doublings  int    // of the timeouts
 	Resigning  string // the reason, while a leader hands over
 }
 
 // View returns the current View.
 func (c *Core) View() View {
-	v := View{Term: c.log.State.Term, Leader: c.leader, Gate: GateOpen, Generation: c.log.Roster.Generation, Resigning: c.reign.resigning}
+	v := View{
+		Term: c.log.State.Term, Leader: c.leader, Gate: GateOpen, Generation: c.log.Roster.Generation,
+		Doublings: c.backoff.doublings, Resigning: c.reign.resigning,
+	}
 	if c.raft == nil {
 		v.Gate = GateWaiting
 	} else if c.belowFloor() {

@@ -75,11 +75,11 @@ type world struct {
 	packets []packet
 
 	// Rates, and the longest delays in steps.
-	loss, repeat, stall float64
-	netDelay, diskDelay int
-	disksStalledUntil   int
-	oneWay              bool        // a partition lets packets through from higher sides to lower
-	tamper              func(*node) // removes a safeguard
+	loss, repeat, stall            float64
+	netDelay, diskDelay, taskDelay int
+	disksStalledUntil              int
+	oneWay                         bool        // a partition lets packets through from higher sides to lower
+	tamper                         func(*node) // removes a safeguard
 
 	history []uint64          // the hash at each index
 	applied map[uint64]uint64 // by term: how many of its leader's proposals
@@ -89,7 +89,7 @@ type world struct {
 
 func newWorld(seed uint64, voters int) *world {
 	w := &world{
-		rand: rand.New(rand.NewPCG(seed, 0)), netDelay: 1, diskDelay: 1, history: []uint64{0},
+		rand: rand.New(rand.NewPCG(seed, 0)), netDelay: 1, diskDelay: 1, taskDelay: 1, history: []uint64{0},
 		applied: map[uint64]uint64{}, leaders: map[uint64]string{}, counts: map[string]int{},
 	}
 	var members []Member
@@ -198,7 +198,7 @@ func (n *node) do(f func(*Core)) {
 		w.counts["writes"]++
 	}
 	if task, ok := c.NextTask(); ok {
-		n.task, n.taskDue = &task, w.delay(1)
+		n.task, n.taskDue = &task, w.delay(w.taskDelay)
 	}
 }
 

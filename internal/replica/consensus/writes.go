@@ -20,6 +20,7 @@ type writes struct {
 	replies   []*pb.Message // that wait for it
 
 	durable Position
+	took int // ticks, of the last write that finished
 }
 
 // hold sends a vote or an acknowledgement once everything before it is durable.
@@ -54,7 +55,7 @@ func (c *Core) NextWrite() (Write, bool) {
 	w := &c.writes
 	out := Write{State: c.log.State, Reset: w.reset, Entries: slices.Clone(c.log.after(c.log.queued))}
 	c.log.queued = c.log.last
-	*w = writes{busy: true, startedAt: c.now, end: c.log.end(), replies: w.held, durable: w.durable}
+	*w = writes{busy: true, startedAt: c.now, end: c.log.end(), replies: w.held, durable: w.durable, took: w.took}
 	return out, true
 }
 
@@ -62,7 +63,7 @@ func (c *Core) NextWrite() (Write, bool) {
 func (c *Core) Wrote() {
 	w := &c.writes
 	replies := w.replies
-	w.busy, w.replies, w.durable = false, nil, w.end
+	w.busy, w.replies, w.durable, w.took = false, nil, w.end, c.now-w.startedAt
 	c.log.written = c.log.queued
 	c.checkFloor()
 	for _, m := range replies {

@@ -1,0 +1,77 @@
+package consensus
+
+// A node cannot tell a dead leader from a slow one until afterwards. When a leader that was given up on turns out to be
+// alive, the election was needless, and the whole shard doubles its timeouts. A leader that was killed, or stays away
+// for longer than any timeout, lengthens nothing. Only timing depends on this, never a vote or the gate.
+const (
+	maxDoublings = 3
+	// calmTimeouts is how many plain election timeouts without strain end the back-off.
+	calmTimeouts = 40
+)
+
+// Backoff tells the other members of a needless election.
+type Backoff struct{ Doublings int }
+
+type backoff struct {
+	doublings  int
+	strainedAt int // when the plain timeouts would last have run out
+	doubt      doubt
+}
+
+// doubt is a reign that this node gave up on, which may be its own.
+type doubt struct {
+	leader    ID
+	term      uint64
+	until     int // a leader that is heard after this was really gone
+	doublings int // at the time, so that an election counts once however many nodes report it
+}
+
+// timeout is the election timeout in force.
+func (c *Core) timeout() int { return c.cfg.ElectionTicks << c.backoff.doublings }
+
+func (c *Core) longestTimeout() int { return c.cfg.ElectionTicks << maxDoublings }
+
+// stretch doubles a wait for each failed try, and is never shorter than the back-off makes it.
+func (c *Core) stretch(ticks, tries int) int {
+	return ticks << max(min(tries, maxRetryDoublings), c.backoff.doublings)
+}
+
+func (c *Core) doubtLeader() {
+	c.backoff.doubt = doubt{leader: c.leader, term: c.log.State.Term, until: c.now + c.longestTimeout(), doublings: c.backoff.doublings}
+}
+
+// settleDoubt follows a message. A leader that gave up on itself is cleared by hearing anyone.
+func (c *Core) settleDoubt(from ID) {
+	d := c.backoff.doubt
+	if c.now >= d.until || c.log.State.Term == d.term || d.leader != from && d.leader != c.id {
+		return
+	}
+	c.backoff.doubt = doubt{}
+	c.backOff(d.doublings + 1)
+	for _, s := range c.log.Roster.Seats {
+		if id := IDOf(s.Name); id != c.id {
+			c.send(Message{To: id, Backoff: &Backoff{Doublings: c.backoff.doublings}})
+		}
+	}
+}
+
+func (c *Core) backOff(doublings int) {
+	c.backoff.doublings, c.backoff.strainedAt = max(c.backoff.doublings, min(doublings, maxDoublings)), c.now
+}
+
+// tickBackoff keeps the longer timeouts for as long as the plain ones would still run out.
+func (c *Core) tickBackoff() {
+	b := &c.backoff
+	if b.doublings == 0 {
+		return
+	}
+	silent := c.now-c.election.heardAt >= c.cfg.ElectionTicks
+	if c.reign.term != 0 {
+		silent = !c.answeredWithin(c.cfg.ElectionTicks)
+	}
+	if silent || c.writeTook(c.cfg.StallTicks) || c.taskTook(c.cfg.StallTicks) {
+		b.strainedAt = c.now
+	} else if c.now-b.strainedAt >= calmTimeouts*c.cfg.ElectionTicks {
+		b.doublings = 0
+	}
+}
