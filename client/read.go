@@ -16,6 +16,9 @@ import (
 // pollTime is how long one executor holds a wait, and so the most that its hanging can cost.
 const pollTime = 2 * time.Second
 
+// pageSize is the largest that the API gives. Each page costs the store a checkpoint, whatever its size.
+const pageSize = "1000"
+
 func read[T any](ctx context.Context, c *Client, r request) (*T, error) {
 	r.method = http.MethodGet
 	end := (&call{Client: c}).do(ctx, r)
@@ -62,7 +65,7 @@ func (c *Client) Transaction(ctx context.Context, hash common.Hash) (*Order, err
 // Orders yields the open orders whose keys start with prefix, in key order. An error is the last item.
 func (c *Client) Orders(ctx context.Context, prefix string) iter.Seq2[*Order, error] {
 	return pages("", func(after string) ([]Order, *string, error) {
-		query := url.Values{"prefix": {prefix}, "after": {after}}
+		query := url.Values{"prefix": {prefix}, "after": {after}, "limit": {pageSize}}
 		page, err := read[OrderPage](ctx, c, request{path: "/v1/orders?" + query.Encode()})
 		if err != nil {
 			return nil, nil, err
@@ -74,7 +77,7 @@ func (c *Client) Orders(ctx context.Context, prefix string) iter.Seq2[*Order, er
 // Journal yields the orders that hold a lane's nonces, starting at from. An error is the last item.
 func (c *Client) Journal(ctx context.Context, chainID uint64, signer common.Address, from uint64) iter.Seq2[*Order, error] {
 	return pages(from, func(from uint64) ([]Order, *uint64, error) {
-		page, err := read[JournalPage](ctx, c, request{path: fmt.Sprintf("%s/journal?from=%d", lanePath(chainID, signer), from)})
+		page, err := read[JournalPage](ctx, c, request{path: fmt.Sprintf("%s/journal?from=%d&limit=%s", lanePath(chainID, signer), from, pageSize)})
 		if err != nil {
 			return nil, nil, err
 		}
