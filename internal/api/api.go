@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/textfile"
 	"github.com/kestrel-perps/kestrel/internal/tokens"
 )
 
@@ -66,9 +67,14 @@ func listen(ctx context.Context, self *config.Executor) (net.Listener, error) {
 	if self.TLSCert == "" {
 		return new(net.ListenConfig).Listen(ctx, "tcp", self.Listen)
 	}
-	cert, err := tls.LoadX509KeyPair(self.TLSCert, self.TLSKey)
-	if err != nil {
+	chain, chainErr := textfile.Read(self.TLSCert)
+	key, keyErr := textfile.ReadSecret(self.TLSKey)
+	if err := errors.Join(chainErr, keyErr); err != nil {
 		return nil, err
+	}
+	cert, err := tls.X509KeyPair(chain, key)
+	if err != nil {
+		return nil, fmt.Errorf("%s, with %s: %w", self.TLSCert, self.TLSKey, err)
 	}
 	return tls.Listen("tcp", self.Listen, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12})
 }

@@ -179,4 +179,9 @@ func TestListensWithTLS(t *testing.T) {
 	r.url = "https://" + r.listener.Addr().String()
 	r.http.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: "api.example.com"}}
 	r.expect("POST /v1/orders", orderJSON("k"), 202, "")
+
+	must(0, os.Chmod(self.TLSKey, 0o644))
+	if _, err := listen(t.Context(), self); err == nil || !strings.Contains(err.Error(), "open to all users") {
+		t.Errorf("with a key that anyone can read: %v", err)
+	}
 }
