@@ -212,7 +212,7 @@ func BenchmarkHistory(b *testing.B) {
 		"witness": func() {
 			same(b, "reading", history.ReadWitness(w.dir, func(*history.Arrival) error { return nil }), nil)
 		},
-		"blocks":  func() { must(history.ReadChain(w.dir, func(*history.Block) error { return nil })) },
+		"blocks":  func() { same(b, "reading", history.ReadBlocks(w.dir, func(*history.Block) error { return nil }), nil) },
 		"restart": func() { same(b, "closing", must(simchain.Start(cfg, w.dir)).Close(), nil) },
 	} {
 		start := time.Now()

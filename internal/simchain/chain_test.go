@@ -135,22 +135,21 @@ func TestRestartKeepsTheSurvivingBranch(t *testing.T) {
 	same(t, "receipts", r.receipt(kept) != nil && r.receipt(forgotten) == nil, true)
 	same(t, "orphan's transactions", len(must(r.eth.BlockByHash(t.Context(), orphan)).Transactions()), 1)
 
+	var written []uint64
 	var mined []common.Hash
-	orphans := must(history.ReadChain(r.dir, func(b *history.Block) error {
+	r.ok(history.ReadBlocks(r.dir, func(b *history.Block) error {
+		same(t, "being the orphan", b.Hash == orphan, len(written) == 2)
+		written = append(written, b.Number)
 		for _, tx := range b.Txs {
-			mined = append(mined, tx.Hash)
-			same(t, "calldata", string(tx.Data()), string(kept.Data()))
+			if b.Hash != orphan {
+				mined = append(mined, tx.Hash)
+				same(t, "calldata", string(tx.Data()), string(kept.Data()))
+			}
 		}
 		return nil
 	}))
-	same(t, "canonical transactions", fmt.Sprint(mined), fmt.Sprint([]common.Hash{kept.Hash()}))
-	same(t, "orphans", len(orphans) == 1 && orphans[0].Hash == orphan, true)
-	var written []uint64
-	r.ok(history.ReadBlocks(r.dir, func(b *history.Block) error {
-		written = append(written, b.Number)
-		return nil
-	}))
 	same(t, "blocks as written", fmt.Sprint(written), "[0 1 2 2 3]")
+	same(t, "canonical transactions", fmt.Sprint(mined), fmt.Sprint([]common.Hash{kept.Hash()}))
 }
 
 const childDirVariable = "SIMCHAIN_TEST_CHILD_DIR"

@@ -13,35 +13,6 @@ import (
 
 const blocksFile = "blocks.log"
 
-// ReadChain visits the canonical blocks from genesis to the head, and returns the headers of the orphaned ones.
-// The block and everything in it are valid only during the visit.
-func ReadChain(dir string, visit func(*Block) error) (orphans []Header, err error) {
-	file, err := os.Open(filepath.Join(dir, blocksFile))
-	if err != nil {
-		return nil, err
-	}
-	defer func() { _ = file.Close() }()
-
-	var index Index
-	if _, err := scan(file, index.add); err != nil {
-		return nil, err
-	}
-	var block Block
-	var buf []byte
-	for _, entry := range index.Canonical {
-		if buf, err = readBlock(file, entry.Offset, buf, &block); err != nil {
-			return nil, err
-		}
-		if err := visit(&block); err != nil {
-			return nil, err
-		}
-	}
-	for _, entry := range index.Orphans {
-		orphans = append(orphans, entry.Header)
-	}
-	return orphans, nil
-}
-
 // ReadBlocks visits every block in the order written, orphans too: each was the head in its turn, or part of a reorg's
 // new branch. The block and everything in it are valid only during the visit.
 func ReadBlocks(dir string, visit func(*Block) error) error {
