@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/bench"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
 )
 
 func init() {
@@ -49,36 +49,23 @@ type benchCmd struct {
 
 // Validate implements kong's hook.
 func (c *benchCmd) Validate() error {
-	names := []string{"seconds", "rate", "orders", "resting", "stored-keys"}
-	for i, count := range []*int{c.Seconds, c.Rate, c.Orders, c.Resting, c.StoredKeys} {
-		if count != nil && *count < 1 {
-			return fmt.Errorf("--%s must be at least 1", names[i])
-		}
-	}
 	if c.Sidecar != "" && c.Cluster == "" {
 		return errors.New("--sidecar needs --cluster")
 	}
 	if c.Plot != "" && !strings.HasSuffix(strings.ToLower(c.Plot), ".svg") {
 		return errors.New("--plot writes SVG, so its file must end in .svg")
 	}
-	return c.countFlags.Validate()
+	counts := map[string]*int{"seconds": c.Seconds, "rate": c.Rate, "orders": c.Orders, "resting": c.Resting, "stored-keys": c.StoredKeys}
+	return cmp.Or(atLeastOne(counts), c.countFlags.Validate())
 }
 
 func (c *benchCmd) options() bench.Options {
-	o := bench.Options{
+	return bench.Options{
 		Case: c.Case, Only: c.Only, Seed: c.Seed, Seconds: countOr(c.Seconds, 0), Rate: countOr(c.Rate, 0), Batch: c.Batch, Requests: c.Requests,
 		Orders: countOr(c.Orders, 0), Resting: countOr(c.Resting, 0), StoredKeys: countOr(c.StoredKeys, 0), Bare: c.Bare,
-		Layout: devnet.Layout{
-			Shape: c.Shape, Stores: countOr(c.Stores, 0), Signers: countOr(c.Signers, 0), Executors: countOr(c.Executors, 0),
-			Keys: countOr(c.Keys, 0), Shards: countOr(c.Shards, 0),
-		},
-		CPUs: c.CPUs, Set: c.Set, Dir: c.Dir, Keep: c.Keep, Profile: c.Profile,
+		Layout: c.layout(c.Shape, c.RPC), CPUs: c.CPUs, Set: c.Set, Dir: c.Dir, Keep: c.Keep, Profile: c.Profile,
 		Cluster: c.Cluster, Witnesses: c.Witness, Loaders: c.Loader, Progress: os.Stderr,
 	}
-	for _, list := range c.RPC {
-		o.Layout.RPC = append(o.Layout.RPC, endpoints(list))
-	}
-	return o
 }
 
 // benchSlackMiB keeps the load's garbage collector from making it late.

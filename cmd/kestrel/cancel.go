@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
+	"os"
+	"slices"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/api/tables"
@@ -19,21 +22,30 @@ type cancelCommand struct {
 }
 
 func (c *cancelCommand) Run(ctx context.Context) error {
-	if (len(c.Keys) == 0) == (c.Prefix == "") {
+	switch {
+	case (len(c.Keys) == 0) == (c.Prefix == ""):
 		return errors.New("give either keys or a --prefix that is not empty")
-	}
-	if c.Prefix != "" {
-		return askAPI(ctx, &c.apiFlags, tables.CancelSummary, func(ctx context.Context, api *client.Client) (*client.CancelSummary, error) {
-			return api.CancelPrefix(ctx, c.Prefix)
-		})
+	case slices.Contains(c.Keys, ""):
+		return errors.New("one of the keys is empty, so nothing was sent")
+	case c.Prefix != "":
+		return askAPI(ctx, &c.apiFlags, tables.CancelSummary, c.sweep)
 	}
 	return c.withClient(func(api *client.Client) error {
 		results := make([]client.Result, len(c.Keys))
-		for i, key := range c.Keys {
+		callEach(len(results), func(i int) {
 			ctx, cancel := c.trying(ctx)
-			results[i], _ = api.Cancel(ctx, key) // The result has the error.
-			cancel()
-		}
+			defer cancel()
+			results[i], _ = api.Cancel(ctx, c.Keys[i]) // The result has the error.
+		})
 		return printResults(&c.apiFlags, tables.Cancelled, results)
 	})
+}
+
+// sweep says when nothing matched, since a mistyped prefix leaves its orders live.
+func (c *cancelCommand) sweep(ctx context.Context, api *client.Client) (*client.CancelSummary, error) {
+	summary, err := api.CancelPrefix(ctx, c.Prefix)
+	if err == nil && *summary == (client.CancelSummary{}) {
+		fmt.Fprintf(os.Stderr, "kestrel: no open order's key starts with %q; case counts, and * is no wildcard\n", c.Prefix)
+	}
+	return summary, err
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chaos"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/failpoint"
-	"github.com/kestrel-perps/kestrel/internal/textfile"
 )
 
 func init() {
@@ -84,13 +83,9 @@ func (c *chaosCommand) play(ctx context.Context, dir string) (*chaos.Result, err
 	if c.Attach == "" {
 		return chaos.Run(ctx, options)
 	}
-	text, err := textfile.Read(c.Attach)
+	info, err := devnet.ReadInfoFile(c.Attach)
 	if err != nil {
 		return nil, err
-	}
-	var info devnet.Info
-	if err := json.Unmarshal(text, &info); err != nil {
-		return nil, fmt.Errorf("%s: %w", c.Attach, err)
 	}
 	return chaos.Attach(ctx, options, info, c.ClockError)
 }

@@ -6,11 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/api/tables"
@@ -18,7 +19,11 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/textfile"
 )
 
-const defaultAPITimeout = 10 * time.Second
+const (
+	defaultAPITimeout = 10 * time.Second
+	// maxCalls is how many calls a command with many keys has in flight.
+	maxCalls = 256
+)
 
 // apiFlags say how a command reaches a cluster's API. No flag takes the token itself, because
 // other users of the machine can read a command line.
@@ -33,7 +38,7 @@ type apiFlags struct {
 func (f *apiFlags) config() (config client.Config, err error) {
 	dir, urls := f.Dir, f.API
 	if dir == "" && len(urls) == 0 {
-		dir, urls = os.Getenv("KESTREL_DIR"), strings.Fields(strings.ReplaceAll(os.Getenv("KESTREL_API"), ",", " "))
+		dir, urls = os.Getenv("KESTREL_DIR"), endpoints(os.Getenv("KESTREL_API"))
 	}
 	switch {
 	case dir != "" && len(urls) > 0:
@@ -50,8 +55,7 @@ func (f *apiFlags) config() (config client.Config, err error) {
 	if f.TokenFile != "" {
 		token, err := textfile.Read(f.TokenFile)
 		if err != nil {
-			// The cause alone: what was given may be the token, not a path.
-			return config, fmt.Errorf("--token-file: %w", cmp.Or(errors.Unwrap(err), err))
+			return config, fmt.Errorf("--token-file: %w", withoutPath(err))
 		}
 		config.Token = string(token)
 	}
@@ -78,10 +82,16 @@ func (f *apiFlags) withClient(use func(*client.Client) error) error {
 	return nil
 }
 
+// patience returns how long one call may take, and the error of one that takes longer.
+func (f *apiFlags) patience() (time.Duration, error) {
+	limit := cmp.Or(f.Timeout, defaultAPITimeout)
+	return limit, fmt.Errorf("no answer within %s", limit)
+}
+
 // trying bounds one call.
 func (f *apiFlags) trying(ctx context.Context) (context.Context, context.CancelFunc) {
-	limit := cmp.Or(f.Timeout, defaultAPITimeout)
-	return context.WithTimeoutCause(ctx, limit, fmt.Errorf("no answer within %s", limit))
+	limit, silent := f.patience()
+	return context.WithTimeoutCause(ctx, limit, silent)
 }
 
 // waiting bounds a wait for an order, or for events.
@@ -105,26 +115,37 @@ func askAPI[T any](ctx context.Context, f *apiFlags, table func(io.Writer, T) er
 	})
 }
 
-func printAnswer[T any](f *apiFlags, table func(io.Writer, T) error, answer T) error {
-	if !f.JSON {
-		return table(os.Stdout, answer)
-	}
-	line, err := json.Marshal(answer)
-	if err == nil {
-		_, err = fmt.Printf("%s\n", line)
-	}
-	return err
+// listAPI prints up to limit orders, or all if that is 0. The timeout is for each page, so a long
+// list is not cut short.
+func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer, []*client.Order) error, call func(context.Context, *client.Client) iter.Seq2[*client.Order, error]) error {
+	return f.withClient(func(api *client.Client) error {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		patience, silent := f.patience()
+		silence := time.AfterFunc(patience, func() { cancel(silent) })
+		defer silence.Stop()
+		var orders []*client.Order
+		for order, err := range call(ctx, api) {
+			if err != nil {
+				return err
+			}
+			if limit > 0 && uint(len(orders)) == limit {
+				fmt.Fprintf(os.Stderr, "kestrel: showing the first %d; --limit 0 shows all\n", limit)
+				break
+			}
+			orders = append(orders, order)
+			silence.Reset(patience)
+		}
+		return printAnswers(f, table, orders)
+	})
 }
 
-// printAnswers prints one table, or a line of JSON for each answer.
-func printAnswers[T any](f *apiFlags, table func(io.Writer, []T) error, answers []T) error {
-	if !f.JSON {
-		return table(os.Stdout, answers)
+// callEach makes count calls side by side.
+func callEach(count int, call func(i int)) {
+	var calls errgroup.Group
+	calls.SetLimit(maxCalls)
+	for i := range count {
+		calls.Go(func() error { call(i); return nil })
 	}
-	for _, answer := range answers {
-		if err := printAnswer(f, nil, answer); err != nil {
-			return err
-		}
-	}
-	return nil
+	_ = calls.Wait() // Each call keeps its own error.
 }

@@ -8,59 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/ethereum/go-ethereum/common"
-
-	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 )
 
 func init() {
 	register("dev", groupTry, "Run a whole cluster on this machine until Ctrl-C.", &devCmd{})
-}
-
-// countFlags size a cluster.
-type countFlags struct {
-	Stores    *int `placeholder:"N" help:"Store nodes in each shard."`
-	Signers   *int `placeholder:"N" help:"Signers."`
-	Executors *int `placeholder:"N" help:"Executors."`
-	Keys      *int `placeholder:"N" help:"Signer addresses, shared evenly among the shards."`
-	Shards    *int `placeholder:"N" help:"Raft groups (default: 1). It cannot be changed later."`
-}
-
-// Validate implements kong's hook.
-func (f *countFlags) Validate() error {
-	names := []string{"stores", "signers", "executors", "keys", "shards"}
-	for i, count := range []*int{f.Stores, f.Signers, f.Executors, f.Keys, f.Shards} {
-		if count != nil && *count < 1 {
-			return fmt.Errorf("--%s must be at least 1", names[i])
-		}
-	}
-	return nil
-}
-
-func countOr(flag *int, otherwise int) int {
-	if flag == nil {
-		return otherwise
-	}
-	return *flag
-}
-
-// policyFlags apply to every chain of a new cluster.
-type policyFlags struct {
-	Confirmations *uint64          `placeholder:"N" help:"Count a block as final once N blocks stand on it, in place of the chain's 'finalized' tag."`
-	Allow         []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and value. Repeatable."`
-}
-
-func (f *policyFlags) allowed() (addresses []common.Address) {
-	for _, address := range f.Allow {
-		addresses = append(addresses, common.Address(address))
-	}
-	return addresses
-}
-
-// endpoints splits one chain's list of RPC endpoints.
-func endpoints(list string) []string {
-	return strings.Fields(strings.ReplaceAll(list, ",", " "))
 }
 
 type devCmd struct {
@@ -73,18 +25,12 @@ type devCmd struct {
 
 func (c *devCmd) Run(ctx context.Context) error {
 	options := devnet.Options{
-		Dir: c.Dir,
-		Layout: devnet.Layout{
-			Shape: c.Shape, Stores: countOr(c.Stores, 0), Signers: countOr(c.Signers, 0), Executors: countOr(c.Executors, 0),
-			Keys: countOr(c.Keys, 0), Shards: countOr(c.Shards, 0), Confirmations: c.Confirmations, Allow: c.allowed(),
-		},
+		Dir: c.Dir, Layout: c.layout(c.Shape, c.RPC),
 		OnExit: func(name string, err error) {
 			fmt.Fprintf(os.Stderr, "%v\nTo start %s again, run its argv from cluster.json.\n", err, name)
 		},
 	}
-	for _, list := range c.RPC {
-		options.RPC = append(options.RPC, endpoints(list))
-	}
+	options.Confirmations, options.Allow = c.Confirmations, c.allowed()
 	cluster, err := devnet.Start(ctx, options)
 	if errors.Is(err, context.Canceled) {
 		return nil // Asked to stop, and did.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"iter"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -22,18 +23,12 @@ type laneArguments struct {
 type journalCommand struct {
 	laneArguments
 	From  uint64 `placeholder:"NONCE" help:"The first nonce to show."`
-	Limit int    `default:"100" help:"The most slots to show; 0 shows all."`
+	Limit uint   `default:"100" help:"The most slots to show; 0 shows all."`
 	apiFlags
 }
 
 func (c *journalCommand) Run(ctx context.Context) error {
-	return c.withClient(func(api *client.Client) error {
-		ctx, cancel := c.trying(ctx)
-		defer cancel()
-		slots, err := collectOrders(api.Journal(ctx, c.ChainID, common.Address(c.Signer), c.From), c.Limit)
-		if err != nil {
-			return err
-		}
-		return printAnswers(&c.apiFlags, tables.Journal, slots)
+	return listAPI(ctx, &c.apiFlags, c.Limit, tables.Journal, func(ctx context.Context, api *client.Client) iter.Seq2[*client.Order, error] {
+		return api.Journal(ctx, c.ChainID, common.Address(c.Signer), c.From)
 	})
 }

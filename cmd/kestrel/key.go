@@ -2,7 +2,6 @@ package main
 
 import (
 	"crypto/ecdsa"
-	"errors"
 	"fmt"
 	"os"
 
@@ -67,14 +66,6 @@ func (c *keyImportCmd) Run(parent *keyCmd) error {
 		return fmt.Errorf("the key's file: %w", withoutPath(err))
 	}
 	return c.add(parent.Config, private)
-}
-
-// withoutPath keeps a secret that was typed in place of its file's name out of the error.
-func withoutPath(err error) error {
-	if failure, ok := errors.AsType[*os.PathError](err); ok {
-		return failure.Err
-	}
-	return err
 }
 
 type keyListCmd struct{}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -32,16 +33,21 @@ func main() {
 	// A second signal ends a shutdown that hangs.
 	context.AfterFunc(ctx, stop)
 
-	parser := kong.Must(&struct{}{}, append(commands,
+	var root struct {
+		Version kong.VersionFlag `help:"Print the version."`
+	}
+	build, _ := debug.ReadBuildInfo() // Every build of a module has it.
+	parser := kong.Must(&root, append(commands,
 		kong.Name("kestrel"),
 		kong.Description("Kestrel signs and sends money-moving transactions exactly once."),
+		kong.Vars{"version": fmt.Sprintf("kestrel %s, %s", build.Main.Version, build.GoVersion)},
 		kong.BindFor(ctx),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.ShortUsageOnError(),
 	)...)
 	args := os.Args[1:]
-	if len(args) == 0 {
-		args = []string{"--help"}
+	if len(args) == 0 || args[0] == "help" {
+		args = append(args[min(len(args), 1):], "--help")
 	}
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"os"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -20,9 +19,9 @@ func init() {
 }
 
 type orderCommand struct {
-	Key  string       `arg:"" optional:"" help:"The order's key."`
-	Tx   *common.Hash `placeholder:"HASH" help:"Find the order by a transaction's hash instead."`
-	Wait client.State `enum:",waiting,queued,sent,included,confirmed,failed" default:"" placeholder:"STATE" help:"Wait until the order reaches this state or ends."`
+	Key  string        `arg:"" optional:"" help:"The order's key."`
+	Tx   *common.Hash  `placeholder:"HASH" help:"Find the order by a transaction's hash instead."`
+	Wait *client.State `enum:"waiting,queued,sent,included,confirmed,failed" placeholder:"STATE" help:"Wait until the order reaches this state or ends."`
 	apiFlags
 }
 
@@ -35,11 +34,11 @@ func (c *orderCommand) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if c.Wait != "" {
+		if c.Wait != nil {
 			ctx, cancel := c.waiting(ctx)
 			defer cancel()
 			var later *client.Order
-			later, err = awaitOrder(ctx, api, order.Key, c.Wait)
+			later, err = awaitOrder(ctx, api, order.Key, *c.Wait)
 			order = cmp.Or(later, order)
 		}
 		return cmp.Or(printAnswer(&c.apiFlags, tables.Order, order), err)
@@ -71,32 +70,12 @@ func awaitOrder(ctx context.Context, api *client.Client, key string, state clien
 
 type ordersCommand struct {
 	Prefix string `help:"Only keys that start with this."`
-	Limit  int    `default:"100" help:"The most orders to show; 0 shows all."`
+	Limit  uint   `default:"100" help:"The most orders to show; 0 shows all."`
 	apiFlags
 }
 
 func (c *ordersCommand) Run(ctx context.Context) error {
-	return c.withClient(func(api *client.Client) error {
-		ctx, cancel := c.trying(ctx)
-		defer cancel()
-		orders, err := collectOrders(api.Orders(ctx, c.Prefix), c.Limit)
-		if err != nil {
-			return err
-		}
-		return printAnswers(&c.apiFlags, tables.Orders, orders)
+	return listAPI(ctx, &c.apiFlags, c.Limit, tables.Orders, func(ctx context.Context, api *client.Client) iter.Seq2[*client.Order, error] {
+		return api.Orders(ctx, c.Prefix)
 	})
-}
-
-func collectOrders(all iter.Seq2[*client.Order, error], limit int) (orders []*client.Order, err error) {
-	for order, err := range all {
-		if err != nil {
-			return nil, err
-		}
-		if limit > 0 && len(orders) == limit {
-			fmt.Fprintf(os.Stderr, "kestrel: showing the first %d; --limit 0 shows all\n", limit)
-			break
-		}
-		orders = append(orders, order)
-	}
-	return orders, nil
 }

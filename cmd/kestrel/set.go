@@ -21,7 +21,7 @@ type setCommand struct {
 }
 
 type settingsFlags struct {
-	Mode           client.Mode    `enum:",active,draining,paused" default:"" placeholder:"MODE" help:"active; draining, which opens no new slots; or paused, which signs only no-ops. The first two also clear a halt."`
+	Mode           *client.Mode   `enum:"active,draining,paused" placeholder:"MODE" help:"active; draining, which opens no new slots; or paused, which signs only no-ops. The first two also clear a halt."`
 	FeeCeiling     *config.Amount `placeholder:"PRICE" help:"The most per gas for a call, such as 200gwei. 0 goes back to the configured ceiling."`
 	NoopFeeCeiling *config.Amount `placeholder:"PRICE" help:"The same for a no-op."`
 }
@@ -41,7 +41,11 @@ func (f *settingsFlags) settings() client.Settings {
 		}
 		return client.Amount(price.Wei.Dec())
 	}
-	return client.Settings{Mode: f.Mode, FeeCeiling: wei(f.FeeCeiling), NoopFeeCeiling: wei(f.NoopFeeCeiling)}
+	settings := client.Settings{FeeCeiling: wei(f.FeeCeiling), NoopFeeCeiling: wei(f.NoopFeeCeiling)}
+	if f.Mode != nil {
+		settings.Mode = *f.Mode
+	}
+	return settings
 }
 
 type setLaneCommand struct {

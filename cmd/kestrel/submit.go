@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"os"
 	"slices"
 
@@ -21,9 +19,9 @@ func init() {
 }
 
 type submitCommand struct {
-	File  string       `arg:"" optional:"" help:"One order, an array of them or one a line, as JSON. '-' is standard input."`
-	Order orderFlags   `embed:""`
-	Wait  client.State `enum:",waiting,queued,sent,included,confirmed,failed" default:"" placeholder:"STATE" help:"Wait until each order reaches this state or ends."`
+	File  string        `arg:"" optional:"" help:"One order, an array of them or one a line, as JSON. '-' is standard input."`
+	Order orderFlags    `embed:""`
+	Wait  *client.State `enum:"waiting,queued,sent,included,confirmed,failed" placeholder:"STATE" help:"Wait until each order reaches this state or ends."`
 	apiFlags
 }
 
@@ -81,52 +79,22 @@ func (c *submitCommand) Run(ctx context.Context) error {
 			}
 			cancel()
 		}
-		if c.Wait != "" {
+		if c.Wait != nil {
 			err = c.await(ctx, api, results)
 		}
 		return cmp.Or(printResults(&c.apiFlags, tables.Submitted, results), err)
 	})
 }
 
-func (c *submitCommand) await(ctx context.Context, api *client.Client, results []client.Result) (first error) {
+func (c *submitCommand) await(ctx context.Context, api *client.Client, results []client.Result) error {
 	ctx, cancel := c.waiting(ctx)
 	defer cancel()
-	for i := range results {
+	failures := make([]error, len(results))
+	callEach(len(results), func(i int) {
 		if result := &results[i]; result.Err == nil {
-			order, err := awaitOrder(ctx, api, result.Key, c.Wait)
-			result.Order, first = cmp.Or(order, result.Order), cmp.Or(first, err)
+			order, err := awaitOrder(ctx, api, result.Key, *c.Wait)
+			result.Order, failures[i] = cmp.Or(order, result.Order), err
 		}
-	}
-	return first
-}
-
-// printResults returns an error if any result has one.
-func printResults(f *apiFlags, table func(io.Writer, []client.Result) error, results []client.Result) error {
-	var refused, unknown int
-	var first error
-	for i := range results {
-		switch result := &results[i]; {
-		case errors.Is(result.Err, client.ErrUnknown):
-			// A program that reads only the status must not take the last try's refusal for the truth.
-			result.Problem = client.NewProblem(client.CodeOutcomeUnknown, result.Err.Error())
-			result.Status, unknown = result.Problem.Status, unknown+1
-		case result.Err != nil && result.Problem == nil:
-			result.Problem = client.NewProblem(client.CodeUnavailable, result.Err.Error())
-			result.Status, refused = result.Problem.Status, refused+1
-		case result.Err != nil:
-			refused++
-		}
-		if first == nil && results[i].Err != nil {
-			first = fmt.Errorf("number %d: %w", i+1, results[i].Problem)
-		}
-	}
-	switch err := printAnswers(f, table, results); {
-	case err != nil:
-		return err
-	case unknown > 0:
-		return fmt.Errorf("%d of %d unknown, %d refused; run the same command again, with the same keys", unknown, len(results), refused)
-	case refused > 0:
-		return fmt.Errorf("%d of %d refused; %w", refused, len(results), first)
-	}
-	return nil
+	})
+	return cmp.Or(failures...)
 }

@@ -21,7 +21,7 @@ type tokenCmd struct {
 
 // file refuses a directory that holds no cluster, where a new token would never be seen.
 func (c *tokenCmd) file() (string, error) {
-	_, err := os.Stat(c.Config)
+	_, err := config.Load(c.Config)
 	return config.PathsOf(c.Config).Tokens(), err
 }
 
@@ -63,7 +63,11 @@ func (c *tokenRemoveCmd) Run(parent *tokenCmd) error {
 type tokenListCmd struct{}
 
 func (*tokenListCmd) Run(parent *tokenCmd) error {
-	list, err := tokens.List(config.PathsOf(parent.Config).Tokens())
+	file, err := parent.file()
+	if err != nil {
+		return err
+	}
+	list, err := tokens.List(file)
 	for _, token := range list {
 		fmt.Printf("%-7s %s\n", token.Scope, token.Name)
 	}

@@ -54,7 +54,7 @@ type Node struct {
 	// DataDir stays empty for a signer or an executor.
 	DataDir string   `json:"data_dir"`
 	Argv    []string `json:"argv"`
-	// Ops is the URL under which /healthz, /readyz and /metrics are served. A chain has none.
+	// Ops is the URL under which /healthz, /readyz and /metrics are served.
 	Ops string `json:"ops,omitempty"`
 	// Shard is a store's.
 	Shard int `json:"shard,omitempty"`
@@ -64,11 +64,16 @@ type Node struct {
 
 // ReadInfo reads the cluster.json in dir.
 func ReadInfo(dir string) (Info, error) {
-	var info Info
-	err := readJSON(filepath.Join(dir, infoFile), &info)
+	info, err := ReadInfoFile(filepath.Join(dir, infoFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s holds no %s: start `kestrel dev --dir %[1]s` first", dir, infoFile)
 	}
+	return info, err
+}
+
+// ReadInfoFile reads a cluster.json, whatever it is named.
+func ReadInfoFile(path string) (info Info, err error) {
+	err = readJSON(path, &info)
 	return info, err
 }
 
