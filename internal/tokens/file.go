@@ -26,6 +26,7 @@ const (
 
 var (
 	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+	lineEnd   = regexp.MustCompile(`\r\n?|\n`)
 
 	// No error repeats a field, in case someone pasted a secret into it.
 	errScope = errors.New("the scope must be read, submit or admin")
@@ -106,8 +107,9 @@ func edit(path, name string, change func(lines []string, existing *entry) ([]str
 	return textfile.Replace(path, []byte(strings.Join(lines, "\n")+"\n"))
 }
 
+// split takes any line ending: the first comment would otherwise swallow every token.
 func split(text []byte) []string {
-	return strings.Split(strings.TrimRight(string(textfile.Decode(text)), "\r\n"), "\n")
+	return lineEnd.Split(strings.TrimRight(string(textfile.Decode(text)), "\r\n"), -1)
 }
 
 func parse(path string, text []byte) ([]entry, error) {

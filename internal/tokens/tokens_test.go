@@ -125,9 +125,11 @@ func TestFileAsEditorsSaveIt(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
 	secret := must(Add(path, Token{Name: "desk", Scope: Read}))
 	text := strings.NewReplacer("\n", " # note\r\n\r\n", " read ", "\tREAD  ").Replace(string(must(os.ReadFile(path))))
-	write(t, path, "\ufeff"+text)
-	if token, _ := must(Open(path)).Lookup(secret); token != (Token{Name: "desk", Scope: Read}) {
-		t.Errorf("got %v", token)
+	for _, saved := range []string{"\ufeff" + text, strings.ReplaceAll(text, "\n", "")} {
+		write(t, path, saved)
+		if token, _ := must(Open(path)).Lookup(secret); token != (Token{Name: "desk", Scope: Read}) {
+			t.Errorf("%q: got %v", saved, token)
+		}
 	}
 }
 
