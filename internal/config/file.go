@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -126,7 +127,7 @@ func decode(path string, text []byte, into any) error {
 		return errors.Join(all...)
 	}
 	if wrong, ok := errors.AsType[*toml.DecodeError](err); ok {
-		return located(path, wrong, plainly(strings.TrimPrefix(wrong.Error(), "toml: ")))
+		return located(path, wrong, plainly(wrong, text))
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -136,8 +137,13 @@ func decode(path string, text []byte, into any) error {
 
 var mismatch = regexp.MustCompile(`^cannot decode TOML (.+) into .* of type \*?(\[\]|u?int|bool|string)`)
 
-// plainly rewords the library's message for a value of the wrong type, which speaks of Go's types.
-func plainly(problem string) string {
+// plainly rewords the library's message where it speaks of Go's types, or of a character that looks right.
+func plainly(wrong *toml.DecodeError, text []byte) string {
+	line, column := wrong.Position()
+	if at := bytes.Split(text, []byte("\n"))[line-1]; column <= len(at) && at[column-1] >= utf8.RuneSelf {
+		return "a character that is not ASCII, such as a curly quote or a no-break space: type the line again"
+	}
+	problem := strings.TrimPrefix(wrong.Error(), "toml: ")
 	parts := mismatch.FindStringSubmatch(problem)
 	if parts == nil {
 		return problem

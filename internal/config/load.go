@@ -3,7 +3,6 @@ package config
 import (
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -123,7 +122,7 @@ func namesOf(all []pki.Identity, role pki.Role) string {
 }
 
 func (n *Node) loadCredential(paths Paths, id pki.Identity) error {
-	authority, err := os.ReadFile(paths.AuthorityCert())
+	authority, err := textfile.Read(paths.AuthorityCert())
 	if err != nil {
 		return err
 	}

@@ -3,7 +3,6 @@ package setup
 import (
 	"crypto/ecdsa"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/crypto"
@@ -79,7 +78,7 @@ func IssueCertificate(configFile, name string) (string, error) {
 	}
 	paths := config.PathsOf(configFile)
 	var authority pki.Pair
-	if authority.Cert, err = os.ReadFile(paths.AuthorityCert()); err != nil {
+	if authority.Cert, err = textfile.Read(paths.AuthorityCert()); err != nil {
 		return "", err
 	}
 	if authority.Key, err = textfile.ReadSecret(paths.AuthorityKey()); err != nil {
