@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 )
@@ -21,15 +22,8 @@ import (
 //go:embed testdata/cluster.toml
 var example string
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestExample(t *testing.T) {
-	cluster := must(Parse(FileName, []byte(example)))
+	cluster := must.Get(Parse(FileName, []byte(example)))
 	tuning := DefaultTuning()
 	tuning.Lease, tuning.MinFreeDisk, tuning.EventRetention = 600*time.Millisecond, 2<<30, 72*time.Hour
 	if cluster.Tuning != tuning {
@@ -55,7 +49,7 @@ func TestExample(t *testing.T) {
 
 func TestFilesAsEditorsSaveThem(t *testing.T) {
 	path := filepath.Join(t.TempDir(), FileName)
-	want := must(Parse(path, []byte(example)))
+	want := must.Get(Parse(path, []byte(example)))
 	var file File
 	if err := decode(path, []byte(example), &file); err != nil {
 		t.Fatal(err)
@@ -64,9 +58,9 @@ func TestFilesAsEditorsSaveThem(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, text := range map[string]string{
-		"written again": string(must(os.ReadFile(path))),
+		"written again": string(must.Get(os.ReadFile(path))),
 		"BOM and CRLF":  "\ufeff" + strings.ReplaceAll(example, "\n", "\r\n"),
-		"UTF-16":        must(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(example)),
+		"UTF-16":        must.Get(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(example)),
 		"other units":   strings.NewReplacer("600ms", "0.6 s", "40 gwei", "40_000_000_000WEI", "0.5 ether", ".5 ETH", "3d", "71h60m").Replace(example),
 	} {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
@@ -83,6 +77,8 @@ func TestAMistakeNamesItsPlace(t *testing.T) {
 		{`lease =`, `leese =`, `cluster.toml:5: tuning.leese: unknown key`},
 		{`[[chain.allow]]`, `[[chain.alow]]`, `cluster.toml:14: chain.alow: unknown key`},
 		{`rpc = [`, `rcp = [`, `cluster.toml:11: chain.rcp: unknown key`},
+		{`"600ms"`, `“600ms”`, `cluster.toml:5: a character that is not ASCII`},
+		{`lease = `, "lease\u00a0= ", `cluster.toml:5: a character that is not ASCII`},
 		{`"600ms"`, `600`, `cluster.toml:5: tuning.lease: expected a duration`},
 		{`"600ms"`, `"-1s"`, `cluster.toml:5: tuning.lease: expected a duration`},
 		{`"600ms"`, `"1ms"`, `[tuning]: lease: must be at least 10ms`},
@@ -175,7 +171,7 @@ func roundTrip[T comparable, P interface {
 	if P(&first).UnmarshalText(text) != nil {
 		return
 	}
-	if err := P(&second).UnmarshalText(must(P(&first).MarshalText())); err != nil || first != second {
+	if err := P(&second).UnmarshalText(must.Get(P(&first).MarshalText())); err != nil || first != second {
 		t.Errorf("%q: %v became %v, %v", text, first, second, err)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cut"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 )
 
 func listening(url string) bool {
@@ -61,12 +62,12 @@ func TestDevStopsEverythingAndResumes(t *testing.T) {
 
 	signer, _ := first.Node("signer-1")
 	refused(t, "already running", signer.Argv[0], signer.Argv[1:]...)
-	check(t, syscall.Kill(signer.PID, syscall.SIGKILL))
+	must.Do(t, syscall.Kill(signer.PID, syscall.SIGKILL))
 	eventually(t, "the signer is gone", func() bool { return !listening(signer.Ops) })
 	byHand := startDaemon(t, nil, signer.Argv...)
 	eventually(t, "the signer serves again", func() bool { return ready(signer) })
-	check(t, dev.stop())
-	check(t, byHand.wait())
+	must.Do(t, dev.stop())
+	must.Do(t, byHand.wait())
 	if anyListens(first) {
 		t.Fatal("a node outlived dev")
 	}
@@ -81,33 +82,33 @@ func TestDevStopsEverythingAndResumes(t *testing.T) {
 	}
 	confirm(t, api, trade("after"))
 
-	check(t, syscall.Kill(second.Nodes[0].PID, syscall.SIGSTOP))
-	check(t, dev.Kill())
+	must.Do(t, syscall.Kill(second.Nodes[0].PID, syscall.SIGSTOP))
+	must.Do(t, dev.Kill())
 	eventually(t, "the nodes have followed dev, the paused one too", func() bool { return !anyListens(second) })
 }
 
 func TestDevOnAChainThatWeDidNotWrite(t *testing.T) {
 	t.Parallel()
-	rich, payee := must(crypto.GenerateKey()), common.Address{0xbb}
+	rich, payee := must.Get(crypto.GenerateKey()), common.Address{0xbb}
 	geth := gethtest.Start(t, gethtest.Options{Funded: []common.Address{crypto.PubkeyToAddress(rich.PublicKey)}, BlockTime: 100 * time.Millisecond})
 	binary, dir := devnettest.Binary(t), t.TempDir()
 	dev, info := startDev(t, nil, binary, dir, "--rpc", geth.URL, "--confirmations", "2", "--allow", payee.Hex(), "--keys", "1", "--stores", "1")
-	if id := must(geth.Client.ChainID(t.Context())); info.Chains[0].ChainID != id.Uint64() {
+	if id := must.Get(geth.Client.ChainID(t.Context())); info.Chains[0].ChainID != id.Uint64() {
 		t.Fatalf("got %+v, want chain %s", info.Chains, id)
 	}
 	api := connect(t, info)
 	payment := &client.Request{Key: "payment", ChainID: info.Chains[0].ChainID, To: payee, Value: "7"}
-	must(api.Submit(patient(t), payment))
+	must.Get(api.Submit(patient(t), payment))
 
 	// The order waits while no key has funds, and leaves once a funded one is imported.
-	check(t, dev.stop())
+	must.Do(t, dev.stop())
 	keyFile := dir + "/rich.key"
-	check(t, crypto.SaveECDSA(keyFile, rich))
+	must.Do(t, crypto.SaveECDSA(keyFile, rich))
 	kestrel(t, binary, "key", "import", keyFile, "--config", info.Config)
-	check(t, os.Remove(keyFile))
+	must.Do(t, os.Remove(keyFile))
 	startDev(t, nil, binary, dir)
 	confirmed(t, api, payment.Key)
-	if paid := must(geth.Client.BalanceAt(t.Context(), payee, nil)); paid.Int64() != 7 {
+	if paid := must.Get(geth.Client.BalanceAt(t.Context(), payee, nil)); paid.Int64() != 7 {
 		t.Errorf("the payee has %s wei", paid)
 	}
 }

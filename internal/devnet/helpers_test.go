@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
@@ -24,20 +25,6 @@ const (
 	patience = 90 * time.Second
 	chainID  = 9001
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
@@ -58,7 +45,7 @@ func patient(t *testing.T) context.Context {
 func oneChain() []simchain.Config { return []simchain.Config{simchain.Default(chainID)} }
 
 func connect(t *testing.T, info devnet.Info) *client.Client {
-	api := must(client.New(client.Config{URLs: info.API, Token: info.Token}))
+	api := must.Get(client.New(client.Config{URLs: info.API, Token: info.Token}))
 	t.Cleanup(api.Close)
 	return api
 }
@@ -70,7 +57,7 @@ func trade(key string) *client.Request {
 func confirm(t *testing.T, api *client.Client, request *client.Request) *client.Order {
 	t.Helper()
 	_, err := api.Submit(patient(t), request)
-	check(t, err)
+	must.Do(t, err)
 	return confirmed(t, api, request.Key)
 }
 
@@ -116,14 +103,14 @@ type daemon struct {
 func startDaemon(t *testing.T, env []string, argv ...string) *daemon {
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Dir, command.Env = t.TempDir(), append([]string{}, env...)
-	log := must(os.Create(filepath.Join(command.Dir, "output")))
+	log := must.Get(os.Create(filepath.Join(command.Dir, "output")))
 	command.Stdout, command.Stderr = log, log
-	check(t, command.Start())
-	check(t, log.Close())
+	must.Do(t, command.Start())
+	must.Do(t, log.Close())
 	d := &daemon{Process: command.Process, wait: sync.OnceValue(command.Wait), log: log.Name()}
 	t.Cleanup(func() {
 		if _ = d.stop(); t.Failed() {
-			t.Logf("%v:\n%s", argv[1:], must(os.ReadFile(d.log)))
+			t.Logf("%v:\n%s", argv[1:], must.Get(os.ReadFile(d.log)))
 		}
 	})
 	return d
@@ -139,13 +126,13 @@ func startDev(t *testing.T, env []string, binary, dir string, flags ...string) (
 	t.Helper()
 	dev := startDaemon(t, env, append([]string{binary, "dev", "--dir", dir}, flags...)...)
 	eventually(t, "dev is up", func() bool {
-		output := string(must(os.ReadFile(dev.log)))
+		output := string(must.Get(os.ReadFile(dev.log)))
 		if strings.Contains(output, "kestrel:") {
 			t.Fatal("dev failed")
 		}
 		return strings.Contains(output, "Ctrl-C")
 	})
-	return dev, must(devnet.ReadInfo(dir))
+	return dev, must.Get(devnet.ReadInfo(dir))
 }
 
 // trading submits orders until its stop function is called, which returns their keys.

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/textfile"
@@ -44,22 +45,22 @@ func (o *operated) run(args ...string) string {
 
 func (o *operated) edit(change func(*config.File)) {
 	var file config.File
-	check(o.t, config.ReadTOML(o.Paths().Config(), &file))
+	must.Do(o.t, config.ReadTOML(o.Paths().Config(), &file))
 	change(&file)
-	check(o.t, config.WriteTOML(o.Paths().Config(), &file))
+	must.Do(o.t, config.WriteTOML(o.Paths().Config(), &file))
 }
 
 func (o *operated) roll(role string) {
 	for _, name := range o.Names(role) {
-		check(o.t, o.Terminate(name))
-		check(o.t, o.Restart(name))
+		must.Do(o.t, o.Terminate(name))
+		must.Do(o.t, o.Restart(name))
 		node, _ := o.Info().Node(name)
 		eventually(o.t, name+" is ready", func() bool { return ready(node) })
 	}
 }
 
 func (o *operated) lane(signer common.Address) (found client.Lane) {
-	for _, lane := range must(o.api.Lanes(patient(o.t))) {
+	for _, lane := range must.Get(o.api.Lanes(patient(o.t))) {
 		if lane.Signer == signer {
 			found = lane
 		}
@@ -69,10 +70,10 @@ func (o *operated) lane(signer common.Address) (found client.Lane) {
 
 func (o *operated) addStore(name string) {
 	o.edit(func(f *config.File) {
-		f.Stores = append(f.Stores, config.StoreFile{NodeFile: config.NodeFile{Name: name, Address: must(o.FreeAddress())}, Ops: must(o.FreeAddress())})
+		f.Stores = append(f.Stores, config.StoreFile{NodeFile: config.NodeFile{Name: name, Address: must.Get(o.FreeAddress())}, Ops: must.Get(o.FreeAddress())})
 	})
 	o.run("cert", "issue", name)
-	check(o.t, o.Restart(name))
+	must.Do(o.t, o.Restart(name))
 }
 
 func TestAKeyIsReplacedUnderLoad(t *testing.T) {
@@ -87,7 +88,7 @@ func TestAKeyIsReplacedUnderLoad(t *testing.T) {
 	eventually(t, "the new lane asks for funds", func() bool { return o.lane(fresh).Health == "unfunded" })
 	kestrel(t, o.binary, "fault", "balance", fresh.Hex(), "10 ether", "--dir", o.Dir())
 	eventually(t, "the new lane signs", func() bool { return o.lane(fresh).NextNonce > 0 })
-	must(o.api.SetLane(patient(t), chainID, old, client.Settings{Mode: client.Draining}))
+	must.Get(o.api.SetLane(patient(t), chainID, old, client.Settings{Mode: client.Draining}))
 	last := o.lane(old).NextNonce
 	eventually(t, "the old lane is drained", func() bool { return o.lane(old).FinalNonce >= last })
 
@@ -109,8 +110,8 @@ func TestAChainIsAddedUnderLoad(t *testing.T) {
 	stop := trading(t, o.api, "old")
 	added := simchain.Default(chainID + 1)
 	added.Fund = o.Info().Addresses
-	chain := must(simchain.Start(added, t.TempDir()))
-	t.Cleanup(func() { check(t, chain.Close()) })
+	chain := must.Get(simchain.Start(added, t.TempDir()))
+	t.Cleanup(func() { must.Do(t, chain.Close()) })
 	o.edit(func(f *config.File) {
 		f.Chains = append(f.Chains, config.ChainFile{ID: added.ChainID, RPC: chain.URLs(), Allow: f.Chains[0].Allow})
 	})
@@ -148,16 +149,16 @@ func TestALostDiskAndThenADeadStoreAreReplaced(t *testing.T) {
 	o := operate(t, devnet.Layout{})
 	stop := trading(t, o.api, "replace")
 	emptied, _ := o.Info().Node("store-3")
-	check(t, o.Kill(emptied.Name))
-	check(t, os.RemoveAll(emptied.DataDir))
-	check(t, o.Restart(emptied.Name))
+	must.Do(t, o.Kill(emptied.Name))
+	must.Do(t, os.RemoveAll(emptied.DataDir))
+	must.Do(t, o.Restart(emptied.Name))
 	eventually(t, "the store has the state again", func() bool { return ready(emptied) })
 
-	check(t, o.Kill("store-1"))
+	must.Do(t, o.Kill("store-1"))
 	o.addStore("store-4")
 	o.run("store", "replace", "--old", "store-1", "--new", "store-4")
 	// No other node's configuration names store-4, and now there is no majority without it.
-	check(t, o.Kill("store-2"))
+	must.Do(t, o.Kill("store-2"))
 	confirm(t, o.api, trade("after"))
 	for _, key := range stop() {
 		confirmed(t, o.api, key)
@@ -168,22 +169,22 @@ func TestForceRecoverPausesEveryChain(t *testing.T) {
 	t.Parallel()
 	o := operate(t, devnet.Layout{})
 	confirm(t, o.api, trade("before"))
-	survivor := must(o.api.Status(patient(t))).Shards[0].Leader
-	check(t, o.Kill(o.Names(devnet.RoleStore)...))
+	survivor := must.Get(o.api.Status(patient(t))).Shards[0].Leader
+	must.Do(t, o.Kill(o.Names(devnet.RoleStore)...))
 	refused(t, "--unsafe", o.binary, "store", "force-recover", "--name", survivor, "--config", o.Paths().Config())
 	o.run("store", "force-recover", "--name", survivor, "--unsafe")
-	check(t, o.Restart(survivor))
+	must.Do(t, o.Restart(survivor))
 	confirmed(t, o.api, "before")
 
 	o.addStore("store-4")
 	o.run("store", "replace", "--new", "store-4")
-	must(o.api.Submit(patient(t), trade("after")))
+	must.Get(o.api.Submit(patient(t), trade("after")))
 	briefly, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if order, err := o.api.Wait(briefly, "after", client.Sent); err == nil {
 		t.Fatalf("an order was signed before anyone resumed the chain: %+v", order)
 	}
-	must(o.api.SetChain(patient(t), chainID, client.Settings{Mode: client.Active}))
+	must.Get(o.api.SetChain(patient(t), chainID, client.Settings{Mode: client.Active}))
 	confirmed(t, o.api, "after")
 }
 
@@ -195,10 +196,10 @@ func TestInitMakesAClusterThatRuns(t *testing.T) {
 	printed := kestrel(t, binary, "init", "--dir", string(paths), "--first-port", fmt.Sprint(first), "--stores", "1", "--signers", "1", "--executors", "1", "--keys", "1")
 	refused(t, "not empty", binary, "init", "--dir", string(paths))
 
-	pair := must(pki.SelfSigned([]string{"127.0.0.1"}))
-	check(t, textfile.Replace(paths.Resolve("api.pem"), slices.Concat(pair.Cert, pair.Key)))
-	text := strings.Replace(string(must(os.ReadFile(paths.Config()))), "[[executor]]", "[[executor]]\ntls_cert = 'api.pem'\ntls_key = 'api.pem'", 1)
-	check(t, textfile.Replace(paths.Config(), []byte(text)))
+	pair := must.Get(pki.SelfSigned([]string{"127.0.0.1"}))
+	must.Do(t, textfile.Replace(paths.Resolve("api.pem"), slices.Concat(pair.Cert, pair.Key)))
+	text := strings.Replace(string(must.Get(os.ReadFile(paths.Config()))), "[[executor]]", "[[executor]]\ntls_cert = 'api.pem'\ntls_key = 'api.pem'", 1)
+	must.Do(t, textfile.Replace(paths.Config(), []byte(text)))
 	for line := range strings.Lines(printed) {
 		if words := strings.Fields(line); len(words) > 4 && words[0] == "127.0.0.1" {
 			startDaemon(t, []string{"KESTREL_CONFIG=" + paths.Config()}, append([]string{binary}, words[2:5]...)...)
@@ -206,8 +207,8 @@ func TestInitMakesAClusterThatRuns(t *testing.T) {
 	}
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(pair.Cert)
-	api := must(client.New(client.Config{
-		URLs: []string{"https://" + must(config.Load(paths.Config())).Executors[0].Address}, Token: string(must(os.ReadFile(paths.AdminToken()))),
+	api := must.Get(client.New(client.Config{
+		URLs: []string{"https://" + must.Get(config.Load(paths.Config())).Executors[0].Address}, Token: string(must.Get(os.ReadFile(paths.AdminToken()))),
 		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}},
 	}))
 	defer api.Close()

@@ -25,6 +25,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
@@ -45,7 +46,7 @@ type provider struct {
 
 func newProvider(t *testing.T, chain string) *provider {
 	p := &provider{}
-	target := must(url.Parse(chain))
+	target := must.Get(url.Parse(chain))
 	proxy := &httputil.ReverseProxy{
 		Rewrite:      func(r *httputil.ProxyRequest) { r.Out.URL = target },
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
@@ -82,12 +83,12 @@ var providerFailures = []http.HandlerFunc{
 
 // fetch returns a reply's headers and body, whatever its status.
 func fetch(t *testing.T, url, token string) string {
-	request := must(http.NewRequestWithContext(patient(t), http.MethodGet, url, nil))
+	request := must.Get(http.NewRequestWithContext(patient(t), http.MethodGet, url, nil))
 	request.Header.Set("Authorization", "Bearer "+token)
 	response, err := http.DefaultClient.Do(request)
-	check(t, err)
+	must.Do(t, err)
 	defer func() { _ = response.Body.Close() }()
-	return string(must(httputil.DumpResponse(response, true)))
+	return string(must.Get(httputil.DumpResponse(response, true)))
 }
 
 // everythingServed returns what the cluster shows over HTTP.
@@ -108,12 +109,12 @@ func secretsOf(t *testing.T, info devnet.Info) map[string]string {
 		"the URL's path": pathSecret, "the URL's query": querySecret, "the URL's password": passwordSecret,
 		"the URL's password as a header": base64.StdEncoding.EncodeToString([]byte("user:" + passwordSecret)),
 		"the token":                      info.Token,
-		"the passphrase":                 keys.Passphrase(must(os.ReadFile(paths.Passphrase()))),
+		"the passphrase":                 keys.Passphrase(must.Get(os.ReadFile(paths.Passphrase()))),
 	}
-	private := must(must(keys.Open(paths.Keystore(), paths.Passphrase())).Load(info.Addresses))[0]
+	private := must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Load(info.Addresses))[0]
 	secrets["the key"], secrets["the key in decimal"] = hex.EncodeToString(crypto.FromECDSA(private)), new(big.Int).SetBytes(crypto.FromECDSA(private)).String()
-	for _, id := range must(config.Load(info.Config)).Identities() {
-		_, rest := pem.Decode(must(os.ReadFile(paths.Credential(id))))
+	for _, id := range must.Get(config.Load(info.Config)).Identities() {
+		_, rest := pem.Decode(must.Get(os.ReadFile(paths.Credential(id))))
 		block, _ := pem.Decode(rest)
 		if block == nil {
 			t.Fatal("no private key for", id.Name)
@@ -125,41 +126,41 @@ func secretsOf(t *testing.T, info devnet.Info) map[string]string {
 
 func TestNoSecretIsShown(t *testing.T) {
 	t.Parallel()
-	chain := must(simchain.Start(simchain.Default(chainID), t.TempDir()))
-	t.Cleanup(func() { check(t, chain.Close()) })
+	chain := must.Get(simchain.Start(simchain.Default(chainID), t.TempDir()))
+	t.Cleanup(func() { must.Do(t, chain.Close()) })
 	rpc := newProvider(t, chain.URLs()[0])
 	binary, dir := devnettest.Binary(t), t.TempDir()
 	dev, info := startDev(t, []string{"RPC=" + rpc.url, "KESTREL_LOG_LEVEL=debug"}, binary, dir,
 		"--rpc", "env:RPC", "--allow", perps.Address.Hex(), "--stores", "1", "--signers", "1", "--executors", "1", "--keys", "1")
-	must(chain.Control().SetBalance(t.Context(), info.Addresses[0], big.NewInt(params.Ether)))
+	must.Get(chain.Control().SetBalance(t.Context(), info.Addresses[0], big.NewInt(params.Ether)))
 	api := connect(t, info)
 	confirm(t, api, trade("first"))
 
-	shown := map[string]string{"argv": fmt.Sprint(info.Nodes), "the configuration": string(must(os.ReadFile(info.Config)))}
+	shown := map[string]string{"argv": fmt.Sprint(info.Nodes), "the configuration": string(must.Get(os.ReadFile(info.Config)))}
 	for i := range providerFailures {
 		before := rpc.failures.Load()
 		rpc.failure.Store(&providerFailures[i])
-		must(api.Submit(patient(t), trade("delayed")))
+		must.Get(api.Submit(patient(t), trade("delayed")))
 		eventually(t, "the executor has met the failure", func() bool { return rpc.failures.Load() >= before+3 })
 		shown["HTTP replies"] += everythingServed(t, info)
 		shown["errors"] += refused(t, "chain ID", binary, "dev", "--dir", t.TempDir(), "--rpc", rpc.url)
 	}
-	eventually(t, "the lane is unhealthy", func() bool { return must(api.Lanes(patient(t)))[0].Health != client.Healthy })
+	eventually(t, "the lane is unhealthy", func() bool { return must.Get(api.Lanes(patient(t)))[0].Health != client.Healthy })
 	shown["HTTP replies"] += everythingServed(t, info)
 	rpc.failure.Store(nil)
 	confirmed(t, api, "delayed")
-	check(t, dev.stop())
+	must.Do(t, dev.stop())
 
 	secrets := secretsOf(t, info)
 	shown["errors"] += refused(t, "no such file", binary, "key", "import", secrets["the key"], "--config", info.Config) +
 		refused(t, "no token", binary, "token", "remove", info.Token, "--config", info.Config) +
 		refused(t, "--chain number 1", binary, "init", "--dir", t.TempDir(), "--chain", rpc.url) +
 		refused(t, "endpoint 1", binary, "dev", "--dir", t.TempDir(), "--rpc", "x"+rpc.url)
-	shown["the output of dev"] = string(must(os.ReadFile(dev.log)))
+	shown["the output of dev"] = string(must.Get(os.ReadFile(dev.log)))
 	for _, tree := range []string{filepath.Join(dir, "logs"), config.PathsOf(info.Config).Data("")} {
-		check(t, filepath.WalkDir(tree, func(path string, entry fs.DirEntry, err error) error {
+		must.Do(t, filepath.WalkDir(tree, func(path string, entry fs.DirEntry, err error) error {
 			if err == nil && !entry.IsDir() {
-				shown[path] = string(must(os.ReadFile(path)))
+				shown[path] = string(must.Get(os.ReadFile(path)))
 			}
 			return err
 		}))

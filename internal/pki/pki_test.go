@@ -4,29 +4,24 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/must"
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func TestVerify(t *testing.T) {
-	ours, theirs := must(NewAuthority("ours")), must(NewAuthority("theirs"))
+	ours, theirs := must.Get(NewAuthority("ours")), must.Get(NewAuthority("theirs"))
 	id := Identity{Name: "signer-1", Role: Signer}
-	node := must(Issue(ours, id))
-	if err := Verify(must(TLS(ours.Cert, node)), id); err != nil {
+	node := must.Get(Issue(ours, id))
+	if err := Verify(must.Get(TLS(ours.Cert, node)), id); err != nil {
 		t.Fatal(err)
 	}
-	if Verify(must(TLS(ours.Cert, node)), Identity{Name: id.Name, Role: Executor}) == nil {
+	if Verify(must.Get(TLS(ours.Cert, node)), Identity{Name: id.Name, Role: Executor}) == nil {
 		t.Error("a certificate passes for another role")
 	}
-	if Verify(must(TLS(theirs.Cert, node)), id) == nil {
+	if Verify(must.Get(TLS(theirs.Cert, node)), id) == nil {
 		t.Error("a certificate passes in another cluster")
 	}
-	if Verify(must(TLS(ours.Cert, must(Issue(node, id)))), id) == nil {
+	if Verify(must.Get(TLS(ours.Cert, must.Get(Issue(node, id)))), id) == nil {
 		t.Error("a node's key issued a certificate that passes")
 	}
 	if _, err := TLS([]byte("not PEM"), node); err == nil {
@@ -35,8 +30,8 @@ func TestVerify(t *testing.T) {
 }
 
 func TestSelfSignedNamesItsHosts(t *testing.T) {
-	block, _ := pem.Decode(must(SelfSigned([]string{"api.example", "192.0.2.7"})).Cert)
-	cert := must(x509.ParseCertificate(block.Bytes))
+	block, _ := pem.Decode(must.Get(SelfSigned([]string{"api.example", "192.0.2.7"})).Cert)
+	cert := must.Get(x509.ParseCertificate(block.Bytes))
 	roots := x509.NewCertPool()
 	roots.AddCert(cert)
 	for host, want := range map[string]bool{"api.example": true, "192.0.2.7": true, "other.example": false} {

@@ -12,14 +12,9 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"github.com/kestrel-perps/kestrel/internal/must"
+)
 
 func write(t *testing.T, path, text string) {
 	t.Helper()
@@ -31,12 +26,12 @@ func write(t *testing.T, path, text string) {
 func TestOnlyTheSecretFindsItsToken(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
 	want := Token{Name: "desk", Scope: Submit}
-	secret := must(Add(path, want))
-	set := must(Open(path))
+	secret := must.Get(Add(path, want))
+	set := must.Get(Open(path))
 	if got, ok := set.Lookup(secret); !ok || got != want {
 		t.Fatalf("got %v, %t", got, ok)
 	}
-	text := string(must(os.ReadFile(path)))
+	text := string(must.Get(os.ReadFile(path)))
 	if strings.Contains(text, secret[len(secretPrefix):]) {
 		t.Error("the file holds the secret")
 	}
@@ -59,8 +54,8 @@ func TestScopesNest(t *testing.T) {
 func TestRotationNeedsNoRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "tokens")
-		old := must(Add(path, Token{Name: "old", Scope: Admin}))
-		set := must(Open(path))
+		old := must.Get(Add(path, Token{Name: "old", Scope: Admin}))
+		set := must.Get(Open(path))
 		var log bytes.Buffer
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
@@ -74,13 +69,13 @@ func TestRotationNeedsNoRestart(t *testing.T) {
 			}
 		}
 
-		fresh := must(Add(path, Token{Name: "fresh", Scope: Admin}))
+		fresh := must.Get(Add(path, Token{Name: "fresh", Scope: Admin}))
 		expect("added", fresh, true)
 		if err := Remove(path, "old"); err != nil {
 			t.Fatal(err)
 		}
 		expect("removed", old, false)
-		good := string(must(os.ReadFile(path)))
+		good := string(must.Get(os.ReadFile(path)))
 		write(t, path, "")
 		expect("while the file is being copied", fresh, true)
 		write(t, path, good+"pasted admin "+old+"\n")
@@ -98,12 +93,12 @@ func TestRotationNeedsNoRestart(t *testing.T) {
 
 func TestRemovingTheOnlyLineStillRevokes(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
-	secret := must(Add(path, Token{Name: "only", Scope: Read}))
-	write(t, path, strings.TrimPrefix(string(must(os.ReadFile(path))), header))
+	secret := must.Get(Add(path, Token{Name: "only", Scope: Read}))
+	write(t, path, strings.TrimPrefix(string(must.Get(os.ReadFile(path))), header))
 	if err := Remove(path, "only"); err != nil {
 		t.Fatal(err)
 	}
-	if _, ok := must(Open(path)).Lookup(secret); ok {
+	if _, ok := must.Get(Open(path)).Lookup(secret); ok {
 		t.Error("the token is still valid")
 	}
 }
@@ -113,21 +108,21 @@ func TestConcurrentEditsAllCount(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
 	var adding sync.WaitGroup
 	for i := range editors {
-		adding.Go(func() { must(Add(path, Token{Name: fmt.Sprint("t", i), Scope: Read})) })
+		adding.Go(func() { must.Get(Add(path, Token{Name: fmt.Sprint("t", i), Scope: Read})) })
 	}
 	adding.Wait()
-	if list := must(List(path)); len(list) != editors {
+	if list := must.Get(List(path)); len(list) != editors {
 		t.Errorf("got %v", list)
 	}
 }
 
 func TestFileAsEditorsSaveIt(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens")
-	secret := must(Add(path, Token{Name: "desk", Scope: Read}))
-	text := strings.NewReplacer("\n", " # note\r\n\r\n", " read ", "\tREAD  ").Replace(string(must(os.ReadFile(path))))
+	secret := must.Get(Add(path, Token{Name: "desk", Scope: Read}))
+	text := strings.NewReplacer("\n", " # note\r\n\r\n", " read ", "\tREAD  ").Replace(string(must.Get(os.ReadFile(path))))
 	for _, saved := range []string{"\ufeff" + text, strings.ReplaceAll(text, "\n", "")} {
 		write(t, path, saved)
-		if token, _ := must(Open(path)).Lookup(secret); token != (Token{Name: "desk", Scope: Read}) {
+		if token, _ := must.Get(Open(path)).Lookup(secret); token != (Token{Name: "desk", Scope: Read}) {
 			t.Errorf("%q: got %v", saved, token)
 		}
 	}
@@ -148,8 +143,8 @@ func FuzzParse(f *testing.F) {
 
 func BenchmarkLookup(b *testing.B) {
 	path := filepath.Join(b.TempDir(), "tokens")
-	secret := must(Add(path, Token{Name: "desk", Scope: Read}))
-	set := must(Open(path))
+	secret := must.Get(Add(path, Token{Name: "desk", Scope: Read}))
+	set := must.Get(Open(path))
 	for b.Loop() {
 		set.Lookup(secret)
 	}

@@ -13,25 +13,12 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/tokens"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func plan() Plan {
 	port := 7000
@@ -45,7 +32,7 @@ func plan() Plan {
 
 func create(t *testing.T) (config.Paths, *config.Cluster) {
 	paths := config.Paths(t.TempDir())
-	return paths, must(Create(string(paths), plan()))
+	return paths, must.Get(Create(string(paths), plan()))
 }
 
 func TestCreateSpreadsNodesAndKeys(t *testing.T) {
@@ -60,18 +47,18 @@ func TestCreateSpreadsNodesAndKeys(t *testing.T) {
 			t.Errorf("key %d is on shard %d", i, key.Shard)
 		}
 	}
-	must(must(keys.Open(paths.Keystore(), paths.Passphrase())).Load(cluster.Addresses()))
-	must(tls.LoadX509KeyPair(cluster.Executors[0].TLSCert, cluster.Executors[0].TLSKey))
-	if token, _ := must(tokens.Open(paths.Tokens())).Lookup(strings.TrimSpace(string(must(os.ReadFile(paths.AdminToken()))))); token.Scope != tokens.Admin {
+	must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Load(cluster.Addresses()))
+	must.Get(tls.LoadX509KeyPair(cluster.Executors[0].TLSCert, cluster.Executors[0].TLSKey))
+	if token, _ := must.Get(tokens.Open(paths.Tokens())).Lookup(strings.TrimSpace(string(must.Get(os.ReadFile(paths.AdminToken()))))); token.Scope != tokens.Admin {
 		t.Errorf("the first token is %v", token)
 	}
 	var simulated simchain.Config
-	check(t, config.ReadTOML(paths.Simulator("chain-9002"), &simulated))
+	must.Do(t, config.ReadTOML(paths.Simulator("chain-9002"), &simulated))
 	if !slices.Equal(simulated.Fund, cluster.Addresses()) || !simulated.Pool.Sequencer {
 		t.Errorf("chain 9002: %+v", simulated)
 	}
-	check(t, filepath.WalkDir(string(paths), func(path string, entry fs.DirEntry, err error) error {
-		if mode := must(entry.Info()).Mode(); path != string(paths) && mode.Perm()&0o077 != 0 {
+	must.Do(t, filepath.WalkDir(string(paths), func(path string, entry fs.DirEntry, err error) error {
+		if mode := must.Get(entry.Info()).Mode(); path != string(paths) && mode.Perm()&0o077 != 0 {
 			t.Errorf("%s has mode %s", path, mode)
 		}
 		return err
@@ -82,10 +69,10 @@ func TestAHostNeedsOnlyItsOwnFiles(t *testing.T) {
 	paths, cluster := create(t)
 	for _, id := range cluster.Identities() {
 		host := config.Paths(t.TempDir())
-		check(t, os.Mkdir(filepath.Dir(host.Credential(id)), 0o700))
-		check(t, os.Link(paths.Config(), host.Config()))
-		check(t, os.Link(paths.AuthorityCert(), host.AuthorityCert()))
-		check(t, os.Link(paths.Credential(id), host.Credential(id)))
+		must.Do(t, os.Mkdir(filepath.Dir(host.Credential(id)), 0o700))
+		must.Do(t, os.Link(paths.Config(), host.Config()))
+		must.Do(t, os.Link(paths.AuthorityCert(), host.AuthorityCert()))
+		must.Do(t, os.Link(paths.Credential(id), host.Credential(id)))
 		_, err := config.LoadNode(host.Config(), id, slog.Default())
 		if id.Role == pki.Executor && (err == nil || !strings.Contains(err.Error(), "$SETUP_TEST_RPC is not set")) || id.Role != pki.Executor && err != nil {
 			t.Errorf("%s: %v", id.Name, err)
@@ -97,16 +84,16 @@ func TestAWrongCredentialStopsTheStart(t *testing.T) {
 	paths, cluster := create(t)
 	other, _ := create(t)
 	ids := cluster.Identities()
-	check(t, os.Rename(paths.Credential(ids[3]), paths.Credential(ids[0])))
-	check(t, os.Rename(other.Credential(ids[1]), paths.Credential(ids[1])))
-	check(t, os.Chmod(paths.Credential(ids[2]), 0o644))
+	must.Do(t, os.Rename(paths.Credential(ids[3]), paths.Credential(ids[0])))
+	must.Do(t, os.Rename(other.Credential(ids[1]), paths.Credential(ids[1])))
+	must.Do(t, os.Chmod(paths.Credential(ids[2]), 0o644))
 	for i, want := range []string{"is for the store store-4", "unknown authority", "open to all users", "no such file"} {
 		if _, err := config.LoadNode(paths.Config(), ids[i], slog.Default()); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
-		must(IssueCertificate(paths.Config(), ids[i].Name))
+		must.Get(IssueCertificate(paths.Config(), ids[i].Name))
 	}
-	must(config.LoadNode(paths.Config(), ids[0], slog.Default()))
+	must.Get(config.LoadNode(paths.Config(), ids[0], slog.Default()))
 	if _, err := IssueCertificate(paths.Config(), "store-9"); err == nil {
 		t.Error("a node that is not configured got a certificate")
 	}
@@ -124,7 +111,7 @@ func TestCreateNeverOverwritesAndLeavesNothingOfABadPlan(t *testing.T) {
 	} {
 		dir, bad := t.TempDir(), plan()
 		spoil(&bad)
-		if _, err := Create(dir, bad); err == nil || len(must(os.ReadDir(dir))) > 0 {
+		if _, err := Create(dir, bad); err == nil || len(must.Get(os.ReadDir(dir))) > 0 {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -132,23 +119,23 @@ func TestCreateNeverOverwritesAndLeavesNothingOfABadPlan(t *testing.T) {
 
 func TestAddKey(t *testing.T) {
 	paths, _ := create(t)
-	edited := string(must(os.ReadFile(paths.Config()))) + "# a note, with no end of line"
-	check(t, os.WriteFile(paths.Config(), []byte(edited), 0o600))
-	private := must(crypto.GenerateKey())
+	edited := string(must.Get(os.ReadFile(paths.Config()))) + "# a note, with no end of line"
+	must.Do(t, os.WriteFile(paths.Config(), []byte(edited), 0o600))
+	private := must.Get(crypto.GenerateKey())
 	if _, err := AddKey(paths.Config(), private, new(2), keys.Light); err == nil {
 		t.Error("a key was added to a shard that does not exist")
 	}
-	key := must(AddKey(paths.Config(), private, nil, keys.Light))
+	key := must.Get(AddKey(paths.Config(), private, nil, keys.Light))
 	if _, err := AddKey(paths.Config(), private, new(0), keys.Light); err == nil {
 		t.Error("one key was given to two shards")
 	}
-	cluster := must(config.Load(paths.Config()))
-	if len(cluster.Keys) != 6 || cluster.Keys[5] != key || key.Shard != 1 || !strings.HasPrefix(string(must(os.ReadFile(paths.Config()))), edited) {
+	cluster := must.Get(config.Load(paths.Config()))
+	if len(cluster.Keys) != 6 || cluster.Keys[5] != key || key.Shard != 1 || !strings.HasPrefix(string(must.Get(os.ReadFile(paths.Config()))), edited) {
 		t.Errorf("added %v to %v", key, cluster.Keys)
 	}
-	must(must(keys.Open(paths.Keystore(), paths.Passphrase())).Load(cluster.Addresses()))
-	check(t, os.WriteFile(paths.Passphrase(), []byte("mistaken"), 0o600))
-	if _, err := AddKey(paths.Config(), must(crypto.GenerateKey()), nil, keys.Light); err == nil {
+	must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Load(cluster.Addresses()))
+	must.Do(t, os.WriteFile(paths.Passphrase(), []byte("mistaken"), 0o600))
+	if _, err := AddKey(paths.Config(), must.Get(crypto.GenerateKey()), nil, keys.Light); err == nil {
 		t.Error("a key was saved under a passphrase that opens no other")
 	}
 }
@@ -156,7 +143,7 @@ func TestAddKey(t *testing.T) {
 func TestAResizedSimulatorIsDeclared(t *testing.T) {
 	resized := plan()
 	resized.Chains, resized.Simulated = nil, []simchain.Config{simchain.Default(9001), simchain.Default(9002).SizedFor(4 * simchain.DefaultOrderRate)}
-	if chains := must(Create(t.TempDir(), resized)).Chains; chains[1].MaxInFlight != 4*chains[0].MaxInFlight {
+	if chains := must.Get(Create(t.TempDir(), resized)).Chains; chains[1].MaxInFlight != 4*chains[0].MaxInFlight {
 		t.Errorf("max_in_flight is %d and %d", chains[0].MaxInFlight, chains[1].MaxInFlight)
 	}
 }
@@ -170,14 +157,14 @@ func TestTheAuthorityCanBeReplaced(t *testing.T) {
 		_, err := config.LoadNode(paths.Config(), id, slog.Default())
 		return err == nil
 	}
-	both := slices.Concat(must(os.ReadFile(fresh.AuthorityCert())), must(os.ReadFile(paths.AuthorityCert())))
-	check(t, os.WriteFile(paths.AuthorityCert(), both, 0o600))
-	check(t, os.Rename(fresh.AuthorityKey(), paths.AuthorityKey()))
-	must(IssueCertificate(paths.Config(), renewed.Name))
+	both := slices.Concat(must.Get(os.ReadFile(fresh.AuthorityCert())), must.Get(os.ReadFile(paths.AuthorityCert())))
+	must.Do(t, os.WriteFile(paths.AuthorityCert(), both, 0o600))
+	must.Do(t, os.Rename(fresh.AuthorityKey(), paths.AuthorityKey()))
+	must.Get(IssueCertificate(paths.Config(), renewed.Name))
 	if !loads(renewed) || !loads(left) {
 		t.Error("with both authorities, a certificate is not trusted")
 	}
-	check(t, os.Rename(fresh.AuthorityCert(), paths.AuthorityCert()))
+	must.Do(t, os.Rename(fresh.AuthorityCert(), paths.AuthorityCert()))
 	if !loads(renewed) || loads(left) {
 		t.Error("with only the new authority, exactly the new certificate must be trusted")
 	}

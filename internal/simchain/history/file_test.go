@@ -7,23 +7,18 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-)
 
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/kestrel-perps/kestrel/internal/must"
+)
 
 // extend opens the log in dir, adds a block to its head, and returns that block's number and offset.
 func extend(t *testing.T, dir string) (uint64, int64) {
 	t.Helper()
 	log, index, err := OpenBlockLog(dir)
-	check(t, err)
+	must.Do(t, err)
 	n := len(index.Canonical)
 	offsets, err := log.Append(&Block{Header: Header{Number: uint64(n), Hash: common.Hash{byte(n + 1)}, Parent: common.Hash{byte(n)}}})
-	check(t, errors.Join(err, log.Close()))
+	must.Do(t, errors.Join(err, log.Close()))
 	return uint64(n), offsets[0]
 }
 
@@ -33,17 +28,17 @@ func TestCutShortIsDroppedButDamageIsAnError(t *testing.T) {
 	extend(t, dir)
 	_, second := extend(t, dir)
 	whole, err := os.ReadFile(path)
-	check(t, err)
+	must.Do(t, err)
 
 	for size := int(second); size < len(whole); size += 7 {
-		check(t, os.WriteFile(path, whole[:size], 0o600))
+		must.Do(t, os.WriteFile(path, whole[:size], 0o600))
 		if number, offset := extend(t, dir); number != 1 || offset != second {
 			t.Fatalf("cut to %d bytes, the log went on with block %d at %d", size, number, offset)
 		}
 	}
 	for i := range whole {
 		whole[i] ^= 0x80
-		check(t, os.WriteFile(path, whole, 0o600))
+		must.Do(t, os.WriteFile(path, whole, 0o600))
 		if _, _, err := OpenBlockLog(dir); !errors.Is(err, errDamaged) {
 			t.Fatalf("with byte %d changed: %v", i, err)
 		}
@@ -55,14 +50,14 @@ func TestEveryArrivalGetsTheFirstIncludableTime(t *testing.T) {
 	dir, tx := t.TempDir(), Tx{Hash: common.Hash{1}}
 	for _, at := range []int64{20, 30} {
 		log, err := OpenWitnessLog(dir)
-		check(t, err)
+		must.Do(t, err)
 		log.Add([]Arrival{{Tx: tx}, {Verdict: Malformed}}, nil)
-		check(t, log.Flush())
+		must.Do(t, log.Flush())
 		log.Add(nil, []Includable{{tx.Hash, at}})
-		check(t, log.Close())
+		must.Do(t, log.Close())
 	}
 	var times []int64
-	check(t, ReadWitness(dir, func(a *Arrival) error {
+	must.Do(t, ReadWitness(dir, func(a *Arrival) error {
 		times = append(times, a.IncludableAt)
 		return nil
 	}))

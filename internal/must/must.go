@@ -1,0 +1,20 @@
+// Package must ends a test whose setup fails. Only tests import it.
+package must
+
+import "testing"
+
+// Get returns value, or panics. It takes no testing.TB, so that it can wrap a call.
+func Get[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// Do fails the test if err is not nil.
+func Do(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
