@@ -124,22 +124,17 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 			l.timers.Set(is)
 		}
 	}
-	if resident(old) && resident(fresh) && old.Spec == fresh.Spec && resting(old) == resting(fresh) {
+	l.rewatch(old, fresh)
+	if resident(old) && resident(fresh) && old.Spec == fresh.Spec {
 		return
 	}
 	if resident(old) {
 		l.specBytes -= old.Spec.Msgsize()
 		l.leaveOCO(old)
-		if resting(old) {
-			l.chain(old.Spec.ChainID).triggers.remove(old)
-		}
 	}
 	if resident(fresh) {
 		l.specBytes += fresh.Spec.Msgsize()
 		l.joinOCO(fresh)
-		if resting(fresh) {
-			l.chain(fresh.Spec.ChainID).triggers.add(fresh)
-		}
 	}
 }
 

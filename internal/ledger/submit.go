@@ -29,10 +29,13 @@ func (l *Ledger) submit(s Submission) wire.Result {
 		}
 	}
 	switch {
-	case s.Refusal == wire.Forbidden, s.Refusal != 0 && saved == nil: // A revision needs no more room.
+	case s.Refusal == wire.Forbidden, s.Refusal != 0 && needsRoom(saved, spec):
 		return wire.Result{Status: s.Refusal}
 	case spec.ExpiresAt != 0 && l.now > spec.ExpiresAt:
 		return wire.Result{Status: wire.AlreadyExpired}
+	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
+		// The leader asked too, but before the submissions ahead of this one were applied.
+		return wire.Result{Status: wire.Overloaded}
 	}
 	fresh := l.accept(spec)
 	if saved == nil {
@@ -40,6 +43,11 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	}
 	fresh.ID, fresh.AcceptedAt = saved.ID, saved.AcceptedAt
 	return wire.Result{Status: wire.Saved, Order: l.put(saved, &fresh)}
+}
+
+// needsRoom is false for a revision that is no larger, so that a full store still lets a stop trail.
+func needsRoom(saved *order.Order, spec *order.Spec) bool {
+	return saved == nil || spec.Msgsize() > saved.Spec.Msgsize()
 }
 
 // compareSaved returns Saved if spec may replace the saved order, or else the answer to it.

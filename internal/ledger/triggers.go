@@ -17,7 +17,8 @@ import (
 const (
 	// firingsPerBlock bounds a command's time. Orders beyond it fire on the next reading.
 	firingsPerBlock = 25_000
-	// maxProbes and maxProbeBytes bound the distinct trigger calls that are read for each block.
+	// maxProbes and maxProbeBytes bound a chain's distinct trigger calls, which are read for each
+	// block and must fit in one message to its follower.
 	maxProbes     = 10_000
 	maxProbeBytes = 4 << 20
 	// restAfterCheck is how long a failed check holds for its block's number. A reorg may put
@@ -28,15 +29,19 @@ const (
 // triggers indexes one chain's resting orders by probe, then by threshold, so that a reading costs
 // only as much as it fires.
 type triggers struct {
+	// watches has the probe of every order that rests or may come to rest, so that the room for it
+	// is taken when the order is accepted.
 	watches map[common.Hash]*watch
-	// version changes whenever the set of probes does.
+	// version changes whenever the set of probes with resting orders does.
 	version uint64
 	// bytes is the size of the probes.
 	bytes int
 }
 
 type watch struct {
-	probe  order.Probe
+	probe order.Probe
+	// users counts the unsigned orders with this probe, and orders holds those that rest.
+	users  int
 	orders *btree.BTreeG[threshold]
 }
 
@@ -56,27 +61,67 @@ func (a threshold) before(b threshold) bool {
 	return cmp.Or(cmp.Compare(a.class(), b.class()), order.Compare(&a.Value, &b.Value, a.Signed), cmp.Compare(a.id, b.id)) < 0
 }
 
-func resting(o *order.Order) bool { return o.State == order.Waiting && !o.Early }
+func resting(o *order.Order) bool { return o != nil && o.State == order.Waiting && !o.Early }
+
+// mayRest reports whether an order rests, or could yet.
+func mayRest(o *order.Order) bool {
+	return o != nil && o.State <= order.Queued && o.Spec.Trigger != nil
+}
+
+// rewatch moves an order within the index of triggers. Either version may be nil.
+func (l *Ledger) rewatch(old, fresh *order.Order) {
+	if mayRest(old) && mayRest(fresh) && old.Spec == fresh.Spec {
+		if resting(old) != resting(fresh) {
+			t := &l.chain(old.Spec.ChainID).triggers
+			t.rest(t.watches[old.Spec.Trigger.Probe.Digest()], old, resting(fresh))
+		}
+		return
+	}
+	if mayRest(old) {
+		l.chain(old.Spec.ChainID).triggers.remove(old)
+	}
+	if mayRest(fresh) {
+		l.chain(fresh.Spec.ChainID).triggers.add(fresh)
+	}
+}
 
 func (t *triggers) add(o *order.Order) {
 	name := o.Spec.Trigger.Probe.Digest()
-	if t.watches[name] == nil {
+	w := t.watches[name]
+	if w == nil {
 		if t.watches == nil {
 			t.watches = map[common.Hash]*watch{}
 		}
-		t.watches[name] = &watch{probe: o.Spec.Trigger.Probe, orders: newTree(threshold.before)}
-		t.bytes += o.Spec.Trigger.Probe.Msgsize()
-		t.version++
+		w = &watch{probe: o.Spec.Trigger.Probe, orders: newTree(threshold.before)}
+		t.watches[name] = w
+		t.bytes += w.probe.Msgsize()
 	}
-	t.watches[name].orders.Set(threshold{o.Spec.Trigger, o.ID})
+	if w.users++; resting(o) {
+		t.rest(w, o, true)
+	}
 }
 
 func (t *triggers) remove(o *order.Order) {
 	name := o.Spec.Trigger.Probe.Digest()
 	w := t.watches[name]
-	if w.orders.Delete(threshold{o.Spec.Trigger, o.ID}); w.orders.Len() == 0 {
+	if resting(o) {
+		t.rest(w, o, false)
+	}
+	if w.users--; w.users == 0 {
 		delete(t.watches, name)
 		t.bytes -= w.probe.Msgsize()
+	}
+}
+
+// rest puts an order among those that a reading can fire, or takes it out.
+func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
+	wasRead := w.orders.Len() > 0
+	if rests {
+		w.orders.Set(threshold{o.Spec.Trigger, o.ID})
+	} else {
+		w.orders.Delete(threshold{o.Spec.Trigger, o.ID})
+	}
+	if wasRead != (w.orders.Len() > 0) {
 		t.version++
 	}
 }
@@ -140,11 +185,13 @@ func (l *Ledger) CanWatch(chainID uint64, probe *order.Probe) bool {
 	return c == nil || len(c.triggers.watches) < maxProbes && c.triggers.bytes < maxProbeBytes || c.triggers.watches[probe.Digest()] != nil
 }
 
-// ListProbes returns a chain's distinct trigger calls.
+// ListProbes returns the distinct trigger calls of a chain's resting orders.
 func (l *Ledger) ListProbes(chainID uint64) (probes []order.Probe) {
 	watches := l.chains[chainID].triggers.watches
 	for _, name := range slices.SortedFunc(maps.Keys(watches), common.Hash.Cmp) {
-		probes = append(probes, watches[name].probe)
+		if w := watches[name]; w.orders.Len() > 0 {
+			probes = append(probes, w.probe)
+		}
 	}
 	return probes
 }
