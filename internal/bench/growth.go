@@ -107,10 +107,12 @@ func ramp(ctx context.Context, r *run, part *Part) error {
 		for i, stage := range ran {
 			from := r.start.Add(time.Duration(i) * stage.Duration)
 			step, sofar := r.orders().between(from, from.Add(stage.Duration)), r.orders().between(r.start, from.Add(stage.Duration))
-			p99 := step.waits(timed).ReadyP99
-			figures[fmt.Sprint("p99_ms_at_", stage.Rate)] = p99
-			if p99 <= carriedP99 && sofar.fallenBehind(r.chainIDs()) == 0 {
-				figures["carried_per_s"], figures["carried_p99_ms"] = float64(stage.Rate), p99
+			waits := step.waits(timed)
+			figures[fmt.Sprint("p50_ms_at_", stage.Rate)], figures[fmt.Sprint("p99_ms_at_", stage.Rate)] = waits.ReadyP50, waits.ReadyP99
+			// A slow network can put every step over carriedP99, and the cluster still has a capacity.
+			figures["peak_per_s"] = max(figures["peak_per_s"], r.orders().readyRate(from, from.Add(stage.Duration)))
+			if waits.ReadyP99 <= carriedP99 && sofar.fallenBehind(r.chainIDs()) == 0 {
+				figures["carried_per_s"], figures["carried_p99_ms"] = float64(stage.Rate), waits.ReadyP99
 			}
 		}
 	}
