@@ -95,6 +95,14 @@ func (b *block) ancestor(number uint64) *block {
 
 func (b *block) descendsFrom(a *block) bool { return b.ancestor(a.Number) == a }
 
+// consumer returns the block that used an order's nonce, which b or an ancestor has done.
+func (b *block) consumer(o *order.Order) *block {
+	for consumed(b.parent, o) {
+		b = b.parent
+	}
+	return b
+}
+
 // receipt returns what used a nonce in b or its ancestors, or nil if no transaction did.
 func (b *block) receipt(from common.Address, nonce order.Nonce) *receipt {
 	for ; b != nil && b.nonces[keyOf(from)] > nonce; b = b.parent {
@@ -153,6 +161,8 @@ type modelChain struct {
 	delegating, delegated [maxKeys]bool
 	// meddled means that something besides Kestrel has used its keys.
 	meddled bool
+	// onceFinal is empty inside the fault model. It holds the blocks that passed for final around each reorg of one.
+	onceFinal []*block
 }
 
 func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth bool) {
@@ -293,14 +303,29 @@ func (c *modelChain) fork(number uint64, kept bool) {
 			}
 		}
 	}
-	c.final = c.final.ancestor(number)
+	final := c.final
+	c.final = final.ancestor(number)
 	if c.EmptyBlocks && c.w.chance(c.w.rates.shorterFork) {
 		height = min(number+1, height)
 	}
 	for c.head.Number < height {
 		c.mine(true)
 	}
+	if final != c.final {
+		// Whoever counts confirmations takes new blocks for final at once, and a reorg may still reach those.
+		c.onceFinal = append(c.onceFinal, final, c.head.ancestor(c.head.Number-min(c.head.Number, finalityBlocks)))
+	}
 	c.publish()
+}
+
+func (c *modelChain) finalReorged() bool { return len(c.onceFinal) > 0 }
+
+// finals are the blocks on whose word an order may have ended.
+func (c *modelChain) finals() []*block { return append([]*block{c.final}, c.onceFinal...) }
+
+// undid reports whether an order's nonce was used in a final block that a reorg has since replaced.
+func (c *modelChain) undid(o *order.Order) bool {
+	return o.HasSlot() && slices.ContainsFunc(c.onceFinal, func(b *block) bool { return consumed(b, o) && !c.head.descendsFrom(b.consumer(o)) })
 }
 
 // meddle has another wallet send a transaction with a key's next nonce, straight to the miners.

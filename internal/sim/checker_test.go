@@ -54,6 +54,8 @@ type laneRecord struct {
 	mode  order.Mode
 	// firstFollowed is a chain's first cursor.
 	firstFollowed uint64
+	// alarmed means that a chain has halted for a reorg of a final block.
+	alarmed bool
 }
 
 // record is all that is known of one key.

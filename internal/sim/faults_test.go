@@ -56,7 +56,6 @@ var faults = []fault{
 	{"reorg of a final block", 1, onChain(func(w *world, c *modelChain) {
 		// The ledger cannot follow a reorg below the first block that it saw.
 		if first := w.checker.lane(order.LaneID{ChainID: c.ID}).firstFollowed; first != 0 && c.final.Number > first+3 && w.chance(0.3) {
-			w.finalReorged = true
 			w.counts["final blocks reorged"]++
 			c.fork(c.final.Number-1-w.rand.Uint64N(3), w.chance(0.5))
 		}

@@ -136,6 +136,19 @@ func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Qu
 	return answers
 }
 
+func (f *follower) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
+	var served []chain.Answer
+	answers := make(chan []chain.Answer, 1)
+	f.call(follow.ProbesTimeout, f.w.rates.hungRead, func() { served = f.chain.read(at, queries) }, func(answered bool) {
+		if answered {
+			answers <- served
+		} else {
+			answers <- make([]chain.Answer, len(queries))
+		}
+	})
+	return answers
+}
+
 func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
 	return fetch(f, func() (order.BlockRef, bool) { return f.chain.anyNode().final.BlockRef, true })
 }

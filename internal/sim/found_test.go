@@ -63,7 +63,6 @@ func TestAnExclusiveOrderDoesNotFailOnOneThatOvertookIt(t *testing.T) {
 
 // undo reorgs an ended order's final block away, and waits for the chain to halt.
 func (w *world) undo(c *modelChain, spec *order.Spec, kept bool) {
-	w.finalReorged = true
 	c.fork(w.order(spec).Inclusion.Block.Number-1, kept)
 	w.await("the halt", func() bool { return w.checker.lane(order.LaneID{ChainID: c.ID}).Halt != "" })
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -34,8 +35,10 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		chain := state.Chain(lane.ID.ChainID)
 		whole := k.lane(order.LaneID{ChainID: chain.ID})
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
-		halt := cmp.Or(lane.Halt, chain.Halt)
-		require(halt == "" || k.w.chain(chain.ID).meddled || k.w.finalReorged, "a false alarm halts lane %s: %s", lane.ID, halt)
+		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
+		whole.alarmed = whole.alarmed || alarm
+		require(lane.Halt == "" || model.meddled, "a false alarm halts lane %s: %s", lane.ID, lane.Halt)
+		require(chain.Halt == "" || alarm && model.finalReorged() || !alarm && model.meddled, "a false alarm halts chain %d: %s", chain.ID, chain.Halt)
 	}
 }
 
@@ -146,7 +149,8 @@ func (k *checker) takeTurn(r *record, checked *block) {
 		for _, earlier := range k.turns[tagOf(spec)] {
 			o := earlier.order()
 			require(o.Inclusion != nil, "%s is signed while exclusive %s is in flight", r.key, earlier.key)
-			require(k.w.finalReorged || o.Spec.ChainID != spec.ChainID || consumed(checked, o), "%s is checked at a block without exclusive %s", r.key, earlier.key)
+			require(o.Spec.ChainID != spec.ChainID || consumed(checked, o) || k.w.chain(spec.ChainID).undid(o),
+				"%s is checked at a block without exclusive %s", r.key, earlier.key)
 		}
 		k.turns[tagOf(spec)] = append(k.turns[tagOf(spec)], r)
 	}
@@ -164,25 +168,33 @@ func (k *checker) auditEnd(r *record, now order.Time) {
 		require(o.State == order.Failed, "%s confirms without a slot", r.key)
 		return
 	}
-	if k.w.finalReorged {
+	c := k.w.chain(o.Spec.ChainID)
+	agrees := slices.ContainsFunc(c.finals(), func(final *block) bool { return faultOfEnd(o, final) == "" })
+	require(agrees, "%s ends %s %v %s", r.key, o.State, o.Failure, faultOfEnd(o, c.final))
+	if o.Failure != nil && o.Failure.Reason == order.NonceTaken {
 		return
 	}
-	final := k.w.chain(o.Spec.ChainID).final
-	require(consumed(final, o), "%s ends before its slot is final", r.key)
-	mined := final.receipt(o.Signer, o.Nonce)
-	if mined == nil || mined.outside {
-		require(o.State == order.Failed && o.Failure.Reason == order.NonceTaken, "%s lost its nonce, yet ends %s %v", r.key, o.State, o.Failure)
-		return
-	}
-	require(o.Inclusion.Hash == mined.hash && o.Inclusion.Block == mined.block.BlockRef, "%s names another transaction or block than the chain", r.key)
-	require((o.State == order.Confirmed) == (!mined.noop() && !mined.reverted), "%s ends %s against the chain", r.key, o.State)
-	if o.State == order.Failed {
-		reason := o.Failure.Reason
-		require((reason == order.Reverted) == mined.reverted && reason != order.NonceTaken, "%s fails as %s against the chain", r.key, reason)
-	}
-	if mined.hash != o.Newest().Hash {
+	if o.Inclusion.Hash != o.Newest().Hash {
 		k.w.counts["earlier attempts that won"]++
 	}
+}
+
+// faultOfEnd says how a signed order's end disagrees with a final block, if it does.
+func faultOfEnd(o *order.Order, final *block) string {
+	mined, taken := final.receipt(o.Signer, o.Nonce), o.State == order.Failed && o.Failure.Reason == order.NonceTaken
+	switch {
+	case !consumed(final, o):
+		return "before its slot is final"
+	case taken != (mined == nil || mined.outside):
+		return "and is wrong about who had its nonce"
+	case taken:
+	case o.Inclusion.Hash != mined.hash || o.Inclusion.Block != mined.block.BlockRef:
+		return "and names another transaction or block than the chain"
+	case (o.State == order.Confirmed) != (!mined.noop() && !mined.reverted),
+		o.State == order.Failed && (o.Failure.Reason == order.Reverted) != mined.reverted:
+		return "against the chain"
+	}
+	return ""
 }
 
 // justified reports whether what a failure says has happened. auditEnd holds the rest against the chain.
@@ -220,7 +232,7 @@ func (k *checker) checkWasFalse(r *record) bool {
 		return false
 	}
 	return o.Spec.Trigger == nil && r.ruledAt >= o.Spec.MinBlock && slices.ContainsFunc(c.atHeight[r.ruledAt], func(b *block) bool {
-		return !b.market.permits(o.Spec) && (k.w.finalReorged || !k.restsOnOpenTurn(o, b, c.final))
+		return !b.market.permits(o.Spec) && slices.ContainsFunc(c.finals(), func(final *block) bool { return !k.restsOnOpenTurn(o, b, final) })
 	})
 }
 

@@ -21,7 +21,7 @@ func (w *world) heal() {
 	w.rates, w.healed = calmRates, true
 	clear(w.ambushes)
 	for _, c := range w.chains {
-		if w.finalReorged { // A confirmed order's call is sent again as it was, since it can have no bump.
+		if c.finalReorged() { // A confirmed order's call is sent again as it was, since it can have no bump.
 			c.tipFloor = 0
 		}
 		c.calm()
@@ -73,7 +73,7 @@ func (w *world) operate() {
 	for _, id := range w.lanes {
 		// A reorg has undone an outside transaction, and no slot has its nonce. Its sender sends another.
 		c, key := w.chain(id.ChainID), keyOf(id.Signer)
-		if nonce := c.head.nonces[key]; c.meddled && (w.finalReorged || nonce < w.checker.lane(id).First) &&
+		if nonce := c.head.nonces[key]; c.meddled && (c.finalReorged() || nonce < w.checker.lane(id).First) &&
 			nonce < w.checker.lane(id).Next && w.checker.slots[order.Slot{Lane: id, Nonce: nonce}] == nil {
 			c.meddle(key, order.Call{})
 		}
@@ -149,10 +149,11 @@ func (k *checker) auditEffects() {
 			}
 		}
 		require(len(effects) <= 1, "%s has %d effects", r.key, len(effects))
-		if k.w.finalReorged {
+		r.auditRevisions(effects)
+		if k.endUndone(r) {
 			continue
 		}
-		r.auditAnswers(effects)
+		r.auditOutcome(effects)
 		if len(effects) == 1 && effects[0].OCO != "" {
 			set := setOf(effects[0])
 			require(winners[set] == "", "%s and %s of one oco set both take effect", winners[set], r.key)
@@ -161,12 +162,28 @@ func (k *checker) auditEffects() {
 	}
 }
 
-func (r *record) auditAnswers(effects []*order.Spec) {
+// endUndone reports whether an order ended in a final block that was then replaced. Only such an end
+// may be wrong, and only on a chain that halted to say so.
+func (k *checker) endUndone(r *record) bool {
+	o := r.order()
+	if o == nil || !o.HasSlot() || faultOfEnd(o, k.w.chain(o.Spec.ChainID).head) == "" || !k.w.chain(o.Spec.ChainID).undid(o) {
+		return false
+	}
+	k.w.counts["ends undone"]++
+	require(k.lane(order.LaneID{ChainID: o.Spec.ChainID}).alarmed, "the end of %s was undone, and its chain never halted", r.key)
+	return true
+}
+
+func (r *record) auditOutcome(effects []*order.Spec) {
 	o, executed := r.order(), len(effects) > 0
 	require(executed == (o != nil && o.State == order.Confirmed), "%s has %d effects, against its end", r.key, len(effects))
 	require(!executed || !slices.Contains(r.cancelAnswers, wire.NeverExecutes), "%s executes after a cancellation said that it never would", r.key)
 	require(executed || !slices.Contains(r.cancelAnswers, wire.Executed), "a cancellation said that %s had executed", r.key)
-	require(!executed || !slices.ContainsFunc(r.refused, effects[0].Equal), "%s executes a revision that was refused", r.key)
+}
+
+func (r *record) auditRevisions(effects []*order.Spec) {
+	o := r.order()
+	require(len(effects) == 0 || !slices.ContainsFunc(r.refused, effects[0].Equal), "%s executes a revision that was refused", r.key)
 	for _, spec := range r.saved {
 		require(o.Spec.Revision > spec.Revision || o.Spec.Equal(spec), "%s loses acknowledged revision %d", r.key, spec.Revision)
 	}

@@ -74,9 +74,7 @@ type world struct {
 	clients clients
 	checker *checker
 	counts  map[string]int
-	// finalReorged means that the run has left the fault model, so ended orders may be wrong.
-	finalReorged bool
-	healed       bool
+	healed  bool
 	// recovery is how long settle took.
 	recovery time.Duration
 }
