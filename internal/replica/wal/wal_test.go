@@ -141,9 +141,13 @@ func filled(t *testing.T) (fs *vfs.MemFS, segments []string) {
 }
 
 func awaitSpare(t *testing.T, l *Log) {
-	for deadline := time.Now().Add(30 * time.Second); len(l.spare) == 0; time.Sleep(100 * time.Microsecond) {
+	await(t, "there is a spare segment", func() bool { return len(l.spare) > 0 })
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(100 * time.Microsecond) {
 		if time.Now().After(deadline) {
-			t.Fatal("no spare segment")
+			t.Fatal("waited in vain until", what)
 		}
 	}
 }
@@ -209,8 +213,18 @@ func TestTruncationBoundsTheFiles(t *testing.T) {
 		w.State.Commit, w.State.Base.Index = l.LastIndex(), max(w.State.Base.Index, l.Horizon(keep*l.opts.SegmentBytes))
 		check(l.Write(w))
 	}
-	kept, files := l.LastIndex()-l.State().Base.Index, len(must(fs.List(l.opts.Dir)))
-	if kept < keep*7 || files > keep+maxRecycled+5 {
-		t.Errorf("%d entries in %d files", kept, files)
+	files := func() int { return len(must(fs.List(l.opts.Dir))) }
+	if kept := l.LastIndex() - l.State().Base.Index; kept < keep*7 || files() > keep+maxRecycled+5 {
+		t.Errorf("%d entries in %d files", kept, files())
 	}
+
+	// So far each old segment was reused at once. A follower that catches up frees many together.
+	for range 500 {
+		awaitSpare(t, l)
+		check(l.Write(appendOne(l, nil)))
+	}
+	state := l.State()
+	state.Commit, state.Base.Index = l.LastIndex(), l.LastIndex()
+	check(l.Write(consensus.Write{State: state}))
+	await(t, "only the lock, the segment in use, a spare and four for reuse are left", func() bool { return files() <= 7 })
 }
