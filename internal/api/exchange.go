@@ -88,7 +88,11 @@ func (x *exchange) readBody(limit int, budget *quota) *client.Problem {
 			return problem(client.CodeInvalidJSON, "the body was cut short")
 		case len(x.body) == cap(x.body):
 			more := min(len(x.body), int(length)+1-len(x.body))
-			if refusal := budget.take(more); refusal != nil {
+			var reserve int64
+			if len(x.body) > maxOrderBody { // A few huge uploads that stall must leave room for ordinary batches.
+				reserve = budget.max / 4
+			}
+			if refusal := budget.takeLeaving(more, reserve); refusal != nil {
 				return refusal
 			}
 			x.charged += more

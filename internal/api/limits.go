@@ -75,10 +75,13 @@ type quota struct {
 	of   string
 }
 
-func (q *quota) take(n int) *client.Problem {
-	if q.used.Add(int64(n)) > q.max {
+func (q *quota) take(n int) *client.Problem { return q.takeLeaving(n, 0) }
+
+// takeLeaving is take for a user who may not have the last of the quota.
+func (q *quota) takeLeaving(n int, reserve int64) *client.Problem {
+	if q.used.Add(int64(n)) > q.max-reserve {
 		q.give(n)
-		return problem(client.CodeOverloaded, "this executor is at its limit of %d %s at once", q.max, q.of)
+		return problem(client.CodeOverloaded, "this executor is at its limit of %d %s at once", q.max-reserve, q.of)
 	}
 	return nil
 }

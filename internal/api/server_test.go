@@ -115,6 +115,16 @@ func TestSlowSendersStarveNobody(t *testing.T) {
 	eventually(t, "the bytes to be given back", func() bool { return r.limits.bodyBytes.used.Load() == 0 })
 }
 
+func TestHugeUploadsLeaveRoomForOrdinaryBatches(t *testing.T) {
+	const budget = 16 << 20
+	r := newRig(t, 1, func(r *rig) { r.limits.bodyBytes.max = budget })
+	batchOf := func(size int) string { return `{"orders":[]}` + strings.Repeat(" ", size) }
+	r.stall("/v1/orders/batch", budget*3/4, budget*3/4-1)
+	eventually(t, "the upload to have its share", func() bool { return r.limits.bodyBytes.used.Load() > budget*2/3 })
+	r.expect("POST /v1/orders/batch", batchOf(maxOrderBody+freeBody), 429, client.CodeOverloaded)
+	r.expect("POST /v1/orders/batch", batchOf(maxOrderBody/2), 200, "")
+}
+
 // hold makes the leader keep submissions and waits until release is called. It answers the rest.
 func (r *rig) hold() (held chan struct{}, release func()) {
 	held = make(chan struct{}, 10)
