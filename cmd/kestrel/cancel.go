@@ -44,6 +44,9 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 // sweep says when nothing matched, since a mistyped prefix leaves its orders live.
 func (c *cancelCommand) sweep(ctx context.Context, api *client.Client) (*client.CancelSummary, error) {
 	summary, err := api.CancelPrefix(ctx, c.Prefix)
+	if errors.Is(err, client.ErrUnknown) {
+		return nil, fmt.Errorf("%w; some of the orders may still be live, so run the same command again", err)
+	}
 	if err == nil && *summary == (client.CancelSummary{}) {
 		fmt.Fprintf(os.Stderr, "kestrel: no open order's key starts with %q; case counts, and * is no wildcard\n", c.Prefix)
 	}
