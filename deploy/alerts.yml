@@ -1,7 +1,9 @@
 # Prometheus alert rules for one Kestrel cluster. Scrape every store's /metrics, every 15 s or faster.
 #
-# Only a shard's leader exports lane and chain series, so each rule aggregates the instance away:
-# an election must not reset an alert. Test with `promtool test rules deploy/alerts_test.yml`.
+# An election must not resolve an alert. Only a shard's leader exports lane and chain series, so those
+# rules aggregate the instance away, and keep firing through a scrape that finds no leader.
+#
+# They need Prometheus 2.42 or later. Test with `promtool test rules deploy/alerts_test.yml`.
 groups:
   - name: kestrel
     interval: 15s
@@ -25,6 +27,7 @@ groups:
 
       - alert: KestrelChainHalted
         expr: max by (chain) (kestrel_chain_halted) == 1
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: Chain {{ $labels.chain }} is halted, because the journal may not match it.
@@ -33,6 +36,7 @@ groups:
       - alert: KestrelLaneHalted
         # A halted chain pages once, not once for each of its lanes.
         expr: max by (chain, signer) (kestrel_lane_halted) == 1 unless on (chain) (kestrel_chain_halted == 1)
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: Chain {{ $labels.chain }} and the journal disagree about a nonce of {{ $labels.signer }}.
@@ -41,6 +45,8 @@ groups:
       - alert: KestrelNonceGap
         # A no-op goes out within 30 s, and a gap must close within 60 s.
         expr: max by (chain, signer) (kestrel_lane_gap_seconds) > 45
+        # A new leader counts the gap from zero.
+        keep_firing_for: 90s
         labels: {severity: page}
         annotations:
           summary: One nonce has blocked {{ $labels.signer }} on chain {{ $labels.chain }} for {{ $value | humanizeDuration }}.
@@ -60,6 +66,7 @@ groups:
         # One coin. Set it to what a signer spends in a day on your dearest chain.
         expr: min by (chain, signer) (kestrel_lane_balance_wei) / 1e18 < 1
         for: 1m
+        keep_firing_for: 30s
         labels: {severity: warn}
         annotations:
           summary: '{{ $labels.signer }} has {{ $value | printf "%.3f" }} coins left on chain {{ $labels.chain }}.'
@@ -68,6 +75,7 @@ groups:
       - alert: KestrelNoHealthyLane
         expr: max by (chain) (kestrel_lane_healthy) == 0 unless on (chain) (kestrel_chain_halted == 1)
         for: 30s
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
           summary: No lane takes orders for chain {{ $labels.chain }}.

@@ -48,10 +48,10 @@ tests:
               summary: No store is being scraped, so the other alerts are blind.
               runbook: docs/operations.md#kestrelmetricsmissing
 
-  - name: a halted lane pages, unless its chain already does
+  - name: a halted lane pages, even through a scrape with no leader, unless its chain already does
     interval: 15s
     input_series:
-      - {series: 'kestrel_lane_halted{chain="9001",signer="0xa",instance="s1"}', values: '0 1'}
+      - {series: 'kestrel_lane_halted{chain="9001",signer="0xa",instance="s1"}', values: '0 1 stale'}
       - {series: 'kestrel_lane_halted{chain="9001",signer="0xb",instance="s1"}', values: '0 0'}
       - {series: 'kestrel_lane_halted{chain="9002",signer="0xa",instance="s1"}', values: '0 1'}
       - {series: 'kestrel_chain_halted{chain="9001"}', values: '0 0'}
@@ -59,7 +59,7 @@ tests:
     alert_rule_test:
       - {eval_time: 0s, alertname: KestrelLaneHalted}
       - {eval_time: 0s, alertname: KestrelChainHalted}
-      - eval_time: 15s
+      - eval_time: 30s
         alertname: KestrelLaneHalted
         exp_alerts:
           - exp_labels: {severity: page, chain: "9001", signer: "0xa"}
@@ -74,20 +74,22 @@ tests:
               summary: Chain 9002 is halted, because the journal may not match it.
               runbook: docs/operations.md#kestrelchainhalted
 
-  - name: a gap pages once a no-op should have cleared it
+  - name: a gap pages once a no-op should have cleared it, and until it closes, though an election resets its age
     interval: 15s
     input_series:
-      - {series: 'kestrel_lane_gap_seconds{chain="9001",signer="0xa",instance="s1"}', values: '5 20 35 50 0'}
+      - {series: 'kestrel_lane_gap_seconds{chain="9001",signer="0xa",instance="s1"}', values: '5 20 35 50 stale'}
+      - {series: 'kestrel_lane_gap_seconds{chain="9001",signer="0xa",instance="s2"}', values: '_x5 10 25 40 55 0x8'}
     alert_rule_test:
       - {eval_time: 30s, alertname: KestrelNonceGap}
       - eval_time: 45s
         alertname: KestrelNonceGap
-        exp_alerts:
+        exp_alerts: &gap
           - exp_labels: {severity: page, chain: "9001", signer: "0xa"}
             exp_annotations:
               summary: One nonce has blocked 0xa on chain 9001 for 50s.
               runbook: docs/operations.md#kestrelnoncegap
-      - {eval_time: 1m, alertname: KestrelNonceGap}
+      - {eval_time: 105s, alertname: KestrelNonceGap, exp_alerts: *gap}
+      - {eval_time: 4m, alertname: KestrelNonceGap}
 
   - name: a run of reverts pages
     interval: 15s
