@@ -40,7 +40,7 @@ function down(role: string, nodes: Node[], consequence: string): Problem[] {
 function nodeProblems({ shards, executors, signers }: Status): Problem[] {
   const stores = shards.flatMap(({ shard, leader, problem, stores }): Problem[] => {
     if (!leader) {
-      const text = `It accepts and signs nothing until most of its stores are up and can reach each other. (${problem})`;
+      const text = `It accepts and signs nothing. Start all of its stores, as a restarted one waits to hear from every other, and check the network between them. (${problem})`;
       return [{ tone: "bad", title: `Shard ${shard} has no leader`, text }];
     }
     const spare = stores.filter((store) => store.healthy).length - (Math.floor(stores.length / 2) + 1);

@@ -149,7 +149,7 @@ test("it shows dead nodes, a lost quorum and an unreachable API, and recovers", 
   await dev.kill("store-1");
   await sees(page, "#problems", /store-1\. Shard 0 stops if it loses another/);
   await dev.kill("store-2");
-  await sees(page, "#problems", /Shard 0 has no leader.*Lanes are stale/);
+  await sees(page, "#problems", /Shard 0 has no leader.*Start all of its stores.*Lanes are stale/);
 
   await dev.kill("executor-1");
   await sees(page, "#stale", /Stale since .* unreachable/);
