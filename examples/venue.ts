@@ -1,6 +1,6 @@
 // What the examples share: a new trader on one market of the simulator's contract, and a client for `kestrel dev`.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { existsSync, readFileSync } from "node:fs";
 import { parseArgs } from "node:util";
 import { type Condition, Kestrel, type NewOrder } from "@kestrel-perps/client";
 import {
@@ -30,10 +30,12 @@ const { values: flags } = parseArgs({
     market: { type: "string", default: "0" },
   },
 });
+const file = `${flags.dir}/cluster.json`;
+assert(existsSync(file), `there is no ${file}: start \`kestrel dev --dir ${flags.dir}\` first`);
 const cluster: { api: string[]; token: string; chains: { chain_id: number; rpc: string[]; perps: Address }[] } =
-  JSON.parse(readFileSync(`${flags.dir}/cluster.json`, "utf8"));
+  JSON.parse(readFileSync(file, "utf8"));
 const chain = cluster.chains.find((c) => c.chain_id === Number(flags.chain));
-assert(chain, `${flags.dir}/cluster.json has no chain ${flags.chain}`);
+assert(chain, `${file} has no chain ${flags.chain}`);
 const { chain_id: chainId, perps } = chain;
 const market = BigInt(flags.market);
 const trader = privateKeyToAddress(generatePrivateKey());
