@@ -50,7 +50,7 @@ func (c *keyAddCmd) add(configFile string, private *ecdsa.PrivateKey) error {
 type keyImportCmd struct {
 	keyAddCmd
 	File           string `arg:"" help:"An Ethereum keystore file, or a file that holds a private key as 64 hex digits."`
-	PassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of that keystore file."`
+	PassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of that keystore file: this file's first line, spaces and all."`
 }
 
 func (c *keyImportCmd) Run(parent *keyCmd) error {
@@ -62,7 +62,10 @@ func (c *keyImportCmd) Run(parent *keyCmd) error {
 		}
 	}
 	private, err := keys.Read(c.File, keys.Passphrase(passphrase))
-	if err != nil {
+	switch {
+	case err != nil && c.PassphraseFile == "":
+		return fmt.Errorf("the key's file: %w; a keystore file needs --passphrase-file", withoutPath(err))
+	case err != nil:
 		return fmt.Errorf("the key's file: %w", withoutPath(err))
 	}
 	return c.add(parent.Config, private)
