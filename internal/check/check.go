@@ -33,8 +33,12 @@ func (p *Plan) Add(query chain.Query) int {
 
 // Probe adds a read of a probe's call.
 func (p *Plan) Probe(probe *order.Probe) int {
-	query := chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}}
-	return p.share(sharedRead{chain.Call, probe.To, string(probe.Data)}, query)
+	return p.share(sharedRead{chain.Call, probe.To, string(probe.Data)}, ProbeQuery(probe))
+}
+
+// ProbeQuery returns the read of a probe's call.
+func ProbeQuery(probe *order.Probe) chain.Query {
+	return chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}}
 }
 
 // Nonce adds a read of an account's nonce.

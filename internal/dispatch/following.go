@@ -1,7 +1,10 @@
 package dispatch
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -11,6 +14,8 @@ type following struct {
 	compared bool
 	// toldProbes is the version of the trigger calls that the follower has.
 	toldProbes uint64
+	// unreadable says, by digest, why trigger calls gave no reading when they were last read.
+	unreadable map[common.Hash]*order.LastCheck
 }
 
 func (c *chainState) busy() bool { return false }
@@ -29,7 +34,12 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	if c == nil || c.holder != s || c.state.Epoch != seen.Epoch {
 		return
 	}
-	l.propose(ledger.Op{Observation: seen}, func(out ledger.Outcome) {
+	if seen.At != (order.BlockRef{}) {
+		c.noteUnreadable(seen, l.now.Wall)
+	}
+	logged := *seen
+	logged.Unreadable = nil
+	l.propose(ledger.Op{Observation: &logged}, func(out ledger.Outcome) {
 		if out.Followed == nil {
 			return
 		}
@@ -40,6 +50,29 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 			l.tellFollower(c, *out.Followed)
 		}
 	})
+}
+
+func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {
+	c.unreadable = make(map[common.Hash]*order.LastCheck, len(seen.Unreadable))
+	for _, u := range seen.Unreadable {
+		c.unreadable[u.Probe] = &order.LastCheck{Block: seen.At.Number, At: now, Failure: order.Failure{Detail: "trigger: " + u.Detail}}
+	}
+}
+
+// shown returns an order as a client reads it. One whose trigger cannot be read says so as its last
+// check. That is not in the ledger, since a million orders may rest on one call.
+func (l *Leader) shown(o *order.Order) *order.Order {
+	if o.State != order.Waiting || o.Early {
+		return o.Redacted()
+	}
+	if c := l.chain(o.Spec.ChainID); c != nil && len(c.unreadable) > 0 {
+		if check := c.unreadable[o.Spec.Trigger.Probe.Digest()]; check != nil {
+			marked := *o
+			marked.LastCheck = check
+			return &marked
+		}
+	}
+	return o
 }
 
 func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {

@@ -157,7 +157,7 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 		l.history.count(change)
 		l.requeue(change)
 		l.streamChange(change.New)
-		l.waits.changed(change.New)
+		l.answerReached(change.New)
 	}
 	l.finishProposal(outcomes)
 	l.flushStreams()

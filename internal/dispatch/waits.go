@@ -45,7 +45,7 @@ func (l *Leader) get(s *session, r *wire.Request) {
 	case o == nil:
 		s.reply(r, &wire.Reply{})
 	case reached(o, r.Get.Wait):
-		replyOrder(s, r, o)
+		l.replyOrder(s, r, o)
 	case w.byDeadline.Len() >= maxWaits:
 		s.reply(r, &wire.Reply{Problem: wire.Busy})
 	default:
@@ -58,25 +58,25 @@ func (l *Leader) get(s *session, r *wire.Request) {
 
 func reached(o *order.Order, state order.State) bool { return o.State >= state || o.Ended() }
 
-func replyOrder(s *session, r *wire.Request, o *order.Order) {
-	s.reply(r, &wire.Reply{Orders: []*order.Order{o.Redacted()}})
+func (l *Leader) replyOrder(s *session, r *wire.Request, o *order.Order) {
+	s.reply(r, &wire.Reply{Orders: []*order.Order{l.shown(o)}})
 }
 
-// changed answers those who waited for an order to come this far.
-func (w *waits) changed(o *order.Order) {
-	if len(w.byKey) > 0 {
-		w.answer(o, func(held *wait) bool { return reached(o, held.request.Get.Wait) })
+// answerReached answers those who waited for an order to come this far.
+func (l *Leader) answerReached(o *order.Order) {
+	if len(l.waits.byKey) > 0 {
+		l.answer(o, func(held *wait) bool { return reached(o, held.request.Get.Wait) })
 	}
 }
 
-func (w *waits) answer(o *order.Order, over func(*wait) bool) {
-	key := o.Spec.Key
+func (l *Leader) answer(o *order.Order, over func(*wait) bool) {
+	w, key := &l.waits, o.Spec.Key
 	left := slices.DeleteFunc(w.byKey[key], func(held *wait) bool {
 		if !over(held) {
 			return false
 		}
 		w.byDeadline.Delete(held)
-		replyOrder(held.session, held.request, o)
+		l.replyOrder(held.session, held.request, o)
 		return true
 	})
 	if len(left) == 0 {
@@ -111,7 +111,7 @@ func (l *Leader) events(s *session, r *wire.Request) {
 func (l *Leader) endWaits() {
 	w, now := &l.waits, l.now.Monotonic
 	for held, ok := w.byDeadline.Min(); ok && held.deadline <= now; held, ok = w.byDeadline.Min() {
-		w.answer(l.ledger.Order(held.request.Get.Key), func(held *wait) bool { return held.deadline <= now })
+		l.answer(l.ledger.Order(held.request.Get.Key), func(held *wait) bool { return held.deadline <= now })
 	}
 	w.forEvents = slices.DeleteFunc(w.forEvents, func(held *wait) bool {
 		if held.deadline > now && held.request.Events.After == l.ledger.LastEvent() {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-perps/kestrel/internal/api"
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -43,7 +44,8 @@ type executor struct {
 	stamps  []atomic.Pointer[heardStamp]
 	leaving atomic.Bool
 	// changed asks for heartbeats ahead of time.
-	changed chan struct{}
+	changed    chan struct{}
+	unreadable *prometheus.GaugeVec
 
 	mu        sync.RWMutex
 	lanes     map[order.LaneID]*heldLane
@@ -70,6 +72,7 @@ func Run(ctx context.Context, node *config.Node) error {
 		lanes: map[order.LaneID]*heldLane{}, followers: map[followerID]*follower{},
 	}
 	registry := ops.NewRegistry()
+	e.unreadable = newUnreadableGauge(registry)
 	e.store = storeclient.New(node, e.fromLeader)
 	e.signers = newSigners(node, registry, e.refused, e.beatNow)
 	for i := range node.Cluster.Chains {

@@ -2,8 +2,13 @@ package executor
 
 import (
 	"context"
+	"strconv"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/follow"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -15,6 +20,8 @@ const (
 	followPoll = 100 * time.Millisecond
 	// warnAfter is how long a follower's reads may fail before it says so, and then says so again.
 	warnAfter = 5 * time.Second
+	// unreadableWarnAfter is longer, since one client's mistake can last as long as its order.
+	unreadableWarnAfter = time.Minute
 )
 
 type followerID struct {
@@ -29,6 +36,48 @@ type follower struct {
 	stop        context.CancelFunc
 	told        chan *wire.ChainState
 	headChanged chan struct{}
+	// noFinal and blind time an unreadable final block, and unreadable triggers.
+	noFinal, blind trouble
+}
+
+// source is a chain as its follower reads it, for as long as the lease lasts.
+type source struct {
+	*chain.Client
+	executor *executor
+	lease    context.Context
+}
+
+func (s source) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
+	answers := make(chan []chain.Answer, 1)
+	s.executor.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(s.lease, follow.ProbesTimeout)
+		defer cancel()
+		answers <- s.Read(ctx, at, queries)
+	})
+	return answers
+}
+
+// trouble times a fault that is worth a warning only if it lasts.
+type trouble struct{ since time.Duration }
+
+// lasts reports true once for each period in which the fault was always present.
+func (t *trouble) lasts(present bool, now, period time.Duration) bool {
+	switch {
+	case !present:
+		t.since = 0
+	case t.since == 0:
+		t.since = now
+	case now-t.since >= period:
+		t.since = now
+		return true
+	}
+	return false
+}
+
+func newUnreadableGauge(registry prometheus.Registerer) *prometheus.GaugeVec {
+	return promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
+		Name: "kestrel_executor_unreadable_triggers", Help: "Distinct trigger calls that gave no value at the last block. Their orders cannot fire.",
+	}, []string{"chain", "shard"})
 }
 
 func (e *executor) chainState(shard int, m *wire.ChainState) {
@@ -59,8 +108,10 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 }
 
 func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
-	core := follow.New(f.chain.config.Profile, f.chain)
+	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, ctx})
 	last := &wire.ChainState{}
+	unreadable := e.unreadable.WithLabelValues(strconv.FormatUint(id.chainID, 10), strconv.Itoa(id.shard))
+	defer unreadable.Set(0)
 	for {
 		select {
 		case state := <-f.told:
@@ -74,6 +125,15 @@ func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
 		}
 		if seen := e.observe(ctx, f, core); seen != nil {
 			e.store.Shards[id.shard].Send(&wire.Message{Observation: seen})
+			if f.noFinal.lasts(core.FinalError() != nil, e.now(), warnAfter) {
+				e.node.Log.Warn("cannot read the final block, so no signed order ends", "chain", id.chainID, "error", core.FinalError())
+			}
+			if seen.At != (order.BlockRef{}) {
+				unreadable.Set(float64(len(seen.Unreadable)))
+				if f.blind.lasts(len(seen.Unreadable) > 0, e.now(), unreadableWarnAfter) {
+					e.node.Log.Warn("cannot read some triggers, so their orders cannot fire", "chain", id.chainID, "calls", len(seen.Unreadable), "first", seen.Unreadable[0].Detail)
+				}
+			}
 		}
 	}
 }

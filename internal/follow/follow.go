@@ -26,14 +26,14 @@ const (
 	idlePeriod = time.Second
 	// accountsPeriod is how often the accounts of lanes without a mined transaction are read.
 	accountsPeriod = 2 * time.Second
-	// probesTimeout keeps slow trigger calls from holding up blocks for long.
-	probesTimeout = time.Second
 )
 
 // Source is a chain, as chain.Client reads it.
 type Source interface {
 	Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error)
 	Read(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
+	// Try starts a Read and returns at once. Its answers come within ProbesTimeout, and need not be taken.
+	Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer
 	Finalized(ctx context.Context) (order.BlockRef, error)
 	Nonces(ctx context.Context, signers []common.Address) ([]chain.Nonces, error)
 	Transaction(ctx context.Context, hash common.Hash) (common.Address, wire.Stranger, error)
@@ -45,8 +45,13 @@ type Follower struct {
 	source  Source
 	state   *wire.ChainState
 
-	probes  []order.Probe
-	digests []common.Hash
+	probes probes
+	// ahead is a final block that was above the last observation's blocks, or nil.
+	ahead *order.BlockRef
+	// finalErr is why the last observation could not read the final block.
+	finalErr error
+	// strangers are those fetched so far of the transactions that the ledger wants explained.
+	strangers map[common.Hash]wire.Stranger
 	// observedAt and accountsAt are when the last observation, and the last of all accounts, began.
 	observedAt, accountsAt time.Duration
 }
@@ -60,12 +65,16 @@ func New(profile chain.Profile, source Source) *Follower {
 func (f *Follower) Tell(state *wire.ChainState) {
 	f.state = state
 	if state.NewProbes {
-		f.probes, f.digests = state.Probes, f.digests[:0]
-		for _, probe := range state.Probes {
-			f.digests = append(f.digests, probe.Digest())
-		}
+		f.probes.replace(state.Probes)
+	}
+	if len(state.Explain) == 0 {
+		f.strangers = nil
 	}
 }
+
+// FinalError returns why the last observation could not read the final block, or nil. No signed
+// order ends while that lasts.
+func (f *Follower) FinalError() error { return f.finalErr }
 
 // Due reports whether there is anything to observe.
 func (f *Follower) Due(head chain.Head, now time.Duration) bool {
@@ -87,11 +96,11 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if err != nil && f.state.Chain.Cursor.Hash == (common.Hash{}) {
 		return nil, fmt.Errorf("no final block is known (if the chain has no \"finalized\" tag, set confirmations): %w", err)
 	}
-	seen.Final = final
+	seen.Final, f.finalErr = f.reachedFinal(final, seen), err
 	if n := len(seen.Blocks); n == 0 || seen.Blocks[n-1].Ref == head.BlockRef {
 		seen.At = head.BlockRef
 		f.readAccounts(ctx, seen, now)
-		f.readProbes(ctx, seen)
+		f.probes.read(ctx, f.source, seen)
 	}
 	return seen, nil
 }
@@ -116,15 +125,27 @@ func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.O
 	for receipts := 0; len(blocks) > 0 && receipts < maxReceipts; blocks = blocks[1:] {
 		seen.Blocks, receipts = append(seen.Blocks, blocks[0]), receipts+len(blocks[0].Receipts)
 	}
+	return f.explain(ctx, seen)
+}
+
+// explain keeps what it has fetched even if it fails: a block may hold more strangers than one
+// observation has time for.
+func (f *Follower) explain(ctx context.Context, seen *wire.Observation) error {
+	if f.strangers == nil && len(f.state.Explain) > 0 {
+		f.strangers = map[common.Hash]wire.Stranger{}
+	}
 	for _, hash := range f.state.Explain {
 		if !slices.ContainsFunc(seen.Blocks[0].Receipts, func(r wire.Receipt) bool { return r.Hash == hash }) {
 			continue // A reorg has taken it away.
 		}
-		_, stranger, err := f.source.Transaction(ctx, hash)
-		if err != nil {
-			return fmt.Errorf("outside transaction %s: %w", hash, err)
+		if _, fetched := f.strangers[hash]; !fetched {
+			_, stranger, err := f.source.Transaction(ctx, hash)
+			if err != nil {
+				return fmt.Errorf("outside transaction %s: %w", hash, err)
+			}
+			f.strangers[hash] = stranger
 		}
-		seen.Strangers = append(seen.Strangers, stranger)
+		seen.Strangers = append(seen.Strangers, f.strangers[hash])
 	}
 	return nil
 }
@@ -138,6 +159,29 @@ func (f *Follower) final(ctx context.Context, head chain.Head) (*order.BlockRef,
 		return nil, err
 	}
 	return &final, nil
+}
+
+// reachedFinal returns the final block to report. The ledger can use only one that it has followed.
+// Where finality is close behind the head, the newest may be beyond that every time, so one such is
+// kept until the blocks have caught up with it.
+func (f *Follower) reachedFinal(newest *order.BlockRef, seen *wire.Observation) *order.BlockRef {
+	last := f.state.Chain.Cursor
+	if last.Hash == (common.Hash{}) {
+		return newest // Following starts from any.
+	}
+	if n := len(seen.Blocks); n > 0 {
+		last = seen.Blocks[n-1].Ref
+	}
+	kept := f.ahead
+	switch {
+	case newest != nil && newest.Number <= last.Number:
+		f.ahead = nil
+		return newest
+	case kept == nil || kept.Number <= last.Number:
+		f.ahead = newest
+		return kept
+	}
+	return nil
 }
 
 // accountsToRead returns the signers whose nonce or balance may have changed.
@@ -183,22 +227,4 @@ func (f *Follower) readAccounts(ctx context.Context, seen *wire.Observation, now
 		seen.Accounts = append(seen.Accounts, account)
 	}
 	seen.Compared = f.state.Compare && everywhere != nil && len(seen.Accounts) == len(signers)
-}
-
-// readProbes leaves out whatever it cannot read; those orders rest on.
-func (f *Follower) readProbes(ctx context.Context, seen *wire.Observation) {
-	if len(f.probes) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, probesTimeout)
-	defer cancel()
-	queries := make([]chain.Query, len(f.probes))
-	for i, probe := range f.probes {
-		queries[i] = chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}}
-	}
-	for i, answer := range f.source.Read(ctx, seen.At, queries) {
-		if word, ok := f.probes[i].Read(answer.Data); ok && answer.Status == chain.Answered {
-			seen.Readings = append(seen.Readings, wire.Reading{Probe: f.digests[i], Value: word})
-		}
-	}
 }

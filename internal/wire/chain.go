@@ -43,6 +43,8 @@ type Observation struct {
 	Readings []Reading
 	// Compared means that Accounts answers ChainState.Compare.
 	Compared bool
+	// Unreadable are the probes that gave no reading at At. The leader keeps them out of the log.
+	Unreadable []Unreadable
 }
 
 // Block is a block with every receipt in it that is from one of the shard's signers, in order.
@@ -80,6 +82,13 @@ type Account struct {
 	Pending order.Nonce
 	// Quiet means that latest and pending equal Nonce on every reachable endpoint.
 	Quiet bool
+}
+
+// Unreadable is why a trigger's probe has no value.
+type Unreadable struct {
+	// Probe is the probe's digest.
+	Probe  common.Hash
+	Detail string
 }
 
 // Reading is the value of a trigger's probe.

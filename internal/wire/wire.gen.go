@@ -2257,8 +2257,8 @@ func (z *Message) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -2331,6 +2331,17 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Compared)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreadable)))
+	for za0005 := range z.Unreadable {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = (*packedHash)(&z.Unreadable[za0005].Probe).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreadable", za0005, "Probe")
+			return
+		}
+		o = msgp.AppendString(o, z.Unreadable[za0005].Detail)
+	}
 	return
 }
 
@@ -2554,6 +2565,57 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unreadable")
+			return
+		}
+		if zb0008 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unreadable) >= int(zb0008) {
+			z.Unreadable = (z.Unreadable)[:zb0008]
+		} else {
+			z.Unreadable = make([]Unreadable, zb0008)
+		}
+		for za0005 := range z.Unreadable {
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unreadable", za0005)
+				return
+			}
+			for zb0009 > 0 {
+				bts, err = (*packedHash)(&z.Unreadable[za0005].Probe).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreadable", za0005, "Probe")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Unreadable[za0005].Detail, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreadable", za0005, "Detail")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2589,7 +2651,10 @@ func (z *Observation) Msgsize() (s int) {
 	for za0004 := range z.Readings {
 		s += 1 + (*packedHash)(&z.Readings[za0004].Probe).Msgsize() + (*packedAmount)(&z.Readings[za0004].Value).Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Unreadable {
+		s += 1 + (*packedHash)(&z.Unreadable[za0005].Probe).Msgsize() + msgp.StringPrefixSize + len(z.Unreadable[za0005].Detail)
+	}
 	return
 }
 
@@ -5103,6 +5168,63 @@ func (z *Submission) Msgsize() (s int) {
 		s += z.Spec.Msgsize()
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Unreadable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*packedHash)(&z.Probe).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Probe")
+		return
+	}
+	o = msgp.AppendString(o, z.Detail)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Unreadable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedHash)(&z.Probe).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Detail, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Unreadable) Msgsize() (s int) {
+	s = 1 + (*packedHash)(&z.Probe).Msgsize() + msgp.StringPrefixSize + len(z.Detail)
 	return
 }
 

@@ -1,0 +1,224 @@
+package follow_test
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/follow"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The contracts that probes call.
+var (
+	prompt    = common.Address{1}
+	slow      = common.Address{2}
+	reverting = common.Address{3}
+	empty     = common.Address{4}
+)
+
+const maxBatch = 100
+
+var errTimeout = errors.New("timed out")
+
+// rig is a follower with its chain and its ledger. Each pass sees one new block.
+type rig struct {
+	follow.Source
+	*follow.Follower
+	t     *testing.T
+	state wire.ChainState
+	head  uint64
+	// capacity is how many calls of one read are answered in time, and fetches how many transactions of one pass.
+	capacity, fetches int
+	// held counts the passes that waited for a timeout.
+	held     int
+	finalErr error
+	receipts []wire.Receipt
+}
+
+func ref(number uint64) order.BlockRef {
+	return order.BlockRef{Number: number, Hash: common.Hash{1, byte(number)}}
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, head: 1, capacity: 1 << 20, state: wire.ChainState{Chain: order.Chain{Cursor: ref(1)}, Next: 2}}
+	r.Follower = follow.New(chain.Profile{}, r)
+	return r
+}
+
+func (r *rig) watch(to common.Address, count int) {
+	for i := range count {
+		r.state.Probes = append(r.state.Probes, order.Probe{To: to, Data: binary.AppendUvarint(nil, uint64(i))})
+	}
+}
+
+func (r *rig) observe() (*wire.Observation, error) {
+	r.head++
+	state := r.state
+	state.NewProbes = true
+	r.Tell(&state)
+	return r.Observe(r.t.Context(), chain.Head{BlockRef: ref(r.head)}, 0)
+}
+
+func (r *rig) passes(count int) (seen *wire.Observation) {
+	for range count {
+		var err error
+		if seen, err = r.observe(); err != nil {
+			r.t.Fatal(err)
+		}
+		r.state.Chain.Cursor, r.state.Next = ref(r.head), r.head+1
+	}
+	return seen
+}
+
+func (r *rig) expect(seen *wire.Observation, read, unreadable int) {
+	r.t.Helper()
+	if len(seen.Readings) != read || len(seen.Unreadable) != unreadable {
+		r.t.Fatalf("%d were read and %d were not, want %d and %d", len(seen.Readings), len(seen.Unreadable), read, unreadable)
+	}
+}
+
+func (r *rig) Blocks(_ context.Context, from uint64, count int, _ map[common.Address]bool) (blocks []wire.Block, _ error) {
+	for i := range uint64(count) {
+		blocks = append(blocks, wire.Block{Ref: ref(from + i), Receipts: r.receipts})
+	}
+	return blocks, nil
+}
+
+// Finalized is ahead of the head with which the pass began.
+func (r *rig) Finalized(context.Context) (order.BlockRef, error) { return ref(r.head + 2), r.finalErr }
+
+func (r *rig) Transaction(_ context.Context, hash common.Hash) (common.Address, wire.Stranger, error) {
+	if r.fetches--; r.fetches < 0 {
+		return common.Address{}, wire.Stranger{}, errTimeout
+	}
+	return common.Address{}, wire.Stranger{Hash: hash}, nil
+}
+
+func (r *rig) answer(queries []chain.Query) (answers []chain.Answer) {
+	for batch := range slices.Chunk(queries, maxBatch) {
+		late := len(answers) >= r.capacity || slices.ContainsFunc(batch, func(q chain.Query) bool { return q.Call.To == slow })
+		for _, q := range batch {
+			answer := chain.Answer{Status: chain.Answered, Data: make([]byte, common.HashLength)}
+			switch {
+			case late:
+				answer = chain.Answer{Detail: errTimeout.Error()}
+			case q.Call.To == reverting:
+				answer = chain.Answer{Status: chain.Reverted, Detail: "paused"}
+			case q.Call.To == empty:
+				answer.Data = nil
+			}
+			answers = append(answers, answer)
+		}
+	}
+	return answers
+}
+
+func (r *rig) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) []chain.Answer {
+	answers := r.answer(queries)
+	if slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown }) {
+		r.held++
+	}
+	return answers
+}
+
+func (r *rig) Try(_ order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
+	answers := make(chan []chain.Answer, 1)
+	answers <- r.answer(queries)
+	return answers
+}
+
+func TestASlowTriggerHoldsUpNeitherOthersNorBlocks(t *testing.T) {
+	r := newRig(t)
+	r.watch(slow, 1)
+	r.watch(prompt, 199)
+	r.expect(r.passes(3), 199, 1)
+	if r.expect(r.passes(20), 199, 1); r.held != 1 {
+		t.Fatalf("%d passes waited for it", r.held)
+	}
+	r.state.Probes = r.state.Probes[1:]
+	r.expect(r.passes(1), 199, 0)
+}
+
+func TestManySlowTriggersDoNotDelayRecoveryFromAFault(t *testing.T) {
+	r := newRig(t)
+	r.watch(slow, 1000)
+	r.watch(prompt, 200)
+	r.passes(100)
+	r.capacity = 0
+	r.expect(r.passes(1), 0, 1200)
+	r.capacity = 1 << 20
+	r.expect(r.passes(3), 200, 1000)
+}
+
+func TestTriggersAreSoonReadAgainAfterAnOutage(t *testing.T) {
+	r := newRig(t)
+	r.watch(prompt, 10_000)
+	r.capacity = 0
+	r.expect(r.passes(50), 0, 10_000)
+	r.capacity = 1 << 20
+	r.expect(r.passes(8), 10_000, 0)
+}
+
+func TestAnEndpointTooSlowForAllTriggersReadsEachInTurn(t *testing.T) {
+	r, read := newRig(t), map[common.Hash]bool{}
+	r.watch(prompt, 1000)
+	r.capacity = 300
+	for range 4 {
+		for _, reading := range r.passes(1).Readings {
+			read[reading.Probe] = true
+		}
+	}
+	if len(read) != 1000 {
+		t.Fatalf("%d were ever read", len(read))
+	}
+}
+
+func TestATriggerWithoutAValueIsReported(t *testing.T) {
+	r := newRig(t)
+	r.watch(reverting, 1)
+	r.watch(empty, 1)
+	want := []wire.Unreadable{
+		{Probe: r.state.Probes[0].Digest(), Detail: "its call reverted: paused"},
+		{Probe: r.state.Probes[1].Digest(), Detail: "its call returned 0 bytes, too few for word 0"},
+	}
+	if got := r.passes(1).Unreadable; !slices.Equal(got, want) {
+		t.Fatalf("%+v", got)
+	}
+}
+
+func TestFinalityThatIsAlwaysAheadOfTheBlocksStillAdvances(t *testing.T) {
+	r, final := newRig(t), uint64(0)
+	for range 20 {
+		if seen := r.passes(1); seen.Final != nil && seen.Final.Number <= r.head {
+			final = seen.Final.Number
+		}
+	}
+	if final+2 < r.head {
+		t.Fatalf("block %d is final, and %d the head", final, r.head)
+	}
+	r.finalErr = errTimeout
+	if r.passes(1); !errors.Is(r.FinalError(), errTimeout) {
+		t.Fatal("a failure to read the final block is not reported")
+	}
+}
+
+func TestMoreStrangersThanOnePassCanFetchAreExplained(t *testing.T) {
+	r := newRig(t)
+	for i := range byte(10) {
+		r.receipts, r.state.Explain = append(r.receipts, wire.Receipt{Hash: common.Hash{i}}), append(r.state.Explain, common.Hash{i})
+	}
+	for range 3 {
+		r.fetches = 4
+		if seen, err := r.observe(); err == nil && len(seen.Strangers) == len(r.receipts) {
+			return
+		}
+	}
+	t.Fatal("the block was never reported")
+}
