@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -27,11 +28,15 @@ type shard struct {
 	now              dispatch.Clock
 	proposed         [][]byte
 	executor, signer *peer
+	maxCheckAge      time.Duration
 }
 
-type peer struct{ _ byte }
+type peer struct{ heard []*wire.Message }
 
-func (*peer) Send(m *wire.Message) { _, _ = m.MarshalMsg(nil) } // Only a panic matters.
+func (p *peer) Send(m *wire.Message) {
+	_, _ = m.MarshalMsg(nil) // Only a panic matters.
+	p.heard = append(p.heard, m)
+}
 
 func (s *shard) Propose(c *ledger.Command) { s.proposed = append(s.proposed, ledger.Encode(c)) }
 func (*shard) Stores() []wire.StoreView    { return nil }
@@ -57,7 +62,7 @@ func (s *shard) restart(t testing.TB) {
 	}
 	profile, _, _ := chain.DefaultProfile(lane.ChainID)
 	cfg := dispatch.Config{Shards: 1, Lanes: []order.LaneID{lane}, Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
-	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = time.Hour, time.Hour
+	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = time.Hour, cmp.Or(s.maxCheckAge, time.Hour)
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})
 	s.Connect(s.signer, pki.Identity{Name: "signer", Role: pki.Signer})
@@ -72,15 +77,19 @@ func (s *shard) receive(t testing.TB, m *wire.Message) {
 	}
 	s.Receive(from, m, s.now)
 	for range steps {
-		s.now = dispatch.Clock{Monotonic: s.now.Monotonic + step, Wall: s.now.Wall.Add(step)}
-		for s.Step(s.now); len(s.proposed) > 0; s.proposed = s.proposed[1:] {
-			command, err := ledger.Decode(s.proposed[0])
-			if err != nil {
-				t.Fatal(err)
-			}
-			outcomes, changes := s.ledger.Apply(s.ledger.Applied()+1, command)
-			s.Applied(outcomes, changes, s.now)
+		s.pass(t, step)
+	}
+}
+
+func (s *shard) pass(t testing.TB, d time.Duration) {
+	s.now = dispatch.Clock{Monotonic: s.now.Monotonic + d, Wall: s.now.Wall.Add(d)}
+	for s.Step(s.now); len(s.proposed) > 0; s.proposed = s.proposed[1:] {
+		command, err := ledger.Decode(s.proposed[0])
+		if err != nil {
+			t.Fatal(err)
 		}
+		outcomes, changes := s.ledger.Apply(s.ledger.Applied()+1, command)
+		s.Applied(outcomes, changes, s.now)
 	}
 }
 

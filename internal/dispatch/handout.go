@@ -15,6 +15,10 @@ const (
 	maxTicketsPerBatch = 4096
 	// cycleSmoothing is how many batches the estimate of their duration spans.
 	cycleSmoothing = 16
+	// lateSplit is into how many batches the orders of one that ran out of time are split.
+	lateSplit = 4
+	// slowSpacing is how many times max_check_age lies between the tries of slow orders.
+	slowSpacing = 2
 	// A chain's window starts at firstWindow, and stays between the others.
 	minWindow, firstWindow, maxWindow = 1024, 4096, 65536
 )
@@ -74,7 +78,7 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln.batch != nil && ln.batch.id != r.Batch {
 		return // It crossed a batch on its way, and another will follow that.
 	}
-	if ln.batch != nil {
+	if ln.batch != nil && !l.late(ln.batch) { // One slow order must not space out everyone's batches.
 		ln.chain.cycle += (l.now.Monotonic - ln.batch.handedAt - ln.chain.cycle) / cycleSmoothing
 	}
 	l.release(ln, r.Verdicts)
@@ -83,7 +87,11 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 
 // handOut gives a chain's due orders to lanes that have room, and returns when it could next.
 func (l *Leader) handOut(c *chainState) time.Duration {
-	ready, now := l.queue.of(c.state.ID).ready, l.now.Monotonic
+	line, now := l.queue.of(c.state.ID), l.now.Monotonic
+	if now >= line.slowAt && l.queue.wakeSlow(line) {
+		line.slowAt = now + slowSpacing*l.cfg.Tuning.MaxCheckAge
+	}
+	ready := line.ready
 	for c.compared && ready.Len() > 0 && c.out < c.window {
 		if now < c.nextAt && ready.Len() < fullBatch {
 			return c.nextAt
@@ -132,6 +140,10 @@ func (l *Leader) fill(ln *laneState, limit int) bool {
 		if !ok {
 			break
 		}
+		if t.company != 0 && t.company <= len(b.items) {
+			ready.Set(t)
+			break
+		}
 		t.in = nil
 		spec := t.order.Spec
 		if t.order.MinBlock > cursor {
@@ -149,6 +161,9 @@ func (l *Leader) fill(ln *laneState, limit int) bool {
 			q.turn(group).out = true
 		}
 		b.tickets, b.items, size = append(b.tickets, t), append(b.items, item), size+spec.Msgsize()
+		if t.company != 0 {
+			limit = min(limit, t.company)
+		}
 	}
 	if len(b.items) == 0 {
 		return false
@@ -184,6 +199,11 @@ func (l *Leader) reclaimBatches() {
 	}
 }
 
+// late reports whether a batch has used up, or nearly, the time in which it could be journaled.
+func (l *Leader) late(b *batch) bool {
+	return l.now.Monotonic-b.handedAt > l.cfg.Tuning.MaxCheckAge*9/10
+}
+
 // release ends a lane's batch, if it has one. Orders that got no slot keep their place in line.
 func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 	b := ln.batch
@@ -191,6 +211,7 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 		return
 	}
 	ln.batch = nil
+	late := l.late(b)
 	ln.chain.finished(len(b.items), l.now.Monotonic-b.handedAt, l.cfg.Tuning.MaxCheckAge)
 	verdictOf := make(map[order.ID]*wire.Verdict, len(verdicts))
 	for i := range verdicts {
@@ -198,9 +219,18 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 	}
 	var ruled rulings
 	for i, t := range b.tickets {
-		if verdict := verdictOf[t.order.ID]; verdict != nil && !t.void {
+		verdict := verdictOf[t.order.ID]
+		if t.slow && !late && (t.void || verdict != nil) {
+			l.provedPrompt(t)
+		}
+		switch {
+		case t.void:
+		case late && (verdict == nil || verdict.Failure.Reason == ""):
+			l.ranOutOfTime(ln.chain, t, len(b.tickets), &ruled)
+		case verdict != nil:
+			t.company = 0
 			l.judge(ln.chain, b, i, verdict, &ruled)
-		} else {
+		default:
 			l.queue.makeReady(t)
 		}
 		for _, group := range ledger.Groups(t.order.Spec) {

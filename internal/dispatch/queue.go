@@ -12,7 +12,7 @@ import (
 )
 
 // ticket is a queued order's place in line. It is in at most one tree at a time, and in none while
-// a lane has it or a ruling on it is proposed.
+// a lane has it, a ruling on it is proposed, or it is in the line of slow ones.
 type ticket struct {
 	order *order.Order
 	due   time.Duration
@@ -25,6 +25,10 @@ type ticket struct {
 	// naps counts the checks that ended without a verdict.
 	naps  int
 	doubt *doubt
+	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
+	company int
+	// slow means that its last check ran out of time although it was alone.
+	slow bool
 }
 
 func (a *ticket) older(b *ticket) bool {
@@ -58,6 +62,10 @@ type chainQueue struct {
 	// forBlock are the sleepers that a new block may wake.
 	forBlock map[*ticket]struct{}
 	tickets  int
+	// slow have run out of time even alone, and each try costs a lane that long. So they wait in
+	// line, and the next is readied at slowAt.
+	slow   []*ticket
+	slowAt time.Duration
 }
 
 // turn is the line for one of the ledger's groups.
@@ -126,6 +134,18 @@ func (q *queue) wake(now time.Duration) time.Duration {
 		q.makeReady(t)
 	}
 	return never
+}
+
+// wakeSlow readies the next slow ticket, and reports whether there was one.
+func (q *queue) wakeSlow(c *chainQueue) bool {
+	for len(c.slow) > 0 {
+		t := c.slow[0]
+		if c.slow[0], c.slow = nil, c.slow[1:]; !t.void {
+			q.makeReady(t)
+			return true
+		}
+	}
+	return false
 }
 
 // reached readies the sleepers that waited for a block.

@@ -15,6 +15,10 @@ const (
 	napsUntilShown = 5
 )
 
+// shownFor is how long the cause of a delay stands before another replaces it. Its text may hold
+// prices, which would otherwise make a log entry of every check.
+const shownFor = 10 * time.Second
+
 // doubt is an order's first failed check, which may not yet count against it.
 type doubt struct {
 	block uint64
@@ -35,8 +39,7 @@ func (l *Leader) judge(c *chainState, b *batch, i int, verdict *wire.Verdict, ru
 	}
 	switch verdict.Failure.Reason {
 	case "":
-		// A delay that lasts is shown on the order, once.
-		if shown := t.order.LastCheck; t.naps < napsUntilShown || shown != nil && shown.Failure.Reason == "" {
+		if t.naps < napsUntilShown || !l.worthShowing(t.order, verdict.Failure) {
 			nap()
 			return
 		}
@@ -62,6 +65,36 @@ func (l *Leader) judge(c *chainState, b *batch, i int, verdict *wire.Verdict, ru
 	ruled.list = append(ruled.list, ledger.Ruling{
 		Order: t.order.ID, Revision: t.order.Spec.Revision, Block: verdict.Block, Failure: verdict.Failure,
 	})
+}
+
+// worthShowing reports whether the cause of a delay should become an order's last check.
+func (l *Leader) worthShowing(o *order.Order, delay order.Failure) bool {
+	shown := o.LastCheck
+	return shown == nil || shown.Failure.Reason != "" || shown.Failure != delay && l.now.Wall >= shown.At.Add(shownFor)
+}
+
+// ranOutOfTime deals with an order whose batch came too late. Any one order's reads may be to blame,
+// so they go on in smaller batches until it stands alone.
+func (l *Leader) ranOutOfTime(c *chainState, t *ticket, batchSize int, ruled *rulings) {
+	if t.company != 1 {
+		t.company = max(batchSize/lateSplit, 1)
+		l.queue.makeReady(t)
+		return
+	}
+	line := l.queue.of(c.state.ID)
+	t.slow, line.slow, line.slowAt = true, append(line.slow, t), l.now.Monotonic+l.cfg.Tuning.MaxCheckAge
+	if delay := (order.Failure{Detail: "checking and signing it takes longer than max_check_age"}); l.worthShowing(t.order, delay) {
+		ruled.list = append(ruled.list, ledger.Ruling{Order: t.order.ID, Revision: t.order.Spec.Revision, Block: c.state.Cursor.Number, Failure: delay})
+	}
+}
+
+// provedPrompt lets two slow orders follow one that was not slow after all, so that the line that an
+// outage leaves behind empties quickly.
+func (l *Leader) provedPrompt(t *ticket) {
+	line := l.queue.of(t.order.Spec.ChainID)
+	t.slow = false
+	l.queue.wakeSlow(line)
+	l.queue.wakeSlow(line)
 }
 
 func (l *Leader) proposeRulings(ruled rulings) {

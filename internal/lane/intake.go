@@ -16,7 +16,7 @@ import (
 const (
 	// maxBatch is the most orders checked and signed together.
 	maxBatch = 256
-	// minBatch is the least to which slow checks shrink a batch.
+	// minBatch is the least to which slow checks shrink a batch of new orders. The leader singles out a slow one.
 	minBatch = 4
 	// headPatience is how long a batch waits for this executor to see the block that the store has.
 	headPatience = 50 * time.Millisecond
@@ -72,9 +72,9 @@ func (in *intake) finish(work *wire.Work) {
 
 // fitBatch halves the batch after one that came too late. An endpoint that cannot check a full
 // one within MaxCheckAge would otherwise be given the same backlog for ever, and pass none of it.
-func (l *Lane) fitBatch(size int, began time.Duration) {
+func (l *Lane) fitBatch(size, least int, began time.Duration) {
 	if l.now-began > l.cfg.MaxCheckAge*9/10 {
-		l.batchLimit = max(size/2, minBatch)
+		l.batchLimit = max(size/2, least)
 	} else {
 		l.batchLimit = min(2*l.batchLimit, maxBatch)
 	}
@@ -114,7 +114,7 @@ func (l *Lane) check(work *wire.Work) {
 	in := &l.intake
 	began := in.arrived
 	j := l.newJob(work.Stamp, func() {
-		l.fitBatch(len(work.Items), began)
+		l.fitBatch(len(work.Items), minBatch, began)
 		in.finish(work)
 	})
 	j.refused = func(refusal *wire.Refusal) {

@@ -54,7 +54,8 @@ func (l *Lane) stepRepair() {
 	r.nextAt, r.lastAt, r.cases = l.now+reviewPeriod, l.now, nil
 	j := l.newJob(stamp, func() {
 		if len(r.cases) > 0 {
-			l.fitBatch(len(r.cases), r.lastAt)
+			// Down to one, or a later slot's slow recheck would keep the first from its no-op.
+			l.fitBatch(len(r.cases), 1, r.lastAt)
 		}
 		r.job, r.cases = nil, nil
 	})

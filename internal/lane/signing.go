@@ -106,7 +106,7 @@ func (l *Lane) written(id uint64, stale bool) {
 		return
 	}
 	j := s.jobs[i]
-	s.jobs = append(s.jobs[:i], s.jobs[i+1:]...)
+	s.jobs = slices.Delete(s.jobs, i, i+1)
 	if stale {
 		s.staleWrites++
 	} else {
