@@ -162,7 +162,22 @@ func (l *Lane) callCeiling(spec *order.Spec, gas uint64) uint64 {
 	return min(l.ceilings().Call, budget/max(gas, 1))
 }
 
-func (l *Lane) noopCeiling(gas uint64) uint64 { return min(l.ceilings().Noop, nodeFeeCap/max(gas, 1)) }
+// noopCeiling returns the highest cap for the no-op of a call that was signed with callCap. An
+// operator cannot lower it to where it would not replace that call, or any that is allowed now:
+// the gap would never be filled.
+func (l *Lane) noopCeiling(gas, callCap uint64) uint64 {
+	set := l.ceilings()
+	call := max(set.Call, callCap)
+	return min(max(set.Noop, add(call, call/4)), l.cfg.Policy.Ceilings.Noop, nodeFeeCap/max(gas, 1))
+}
+
+// lastCallCap returns the cap of an order's last attempt that was not a no-op.
+func lastCallCap(o *order.Order) (feeCap uint64) {
+	for i := 0; i < len(o.Attempts) && o.Attempts[i].Kind != order.Noop; i++ {
+		feeCap = o.Attempts[i].Fees.Cap
+	}
+	return feeCap
+}
 
 // withMargin turns an estimate into a gas limit.
 func (l *Lane) withMargin(estimate uint64, call order.Call) uint64 {
@@ -179,7 +194,7 @@ func (l *Lane) withMargin(estimate uint64, call order.Call) uint64 {
 // cost is the balance to set aside for a slot: enough for its transaction, or for a no-op at the
 // ceiling should that have to replace it.
 func (l *Lane) cost(tx order.Tx) uint256.Int {
-	cost, noop := tx.MaxCost(), order.Fees{Gas: l.market.noopGas, Cap: l.noopCeiling(l.market.noopGas)}.MaxFee()
+	cost, noop := tx.MaxCost(), order.Fees{Gas: l.market.noopGas, Cap: l.noopCeiling(l.market.noopGas, tx.Fees.Cap)}.MaxFee()
 	if cost.Lt(&noop) {
 		cost = noop
 	}

@@ -226,7 +226,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint
 		gas = min(max(gas, 2*s.attempt.Fees.Gas), l.cfg.Policy.MaxGas, l.head.GasLimit)
 	}
 	tx.Kind, tx.Why = order.Noop, cmp.Or(o.Failure, s.doom)
-	tx.Fees, ok = l.pricesFor(s).replace(o.Newest().Fees, gas, l.noopCeiling(gas), l.escalating(s))
+	tx.Fees, ok = l.pricesFor(s).replace(o.Newest().Fees, gas, l.noopCeiling(gas, lastCallCap(o)), l.escalating(s))
 	return tx, ok
 }
 
