@@ -29,12 +29,12 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 		c.Final = min(seen.Final.Number, seen.Blocks[0].Ref.Number)
 		c.push(block{Ref: seen.Blocks[0].Ref})
 	}
-	next := c.Cursor.Number + 1
+	next, strangers := c.Cursor.Number+1, seen.Strangers
 	for i := range seen.Blocks {
-		if stopped := l.follow(c, &seen.Blocks[i], seen.Strangers); stopped != nil {
+		if stopped := l.follow(c, &seen.Blocks[i], strangers); stopped != nil {
 			return stopped
 		}
-		next = seen.Blocks[i].Ref.Number + 1
+		next, strangers = seen.Blocks[i].Ref.Number+1, nil // They are all of the first block.
 	}
 	atCursor := seen.At == c.Cursor
 	if atCursor {
@@ -101,6 +101,10 @@ type use struct {
 // any, it asks for all of the block's: the follower's next answer holds only what it was asked for.
 func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Stranger) (uses []use, unexplained []common.Hash) {
 	expected, complete := map[*lane]order.Nonce{}, true
+	nonceOf := make(map[common.Hash]order.Nonce, len(strangers))
+	for i := range strangers {
+		nonceOf[strangers[i].Hash] = strangers[i].Nonce
+	}
 	for i := range receipts {
 		receipt := &receipts[i]
 		ln := c.lane(receipt.Signer)
@@ -110,12 +114,12 @@ func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Str
 		u := use{lane: ln, receipt: receipt}
 		u.nonce, u.attempt = l.findAttempt(ln, max(ln.Mined, expected[ln]), receipt.Hash)
 		if u.attempt == nil {
-			at := slices.IndexFunc(strangers, func(s wire.Stranger) bool { return s.Hash == receipt.Hash })
-			if unexplained = append(unexplained, receipt.Hash); at < 0 {
+			nonce, known := nonceOf[receipt.Hash]
+			if unexplained = append(unexplained, receipt.Hash); !known {
 				complete = false
 				continue
 			}
-			u.nonce = strangers[at].Nonce
+			u.nonce = nonce
 		}
 		expected[ln] = u.nonce + 1
 		uses = append(uses, u)
@@ -261,11 +265,28 @@ func (c *chain) halt(ln *lane, why string) {
 // suspectLostJournal pauses the chain if a stranger made the very call of an order that we may
 // still send: that is how a forgotten slot would look.
 func (l *Ledger) suspectLostJournal(c *chain, strangers []wire.Stranger) {
-	for _, stranger := range strangers {
-		for o := range l.orders.byID.all {
-			if c.Halt == "" && resident(o) && o.Spec.ChainID == c.ID && o.Spec.Call.Equal(stranger.Call) {
-				c.Halt = fmt.Sprintf("transaction %s is not in the journal but makes an open order's call, so the journal may have lost data", stranger.Hash)
-			}
+	if c.Halt != "" || len(strangers) == 0 {
+		return
+	}
+	type call struct {
+		to    common.Address
+		value uint256.Int
+		data  string
+	}
+	made := make(map[call]int, len(strangers))
+	for i, s := range slices.Backward(strangers) {
+		made[call{s.Call.To, s.Call.Value, string(s.Call.Data)}] = i
+	}
+	first := len(strangers) // The first stranger is named, whatever the order of the scan.
+	for o := range l.orders.byID.all {
+		if !resident(o) || o.Spec.ChainID != c.ID {
+			continue
 		}
+		if i, ok := made[call{o.Spec.Call.To, o.Spec.Call.Value, string(o.Spec.Call.Data)}]; ok {
+			first = min(first, i)
+		}
+	}
+	if first < len(strangers) {
+		c.Halt = fmt.Sprintf("transaction %s is not in the journal but makes an open order's call, so the journal may have lost data", strangers[first].Hash)
 	}
 }
