@@ -35,8 +35,8 @@ type Deps struct {
 	Registry *prometheus.Registry
 	// Ready returns why the executor cannot serve.
 	Ready func() error
-	// FindTx asks the chains for the slot of a transaction.
-	FindTx func(ctx context.Context, hash common.Hash) (order.Slot, bool)
+	// FindTx asks the chains for the slot of a transaction. It returns chain.ErrNotFound if none knows it.
+	FindTx func(ctx context.Context, hash common.Hash) (order.Slot, error)
 }
 
 type server struct {

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -81,7 +83,7 @@ func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) *wir
 			return nil
 		}
 		left = min(left-get.Timeout, time.Until(deadline))
-		if left <= 0 || len(reply.Orders) == 0 || reply.Orders[0].Ended() || reply.Orders[0].State >= get.Wait {
+		if left <= 0 || len(reply.Orders) == 0 || reply.Orders[0].Reached(get.Wait) {
 			return reply
 		}
 	}
@@ -152,9 +154,11 @@ func (s *server) transaction(x *exchange) *client.Problem {
 	}
 	ctx, cancel := context.WithTimeout(x.request.Context(), storeTimeout)
 	defer cancel()
-	slot, found := s.FindTx(ctx, hash)
-	if !found {
+	slot, err := s.FindTx(ctx, hash)
+	if errors.Is(err, chain.ErrNotFound) {
 		return problem(client.CodeNotFound, "no chain returned this transaction; nodes forget one that was replaced, so look its order up by key")
+	} else if err != nil {
+		return problem(client.CodeUnavailable, "%v, and may hold this transaction", err)
 	}
 	reply, refusal := s.slots(x, wire.Slots{From: slot, Limit: 1})
 	if refusal != nil && refusal.Code != client.CodeNotFound {

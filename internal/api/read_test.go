@@ -15,6 +15,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -124,8 +125,8 @@ func TestLongWaitIsHeldInParts(t *testing.T) {
 func TestJournalAndTransactions(t *testing.T) {
 	lane := order.LaneID{ChainID: 9001, Signer: signerAddress}
 	r := newRig(t, 2, func(r *rig) {
-		r.deps.FindTx = func(_ context.Context, hash common.Hash) (order.Slot, bool) {
-			return order.Slot{Lane: lane, Nonce: 6}, hash != common.Hash{}
+		r.deps.FindTx = func(_ context.Context, hash common.Hash) (order.Slot, error) {
+			return order.Slot{Lane: lane, Nonce: 6}, map[common.Hash]error{{}: chain.ErrNotFound, {8}: context.DeadlineExceeded}[hash]
 		}
 	})
 	r.play(func(shard int, request *wire.Request) *wire.Reply {
@@ -153,6 +154,7 @@ func TestJournalAndTransactions(t *testing.T) {
 	}
 	r.expect("GET /v1/transactions/"+common.Hash{9}.Hex(), "", 404, client.CodeNotFound)
 	r.expect("GET /v1/transactions/"+common.Hash{}.Hex(), "", 404, client.CodeNotFound)
+	r.expect("GET /v1/transactions/"+common.Hash{8}.Hex(), "", 503, client.CodeUnavailable)
 	r.expect("GET /v1/transactions/0x12", "", 400, client.CodeInvalidField)
 }
 

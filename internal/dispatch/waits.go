@@ -44,7 +44,7 @@ func (l *Leader) get(s *session, r *wire.Request) {
 	switch {
 	case o == nil:
 		s.reply(r, &wire.Reply{})
-	case reached(o, r.Get.Wait):
+	case o.Reached(r.Get.Wait):
 		l.replyOrder(s, r, o)
 	case w.byDeadline.Len() >= maxWaits:
 		s.reply(r, &wire.Reply{Problem: wire.Busy})
@@ -56,8 +56,6 @@ func (l *Leader) get(s *session, r *wire.Request) {
 	}
 }
 
-func reached(o *order.Order, state order.State) bool { return o.State >= state || o.Ended() }
-
 func (l *Leader) replyOrder(s *session, r *wire.Request, o *order.Order) {
 	s.reply(r, &wire.Reply{Orders: []*order.Order{l.shown(o)}})
 }
@@ -65,7 +63,7 @@ func (l *Leader) replyOrder(s *session, r *wire.Request, o *order.Order) {
 // answerReached answers those who waited for an order to come this far.
 func (l *Leader) answerReached(o *order.Order) {
 	if len(l.waits.byKey) > 0 {
-		l.answer(o, func(held *wait) bool { return reached(o, held.request.Get.Wait) })
+		l.answer(o, func(held *wait) bool { return o.Reached(held.request.Get.Wait) })
 	}
 }
 

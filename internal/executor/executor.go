@@ -5,6 +5,8 @@ package executor
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -197,15 +199,18 @@ func (e *executor) headChanged(link *chainLink) {
 	}
 }
 
-// findTx asks the chains for a transaction's slot, which spares the store an index by hash.
-func (e *executor) findTx(ctx context.Context, hash common.Hash) (order.Slot, bool) {
+// findTx asks the chains for a transaction's slot, which spares the store an index by hash. It returns
+// chain.ErrNotFound only if every chain has said so.
+func (e *executor) findTx(ctx context.Context, hash common.Hash) (order.Slot, error) {
+	failure := chain.ErrNotFound
 	for id, link := range e.chains {
 		if _, current := link.Current(); !current {
-			continue
-		}
-		if from, tx, err := link.Transaction(ctx, hash); err == nil {
-			return order.Slot{Lane: order.LaneID{ChainID: id, Signer: from}, Nonce: tx.Nonce}, true
+			failure = fmt.Errorf("chain %d has no current endpoint", id)
+		} else if from, tx, err := link.Transaction(ctx, hash); err == nil {
+			return order.Slot{Lane: order.LaneID{ChainID: id, Signer: from}, Nonce: tx.Nonce}, nil
+		} else if !errors.Is(err, chain.ErrNotFound) {
+			failure = fmt.Errorf("chain %d did not answer", id)
 		}
 	}
-	return order.Slot{}, false
+	return order.Slot{}, failure
 }

@@ -13,6 +13,9 @@ import (
 // Ended reports whether the order is confirmed or failed.
 func (o *Order) Ended() bool { return o.State >= Confirmed }
 
+// Reached reports whether the order has come as far as a state, or ended.
+func (o *Order) Reached(state State) bool { return o.State >= state || o.Ended() }
+
 // HasSlot reports whether anything was ever signed for the order.
 func (o *Order) HasSlot() bool { return len(o.Attempts) > 0 }
 
