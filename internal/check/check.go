@@ -98,6 +98,8 @@ type Result struct {
 	Gas uint64
 	// Failure says why the order did not pass. It has no reason if the cause is unknown.
 	Failure order.Failure
+	// Wick means that the failure is the trigger's own.
+	Wick bool
 }
 
 func unknown(format string, args ...any) Result {
@@ -118,6 +120,7 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	result := Result{Passed: true, Gas: c.gas}
 	for i, at := range c.reads[len(c.after):] {
 		if verdict := c.condition(i, &answers[at]); verdict.Failure.Reason != "" {
+			verdict.Wick = i == len(c.spec.Preconditions)
 			return verdict
 		} else if !verdict.Passed {
 			result = verdict

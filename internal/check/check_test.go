@@ -59,3 +59,12 @@ func TestVerdicts(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFailedTriggerIsAWick(t *testing.T) {
+	var plan Plan
+	c := plan.Order(&order.Spec{Preconditions: []order.Condition{atMost(1, 5)}, Trigger: new(atMost(2, 5)), SkipSimulate: true}, common.Address{}, 1, nil)
+	holds, fails := chain.Answer{Status: chain.Answered, Data: make([]byte, 2*common.HashLength)}, chain.Answer{Status: chain.Reverted}
+	if !c.Result([]chain.Answer{holds, fails}).Wick || c.Result([]chain.Answer{fails, holds}).Wick {
+		t.Fatal("the trigger and the precondition are not told apart")
+	}
+}

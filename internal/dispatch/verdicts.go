@@ -63,7 +63,7 @@ func (l *Leader) judge(c *chainState, b *batch, i int, verdict *wire.Verdict, ru
 	}
 	ruled.tickets = append(ruled.tickets, t)
 	ruled.list = append(ruled.list, ledger.Ruling{
-		Order: t.order.ID, Revision: t.order.Spec.Revision, Block: verdict.Block, Failure: verdict.Failure,
+		Order: t.order.ID, Revision: t.order.Spec.Revision, Block: verdict.Block, Failure: verdict.Failure, Wick: verdict.Wick,
 	})
 }
 

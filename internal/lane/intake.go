@@ -146,7 +146,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			fees, failure = l.priceOriginal(item.Spec, result.Gas, &budget)
 		}
 		if failure != nil {
-			in.verdicts = append(in.verdicts, wire.Verdict{Order: item.Order, Failure: *failure, Block: j.head.Number})
+			in.verdicts = append(in.verdicts, wire.Verdict{Order: item.Order, Failure: *failure, Block: j.head.Number, Wick: result.Wick})
 			continue
 		}
 		txs = append(txs, wire.Unsigned{

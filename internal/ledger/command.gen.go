@@ -535,8 +535,8 @@ func (z *Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -549,6 +549,7 @@ func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Failure")
 		return
 	}
+	o = msgp.AppendBool(o, z.Wick)
 	return
 }
 
@@ -593,6 +594,14 @@ func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Wick, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wick")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -607,7 +616,7 @@ func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ruling) Msgsize() (s int) {
-	s = 1 + z.Order.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Failure.Msgsize()
+	s = 1 + z.Order.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Failure.Msgsize() + msgp.BoolSize
 	return
 }
 

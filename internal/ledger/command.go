@@ -54,6 +54,8 @@ type Ruling struct {
 	Revision uint64
 	Block    uint64
 	Failure  order.Failure
+	// Wick means that the failure is the trigger's own.
+	Wick bool
 }
 
 // Outcome is what came of one Op.

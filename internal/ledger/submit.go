@@ -135,6 +135,9 @@ func (l *Ledger) rule(r *Ruling) {
 		l.update(o, func(o *order.Order) { o.LastCheck = check })
 	case mayPass && r.Block < o.MinBlock: // The check is older than the order's reason to act.
 	case mayPass && o.Spec.Trigger != nil:
+		if !r.Wick {
+			check.RestUntil = restUntil(o.LastCheck, l.now)
+		}
 		l.update(o, func(o *order.Order) { o.State, o.LastCheck = order.Waiting, check })
 	default:
 		l.stop(o, new(r.Failure))

@@ -24,6 +24,11 @@ const (
 	// restAfterCheck is how long a failed check holds for its block's number. A reorg may put
 	// another block there, and on a chain without empty blocks no later one need come.
 	restAfterCheck = 5 * time.Second
+	// An order whose trigger stays true while its checks fail rests for a share of the time that they
+	// have been failing, and at most for maxRest. A failure after a gap of streakGap starts afresh.
+	restShare = 4
+	maxRest   = 5 * time.Second
+	streakGap = 30 * time.Second
 )
 
 // triggers indexes one chain's resting orders by probe, then by threshold, so that a reading costs
@@ -164,8 +169,7 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 		}
 		w.passed(&readings[i].Value, func(id order.ID) bool {
 			o := l.order(id)
-			alreadyChecked := o.LastCheck != nil && o.LastCheck.Block >= block && l.now < o.LastCheck.At.Add(restAfterCheck)
-			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !alreadyChecked {
+			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) {
 				fired = append(fired, o)
 			}
 			return len(fired) < firingsPerBlock
@@ -174,6 +178,20 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 	for _, o := range fired {
 		l.update(o, func(o *order.Order) { o.State, o.MinBlock = order.Queued, block })
 	}
+}
+
+// restsAfter reports whether an order's last check still keeps it from firing at a block.
+func (l *Ledger) restsAfter(check *order.LastCheck, block uint64) bool {
+	return check != nil && (l.now < check.RestUntil || check.Block >= block && l.now < check.At.Add(restAfterCheck))
+}
+
+// restUntil backs off an order that failed a check with its trigger true. A stop whose position is
+// closed would otherwise be fired, checked and sent back on every block, ahead of orders that can act.
+func restUntil(last *order.LastCheck, now order.Time) order.Time {
+	if last == nil || last.RestUntil == 0 || now > last.At.Add(streakGap) {
+		return now
+	}
+	return min(now+(last.RestUntil-last.At)+(now-last.At)/restShare, now.Add(maxRest))
 }
 
 // ProbesVersion returns a number that changes when a chain's distinct trigger calls do.

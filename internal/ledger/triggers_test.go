@@ -2,8 +2,12 @@ package ledger_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -57,6 +61,45 @@ func TestAFullStoreTakesOnlyRevisionsThatDoNotGrow(t *testing.T) {
 		}}).Results
 		if results[0].Status != wire.DiskFull || results[1].Status != wire.Saved {
 			r.Fatalf("the larger got status %d, and the other %d", results[0].Status, results[1].Status)
+		}
+	})
+}
+
+func TestAnOrderThatKeepsFailingIsFiredLessOftenUnlessItsTriggerIsTheCause(t *testing.T) {
+	const blocks, blockTime = 240, 250 * time.Millisecond
+	for wick, want := range map[bool][2]int{true: {blocks, blocks}, false: {12, 30}} {
+		run(t, func(r *rig) {
+			r.submit(spec("stop", func(s *order.Spec) { s.Trigger = &order.Condition{Op: order.Eq} }), wire.Saved)
+			var fired []int
+			for i := range blocks {
+				r.now = r.now.Add(blockTime)
+				if r.read(new(uint256.Int)); r.Order("stop").State == order.Queued {
+					fired = append(fired, i)
+					failure := order.Failure{Reason: order.PreconditionFailed}
+					r.do(ledger.Op{Rulings: []ledger.Ruling{{Order: 1, Block: r.Chain(1).Cursor.Number, Failure: failure, Wick: wick}}})
+				}
+			}
+			if len(fired) < want[0] || len(fired) > want[1] || fired[3] != 3 || fired[len(fired)-1] < blocks-21 {
+				r.Fatalf("wick %v: fired at blocks %v", wick, fired)
+			}
+		})
+	}
+}
+
+func TestTheFirstStrangerWithAnOpenOrdersCallIsNamed(t *testing.T) {
+	run(t, func(r *rig) {
+		var receipts []wire.Receipt
+		var strangers []wire.Stranger
+		for i, key := range []string{"none", "b", "a", "b"} {
+			hash := common.Hash{0xf, byte(i)}
+			receipts = append(receipts, wire.Receipt{Signer: laneA.Signer, Hash: hash})
+			strangers = append(strangers, wire.Stranger{Hash: hash, Nonce: order.Nonce(i), Call: spec(key).Call})
+		}
+		r.submit(spec("a"), wire.Saved)
+		r.submit(spec("b"), wire.Saved)
+		r.observe(wire.Observation{Blocks: []wire.Block{r.block(firstBlock+1, receipts...), r.block(firstBlock + 2)}, Strangers: strangers})
+		if c := r.Chain(1); c.Cursor.Number != firstBlock+2 || !strings.Contains(c.Halt, strangers[1].Hash.Hex()) {
+			r.Fatalf("%+v", c)
 		}
 	})
 }

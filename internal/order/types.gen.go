@@ -1423,14 +1423,15 @@ func (z *LaneID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LastCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendInt64(o, int64(z.At))
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, string(z.Failure.Reason))
 	o = msgp.AppendString(o, z.Failure.Detail)
+	o = msgp.AppendInt64(o, int64(z.RestUntil))
 	return
 }
 
@@ -1501,6 +1502,18 @@ func (z *LastCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "RestUntil")
+				return
+			}
+			z.RestUntil = Time(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1515,7 +1528,7 @@ func (z *LastCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LastCheck) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(string(z.Failure.Reason)) + msgp.StringPrefixSize + len(z.Failure.Detail)
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(string(z.Failure.Reason)) + msgp.StringPrefixSize + len(z.Failure.Detail) + msgp.Int64Size
 	return
 }
 

@@ -159,6 +159,8 @@ type LastCheck struct {
 	Block   uint64
 	At      Time
 	Failure Failure
+	// RestUntil is when the trigger may next fire the order, if its checks keep failing.
+	RestUntil Time
 }
 
 // Kind is what an attempt does with its slot.

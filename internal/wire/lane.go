@@ -40,6 +40,8 @@ type Verdict struct {
 	Failure order.Failure
 	// Block is the block that was checked.
 	Block uint64
+	// Wick means that the failure is the trigger's own.
+	Wick bool
 }
 
 // Work is a batch of due orders for one lane.

@@ -3155,19 +3155,11 @@ func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Batch)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Verdicts)))
 	for za0001 := range z.Verdicts {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Verdicts[za0001].Order.MarshalMsg(o)
+		o, err = z.Verdicts[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Verdicts", za0001, "Order")
+			err = msgp.WrapError(err, "Verdicts", za0001)
 			return
 		}
-		o, err = z.Verdicts[za0001].Failure.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Verdicts", za0001, "Failure")
-			return
-		}
-		o = msgp.AppendUint64(o, z.Verdicts[za0001].Block)
 	}
 	o = msgp.AppendInt(o, z.Room)
 	o = msgp.AppendString(o, string(z.Health))
@@ -3224,44 +3216,10 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Verdicts = make([]Verdict, zb0002)
 		}
 		for za0001 := range z.Verdicts {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Verdicts[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Verdicts", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Verdicts[za0001].Order.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Verdicts", za0001, "Order")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Verdicts[za0001].Failure.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Verdicts", za0001, "Failure")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Verdicts[za0001].Block, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Verdicts", za0001, "Block")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3276,13 +3234,13 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0004 string
-			zb0004, bts, err = msgp.ReadStringBytes(bts)
+			var zb0003 string
+			zb0003, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Health")
 				return
 			}
-			z.Health = Health(zb0004)
+			z.Health = Health(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3311,7 +3269,7 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Ready) Msgsize() (s int) {
 	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Verdicts {
-		s += 1 + z.Verdicts[za0001].Order.Msgsize() + z.Verdicts[za0001].Failure.Msgsize() + msgp.Uint64Size
+		s += z.Verdicts[za0001].Msgsize()
 	}
 	s += msgp.IntSize + msgp.StringPrefixSize + len(string(z.Health)) + msgp.StringPrefixSize + len(z.Detail)
 	return
@@ -5391,8 +5349,8 @@ func (z *Unsigned) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -5404,6 +5362,7 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendBool(o, z.Wick)
 	return
 }
 
@@ -5440,6 +5399,14 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Wick, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wick")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5454,7 +5421,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size
+	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
