@@ -79,14 +79,14 @@ type turn struct {
 func newQueue() queue {
 	return queue{
 		tickets: map[order.ID]*ticket{}, chains: map[uint64]*chainQueue{},
-		asleep: newTree((*ticket).wakesSooner), turns: map[string]*turn{},
+		asleep: ledger.NewTree((*ticket).wakesSooner), turns: map[string]*turn{},
 	}
 }
 
 func (q *queue) of(chainID uint64) *chainQueue {
 	c := q.chains[chainID]
 	if c == nil {
-		c = &chainQueue{ready: newTree((*ticket).older), forBlock: map[*ticket]struct{}{}}
+		c = &chainQueue{ready: ledger.NewTree((*ticket).older), forBlock: map[*ticket]struct{}{}}
 		q.chains[chainID] = c
 	}
 	return c
@@ -173,7 +173,7 @@ func (q *queue) park(t *ticket, group string) {
 		line.waiting = map[uint64]*btree.BTreeG[*ticket]{}
 	}
 	if line.waiting[chainID] == nil {
-		line.waiting[chainID] = newTree((*ticket).older)
+		line.waiting[chainID] = ledger.NewTree((*ticket).older)
 	}
 	t.moveTo(line.waiting[chainID])
 }

@@ -28,12 +28,8 @@ type wait struct {
 	number   uint64
 }
 
-func newTree[T any](before func(a, b T) bool) *btree.BTreeG[T] {
-	return btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})
-}
-
 func newWaits() waits {
-	return waits{byKey: map[string][]*wait{}, byDeadline: newTree(func(a, b *wait) bool {
+	return waits{byKey: map[string][]*wait{}, byDeadline: ledger.NewTree(func(a, b *wait) bool {
 		return a.deadline < b.deadline || a.deadline == b.deadline && a.number < b.number
 	})}
 }

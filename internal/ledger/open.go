@@ -18,7 +18,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		chains:  map[uint64]*chain{},
 		orders:  orderCache{byID: entries{}, byKey: map[string]*entry{}},
 		groups:  map[string]*cachedGroup{},
-		timers:  newTree(timer.before),
+		timers:  NewTree(timer.before),
 		ocoSets: map[string]map[order.ID]struct{}{},
 	}
 	if value := disk.Get([]byte{tableMeta})[0]; value != nil {

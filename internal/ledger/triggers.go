@@ -97,7 +97,7 @@ func (t *triggers) add(o *order.Order) {
 		if t.watches == nil {
 			t.watches = map[common.Hash]*watch{}
 		}
-		w = &watch{probe: o.Spec.Trigger.Probe, orders: newTree(threshold.before)}
+		w = &watch{probe: o.Spec.Trigger.Probe, orders: NewTree(threshold.before)}
 		t.watches[name] = w
 		t.bytes += w.probe.Msgsize()
 	}
@@ -131,7 +131,8 @@ func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
 	}
 }
 
-func newTree[T any](before func(a, b T) bool) *btree.BTreeG[T] {
+// NewTree returns an ordered set for use by one goroutine.
+func NewTree[T any](before func(a, b T) bool) *btree.BTreeG[T] {
 	return btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})
 }
 
