@@ -6,6 +6,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocognit
@@ -22,6 +23,25 @@ linters:
     - usestdlibvars
     - wastedassign
   settings:
+    depguard:
+      rules:
+        product:
+          files: ["!$test"]
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/must, desc: it is for tests }
+        client:
+          files: ["**/client/*.go", "!$test"]
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the public client stands alone }
+        judges:
+          files: ["**/internal/simchain/**", "**/internal/audit/**", "!$test"]
+          list-mode: lax
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the simulator and the audit share no logic with what they judge }
+          allow:
+            - github.com/kestrel-perps/kestrel/internal/ops
+            - github.com/kestrel-perps/kestrel/internal/perps
+            - github.com/kestrel-perps/kestrel/internal/simchain
     gocognit:
       min-complexity: 30
     misspell:
