@@ -45,7 +45,7 @@ type Options struct {
 	// Short shrinks pauses and backlogs, for small machines.
 	Short bool
 	// Binary is the kestrel executable, by default the running one. Failpoints says that it was
-	// built with the tag "faults", without which no node can be frozen at a step or have its clock skewed.
+	// built with the tag "faults", without which no node can be frozen at a step, or have its clock skewed or its log fail.
 	Binary     string
 	Failpoints bool
 	// Log is told of each fault.
@@ -89,7 +89,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	scenario := Scenarios[i]
 	if scenario.failpoints && !options.Failpoints {
-		return nil, fmt.Errorf("%s freezes nodes at named steps: build kestrel with -tags faults", scenario.Name)
+		return nil, fmt.Errorf("%s needs failpoints: build kestrel with -tags faults", scenario.Name)
 	}
 	if entries, _ := os.ReadDir(options.Dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty", options.Dir)

@@ -1,11 +1,17 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/audit"
+	"github.com/kestrel-perps/kestrel/internal/replica"
 )
 
 // corruptBytes is how much of a file one corruption overwrites.
@@ -62,7 +68,7 @@ func restore(dir string) error { return errors.Join(os.RemoveAll(dir), os.Rename
 func (t *trial) allowExit(names []string, allowed bool) {
 	t.locked(func() {
 		for _, name := range names {
-			t.mayExit[name] = allowed
+			t.mayExit[name], t.lastWords[name] = allowed, ""
 		}
 	})
 }
@@ -73,6 +79,60 @@ func (t *trial) withDisks(names []string, change func(dir string) error) {
 	for _, name := range names {
 		t.check(change(t.dataDir(name)))
 	}
+	t.check(t.cluster.Restart(names...))
+}
+
+func stallDisks(t *trial) {
+	span := size(t, 10*time.Second, 2*time.Second)
+	stall := func(f audit.Fault, names []string, meanwhile func()) {
+		t.fault(f, func() {
+			for _, name := range names {
+				t.tell(name, arm(replica.DiskStalled))
+			}
+			t.sleep(span)
+			meanwhile()
+			for _, name := range names {
+				t.tell(name, disarm)
+			}
+		})
+		t.awaitCaughtUp(0, names...)
+		t.awaitRecovery()
+	}
+	voters, leader := t.voters(0), t.leader(0)
+	stall(survivable("stall the disk of %s, which leads", leader), []string{leader}, func() {
+		t.awaitOtherLeader(leader)
+		t.awaitFlow()
+	})
+	follower := without(voters, t.leader(0))[:1]
+	stall(survivable("stall the disk of %v", follower), follower, t.awaitFlow)
+	stall(blocking("stall every disk"), voters, func() {})
+	// An order that was accepted ahead of the disks would be lost here, as in a loss of power.
+	stall(blocking("stall every disk, and kill every store"), voters, func() { t.restart(false, 0, voters...) })
+}
+
+func fillDisks(t *trial) {
+	leader, voters := t.leader(0), t.voters(0)
+	t.fault(survivable("fill the disk of %s, which leads", leader), func() { t.whileFull([]string{leader}, t.awaitFlow) })
+	t.awaitCaughtUp(0, leader)
+	majority := voters[:len(voters)/2+1]
+	t.fault(blocking("fill the disks of %v", majority), func() { t.whileFull(majority, func() { t.sleep(time.Second) }) })
+	t.awaitCaughtUp(0, majority...)
+	t.awaitRecovery()
+}
+
+// whileFull expects each store to stop with the right remedy, and then starts them on the data that they had.
+func (t *trial) whileFull(names []string, meanwhile func()) {
+	t.allowExit(names, true)
+	for _, name := range names {
+		t.await(name+" stops, and asks only for room", func(ctx context.Context) error {
+			_ = t.ask(ctx, http.MethodPost, name, "/debug/"+arm(replica.DiskFull)) // It may stop before it answers.
+			var said string
+			t.locked(func() { said = t.lastWords[name] })
+			return unless(strings.Contains(said, "make room") && !strings.Contains(said, "empty"), "its last words are %q", said)
+		})
+	}
+	meanwhile()
+	t.allowExit(names, false)
 	t.check(t.cluster.Restart(names...))
 }
 

@@ -60,7 +60,7 @@ func (t *trial) harmProcesses(d dice, names []string, tooMany bool, steps []fail
 		})
 	case choice == 1 && t.Failpoints:
 		t.fault(named("freeze at %s, then kill=%t", step, kill), func() {
-			t.tell(names[0], "freeze/"+string(step))
+			t.tell(names[0], arm(step))
 			if t.sleep(span); kill {
 				t.check(t.cluster.Restart(names[0]))
 			} else {
@@ -129,7 +129,7 @@ func (t *trial) harmNetwork(d dice) {
 			endpoints = append(endpoints, devnet.Endpoint(chain.ChainID, i))
 		}
 	}
-	others := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return slices.Contains(stores, name) })
+	others := without(voters, stores...)
 	everyone := []string{cut.Anyone}
 	sides := pick(d,
 		[2][]string{stores[:1], everyone}, [2][]string{{holder}, everyone}, [2][]string{{signer}, everyone},

@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/audit"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/failpoint"
 )
 
 // ask makes one request to a node's ops address.
@@ -27,6 +28,11 @@ func (t *trial) ask(ctx context.Context, method, name, path string) error {
 	_ = response.Body.Close() // The status says all.
 	return unless(response.StatusCode == http.StatusOK, "%s answers %s with %s", name, path, response.Status)
 }
+
+// disarm is the command that undoes arm.
+const disarm = "freeze/nowhere"
+
+func arm(step failpoint.Step) string { return "freeze/" + string(step) }
 
 // tell sets one of a node's failpoints.
 func (t *trial) tell(name, command string) {
@@ -85,6 +91,10 @@ func (t *trial) leader(shard int) string {
 	return t.voters(shard)[0]
 }
 
+func (t *trial) awaitOtherLeader(former string) {
+	t.awaitStatus("another voter leads", func(s *client.Status) error { return unless(s.Shards[0].Leader != former, "%s does", former) })
+}
+
 // holder returns an executor that holds a lane, or any executor if none is known to.
 func (t *trial) holder(choice int) string {
 	ctx, cancel := context.WithTimeout(t.ctx, time.Second)
@@ -103,6 +113,10 @@ func (t *trial) voters(shard int) (names []string) {
 		}
 	}
 	return names
+}
+
+func without(names []string, unwanted ...string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unwanted, name) })
 }
 
 // awaitCaughtUp waits until voters hold entries that were written after the call.

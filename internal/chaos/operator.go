@@ -179,7 +179,7 @@ func replaceStore(t *trial) {
 	})
 	// With a whole minority of the old voters down, orders flow only if the new one votes.
 	voters := t.voters(0)
-	old := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return name == fresh })[:(len(voters)-1)/2]
+	old := without(voters, fresh)[:(len(voters)-1)/2]
 	t.fault(survivable("kill %v", old), func() {
 		t.check(t.cluster.Kill(old...))
 		t.awaitFlow()
@@ -205,7 +205,7 @@ func forceRecover(t *trial) {
 		}
 	})
 	t.awaitRecovery()
-	for _, name := range slices.DeleteFunc(voters, func(name string) bool { return name == survivor }) {
+	for _, name := range without(voters, survivor) {
 		t.fault(survivable("add %s again, with an empty disk", name), func() {
 			t.withDisks([]string{name}, os.RemoveAll)
 			t.kestrel("store", "replace", "--new", name)

@@ -53,6 +53,8 @@ var Scenarios = []Scenario{
 	{Name: "full-restart", About: "the whole cluster is stopped and started, then killed and started", play: restartEverything},
 	{Name: "cut-off", About: "the leader, a holder and a signer are each cut off, both ways and one way", play: cutOffEach},
 	{Name: "damaged-disks", About: "the disks of the leader and a follower are emptied, rolled back and corrupted", play: damageEachWay},
+	{Name: "stalled-disk", About: "the log's writes hang on the leader, on a follower and on every store", play: stallDisks, failpoints: true},
+	{Name: "full-disk", About: "the log's disk fills on the leader and on a majority, which restart with their data", play: fillDisks, failpoints: true},
 	{Name: "store-replace", About: "a dead voter is replaced, and the new one is then needed for a quorum", play: replaceStore},
 	{Name: "force-recover", About: "a shard is rebuilt from one voter, and its chains stay paused until resumed", play: forceRecover},
 	{
@@ -106,9 +108,7 @@ func pauseSigner(t *trial) {
 func pauseLeader(t *trial) {
 	for _, step := range leaderSteps {
 		leader := t.leader(0)
-		t.freeze(leader, step, func() {
-			t.awaitStatus("another voter leads", func(s *client.Status) error { return unless(s.Shards[0].Leader != leader, "%s does", leader) })
-		})
+		t.freeze(leader, step, func() { t.awaitOtherLeader(leader) })
 		t.awaitCaughtUp(0, leader)
 	}
 }
@@ -117,7 +117,7 @@ func pauseLeader(t *trial) {
 func (t *trial) freeze(name string, step failpoint.Step, awaitTakeover func()) {
 	span := size(t, 30*time.Second, 2*time.Second)
 	t.fault(survivable("freeze %s at %s for %s", name, step, span), func() {
-		t.tell(name, "freeze/"+string(step))
+		t.tell(name, arm(step))
 		t.await(name+" reaches "+string(step), func(ctx context.Context) error {
 			return unless(t.frozen(ctx, name), "it still answers")
 		})
@@ -136,7 +136,7 @@ func (t *trial) freezeAll(role string, step failpoint.Step) {
 	names, span := t.cluster.Names(role), size(t, 30*time.Second, 7*time.Second)
 	t.fault(blocking("freeze every %s at %s for %s", role, step, span), func() {
 		for _, name := range names {
-			t.tell(name, "freeze/"+string(step))
+			t.tell(name, arm(step))
 		}
 		t.sleep(span)
 		t.thaw(names...)
@@ -154,7 +154,7 @@ func (t *trial) frozen(ctx context.Context, name string) bool {
 func (t *trial) thaw(names ...string) {
 	for _, name := range names {
 		t.await(name+" wakes", func(ctx context.Context) error {
-			return errors.Join(t.cluster.Resume(names...), t.ask(ctx, http.MethodPost, name, "/debug/freeze/nowhere"))
+			return errors.Join(t.cluster.Resume(names...), t.ask(ctx, http.MethodPost, name, "/debug/"+disarm))
 		})
 	}
 	t.sleep(pollInterval)
@@ -256,7 +256,7 @@ func cutOffEach(t *trial) {
 				t.partition([]string{name}, arrow, []string{cut.Anyone})
 				t.awaitFlow()
 				t.awaitLanes("others stand in", func(lane client.Lane) error { return unless(lane.Holder != name, "it is cut off") })
-				t.awaitStatus("others stand in", func(s *client.Status) error { return unless(s.Shards[0].Leader != name, "%s leads", name) })
+				t.awaitOtherLeader(name)
 				t.network.Heal()
 			})
 			t.awaitReady(name)
@@ -269,8 +269,7 @@ func damageEachWay(t *trial) {
 	for _, damage := range damages {
 		t.harmDisks(newDice(t.Seed, 0), damage, 0, []string{t.leader(0)})
 		// A leader that stays in office remembers what a follower's disk has forgotten.
-		leader := t.leader(0)
-		followers := slices.DeleteFunc(t.voters(0), func(name string) bool { return name == leader })
+		followers := without(t.voters(0), t.leader(0))
 		t.harmDisks(newDice(t.Seed, 1), damage, 0, followers[:min(1, len(followers))])
 		t.awaitFlow()
 	}

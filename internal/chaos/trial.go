@@ -50,15 +50,16 @@ type trial struct {
 	findings []string
 	faults   int
 	probed   uint64
-	// mayExit holds the nodes whose disks are corrupt.
-	mayExit map[string]bool
+	// mayExit holds the nodes whose disks are corrupt or full, and lastWords how those ended.
+	mayExit   map[string]bool
+	lastWords map[string]string
 }
 
 func newTrial(ctx context.Context, options Options) *trial {
 	if options.Log == nil {
 		options.Log = io.Discard
 	}
-	return &trial{Options: options, ctx: ctx, chains: map[uint64]*simchain.Control{}, mayExit: map[string]bool{}}
+	return &trial{Options: options, ctx: ctx, chains: map[uint64]*simchain.Control{}, mayExit: map[string]bool{}, lastWords: map[string]string{}}
 }
 
 func (t *trial) connect(info devnet.Info, setup audit.Setup) (err error) {
@@ -171,7 +172,7 @@ func (t *trial) failed() (failed bool) {
 
 func (t *trial) exited(name string, err error) {
 	var allowed bool
-	if t.locked(func() { allowed = t.mayExit[name] }); allowed {
+	if t.locked(func() { allowed, t.lastWords[name] = t.mayExit[name], err.Error() }); allowed {
 		t.logf("%s refused its disk", name)
 	} else {
 		t.check(err)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
@@ -61,7 +60,7 @@ func Open(cfg Config, m Machine) (*Node, error) {
 		ElectionTicks: int(cfg.ElectionTimeout / cfg.tick()), StallTicks: int(cfg.StallTimeout / cfg.tick()),
 	}, n.log, m.Durable())
 	if err != nil {
-		return nil, errors.Join(distrust(err), n.log.Close())
+		return nil, errors.Join(withRemedy(err), n.log.Close())
 	}
 	if err := errors.Join(os.RemoveAll(n.snapshotDir("")), os.MkdirAll(n.snapshotDir(""), 0o700)); err != nil {
 		return nil, errors.Join(err, n.log.Close())
@@ -124,8 +123,9 @@ func (n *Node) with(f func(*consensus.Core)) bool {
 	}
 	f(n.core)
 	if err := n.core.Err(); err != nil {
-		if !errors.Is(err, ErrRemoved) {
-			err = distrust(err)
+		// These two name their own remedies, and after the second this disk is the one to keep.
+		if !errors.Is(err, ErrRemoved) && !errors.Is(err, consensus.ErrLostCommits) {
+			err = withRemedy(err)
 		}
 		n.stop(err)
 		return true
@@ -202,7 +202,7 @@ func (n *Node) writeLoop() {
 		for ok {
 			began := time.Now()
 			if err := n.log.Write(w); err != nil {
-				n.stop(writeError(err))
+				n.stop(withRemedy(fmt.Errorf("write the log: %w", err)))
 				return
 			}
 			n.metrics.syncSeconds.Observe(time.Since(began).Seconds())
@@ -213,14 +213,6 @@ func (n *Node) writeLoop() {
 			})
 		}
 	}
-}
-
-func writeError(err error) error {
-	err = fmt.Errorf("write the log: %w", err)
-	if errors.Is(err, syscall.ENOSPC) {
-		return fmt.Errorf("%w; make room on the disk and start this node again", err)
-	}
-	return distrust(err)
 }
 
 // applyLoop returns whether it left the machine leading.

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -93,7 +94,7 @@ func (cfg Config) withDefaults() (Config, error) {
 	cfg.StallTimeout = cmp.Or(cfg.StallTimeout, cfg.ElectionTimeout*5/2)
 	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, 256<<20)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
-	cfg.fs = cmp.Or(cfg.fs, vfs.Default)
+	cfg.fs = cmp.Or(cfg.fs, defaultFS)
 	switch {
 	case cfg.Name == "" || cfg.Dir == "":
 		return cfg, errors.New("a store node needs a name and a directory")
@@ -123,14 +124,17 @@ func (cfg Config) openLog() (*wal.Log, error) {
 		FS: cfg.fs, Dir: filepath.Join(cfg.Dir, "log"), Identity: cfg.identity(),
 		SegmentBytes: min(maxSegmentBytes, max(cfg.RetainBytes/4, 1)),
 	})
-	if errors.Is(err, wal.ErrCorrupt) {
-		err = distrust(err)
+	if errors.Is(err, wal.ErrCorrupt) || errors.Is(err, syscall.ENOSPC) {
+		err = withRemedy(err)
 	}
 	return log, err
 }
 
-// distrust adds the remedy to an error after which a disk cannot be relied on.
-func distrust(err error) error {
+// withRemedy says what to do about a disk that is full, or that cannot be relied on.
+func withRemedy(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return fmt.Errorf("%w; make room on the disk and start this node again", err)
+	}
 	return fmt.Errorf("%w; check the disk, then empty this node's data directory and start it again, and it will copy the data from the others", err)
 }
 

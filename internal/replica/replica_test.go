@@ -7,8 +7,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
@@ -199,6 +203,34 @@ func TestSyncErrorStopsTheNode(t *testing.T) {
 	h.diskErr.Store(true)
 	c.commit(5, 10)
 	wantError(t, c.wait(h), "empty this node's data directory")
+}
+
+func TestAStartOnAFullDiskAsksOnlyForRoom(t *testing.T) {
+	full := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	_, err := Open(Config{Name: "store-1", Dir: t.TempDir(), fs: full}, nil)
+	if wantError(t, err, "make room"); strings.Contains(err.Error(), "empty") {
+		t.Error(err)
+	}
+}
+
+// Its state may be the only copy of what the logs have lost.
+func TestAStateAheadOfEveryLogIsNotToBeEmptied(t *testing.T) {
+	c := newCluster(t, 1, nil)
+	h := c.hosts[0]
+	c.agree(c.commit(5, 10))
+	h.machine.save()
+	c.kill(h)
+	check(os.RemoveAll(c.config(h).Dir))
+	check(Bootstrap(c.config(h)))
+	c.start(h)
+	if err := c.wait(h); !errors.Is(err, consensus.ErrLostCommits) || strings.Contains(err.Error(), "empty") {
+		t.Error(err)
+	}
 }
 
 func TestShutdownHandsOver(t *testing.T) {

@@ -20,7 +20,7 @@ type writes struct {
 	replies   []*pb.Message // that wait for it
 
 	durable Position
-	took int // ticks, of the last write that finished
+	took    int // ticks, of the last write that finished
 }
 
 // hold sends a vote or an acknowledgement once everything before it is durable.
