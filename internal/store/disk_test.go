@@ -26,7 +26,7 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-func check(t *testing.T, err error) {
+func check(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -42,7 +42,7 @@ func newNode(dataDir string) *config.Node {
 	}
 }
 
-func openIn(t *testing.T, dataDir string) *store {
+func openIn(t testing.TB, dataDir string) *store {
 	s := must(open(newNode(dataDir), 0))
 	t.Cleanup(func() { check(t, s.disk.close()) })
 	return s
