@@ -25,20 +25,33 @@ type Batch interface {
 	Delete(key []byte)
 }
 
-// The first byte of a key names its table. Order records are keyed by arrival, so that the bulk of
-// the data is written once and in order; only the small indexes have scattered keys.
+// The first byte of a key names its table. The bulk of the data is written in order; only the small
+// indexes have scattered keys.
 const (
 	tableBlock  = 'b' // chain, number → block
 	tableChain  = 'c' // chain → order.Chain
-	tableEvents = 'e' // number of the last event → events
 	tableGroup  = 'g' // bucket, name → group
 	tableKey    = 'k' // bucket, key → order ID
-	tableLane   = 'l' // chain, signer → laneRecord
+	tableEvents = 'l' // number of the last event → events
 	tableMeta   = 'm' // → format, meta
+	tableLane   = 'n' // chain, signer → laneRecord
 	tableOrder  = 'o' // order ID → order.Order
 	tableOpen   = 'p' // key of an open order → order ID
 	tableSlot   = 's' // chain, signer, nonce → order ID
 )
+
+// SpanEnd returns the key before which a file that holds key should end. A file that reached over
+// the start of a large table would overlap all of it, and be merged with all of it. A table that
+// only grows at its end shares its span with the small ones that follow it. Those change in every
+// checkpoint, so in quiet times its small files overlap, and are merged instead of piling up.
+func SpanEnd(key []byte) []byte {
+	for _, start := range []byte{tableGroup, tableKey, tableEvents, tableOrder, tableOpen, tableSlot} {
+		if key[0] < start {
+			return []byte{start}
+		}
+	}
+	return []byte{tableSlot + 1}
+}
 
 func numberKey(table byte, numbers ...uint64) []byte {
 	key := append(make([]byte, 0, 1+8*len(numbers)), table)

@@ -66,13 +66,16 @@ func options(log diskLog) *pebble.Options {
 	opts := &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, Logger: log,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 8,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 1000, LBaseMaxBytes: 512 << 20,
+		L0CompactionThreshold: 12, L0StopWritesThreshold: 1000, LBaseMaxBytes: 32 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { log.Fatalf("%v", err) },
 		},
 	}
-	opts.TargetFileSizes[0] = 16 << 20
+	opts.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, ledger.SpanEnd(key), nil
+	}
+	opts.TargetFileSizes[0] = 4 << 20
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(filterBitsPerKey)
 	opts.Levels[0].BlockSize = 16 << 10
 	opts.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })

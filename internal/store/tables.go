@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +15,11 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 )
 
-// A file ends at the end of one of the ledger's tables once it has minTableBytes, and anywhere once
-// it has maxTableBytes. Files of tables that only grow at their end then overlap nothing older, and
-// compactions can leave them alone.
+// A file ends where its span does. It also ends with one of the ledger's tables once it has
+// minTableBytes, and anywhere once it has maxTableBytes. Large files of tables that only grow at
+// their end then overlap nothing older, and compactions leave them alone.
 const (
-	minTableBytes = 256 << 10
+	minTableBytes = 2 << 20
 	maxTableBytes = 64 << 20
 )
 
@@ -72,23 +73,24 @@ type tables struct {
 	dir     string
 	paths   []string
 	current *table
-	// first is the first byte of the last key.
-	first byte
-	err   error
+	// last is the table of the last key, and end is where its span ends.
+	last byte
+	end  []byte
+	err  error
 }
 
 func (t *tables) Set(key, value []byte) { t.next(key).Set(key, value) }
 func (t *tables) Delete(key []byte)     { t.next(key).Delete(key) }
 
 func (t *tables) next(key []byte) *table {
-	if c := t.current; c == nil || c.bytes >= maxTableBytes || c.bytes >= minTableBytes && key[0] != t.first {
+	if c := t.current; c == nil || c.bytes >= maxTableBytes || key[0] != t.last && (c.bytes >= minTableBytes || bytes.Compare(key, t.end) >= 0) {
 		if c != nil {
 			t.err = errors.Join(t.err, c.close())
 		}
 		t.current = newTable(filepath.Join(t.dir, fmt.Sprint(len(t.paths), ".sst")))
-		t.paths = append(t.paths, t.current.path)
+		t.paths, t.end = append(t.paths, t.current.path), ledger.SpanEnd(key)
 	}
-	t.first = key[0]
+	t.last = key[0]
 	return t.current
 }
 
