@@ -53,16 +53,15 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 // none is saved already, it returns their results too: "try later" needs no place in the log.
 func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused []wire.Result) {
 	out = make([]ledger.Submission, len(in))
-	var crowded []string
 	for i, submission := range in {
 		out[i].Spec = submission.Spec
 		if submission.Refused || submission.Spec == nil {
 			out[i].Refusal = wire.Forbidden
-		} else if out[i].Refusal = l.room(submission.Spec); out[i].Refusal != 0 {
-			crowded, refused = append(crowded, submission.Spec.Key), append(refused, wire.Result{Status: out[i].Refusal})
+		} else if out[i].Refusal = l.room(submission.Spec); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
+			refused = append(refused, wire.Result{Status: out[i].Refusal})
 		}
 	}
-	if len(refused) < len(in) || l.ledger.AnySaved(crowded) {
+	if len(refused) < len(in) {
 		return out, nil
 	}
 	return nil, refused

@@ -39,17 +39,12 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	}
 	clear(l.changes)
 	l.now, l.changes = command.Time, l.changes[:0]
-	if l.lookup == nil {
-		l.lookup = l.NewLookup()
-		l.lookup.Read(command)
-	}
 	outcomes := make([]Outcome, len(command.Ops))
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
 	}
 	l.runTimers()
 	l.settle()
-	l.lookup = nil
 	l.evict()
 	return outcomes, l.changes
 }

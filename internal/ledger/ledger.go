@@ -48,7 +48,6 @@ type Ledger struct {
 	unsettled bool
 
 	// These belong to the command being applied.
-	lookup  *Lookup
 	now     order.Time
 	changes []Change
 }
@@ -114,6 +113,9 @@ func (l *Ledger) sortedChains() []*chain {
 
 // Applied returns the index of the last log entry applied.
 func (l *Ledger) Applied() uint64 { return l.meta.Applied }
+
+// Keys returns how many keys have ever been used.
+func (l *Ledger) Keys() uint64 { return uint64(l.meta.LastOrder) }
 
 // Counts returns how many orders are in each state, indexed by order.State.
 func (l *Ledger) Counts() [order.Failed + 1]uint64 { return l.meta.Counts }

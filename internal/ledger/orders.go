@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -36,22 +34,7 @@ func (l *Ledger) Order(key string) *order.Order {
 	if e := l.orders.byKey[key]; e != nil {
 		return e.order
 	}
-	if l.lookup.lacks(key) {
-		return nil
-	}
 	return l.order(readID(l.disk, key))
-}
-
-// AnySaved reports whether an order is saved under any of these keys.
-func (l *Ledger) AnySaved(names []string) bool {
-	keys := make([][]byte, len(names))
-	for i, name := range names {
-		if l.orders.byKey[name] != nil {
-			return true
-		}
-		keys[i] = keyKey(name)
-	}
-	return slices.ContainsFunc(l.disk.Get(keys...), func(id []byte) bool { return id != nil })
 }
 
 func (l *Ledger) order(id order.ID) *order.Order {

@@ -256,19 +256,3 @@ func TestOtherFormatsAndShardsAreRefused(t *testing.T) {
 		t.Errorf("a newer log entry: %v", err)
 	}
 }
-
-func TestOldLookupCannotHideASavedKey(t *testing.T) {
-	run(t, func(r *rig) {
-		late := &ledger.Command{Time: r.now, Ops: []ledger.Op{{Submit: []ledger.Submission{{Spec: spec("a")}}}}}
-		lookup := r.NewLookup()
-		lookup.Read(late)
-		r.restarts = false // A lookup belongs to one run of one ledger.
-		r.cancel("a", wire.NeverExecutes)
-		r.save()
-		r.pass(time.Second)
-		r.Use(lookup)
-		if out, _ := r.Apply(r.Applied()+1, late); out[0].Results[0].Status != wire.Conflict {
-			r.Fatalf("a cancelled key was saved again: %+v", out[0].Results[0])
-		}
-	})
-}

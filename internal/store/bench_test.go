@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -34,7 +35,7 @@ func BenchmarkVoter(b *testing.B) {
 			for block := range uint64(b.N/ordersPerBlock + 1) {
 				applying += v.block(c.finalAfter)
 				if began := time.Now(); (block+1)%c.checkpointEvery == 0 {
-					check(b, v.saveDurably())
+					check(b, errors.Join(v.saveDurably(), v.fillFilter()))
 					saving += time.Since(began)
 				}
 			}

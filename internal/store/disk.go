@@ -30,7 +30,7 @@ const (
 	cacheBytes    = 512 << 20
 	memTableBytes = 64 << 20
 	bytesPerSync  = 512 << 10
-	// filterBitsPerKey lets nearly every new key be ruled out without reading a data block.
+	// filterBitsPerKey rules out nearly every table that lacks a key without reading a data block.
 	filterBitsPerKey = 10
 	// keysPerReader is the share of a lookup that is worth a goroutine, and maxReaders bounds them.
 	keysPerReader = 128
@@ -43,6 +43,7 @@ type disk struct {
 	db      *pebble.DB
 	dataDir string
 	log     diskLog
+	keys    keyFilter
 	closed  bool
 }
 
@@ -138,6 +139,9 @@ func (d *disk) must(err error) {
 
 func (d *disk) Get(keys ...[]byte) [][]byte {
 	values := make([][]byte, len(keys))
+	if len(keys) == 1 && d.keys.lacks(keys[0]) {
+		return values
+	}
 	share := max(keysPerReader, len(keys)/maxReaders+1)
 	var readers sync.WaitGroup
 	for from := share; from < len(keys); from += share {
@@ -192,7 +196,7 @@ func (d *disk) verify(dir string) {
 
 func (d *disk) commit(write func(ledger.Batch)) error {
 	writes := batch{d.db.NewBatch()}
-	write(writes)
+	write(filtered{writes, &d.keys})
 	return errors.Join(writes.Commit(pebble.NoSync), writes.Close())
 }
 

@@ -48,23 +48,21 @@ func (s *store) Apply(entries []replica.Entry) error {
 			if entry.Term != s.term {
 				return errors.New("a leader was given another term's command")
 			}
-			own := s.proposer.committed()
-			s.apply(entry.Index, own.command, own.lookup)
+			s.apply(entry.Index, <-s.proposer.proposed)
 			continue
 		}
 		command, err := ledger.Decode(entry.Data)
 		if err != nil {
 			return err
 		}
-		s.apply(entry.Index, command, nil)
+		s.apply(entry.Index, command)
 	}
 	return nil
 }
 
-func (s *store) apply(index uint64, command *ledger.Command, lookup *ledger.Lookup) {
+func (s *store) apply(index uint64, command *ledger.Command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ledger.Use(lookup)
 	outcomes, changes := s.ledger.Apply(index, command)
 	if command != nil {
 		s.leadLocked(func(now dispatch.Clock) {
@@ -129,9 +127,7 @@ func (s *store) Restore(dir string, index uint64) error {
 	return nil
 }
 
-func (s *store) Propose(command *ledger.Command) {
-	s.proposer.queue <- &proposal{command: command, lookup: s.ledger.NewLookup(), ready: make(chan struct{})}
-}
+func (s *store) Propose(command *ledger.Command) { s.proposer.queue <- command }
 
 func (s *store) Stores() (views []wire.StoreView) {
 	for _, m := range s.replica.Status().Members {

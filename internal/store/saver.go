@@ -29,6 +29,8 @@ const (
 	maxScans = 1024
 )
 
+var errClosed = errors.New("the store's state could not be reopened")
+
 // saver writes the ledger behind. The Raft log is its write-ahead log.
 type saver struct {
 	// mu is held while the disk is written or scanned, and is taken before the store's.
@@ -71,13 +73,25 @@ func (s *store) keepSaving(ctx context.Context) error {
 			if unsaved >= maxUnsaved || time.Since(savedAt) >= savePeriod {
 				savedAt, err = time.Now(), s.saveDurably()
 			}
-			err = errors.Join(err, s.measureDisk())
+			err = errors.Join(err, s.measureDisk(), s.fillFilter())
 			s.yieldIfFull()
 		case <-ctx.Done():
 			return s.saveDurably()
 		}
 	}
 	return err
+}
+
+func (s *store) fillFilter() error {
+	s.saver.mu.Lock()
+	defer s.saver.mu.Unlock()
+	if s.disk.closed {
+		return errClosed
+	}
+	s.mu.Lock()
+	keys := s.ledger.Keys()
+	s.mu.Unlock()
+	return s.disk.keys.fill(s.disk, keys, keysPerFill)
 }
 
 func (s *store) measureDisk() error {
@@ -119,7 +133,7 @@ func (s *store) saveDurably() error {
 // save writes a checkpoint. The caller holds the saver's lock.
 func (s *store) save(durably bool) error {
 	if s.disk.closed {
-		return errors.New("the store's state could not be reopened")
+		return errClosed
 	}
 	s.mu.Lock()
 	var checkpoint *ledger.Checkpoint

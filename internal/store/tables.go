@@ -101,7 +101,7 @@ func (d *disk) ingest(checkpoint *ledger.Checkpoint) error {
 	if err := errors.Join(os.RemoveAll(files.dir), os.Mkdir(files.dir, 0o700)); err != nil {
 		return err
 	}
-	checkpoint.Write(files)
+	checkpoint.Write(filtered{files, &d.keys})
 	if err := errors.Join(files.err, files.current.close()); err != nil {
 		return err
 	}
