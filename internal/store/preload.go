@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -53,8 +54,18 @@ func Preload(ctx context.Context, voters []*config.Node, count int, ended func(o
 		past.Keys(bucket, keys)
 		return keys.close()
 	})
+	// Voters stop at different indexes. One that is behind the others' logs would be sent the whole state.
+	oldest := uint64(math.MaxUint64)
 	for i := 0; err == nil && i < len(voters); i++ {
-		err = adopt(ctx, voters[i], scratch, past)
+		var durable uint64
+		durable, err = adopt(ctx, voters[i], scratch, past)
+		oldest = min(oldest, durable)
+	}
+	for i := 0; err == nil && i < len(voters); i++ {
+		var cfg replica.Config
+		if _, cfg, err = replicaConfig(voters[i]); err == nil {
+			err = replica.Forget(cfg, oldest)
+		}
 	}
 	return err
 }
@@ -68,20 +79,17 @@ func inParallel(ctx context.Context, count int, work func(int) error) error {
 	return cmp.Or(workers.Wait(), ctx.Err())
 }
 
-func adopt(ctx context.Context, node *config.Node, scratch string, past *ledger.Preload) (err error) {
-	self, cfg, err := replicaConfig(node)
+// adopt returns the log index of the voter's state.
+func adopt(ctx context.Context, node *config.Node, scratch string, past *ledger.Preload) (durable uint64, err error) {
+	s, err := open(node, node.Cluster.Store(node.Name).Shard)
 	if err != nil {
-		return err
-	}
-	s, err := open(node, self.Shard)
-	if err != nil {
-		return err
+		return 0, err
 	}
 	d := s.disk
 	defer func() { err = errors.Join(err, d.close()) }()
 	writes := batch{d.db.NewBatch()}
 	if err := past.Adopt(d, writes); err != nil {
-		return err
+		return 0, err
 	}
 	tables, err := filepath.Glob(filepath.Join(scratch, "*.sst"))
 	// Ingesting removes the names that it is given.
@@ -90,7 +98,7 @@ func adopt(ctx context.Context, node *config.Node, scratch string, past *ledger.
 		tables[i] += ".link"
 	}
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return cmp.Or(d.db.Ingest(ctx, tables), writes.Commit(pebble.NoSync), d.db.Flush(), replica.Forget(cfg, s.Durable()))
+	return s.Durable(), cmp.Or(d.db.Ingest(ctx, tables), writes.Commit(pebble.NoSync), d.db.Flush())
 }
