@@ -41,8 +41,6 @@ const (
 type past struct {
 	*load.Exchange
 	began order.Time
-	// chains take orders in turn.
-	chains int
 }
 
 func (p past) ended(id order.ID) *order.Order {
@@ -75,7 +73,7 @@ func (p past) ended(id order.ID) *order.Order {
 	binary.BigEndian.PutUint64(signer[common.AddressLength-8:], uint64(id-1)/store.PreloadRun)
 	return &order.Order{
 		ID: id, Spec: spec, State: order.Confirmed, AcceptedAt: at, EndedAt: at.Add(3 * time.Second), Deadline: at.Add(time.Hour),
-		Signer: signer, Nonce: order.Nonce(uint64(id) / uint64(p.chains)), Attempts: []order.Attempt{attempt},
+		Signer: signer, Nonce: order.Nonce(id), Attempts: []order.Attempt{attempt},
 		Inclusion: &order.Inclusion{
 			Block: block(number + 1), Outcome: order.CallSucceeded, Hash: attempt.Hash, GasUsed: gasUsed, Fee: *uint256.NewInt(gasUsed * (baseFee + tip)),
 		},
@@ -98,7 +96,7 @@ func (r *run) preload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	p := past{exchange, order.TimeOf(time.Now().Add(-time.Duration(r.StoredKeys)*pastSpacing - time.Hour)), len(earlier.Chains)}
+	p := past{exchange, order.TimeOf(time.Now().Add(-time.Duration(r.StoredKeys)*pastSpacing - time.Hour))}
 	stopped := r.local.Names(devnet.RoleExecutor, devnet.RoleStore)
 	cluster, err := config.Load(r.info.Config)
 	if err = cmp.Or(err, r.local.Terminate(r.local.Names(devnet.RoleExecutor)...), r.local.Terminate(stopped...)); err != nil {

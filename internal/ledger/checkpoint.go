@@ -87,11 +87,9 @@ func (cp *Checkpoint) takeChain(c *chain) {
 // Write adds the checkpoint to a batch, in the order of its keys.
 func (cp *Checkpoint) Write(batch Batch) {
 	slices.SortFunc(cp.orders, func(a, b version) int { return cmp.Compare(a.id, b.id) })
-	slots := newSlots{}
 	for _, v := range cp.orders {
-		cp.index(v.written, v.order, slots)
+		cp.index(v.written, v.order)
 	}
-	cp.tables[tableSlot] = slots.pages()
 	for table, writes := range &cp.tables {
 		writeSorted(batch, writes)
 		if table != tableOrder {
@@ -116,13 +114,13 @@ func writeSorted(to Batch, writes []write) {
 	}
 }
 
-func (cp *Checkpoint) index(written, o *order.Order, slots newSlots) {
+func (cp *Checkpoint) index(written, o *order.Order) {
 	id := encodeID(o.ID)
 	if written == nil {
 		cp.set(keyKey(o.Spec.Key), id)
 	}
 	if o.HasSlot() && (written == nil || !written.HasSlot()) {
-		slots.add(o)
+		cp.set(slotKey(o.Slot()), id)
 	}
 	switch listed := written != nil && !written.Ended(); {
 	case !listed && !o.Ended():

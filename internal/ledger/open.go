@@ -61,8 +61,8 @@ func (l *Ledger) loadLanes() (included []order.ID) {
 		c.lanes = append(c.lanes, ln)
 		l.unsettled = l.unsettled || ln.Final < ln.Due
 		ln.ids = make([]order.ID, ln.Next-ln.Base)
-		for nonce, id := range scanSlots(l.disk, order.Slot{Lane: ln.ID, Nonce: ln.Base}) {
-			ln.ids[nonce-ln.Base] = id
+		for key, id := range l.disk.Scan(slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Base}), slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Next})) {
+			ln.ids[order.Nonce(lastNumber(key))-ln.Base] = decodeID(id)
 		}
 		if ln.Strayed <= ln.Final {
 			included = append(included, ln.ids[ln.Final-ln.Base:min(ln.Mined, ln.Next)-ln.Base]...)

@@ -29,7 +29,7 @@ func NewPreload(shard, shards int) *Preload { return &Preload{shard: shard, shar
 // in lanes that no other call uses and that the cluster does not have.
 func (p *Preload) Orders(first order.ID, count int, ended func(order.ID) *order.Order, records Batch, slots func(chainID uint64) Batch) {
 	var buf []byte
-	filled := newSlots{}
+	slotWrites := map[uint64][]write{}
 	var counts [order.Failed + 1]uint64
 	for id := first; id < first+order.ID(count); id++ {
 		o := ended(id)
@@ -40,15 +40,15 @@ func (p *Preload) Orders(first order.ID, count int, ended func(order.ID) *order.
 		buf = encode(buf[:0], o)
 		records.Set(orderKey(id), buf)
 		if o.HasSlot() {
-			filled.add(o)
+			slotWrites[o.Spec.ChainID] = append(slotWrites[o.Spec.ChainID], write{slotKey(o.Slot()), encodeID(id)})
 		}
 		key, bucket := keyKey(o.Spec.Key), &p.index[order.Bucket(o.Spec.Key)]
 		bucket.Lock()
 		bucket.entries = append(append(binary.AppendUvarint(bucket.entries, uint64(len(key))), key...), encodeID(id)...)
 		bucket.Unlock()
 	}
-	for lane, run := range filled {
-		writeSorted(slots(lane.ChainID), newSlots{lane: run}.pages())
+	for chainID, writes := range slotWrites {
+		writeSorted(slots(chainID), writes)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -29,10 +29,12 @@ func Scan(view Disk, request *wire.Request) *wire.Reply {
 			from = after
 		}
 		if bytes.Compare(from, end) < 0 {
-			readPage(view, view.Scan(from, end), decodeID, list.Limit, reply)
+			readPage(view, view.Scan(from, end), list.Limit, reply)
 		}
 	case request.Slots != nil:
-		readPage(view, scanSlots(view, request.Slots.From), func(id order.ID) order.ID { return id }, request.Slots.Limit, reply)
+		from := request.Slots.From
+		end := append(slotKey(order.Slot{Lane: from.Lane, Nonce: math.MaxUint64}), 0)
+		readPage(view, view.Scan(slotKey(from), end), request.Slots.Limit, reply)
 	case request.Events != nil:
 		scanEvents(view, request.Events, reply)
 	}
@@ -42,13 +44,13 @@ func Scan(view Disk, request *wire.Request) *wire.Reply {
 // PageSize returns a request's limit, within bounds.
 func PageSize(limit int) int { return min(max(limit, 1), MaxPage) }
 
-func readPage[K, V any](view Disk, index iter.Seq2[K, V], idOf func(V) order.ID, limit int, reply *wire.Reply) {
+func readPage(view Disk, index iter.Seq2[[]byte, []byte], limit int, reply *wire.Reply) {
 	size := 0
-	for _, entry := range index {
+	for _, id := range index {
 		if reply.More = len(reply.Orders) == PageSize(limit) || size > MaxReplyBytes; reply.More {
 			return
 		}
-		o := readOrders(view, []order.ID{idOf(entry)})[0].Redacted()
+		o := readOrders(view, []order.ID{decodeID(id)})[0].Redacted()
 		reply.Orders, size = append(reply.Orders, o), size+o.Msgsize()
 	}
 }

@@ -36,7 +36,7 @@ const (
 	tableLane   = 'n' // chain, signer → laneRecord
 	tableOrder  = 'o' // order ID → order.Order
 	tableOpen   = 'p' // key of an open order → order ID
-	tableSlot   = 's' // chain, signer, last nonce → order IDs
+	tableSlot   = 's' // chain, signer, nonce → order ID
 )
 
 // TableKey maps a bucket and an order's key to its ID. Nothing is ever deleted from it.
