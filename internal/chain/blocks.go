@@ -57,11 +57,15 @@ func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map
 	blocks, errs := make([]wire.Block, len(outlines)), make([]error, len(outlines))
 	var scans errgroup.Group
 	scans.SetLimit(maxParallel / 4) // Receipts are large.
-	for i := range outlines {
+	for i, o := range outlines {
 		scans.Go(func() error {
-			blocks[i], errs[i] = c.scan(ctx, outlines[i], signers)
-			return nil
+			blocks[i], errs[i] = c.scan(ctx, o, signers)
+			return errs[i]
 		})
+		// Scans by hash take turns and stop at a failure, since only one that failed is remembered.
+		if c.readsByHash(o) && scans.Wait() != nil {
+			break
+		}
 	}
 	_ = scans.Wait() // Failures are in errs.
 	if errs[0] != nil {

@@ -27,6 +27,8 @@ type Client struct {
 	onHead    func()
 	endpoints []*endpoint
 	current   atomic.Pointer[currentHead]
+	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
+	unfinished atomic.Pointer[partialScan]
 	// headChanged wakes Run, which alone calls onHead.
 	headChanged chan struct{}
 

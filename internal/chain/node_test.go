@@ -69,12 +69,14 @@ func startGeth(t testing.TB) realNode {
 	}}
 }
 
-func startAnvil(t testing.TB) realNode {
+func startAnvil(t testing.TB) realNode { return startAnvilWith(t, "--no-mining") }
+
+func startAnvilWith(t testing.TB, flags ...string) realNode {
 	path := os.Getenv("KESTREL_ANVIL")
 	if path == "" {
 		t.Skip("set KESTREL_ANVIL to the anvil binary")
 	}
-	anvil := exec.CommandContext(t.Context(), path, "--host", "127.0.0.1", "--port", "0", "--no-mining")
+	anvil := exec.CommandContext(t.Context(), path, append(flags, "--host", "127.0.0.1", "--port", "0")...)
 	output := must(anvil.StdoutPipe())
 	if err := anvil.Start(); err != nil {
 		t.Fatal(err)

@@ -51,6 +51,13 @@ var (
 		MaxHeadAge: 6 * time.Second, InclusionBlocks: 4, MaxInFlight: 2048, MaxInFlightPerSigner: 200,
 		MaxBatch: providerBatch, MinTip: params.GWei / 10, FeeHeadroom: 8,
 	}, gwei(20, 50)}
+	// anvil's pool has no limit, and it may mine only on demand. Its time for a block's receipts grows with
+	// the square of the block's size, and one call for them all takes seconds, on one thread.
+	anvil = preset{Profile{
+		BlockTime: time.Second, Replacement: true, PendingNonce: true,
+		MaxHeadAge: 30 * time.Second, InclusionBlocks: 3, MaxInFlight: 16_384, MaxInFlightPerSigner: 2048,
+		MaxBatch: providerBatch, MaxBlockReceipts: 256, MinTip: params.GWei / 1000, FeeHeadroom: 8,
+	}, gwei(200, 400)}
 	// Nothing is assumed of an unknown chain that would stop orders or misjudge them if false.
 	generic = preset{Profile{
 		BlockTime: time.Second, Replacement: true, PendingNonce: true,
@@ -64,9 +71,10 @@ var (
 		42161: arbitrum, 421614: arbitrum,
 		137: polygon, 80002: polygon,
 		56: bsc, 97: bsc,
-		9001: simulated(250*time.Millisecond, true, 2, 5000),
-		9002: simulated(250*time.Millisecond, false, 2, 5000),
-		9003: simulated(time.Second, true, 4, 19_500),
+		31337: anvil,
+		9001:  simulated(250*time.Millisecond, true, 2, 5000),
+		9002:  simulated(250*time.Millisecond, false, 2, 5000),
+		9003:  simulated(time.Second, true, 4, 19_500),
 	}
 )
 

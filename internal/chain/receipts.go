@@ -9,13 +9,19 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// maxReplays bounds the reverted transactions of one block whose reasons are sought.
-const maxReplays = 16
+const (
+	// maxReplays bounds the reverted transactions of one block whose reasons are sought.
+	maxReplays = 16
+	// A request for receipts by hash is small, because anvil answers it on a thread that other requests wait for.
+	receiptsPerRequest = 16
+	parallelReceipts   = maxParallel / 2
+)
 
 // scan completes a block with its receipts from signers.
 func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address]bool) (wire.Block, error) {
@@ -24,9 +30,11 @@ func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address
 		return block, nil
 	}
 	// Any endpoint will do, since what it returns is checked against the outline.
-	receipts, err := fetch(ctx, c, job{work: receiptWork, units: len(o.hashes), suits: anyEndpoint},
-		func(r *request) { r.method("eth_getBlockReceipts").hex(o.Hash[:]) },
-		func(d *decoder, result *fastjson.Value) []wire.Receipt { return d.receipts(result, o, signers) })
+	read := c.receiptsOfBlock
+	if c.readsByHash(o) {
+		read = c.receiptsByHash
+	}
+	receipts, err := read(ctx, o, signers)
 	if err != nil {
 		return wire.Block{}, fmt.Errorf("receipts of block %d: %w", o.Number, err)
 	}
@@ -35,30 +43,99 @@ func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address
 	return block, nil
 }
 
+func (c *Client) readsByHash(o outline) bool {
+	return c.profile.MaxBlockReceipts > 0 && len(o.hashes) > c.profile.MaxBlockReceipts
+}
+
+func (c *Client) receiptsOfBlock(ctx context.Context, o outline, signers map[common.Address]bool) ([]wire.Receipt, error) {
+	return fetch(ctx, c, job{work: receiptWork, units: len(o.hashes), suits: anyEndpoint},
+		func(r *request) { r.method("eth_getBlockReceipts").hex(o.Hash[:]) },
+		func(d *decoder, result *fastjson.Value) []wire.Receipt { return d.receipts(result, o, signers) })
+}
+
+// partialScan is the receipts of a block, by request. Those of a request that has not been answered are nil.
+type partialScan struct {
+	block common.Hash
+	parts [][]wire.Receipt
+}
+
+// receiptsByHash fails unless every receipt comes and names this block, since a reorg may fall between two.
+// The next call goes on where it failed, so a block that takes longer than any one try is still followed.
+func (c *Client) receiptsByHash(ctx context.Context, o outline, signers map[common.Address]bool) ([]wire.Receipt, error) {
+	hashes := slices.Collect(slices.Chunk(o.hashes, receiptsPerRequest))
+	scan := c.unfinished.Swap(nil)
+	if scan == nil || scan.block != o.Hash || len(scan.parts) != len(hashes) {
+		scan = &partialScan{o.Hash, make([][]wire.Receipt, len(hashes))}
+	}
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(parallelReceipts)
+	for i := range hashes {
+		if scan.parts[i] == nil {
+			requests.Go(func() (err error) {
+				scan.parts[i], err = c.someReceipts(ctx, o.Hash, hashes[i])
+				return err
+			})
+		}
+	}
+	if err := requests.Wait(); err != nil {
+		c.unfinished.Store(scan)
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Concat(scan.parts...), func(r wire.Receipt) bool { return !signers[r.Signer] }), nil
+}
+
+// someReceipts returns all of them or none.
+func (c *Client) someReceipts(ctx context.Context, block common.Hash, hashes []common.Hash) ([]wire.Receipt, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	j := job{work: receiptWork, units: len(hashes), suits: anyEndpoint}
+	return first(ctx, c, j, func(ctx context.Context, e *endpoint) ([]wire.Receipt, error) {
+		receipts := make([]wire.Receipt, len(hashes))
+		err := c.exchange(ctx, e, batch{
+			size:  len(hashes),
+			write: func(r *request, i int) { r.method("eth_getTransactionReceipt").hex(hashes[i][:]) },
+			read: decoding(func(d *decoder, i int, result *fastjson.Value) {
+				receipts[i] = d.receipt(result, d.sender(result, block, hashes[i]), hashes[i])
+			}),
+		})
+		if err != nil {
+			return nil, err
+		}
+		return receipts, nil
+	})
+}
+
 // receipts requires one receipt for each of the block's transactions, in order. A scan that missed
 // one would let an order that was mined be failed as nonce_taken.
 func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common.Address]bool) (ours []wire.Receipt) {
 	list := result.GetArray()
 	d.require(len(list) == len(o.hashes))
 	for i := 0; i < len(list) && d.err == nil; i++ {
-		v := list[i]
-		d.require(d.hash(v.Get("transactionHash")) == o.hashes[i] && d.hash(v.Get("blockHash")) == o.Hash)
-		from := d.address(v.Get("from"))
-		if !signers[from] {
-			continue
+		if from := d.sender(list[i], o.Hash, o.hashes[i]); signers[from] {
+			ours = append(slices.Grow(ours, len(list)-i), d.receipt(list[i], from, o.hashes[i]))
 		}
-		status := d.uint64(v.Get("status"))
-		d.require(status <= 1)
-		r := wire.Receipt{Signer: from, Hash: o.hashes[i], Reverted: status == 0, GasUsed: d.uint64(v.Get("gasUsed"))}
-		price := d.amount(v.Get("effectiveGasPrice"))
-		r.Fee.Mul(&price, uint256.NewInt(r.GasUsed))
-		if field := v.Get("l1Fee"); !isNull(field) {
-			l1Fee := d.amount(field)
-			r.Fee.Add(&r.Fee, &l1Fee)
-		}
-		ours = append(slices.Grow(ours, len(list)-i), r)
 	}
 	return ours
+}
+
+// sender requires the receipt of one transaction in one block.
+func (d *decoder) sender(v *fastjson.Value, block, hash common.Hash) common.Address {
+	d.require(d.hash(v.Get("transactionHash")) == hash && d.hash(v.Get("blockHash")) == block)
+	return d.address(v.Get("from"))
+}
+
+func (d *decoder) receipt(v *fastjson.Value, from common.Address, hash common.Hash) wire.Receipt {
+	status := d.uint64(v.Get("status"))
+	d.require(status <= 1)
+	r := wire.Receipt{Signer: from, Hash: hash, Reverted: status == 0, GasUsed: d.uint64(v.Get("gasUsed"))}
+	price := d.amount(v.Get("effectiveGasPrice"))
+	r.Fee.Mul(&price, uint256.NewInt(r.GasUsed))
+	if field := v.Get("l1Fee"); !isNull(field) {
+		l1Fee := d.amount(field)
+		r.Fee.Add(&r.Fee, &l1Fee)
+	}
+	return r
 }
 
 // explainReverts replays reverted transactions, since receipts hold no reason. It uses the state

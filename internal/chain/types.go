@@ -35,6 +35,9 @@ type Profile struct {
 	MaxInFlightPerSigner int
 	// MaxBatch is the most calls in one JSON-RPC request.
 	MaxBatch int
+	// MaxBlockReceipts, unless zero, is the most transactions in a block whose receipts are asked
+	// for in one call. Those of a larger block are asked for by hash.
+	MaxBlockReceipts int
 	// MinTip is the least tip in wei per gas, whatever endpoints suggest.
 	MinTip uint64
 	// FeeHeadroom is how many times the base fee a first cap covers, ceilings permitting.
