@@ -190,12 +190,31 @@ func furnish(ctx context.Context, url string, signers []common.Address) (uint64,
 	return ethclient.NewClient(chain).BlockNumber(ctx)
 }
 
+// drain waits for as long as orders keep ending, since a backlog is late, not lost. It returns how many are left.
+func (r *run) drain(ctx context.Context) uint64 {
+	open := uint64(math.MaxUint64)
+	fewer := func(ctx context.Context) bool {
+		status, err := r.probe.Status(ctx)
+		if err != nil {
+			return false
+		}
+		before := open
+		open = min(open, status.Counts.Queued+status.Counts.Sent+status.Counts.Included)
+		return open < before
+	}
+	for open > 0 {
+		if !await(ctx, settleLimit, fewer) {
+			break
+		}
+	}
+	return open
+}
+
 // readEnds waits for every order to end, and takes from the journals when Kestrel says that each did.
 func (r *run) readEnds(ctx context.Context, a *plainAudit) error {
-	await(ctx, settleLimit, func(ctx context.Context) bool {
-		status, err := r.probe.Status(ctx)
-		return err == nil && status.Counts.Queued+status.Counts.Sent+status.Counts.Included == 0
-	})
+	if open := r.drain(ctx); open > 0 {
+		a.violate(audit.NeverLost, "never_ended", "the cluster", fmt.Sprintf("orders are still open, and none has ended for %s", settleLimit))
+	}
 	lanes, err := ask(ctx, r.probe.Lanes)
 	for _, lane := range lanes {
 		for o, err := range r.probe.Journal(ctx, lane.ChainID, lane.Signer, 0) {

@@ -4,12 +4,15 @@ import (
 	"context"
 	"fmt"
 	"math/big"
+	"net/http"
 	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/ethclient"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/go-json-experiment/json"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/audit"
@@ -17,12 +20,15 @@ import (
 )
 
 // plainAudit stands in for the full one where there is no journal, or no chain history. Its load dooms no order,
-// so it demands that each key takes effect exactly once, and that no nonce carries two calls.
+// so it demands that each key takes effect exactly once, and that no nonce carries two calls. Only a key that the
+// cluster never acknowledged may have no effect.
 type plainAudit struct {
 	mu     sync.Mutex
 	orders map[common.Hash]*audit.Order
 	slots  map[slot]common.Hash
-	report audit.Report
+	// acknowledged has each key that was submitted, and says whether any reply called it saved.
+	acknowledged map[string]bool
+	report       audit.Report
 }
 
 type slot struct {
@@ -32,8 +38,8 @@ type slot struct {
 
 // usePlainAudit replaces the run's record.
 func (r *run) usePlainAudit() *plainAudit {
-	a := &plainAudit{orders: map[common.Hash]*audit.Order{}, slots: map[slot]common.Hash{}}
-	r.record, r.recorder, r.onTry = nil, a, func(*client.Try) {}
+	a := &plainAudit{orders: map[common.Hash]*audit.Order{}, slots: map[slot]common.Hash{}, acknowledged: map[string]bool{}}
+	r.record, r.recorder, r.onTry = nil, a, a.observe
 	return a
 }
 
@@ -42,6 +48,23 @@ func (a *plainAudit) Intend(key string, at time.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.orders[hash] = &audit.Order{Key: key, Meant: at.UnixNano()}
+}
+
+// observe notes which submits were acknowledged. A reply that cannot be read acknowledges all of its keys.
+func (a *plainAudit) observe(t *client.Try) {
+	var batch client.BatchReply
+	if refused(t) {
+		_ = json.Unmarshal(t.Reply, &batch) // Only a batch's reply has results.
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for i, key := range t.Keys {
+		status := t.Status
+		if len(batch.Results) == len(t.Keys) {
+			status = batch.Results[i].Status
+		}
+		a.acknowledged[key] = a.acknowledged[key] || status == http.StatusOK || status == http.StatusAccepted
+	}
 }
 
 func (a *plainAudit) violate(promise audit.Promise, rule, subject, detail string) {
@@ -82,12 +105,14 @@ func (a *plainAudit) conclude(ctx context.Context, firstBlocks map[string]uint64
 func (a *plainAudit) judge(effects map[common.Hash]int) *audit.Report {
 	a.report.Verdicts = map[audit.Verdict]int{}
 	for hash, o := range a.orders {
-		switch o.Verdict = audit.Confirmed; effects[hash] {
-		case 0:
+		acknowledged, submitted := a.acknowledged[o.Key]
+		switch o.Verdict = audit.Confirmed; {
+		case effects[hash] == 0 && submitted && !acknowledged:
+			o.Verdict = audit.NotSaved
+		case effects[hash] == 0:
 			o.Verdict = audit.Lost
 			a.violate(audit.NeverLost, "no_effect", o.Key, "it never took effect")
-		case 1:
-		default:
+		case effects[hash] > 1:
 			a.violate(audit.AtMostOnce, "double_effect", o.Key, fmt.Sprintf("it took effect %d times", effects[hash]))
 		}
 		a.report.Verdicts[o.Verdict]++
@@ -97,10 +122,12 @@ func (a *plainAudit) judge(effects map[common.Hash]int) *audit.Report {
 }
 
 func countEffects(ctx context.Context, url string, first uint64, effects map[common.Hash]int) error {
-	chain, err := ethclient.DialContext(ctx, url)
+	// A chain that has hung must end the run with an error, not hold it for ever.
+	conn, err := rpc.DialOptions(ctx, url, rpc.WithHTTPClient(&http.Client{Timeout: settleLimit}))
 	if err != nil {
 		return err
 	}
+	chain := ethclient.NewClient(conn)
 	defer chain.Close()
 	head, err := chain.BlockNumber(ctx)
 	for n := first; err == nil && n <= head; n++ {
