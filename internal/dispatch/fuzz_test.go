@@ -23,12 +23,12 @@ var lane = order.LaneID{ChainID: 1, Signer: common.Address{1}}
 // shard is a leader whose proposals commit at once.
 type shard struct {
 	*dispatch.Leader
-	ledger           *ledger.Ledger
-	disk             memdisk.Disk
-	now              dispatch.Clock
-	proposed         [][]byte
-	executor, signer *peer
-	maxCheckAge      time.Duration
+	ledger             *ledger.Ledger
+	disk               memdisk.Disk
+	now                dispatch.Clock
+	proposed           [][]byte
+	executor, signer   *peer
+	lease, maxCheckAge time.Duration
 }
 
 type peer struct{ heard []*wire.Message }
@@ -62,7 +62,7 @@ func (s *shard) restart(t testing.TB) {
 	}
 	profile, _, _ := chain.DefaultProfile(lane.ChainID)
 	cfg := dispatch.Config{Shards: 1, Lanes: []order.LaneID{lane}, Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
-	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = time.Hour, cmp.Or(s.maxCheckAge, time.Hour)
+	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})
 	s.Connect(s.signer, pki.Identity{Name: "signer", Role: pki.Signer})

@@ -163,7 +163,9 @@ func (l *Leader) review(ls *lease, fewest int) {
 	switch {
 	case ls.inherited && *ls.recorded != "" && now-l.began.Monotonic <= lease/2:
 	case !l.alive(ls.holder) || ls.holder.beat.Leaving:
-		if next := l.candidate(ls, 0); next != nil || *ls.recorded != "" {
+		// A silent holder may only be starved of CPU, and is better than none.
+		mayReturn := ls.holder != nil && !ls.holder.closed && !ls.holder.beat.Leaving
+		if next := l.candidate(ls, 0); next != nil || *ls.recorded != "" && !mayReturn {
 			l.grant(ls, next)
 		}
 	case !l.fit(ls.holder, ls):
