@@ -15,6 +15,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 )
 
@@ -22,6 +23,7 @@ import (
 var scenarios = map[string]func(*node) *dev{
 	"main job":       mainJob,
 	"fee bump":       feeBump,
+	"live fee bump":  liveFeeBump,
 	"tip spike":      tipSpike,
 	"no-ops":         noops,
 	"reorg":          reorg,
@@ -73,7 +75,7 @@ func mainJob(n *node) *dev {
 	d.fails("untrue", "precondition_failed")
 	contains(n.t, d.fails("reverts", "simulation_reverted").Failure.Detail, "zero size")
 	d.fails("trapped", "reverted")
-	for _, again := range must(d.api.SubmitBatch(d.ctx(), good)) {
+	for _, again := range must.Get(d.api.SubmitBatch(d.ctx(), good)) {
 		if again.Status != 200 || again.Order.State != client.Confirmed {
 			n.t.Fatalf("a repeat was answered %+v", again)
 		}
@@ -112,6 +114,24 @@ func feeBump(n *node) *dev {
 	return d
 }
 
+// liveFeeBump has Kestrel watch the base fee rise. With one order, no bump makes room for another's original.
+func liveFeeBump(n *node) *dev {
+	d := startFunded(n, n.url, "--confirmations", "1")
+	key := d.submit(d.trade("crowded"))[0]
+	d.delivered("", key)
+	original := d.order(key).Attempts[0]
+	for n.head().BaseFee.Cmp(original.MaxFeePerGas.Big()) <= 0 {
+		n.mineFull()
+	}
+	n.mineFull()
+	d.delivered("fee_bump", key)
+	n.keepMining()
+	if d.reach(client.Confirmed, key).TxHash == original.TxHash {
+		n.t.Errorf("%s confirmed without its bump", key)
+	}
+	return d
+}
+
 // tipSpike has the node suggest a tip above the ceiling for a while.
 func tipSpike(n *node) *dev {
 	tipped := func(tip int64) {
@@ -121,7 +141,7 @@ func tipSpike(n *node) *dev {
 	d := startFunded(n, n.url, "--confirmations", "0", "--keys", "1")
 	eventually(n.t, "the node suggests a high tip", func() bool {
 		tipped(250)
-		return must(n.SuggestGasTipCap(d.ctx())).Int64() > 200*params.GWei
+		return must.Get(n.SuggestGasTipCap(d.ctx())).Int64() > 200*params.GWei
 	})
 	keys := d.submit(d.trade("waits"))
 	d.lanesSay("fees_too_high")
@@ -141,7 +161,7 @@ func noops(n *node) *dev {
 	expires.ExpiresAt = time.Now().Add(10 * time.Second)
 	d.submit(expires, d.trade("cancelled"), d.trade("behind"))
 	d.delivered("", "expires", "cancelled", "behind")
-	if result := must(d.api.Cancel(d.ctx(), "cancelled")); result.Status != 202 {
+	if result := must.Get(d.api.Cancel(d.ctx(), "cancelled")); result.Status != 202 {
 		n.t.Fatalf("cancelling a pooled call was answered %+v", result)
 	}
 	d.delivered("noop", "cancelled", "expires")
@@ -227,7 +247,7 @@ func wrongChainID(n *node) *dev {
 	d := startFunded(n, both, "--confirmations", "1")
 	wrong.down.Store(false)
 	eventually(n.t, "an executor names the endpoint's chain", func() bool {
-		return strings.Contains(string(must(os.ReadFile(filepath.Join(d.dir, "logs", "executor-1.log")))), "its chain ID is 2989")
+		return strings.Contains(string(must.Get(os.ReadFile(filepath.Join(d.dir, "logs", "executor-1.log")))), "its chain ID is 2989")
 	})
 	n.keepMining()
 	d.confirm(d.trades("before", 20)...)

@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
@@ -46,17 +47,17 @@ func startCluster(t *testing.T, options devnet.Options) *cluster {
 }
 
 func (c *cluster) control() *simchain.Control {
-	return must(simchain.NewControl(c.info.Chains[0].Control))
+	return must.Get(simchain.NewControl(c.info.Chains[0].Control))
 }
 
 func (c *cluster) setMode(mode client.Mode) {
 	c.t.Helper()
 	_, err := c.api.SetChain(c.ctx(), simulatedID, client.Settings{Mode: mode})
-	check(c.t, err)
+	must.Do(c.t, err)
 }
 
 func (c *cluster) logged(name, words string) bool {
-	return strings.Contains(string(must(os.ReadFile(c.Log(name)))), words)
+	return strings.Contains(string(must.Get(os.ReadFile(c.Log(name)))), words)
 }
 
 // get returns a page of a node's, or nothing unless its status is 200.
@@ -79,15 +80,15 @@ func (c *cluster) awaitReady(name string) {
 }
 
 func loadNode(paths config.Paths, id pki.Identity) *config.Node {
-	return must(config.LoadNode(paths.Config(), id, slog.New(slog.DiscardHandler)))
+	return must.Get(config.LoadNode(paths.Config(), id, slog.New(slog.DiscardHandler)))
 }
 
 func editTOML[File any](t *testing.T, path string, edit func(*File)) {
 	t.Helper()
 	var file File
-	check(t, config.ReadTOML(path, &file))
+	must.Do(t, config.ReadTOML(path, &file))
 	edit(&file)
-	check(t, config.WriteTOML(path, &file))
+	must.Do(t, config.WriteTOML(path, &file))
 }
 
 // answer is the reply to one request, which no client has retried.
@@ -98,12 +99,12 @@ type answer struct {
 }
 
 func (u *user) post(order client.Request) answer {
-	request := must(http.NewRequestWithContext(u.ctx(), http.MethodPost, u.info.API[0]+"/v1/orders", bytes.NewReader(must(json.Marshal(order)))))
+	request := must.Get(http.NewRequestWithContext(u.ctx(), http.MethodPost, u.info.API[0]+"/v1/orders", bytes.NewReader(must.Get(json.Marshal(order)))))
 	request.Header.Set("Authorization", "Bearer "+u.info.Token)
 	response, err := http.DefaultClient.Do(request)
-	check(u.t, err)
+	must.Do(u.t, err)
 	var problem client.Problem
-	check(u.t, cmp.Or(json.NewDecoder(response.Body).Decode(&problem), response.Body.Close()))
+	must.Do(u.t, cmp.Or(json.NewDecoder(response.Body).Decode(&problem), response.Body.Close()))
 	return answer{response.StatusCode, problem.Code, response.Header}
 }
 
@@ -131,14 +132,14 @@ func (u *user) notSaved(key string) {
 }
 
 func (u *user) fills() int {
-	chain := must(ethclient.Dial(u.info.Chains[0].RPC[0]))
+	chain := must.Get(ethclient.Dial(u.info.Chains[0].RPC[0]))
 	defer chain.Close()
 	return u.fillsOn(chain)
 }
 
 // fillsOn asks the chain how many trades have taken effect.
 func (u *user) fillsOn(chain *ethclient.Client) int {
-	word := must(chain.CallContract(u.ctx(), ethereum.CallMsg{To: &perps.Address, Data: perps.Fills(trader, 0)}, nil))
+	word := must.Get(chain.CallContract(u.ctx(), ethereum.CallMsg{To: &perps.Address, Data: perps.Fills(trader, 0)}, nil))
 	return int(new(big.Int).SetBytes(word).Int64())
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 )
 
@@ -39,9 +40,9 @@ func startDev(n *node, rpc string, flags ...string) *dev {
 		"dev", "--dir", d.dir, "--rpc", rpc, "--allow", perps.Address.Hex(), "--allow", payee.Hex(),
 		"--stores", "1", "--signers", "1", "--executors", "2", "--keys", "2",
 	}, flags...)...)
-	output := must(os.Create(filepath.Join(d.dir, "output")))
+	output := must.Get(os.Create(filepath.Join(d.dir, "output")))
 	command.Stdout, command.Stderr = output, output
-	check(t, command.Start())
+	must.Do(t, command.Start())
 	t.Cleanup(func() {
 		_ = command.Process.Signal(syscall.SIGTERM) // Wait reports one that has ended already.
 		if err := command.Wait(); err != nil || strings.Count(d.output(), "run its argv") > d.killed {
@@ -57,7 +58,7 @@ func startDev(n *node, rpc string, flags ...string) *dev {
 		}
 		return strings.Contains(d.output(), "Ctrl-C")
 	})
-	d.user = newUser(t, must(devnet.ReadInfo(d.dir)))
+	d.user = newUser(t, must.Get(devnet.ReadInfo(d.dir)))
 	return d
 }
 
@@ -70,7 +71,7 @@ func startFunded(n *node, rpc string, flags ...string) *dev {
 	return d
 }
 
-func (d *dev) output() string { return string(must(os.ReadFile(filepath.Join(d.dir, "output")))) }
+func (d *dev) output() string { return string(must.Get(os.ReadFile(filepath.Join(d.dir, "output")))) }
 
 // kestrel runs a command against the cluster, and returns all that it said.
 func (d *dev) kestrel(args ...string) string {
@@ -80,7 +81,7 @@ func (d *dev) kestrel(args ...string) string {
 
 func (d *dev) kill(name string) {
 	process, _ := d.info.Node(name)
-	check(d.t, syscall.Kill(process.PID, syscall.SIGKILL))
+	must.Do(d.t, syscall.Kill(process.PID, syscall.SIGKILL))
 	d.killed++
 }
 
@@ -109,9 +110,9 @@ type mined struct {
 func (d *dev) minedByHash() map[common.Hash]mined {
 	ctx, found := d.ctx(), map[common.Hash]mined{}
 	for height := range d.node.head().Number.Uint64() + 1 {
-		for _, tx := range must(d.node.BlockByNumber(ctx, number(height))).Transactions() {
-			if from := must(types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)); slices.Contains(d.info.Addresses, from) {
-				found[tx.Hash()] = mined{tx, from, must(d.node.TransactionReceipt(ctx, tx.Hash()))}
+		for _, tx := range must.Get(d.node.BlockByNumber(ctx, number(height))).Transactions() {
+			if from := must.Get(types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx)); slices.Contains(d.info.Addresses, from) {
+				found[tx.Hash()] = mined{tx, from, must.Get(d.node.TransactionReceipt(ctx, tx.Hash()))}
 			}
 		}
 	}
@@ -139,7 +140,7 @@ func (d *dev) audit() {
 			paid.Add(paid, o.Value.Big())
 		}
 	}
-	fills, balance := d.fillsOn(d.node.Client), must(d.node.BalanceAt(d.ctx(), payee, nil))
+	fills, balance := d.fillsOn(d.node.Client), must.Get(d.node.BalanceAt(d.ctx(), payee, nil))
 	if len(unexplained) > 0 || trades != fills || paid.Cmp(balance) != 0 {
 		d.t.Fatalf("%d transactions belong to no order; %d trades confirmed and %d filled; %s wei confirmed and %s paid",
 			len(unexplained), trades, fills, paid, balance)

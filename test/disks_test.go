@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/store"
@@ -31,20 +32,20 @@ func (c *cluster) givePast() {
 	for _, name := range stores {
 		voters = append(voters, loadNode(c.Paths(), pki.Identity{Name: name, Role: pki.Store}))
 	}
-	check(c.t, store.Preload(c.ctx(), voters, pastOrders, func(id order.ID) *order.Order {
+	must.Do(c.t, store.Preload(c.ctx(), voters, pastOrders, func(id order.ID) *order.Order {
 		return &order.Order{
 			ID: id, Spec: &order.Spec{Key: pastKey(id), ChainID: simulatedID, Call: tradeCall(pastKey(id))}, State: order.Confirmed,
 			Signer: common.Address{1}, Nonce: order.Nonce(id), Attempts: []order.Attempt{{Kind: order.Original}},
 			Inclusion: &order.Inclusion{Outcome: order.CallSucceeded},
 		}
 	}))
-	check(c.t, c.Restart(append(stores, "executor-1")...))
+	must.Do(c.t, c.Restart(append(stores, "executor-1")...))
 }
 
 // rest stops the executor and the stores cleanly.
 func (c *cluster) rest() {
-	check(c.t, c.Terminate("executor-1"))
-	check(c.t, c.Terminate(c.Names(devnet.RoleStore)...))
+	must.Do(c.t, c.Terminate("executor-1"))
+	must.Do(c.t, c.Terminate(c.Names(devnet.RoleStore)...))
 }
 
 func (c *cluster) remembersPast() {
@@ -64,9 +65,9 @@ func TestEachWipedStoreCatchesUpThroughASnapshot(t *testing.T) {
 		for _, other := range c.Names(devnet.RoleStore) {
 			c.awaitReady(other)
 		}
-		check(t, c.Kill(name))
-		check(t, os.RemoveAll(c.Paths().Data(name)))
-		check(t, c.Restart(name))
+		must.Do(t, c.Kill(name))
+		must.Do(t, os.RemoveAll(c.Paths().Data(name)))
+		must.Do(t, c.Restart(name))
 		c.awaitReady(name)
 		eventually(t, name+" has had a snapshot", func() bool { return c.logged(name, "snapshot received") })
 	}
@@ -79,22 +80,22 @@ func TestAStoreThatCrashedWhileSwappingInASnapshotCarriesOn(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Stores: 3}})
 	c.submit(c.trades("before", 30)...)
-	check(t, c.Kill("store-3"))
+	must.Do(t, c.Kill("store-3"))
 	c.confirm(c.trades("missed", 30)...)
 	c.rest()
 	data := c.Paths().Data
-	check(t, os.CopyFS(filepath.Join(data("store-3"), "state.new"), os.DirFS(filepath.Join(data("store-1"), "state"))))
-	check(t, c.Restart(append(c.Names(devnet.RoleStore), "executor-1")...))
+	must.Do(t, os.CopyFS(filepath.Join(data("store-3"), "state.new"), os.DirFS(filepath.Join(data("store-1"), "state"))))
+	must.Do(t, c.Restart(append(c.Names(devnet.RoleStore), "executor-1")...))
 
 	// With each of the others gone in turn, nothing commits without it.
 	for _, name := range []string{"store-1", "store-2"} {
 		for _, other := range c.Names(devnet.RoleStore) {
 			c.awaitReady(other)
 		}
-		check(t, c.Kill(name))
+		must.Do(t, c.Kill(name))
 		c.submit(c.trades("without-"+name, 10)...)
 		c.finish()
-		check(t, c.Restart(name))
+		must.Do(t, c.Restart(name))
 	}
 }
 
@@ -115,15 +116,15 @@ func TestADamagedTableStopsTheStore(t *testing.T) {
 		}
 		c.submit(orders...)
 	}
-	must(c.api.CancelPrefix(c.ctx(), "past-"))
-	check(t, c.Terminate("store-1"))
-	for _, path := range must(filepath.Glob(filepath.Join(c.Paths().Data("store-1"), "state", "*.sst"))) {
-		table := must(os.ReadFile(path))
+	must.Get(c.api.CancelPrefix(c.ctx(), "past-"))
+	must.Do(t, c.Terminate("store-1"))
+	for _, path := range must.Get(filepath.Glob(filepath.Join(c.Paths().Data("store-1"), "state", "*.sst"))) {
+		table := must.Get(os.ReadFile(path))
 		table[len(table)/2] ^= 1
-		check(t, os.WriteFile(path, table, 0o600))
+		must.Do(t, os.WriteFile(path, table, 0o600))
 	}
 
-	check(t, c.Restart("store-1"))
+	must.Do(t, c.Restart("store-1"))
 	eventually(t, "the store has met the damage", func() bool {
 		switch got := c.post(c.trade(keys[0])); got.status {
 		case http.StatusOK:

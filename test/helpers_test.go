@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 )
 
@@ -20,20 +21,6 @@ import (
 const patience = 2 * time.Minute
 
 var trader = common.Address{0x7a}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func eventually(t *testing.T, what string, done func() bool) {
 	t.Helper()
@@ -54,7 +41,7 @@ type user struct {
 }
 
 func newUser(t *testing.T, info devnet.Info) *user {
-	u := &user{t: t, info: info, api: must(client.New(client.Config{URLs: info.API, Token: info.Token}))}
+	u := &user{t: t, info: info, api: must.Get(client.New(client.Config{URLs: info.API, Token: info.Token}))}
 	t.Cleanup(u.api.Close)
 	return u
 }
@@ -85,9 +72,9 @@ func (u *user) trades(prefix string, count int) (orders []client.Request) {
 func (u *user) submit(orders ...client.Request) (keys []string) {
 	u.t.Helper()
 	results, err := u.api.SubmitBatch(u.ctx(), orders)
-	check(u.t, err)
+	must.Do(u.t, err)
 	for _, result := range results {
-		check(u.t, result.Err)
+		must.Do(u.t, result.Err)
 		keys = append(keys, result.Key)
 	}
 	u.keys = append(u.keys, keys...)
@@ -97,7 +84,7 @@ func (u *user) submit(orders ...client.Request) (keys []string) {
 func (u *user) order(key string) *client.Order {
 	u.t.Helper()
 	o, err := u.api.Order(u.ctx(), key)
-	check(u.t, err)
+	must.Do(u.t, err)
 	return o
 }
 
@@ -144,7 +131,7 @@ func (u *user) unsigned(keys ...string) {
 func (u *user) lanes() []client.Lane {
 	u.t.Helper()
 	lanes, err := u.api.Lanes(u.ctx())
-	check(u.t, err)
+	must.Do(u.t, err)
 	return lanes
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -16,7 +17,7 @@ func TestANearlyFullDiskRefusesNewOrdersAndFinishesTheRest(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
 	leave := func(bytes uint64) {
 		editTOML(t, c.info.Config, func(f *config.File) { f.Tuning.MinFreeDisk = &config.Size{Bytes: bytes} })
-		check(t, c.Restart("store-1"))
+		must.Do(t, c.Restart("store-1"))
 	}
 	c.setMode(client.Draining)
 	accepted := c.trades("accepted", 20)
@@ -25,10 +26,10 @@ func TestANearlyFullDiskRefusesNewOrdersAndFinishesTheRest(t *testing.T) {
 
 	c.refused(c.trade("late"), http.StatusServiceUnavailable, client.CodeDiskFull)
 	c.notSaved("late")
-	if again := must(c.api.Submit(c.ctx(), &accepted[0])); again.Status != http.StatusOK {
+	if again := must.Get(c.api.Submit(c.ctx(), &accepted[0])); again.Status != http.StatusOK {
 		t.Fatalf("a repeat was answered %+v", again)
 	}
-	must(c.api.Cancel(c.ctx(), "cancelled"))
+	must.Get(c.api.Cancel(c.ctx(), "cancelled"))
 	c.fails("cancelled", "cancelled")
 	c.keys = c.keys[:len(accepted)]
 	c.setMode(client.Active)
@@ -44,7 +45,7 @@ func TestALeaderWithANearlyFullDiskHandsOver(t *testing.T) {
 	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Stores: 3}})
 	stores := c.Names(devnet.RoleStore)
 	editTOML(t, c.info.Config, func(f *config.File) { f.Tuning.MinFreeDisk = &config.Size{Bytes: 1 << 60} })
-	check(t, c.Restart(stores...))
+	must.Do(t, c.Restart(stores...))
 	eventually(t, "a hand-over", func() bool {
 		return slices.ContainsFunc(stores, func(name string) bool { return c.logged(name, "its disk is nearly full") })
 	})
@@ -59,7 +60,7 @@ func TestAFullQueueAnswers429(t *testing.T) {
 	c.submit(accepted...)
 	c.refused(c.trade("late"), http.StatusTooManyRequests, client.CodeOverloaded)
 	c.notSaved("late")
-	if again := must(c.api.Submit(c.ctx(), &accepted[0])); again.Status != http.StatusOK {
+	if again := must.Get(c.api.Submit(c.ctx(), &accepted[0])); again.Status != http.StatusOK {
 		t.Fatalf("a repeat was answered %+v", again)
 	}
 	c.setMode(client.Active)
@@ -71,14 +72,14 @@ func TestOrdersAreRefusedWhileTheStoresHaveNoMajority(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Stores: 3}})
 	c.submit(c.trades("before", 50)...)
-	check(t, c.Kill("store-1", "store-2"))
+	must.Do(t, c.Kill("store-1", "store-2"))
 	// The first try may reach a leader that does not know yet, so its outcome can be unknown.
 	unsure := c.trade("unsure")
 	c.refused(unsure, http.StatusServiceUnavailable, client.CodeUnavailable)
 	if got := c.post(c.trade("late")); got.code != client.CodeUnavailable {
 		t.Fatalf("answered %+v", got)
 	}
-	check(t, c.Restart("store-1", "store-2"))
+	must.Do(t, c.Restart("store-1", "store-2"))
 	c.notSaved("late")
 	c.submit(unsure)
 	c.finish()
@@ -91,15 +92,15 @@ func TestOrdersWaitOutASignerOrAChain(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, devnet.Options{})
 			c.submit(c.trades("before", 50)...)
-			check(t, c.Kill(name))
+			must.Do(t, c.Kill(name))
 			c.lanesSay(health)
 			during := c.submit(c.trades("during", 20)...)
 			c.submit(c.trade("cancelled"))
-			must(c.api.Cancel(c.ctx(), "cancelled"))
+			must.Get(c.api.Cancel(c.ctx(), "cancelled"))
 			c.fails("cancelled", "cancelled")
 			c.keys = c.keys[:len(c.keys)-1]
 			c.unsigned(during...)
-			check(t, c.Restart(name))
+			must.Do(t, c.Restart(name))
 			c.finish()
 		})
 	}
@@ -115,13 +116,13 @@ func TestAShardFailsAlone(t *testing.T) {
 			t.Errorf("shard %d sent nothing", lane.Shard)
 		}
 		for o, err := range c.api.Journal(c.ctx(), simulatedID, lane.Signer, 0) {
-			if check(t, err); order.ShardOf(o.Key, shards) != lane.Shard {
+			if must.Do(t, err); order.ShardOf(o.Key, shards) != lane.Shard {
 				t.Errorf("%s was sent by shard %d", o.Key, lane.Shard)
 			}
 		}
 	}
 
-	check(t, c.Kill("store-1"))
+	must.Do(t, c.Kill("store-1"))
 	var refused []client.Request
 	for _, trade := range c.trades("during", 30) {
 		if order.ShardOf(trade.Key, shards) == 0 {
@@ -132,7 +133,7 @@ func TestAShardFailsAlone(t *testing.T) {
 		}
 	}
 	c.reach(client.Confirmed, c.keys[70:]...)
-	check(t, c.Restart("store-1"))
+	must.Do(t, c.Restart("store-1"))
 	c.submit(refused...)
 	c.finish()
 }

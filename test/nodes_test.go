@@ -20,13 +20,14 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/gethtest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 )
 
 const blockTime = 200 * time.Millisecond
 
 var (
-	bankKey = must(crypto.GenerateKey())
+	bankKey = must.Get(crypto.GenerateKey())
 	bank    = crypto.PubkeyToAddress(bankKey.PublicKey)
 	// burner uses up all the gas that it is given.
 	burner    = common.Address{0xfe}
@@ -59,7 +60,7 @@ func startGeth(t *testing.T) *node {
 	n := &node{Client: geth.Client, t: t, url: geth.URL, mine: func() { geth.Mine() }}
 	n.reorg = func(keep uint64) {
 		head := n.head().Number.Uint64()
-		geth.Fork(must(n.HeaderByNumber(t.Context(), number(keep))).Hash())
+		geth.Fork(must.Get(n.HeaderByNumber(t.Context(), number(keep))).Hash())
 		for range head - keep {
 			geth.EmptyPool()
 			geth.Mine()
@@ -82,8 +83,8 @@ func startAnvil(t *testing.T, flags ...string) *node {
 		t.Skip("set KESTREL_ANVIL to the anvil binary")
 	}
 	anvil := exec.Command(path, append([]string{"--host", "127.0.0.1", "--port", "0"}, flags...)...)
-	output := must(anvil.StdoutPipe())
-	check(t, anvil.Start())
+	output := must.Get(anvil.StdoutPipe())
+	must.Do(t, anvil.Start())
 	t.Cleanup(func() { _, _ = anvil.Process.Kill(), anvil.Wait() })
 	var address string
 	for lines, found := bufio.NewScanner(output), false; !found && lines.Scan(); {
@@ -91,7 +92,7 @@ func startAnvil(t *testing.T, flags ...string) *node {
 	}
 	go func() { _, _ = io.Copy(io.Discard, output) }()
 
-	n := &node{Client: must(ethclient.Dial("http://" + address)), t: t, url: "http://" + address}
+	n := &node{Client: must.Get(ethclient.Dial("http://" + address)), t: t, url: "http://" + address}
 	t.Cleanup(n.Close)
 	n.mine = func() { n.call(nil, "evm_mine") }
 	n.reorg = func(keep uint64) { n.call(nil, "anvil_reorg", n.head().Number.Uint64()-keep, []any{}) }
@@ -128,19 +129,19 @@ func (n *node) every(period time.Duration, do func()) {
 
 func (n *node) keepMining() { n.every(blockTime, n.mine) }
 
-func (n *node) head() *types.Header { return must(n.HeaderByNumber(n.t.Context(), nil)) }
+func (n *node) head() *types.Header { return must.Get(n.HeaderByNumber(n.t.Context(), nil)) }
 
 // send has the bank send transactions, with a tip in gwei.
 func (n *node) send(tip int64, txs ...types.DynamicFeeTx) {
 	ctx := n.t.Context()
-	signer := types.LatestSignerForChainID(must(n.ChainID(ctx)))
+	signer := types.LatestSignerForChainID(must.Get(n.ChainID(ctx)))
 	for _, tx := range txs {
 		tx.Nonce, tx.GasTipCap, tx.GasFeeCap = n.bankNonce, big.NewInt(tip*params.GWei), big.NewInt((tip+10)*params.GWei)
 		n.bankNonce++
-		check(n.t, n.SendTransaction(ctx, types.MustSignNewTx(bankKey, signer, &tx)))
+		must.Do(n.t, n.SendTransaction(ctx, types.MustSignNewTx(bankKey, signer, &tx)))
 	}
 	// go-ethereum answers before its miner can see a transaction.
-	eventually(n.t, "the bank's transactions are pending", func() bool { return must(n.PendingNonceAt(ctx, bank)) >= n.bankNonce })
+	eventually(n.t, "the bank's transactions are pending", func() bool { return must.Get(n.PendingNonceAt(ctx, bank)) >= n.bankNonce })
 }
 
 func (n *node) fund(addresses []common.Address) {

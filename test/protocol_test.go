@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/pki"
@@ -40,7 +41,7 @@ func (c *cluster) dial(as, to pki.Identity) *peer {
 	} else {
 		address = node.Cluster.Store(to.Name).Address
 	}
-	p := &peer{t: c.t, conn: must(link.Dial(c.ctx(), node.TLS, address, to))}
+	p := &peer{t: c.t, conn: must.Get(link.Dial(c.ctx(), node.TLS, address, to))}
 	var listening sync.WaitGroup
 	listening.Go(func() {
 		wire.Receive(p.conn, func(m *wire.Message) {
@@ -86,7 +87,7 @@ func (p *peer) ask(request wire.Request) *wire.Reply {
 }
 
 func (p *peer) saw(signature [65]byte) bool {
-	return slices.ContainsFunc(p.history(), func(m *wire.Message) bool { return bytes.Contains(must(m.MarshalMsg(nil)), signature[:32]) })
+	return slices.ContainsFunc(p.history(), func(m *wire.Message) bool { return bytes.Contains(must.Get(m.MarshalMsg(nil)), signature[:32]) })
 }
 
 // impostor holds a cluster's one lane with an executor's certificate, and obeys no rule.
@@ -114,9 +115,9 @@ func startImpostor(t *testing.T, stores int) *impostor {
 		f.Tuning.ElectionTimeout = &config.Duration{Value: 5 * time.Second}
 	}})
 	// A clean stop would wait as long as an election for someone to hand over to.
-	t.Cleanup(func() { check(t, c.Kill(c.Names(devnet.RoleStore)...)) })
-	x := &impostor{cluster: c, leader: pki.Identity{Name: must(c.api.Status(c.ctx())).Shards[0].Leader, Role: pki.Store}}
-	check(t, c.Kill(c.Names(devnet.RoleExecutor)...))
+	t.Cleanup(func() { must.Do(t, c.Kill(c.Names(devnet.RoleStore)...)) })
+	x := &impostor{cluster: c, leader: pki.Identity{Name: must.Get(c.api.Status(c.ctx())).Shards[0].Leader, Role: pki.Store}}
+	must.Do(t, c.Kill(c.Names(devnet.RoleExecutor)...))
 	x.signer = c.dial(holderID, signerID)
 	x.takeLane()
 	return x
@@ -180,7 +181,7 @@ func (x *impostor) obtained() (txs []*types.Transaction, signatures [][65]byte) 
 			for i := range o.Attempts {
 				if a := &o.Attempts[i]; a.Signature != [65]byte{} && !slices.Contains(signatures, a.Signature) {
 					tx := new(types.Transaction)
-					check(x.t, tx.UnmarshalBinary(o.Raw(a)))
+					must.Do(x.t, tx.UnmarshalBinary(o.Raw(a)))
 					txs, signatures = append(txs, tx), append(signatures, a.Signature)
 				}
 			}
@@ -271,9 +272,9 @@ func TestAnExecutorObtainsOnlyAcceptedCallsAndNoops(t *testing.T) {
 	txs, _ := x.obtained()
 	for i, want := range []order.Call{a.Spec.Call, {To: x.lane.ID.Signer}} {
 		tx := txs[i]
-		from := must(types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx))
+		from := must.Get(types.Sender(types.LatestSignerForChainID(tx.ChainId()), tx))
 		if from != x.lane.ID.Signer || tx.Nonce() != uint64(x.lane.Next) || *tx.To() != want.To || tx.Value().Sign() != 0 || !bytes.Equal(tx.Data(), want.Data) {
-			t.Errorf("signature %d is for %s", i, must(tx.MarshalJSON()))
+			t.Errorf("signature %d is for %s", i, must.Get(tx.MarshalJSON()))
 		}
 	}
 }
@@ -286,7 +287,7 @@ func TestOnlyTheHolderSeesASignatureAndOnlyAfterTheCommit(t *testing.T) {
 	request := x.request(x.save("a", tradeCall("a")))
 
 	followers := slices.DeleteFunc(x.Names(devnet.RoleStore), func(name string) bool { return name == x.leader.Name })
-	check(t, x.Pause(followers...))
+	must.Do(t, x.Pause(followers...))
 	// The epoch is no secret, so any executor can ask. The answer still goes to the holder.
 	bystandersSigner.send(&wire.Message{Sign: request})
 	eventually(t, "the signer has signed", func() bool {
@@ -296,7 +297,7 @@ func TestOnlyTheHolderSeesASignatureAndOnlyAfterTheCommit(t *testing.T) {
 	if txs, _ := x.obtained(); len(txs) > 0 {
 		t.Fatal("the holder has a signature that only one store holds")
 	}
-	check(t, x.Resume(followers...))
+	must.Do(t, x.Resume(followers...))
 	x.store.await("the commit", func(m *wire.Message) bool { return m.LaneState != nil && m.LaneState.Write == request.Write })
 	x.expectObtained("the commit", 1)
 

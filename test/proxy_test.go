@@ -10,6 +10,8 @@ import (
 	"net/url"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/must"
 )
 
 // proxy is an RPC endpoint in front of a node. It serves plain HTTP, and no WebSocket.
@@ -28,9 +30,9 @@ type proxy struct {
 }
 
 func (n *node) proxy() *proxy {
-	forward := httputil.NewSingleHostReverseProxy(must(url.Parse(n.url)))
+	forward := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(n.url)))
 	forward.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	chainID := fmt.Appendf(nil, `"result":"%#x"`, must(n.ChainID(n.t.Context())))
+	chainID := fmt.Appendf(nil, `"result":"%#x"`, must.Get(n.ChainID(n.t.Context())))
 	p := &proxy{}
 	p.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)

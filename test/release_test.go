@@ -20,6 +20,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
@@ -68,30 +69,30 @@ func (u *user) releasedOrder(key string) client.Request {
 // a key that anyone can derive. It has no data.
 func layOutReleased(t *testing.T) (dir string, paths config.Paths) {
 	c := startCluster(t, devnet.Options{Configure: func(f *config.File) { f.ID = "released" }})
-	check(t, c.Stop())
+	must.Do(t, c.Stop())
 	paths = c.Paths()
-	private := must(crypto.ToECDSA(crypto.Keccak256([]byte("a throwaway key for tests"))))
-	address := must(must(keys.Open(paths.Keystore(), paths.Passphrase())).Save(private, keys.Light))
+	private := must.Get(crypto.ToECDSA(crypto.Keccak256([]byte("a throwaway key for tests"))))
+	address := must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Save(private, keys.Light))
 	editTOML(t, paths.Config(), func(f *config.File) { f.Keys[0].Address = config.Address(address) })
 	editTOML(t, paths.Simulator(simulatedChain), func(f *simchain.Config) { f.Fund = []common.Address{address} })
-	check(t, os.RemoveAll(paths.Data("")))
+	must.Do(t, os.RemoveAll(paths.Data("")))
 	return c.Dir(), paths
 }
 
 func TestReleasedDataIsOpenedAndFinished(t *testing.T) {
 	t.Parallel()
 	dir, paths := layOutReleased(t)
-	archive := must(zip.OpenReader(releasedData))
-	check(t, cmp.Or(os.CopyFS(paths.Data(""), archive), archive.Close()))
+	archive := must.Get(zip.OpenReader(releasedData))
+	must.Do(t, cmp.Or(os.CopyFS(paths.Data(""), archive), archive.Close()))
 	c := startCluster(t, devnet.Options{Dir: dir})
 
 	// The chain was left draining, and its pool is gone.
 	c.unsigned("{tag}first", "{tag}other")
 	c.setMode(client.Active)
-	must(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(1, 5)}))
+	must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(1, 5)}))
 	confirmed := 0
 	for key, want := range releasedOrders {
-		if again := must(c.api.Submit(c.ctx(), new(c.releasedOrder(key)))); again.Status != http.StatusOK {
+		if again := must.Get(c.api.Submit(c.ctx(), new(c.releasedOrder(key)))); again.Status != http.StatusOK {
 			t.Errorf("a repeat of %s was answered %+v", key, again)
 		}
 		if want.end != "confirmed" {
@@ -114,20 +115,20 @@ func TestMakeReleasedData(t *testing.T) {
 		t.Skip("runs only with -make-released-data")
 	}
 	dir, paths := layOutReleased(t)
-	check(t, store.Bootstrap(loadNode(paths, pki.Identity{Name: "store-1", Role: pki.Store})))
+	must.Do(t, store.Bootstrap(loadNode(paths, pki.Identity{Name: "store-1", Role: pki.Store})))
 	c := startCluster(t, devnet.Options{Dir: dir})
 	submit := func(key string) string { return c.submit(c.releasedOrder(key))[0] }
 	c.reach(client.Confirmed, submit("confirmed"))
 	c.fails(submit("untrue"), "precondition_failed")
-	must(c.api.Cancel(c.ctx(), "forestalled"))
+	must.Get(c.api.Cancel(c.ctx(), "forestalled"))
 	submit("triggered")
 	// What came so far is in the store's tables. What follows is only in its log.
-	check(t, cmp.Or(c.Terminate("store-1"), c.Restart("store-1"), c.AwaitLanes(c.ctx())))
+	must.Do(t, cmp.Or(c.Terminate("store-1"), c.Restart("store-1"), c.AwaitLanes(c.ctx())))
 
 	c.reach(client.Included, submit("included"))
-	check(t, c.control().SetFaults(c.ctx(), simchain.Faults{Halt: true}))
+	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{Halt: true}))
 	c.reach(client.Sent, submit("sent"), submit("stopping"))
-	must(c.api.Cancel(c.ctx(), "stopping"))
+	must.Get(c.api.Cancel(c.ctx(), "stopping"))
 	eventually(t, "the no-op is journaled", func() bool { return len(c.order("stopping").Attempts) > 1 })
 	c.setMode(client.Draining)
 	submit("{tag}first")
@@ -137,7 +138,7 @@ func TestMakeReleasedData(t *testing.T) {
 			t.Fatalf("%s is %s", key, got)
 		}
 	}
-	check(t, cmp.Or(c.Kill("store-1", "executor-1"), c.Stop()))
+	must.Do(t, cmp.Or(c.Kill("store-1", "executor-1"), c.Stop()))
 	pack(t, os.DirFS(paths.Data("")))
 }
 
@@ -146,20 +147,20 @@ func pack(t *testing.T, data fs.FS) {
 	const logBlock = 4096
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
-	check(t, fs.WalkDir(data, ".", func(path string, entry fs.DirEntry, err error) error {
+	must.Do(t, fs.WalkDir(data, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return err
 		}
-		content := must(fs.ReadFile(data, path))
+		content := must.Get(fs.ReadFile(data, path))
 		if filepath.Dir(path) == "store-1/raft/log" {
 			content = content[:(len(bytes.TrimRight(content, "\x00"))+logBlock-1)/logBlock*logBlock]
 			if len(content) <= logBlock {
 				return nil
 			}
 		}
-		_, err = must(archive.Create(path)).Write(content)
+		_, err = must.Get(archive.Create(path)).Write(content)
 		return err
 	}))
-	check(t, cmp.Or(archive.Close(), os.MkdirAll(filepath.Dir(releasedData), 0o755)))
-	check(t, os.WriteFile(releasedData, packed.Bytes(), 0o644))
+	must.Do(t, cmp.Or(archive.Close(), os.MkdirAll(filepath.Dir(releasedData), 0o755)))
+	must.Do(t, os.WriteFile(releasedData, packed.Bytes(), 0o644))
 }
