@@ -19,8 +19,8 @@ import (
 const (
 	pollInterval = 100 * time.Millisecond
 	askTimeout   = 3 * time.Second
-	// openSeconds bounds the seconds of load that are being served at once, and so sockets. Later
-	// ones wait, and keep their clocks.
+	// openSeconds bounds the seconds of load that are being served at once. Later ones
+	// wait, and keep their clocks.
 	openSeconds = 16
 	// seedsPerRun leaves each second of a run a seed of its own, for twelve days.
 	seedsPerRun = 1 << 20
@@ -79,6 +79,7 @@ func (t *trial) connect(info devnet.Info, setup audit.Setup) (err error) {
 	}
 	t.record = audit.NewRecord(setup)
 	t.apiConfig = load.BoundSockets(client.Config{URLs: info.API, Token: info.Token, OnTry: t.record.Observe})
+	t.apiConfig.Transport = pool{t.apiConfig.Transport}
 	if t.api, err = client.New(t.apiConfig); err != nil {
 		return err
 	}

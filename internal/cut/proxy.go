@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// bufferSize bounds what a proxy holds for one direction of one connection.
 const (
+	// bufferSize bounds what a proxy holds for one direction of one connection.
 	bufferSize  = 32 << 10
 	acceptPause = 100 * time.Millisecond
 )
