@@ -20,16 +20,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
 
 const patience = 30 * time.Second
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
 
 func check(err error) {
 	if err != nil {
@@ -83,7 +79,7 @@ func readTally(dir string) (t tally) {
 
 func writeTally(dir string, t tally) error {
 	draft := filepath.Join(dir, "draft")
-	return errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(draft, must(json.Marshal(t)), 0o600), os.Rename(draft, filepath.Join(dir, "tally")))
+	return errors.Join(os.MkdirAll(dir, 0o700), os.WriteFile(draft, must.Get(json.Marshal(t)), 0o600), os.Rename(draft, filepath.Join(dir, "tally")))
 }
 
 func (c *counter) Apply(entries []Entry) error {
@@ -140,7 +136,7 @@ func (c *counter) Restore(dir string, index uint64) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	t := readTally(dir)
-	if size := must(os.Stat(filepath.Join(dir, "ballast"))).Size(); t.Index != index || index <= c.tally.Index || size != int64(c.ballast) {
+	if size := must.Get(os.Stat(filepath.Join(dir, "ballast"))).Size(); t.Index != index || index <= c.tally.Index || size != int64(c.ballast) {
 		return fmt.Errorf("restore of %+v with %d bytes as %d over %+v", t, size, index, c.tally)
 	}
 	c.tally, c.durable = t, index
@@ -181,7 +177,7 @@ type cluster struct {
 
 // newCluster founds a shard and starts its nodes.
 func newCluster(t testing.TB, voters int, tune func(*Config)) *cluster {
-	c := &cluster{t: t, authority: must(pki.NewAuthority("test")), tune: tune}
+	c := &cluster{t: t, authority: must.Get(pki.NewAuthority("test")), tune: tune}
 	for range voters {
 		c.addHost()
 	}
@@ -193,9 +189,9 @@ func newCluster(t testing.TB, voters int, tune func(*Config)) *cluster {
 }
 
 func (c *cluster) addHost() *host {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	h := &host{Member: Member{Name: fmt.Sprint("store-", len(c.hosts)+1), Address: listener.Addr().String()}, dir: c.t.TempDir()}
-	h.creds = must(pki.TLS(c.authority.Cert, must(pki.Issue(c.authority, pki.Identity{Name: h.Name, Role: pki.Store}))))
+	h.creds = must.Get(pki.TLS(c.authority.Cert, must.Get(pki.Issue(c.authority, pki.Identity{Name: h.Name, Role: pki.Store}))))
 	c.hosts = append(c.hosts, h)
 	c.byName.Store(h.Name, h)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -248,7 +244,7 @@ func (c *cluster) config(h *host) Config {
 
 func (c *cluster) start(h *host) {
 	h.machine = openCounter(h.dir, 5<<20+17)
-	node, ended := must(Open(c.config(h), h.machine)), make(chan error, 1)
+	node, ended := must.Get(Open(c.config(h), h.machine)), make(chan error, 1)
 	ctx, cancel := context.WithCancel(context.Background())
 	h.node, h.cancel, h.ended = node, cancel, ended
 	h.serving.Store(node)

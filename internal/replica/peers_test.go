@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
 
@@ -25,7 +26,7 @@ func newScripted(t *testing.T) scripted {
 
 // open connects as the peer, and exchanges hellos.
 func (s scripted) open(h hello) *link.Conn {
-	conn := must(s.config(s.peer).Dial(s.t.Context(), s.node.Member))
+	conn := must.Get(s.config(s.peer).Dial(s.t.Context(), s.node.Member))
 	s.t.Cleanup(conn.Close)
 	check(errors.Join(conn.Send(kindHello, jsonFrame{h}), expect(conn, kindHello, new(hello))))
 	return conn
@@ -92,7 +93,7 @@ func TestBadSnapshotChangesNothing(t *testing.T) {
 		})
 		err := errors.Join(conn.Send(kindFile, jsonFrame{bad.header}), conn.Send(kindChunk, link.Bytes(data)),
 			conn.Send(kindChecksum, jsonFrame{bad.sum}), expectReady(conn))
-		if left := must(os.ReadDir(filepath.Join(s.node.dir, "raft", "snapshots"))); err == nil || len(left) > 0 {
+		if left := must.Get(os.ReadDir(filepath.Join(s.node.dir, "raft", "snapshots"))); err == nil || len(left) > 0 {
 			t.Errorf("%+v: got error %v, and files %v", bad, err, left)
 		}
 	}

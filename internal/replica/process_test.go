@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 )
 
@@ -91,8 +92,8 @@ func (m *timer) Apply(entries []Entry) error {
 func runWorker() {
 	var spec workerSpec
 	in := bufio.NewReader(os.Stdin)
-	check(json.Unmarshal(must(in.ReadBytes('\n')), &spec))
-	creds := must(pki.TLS(spec.Authority, spec.Pair))
+	check(json.Unmarshal(must.Get(in.ReadBytes('\n')), &spec))
+	creds := must.Get(pki.TLS(spec.Authority, spec.Pair))
 	cfg := Config{Name: spec.Name, Dir: filepath.Join(spec.Dir, "raft"), Members: spec.Members, ElectionTimeout: spec.Timeout, Heartbeat: spec.Timeout * 4 / 25}
 	cfg.Dial = func(ctx context.Context, m Member) (*link.Conn, error) {
 		return link.Dial(ctx, creds, m.Address, pki.Identity{Name: m.Name, Role: pki.Store})
@@ -104,9 +105,9 @@ func runWorker() {
 		e.Name, e.At = spec.Name, time.Now()
 		check(json.NewEncoder(os.Stdout).Encode(e))
 	}}
-	node := must(Open(cfg, m))
+	node := must.Get(Open(cfg, m))
 	self, _ := cfg.member(spec.Name)
-	go link.Serve(context.Background(), slog.New(slog.DiscardHandler), must(net.Listen("tcp", self.Address)), creds, node.Accept)
+	go link.Serve(context.Background(), slog.New(slog.DiscardHandler), must.Get(net.Listen("tcp", self.Address)), creds, node.Accept)
 	go func() { check(node.Run(context.Background())) }()
 	go offerLoad(node, m.counter, spec)
 	go func() {
@@ -165,17 +166,17 @@ type workers struct {
 }
 
 func startWorkers(b *testing.B, size, rate int) *workers {
-	ws, authority := &workers{b: b, leads: make(chan event, 1<<12)}, must(pki.NewAuthority("bench"))
+	ws, authority := &workers{b: b, leads: make(chan event, 1<<12)}, must.Get(pki.NewAuthority("bench"))
 	var members []Member
 	for i := range 5 {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		members = append(members, Member{Name: fmt.Sprint("store-", i+1), Address: listener.Addr().String()})
 		check(listener.Close())
 	}
 	for _, m := range members {
 		w := &worker{reports: make(chan event, 1), workerSpec: workerSpec{
 			Name: m.Name, Dir: b.TempDir(), Members: members, Authority: authority.Cert,
-			Pair:    must(pki.Issue(authority, pki.Identity{Name: m.Name, Role: pki.Store})),
+			Pair:    must.Get(pki.Issue(authority, pki.Identity{Name: m.Name, Role: pki.Store})),
 			Timeout: *electionTimeout, Size: size, Rate: rate, Busy: *busyGoroutines, Ballast: *ballastMiB << 20,
 		}}
 		check(Bootstrap(Config{Name: m.Name, Dir: filepath.Join(w.Dir, "raft"), Members: members}))
@@ -190,8 +191,8 @@ func startWorkers(b *testing.B, size, rate int) *workers {
 func (ws *workers) start(w *worker) {
 	w.cmd = exec.Command(os.Args[0])
 	w.cmd.Env, w.cmd.Stderr = append(os.Environ(), workerVariable+"=1"), os.Stderr
-	w.in = must(w.cmd.StdinPipe())
-	out := json.NewDecoder(must(w.cmd.StdoutPipe()))
+	w.in = must.Get(w.cmd.StdinPipe())
+	out := json.NewDecoder(must.Get(w.cmd.StdoutPipe()))
 	check(w.cmd.Start())
 	check(json.NewEncoder(w.in).Encode(w.workerSpec))
 	go func() {
@@ -211,7 +212,7 @@ func (w *worker) kill() {
 }
 
 func (w *worker) report() event {
-	must(io.WriteString(w.in, "\n"))
+	must.Get(io.WriteString(w.in, "\n"))
 	return <-w.reports
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
 
@@ -354,8 +355,8 @@ func TestRefusesAWrongDisk(t *testing.T) {
 	_, err := Open(other, h.machine)
 	wantError(t, err, `belongs to node "store-1" of shard 0`)
 
-	path := must(filepath.Glob(filepath.Join(cfg.Dir, "log", "*.log")))[0]
-	data := must(os.ReadFile(path))
+	path := must.Get(filepath.Glob(filepath.Join(cfg.Dir, "log", "*.log")))[0]
+	data := must.Get(os.ReadFile(path))
 	data[2*4096+40]++
 	check(os.WriteFile(path, data, 0o600))
 	_, err = Open(cfg, h.machine)

@@ -9,6 +9,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
 
 func usage() (cpu time.Duration, written int64) {
@@ -21,7 +24,7 @@ func usage() (cpu time.Duration, written int64) {
 func BenchmarkWrite(b *testing.B) {
 	for _, load := range []struct{ size, rate int }{{1 << 10, 1000}, {30 << 10, 1000}, {1 << 20, 30}} {
 		b.Run(fmt.Sprintf("%dKiB", load.size>>10), func(b *testing.B) {
-			benchWrite(b, must(Open(Options{FS: vfs.Default, Dir: b.TempDir(), SegmentBytes: 16 << 20})), load.size, load.rate)
+			benchWrite(b, must.Get(Open(Options{FS: vfs.Default, Dir: b.TempDir(), SegmentBytes: 16 << 20})), load.size, load.rate)
 		})
 	}
 }
@@ -29,7 +32,7 @@ func BenchmarkWrite(b *testing.B) {
 func benchWrite(b *testing.B, l *Log, size, rate int) {
 	defer func() { check(l.Close()) }()
 	data, keep := make([]byte, size), uint64(256<<20/size)
-	must(rand.Read(data))
+	must.Get(rand.Read(data))
 	var took []time.Duration
 	cpu, written := usage()
 	for due := time.Now(); b.Loop(); due = due.Add(time.Second / time.Duration(rate)) {
@@ -49,4 +52,22 @@ func benchWrite(b *testing.B, l *Log, size, rate int) {
 	}
 	b.ReportMetric(float64((cpuAfter-cpu).Microseconds())/float64(len(took)), "cpu-µs/op")
 	b.ReportMetric(float64(writtenAfter-written)/1024/float64(len(took)), "disk-KiB/op")
+}
+
+// BenchmarkOpen replays 256 MiB of the smallest records, each of which names five voters.
+func BenchmarkOpen(b *testing.B) {
+	opts := Options{FS: vfs.Default, Dir: b.TempDir(), SegmentBytes: 16 << 20}
+	var members []consensus.Member
+	for i := range 5 {
+		members = append(members, consensus.Member{Name: fmt.Sprint("store-", i), Address: "10.0.0.1:7000"})
+	}
+	l := must.Get(Open(opts))
+	check(l.Write(consensus.Found(members)))
+	for range 256 << 20 / blockSize {
+		check(l.Write(appendOne(l, make([]byte, 1<<10))))
+	}
+	check(l.Close())
+	for b.Loop() {
+		check(must.Get(Open(opts)).Close())
+	}
 }

@@ -14,13 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
-
-func must[T any](v T, err error) T {
-	check(err)
-	return v
-}
 
 func check(err error) {
 	if err != nil {
@@ -66,7 +62,7 @@ func same(a, b consensus.Disk) bool {
 		return false
 	}
 	for i := a.State().Base.Index + 1; i <= a.LastIndex(); i++ {
-		if a.Term(i) != b.Term(i) || !slices.EqualFunc(must(a.Entries(i, a.LastIndex()+1, 9000)), must(b.Entries(i, b.LastIndex()+1, 9000)),
+		if a.Term(i) != b.Term(i) || !slices.EqualFunc(must.Get(a.Entries(i, a.LastIndex()+1, 9000)), must.Get(b.Entries(i, b.LastIndex()+1, 9000)),
 			func(x, y *pb.Entry) bool {
 				return x.GetIndex() == y.GetIndex() && x.GetTerm() == y.GetTerm() && x.GetType() == y.GetType() && bytes.Equal(x.GetData(), y.GetData())
 			}) {
@@ -86,7 +82,7 @@ func TestSurvivesPowerLoss(t *testing.T) {
 			crashed, calls := make(chan *vfs.MemFS, 1), make(chan int, 1)
 			calls <- r.IntN(300)
 			loss, live := vfs.CrashCloneCfg{UnsyncedDataPercent: r.IntN(101), RNG: rand.New(rand.NewPCG(r.Uint64(), 0))}, fs
-			l := must(Open(options(errorfs.Wrap(live, errorfs.InjectorFunc(func(errorfs.Op) error {
+			l := must.Get(Open(options(errorfs.Wrap(live, errorfs.InjectorFunc(func(errorfs.Op) error {
 				left := <-calls
 				if left == 0 {
 					crashed <- live.CrashClone(loss)
@@ -128,7 +124,7 @@ func TestSurvivesPowerLoss(t *testing.T) {
 // filled returns a closed log of 40 one-block records in several segments.
 func filled(t *testing.T) (fs *vfs.MemFS, segments []string) {
 	fs = vfs.NewMem()
-	l := must(Open(options(fs)))
+	l := must.Get(Open(options(fs)))
 	for range 40 {
 		awaitSpare(t, l)
 		check(l.Write(appendOne(l, bytes.Repeat([]byte("x"), 1000))))
@@ -153,8 +149,8 @@ func await(t *testing.T, what string, done func() bool) {
 }
 
 func overwrite(fs vfs.FS, path string, at int64, data []byte) {
-	f := must(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
-	must(f.WriteAt(data, at))
+	f := must.Get(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
+	must.Get(f.WriteAt(data, at))
 	check(f.Close())
 }
 
@@ -178,7 +174,7 @@ func TestTellsCorruptionFromATornTail(t *testing.T) {
 
 	fs, segments := filled(t)
 	overwrite(fs, segments[5], 5*blockSize+500, garbage)
-	l := must(Open(options(fs)))
+	l := must.Get(Open(options(fs)))
 	defer func() { check(l.Close()) }()
 	if l.LastIndex() != 39 {
 		t.Errorf("after a torn tail the log ends at %d", l.LastIndex())
@@ -196,7 +192,7 @@ func TestRefusesANewerOrForeignLog(t *testing.T) {
 	if _, err := Open(foreign); err == nil || !strings.Contains(err.Error(), `in cluster "c", not to`) {
 		t.Errorf("a foreign log: %v", err)
 	}
-	overwrite(fs, segments[0], 0, must(label{Format: format + 1}.encode()))
+	overwrite(fs, segments[0], 0, must.Get(label{Format: format + 1}.encode()))
 	if _, err := Open(options(fs)); err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "upgrade") {
 		t.Errorf("a newer log: %v", err)
 	}
@@ -204,7 +200,7 @@ func TestRefusesANewerOrForeignLog(t *testing.T) {
 
 func TestTruncationBoundsTheFiles(t *testing.T) {
 	fs := vfs.NewMem()
-	l := must(Open(options(fs)))
+	l := must.Get(Open(options(fs)))
 	defer func() { check(l.Close()) }()
 	const keep = 4
 	for range 500 {
@@ -213,7 +209,7 @@ func TestTruncationBoundsTheFiles(t *testing.T) {
 		w.State.Commit, w.State.Base.Index = l.LastIndex(), max(w.State.Base.Index, l.Horizon(keep*l.opts.SegmentBytes))
 		check(l.Write(w))
 	}
-	files := func() int { return len(must(fs.List(l.opts.Dir))) }
+	files := func() int { return len(must.Get(fs.List(l.opts.Dir))) }
 	if kept := l.LastIndex() - l.State().Base.Index; kept < keep*7 || files() > keep+maxRecycled+5 {
 		t.Errorf("%d entries in %d files", kept, files())
 	}
