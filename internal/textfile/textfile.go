@@ -2,9 +2,11 @@
 package textfile
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding"
@@ -36,12 +38,26 @@ func ReadSecret(path string) ([]byte, error) {
 	return Read(path)
 }
 
-// Replace writes a file whole or not at all. A file keeps its mode; a new file or directory is its
-// owner's alone.
-func Replace(path string, text []byte) error {
+// Replace writes a file whole or not at all. A file keeps its mode and its owner, or a node could no
+// longer read what root has changed for it. A new file or directory is its owner's alone.
+func Replace(path string, text []byte) (err error) {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(dir))
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(dir), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, pending.Cleanup()) }()
+	if info, err := os.Stat(path); err == nil {
+		owner := info.Sys().(*syscall.Stat_t)
+		if err := pending.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+			return fmt.Errorf("%s would change its owner; run this as that user, or as root: %w", path, err)
+		}
+	}
+	if _, err := pending.Write(text); err != nil {
+		return err
+	}
+	return pending.CloseAtomicallyReplace()
 }
