@@ -81,17 +81,29 @@ func (s *server) laneID(x *exchange) (order.LaneID, *client.Problem) {
 	return order.LaneID{ChainID: chainID, Signer: signer}, refusal
 }
 
-func (s *server) ownerOf(lane order.LaneID) (*storeclient.Shard, *client.Problem) {
+// ownerOf asks the shards about a key that this executor's configuration lacks: one that is new, or
+// retired. Its journal outlives it.
+func (s *server) ownerOf(x *exchange, lane order.LaneID) (*storeclient.Shard, *client.Problem) {
 	for _, key := range s.Node.Cluster.Keys {
 		if key.Address == lane.Signer {
 			return s.Store.Shards[key.Shard], nil
 		}
 	}
-	return nil, problem(client.CodeNotFound, "%#x is not one of the configured signer addresses", lane.Signer)
+	overviews, refusals := s.overviews(x.request.Context())
+	for shard, overview := range overviews {
+		if overview != nil && findLane(overview, lane) >= 0 {
+			return s.Store.Shards[shard], nil
+		}
+	}
+	return nil, cmp.Or(cmp.Or(refusals...), problem(client.CodeNotFound, "%#x has never been one of the cluster's signer addresses on this chain", lane.Signer))
+}
+
+func findLane(overview *wire.Overview, lane order.LaneID) int {
+	return slices.IndexFunc(overview.Lanes, func(view wire.LaneView) bool { return view.Lane.ID == lane })
 }
 
 func (s *server) slots(x *exchange, slots wire.Slots) (*wire.Reply, *client.Problem) {
-	shard, refusal := s.ownerOf(slots.From.Lane)
+	shard, refusal := s.ownerOf(x, slots.From.Lane)
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -120,8 +132,11 @@ func (s *server) journal(x *exchange) *client.Problem {
 func (s *server) setLane(x *exchange) *client.Problem {
 	lane, badLane := s.laneID(x)
 	change, badBody := parseSettings(x.body)
-	shard, badSigner := s.ownerOf(lane)
-	if refusal := cmp.Or(badLane, badSigner, badBody); refusal != nil {
+	if refusal := cmp.Or(badLane, badBody); refusal != nil {
+		return refusal
+	}
+	shard, refusal := s.ownerOf(x, lane)
+	if refusal != nil {
 		return refusal
 	}
 	change.Lane = lane
@@ -129,7 +144,7 @@ func (s *server) setLane(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	i := slices.IndexFunc(overview.Lanes, func(view wire.LaneView) bool { return view.Lane.ID == lane })
+	i := findLane(overview, lane)
 	if i < 0 {
 		return problem(client.CodeNotFound, "the store has no lane %s", lane)
 	}

@@ -123,14 +123,17 @@ func TestLongWaitIsHeldInParts(t *testing.T) {
 }
 
 func TestJournalAndTransactions(t *testing.T) {
-	lane := order.LaneID{ChainID: 9001, Signer: signerAddress}
+	lane, retired := order.LaneID{ChainID: 9001, Signer: signerAddress}, order.LaneID{ChainID: 9001, Signer: common.Address{0xde}}
 	r := newRig(t, 2, func(r *rig) {
 		r.deps.FindTx = func(_ context.Context, hash common.Hash) (order.Slot, error) {
 			return order.Slot{Lane: lane, Nonce: 6}, map[common.Hash]error{{}: chain.ErrNotFound, {8}: context.DeadlineExceeded}[hash]
 		}
 	})
 	r.play(func(shard int, request *wire.Request) *wire.Reply {
-		if shard != 1 || request.Slots.From.Lane != lane {
+		if request.Overview {
+			return &wire.Reply{Overview: &wire.Overview{Lanes: []wire.LaneView{{Lane: order.Lane{ID: retired}}}[:shard]}}
+		}
+		if shard != 1 || request.Slots.From.Lane != lane && request.Slots.From.Lane != retired {
 			t.Errorf("asked shard %d for %+v", shard, request.Slots)
 		}
 		nonce := max(request.Slots.From.Nonce, 5)
@@ -146,6 +149,7 @@ func TestJournalAndTransactions(t *testing.T) {
 	if got := r.expect("GET /v1/lanes/9001/"+signerAddress.Hex()+"/journal?from=7", "", 200, ""); !bytes.Contains(got.body, []byte(`"next":null`)) {
 		t.Errorf("got %s", got.body)
 	}
+	r.expect("GET /v1/lanes/9001/"+retired.Signer.Hex()+"/journal", "", 200, "")
 	r.expect("GET /v1/lanes/9001/"+contract+"/journal", "", 404, client.CodeNotFound)
 	r.expect("GET /v1/lanes/1/"+signerAddress.Hex()+"/journal", "", 404, client.CodeNotFound)
 
@@ -206,6 +210,9 @@ func TestSettingsCarryTheTokensName(t *testing.T) {
 	r := newRig(t, 2)
 	changes := make(chan wire.Configure, 10)
 	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if request.Overview {
+			return &wire.Reply{Overview: &wire.Overview{}}
+		}
 		changes <- *request.Configure
 		o := overviewOf(shard)
 		changed := order.Change{By: request.Configure.By, At: 1}
