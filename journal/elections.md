@@ -47,3 +47,47 @@ extra terms.
 A leader whose disk hangs still sends heartbeats, so nobody deposes it. It hands over after 625 ms in one sync or one call
 of the state machine. For the disk it does so only if a follower has synced further: when all nodes share a stalled disk,
 an election would need that disk too. The 625 ms is not measured. It leaves time for a hand-over within the second.
+
+## Backing off
+
+On starved machines leaders changed without end. The logs showed three ways out of office: followers timed out, the leader
+missed its quorum, or its state machine counted as stalled. Each time the successor was as slow. None of the three limits ever grew.
+
+A longer fixed timeout would cost every real failover. Doubling at every election, which I did not build, would also slow
+a run of real failures. So the shard doubles all three limits only when the leader that was given up on is heard again
+within the longest timeout, since only then would waiting have helped. Whoever hears it tells the others: a deposed leader
+often speaks to its successor alone. The limits stop at eight times the plain ones. They return to those once the plain
+ones would have sufficed for 10 s, so a shard that is still starved does not find that out by another election.
+
+Raft's quorum check has a fixed period, so the leader now counts answers itself. The gate's rules are unchanged. Only the wait
+before a node below its floor asks for another grows too, or it would go back to the gate just when its vote is needed.
+
+In the core's simulation, with five voters, ten seeds of 60 s each, and delays drawn evenly up to the figure given:
+
+| Starved | Leaders elected a run: before, after | Time with no leader serving: before, after |
+|---|---|---|
+| Each node pauses for 0.8 s, about half of the time | 19.5, 1.9 | 4.1%, 0.2% |
+| Each sync takes 1.5 s | 16.6, 2.1 | 93.7%, 12.2% |
+| Each call of the machine takes 1.5 s | 72.3, 2.0 | 86.9%, 8.5% |
+| Each message takes 1.5 s | 8.6, 1.3 | 99.4%, 15.1% |
+
+With slow syncs, doubling alone left 25.2%: a voter stood as soon as its own vote was synced, and so ended an election
+that was waiting for other disks. Stopping its clock during the sync gave 17.4%. Waiting twice as long as its own last sync
+took gave the 12.2%, and changes nothing on a fast disk.
+
+On real processes, 5 stores, 3 executors and 2 signers shared one core with 120 busy loops for 45 s, at 200 orders/s. The
+rest of the machine was shared too. Each figure is one run, and the count of leaders includes the first. No run broke a promise.
+
+| Core | | Leaders | Confirmed | Unanswered tries |
+|---|---|---|---|---|
+| An ordinary one | before | 10 | 7,470 | 4,714 |
+| | after | 2; 2 | 7,469; 7,709 | 3,691; 3,402 |
+| The one that takes the disk's interrupts | before | 11; 11 | 2,905; 2,894 | 23,887; 25,706 |
+| | after | 3 | 3,008 | 24,277 |
+
+The first "after" run lacked the wait for slow syncs. I expected more orders to confirm, and they did not: a steady leader
+does not make up for missing CPU, and leases went on moving.
+
+`BenchmarkFailover`, 20 runs each on six shared cores, is as before: killed, p50 15 ms and worst 67 ms; paused, 251 and
+283 ms; no extra terms. It now leaves the leader paused for 2.5 s. The price is that a leader which pauses for under 2 s and
+wakes, time after time, is replaced after 250 ms, then 500 ms, 1 s and 2 s.

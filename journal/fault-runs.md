@@ -22,6 +22,11 @@ Those need real processes, real faults and a judge that is not the product.
 - **Scenarios beyond the fault model keep the audit strict.** `deep-reorg` orphans only empty final blocks, and
   `force-recover` keeps a voter that has every entry. `lost-journal` does lose data, and demands only that every chain
   pauses, with no second effect and no nonce with two calls.
+- **A stalled or full disk is a failpoint under the log,** which needs no privileges. `stalled-disk` also kills every store
+  while all writes hang, which loses what a power cut would. The state's own files are not affected, and `mixed` draws
+  neither fault, so its seeds keep their meaning.
+- **The load's sockets are bounded,** or a long outage uses up the harness's file descriptors. A request that never got a
+  connection is recorded as not sent: as an unknown, it would excuse whatever it might have done.
 
 ## Results
 
@@ -38,8 +43,9 @@ the order saved and answered 200, so no request for that key was ever answered 2
 Three `brief` clusters were once run on four shared cores, at 200 orders/s each. The two that could be audited broke no
 promise, but leaders and leases changed hands without end, more than half of the clients' tries went unanswered, and
 waits reached 200 s. The third had no leader for over two minutes after a total restart, and the run gave up: four
-voters kept passing the restart gate, and the only one above the floor was never elected. Its cause is not known. Given
-six cores each, the rolling and the total restart passed.
+voters kept passing the restart gate, and the only one above the floor was never elected. That was
+[a livelock](restart-gate.md#a-livelock-that-the-simulation-missed), since fixed. Given six cores each, the rolling and
+the total restart passed. Leaders now [back off](elections.md#backing-off).
 
 ## Can they fail?
 

@@ -54,3 +54,15 @@ setting. Three alternating runs of 8 s, with 1 KiB entries at 1,000/s:
 I chose three. Two is cheaper still, but then any one slow disk or paused follower holds commits until the next tick, and
 one shared disk cannot show how often separate disks would do that. The cost of three: when a leader dies, the batched
 follower may be first in line with too short a log, and the next stands 20 ms later.
+
+## Replay at a start
+
+Stores took 6 to 9 s to start in the long fault runs, and I suspected the log, since a start checks all of it. It was not
+that. A store's own 315 MB of log, from 600,000 orders, replayed in 0.18 to 0.33 s from the page cache and 0.44 to 0.49 s
+from the disk. Loading the ledger took 30 to 40 ms with 1.1 million ended orders. But with a compaction due, Pebble's `Open`
+took 3.2 to 5.2 s: it flushes its own empty log, the flush starts the compaction, and `Open` waits for it. With that
+file removed first, it took 5 to 8 ms.
+
+The log's worst case is 65,000 records of one block, where four fifths of the time went to decoding JSON summaries. In three
+alternating runs of `BenchmarkOpen` on shared cores, the standard decoder took 1.12, 0.80 and 0.93 s, and
+`go-json-experiment` 0.48, 0.68 and 0.39 s. The format is unchanged.

@@ -92,8 +92,9 @@ The first three are caught as broken rules, at the step that breaks them, not as
 
 - The shells, sockets, Pebble, the write-ahead log and the JSON-RPC adapter.
 - More than one shard, changes of membership, forced recovery, and monotonic clocks that drift.
-- After a reorg of a final block it no longer holds outcomes to the chain. It still requires one
-  effect a key, equal replicas and recovery.
+- The outcome of an order whose nonce was used in a final block that a reorg then replaced. Its end
+  must still match the replaced block, its chain must halt, and it has one effect at most. In 2,000
+  seeds that excused 143 of 164,163 orders. Without the halt, 8 of 300 seeds fail.
 - Healing ends these, which Kestrel does not clear within a minute while they last:
   - Miners that want more than nodes suggest. Each blocking slot then climbs by itself, which took
     about 12 s a slot on a chain with half-second blocks.

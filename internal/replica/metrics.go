@@ -24,6 +24,13 @@ func newMetrics(n *Node) *metrics {
 	gauge("gate_open", "1 once this node has passed the restart gate.", func(s Status) uint64 { return flag[s.Gate == GateOpen] })
 	gauge("commit_index", "The highest index known to be committed.", func(s Status) uint64 { return s.Commit })
 	gauge("applied_index", "The highest index applied.", func(s Status) uint64 { return s.Applied })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kestrel_raft_election_timeout_seconds", Help: "The election timeout in force. It rises after a live leader is replaced.",
+	}, func() float64 {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		return (n.cfg.ElectionTimeout << n.view.Doublings).Seconds()
+	})
 	return &metrics{
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kestrel_raft_sync_seconds", Help: "The time of one write and sync of the log.",

@@ -268,6 +268,17 @@ func (n *Node) viewChanged(view consensus.View) {
 	if view.Resigning != "" && old.Resigning == "" {
 		log.Warn("giving up leadership", "reason", view.Resigning, "term", view.Term)
 	}
+	if view.RosterIndex != old.RosterIndex {
+		var voters, learners []string
+		for _, s := range n.core.Roster().Seats {
+			if s.Voter {
+				voters = append(voters, s.Name)
+			} else {
+				learners = append(learners, s.Name)
+			}
+		}
+		log.Info("members changed", "voters", voters, "learners", learners)
+	}
 	if view.Doublings > old.Doublings {
 		log.Warn("a live leader was replaced, so timeouts lengthen; check this shard's CPUs, disks and network",
 			"election_timeout", n.cfg.ElectionTimeout<<view.Doublings)

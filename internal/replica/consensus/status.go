@@ -37,19 +37,20 @@ type MemberStatus struct {
 
 // View is the part of a node's state that seldom changes. It is cheap to take and to compare.
 type View struct {
-	Term       uint64
-	Leader     ID
-	Gate       string
-	Generation uint64
-	Doublings  int    // of the timeouts
-	Resigning  string // the reason, while a leader hands over
+	Term        uint64
+	Leader      ID
+	Gate        string
+	Generation  uint64
+	RosterIndex uint64
+	Doublings   int    // of the timeouts
+	Resigning   string // the reason, while a leader hands over
 }
 
 // View returns the current View.
 func (c *Core) View() View {
 	v := View{
 		Term: c.log.State.Term, Leader: c.leader, Gate: GateOpen, Generation: c.log.Roster.Generation,
-		Doublings: c.backoff.doublings, Resigning: c.reign.resigning,
+		RosterIndex: c.log.Roster.Index, Doublings: c.backoff.doublings, Resigning: c.reign.resigning,
 	}
 	if c.raft == nil {
 		v.Gate = GateWaiting
