@@ -91,8 +91,9 @@ type slot struct {
 	// due means that attempt has to be sent. Otherwise a node took it at takenAt.
 	due     bool
 	takenAt time.Duration
-	// seenBlock is the head when this holder learnt of attempt.
+	// seenBlock is the head when this holder learnt of attempt, at learntAt.
 	seenBlock uint64
+	learntAt  time.Duration
 	// complaint is what a node last said against attempt.
 	complaint chain.Class
 	// doom is why this holder wants a no-op, if the ledger does not know of a reason.
@@ -165,7 +166,7 @@ func (l *Lane) learn(o *order.Order) {
 		l.broadcast.setbacks, l.broadcast.nextAt = 0, 0
 	}
 	l.drop(o.Nonce)
-	s := &slot{order: o, attempt: attempt, due: true, seenBlock: max(l.head.Number, l.floor), checkedAt: l.signing.checkedAt(attempt)}
+	s := &slot{order: o, attempt: attempt, due: true, seenBlock: max(l.head.Number, l.floor), learntAt: l.now, checkedAt: l.signing.checkedAt(attempt)}
 	s.cost = l.cost(order.NewTx(o.Slot(), attempt.Kind, o.Spec.Call, attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)
 	l.slots[o.Nonce] = s

@@ -21,6 +21,10 @@ const (
 	minReviewGap = 20 * time.Millisecond
 	// maxPrecautions bounds the bumps of a call that is not yet underpriced.
 	maxPrecautions = 2
+	// reissueAfter is how long a no-op that cannot be outbid may block before it is signed anew.
+	// maxReissued keeps some attempts for when an operator raises the ceiling.
+	reissueAfter = 10 * time.Second
+	maxReissued  = ledger.MaxAttempts - 16
 )
 
 type repair struct {
@@ -226,8 +230,22 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint
 		gas = min(max(gas, 2*s.attempt.Fees.Gas), l.cfg.Policy.MaxGas, l.head.GasLimit)
 	}
 	tx.Kind, tx.Why = order.Noop, cmp.Or(o.Failure, s.doom)
-	tx.Fees, ok = l.pricesFor(s).replace(o.Newest().Fees, gas, l.noopCeiling(gas, lastCallCap(o)), l.escalating(s))
+	if tx.Fees, ok = l.pricesFor(s).replace(o.Newest().Fees, gas, l.noopCeiling(gas, lastCallCap(o)), l.escalating(s)); !ok {
+		tx.Fees, ok = l.reissue(s, gas)
+	}
 	return tx, ok
+}
+
+// reissue prices a no-op that has other bytes than the last, and need not outbid it. A node may drop
+// a transaction and call it "already known" for ever, and one at its ceiling has no other successor.
+func (l *Lane) reissue(s *slot, gas uint64) (order.Fees, bool) {
+	last, p := s.attempt.Fees, l.prices()
+	// A node that says that the slot is held has an attempt which this would not replace.
+	due := s.attempt.Kind == order.Noop && l.escalating(s) && l.now-s.learntAt >= reissueAfter && s.complaint != chain.SlotHeld
+	fees := order.Fees{Gas: max(gas, last.Gas+1)}
+	fees.Cap = min(last.Cap, l.noopCeiling(fees.Gas, lastCallCap(s.order)))
+	fees.Tip = min(max(last.Tip, p.ampleTip()), fees.Cap)
+	return fees, due && len(s.order.Attempts) < maxReissued && fees.Gas <= l.cfg.Policy.MaxGas && p.covered(fees)
 }
 
 // priceBump returns a call's next fees. If a ceiling forbids them, the slot gets a no-op instead.

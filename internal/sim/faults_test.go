@@ -205,7 +205,7 @@ func (w *world) drawWorld() {
 		latency: pick(w, ms, ms, 5*ms, 20*ms), diskLatency: pick(w, ms, 5*ms, 20*ms), signLatency: pick(w, ms, 30*ms, 300*ms),
 		slowPacket: rate(0.005), keyFailure: rate(0.2), hungRead: rate(0.05), failedRead: rate(0.1), failedBlocks: rate(0.2),
 		hungSend: rate(0.2), droppedSend: rate(0.2), rerouting: rate(1), slowInclusion: rate(0.4), oldAttempt: rate(0.5),
-		earlyNonce: rate(0.5), shorterFork: rate(0.5),
+		earlyNonce: rate(0.5), shorterFork: rate(0.5), ghost: rate(0.5),
 	}
 }
 

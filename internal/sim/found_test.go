@@ -128,6 +128,22 @@ func TestReplacementsThatANodeDroppedAreSentAgain(t *testing.T) {
 	})
 }
 
+func TestANoopAtItsCeilingThatANodeWillNotTakeIsSignedAnew(t *testing.T) {
+	for _, f := range flavours {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, f, func(w *world, c *modelChain) {
+				w.rates.droppedSend, w.rates.ghost = 1, 1
+				spec := w.send(c)
+				c.baseFee = 80 * gwei
+				w.await("a no-op at its ceiling", func() bool { return w.order(spec).Newest().Fees.Cap == 100*gwei })
+				w.run(time.Second)
+				w.rates.droppedSend, c.baseFee = 0, usualBaseFee
+				w.fails(order.FeeLimit, spec)
+			})
+		})
+	}
+}
+
 func TestAnIdleChainsTipIsReadAgain(t *testing.T) {
 	scenario(t, idlePool, func(w *world, c *modelChain) {
 		c.suggestedTip = 80 * gwei

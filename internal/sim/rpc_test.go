@@ -28,10 +28,12 @@ type node struct {
 	// lag is how late it imports blocks, the last of them at importAt.
 	lag, importAt time.Duration
 	pool          [maxKeys]map[order.Nonce]*transaction
+	// ghosts were dropped, and are "already known" for ever.
+	ghosts map[*transaction]bool
 }
 
 func (c *modelChain) addNode() {
-	n := &node{chain: c, head: c.head, final: c.final}
+	n := &node{chain: c, head: c.head, final: c.final, ghosts: map[*transaction]bool{}}
 	for key := range n.pool {
 		if n.pool[key] = map[order.Nonce]*transaction{}; c.sequencer && len(c.nodes) > 0 {
 			n.pool[key] = c.nodes[0].pool[key]
@@ -135,8 +137,11 @@ func (n *node) accept(tx *transaction) chain.Class {
 		return chain.Cheap
 	case held != nil && held != tx && (tx.fees.Tip*10 < held.fees.Tip*11 || tx.fees.Cap*10 < held.fees.Cap*11):
 		return chain.SlotHeld
-	case tx.nonce > pending+gappedKept, c.delegated[key] && tx.nonce > n.head.nonces[key], c.w.chance(c.w.rates.droppedSend):
+	case n.ghosts[tx], tx.nonce > pending+gappedKept, c.delegated[key] && tx.nonce > n.head.nonces[key]:
 		return chain.Acknowledged // And dropped.
+	case c.w.chance(c.w.rates.droppedSend):
+		n.ghosts[tx] = held != tx && c.w.chance(c.w.rates.ghost)
+		return chain.Acknowledged
 	}
 	n.pool[key][tx.nonce] = tx
 	return chain.Acknowledged

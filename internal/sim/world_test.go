@@ -25,6 +25,8 @@ type rates struct {
 	hungRead, failedRead, failedBlocks, hungSend float64
 	droppedSend, rerouting                       float64
 	failedBalance                                float64
+	// ghost is the share of dropped sends whose bytes the node will never take again.
+	ghost float64
 	// earlyNonce answers the follower from the newest block, not the one that it named.
 	earlyNonce float64
 	// slowInclusion leaves a key out of the rest of a block. oldAttempt mines any attempt ever seen.
