@@ -57,7 +57,7 @@ func Open(cfg Config, m Machine) (*Node, error) {
 	}
 	n.core, err = consensus.New(consensus.Config{
 		Name: cfg.Name, Seed: n.boot, CacheBytes: int(min(cacheBytes, cfg.RetainBytes/4)), HeartbeatTicks: ticksPerHeartbeat,
-		ElectionTicks: int(cfg.ElectionTimeout / cfg.tick()), StallTicks: int(cfg.StallTimeout / cfg.tick()),
+		ElectionTicks: int(cfg.ElectionTimeout / cfg.tick()), StallTicks: int(cfg.stallTimeout() / cfg.tick()),
 	}, n.log, m.Durable())
 	if err != nil {
 		return nil, errors.Join(withRemedy(err), n.log.Close())

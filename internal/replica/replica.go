@@ -34,18 +34,15 @@ type (
 	Member = consensus.Member
 	// Status is a node's view of its shard.
 	Status = consensus.Status
-	// MemberStatus describes one member.
-	MemberStatus = consensus.MemberStatus
 )
 
 // MaxEntryBytes is the largest proposal.
 const MaxEntryBytes = consensus.MaxEntryBytes
 
-// The values of Status.Gate.
+// The first and last values of Status.Gate.
 const (
-	GateWaiting    = consensus.GateWaiting
-	GateCatchingUp = consensus.GateCatchingUp
-	GateOpen       = consensus.GateOpen
+	GateWaiting = consensus.GateWaiting
+	GateOpen    = consensus.GateOpen
 )
 
 var (
@@ -79,7 +76,6 @@ type Config struct {
 
 	Heartbeat       time.Duration // default 40 ms
 	ElectionTimeout time.Duration // default 250 ms: the silence after which followers replace a leader
-	StallTimeout    time.Duration // default 2.5 election timeouts: how long a leader's sync or Apply may take
 	RetainBytes     int64         // default 256 MiB: the log kept for a follower that is away
 
 	Logger  *slog.Logger
@@ -91,7 +87,6 @@ type Config struct {
 func (cfg Config) withDefaults() (Config, error) {
 	cfg.Heartbeat = cmp.Or(cfg.Heartbeat, 40*time.Millisecond)
 	cfg.ElectionTimeout = cmp.Or(cfg.ElectionTimeout, 250*time.Millisecond)
-	cfg.StallTimeout = cmp.Or(cfg.StallTimeout, cfg.ElectionTimeout*5/2)
 	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, 256<<20)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.fs = cmp.Or(cfg.fs, defaultFS)
@@ -106,6 +101,9 @@ func (cfg Config) withDefaults() (Config, error) {
 }
 
 func (cfg Config) tick() time.Duration { return cfg.Heartbeat / ticksPerHeartbeat }
+
+// stallTimeout is how long a leader's sync or Apply may take.
+func (cfg Config) stallTimeout() time.Duration { return cfg.ElectionTimeout * 5 / 2 }
 
 func (cfg Config) member(name string) (Member, bool) {
 	i := slices.IndexFunc(cfg.Members, func(m Member) bool { return m.Name == name })
