@@ -55,6 +55,7 @@ Each safeguard was removed with `go build -overlay`, and a scenario run with `--
 |---|---|---|
 | Waiting for finality (2 blocks instead of 8) | `outside-tx` | `ended_before_final`, 544 times |
 | The restart gate's new term after a lost disk | `damaged-disks` | The store crashes and never rejoins |
+| A follower's sync before it acknowledges (at 100 orders/s) | `stalled-disk` | A lane halts on a nonce that its journal has forgotten |
 | Comparing preconditions | `mixed` | `false_condition`, 156 times |
 | Delaying an order whose check could not be read | `mixed` | `untrue_reason`, 47 times |
 | Exclusive orders taking turns | `mixed` | `exclusive_overlap`, 462 times |
