@@ -20,7 +20,10 @@ func init() {
 	register("store", groupNodes, "Run a store node, which keeps orders and the journal; or found, replace or recover one.", &storeCmd{})
 }
 
-const storeSlackMiB = 192
+const (
+	storeSlackMiB = 192
+	replacePause  = 100 * time.Millisecond
+)
 
 type storeCmd struct {
 	Run          storeRunCmd       `cmd:"" default:"withargs" help:"Run the node. This is the default. An empty data directory counts as a lost disk."`
@@ -115,7 +118,11 @@ func (c *storeReplaceCmd) Run(ctx context.Context) error {
 	connected.Go(func() { stores.Run(ctx) })
 
 	replace := &wire.Replace{Old: c.Old, Fresh: wire.Member{Name: fresh.Name, Address: fresh.Address}}
-	reply, _, err := stores.Shards[fresh.Shard].Do(ctx, wire.Request{Replace: replace})
+	var reply *wire.Reply
+	// Do waits only a second for a leader. An election on busy machines takes longer, and the next leader carries on.
+	for err = storeclient.ErrUnavailable; err != nil && ctx.Err() == nil; time.Sleep(replacePause) {
+		reply, _, err = stores.Shards[fresh.Shard].Do(ctx, wire.Request{Replace: replace})
+	}
 	if err != nil {
 		return fmt.Errorf("shard %d: %w; it is safe to run this again", fresh.Shard, err)
 	}
