@@ -64,7 +64,7 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 	case op.Configure != nil:
 		out.Missing = !l.configure(op.Configure)
 	case op.Journal != nil:
-		out.Committed, out.Refusal = l.journal(op.Journal)
+		out.Committed, out.Refusal = l.journal(op.Journal, op.proven)
 	case op.Observation != nil:
 		out.Followed = l.observe(op.Observation)
 	case op.AddLanes != nil:

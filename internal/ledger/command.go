@@ -31,6 +31,9 @@ type Op struct {
 	Rulings     []Ruling
 	// HaltAll pauses every chain, for this reason.
 	HaltAll string
+
+	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
+	proven []*order.Spec
 }
 
 // Submission is an order to save.

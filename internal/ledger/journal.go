@@ -35,7 +35,7 @@ func (l *Ledger) Fenced(write *wire.Journal) bool {
 }
 
 // journal commits a write's longest valid prefix.
-func (l *Ledger) journal(write *wire.Journal) (int, error) {
+func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error) {
 	if l.Fenced(write) {
 		return 0, ErrFenced
 	}
@@ -45,6 +45,9 @@ func (l *Ledger) journal(write *wire.Journal) (int, error) {
 		o := l.order(signed.Tx.Order)
 		if err := l.admit(c, ln, o, signed, write.Checked); err != nil {
 			return i, err
+		}
+		if known := proven != nil && proven[i] == o.Spec; !known && !signs(ln.ID, signed, o.Spec) {
+			return i, ErrCall
 		}
 		l.record(ln, o, signed, write.Checked)
 	}
@@ -68,14 +71,7 @@ func (l *Ledger) admit(c *chain, ln *lane, o *order.Order, signed *wire.Signed, 
 	if err == nil && tx.Kind != order.Noop {
 		err = l.admitCall(c, ln, o, tx, checked)
 	}
-	if err != nil {
-		return err
-	}
-	slot := order.Slot{Lane: ln.ID, Nonce: tx.Nonce}
-	if order.NewTx(slot, tx.Kind, o.Spec.Call, tx.Fees).Hash(&signed.Signature) != signed.Hash {
-		return ErrCall
-	}
-	return nil
+	return err
 }
 
 func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned) error {

@@ -27,6 +27,8 @@ type entry struct {
 	written *order.Order
 	// checkpoint is the number of the checkpoint that does, or will, hold the order as it is.
 	checkpoint uint64
+	// specBytes is what the order adds to the ledger's.
+	specBytes int
 }
 
 // Order returns the order saved under a key, or nil.
@@ -82,7 +84,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec {
 		l.emit(fresh)
 	}
-	l.reindex(old, fresh)
+	l.reindex(e, old)
 	l.changes = append(l.changes, Change{Old: old, New: fresh})
 	return fresh
 }
@@ -97,8 +99,9 @@ func (c *orderCache) add(written, o *order.Order) *entry {
 // resident reports whether an order must stay in memory.
 func resident(o *order.Order) bool { return o != nil && o.State < order.Included }
 
-// reindex moves an order within every index. Either version may be nil.
-func (l *Ledger) reindex(old, fresh *order.Order) {
+// reindex moves an order within every index, from where an old version was, if there was one.
+func (l *Ledger) reindex(e *entry, old *order.Order) {
+	fresh := e.order
 	if was, is := timerOf(old), timerOf(fresh); was != is {
 		if was.at != 0 {
 			l.timers.Delete(was)
@@ -112,11 +115,12 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 		return
 	}
 	if resident(old) {
-		l.specBytes -= old.Spec.Msgsize()
+		l.specBytes -= e.specBytes
 		l.leaveOCO(old)
 	}
 	if resident(fresh) {
-		l.specBytes += fresh.Spec.Msgsize()
+		e.specBytes = fresh.Spec.Msgsize()
+		l.specBytes += e.specBytes
 		l.joinOCO(fresh)
 	}
 }

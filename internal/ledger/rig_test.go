@@ -71,6 +71,9 @@ func (r *rig) do(op ledger.Op) ledger.Outcome {
 	if err != nil {
 		r.Fatal(err)
 	}
+	if !r.restarts {
+		r.Prove(command)()
+	}
 	outcomes, _ := r.Apply(r.Applied()+1, command)
 	if r.restarts {
 		r.save()

@@ -31,6 +31,7 @@ const (
 	tableBlock  = 'b' // chain, number → block
 	tableChain  = 'c' // chain → order.Chain
 	tableGroup  = 'g' // bucket, name → group
+	tableKey    = 'k' // bucket, key → order ID
 	tableEvents = 'l' // number of the last event → events
 	tableMeta   = 'm' // → format, meta
 	tableLane   = 'n' // chain, signer → laneRecord
@@ -39,15 +40,16 @@ const (
 	tableSlot   = 's' // chain, signer, nonce → order ID
 )
 
-// TableKey maps a bucket and an order's key to its ID. Nothing is ever deleted from it.
-const TableKey = 'k'
+// NamesFrom and NamesTo bound the tables whose keys are names that clients chose. Most names that are
+// looked up are new, and none is ever deleted.
+const NamesFrom, NamesTo = tableGroup, tableKey + 1
 
 // SpanEnd returns the key before which a file that holds key should end. A file that reached over
 // the start of a large table would overlap all of it, and be merged with all of it. A table that
 // only grows at its end shares its span with the small ones that follow it. Those change in every
 // checkpoint, so in quiet times its small files overlap, and are merged instead of piling up.
 func SpanEnd(key []byte) []byte {
-	for _, start := range []byte{tableGroup, TableKey, tableEvents, tableOrder, tableOpen, tableSlot} {
+	for _, start := range []byte{tableGroup, tableKey, tableEvents, tableOrder, tableOpen, tableSlot} {
 		if key[0] < start {
 			return []byte{start}
 		}
@@ -69,7 +71,7 @@ func bucketKey(table byte, name string) []byte {
 	return append(binary.BigEndian.AppendUint16(key, order.Bucket(name)), name...)
 }
 
-func keyKey(key string) []byte    { return bucketKey(TableKey, key) }
+func keyKey(key string) []byte    { return bucketKey(tableKey, key) }
 func groupKey(name string) []byte { return bucketKey(tableGroup, name) }
 func openKey(key string) []byte   { return append([]byte{tableOpen}, key...) }
 func orderKey(id order.ID) []byte { return numberKey(tableOrder, uint64(id)) }

@@ -20,7 +20,7 @@ const (
 	keysPerFill = 1 << 20
 )
 
-// keyFilter rules new order keys out from memory. Nearly every key that is looked up is new, and
+// keyFilter rules new order keys, tags and oco sets out from memory. Nearly every key that is looked up is new, and
 // Pebble would have to ask a table in each of its levels.
 //
 // It is never saved. Only lacks may be called without the saver's lock.
@@ -35,15 +35,17 @@ type keyFilter struct {
 
 var filterSeed = maphash.MakeSeed()
 
+func isName(key []byte) bool { return key[0] >= ledger.NamesFrom && key[0] < ledger.NamesTo }
+
 // lacks reports whether key is certainly not on the disk.
 func (f *keyFilter) lacks(key []byte) bool {
 	whole := f.whole.Load()
-	return whole != nil && key[0] == ledger.TableKey && !whole.ContainsHash(maphash.Bytes(filterSeed, key))
+	return whole != nil && isName(key) && !whole.ContainsHash(maphash.Bytes(filterSeed, key))
 }
 
 // add must see each key before the disk does.
 func (f *keyFilter) add(key []byte) {
-	if key[0] != ledger.TableKey {
+	if !isName(key) {
 		return
 	}
 	for _, filter := range [...]*bloomfilter.Filter{f.whole.Load(), f.filling} {
@@ -59,12 +61,12 @@ func (f *keyFilter) fill(disk ledger.Disk, count uint64, limit int) (err error) 
 		if f.room > count || f.room == maxFilterKeys {
 			return nil
 		}
-		f.room, f.next = min(max(2*count, minFilterKeys), maxFilterKeys), []byte{ledger.TableKey}
+		f.room, f.next = min(max(2*count, minFilterKeys), maxFilterKeys), []byte{ledger.NamesFrom}
 		if f.filling, err = bloomfilter.New(8*f.room, filterProbes); err != nil {
 			return err
 		}
 	}
-	for key := range disk.Scan(f.next, []byte{ledger.TableKey + 1}) {
+	for key := range disk.Scan(f.next, []byte{ledger.NamesTo}) {
 		if limit--; limit < 0 {
 			f.next = bytes.Clone(key)
 			return nil

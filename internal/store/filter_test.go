@@ -12,7 +12,7 @@ import (
 func TestTheFilterNeverHidesAWrittenKey(t *testing.T) {
 	var filter keyFilter
 	var disk memdisk.Disk
-	key := func(n int) []byte { return fmt.Appendf([]byte{ledger.TableKey}, "%d", n*7919%100_003) }
+	key := func(n int) []byte { return fmt.Appendf([]byte{ledger.NamesFrom}, "%d", n*7919%100_003) }
 	written := 0
 	write := func(to ledger.Batch, count int) {
 		for range count {

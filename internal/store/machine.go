@@ -127,7 +127,9 @@ func (s *store) Restore(dir string, index uint64) error {
 	return nil
 }
 
-func (s *store) Propose(command *ledger.Command) { s.proposer.queue <- command }
+func (s *store) Propose(command *ledger.Command) {
+	s.proposer.queue <- proposal{command, s.ledger.Prove(command)}
+}
 
 func (s *store) Stores() (views []wire.StoreView) {
 	for _, m := range s.replica.Status().Members {

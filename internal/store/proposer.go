@@ -6,25 +6,33 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/replica"
 )
 
-// proposer encodes and proposes one term's commands, outside the store's lock.
+// proposer does, outside the store's lock, what one term's commands need before they are applied: it
+// encodes and proposes each, and proves it while the followers write it.
 type proposer struct {
 	// Neither channel ever fills, since the dispatcher bounds the commands that are not yet applied.
 	// While a node leads, its log holds no commands but its own, so they are applied from proposed.
-	queue, proposed chan *ledger.Command
-	stopped         chan struct{}
+	queue    chan proposal
+	proposed chan *ledger.Command
+	stopped  chan struct{}
+}
+
+type proposal struct {
+	command *ledger.Command
+	prove   func()
 }
 
 func startProposer(log *replica.Node, term uint64) *proposer {
 	p := &proposer{
-		queue:    make(chan *ledger.Command, dispatch.MaxProposalsInFlight),
+		queue:    make(chan proposal, dispatch.MaxProposalsInFlight),
 		proposed: make(chan *ledger.Command, dispatch.MaxProposalsInFlight),
 		stopped:  make(chan struct{}),
 	}
 	go func() {
 		defer close(p.stopped)
 		for next := range p.queue {
-			p.proposed <- next
-			_ = log.Propose(term, ledger.Encode(next)) // After an error, Follow ends the term.
+			_ = log.Propose(term, ledger.Encode(next.command)) // After an error, Follow ends the term.
+			next.prove()
+			p.proposed <- next.command
 		}
 	}()
 	return p
