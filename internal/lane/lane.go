@@ -208,7 +208,9 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	}
 }
 
+// nextID keeps up with the clock. After an election the holder makes a new Lane in the same epoch, and
+// a signer's refusal of an earlier Lane's write must match none of this one's.
 func (l *Lane) nextID() uint64 {
-	l.lastID++
+	l.lastID = max(l.lastID+1, uint64(l.now))
 	return l.lastID
 }

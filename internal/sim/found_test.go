@@ -240,3 +240,21 @@ func TestALaneLearnsATipThatNodesDoNotSuggest(t *testing.T) {
 		require(w.now-since < 30*time.Second, "the lane took %s to clear", w.now-since)
 	})
 }
+
+// A new leader gives the holder a new core in the same epoch, and a signer's refusal may outlive the old one.
+func TestALateRefusalDoesNotFailALaterRevision(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		refused := w.newOrder(c, 0)
+		allowed := *refused
+		refused.Call, allowed.Revision = w.call(forbidden, 0, anyPrice), 1
+		w.ambush(afterSign, func(signer *host) {
+			signer.pause(w.tuning.MaxCheckAge * 3 / 4)
+			w.submit(&allowed)
+			w.rates.keyFailure = 1 // No signature overtakes the refusal.
+			w.after(w.tuning.MaxCheckAge, func() { w.rates.keyFailure = 0 })
+			w.after(blockTime/10, func() { w.leader().running.with((*consensus.Core).Retire) })
+		})
+		w.submit(refused)
+		w.confirms(&allowed)
+	}, func(w *world) { w.signerCount, w.executorCount = 1, 1 })
+}
