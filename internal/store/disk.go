@@ -10,7 +10,9 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -55,11 +57,15 @@ func (l diskLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format
 
 // Fatalf stops the node. Carrying on after a failed read or sync could give a wrong answer.
 func (l diskLog) Fatalf(format string, args ...any) {
-	l.Error(distrust(fmt.Errorf(format, args...)).Error())
+	l.Error(withRemedy(fmt.Errorf(format, args...)).Error())
 	os.Exit(1)
 }
 
-func distrust(err error) error {
+// withRemedy goes by the error's text, since Pebble's logger is given no wrapped errors.
+func withRemedy(err error) error {
+	if strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+		return fmt.Errorf("%w; make room on the disk and start this node again", err)
+	}
 	return fmt.Errorf("the store's state cannot be trusted: %w; check the disk, then empty this node's data directory and start it again", err)
 }
 
@@ -97,14 +103,27 @@ func openDisk(dataDir string, log *slog.Logger) (*disk, error) {
 			return nil, err
 		}
 	}
+	if err := removeEmptyLogs(state); err != nil {
+		return nil, err
+	}
 	db, err := pebble.Open(state, options(diskLog{log}))
-	if pebble.IsCorruptionError(err) {
-		err = distrust(err)
+	if pebble.IsCorruptionError(err) || errors.Is(err, syscall.ENOSPC) {
+		err = withRemedy(err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", state, err)
 	}
 	return &disk{db: db, dataDir: dataDir, log: diskLog{log}}, nil
+}
+
+// removeEmptyLogs removes the write-ahead log that Pebble makes even when told to write nothing to it.
+// Open would flush it, which starts any compaction that is due, and would then wait seconds for that.
+func removeEmptyLogs(state string) error {
+	logs, err := fs.Glob(os.DirFS(state), "*.log")
+	for _, name := range logs {
+		err = errors.Join(err, os.Remove(filepath.Join(state, name)))
+	}
+	return err
 }
 
 // stageState makes dir the state that the next openDisk finds.
