@@ -39,13 +39,14 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	}
 	clear(l.changes)
 	l.now, l.changes = command.Time, l.changes[:0]
-	outcomes := make([]Outcome, len(command.Ops))
+	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
 	}
 	l.runTimers()
-	l.settle()
-	l.evict()
+	created := int(l.meta.LastOrder - before)
+	l.settle(created)
+	l.evict(created)
 	return outcomes, l.changes
 }
 

@@ -12,8 +12,9 @@ import (
 const (
 	// finalBlocksKept is how deep into final blocks a reorg can still be followed.
 	finalBlocksKept = 256
-	// settlementsPerApply bounds a command's time when many blocks become final together.
-	settlementsPerApply = 2048
+	// settlementsPerApply keeps new orders from waiting long when many blocks become final together.
+	// An order that has waited on disk takes about 10 µs.
+	settlementsPerApply = 256
 )
 
 func (c *chain) block(number uint64) *block {
@@ -73,10 +74,10 @@ func (l *Ledger) finalize(c *chain, final uint64) {
 	c.Final = max(c.Final, final)
 }
 
-// settle ends some of the orders whose slots are final.
-func (l *Ledger) settle() {
+// settle ends some of the orders whose slots are final, and more than the command has created.
+func (l *Ledger) settle(created int) {
 	if l.unsettled {
-		budget := settlementsPerApply
+		budget := settlementsPerApply + 2*created
 		for _, c := range l.sortedChains() {
 			for _, ln := range c.lanes {
 				budget -= l.settleLane(ln, budget)

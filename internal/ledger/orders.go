@@ -8,7 +8,7 @@ const (
 	// maxIncludedCached is how many orders may await finality before further ones wait on disk.
 	maxIncludedCached = 200_000
 	// evictionsPerApply spreads the work of a saved checkpoint over many commands.
-	evictionsPerApply = 1024
+	evictionsPerApply = 512
 )
 
 // orderCache holds every order that is open without a block, or that no saved checkpoint holds.
@@ -125,11 +125,12 @@ func (l *Ledger) reindex(e *entry, old *order.Order) {
 	}
 }
 
-// evict drops some orders that the disk holds as they are.
-func (l *Ledger) evict() {
+// evict drops some orders that the disk holds as they are. It keeps up with those that are created,
+// each of which may be in several checkpoints.
+func (l *Ledger) evict(created int) {
 	c := &l.orders
 	keepIncluded := l.meta.Counts[order.Included] <= maxIncludedCached
-	n := min(len(c.saved), max(evictionsPerApply, 2*len(l.changes)))
+	n := min(len(c.saved), evictionsPerApply+4*created)
 	for _, e := range c.saved[:n] {
 		o := e.order
 		if e.checkpoint > l.saved || resident(o) || keepIncluded && !o.Ended() || c.byID.get(e.id) != e {

@@ -34,6 +34,7 @@ type Shard struct {
 	since   time.Time
 	lastID  uint64
 	waiting map[uint64]chan *wire.Reply
+	backlog backlog
 }
 
 func newShard(node *config.Node, number int, listen Listener) *Shard {
@@ -97,6 +98,19 @@ func await(ctx context.Context, changed <-chan struct{}, limit time.Duration) bo
 }
 
 func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struct{}, request *wire.Request) *wire.Reply {
+	if orders, since := len(request.Submit), time.Now(); orders > 0 {
+		s.mu.Lock()
+		admitted := s.backlog.admit(orders)
+		s.mu.Unlock()
+		if !admitted {
+			return &wire.Reply{Problem: wire.Busy}
+		}
+		defer func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.backlog.done(orders, since, time.Now())
+		}()
+	}
 	answer := make(chan *wire.Reply, 1)
 	s.mu.Lock()
 	s.lastID++

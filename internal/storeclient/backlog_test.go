@@ -1,0 +1,33 @@
+package storeclient
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyAStandingBacklogRefuses(t *testing.T) {
+	const ms = time.Millisecond
+	type answer struct{ at, took time.Duration }
+	late := []answer{{100 * ms, 60 * ms}, {150 * ms, 80 * ms}, {200 * ms, 100 * ms}}
+	for name, c := range map[string]struct {
+		waiting int
+		answers []answer
+		refuses bool
+	}{
+		"a leader that keeps answering late": {minBacklog, late, true},
+		"a slow one with little to do":       {minBacklog - 1, late, false},
+		"one that has stopped":               {100_000, nil, false},
+		"one that wakes from a pause":        {100_000, []answer{{300 * ms, 300 * ms}, {305 * ms, 200 * ms}, {310 * ms, 100 * ms}}, false},
+		"one that has caught up":             {100_000, append(late[:3:3], answer{250 * ms, 10 * ms}), false},
+	} {
+		var b backlog
+		b.admit(c.waiting + len(c.answers))
+		for _, a := range c.answers {
+			now := time.Unix(1e9, 0).Add(a.at)
+			b.done(1, now.Add(-a.took), now)
+		}
+		if refuses := !b.admit(1); refuses != c.refuses {
+			t.Errorf("%s: refuses is %t", name, refuses)
+		}
+	}
+}
