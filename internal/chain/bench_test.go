@@ -104,7 +104,7 @@ func BenchmarkReceipts(b *testing.B) {
 	})
 	b.Run("kestrel", func(b *testing.B) {
 		for b.Loop() {
-			must(c.scan(b.Context(), o, ours))
+			must(c.scan(b.Context(), o, ours, false))
 		}
 	})
 	b.Run("go-ethereum", func(b *testing.B) {

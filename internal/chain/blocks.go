@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
@@ -13,8 +14,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// maxBlocks bounds the blocks that one call fetches, and with them its memory.
-const maxBlocks = 16
+// One call fetches at most maxBlocks, and none after the one that brings their transactions to
+// maxScanned. That bounds its memory, and the log entry that reports them.
+const (
+	maxBlocks  = 16
+	maxScanned = 16_000
+)
 
 // outline is a block with only the hashes of its transactions.
 type outline struct {
@@ -54,12 +59,16 @@ func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map
 		return nil, fmt.Errorf("block %d: %w", from, err)
 	}
 
+	scanned := 0
+	if last := slices.IndexFunc(outlines, func(o outline) bool { scanned += len(o.hashes); return scanned >= maxScanned }); last >= 0 {
+		outlines = outlines[:last+1]
+	}
 	blocks, errs := make([]wire.Block, len(outlines)), make([]error, len(outlines))
 	var scans errgroup.Group
 	scans.SetLimit(maxParallel / 4) // Receipts are large.
 	for i, o := range outlines {
 		scans.Go(func() error {
-			blocks[i], errs[i] = c.scan(ctx, o, signers)
+			blocks[i], errs[i] = c.scan(ctx, o, signers, c.readsByHash(o))
 			return errs[i]
 		})
 		// Scans by hash take turns and stop at a failure, since only one that failed is remembered.
@@ -68,6 +77,9 @@ func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map
 		}
 	}
 	_ = scans.Wait() // Failures are in errs.
+	if errs[0] != nil && !c.readsByHash(outlines[0]) && c.cannotReadWhole(outlines[0], errs[0]) {
+		blocks[0], errs[0] = c.scan(ctx, outlines[0], signers, true)
+	}
 	if errs[0] != nil {
 		return nil, errs[0]
 	}

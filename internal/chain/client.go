@@ -29,6 +29,7 @@ type Client struct {
 	current   atomic.Pointer[currentHead]
 	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
 	unfinished atomic.Pointer[partialScan]
+	failing    atomic.Pointer[failingBlock]
 	// headChanged wakes Run, which alone calls onHead.
 	headChanged chan struct{}
 

@@ -2,9 +2,11 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -21,17 +23,19 @@ const (
 	// A request for receipts by hash is small, because anvil answers it on a thread that other requests wait for.
 	receiptsPerRequest = 16
 	parallelReceipts   = maxParallel / 2
+	// wholePatience outlasts a node that is only slow to index a new block.
+	wholePatience = 3 * time.Second
 )
 
 // scan completes a block with its receipts from signers.
-func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address]bool) (wire.Block, error) {
+func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address]bool, byHash bool) (wire.Block, error) {
 	block := wire.Block{Ref: o.BlockRef, Parent: o.parent}
 	if len(o.hashes) == 0 {
 		return block, nil
 	}
 	// Any endpoint will do, since what it returns is checked against the outline.
 	read := c.receiptsOfBlock
-	if c.readsByHash(o) {
+	if byHash {
 		read = c.receiptsByHash
 	}
 	receipts, err := read(ctx, o, signers)
@@ -45,6 +49,23 @@ func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address
 
 func (c *Client) readsByHash(o outline) bool {
 	return c.profile.MaxBlockReceipts > 0 && len(o.hashes) > c.profile.MaxBlockReceipts
+}
+
+// failingBlock is a block whose receipts could not be read together, first at since.
+type failingBlock struct {
+	hash  common.Hash
+	since time.Time
+}
+
+// cannotReadWhole reports whether to try a block's receipts by hash, after err. Anyone can fill a
+// block with logs, and no later one is followed until it is. Providers word their limits in many ways.
+func (c *Client) cannotReadWhole(o outline, err error) bool {
+	failing := c.failing.Load()
+	if failing == nil || failing.hash != o.Hash {
+		failing = &failingBlock{o.Hash, time.Now()}
+		c.failing.Store(failing)
+	}
+	return errors.Is(err, errTooLarge) || time.Since(failing.since) >= wholePatience && !errors.Is(err, errRateLimited)
 }
 
 func (c *Client) receiptsOfBlock(ctx context.Context, o outline, signers map[common.Address]bool) ([]wire.Receipt, error) {

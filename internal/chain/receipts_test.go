@@ -16,8 +16,16 @@ import (
 // largeBlocks starts a client that reads receipts by hash, on a chain whose blocks 0 and 1 each hold size
 // transactions. Block 0 has the first of them, and the even ones are ours. spoil may change a reply.
 func largeBlocks(t *testing.T, size uint64, spoil func(tx uint64, reply string) string) *running {
+	return refusingBlocks(t, size, "", spoil)
+}
+
+// refusingBlocks is largeBlocks for a client that asks for whole blocks first, if there is a refusal to answer that with.
+func refusingBlocks(t *testing.T, size uint64, refusal string, spoil func(tx uint64, reply string) string) *running {
 	txHash := func(tx uint64) common.Hash { return common.BigToHash(new(big.Int).SetUint64(tx)) }
 	s := &script{reply: func(call scriptedCall) string {
+		if call.Method == "eth_getBlockReceipts" {
+			return `"error":{"code":-32000,"message":"` + refusal + `"}`
+		}
 		param := must(strconv.ParseUint(strings.Trim(string(call.Params[0]), `"`), 0, 64))
 		if call.Method == "eth_getTransactionReceipt" {
 			from := []common.Address{testSigner, echo}[param%2]
@@ -31,10 +39,26 @@ func largeBlocks(t *testing.T, size uint64, spoil func(tx uint64, reply string) 
 	}}
 	s.head.Store(1)
 	profile := profileOf(scriptedID)
-	profile.MaxBlockReceipts = 1
+	if refusal == "" {
+		profile.MaxBlockReceipts = 1
+	}
 	c := start(t, profile, s.serve(t).URL)
 	c.headAt(t, 1)
 	return c
+}
+
+func TestABlockThatCannotBeReadWholeIsReadByHash(t *testing.T) {
+	const size = 2 * receiptsPerRequest
+	for refusal, atOnce := range map[string]bool{"response too large": true, "your plan does not allow so many bytes": false} {
+		c := refusingBlocks(t, size, refusal, func(_ uint64, reply string) string { return reply })
+		if _, err := c.Blocks(t.Context(), 0, 2, ours); atOnce && err != nil {
+			t.Errorf("%s: %v", refusal, err)
+		}
+		eventually(t, "the first block is scanned", func() bool {
+			blocks, _ := c.Blocks(t.Context(), 0, 2, ours) // An error is tried again.
+			return len(blocks) == 1 && len(blocks[0].Receipts) == size/2
+		})
+	}
 }
 
 func TestScanByHashMustBeComplete(t *testing.T) {

@@ -19,9 +19,8 @@ import (
 )
 
 const (
-	// maxBlocks and maxReceipts bound one observation, which always holds at least one block.
-	maxBlocks   = 16
-	maxReceipts = 16_000
+	// maxBlocks bounds one observation. The source may return fewer, but always one.
+	maxBlocks = 16
 	// idlePeriod is how often a head that has not changed is read again, for new triggers and lanes.
 	idlePeriod = time.Second
 	// accountsPeriod is how often the accounts of lanes without a mined transaction are read.
@@ -118,12 +117,8 @@ func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.O
 	for _, signer := range f.state.Signers {
 		signers[signer] = true
 	}
-	blocks, err := f.source.Blocks(ctx, from, int(min(head.Number+1-from, maxBlocks)), signers)
-	if err != nil {
+	if seen.Blocks, err = f.source.Blocks(ctx, from, int(min(head.Number+1-from, maxBlocks)), signers); err != nil {
 		return err
-	}
-	for receipts := 0; len(blocks) > 0 && receipts < maxReceipts; blocks = blocks[1:] {
-		seen.Blocks, receipts = append(seen.Blocks, blocks[0]), receipts+len(blocks[0].Receipts)
 	}
 	return f.explain(ctx, seen)
 }
