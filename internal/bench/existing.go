@@ -139,6 +139,9 @@ func (r *run) join(ctx context.Context) error {
 	if r.Layout.Shards > 0 && r.Layout.Shards != len(status.Shards) {
 		return fmt.Errorf("%s needs %d shards and the cluster has %d: choose the part with --only", r.label(), r.Layout.Shards, len(status.Shards))
 	}
+	if err := s.findChains(ctx); err != nil {
+		return err
+	}
 	if err := s.findWitnesses(ctx, r.Witnesses); err != nil {
 		return err
 	}
@@ -146,6 +149,20 @@ func (r *run) join(ctx context.Context) error {
 		apart = max(apart, witness.ahead.Abs()+witness.doubt)
 	}
 	s.setup.ClockError, r.site = 2*apart, s
+	return nil
+}
+
+// findChains refuses a chain that is down, whose orders would only queue until the audit gave up.
+func (s *site) findChains(ctx context.Context) error {
+	for _, chain := range s.info.Chains {
+		control, err := simchain.NewControl(chain.Control)
+		if err == nil {
+			_, err = ask(ctx, control.Status)
+		}
+		if err != nil {
+			return fmt.Errorf("chain %d does not answer: %w", chain.ChainID, err)
+		}
+	}
 	return nil
 }
 
