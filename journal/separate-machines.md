@@ -20,7 +20,25 @@ Making the cluster, installing each role's files, founding, starting and replaci
 
 - The machines had no `sudo`. The guide now uses `runuser`, as its other steps are root's anyway.
 - Signers showed as down for 13 s while they decrypted 16 keys on 2 cores, and logged nothing meanwhile. The guide now says so.
-- They had no running systemd. Each unit's `ExecStart` was run as the unit's user, so the sandbox settings are still untested.
+- They had no running systemd. Each unit's `ExecStart` was run as the unit's user, so the sandbox settings were not tested.
+
+## The guide again, under systemd (8c2cbc5)
+
+11 machines each booted a clean Debian 12 with `systemd-nspawn`, on the machine's own network. The operator's files were made
+beforehand on another machine. `/proc` showed each node with its own user, no capabilities, a system call filter, no core dumps
+and a read-only root. One RPC endpoint came from `rpc.env`.
+
+| Run | What happened meanwhile | Result |
+|---|---|---|
+| 1,000/s for 275 s, seed 221 | `kill -9` of each store, a signer and an executor; a lost disk; a new key; the leader replaced, in 1.3 s; a new authority; a key retired. That took five rolling restarts. | Clean audit, all 275,000 orders saved. p99 73 ms, longest wait 239 ms. |
+| 1,000/s for 5 s, seed 222 | Before it, four stores were stopped for good, and the shard was regrown to three from the fifth. | Clean audit |
+
+A killed store was ready again in 2 s. After a reboot of every container, the enabled units came back and the counts were unchanged.
+
+The units worked as they were. They gained `SystemCallArchitectures` and `RestrictNamespaces` before this run. The rehearsals were in
+containers on one machine. The first had a clean audit. The second found a bug, and its three audits could not finish: an executor
+answered 404 for the journal of any key that was not in its own configuration, so for a new key until it restarted, and for a
+retired key for good. The run above avoided it by the order of its steps. e5332ad is the fix, and came after it.
 
 ## Power loss (c89ced0)
 
@@ -83,6 +101,25 @@ six round trips in a row, two of them commits, and at 2 to 4 ms each they use up
 alone, which is three round trips, took 15 to 28 ms. That is more than idle round trips explain, and the rest was not traced. The runs
 differ from each other by more than the zones add.
 
+### Where the wait goes (8c2cbc5)
+
+One more run, on other machines: stores on 4 cores, 3 signers on two machines, and 24 executors on four. Seed 331 had a clean
+audit, **p50 21 ms and p99 47 ms**, and a longest wait of 197 ms. Acceptance took 8.9 ms at the median. Probes ran beside it.
+
+| Suspect | Measured during the run |
+|---|---|
+| Round trip, by ICMP | Medians of 1.0 to 2.6 ms, p99 of 1.8 to 5.4 ms, and the longest 39 to 135 ms |
+| `fdatasync` of 8 KiB on two stores' disks | Medians of 1.1 and 1.8 ms |
+| New connections from the load's machine | About 900, and 19 retransmitted segments, for 180,000 orders |
+| CPU | The busiest store's machine used 1.3 cores of 4, of which 0.6 was not the store. |
+
+Three round trips and one sync come to 4 to 10 ms, so acceptance is explained here. Six round trips and two syncs come to 8 to 19 ms of the
+21. Every wait over 60 ms was in the first 11 s.
+
+The tail has a cause outside Kestrel. In one period of at least 20 s, pings between two machines stalled for 60 to 200 ms about once
+a second, even before the load began and though one of the two ran no node. A timer on the pinging machine never stalled. At other times such pings had a
+p99 of 3 to 5 ms. That may be what made the six runs above slower, but they had no such probe. Go turns Nagle's algorithm off, and nothing here turns it on.
+
 ## T3: met
 
 One run of T1's load for 112 s on each network, with a fault of 3 s every 6 s. A fault took a whole machine, so the holder's took
@@ -98,8 +135,52 @@ clean, with every order ready and no no-op.
 
 The left half is b01705e with seed 121, and the right half d03002f with seed 141. Each run had six elections, one for each fault of a leader.
 
-## T11: not measured
+A later run (8c2cbc5, seed 341) is void and **has no audit**. One chain took no order from the first second, 10 s before any fault, and
+the run was stopped. The cause was not established, as the nodes' logs were not kept. That chain may have failed to start: two of its ports had belonged to
+a process that was killed half a second earlier. `bench --cluster` now refuses to begin while a chain does not answer.
 
-It needs 20 store machines, and about as many for the other roles. Three tries to get machines failed: for 44, for 18
-and for 12. So there is no figure for one shard or for four, and nothing here shows that shards add capacity. The sidecars that
-it needs have run only on loopback: four shards, two loaders and a ramp to 800 orders/s, with a clean audit.
+## T11: missed (8c2cbc5)
+
+**Four shards carried 2.95 times one: 26,627 against 9,013 orders/s**, in one pair of runs. Steps are 14.5% apart, so one more step
+would have met 3.2. The highest rate at any wait was **42,724/s**. These are simulator figures.
+
+Only 12 machines could be had, ten of 4 cores and two of 8, so the shards were small. Each had **3 voters** on three machines, each
+pinned to cores of its own, and one 4-core machine for an executor and a signer. With four shards, voters of different shards shared
+machines. There were 160 keys, and chains sized 40 times the default. Two chains ran on one 8-core machine, and the third on the
+other. The load came from that one too, or with 1-core voters from two 4-core machines. Clock error was under 2.6 ms.
+
+*Carried* is the highest step with p99 ≤ 100 ms. *Peak* is the most orders a second that became ready during any 5 s step, which can
+include a backlog. Every audit was clean, with no no-op and no order that was never ready.
+
+| Cores a voter | Shards | Seed | First step | Carried | Peak | Elections, lease moves | Network |
+|---|---|---|---|---|---|---|---|
+| 2 | 1 | 303 | 6,875 | **9,013** | 19,968 | 0, 0 | Quiet |
+| 2 | 4 | 304 | 15,492 | **26,627** | 42,724 | 0, 941 | Quiet |
+| 2 | 1 | 301 | 5,000 | None | 20,323 | 0, 0 | Not probed; p99 was 1 s for the first 30 s, and then fell |
+| 1 | 1 | 311 | 4,000 | None | 11,611 | 1, 960 | Not probed |
+| 1 | 4 | 312 | 13,530 | None | 38,098 | 7, 3,295 | Not probed |
+| 1 | 1 | 313 | 4,580 | 4,580 | 17,025 | 4, 960 | Quiet |
+| 1 | 4 | 314 | 11,816 | None | 36,227 | 7, 2,627 | Quiet |
+
+By peak, the three pairs give 2.14, 3.28 and 2.13. The 3.28 rests on a one-shard run that stopped early and was not matched when repeated.
+
+Three steady runs on one shard, also with clean audits, looked for the cause of the long waits.
+
+| Cores a voter | Seed | Load | p50 / p99 | Note |
+|---|---|---|---|---|
+| 2 | 302 | 8,000/s for 15 s | 41 / 147 ms | Quiet network |
+| 4, with two executors' machines and a signer's | 321 | 10,000/s for 25 s | 29 / 344 ms | Pings stalled up to 189 ms. In the last 11 s no wait was over 69 ms. |
+| 1 | 322 | 7,000/s for 25 s | 101 / 1,439 ms | The stalling network described under T1; one election |
+
+**What limited four shards.** Near 40,000/s both 8-core machines used about 7 cores and moved 250 to 300 MB/s, while no store's
+machine used over 2.1 of 4. Confirmations then fell behind. So the peak is the rig's, and does not show what four shards can carry.
+At the carried rates the rig had room, but its share of the wait was not measured.
+
+Kestrel causes much of that traffic. **Each shard's follower reads every receipt of every block**, so the cost is the rate times
+the number of shards. The chains' machines moved 4.2 KB an order with one shard, and 12 KB with four. Executors used 0.11 and 0.18 ms
+of CPU an order (seeds 311 and 312). That was counted for whole processes, and not profiled.
+
+**A voter needs more than one core.** The plan was to shrink shards until the rig was no limit. But with one core, the longest wait
+rose from about 80 ms to between 250 and 570 ms every 5 s, which is the checkpoint's period, at only 5,000 to 8,000 orders/s. With two it did not until 9,000/s.
+
+Wrong guesses about the long waits: fsync, whose p99 stayed under 9 ms, and memory touched for the first time, since warming 95% of it did not help.
