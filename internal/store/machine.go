@@ -68,6 +68,7 @@ func (s *store) apply(index uint64, command *ledger.Command) {
 		s.leadLocked(func(now dispatch.Clock) {
 			s.metrics.count(changes)
 			s.leader.Applied(outcomes, changes, now)
+			s.readInbox() // What came meanwhile joins the next entry.
 		})
 	}
 }

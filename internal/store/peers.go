@@ -38,8 +38,8 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 	wire.Receive(conn, func(m *wire.Message) {
 		if m.Request != nil && m.Request.Replace != nil && conn.Peer.Role == pki.Operator {
 			replacing.Go(func() { s.replace(ctx, p, m.Request) })
-		} else if !s.lead(func(now dispatch.Clock) { s.leader.Receive(p, m, now) }) && m.Request != nil {
-			p.refuse(m.Request, wire.NotLeader, "")
+		} else {
+			s.receive(ctx, letter{p, m})
 		}
 	})
 }
@@ -57,6 +57,7 @@ func (s *store) join(p *peer) {
 func (s *store) part(p *peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.readInbox()
 	delete(s.peers, p)
 	s.leadLocked(func(now dispatch.Clock) { s.leader.Disconnect(p, now) })
 }

@@ -44,6 +44,7 @@ type store struct {
 	replica *replica.Node
 	metrics *metrics
 	saver   saver
+	inbox   inbox
 
 	mu     sync.Mutex
 	disk   *disk
@@ -100,6 +101,7 @@ func run(ctx context.Context, node *config.Node) error {
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.Go(func() error { defer end(); return s.replica.Run(running) })
 	tasks.Go(func() error { return s.keepSaving(life) })
+	tasks.Go(func() error { s.keepReading(life); return nil })
 	tasks.Go(func() error { return ops.Serve(life, self.Ops, registry, s.ready) })
 	tasks.Go(func() error {
 		link.Serve(life, node.Log, listener, node.TLS, func(conn *link.Conn) { s.serve(life, conn) })
@@ -109,7 +111,7 @@ func run(ctx context.Context, node *config.Node) error {
 }
 
 func open(node *config.Node, shard int) (s *store, err error) {
-	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}}
+	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox()}
 	s.saver.scans = make(chan scan, maxScans)
 	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })
 	return s, s.load()

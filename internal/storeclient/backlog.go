@@ -8,7 +8,7 @@ const (
 	lateAfter   = 50 * time.Millisecond
 	behindAfter = 100 * time.Millisecond
 	// minBacklog is how many new orders may wait for a leader however far behind it is.
-	minBacklog = 256
+	minBacklog = 128
 )
 
 // backlog decides when to refuse new orders without asking the leader. One that is short of CPU
@@ -28,11 +28,11 @@ func (b *backlog) admit(orders int) bool {
 	return true
 }
 
-// done counts orders out that were admitted at since.
-func (b *backlog) done(orders int, since, now time.Time) {
+// done counts orders out that were admitted at since. The leader's own refusal counts as late.
+func (b *backlog) done(orders int, refused bool, since, now time.Time) {
 	b.orders -= orders
 	switch {
-	case b.orders == 0 || now.Sub(since) < lateAfter:
+	case b.orders == 0 || !refused && now.Sub(since) < lateAfter:
 		b.lateSince, b.lateUntil = time.Time{}, time.Time{}
 	case b.lateSince.IsZero():
 		b.lateSince, b.lateUntil = now, now

@@ -24,7 +24,7 @@ func TestOnlyAStandingBacklogRefuses(t *testing.T) {
 		b.admit(c.waiting + len(c.answers))
 		for _, a := range c.answers {
 			now := time.Unix(1e9, 0).Add(a.at)
-			b.done(1, now.Add(-a.took), now)
+			b.done(1, false, now.Add(-a.took), now)
 		}
 		if refuses := !b.admit(1); refuses != c.refuses {
 			t.Errorf("%s: refuses is %t", name, refuses)

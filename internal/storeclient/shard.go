@@ -97,7 +97,7 @@ func await(ctx context.Context, changed <-chan struct{}, limit time.Duration) bo
 	return false
 }
 
-func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struct{}, request *wire.Request) *wire.Reply {
+func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struct{}, request *wire.Request) (reply *wire.Reply) {
 	if orders, since := len(request.Submit), time.Now(); orders > 0 {
 		s.mu.Lock()
 		admitted := s.backlog.admit(orders)
@@ -108,7 +108,7 @@ func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struc
 		defer func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.backlog.done(orders, since, time.Now())
+			s.backlog.done(orders, reply.Problem == wire.Busy, since, time.Now())
 		}()
 	}
 	answer := make(chan *wire.Reply, 1)

@@ -1,0 +1,76 @@
+package store
+
+import (
+	"context"
+
+	"github.com/kestrel-perps/kestrel/internal/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// maxLetters bounds the inbox. While it is full, peers' sockets are not read.
+const maxLetters = 1024
+
+// inbox holds the messages that came while the store's lock was taken. If each reader waited for
+// the lock itself, a busy leader would take one message a peer between two log entries: accepted
+// orders would wait in the sockets behind new ones, and so would refusals.
+type inbox struct {
+	// letters is read only under the store's lock, which keeps each peer's in order.
+	letters chan letter
+	posted  chan struct{}
+}
+
+type letter struct {
+	from *peer
+	*wire.Message
+}
+
+func newInbox() inbox {
+	return inbox{letters: make(chan letter, maxLetters), posted: make(chan struct{}, 1)}
+}
+
+func (s *store) receive(ctx context.Context, l letter) {
+	if s.mu.TryLock() {
+		defer s.mu.Unlock()
+		s.readInbox()
+		s.read(l)
+		s.leadLocked(func(dispatch.Clock) {})
+		return
+	}
+	select {
+	case s.inbox.letters <- l:
+	case <-ctx.Done():
+	}
+	select {
+	case s.inbox.posted <- struct{}{}:
+	default:
+	}
+}
+
+func (s *store) keepReading(ctx context.Context) {
+	for {
+		select {
+		case <-s.inbox.posted:
+			s.mu.Lock()
+			s.readInbox()
+			s.leadLocked(func(dispatch.Clock) {})
+			s.mu.Unlock()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// readInbox and read need the store's lock. The dispatcher must be stepped after them.
+func (s *store) readInbox() {
+	for range len(s.inbox.letters) {
+		s.read(<-s.inbox.letters)
+	}
+}
+
+func (s *store) read(l letter) {
+	if s.leader != nil {
+		s.leader.Receive(l.from, l.Message, s.clock())
+	} else if l.Request != nil {
+		l.from.refuse(l.Request, wire.NotLeader, "")
+	}
+}
