@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -22,7 +23,10 @@ func init() {
 
 const (
 	storeSlackMiB = 192
-	replacePause  = 100 * time.Millisecond
+	// minStoreThreads leaves it to the kernel to share a small machine. Go's own scheduler would let a
+	// checkpoint, a compaction or the collector keep each message waiting for 10 ms.
+	minStoreThreads = 4
+	replacePause    = 100 * time.Millisecond
 )
 
 type storeCmd struct {
@@ -58,6 +62,9 @@ func (c *storeRunCmd) Run(ctx context.Context) error {
 	node, err := c.open()
 	if err != nil {
 		return err
+	}
+	if runtime.NumCPU() < minStoreThreads {
+		runtime.GOMAXPROCS(minStoreThreads)
 	}
 	return c.run(storeSlackMiB, func() error { return store.Run(ctx, node) })
 }
