@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	gopsutil "github.com/shirou/gopsutil/v4/process"
 )
 
 // stopLimit is how long a node may take over a clean shutdown.
@@ -45,10 +48,22 @@ func (c *Cluster) Running(name string) bool {
 	return c.processes[name].running()
 }
 
-// Pause freezes nodes with SIGSTOP.
+// Pause freezes nodes with SIGSTOP, and returns once they are frozen. The signal only wakes one
+// thread to stop the others, which on a busy machine go on answering until that one has run.
 func (c *Cluster) Pause(names ...string) error {
-	_, err := c.signal(names, false, syscall.SIGSTOP)
+	signalled, err := c.signal(names, false, syscall.SIGSTOP)
+	deadline := time.Now().Add(stopLimit)
+	for _, p := range signalled {
+		for p.running() && !p.frozen() && time.Now().Before(deadline) {
+			time.Sleep(time.Millisecond)
+		}
+	}
 	return err
+}
+
+func (p *process) frozen() bool {
+	status, _ := (&gopsutil.Process{Pid: int32(p.Pid)}).Status() // One that has ended has none.
+	return slices.Contains(status, gopsutil.Stop)
 }
 
 // Resume wakes nodes, also those that a failpoint froze.
