@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -46,7 +47,7 @@ func BenchmarkParse(b *testing.B) {
 	})
 	b.Run("order by reflection", func(b *testing.B) {
 		for b.Loop() {
-			must(0, json.Unmarshal(one, new(client.Request), json.RejectUnknownMembers(true)))
+			must.Get(0, json.Unmarshal(one, new(client.Request), json.RejectUnknownMembers(true)))
 		}
 	})
 }
@@ -62,7 +63,7 @@ func BenchmarkRender(b *testing.B) {
 	shown := as[client.Order](b, reply{body: text})
 	b.Run("order by reflection", func(b *testing.B) {
 		for b.Loop() {
-			must(json.Marshal(&shown))
+			must.Get(json.Marshal(&shown))
 		}
 	})
 }
@@ -72,8 +73,8 @@ func BenchmarkBatch(b *testing.B) {
 	r, batch := newRig(b, 1), typicalBatch()
 	for b.Loop() {
 		response, err := r.http.Do(r.request("POST /v1/orders/batch", batch))
-		must(0, err)
-		must(io.Copy(io.Discard, response.Body))
+		must.Get(0, err)
+		must.Get(io.Copy(io.Discard, response.Body))
 		if _ = response.Body.Close(); response.StatusCode != http.StatusOK {
 			b.Fatal(response.Status)
 		}
@@ -89,7 +90,7 @@ func BenchmarkSubmit(b *testing.B) {
 	b.ResetTimer()
 	b.RunParallel(func(pb *testing.PB) {
 		for pb.Next() {
-			must(c.Submit(b.Context(), &request))
+			must.Get(c.Submit(b.Context(), &request))
 		}
 	})
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 )
 
@@ -31,13 +32,13 @@ type live struct {
 func TestOnARealCluster(t *testing.T) {
 	c := &live{binary: devnettest.Binary(t)}
 	c.Cluster = devnettest.Start(t, devnet.Options{Binary: c.binary, Layout: devnet.Layout{Shards: 2}})
-	c.api = must(client.New(client.Config{URLs: c.Info().API, Token: c.Info().Token, OnTry: func(try *client.Try) {
+	c.api = must.Get(client.New(client.Config{URLs: c.Info().API, Token: c.Info().Token, OnTry: func(try *client.Try) {
 		if try.Err == nil {
 			header := http.Header{"Content-Type": jsonType, "Retry-After": {retryAfter}}
 			if try.Status >= http.StatusBadRequest {
 				header["Content-Type"] = problemType
 			}
-			conform(t, must(http.NewRequest(try.Method, try.Path, nil)), reply{status: try.Status, header: header, body: try.Reply})
+			conform(t, must.Get(http.NewRequest(try.Method, try.Path, nil)), reply{status: try.Status, header: header, body: try.Reply})
 		}
 	}}))
 	defer c.api.Close()
@@ -69,16 +70,16 @@ func (c *live) expectSubmit(ctx context.Context, t *testing.T, request *client.R
 func (c *live) oneOrder(ctx context.Context, t *testing.T) {
 	request := trade("{a}one")
 	c.expectSubmit(ctx, t, request, 202, "")
-	done := must(c.api.Wait(ctx, request.Key, client.Confirmed))
+	done := must.Get(c.api.Wait(ctx, request.Key, client.Confirmed))
 	if done.State != client.Confirmed || done.Outcome != "succeeded" || done.GasUsed == 0 || done.FeePaid.Big().Sign() <= 0 {
 		t.Fatalf("got %+v", done)
 	}
-	if found := must(c.api.Transaction(ctx, done.TxHash)); found.Key != request.Key {
+	if found := must.Get(c.api.Transaction(ctx, done.TxHash)); found.Key != request.Key {
 		t.Errorf("the hash leads to %s", found.Key)
 	}
 	var journaled []string
 	for slot, err := range c.api.Journal(ctx, 9001, done.Signer, *done.Nonce) {
-		journaled = append(journaled, must(slot, err).Key)
+		journaled = append(journaled, must.Get(slot, err).Key)
 	}
 	if !slices.Equal(journaled, []string{request.Key}) {
 		t.Errorf("the journal holds %q", journaled)
@@ -97,7 +98,7 @@ func (c *live) oneOrder(ctx context.Context, t *testing.T) {
 	request = trade("late")
 	request.ExpiresAt = time.Now().Add(-time.Hour)
 	c.expectSubmit(ctx, t, request, 422, client.CodeExpired)
-	must(c.api.Cancel(ctx, "late"))
+	must.Get(c.api.Cancel(ctx, "late"))
 	c.expectSubmit(ctx, t, trade("late"), 409, client.CodeCancelled)
 }
 
@@ -111,25 +112,25 @@ func (c *live) restingOrders(ctx context.Context, t *testing.T) {
 		request.Trigger = &client.Condition{To: perps.Address, Data: perps.Price(0), Op: client.Lt, Value: "1"}
 		requests = append(requests, *request)
 	}
-	must(c.api.SubmitBatch(ctx, requests))
+	must.Get(c.api.SubmitBatch(ctx, requests))
 	c.expectSubmit(ctx, t, trade(keys[0]), 409, client.CodeStaleRevision)
 	requests[0].Revision, requests[0].Trigger.Value = 2, "2"
 	c.expectSubmit(ctx, t, &requests[0], 202, "")
 
 	list := func() (listed []string) {
 		for o, err := range c.api.Orders(ctx, "rest") {
-			listed = append(listed, must(o, err).Key)
+			listed = append(listed, must.Get(o, err).Key)
 		}
 		return listed
 	}
 	if got := list(); !slices.Equal(got, keys) {
 		t.Errorf("listed %d of %d orders", len(got), len(keys))
 	}
-	must(c.api.CancelPrefix(ctx, "rest2"))
+	must.Get(c.api.CancelPrefix(ctx, "rest2"))
 	if got := list(); !slices.Equal(got, keys[:999]) {
 		t.Errorf("%d orders are left", len(got))
 	}
-	if got := must(c.api.Order(ctx, keys[1500])); got.Failure.Reason != "cancelled" {
+	if got := must.Get(c.api.Order(ctx, keys[1500])); got.Failure.Reason != "cancelled" {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -146,7 +147,7 @@ func (c *live) commands(ctx context.Context, t *testing.T) {
 	}
 	file := filepath.Join(t.TempDir(), "orders.json")
 	text := fmt.Sprintf("\ufeff%s\r\n%s\r\n", appendValue(nil, trade("{b},file")), `{"key":"bad","\u001b[2J":1}`)
-	must(0, os.WriteFile(file, []byte(text), 0o600))
+	must.Get(0, os.WriteFile(file, []byte(text), 0o600))
 	signer := c.Info().Addresses[0].Hex()
 
 	run(false, "1 of 2 refused", "submit", file)
@@ -174,7 +175,7 @@ func (c *live) commands(ctx context.Context, t *testing.T) {
 }
 
 func (c *live) eventsAcrossFailovers(ctx context.Context, t *testing.T) {
-	cursor := must(c.api.Cursor(ctx))
+	cursor := must.Get(c.api.Cursor(ctx))
 	keys := numbered("flow", 200)
 	submitted := make(chan error, 1)
 	go func() {
@@ -182,7 +183,7 @@ func (c *live) eventsAcrossFailovers(ctx context.Context, t *testing.T) {
 		for i, key := range keys {
 			switch i {
 			case 50:
-				errs = append(errs, c.Kill(must(c.api.Status(ctx)).Shards[0].Leader))
+				errs = append(errs, c.Kill(must.Get(c.api.Status(ctx)).Shards[0].Leader))
 			case 100:
 				errs = append(errs, c.Kill(c.Names(devnet.RoleExecutor)[:2]...))
 			}
@@ -203,7 +204,7 @@ func (c *live) eventsAcrossFailovers(ctx context.Context, t *testing.T) {
 			}
 		}
 	}
-	must(0, <-submitted)
+	must.Get(0, <-submitted)
 	for _, key := range keys {
 		if !slices.Equal(seen[key], []client.State{client.Queued, client.Sent, client.Included, client.Confirmed}) {
 			t.Errorf("%s: %v", key, seen[key])

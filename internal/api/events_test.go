@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/tokens"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -58,7 +59,7 @@ func TestEventsMissNothingAcrossFailoversAndResumes(t *testing.T) {
 	seen, from := map[string]uint64{"0": 2, "1": 2}, client.FromOldest
 	for count := 0; count < 2*98; {
 		for event, err := range r.client().Events(ctx, from) {
-			if must(event, err).Revision != seen[event.Key]+1 {
+			if must.Get(event, err).Revision != seen[event.Key]+1 {
 				t.Fatalf("got %+v after %v", event, seen)
 			}
 			seen[event.Key], from = event.Revision, event.Cursor
@@ -74,7 +75,7 @@ func (r *rig) openStream(query, lastID string) (id string, lines *bufio.Reader) 
 	request := r.request("GET /v1/events"+query, "")
 	request.Header.Set("Last-Event-ID", lastID)
 	response, err := r.http.Do(request)
-	must(0, err)
+	must.Get(0, err)
 	r.t.Cleanup(func() { _ = response.Body.Close() })
 	lines = bufio.NewReader(response.Body)
 	return nextLine(lines, "id: "), lines
@@ -82,7 +83,7 @@ func (r *rig) openStream(query, lastID string) (id string, lines *bufio.Reader) 
 
 func nextLine(lines *bufio.Reader, prefix string) string {
 	for {
-		if rest, ok := strings.CutPrefix(must(lines.ReadString('\n')), prefix); ok {
+		if rest, ok := strings.CutPrefix(must.Get(lines.ReadString('\n')), prefix); ok {
 			return strings.TrimSpace(rest)
 		}
 	}
@@ -112,7 +113,7 @@ func TestEventCursors(t *testing.T) {
 
 func TestStreamEndsWhenItCannotGoOn(t *testing.T) {
 	for name, end := range map[string]func(*rig){
-		"token revoked":  func(r *rig) { must(0, tokens.Remove(r.deps.Node.TokensFile, "admin-token")) },
+		"token revoked":  func(r *rig) { must.Get(0, tokens.Remove(r.deps.Node.TokensFile, "admin-token")) },
 		"store cut off":  func(r *rig) { r.stopShard[0]() },
 		"events deleted": func(r *rig) { r.always(wire.Reply{Problem: wire.Gone}) },
 		"shutdown":       func(r *rig) { r.stop() },

@@ -15,11 +15,13 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 	"github.com/go-json-experiment/json"
+
+	"github.com/kestrel-perps/kestrel/internal/must"
 )
 
 // description is the OpenAPI file, tightened so that a field that it does not describe is an error.
 var description = sync.OnceValue(func() *openapi3.T {
-	doc := must(openapi3.NewLoader().LoadFromData(openAPI))
+	doc := must.Get(openapi3.NewLoader().LoadFromData(openAPI))
 	var tighten func(*openapi3.SchemaRef)
 	tighten = func(ref *openapi3.SchemaRef) {
 		if ref == nil {

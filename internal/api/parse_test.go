@@ -14,6 +14,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -173,7 +174,7 @@ func FuzzParseOrder(f *testing.F) {
 			return
 		}
 		shown := as[client.Order](t, reply{body: appendOrder(nil, &order.Order{Spec: spec, State: order.Queued})})
-		if again, refusal := parseOrder(must(json.Marshal(shown.Request))); refusal != nil || !again.Equal(spec) {
+		if again, refusal := parseOrder(must.Get(json.Marshal(shown.Request))); refusal != nil || !again.Equal(spec) {
 			t.Fatalf("submitted again: %v\n%+v\n%+v", refusal, spec, again)
 		}
 	})

@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -75,10 +76,10 @@ func TestAnyKeyTravelsInAPath(t *testing.T) {
 	})
 	c := r.client()
 	for _, key := range []string{"batch", "cancel", "{acct-17:ETH}stop-42", `a b+c%2F?#&;"\`, "...", " ", strings.Repeat("%", maxKey)} {
-		if got := must(c.Order(t.Context(), key)); got.Key != key {
+		if got := must.Get(c.Order(t.Context(), key)); got.Key != key {
 			t.Errorf("read %q for %q", got.Key, key)
 		}
-		must(c.Cancel(t.Context(), key))
+		must.Get(c.Cancel(t.Context(), key))
 	}
 	raw := r.request("GET /v1/orders/x", "")
 	raw.URL = &url.URL{Scheme: "http", Host: raw.Host, Path: "/v1/orders/x", Opaque: "/v1/orders/{a:b}c"}
@@ -141,7 +142,7 @@ func TestJournalAndTransactions(t *testing.T) {
 	})
 	var nonces []uint64
 	for slot, err := range r.client().Journal(t.Context(), 9001, signerAddress, 0) {
-		nonces = append(nonces, *must(slot, err).Nonce)
+		nonces = append(nonces, *must.Get(slot, err).Nonce)
 	}
 	if !slices.Equal(nonces, []uint64{5, 6, 7}) {
 		t.Errorf("got %v", nonces)
@@ -153,7 +154,7 @@ func TestJournalAndTransactions(t *testing.T) {
 	r.expect("GET /v1/lanes/9001/"+contract+"/journal", "", 404, client.CodeNotFound)
 	r.expect("GET /v1/lanes/1/"+signerAddress.Hex()+"/journal", "", 404, client.CodeNotFound)
 
-	if got := must(r.client().Transaction(t.Context(), common.Hash{byte(order.Noop)})); *got.Nonce != 6 {
+	if got := must.Get(r.client().Transaction(t.Context(), common.Hash{byte(order.Noop)})); *got.Nonce != 6 {
 		t.Errorf("got %+v", got)
 	}
 	r.expect("GET /v1/transactions/"+common.Hash{9}.Hex(), "", 404, client.CodeNotFound)

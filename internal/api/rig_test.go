@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -38,13 +39,6 @@ const (
 )
 
 var signerAddress = common.HexToAddress("0xfb6916095ca1df60bb79ce92ce3ea74c37c5d359")
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
@@ -89,9 +83,9 @@ func newRig(t testing.TB, shards int, adjust ...func(*rig)) *rig {
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(func() { cancel(); running.Wait(); r.http.CloseIdleConnections() })
 
-	authority := must(pki.NewAuthority("test"))
+	authority := must.Get(pki.NewAuthority("test"))
 	credentials := func(name string, role pki.Role) *tls.Config {
-		return must(pki.TLS(authority.Cert, must(pki.Issue(authority, pki.Identity{Name: name, Role: role}))))
+		return must.Get(pki.TLS(authority.Cert, must.Get(pki.Issue(authority, pki.Identity{Name: name, Role: role}))))
 	}
 	rules := policy.Rules{Allow: []policy.Allow{{To: common.HexToAddress(contract)}}, MaxGas: 10_000_000}
 	node := &config.Node{
@@ -104,10 +98,10 @@ func newRig(t testing.TB, shards int, adjust ...func(*rig)) *rig {
 		},
 	}
 	for scope := tokens.Read; scope <= tokens.Admin; scope++ {
-		r.secrets[scope] = must(tokens.Add(node.TokensFile, tokens.Token{Name: scope.String() + "-token", Scope: scope}))
+		r.secrets[scope] = must.Get(tokens.Add(node.TokensFile, tokens.Token{Name: scope.String() + "-token", Scope: scope}))
 	}
 	for shard := range shards {
-		listener := must(net.Listen("tcp", "127.0.0.1:0"))
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		self := wire.Member{Name: fmt.Sprint("store-", shard+1), Address: listener.Addr().String()}
 		node.Cluster.Stores = append(node.Cluster.Stores, config.Store{Endpoint: config.Endpoint{Name: self.Name, Address: self.Address}, Shard: shard})
 		leading, stop := context.WithCancel(ctx)
@@ -130,7 +124,7 @@ func newRig(t testing.TB, shards int, adjust ...func(*rig)) *rig {
 
 func (r *rig) start() {
 	if r.listener == nil {
-		r.listener = must(net.Listen("tcp", "127.0.0.1:0"))
+		r.listener = must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	}
 	r.url = "http://" + r.listener.Addr().String()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -168,7 +162,7 @@ func (r *rig) always(reply wire.Reply) {
 }
 
 func (r *rig) client() *client.Client {
-	c := must(client.New(client.Config{URLs: []string{r.url}, Token: r.secrets[tokens.Admin], HedgeAfter: patience}))
+	c := must.Get(client.New(client.Config{URLs: []string{r.url}, Token: r.secrets[tokens.Admin], HedgeAfter: patience}))
 	r.t.Cleanup(c.Close)
 	return c
 }
@@ -182,7 +176,7 @@ type reply struct {
 
 func (r *rig) request(line, body string) *http.Request {
 	method, path, _ := strings.Cut(line, " ")
-	request := must(http.NewRequestWithContext(r.t.Context(), method, r.url+path, strings.NewReader(body)))
+	request := must.Get(http.NewRequestWithContext(r.t.Context(), method, r.url+path, strings.NewReader(body)))
 	request.Header.Set("Authorization", "Bearer "+r.secrets[tokens.Admin])
 	return request
 }
@@ -191,9 +185,9 @@ func (r *rig) request(line, body string) *http.Request {
 func (r *rig) send(request *http.Request) reply {
 	r.t.Helper()
 	response, err := r.http.Do(request)
-	must(0, err)
+	must.Get(0, err)
 	defer func() { _ = response.Body.Close() }()
-	got := reply{status: response.StatusCode, header: response.Header, body: must(io.ReadAll(response.Body))}
+	got := reply{status: response.StatusCode, header: response.Header, body: must.Get(io.ReadAll(response.Body))}
 	if response.Header.Get("Content-Type") == problemType[0] {
 		if got.problem = as[client.Problem](r.t, got); got.problem.Status != got.status {
 			r.t.Errorf("HTTP status %d with %s", got.status, got.body)

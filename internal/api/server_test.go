@@ -17,6 +17,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/tokens"
@@ -67,9 +68,9 @@ func TestPathsOutsideTheAPI(t *testing.T) {
 
 // stall sends the headers of a request with a body of length bytes, and then only sent of them.
 func (r *rig) stall(path string, length, sent int) net.Conn {
-	conn := must(net.Dial("tcp", strings.TrimPrefix(r.url, "http://")))
+	conn := must.Get(net.Dial("tcp", strings.TrimPrefix(r.url, "http://")))
 	r.t.Cleanup(func() { _ = conn.Close() })
-	must(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+	must.Get(fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
 		path, r.secrets[tokens.Admin], length, strings.Repeat(" ", sent)))
 	return conn
 }
@@ -77,7 +78,7 @@ func (r *rig) stall(path string, length, sent int) net.Conn {
 func TestBodyLimit(t *testing.T) {
 	r := newRig(t, 1)
 	status := make([]byte, len("HTTP/1.1 413"))
-	if must(io.ReadFull(r.stall("/v1/orders", 1<<40, 0), status)); string(status) != "HTTP/1.1 413" {
+	if must.Get(io.ReadFull(r.stall("/v1/orders", 1<<40, 0), status)); string(status) != "HTTP/1.1 413" {
 		t.Errorf("a promised terabyte got %s", status)
 	}
 	for _, chunked := range []bool{false, true} {
@@ -177,20 +178,20 @@ func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
 }
 
 func TestListensWithTLS(t *testing.T) {
-	authority := must(pki.NewAuthority("public"))
-	pair := must(pki.Issue(authority, pki.Identity{Name: "api.example.com"}))
+	authority := must.Get(pki.NewAuthority("public"))
+	pair := must.Get(pki.Issue(authority, pki.Identity{Name: "api.example.com"}))
 	self := &config.Executor{Endpoint: config.Endpoint{Listen: "127.0.0.1:0"}, TLSCert: filepath.Join(t.TempDir(), "cert"), TLSKey: filepath.Join(t.TempDir(), "key")}
-	must(0, os.WriteFile(self.TLSCert, pair.Cert, 0o600))
-	must(0, os.WriteFile(self.TLSKey, pair.Key, 0o600))
+	must.Get(0, os.WriteFile(self.TLSCert, pair.Cert, 0o600))
+	must.Get(0, os.WriteFile(self.TLSKey, pair.Key, 0o600))
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(authority.Cert)
 
-	r := newRig(t, 1, func(r *rig) { r.listener = must(listen(t.Context(), self)) })
+	r := newRig(t, 1, func(r *rig) { r.listener = must.Get(listen(t.Context(), self)) })
 	r.url = "https://" + r.listener.Addr().String()
 	r.http.Transport = &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: "api.example.com"}}
 	r.expect("POST /v1/orders", orderJSON("k"), 202, "")
 
-	must(0, os.Chmod(self.TLSKey, 0o644))
+	must.Get(0, os.Chmod(self.TLSKey, 0o644))
 	if _, err := listen(t.Context(), self); err == nil || !strings.Contains(err.Error(), "open to all users") {
 		t.Errorf("with a key that anyone can read: %v", err)
 	}

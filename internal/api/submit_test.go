@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -228,7 +229,7 @@ func TestListingMergesShardsWithoutGaps(t *testing.T) {
 	newBook(r, append(numbered("other", 20), want...))
 	var got []string
 	for o, err := range r.client().Orders(t.Context(), "twap +&") {
-		got = append(got, must(o, err).Key)
+		got = append(got, must.Get(o, err).Key)
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %q", got)
@@ -247,7 +248,7 @@ func TestCancelByPrefix(t *testing.T) {
 	r.expect("POST /v1/orders/cancel", `{"prefix":""}`, 400, client.CodeInvalidField)
 	r.expect("POST /v1/orders/cancel", `{}`, 400, client.CodeMissingField)
 	r.expect("POST /v1/orders/cancel", ``, 400, client.CodeInvalidJSON)
-	if got := must(r.client().CancelPrefix(t.Context(), "{a}")); got.Cancelled != 5 || len(b.asked) != 1 {
+	if got := must.Get(r.client().CancelPrefix(t.Context(), "{a}")); got.Cancelled != 5 || len(b.asked) != 1 {
 		t.Errorf("got %+v from the shards %v", got, b.asked)
 	}
 	got := as[client.CancelSummary](t, r.expect("POST /v1/orders/cancel", `{"prefix":"twap"}`, 200, ""))

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 )
 
@@ -85,8 +86,8 @@ func honest() *world {
 
 func TestHonestRunPassesAfterSavingAndLoading(t *testing.T) {
 	dir := t.TempDir()
-	must(0, honest().record(t).Save(dir))
-	report := must(Check(must(Load(dir))))
+	must.Get(0, honest().record(t).Save(dir))
+	report := must.Get(Check(must.Get(Load(dir))))
 	if !report.OK() {
 		t.Fatal(report)
 	}
@@ -109,11 +110,11 @@ func TestHonestRunPassesAfterSavingAndLoading(t *testing.T) {
 
 func TestDamagedRecordIsNoPass(t *testing.T) {
 	dir := t.TempDir()
-	must(0, honest().record(t).Save(dir))
-	for _, file := range must(filepath.Glob(filepath.Join(dir, "keys-*"))) {
-		must(0, os.Truncate(file, must(os.Stat(file)).Size()/2))
+	must.Get(0, honest().record(t).Save(dir))
+	for _, file := range must.Get(filepath.Glob(filepath.Join(dir, "keys-*"))) {
+		must.Get(0, os.Truncate(file, must.Get(os.Stat(file)).Size()/2))
 	}
-	if report, err := Check(must(Load(dir))); err == nil {
+	if report, err := Check(must.Get(Load(dir))); err == nil {
 		t.Fatalf("half a record was audited:\n%s", report)
 	}
 }
@@ -124,7 +125,7 @@ func TestBlockingFaultExcusesAGapOnlyWhileItLasts(t *testing.T) {
 		o := w.accept("k", 2)
 		w.sign(o, original, 2)
 		o.mine(300, client.Confirmed, "")
-		if report := must(Check(w.record(t))); report.Violations != want {
+		if report := must.Get(Check(w.record(t))); report.Violations != want {
 			t.Errorf("fault undone at block %d: want %d violations:\n%s", undone, want, report)
 		}
 	}
@@ -264,7 +265,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		t.Run(fmt.Sprintf("%s/%s", c.rule.promise, c.name), func(t *testing.T) {
 			w := new(world)
 			c.plant(w)
-			if report := must(Check(w.record(t))); report.ByRule[c.rule.name] == 0 || report.ByPromise[c.rule.promise] == 0 {
+			if report := must.Get(Check(w.record(t))); report.ByRule[c.rule.name] == 0 || report.ByPromise[c.rule.promise] == 0 {
 				t.Fatalf("no %s in:\n%s", c.rule.name, report)
 			}
 		})
@@ -285,7 +286,7 @@ func BenchmarkCheck(b *testing.B) {
 		size += len(slices.Concat(record.shards[i].sealed()...))
 	}
 	b.ResetTimer()
-	if report := must(Check(record)); !report.OK() {
+	if report := must.Get(Check(record)); !report.OK() {
 		b.Fatal(report)
 	}
 	b.ReportMetric(float64(size)/float64(b.N), "record-B/op")
@@ -293,7 +294,7 @@ func BenchmarkCheck(b *testing.B) {
 }
 
 func TestExplainTellsOneKeysStoryInOrder(t *testing.T) {
-	rest := must(Explain(honest().record(t), "stuck"))
+	rest := must.Get(Explain(honest().record(t), "stuck"))
 	for _, step := range []string{"submit", "journaled original", "first received", "journaled noop", "block 41 used", "is final", "failed unincludable"} {
 		_, after, found := strings.Cut(rest, step)
 		if !found {

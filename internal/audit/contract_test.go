@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/ethclient"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
@@ -15,9 +16,9 @@ import (
 func TestRecomputedCallsMatchTheEVMAcrossAReorg(t *testing.T) {
 	config, dir, ctx := simchain.Default(testChain), t.TempDir(), t.Context()
 	config.Faults.Halt = true
-	chain := must(simchain.Start(config, dir))
-	defer func() { must(0, chain.Close()) }()
-	node := must(ethclient.Dial(chain.ControlURL()))
+	chain := must.Get(simchain.Start(config, dir))
+	defer func() { must.Get(0, chain.Close()) }()
+	node := must.Get(ethclient.Dial(chain.ControlURL()))
 	defer node.Close()
 
 	trader := common.Address{7}
@@ -26,9 +27,9 @@ func TestRecomputedCallsMatchTheEVMAcrossAReorg(t *testing.T) {
 	trades := [][]byte{trade(1, 0), trade(0, 0), trade(1, 1000), trade(-1, 1000), trade(1, 900), trade(-1, 900)}
 	var checks []func(*chainFacts)
 	ask := func() {
-		head := must(node.HeaderByNumber(ctx, nil))
+		head := must.Get(node.HeaderByNumber(ctx, nil))
 		for _, data := range getters {
-			want := common.BytesToHash(must(node.CallContract(ctx, ethereum.CallMsg{To: &perps.Address, Data: data}, nil)))
+			want := common.BytesToHash(must.Get(node.CallContract(ctx, ethereum.CallMsg{To: &perps.Address, Data: data}, nil)))
 			checks = append(checks, func(f *chainFacts) {
 				if got, _ := f.view(data, f.byHash[head.Hash()]); got != want {
 					t.Errorf("block %d, call %x: got %s, want %s", head.Number, data, got, want)
@@ -46,13 +47,13 @@ func TestRecomputedCallsMatchTheEVMAcrossAReorg(t *testing.T) {
 	}
 	ask()
 	for _, data := range [][]byte{trade(5, 0), perps.SetPrice(3, 900), trade(-12, 0), perps.SetPrice(3, 0)} {
-		must(chain.Control().MineOutside(ctx, simchain.Outside{To: perps.Address, Data: data}))
+		must.Get(chain.Control().MineOutside(ctx, simchain.Outside{To: perps.Address, Data: data}))
 		ask()
 	}
-	must(chain.Control().Reorg(ctx, simchain.Reorg{Depth: 3, Orphans: simchain.OrphansForgotten}))
+	must.Get(chain.Control().Reorg(ctx, simchain.Reorg{Depth: 3, Orphans: simchain.OrphansForgotten}))
 	ask()
 
-	facts := must(readChain(ChainOf(config, dir), nil))
+	facts := must.Get(readChain(ChainOf(config, dir), nil))
 	for _, check := range checks {
 		check(facts)
 	}

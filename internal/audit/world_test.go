@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/simchain/history"
@@ -43,13 +44,6 @@ func numbered(kind byte, n uint64) common.Hash {
 }
 
 func blockHash(n uint64) common.Hash { return numbered('b', n) }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // world is a made-up run that a test can falsify in any of its three accounts.
 type world struct {
@@ -89,7 +83,7 @@ func request(key string) client.Request {
 
 func try(method, path, key string, at time.Time, status int, body, reply any) *client.Try {
 	t := &client.Try{Method: method, Path: path, Keys: []string{key}, Start: at, End: at.Add(5 * time.Millisecond), Status: status}
-	t.Body, t.Reply = must(json.Marshal(body)), must(json.Marshal(reply))
+	t.Body, t.Reply = must.Get(json.Marshal(body)), must.Get(json.Marshal(reply))
 	if status == 0 {
 		t.Err = http.ErrHandlerTimeout
 	}
@@ -190,11 +184,11 @@ func (w *world) writeChain(dir string) {
 			blocks[crashBlock].Writes = []history.Write{{Address: perps.Address, Slot: slot, Value: numbered(0, 1250)}}
 		}
 	}
-	witness := must(history.OpenWitnessLog(dir))
+	witness := must.Get(history.OpenWitnessLog(dir))
 	for _, tx := range w.txs {
 		at := tx.arrived.UnixNano()
 		witness.Add([]history.Arrival{{Tx: tx.Tx, At: at}}, []history.Includable{{Hash: tx.Hash, At: at}})
-		must(0, witness.Flush())
+		must.Get(0, witness.Flush())
 		if tx.minedIn == 0 {
 			continue
 		}
@@ -207,10 +201,10 @@ func (w *world) writeChain(dir string) {
 		b.Writes = append(b.Writes, history.Write{Address: tx.From, Field: history.Nonce, Value: numbered(0, tx.Nonce+1)})
 	}
 	log, _, err := history.OpenBlockLog(dir)
-	must(0, err)
-	must(log.Append(blocks...))
-	must(0, log.Close())
-	must(0, witness.Close())
+	must.Get(0, err)
+	must.Get(log.Append(blocks...))
+	must.Get(0, log.Close())
+	must.Get(0, witness.Close())
 }
 
 // record returns the run as Collect would leave it.

@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/kestrel-perps/kestrel/internal/load"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 )
 
@@ -34,22 +35,22 @@ type plainSender struct {
 
 func newPlainSender(b *testing.B, orders int, flags ...string) *plainSender {
 	node := startAnvilWith(b, append(flags, "--gas-limit", "300000000")...)
-	p := &plainSender{Client: must(rpc.Dial(node.url)), b: b}
+	p := &plainSender{Client: must.Get(rpc.Dial(node.url)), b: b}
 	p.timed("anvil_setCode", perps.Address, hexutil.Bytes(perps.Code()))
 	for slot, value := range perps.Storage() {
 		p.timed("anvil_setStorageAt", perps.Address, slot, value)
 	}
-	exchange := must(load.NewExchange(load.Config{Seed: 1, Chains: []uint64{node.chainID}}))
+	exchange := must.Get(load.NewExchange(load.Config{Seed: 1, Chains: []uint64{node.chainID}}))
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(node.chainID))
 	var keys [plainKeys]*ecdsa.PrivateKey
 	for i := range keys {
-		keys[i] = must(crypto.GenerateKey())
+		keys[i] = must.Get(crypto.GenerateKey())
 		p.timed("anvil_setBalance", crypto.PubkeyToAddress(keys[i].PublicKey), "0xffffffffffffffffffff")
 	}
 	for n := range orders {
 		tx := priced(uint64(n/plainKeys), perps.Address, exchange.Order(uint64(n)).Data)
 		tx.Gas, tx.GasFeeCap = perps.OrderGas, big.NewInt(200*params.GWei)
-		raw := must(types.MustSignNewTx(keys[n%plainKeys], signer, &tx).MarshalBinary())
+		raw := must.Get(types.MustSignNewTx(keys[n%plainKeys], signer, &tx).MarshalBinary())
 		p.sends[n%plainKeys] = append(p.sends[n%plainKeys],
 			rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{hexutil.Bytes(raw)}, Result: new(common.Hash)})
 	}
@@ -105,8 +106,8 @@ func BenchmarkAnvilSending(b *testing.B) {
 			// The last transactions are due in the next block.
 			time.Sleep(1500 * time.Millisecond)
 			var mined uint
-			for n := range must(chain.BlockNumber(b.Context())) + 1 {
-				mined += must(chain.TransactionCount(b.Context(), must(chain.HeaderByNumber(b.Context(), new(big.Int).SetUint64(n))).Hash()))
+			for n := range must.Get(chain.BlockNumber(b.Context())) + 1 {
+				mined += must.Get(chain.TransactionCount(b.Context(), must.Get(chain.HeaderByNumber(b.Context(), new(big.Int).SetUint64(n))).Hash()))
 			}
 			b.ReportMetric(100*float64(mined)/float64(len(waits)), "%mined")
 			b.ReportMetric(waits[len(waits)/2], "p50-ms")
@@ -123,7 +124,7 @@ func BenchmarkAnvilBlock(b *testing.B) {
 			p.send(size)
 			b.ReportMetric(p.timed("eth_getTransactionCount", testSigner, "pending"), "pending-ms")
 			b.ReportMetric(p.timed("evm_mine"), "mine-ms")
-			head := must(ethclient.NewClient(p.Client).HeaderByNumber(b.Context(), nil)).Hash()
+			head := must.Get(ethclient.NewClient(p.Client).HeaderByNumber(b.Context(), nil)).Hash()
 			b.ReportMetric(p.timed("eth_getBalance", testSigner, rpc.BlockNumberOrHashWithHash(head, true)), "balance-ms")
 			b.ReportMetric(p.timed("eth_getTransactionReceipt", p.sends[0][0].Result), "receipt-ms")
 			b.ReportMetric(p.timed("eth_getBlockReceipts", head), "receipts-ms")

@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -39,7 +40,7 @@ func canned(b *testing.B, reply []byte) (*running, *rpc.Client) {
 	profile.MaxBatch = 1000
 	c := start(b, profile, server.URL)
 	c.headAt(b, 0)
-	return c, must(rpc.Dial(server.URL))
+	return c, must.Get(rpc.Dial(server.URL))
 }
 
 func BenchmarkRead(b *testing.B) {
@@ -61,14 +62,14 @@ func BenchmarkRead(b *testing.B) {
 			connections := &http.Client{}
 			for b.Loop() {
 				// A new client numbers its calls from 1, as the canned reply does. The connection is kept.
-				client := must(rpc.DialOptions(b.Context(), c.endpoints[0].httpURL, rpc.WithHTTPClient(connections)))
+				client := must.Get(rpc.DialOptions(b.Context(), c.endpoints[0].httpURL, rpc.WithHTTPClient(connections)))
 				calls := make([]rpc.BatchElem, size)
 				for i := range calls {
 					call := map[string]any{"from": query.From, "to": query.Call.To, "data": hexutil.Bytes(query.Call.Data)}
 					calls[i] = rpc.BatchElem{Method: "eth_call", Args: []any{call, rpc.BlockNumberOrHashWithHash(genesis.Hash, true)}, Result: new(hexutil.Bytes)}
 				}
-				check(b, client.BatchCallContext(b.Context(), calls))
-				check(b, calls[size-1].Error)
+				must.Do(b, client.BatchCallContext(b.Context(), calls))
+				must.Do(b, calls[size-1].Error)
 			}
 		})
 	}
@@ -98,18 +99,18 @@ func BenchmarkReceipts(b *testing.B) {
 		b.SetBytes(int64(len(reply)))
 		for b.Loop() {
 			var d decoder
-			d.receipts(must(s.parse()).Get("result"), o, ours)
-			check(b, d.err)
+			d.receipts(must.Get(s.parse()).Get("result"), o, ours)
+			must.Do(b, d.err)
 		}
 	})
 	b.Run("kestrel", func(b *testing.B) {
 		for b.Loop() {
-			must(c.scan(b.Context(), o, ours, false))
+			must.Get(c.scan(b.Context(), o, ours, false))
 		}
 	})
 	b.Run("go-ethereum", func(b *testing.B) {
 		for b.Loop() {
-			must(ethclient.NewClient(theirs).BlockReceipts(b.Context(), rpc.BlockNumberOrHashWithHash(o.Hash, false)))
+			must.Get(ethclient.NewClient(theirs).BlockReceipts(b.Context(), rpc.BlockNumberOrHashWithHash(o.Hash, false)))
 		}
 	})
 }
@@ -129,7 +130,7 @@ func BenchmarkFailover(b *testing.B) {
 			tick := time.Tick(time.Millisecond)
 			for i := range 2500 {
 				if <-tick; i == 500 {
-					check(b, control.SetEndpointFaults(b.Context(), c.favourite(), tc.faults))
+					must.Do(b, control.SetEndpointFaults(b.Context(), c.favourite(), tc.faults))
 				}
 				reads.Go(func() {
 					began := time.Now()

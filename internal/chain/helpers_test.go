@@ -86,10 +86,3 @@ func (r *running) holds(i int, condition func(*endpoint) bool) func() bool {
 }
 
 func isWell(e *endpoint) bool { return e.well }
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}

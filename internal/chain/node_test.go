@@ -20,6 +20,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/gethtest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -43,7 +44,7 @@ func errorData(reason string) []byte {
 
 func signed(chainID uint64, tx types.DynamicFeeTx) []byte {
 	signer := types.LatestSignerForChainID(new(big.Int).SetUint64(chainID))
-	return must(types.MustSignNewTx(testKey, signer, &tx).MarshalBinary())
+	return must.Get(types.MustSignNewTx(testKey, signer, &tx).MarshalBinary())
 }
 
 func priced(nonce uint64, to common.Address, data []byte) types.DynamicFeeTx {
@@ -77,7 +78,7 @@ func startAnvilWith(t testing.TB, flags ...string) realNode {
 		t.Skip("set KESTREL_ANVIL to the anvil binary")
 	}
 	anvil := exec.CommandContext(t.Context(), path, append(flags, "--host", "127.0.0.1", "--port", "0")...)
-	output := must(anvil.StdoutPipe())
+	output := must.Get(anvil.StdoutPipe())
 	if err := anvil.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -87,7 +88,7 @@ func startAnvilWith(t testing.TB, flags ...string) realNode {
 		address, found = strings.CutPrefix(lines.Text(), "Listening on ")
 	}
 	go func() { _, _ = io.Copy(io.Discard, output) }()
-	control := must(rpc.Dial("http://" + address))
+	control := must.Get(rpc.Dial("http://" + address))
 	call := func(method string, args ...any) {
 		if err := control.Call(nil, method, args...); err != nil {
 			t.Fatal(err)
@@ -193,7 +194,7 @@ func TestRealNodeSends(t *testing.T) {
 			probe := c.Send(t.Context(), testSigner, nil, false)
 			return probe.HasPending && probe.Pending == 1
 		})
-		if nonces := must(c.Nonces(t.Context(), []common.Address{testSigner, echo})); !slices.Equal(nonces, []Nonces{{0, 1}, {0, 0}}) {
+		if nonces := must.Get(c.Nonces(t.Context(), []common.Address{testSigner, echo})); !slices.Equal(nonces, []Nonces{{0, 1}, {0, 0}}) {
 			t.Errorf("nonces %v", nonces)
 		}
 		node.mine()
@@ -210,7 +211,7 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 		c.Send(ctx, testSigner, raws, false)
 		node.mine()
 		head := c.headAt(t, 2)
-		blocks := must(c.Blocks(ctx, 1, 10, ours))
+		blocks := must.Get(c.Blocks(ctx, 1, 10, ours))
 		if len(blocks) != 2 || blocks[1].Ref != head.BlockRef || blocks[1].Parent != blocks[0].Ref.Hash || len(blocks[1].Receipts) != 2 {
 			t.Fatalf("blocks %+v", blocks)
 		}
@@ -219,8 +220,8 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 				t.Errorf("receipt %d: %+v", i, r)
 			}
 		}
-		eventually(t, "the revert is explained", func() bool { return must(c.Blocks(ctx, 2, 1, ours))[0].Receipts[1].Revert == "too late" })
-		if block := must(c.Blocks(ctx, 2, 1, nil))[0]; len(block.Receipts) != 0 {
+		eventually(t, "the revert is explained", func() bool { return must.Get(c.Blocks(ctx, 2, 1, ours))[0].Receipts[1].Revert == "too late" })
+		if block := must.Get(c.Blocks(ctx, 2, 1, nil))[0]; len(block.Receipts) != 0 {
 			t.Errorf("receipts of strangers: %+v", block)
 		}
 		if from, tx, err := c.Transaction(ctx, crypto.Keccak256Hash(raws[0])); err != nil || from != testSigner || !tx.Call.Equal(order.Call{To: echo, Data: []byte{7}}) {

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/must"
 )
 
 // largeBlocks starts a client that reads receipts by hash, on a chain whose blocks 0 and 1 each hold size
@@ -26,7 +28,7 @@ func refusingBlocks(t *testing.T, size uint64, refusal string, spoil func(tx uin
 		if call.Method == "eth_getBlockReceipts" {
 			return `"error":{"code":-32000,"message":"` + refusal + `"}`
 		}
-		param := must(strconv.ParseUint(strings.Trim(string(call.Params[0]), `"`), 0, 64))
+		param := must.Get(strconv.ParseUint(strings.Trim(string(call.Params[0]), `"`), 0, 64))
 		if call.Method == "eth_getTransactionReceipt" {
 			from := []common.Address{testSigner, echo}[param%2]
 			return spoil(param, `"result":`+receiptJSON(txHash(param), hashOf(param/size), from))
@@ -35,7 +37,7 @@ func refusingBlocks(t *testing.T, size uint64, refusal string, spoil func(tx uin
 		for i := range size {
 			hashes = append(hashes, txHash(param*size+i))
 		}
-		return `"result":` + blockJSON(param, string(must(json.Marshal(hashes))))
+		return `"result":` + blockJSON(param, string(must.Get(json.Marshal(hashes))))
 	}}
 	s.head.Store(1)
 	profile := profileOf(scriptedID)
@@ -126,8 +128,8 @@ func TestRealNodeReceiptsAreTheSameByHash(t *testing.T) {
 		eventually(t, "the pool has them all", func() bool { return int(c.Send(t.Context(), testSigner, raws, false).Pending) == len(raws) })
 		node.mine()
 		c.headAt(t, 2)
-		o := must(c.outlines(t.Context(), c.endpoints[0], 2, 1))[0]
-		whole := must(c.receiptsOfBlock(t.Context(), o, ours))
+		o := must.Get(c.outlines(t.Context(), c.endpoints[0], 2, 1))[0]
+		whole := must.Get(c.receiptsOfBlock(t.Context(), o, ours))
 		eventually(t, "the receipts by hash are the block's", func() bool {
 			byHash, _ := c.receiptsByHash(t.Context(), o, ours) // geth refuses until it has indexed them.
 			return len(whole) == len(raws) && reflect.DeepEqual(byHash, whole)

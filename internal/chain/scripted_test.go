@@ -20,6 +20,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/valyala/fastjson"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -143,7 +144,7 @@ func TestWrongChainIsNeverUsed(t *testing.T) {
 	requireAnswered(t, c.Read(t.Context(), genesis, nonceQueries(3)))
 	c.Send(t.Context(), testSigner, [][]byte{{1}}, false)
 	c.Send(t.Context(), testSigner, [][]byte{{1}}, true)
-	must(c.Nonces(t.Context(), []common.Address{testSigner}))
+	must.Get(c.Nonces(t.Context(), []common.Address{testSigner}))
 	eventually(t, "the cause is logged", func() bool { return strings.Contains(c.logged.String(), "its chain ID is 5, not 77") })
 	if n := wrong.requests.Load(); n != 0 {
 		t.Errorf("%d requests went to the wrong chain", n)
@@ -339,7 +340,7 @@ func TestNoncesSpanEndpoints(t *testing.T) {
 	}
 	c := startScripted(t, with(3, 4), with(4, 9), &script{intercept: hang})
 	eventually(t, "the extremes of the two that answer", func() bool {
-		return must(c.Nonces(t.Context(), []common.Address{testSigner}))[0] == Nonces{3, 9}
+		return must.Get(c.Nonces(t.Context(), []common.Address{testSigner}))[0] == Nonces{3, 9}
 	})
 }
 
@@ -424,7 +425,7 @@ func TestURLSecretsStayHidden(t *testing.T) {
 	server.Close()
 	listen()
 	eventually(t, "the loss is logged", func() bool { return strings.Contains(c.logged.String(), "unreachable") })
-	all := fmt.Sprint(said, c.logged.String(), must(c.registry.Gather()))
+	all := fmt.Sprint(said, c.logged.String(), must.Get(c.registry.Gather()))
 	for _, secret := range []string{path, query, password} {
 		if strings.Contains(all, secret) || !strings.Contains(all, "bad key") {
 			t.Errorf("%s in %s", secret, all)
@@ -435,7 +436,7 @@ func TestURLSecretsStayHidden(t *testing.T) {
 func FuzzReply(f *testing.F) {
 	f.Add(`[{"id":1,"result":"0x1"},{"id":2,"error":{"code":3,"message":"execution reverted","data":"0x08c379a0"}}]`)
 	f.Add(`[{"id":2,"result":` + blockJSON(1, `["0x00"]`) + `},{"id":1,"result":[` + receiptJSON(hashOf(1), hashOf(0), testSigner) + `]}]`)
-	e := &endpoint{transport: must(newTransport("http://127.0.0.1"))}
+	e := &endpoint{transport: must.Get(newTransport("http://127.0.0.1"))}
 	f.Fuzz(func(t *testing.T, reply string) {
 		var s scratch
 		s.reply.WriteString(reply)

@@ -9,13 +9,14 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
 
 func startSimulator(t testing.TB, chainID uint64) (*running, *simchain.Control) {
 	config := simchain.Default(chainID)
 	config.Fund = []common.Address{testSigner}
-	sim := must(simchain.Start(config, t.TempDir()))
+	sim := must.Get(simchain.Start(config, t.TempDir()))
 	t.Cleanup(func() { _ = sim.Close() })
 	c := start(t, profileOf(chainID), sim.URLs()...)
 	eventually(t, "both endpoints are well", func() bool {
@@ -23,13 +24,6 @@ func startSimulator(t testing.TB, chainID uint64) (*running, *simchain.Control) 
 		return head.Number > 4 && c.holds(0, isWell)() && c.holds(1, isWell)()
 	})
 	return c, sim.Control()
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // favourite returns the index of the endpoint that reads go to.
@@ -57,7 +51,7 @@ func TestOneBadEndpointIsAvoidedUntilWell(t *testing.T) {
 			t.Parallel()
 			c, control := startSimulator(t, 9001)
 			bad := c.favourite()
-			check(t, control.SetEndpointFaults(t.Context(), bad, tc.faults))
+			must.Do(t, control.SetEndpointFaults(t.Context(), bad, tc.faults))
 			fault, _ := c.Current()
 			eventually(t, "reads go on, and the endpoint is avoided", func() bool {
 				head, ok := c.Current()
@@ -71,7 +65,7 @@ func TestOneBadEndpointIsAvoidedUntilWell(t *testing.T) {
 				defer cancel()
 				return c.Send(ctx, testSigner, [][]byte{signed(9001, priced(0, echo, nil))}, false).Classes[0] == Acknowledged
 			})
-			check(t, control.Heal(t.Context()))
+			must.Do(t, control.Heal(t.Context()))
 			eventually(t, "the endpoint is well again", c.holds(bad, isWell))
 		})
 	}
@@ -80,11 +74,11 @@ func TestOneBadEndpointIsAvoidedUntilWell(t *testing.T) {
 func TestHaltedChainIsNotCurrentButCanBeFollowed(t *testing.T) {
 	t.Parallel()
 	c, control := startSimulator(t, 9001)
-	check(t, control.SetFaults(t.Context(), simchain.Faults{Halt: true}))
+	must.Do(t, control.SetFaults(t.Context(), simchain.Faults{Halt: true}))
 	eventually(t, "the head expires", func() bool { _, ok := c.Current(); return !ok })
 	eventually(t, "blocks are served", func() bool { _, err := c.Blocks(t.Context(), 1, 3, ours); return err == nil })
 	before := c.onHeads.Load()
-	check(t, control.Heal(t.Context()))
+	must.Do(t, control.Heal(t.Context()))
 	eventually(t, "a head is announced", func() bool { _, ok := c.Current(); return ok && c.onHeads.Load() > before })
 }
 
@@ -102,7 +96,7 @@ func TestEveryReceiptIsFoundThroughFaults(t *testing.T) {
 	if !slices.Equal(sent.Classes, append(slices.Repeat([]Class{Acknowledged}, count), Cheap)) || sent.Pending != count {
 		t.Fatalf("%+v", sent)
 	}
-	check(t, control.SetEndpointFaults(t.Context(), simchain.AllEndpoints,
+	must.Do(t, control.SetEndpointFaults(t.Context(), simchain.AllEndpoints,
 		simchain.EndpointFaults{NullReceipts: 0.7, ShuffleBatches: true, PartialBatches: 0.2, Lag: 3, LagVaries: true}))
 	found, next := 0, uint64(0)
 	eventually(t, "every receipt is found, and a block is final", func() bool {

@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 )
 
@@ -23,20 +24,13 @@ var (
 	executor = pki.Identity{Name: "executor-1", Role: pki.Executor}
 )
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
 func credentials(authority pki.Pair, id pki.Identity) *tls.Config {
-	return must(pki.TLS(authority.Cert, must(pki.Issue(authority, id))))
+	return must.Get(pki.TLS(authority.Cert, must.Get(pki.Issue(authority, id))))
 }
 
 // serve runs a server until the test ends, and returns its address.
 func serve(t *testing.T, creds *tls.Config, handle func(*Conn)) string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() { Serve(t.Context(), quiet, listener, creds, handle) })
@@ -54,14 +48,14 @@ func echo(conn *Conn) {
 
 func TestFramesKeepEachSendersOrder(t *testing.T) {
 	const senders, frames = 4, 500
-	authority := must(pki.NewAuthority("test"))
+	authority := must.Get(pki.NewAuthority("test"))
 	address := serve(t, credentials(authority, store), func(conn *Conn) {
 		if conn.Peer != executor {
 			t.Errorf("the server sees %v", conn.Peer)
 		}
 		echo(conn)
 	})
-	conn := must(Dial(t.Context(), credentials(authority, executor), address, store))
+	conn := must.Get(Dial(t.Context(), credentials(authority, executor), address, store))
 	defer conn.Close()
 	frame := func(n int) []byte { return bytes.Repeat([]byte{byte(n)}, n*n%(3*readBuffer)) }
 	var sending sync.WaitGroup
@@ -86,14 +80,14 @@ func TestFramesKeepEachSendersOrder(t *testing.T) {
 }
 
 func TestOnlyTheRightCertificatesConnect(t *testing.T) {
-	ours, theirs := must(pki.NewAuthority("ours")), must(pki.NewAuthority("theirs"))
+	ours, theirs := must.Get(pki.NewAuthority("ours")), must.Get(pki.NewAuthority("theirs"))
 	address := serve(t, credentials(ours, store), func(conn *Conn) {
 		if conn.Peer != executor {
 			t.Errorf("%v was served", conn.Peer)
 		}
 		echo(conn)
 	})
-	foreign := must(pki.TLS(ours.Cert, must(pki.Issue(theirs, pki.Identity{Name: "foreign", Role: pki.Signer}))))
+	foreign := must.Get(pki.TLS(ours.Cert, must.Get(pki.Issue(theirs, pki.Identity{Name: "foreign", Role: pki.Signer}))))
 	anonymous := credentials(ours, executor)
 	anonymous.Certificates = nil
 	for name, c := range map[string]struct {
@@ -120,7 +114,7 @@ func TestOnlyTheRightCertificatesConnect(t *testing.T) {
 }
 
 func TestMaintainDialsAgain(t *testing.T) {
-	authority := must(pki.NewAuthority("test"))
+	authority := must.Get(pki.NewAuthority("test"))
 	address := serve(t, credentials(authority, store), func(*Conn) {})
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()

@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
@@ -20,7 +21,7 @@ import (
 )
 
 var (
-	private  = must(crypto.GenerateKey())
+	private  = must.Get(crypto.GenerateKey())
 	lane     = order.LaneID{ChainID: 9001, Signer: crypto.PubkeyToAddress(private.PublicKey)}
 	contract = common.Address{9}
 	rules    = &policy.Rules{
@@ -28,13 +29,6 @@ var (
 		Ceilings: order.Ceilings{Call: 100, Noop: 200}, MaxGas: 100_000,
 	}
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // request asks for count permitted transactions, of the orders from 1.
 func request(write uint64, count int) *wire.Sign {

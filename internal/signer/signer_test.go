@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/textfile"
@@ -93,23 +94,23 @@ type rig struct {
 }
 
 func (r *rig) credentials(id pki.Identity) *tls.Config {
-	return must(pki.TLS(r.authority.Cert, must(pki.Issue(r.authority, id))))
+	return must.Get(pki.TLS(r.authority.Cert, must.Get(pki.Issue(r.authority, id))))
 }
 
 func (r *rig) serve(id pki.Identity, handle func(*link.Conn)) string {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	r.running.Go(func() { link.Serve(r.t.Context(), quiet, listener, r.credentials(id), handle) })
 	return listener.Addr().String()
 }
 
 func newRig(t *testing.T, adjust func(*signer)) *rig {
-	r := &rig{t: t, authority: must(pki.NewAuthority("test"))}
+	r := &rig{t: t, authority: must.Get(pki.NewAuthority("test"))}
 	t.Cleanup(r.running.Wait)
 	paths := config.Paths(t.TempDir())
 	if err := textfile.Replace(paths.Passphrase(), []byte("words")); err != nil {
 		t.Fatal(err)
 	}
-	must(must(keys.Open(paths.Keystore(), paths.Passphrase())).Save(private, keys.Light))
+	must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Save(private, keys.Light))
 	cluster := &config.Cluster{
 		Shards: len(r.stores), Keys: []config.Key{{Address: lane.Signer, Shard: 1}},
 		Chains: []config.Chain{{Profile: chain.Profile{ID: lane.ChainID}, Policy: *rules}},
@@ -123,7 +124,7 @@ func newRig(t *testing.T, adjust func(*signer)) *rig {
 		})
 		cluster.Stores = append(cluster.Stores, config.Store{Endpoint: config.Endpoint{Name: name, Address: address}, Shard: shard})
 	}
-	s := must(newSigner(&config.Node{
+	s := must.Get(newSigner(&config.Node{
 		Name: self.Name, Cluster: cluster, TLS: r.credentials(self), Log: quiet, KeystoreDir: paths.Keystore(), PassphraseFile: paths.Passphrase(),
 	}))
 	adjust(s)
@@ -134,7 +135,7 @@ func newRig(t *testing.T, adjust func(*signer)) *rig {
 }
 
 func (r *rig) connect(role pki.Role) *peer {
-	p := newPeer(r.t, must(link.Dial(r.t.Context(), r.credentials(pki.Identity{Name: "peer", Role: role}), r.address, self)))
+	p := newPeer(r.t, must.Get(link.Dial(r.t.Context(), r.credentials(pki.Identity{Name: "peer", Role: role}), r.address, self)))
 	r.running.Go(p.listen)
 	return p
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/simchain/history"
@@ -55,7 +56,7 @@ func newWorkload(b *testing.B, cfg simchain.Config, roundsPerSigner, ordersPerRo
 		})
 	}
 	signing.Wait()
-	w.chain = must(simchain.Start(cfg, w.dir))
+	w.chain = must.Get(simchain.Start(cfg, w.dir))
 	b.Cleanup(func() { same(b, "closing", w.chain.Close(), nil) })
 	return w
 }
@@ -70,7 +71,7 @@ func newRound(signer wallet, random *rand.Rand, firstNonce, orders int) round {
 			checks = fmt.Appendf(checks, `{"jsonrpc":"2.0","id":%d,"method":"eth_call","params":[{"from":"%#x","to":"%#x","data":"0x%x"},{"blockHash":%q,"requireCanonical":true}]},`,
 				len(checks), signer.address, perps.Address, input, unpinned)
 		}
-		raw := must(signer.sign(gethLike, uint64(nonce), data(order)).MarshalBinary())
+		raw := must.Get(signer.sign(gethLike, uint64(nonce), data(order)).MarshalBinary())
 		sends = fmt.Appendf(sends, `{"jsonrpc":"2.0","id":%d,"method":"eth_sendRawTransaction","params":["0x%x"]},`, nonce, raw)
 	}
 	checks[len(checks)-1] = ']'
@@ -78,7 +79,7 @@ func newRound(signer wallet, random *rand.Rand, firstNonce, orders int) round {
 }
 
 func (w *workload) post(body []byte, reply *bytes.Buffer) {
-	request := must(http.NewRequestWithContext(w.Context(), http.MethodPost, w.chain.URLs()[0], bytes.NewReader(body)))
+	request := must.Get(http.NewRequestWithContext(w.Context(), http.MethodPost, w.chain.URLs()[0], bytes.NewReader(body)))
 	request.Header.Set("Content-Type", "application/json")
 	response, err := w.client.Do(request)
 	if err != nil {
@@ -86,7 +87,7 @@ func (w *workload) post(body []byte, reply *bytes.Buffer) {
 		return
 	}
 	reply.Reset()
-	must(reply.ReadFrom(response.Body))
+	must.Get(reply.ReadFrom(response.Body))
 	if response.Body.Close() != nil || bytes.Contains(reply.Bytes(), []byte(`"error"`)) {
 		w.Errorf("%.300s", reply)
 	}
@@ -108,10 +109,10 @@ func (w *workload) play(r round, head string, reply *bytes.Buffer) {
 // follow reads each block and its receipts, as a follower does, until it has seen the given number of transactions.
 func (w *workload) follow(orders int, newHead func(hash string)) {
 	type head struct{ Hash common.Hash }
-	socket := must(rpc.Dial("ws" + w.chain.URLs()[0][len("http"):]))
+	socket := must.Get(rpc.Dial("ws" + w.chain.URLs()[0][len("http"):]))
 	defer socket.Close()
 	heads := make(chan head)
-	must(socket.EthSubscribe(w.Context(), heads, "newHeads"))
+	must.Get(socket.EthSubscribe(w.Context(), heads, "newHeads"))
 	for reply := new(bytes.Buffer); orders > 0 && !w.Failed(); {
 		hash := (<-heads).Hash.Hex()
 		newHead(hash)
@@ -213,7 +214,7 @@ func BenchmarkHistory(b *testing.B) {
 			same(b, "reading", history.ReadWitness(w.dir, func(*history.Arrival) error { return nil }), nil)
 		},
 		"blocks":  func() { same(b, "reading", history.ReadBlocks(w.dir, func(*history.Block) error { return nil }), nil) },
-		"restart": func() { same(b, "closing", must(simchain.Start(cfg, w.dir)).Close(), nil) },
+		"restart": func() { same(b, "closing", must.Get(simchain.Start(cfg, w.dir)).Close(), nil) },
 	} {
 		start := time.Now()
 		read()

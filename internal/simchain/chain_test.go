@@ -17,6 +17,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/simchain/history"
@@ -28,8 +29,8 @@ func TestOrderTakesEffectEachTimeItIsSent(t *testing.T) {
 	first, second := r.send(alice, 0, sell), r.send(alice, 1, sell)
 	r.mine(1)
 	same(t, "position", r.position(alice), -6)
-	same(t, "fills", must(r.callAt("latest", perps.Fills(alice.address, 0))), 2)
-	same(t, "collateral", must(r.callAt("latest", perps.Collateral(alice.address))), 2*(7500-3))
+	same(t, "fills", must.Get(r.callAt("latest", perps.Fills(alice.address, 0))), 2)
+	same(t, "collateral", must.Get(r.callAt("latest", perps.Collateral(alice.address))), 2*(7500-3))
 
 	log := r.receipt(second).Logs[0]
 	event, _ := perps.DecodeExecuted(log.Address, log.Topics, log.Data)
@@ -37,13 +38,13 @@ func TestOrderTakesEffectEachTimeItIsSent(t *testing.T) {
 	key, _ := perps.KeyHashOf(first.Data())
 	same(t, "key in calldata", key, event.KeyHash)
 
-	block := must(r.eth.BlockByNumber(t.Context(), nil))
-	receipts := must(r.eth.BlockReceipts(t.Context(), rpc.BlockNumberOrHashWithHash(block.Hash(), true)))
+	block := must.Get(r.eth.BlockByNumber(t.Context(), nil))
+	receipts := must.Get(r.eth.BlockReceipts(t.Context(), rpc.BlockNumberOrHashWithHash(block.Hash(), true)))
 	same(t, "second transaction", block.Transactions()[1].Hash(), second.Hash())
 	same(t, "cumulative gas", receipts[1].CumulativeGasUsed, block.GasUsed())
 	same(t, "receipt bloom", receipts[1].Bloom, types.CreateBloom(receipts[1]))
 	same(t, "block bloom", block.Bloom(), types.MergeBloom(receipts))
-	logs := must(r.eth.FilterLogs(t.Context(), ethereum.FilterQuery{Topics: [][]common.Hash{nil, {event.KeyHash}}}))
+	logs := must.Get(r.eth.FilterLogs(t.Context(), ethereum.FilterQuery{Topics: [][]common.Hash{nil, {event.KeyHash}}}))
 	same(t, "logs", len(logs), 2)
 	same(t, "log index", logs[1].Index, 1)
 }
@@ -52,12 +53,12 @@ func TestContractReverts(t *testing.T) {
 	r := newRig(t, gethLike)
 	_, err := r.callAt("latest", perps.Execute(common.Hash{}, alice.address, 0, 1, 2499))
 	r.refused(err, "execution reverted: price beyond limit")
-	must(r.ctl.MineOutside(t.Context(), simchain.Outside{To: perps.Address, Data: perps.SetPrices(perps.Markets-1, []uint64{7, 8})}))
-	same(t, "new price", must(r.callAt("latest", perps.Price(perps.Markets))), 8)
+	must.Get(r.ctl.MineOutside(t.Context(), simchain.Outside{To: perps.Address, Data: perps.SetPrices(perps.Markets-1, []uint64{7, 8})}))
+	same(t, "new price", must.Get(r.callAt("latest", perps.Price(perps.Markets))), 8)
 
 	for nonce, burn := range []bool{false, true} {
 		trap := perps.Trap(common.Hash{}, burn)
-		must(r.eth.EstimateGas(t.Context(), ethereum.CallMsg{To: &perps.Address, Data: trap}))
+		must.Get(r.eth.EstimateGas(t.Context(), ethereum.CallMsg{To: &perps.Address, Data: trap}))
 		tx := r.send(alice, uint64(nonce), data(trap))
 		r.mine(1)
 		same(t, "status", r.receipt(tx).Status, types.ReceiptStatusFailed)
@@ -71,14 +72,14 @@ func TestBlockHashOpcode(t *testing.T) {
 	// Deploys, as its code, the hash of the block two before.
 	initCode := common.FromHex("60024303405f5260205ff3")
 	hashOf := func(number int64) string {
-		return must(r.eth.HeaderByNumber(t.Context(), big.NewInt(number))).Hash().Hex()
+		return must.Get(r.eth.HeaderByNumber(t.Context(), big.NewInt(number))).Hash().Hex()
 	}
-	same(t, "in a call", hexutil.Encode(must(r.eth.CallContract(t.Context(), ethereum.CallMsg{Data: initCode}, nil))), hashOf(0))
+	same(t, "in a call", hexutil.Encode(must.Get(r.eth.CallContract(t.Context(), ethereum.CallMsg{Data: initCode}, nil))), hashOf(0))
 	// Stores it instead.
 	tx := r.send(alice, 0, to(nil), data(common.FromHex("60024303405f55")))
 	r.mine(1)
 	r.reorg(simchain.Reorg{Depth: 3})
-	stored := must(r.eth.StorageAt(t.Context(), r.receipt(tx).ContractAddress, common.Hash{}, nil))
+	stored := must.Get(r.eth.StorageAt(t.Context(), r.receipt(tx).ContractAddress, common.Hash{}, nil))
 	same(t, "in a new branch", hexutil.Encode(stored), hashOf(1))
 }
 
@@ -87,9 +88,9 @@ func TestTagsAndPruning(t *testing.T) {
 	tx := r.send(alice, 0)
 	r.mine(200)
 	for tag, want := range map[rpc.BlockNumber]uint64{rpc.SafeBlockNumber: 196, rpc.FinalizedBlockNumber: 192} {
-		same(t, tag.String(), must(r.eth.HeaderByNumber(t.Context(), big.NewInt(tag.Int64()))).Number.Uint64(), want)
+		same(t, tag.String(), must.Get(r.eth.HeaderByNumber(t.Context(), big.NewInt(tag.Int64()))).Number.Uint64(), want)
 	}
-	same(t, "oldest state", must(r.eth.NonceAt(t.Context(), alice.address, big.NewInt(73))), 1)
+	same(t, "oldest state", must.Get(r.eth.NonceAt(t.Context(), alice.address, big.NewInt(73))), 1)
 	_, err := r.eth.NonceAt(t.Context(), alice.address, big.NewInt(72))
 	r.refused(err, "is not available")
 	same(t, "old receipt's block", r.receipt(tx).BlockNumber.Uint64(), 1)
@@ -133,7 +134,7 @@ func TestRestartKeepsTheSurvivingBranch(t *testing.T) {
 	same(t, "head", r.head().Hash(), head)
 	same(t, "position", r.position(alice), 1)
 	same(t, "receipts", r.receipt(kept) != nil && r.receipt(forgotten) == nil, true)
-	same(t, "orphan's transactions", len(must(r.eth.BlockByHash(t.Context(), orphan)).Transactions()), 1)
+	same(t, "orphan's transactions", len(must.Get(r.eth.BlockByHash(t.Context(), orphan)).Transactions()), 1)
 
 	var written []uint64
 	var mined []common.Hash
@@ -159,7 +160,7 @@ func TestMain(m *testing.M) {
 	if dir := os.Getenv(childDirVariable); dir != "" {
 		cfg := simchain.Default(gethLike)
 		cfg.BlockTime, cfg.Fund = simchain.Duration(time.Millisecond), []common.Address{alice.address}
-		fmt.Println(must(simchain.Start(cfg, dir)).URLs()[0])
+		fmt.Println(must.Get(simchain.Start(cfg, dir)).URLs()[0])
 		time.Sleep(patience)
 		return
 	}
@@ -173,12 +174,12 @@ func TestKillLosesNothingServed(t *testing.T) {
 	for range 3 {
 		child := exec.CommandContext(t.Context(), os.Args[0])
 		child.Env = append(os.Environ(), childDirVariable+"="+r.dir)
-		output := bufio.NewScanner(must(child.StdoutPipe()))
+		output := bufio.NewScanner(must.Get(child.StdoutPipe()))
 		r.ok(child.Start())
 		output.Scan()
 		r.eth = r.dial(output.Text())
 		if served != nil {
-			same(t, "block served before the kill", must(r.eth.HeaderByNumber(t.Context(), served.Number)).Hash(), served.Hash())
+			same(t, "block served before the kill", must.Get(r.eth.HeaderByNumber(t.Context(), served.Number)).Hash(), served.Hash())
 		}
 		next := r.nonce(alice)
 		same(t, "position", r.position(alice), int64(next))
@@ -196,7 +197,7 @@ func TestConfigSurvivesTOML(t *testing.T) {
 	want := simchain.Default(sequencer)
 	want.Fund, want.Faults.Send.HangLost, want.Endpoints[1].Faults.Delay = []common.Address{alice.address}, 0.01, simchain.Duration(time.Second)
 	var got simchain.Config
-	if err := toml.Unmarshal(must(toml.Marshal(want)), &got); err != nil || !reflect.DeepEqual(got, want) {
+	if err := toml.Unmarshal(must.Get(toml.Marshal(want)), &got); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v, %v", got, err)
 	}
 	if (simchain.Config{}).Validate() == nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/gethtest"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
@@ -62,7 +63,7 @@ func describe(err error, result *json.RawMessage) string {
 	if coded, ok := errors.AsType[rpc.Error](err); ok {
 		return fmt.Sprint(coded.ErrorCode(), " ", coded.Error(), " ", coded.(rpc.DataError).ErrorData())
 	}
-	return string(must(*result, err))
+	return string(must.Get(*result, err))
 }
 
 func (w *twins) compare(what string, ask func(node int) string) {
@@ -79,7 +80,7 @@ func (w *twins) agree(what, method string, args ...any) {
 
 func (w *twins) agreeOnSend(what string, tx *types.Transaction) {
 	w.Helper()
-	w.agree(what, "eth_sendRawTransaction", hexutil.Bytes(must(tx.MarshalBinary())))
+	w.agree(what, "eth_sendRawTransaction", hexutil.Bytes(must.Get(tx.MarshalBinary())))
 }
 
 // agreeOnNonce waits for geth, whose pool sorts itself in the background.
@@ -100,7 +101,7 @@ func (w *twins) agreeOnObject(what, method string, args ...any) {
 	w.compare(what, func(node int) string {
 		var value any
 		w.ok(w.clients[node].CallContext(w.Context(), &value, method, args...))
-		return blockBound.ReplaceAllString(string(must(json.Marshal(value))), "")
+		return blockBound.ReplaceAllString(string(must.Get(json.Marshal(value))), "")
 	})
 }
 
@@ -287,7 +288,7 @@ func TestConformanceOfExecution(t *testing.T) {
 		types.MustSignNewTx(alice.key, signer, &types.SetCodeTx{
 			ChainID: uint256.NewInt(gethtest.ChainID), Nonce: 10, To: bob.address, Gas: 200_000,
 			GasTipCap: uint256.NewInt(params.GWei), GasFeeCap: uint256.NewInt(10 * params.GWei),
-			AuthList: []types.SetCodeAuthorization{must(types.SignSetCode(bob.key, types.SetCodeAuthorization{Address: toggle}))},
+			AuthList: []types.SetCodeAuthorization{must.Get(types.SignSetCode(bob.key, types.SetCodeAuthorization{Address: toggle}))},
 		}),
 	}
 	for nonce, tx := range txs {

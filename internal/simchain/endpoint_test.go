@@ -13,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
@@ -65,7 +66,7 @@ func TestSendFaultsAreSeededAndDrawnForEachSend(t *testing.T) {
 
 func TestDown(t *testing.T) {
 	r := newRig(t, gethLike)
-	subscription := must(r.dialSocket().SubscribeNewHead(t.Context(), make(chan *types.Header)))
+	subscription := must.Get(r.dialSocket().SubscribeNewHead(t.Context(), make(chan *types.Header)))
 	r.head()
 	r.endpointFaults(simchain.EndpointFaults{Down: true})
 	same(t, "the subscription failed", <-subscription.Err() != nil, true)
@@ -73,7 +74,7 @@ func TestDown(t *testing.T) {
 		_, err := r.eth.BlockNumber(t.Context())
 		same(t, "answered while down", err == nil, false)
 	}
-	must(r.dial(r.URLs()[1]).BlockNumber(t.Context()))
+	must.Get(r.dial(r.URLs()[1]).BlockNumber(t.Context()))
 	r.ok(r.ctl.Heal(t.Context()))
 	r.head()
 }
@@ -81,7 +82,7 @@ func TestDown(t *testing.T) {
 func TestPausedRequestsRunLater(t *testing.T) {
 	r := newRig(t, gethLike)
 	heads := make(chan *types.Header, 8)
-	must(r.dialSocket().SubscribeNewHead(t.Context(), heads))
+	must.Get(r.dialSocket().SubscribeNewHead(t.Context(), heads))
 	r.endpointFaults(simchain.EndpointFaults{Paused: true})
 	r.mine(2)
 	brief, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
@@ -89,7 +90,7 @@ func TestPausedRequestsRunLater(t *testing.T) {
 	r.refused(r.eth.SendTransaction(brief, r.tx(alice, 0)), "deadline exceeded")
 	same(t, "heads and sends while paused", len(heads)+r.status().Pending, 0)
 
-	r.ok(must(simchain.NewControl(r.URLs()[0])).Heal(t.Context()))
+	r.ok(must.Get(simchain.NewControl(r.URLs()[0])).Heal(t.Context()))
 	r.eventually("the abandoned send to land", func() bool { return r.status().Pending == 1 })
 	same(t, "first head", (<-heads).Number.Uint64(), 1)
 	same(t, "second head", (<-heads).Hash(), r.head().Hash())
@@ -142,7 +143,7 @@ func TestMissingReceiptsAndState(t *testing.T) {
 	same(t, "receipt", r.receipt(tx), nil)
 	_, err := r.eth.BlockReceipts(t.Context(), rpc.BlockNumberOrHashWithNumber(1))
 	same(t, "block's receipts", err, ethereum.NotFound)
-	must(r.callAt("0x4", perps.Price(0)))
+	must.Get(r.callAt("0x4", perps.Price(0)))
 	_, err = r.callAt("0x3", perps.Price(0))
 	r.refused(err, "historical state")
 	r.endpointFaults(simchain.EndpointFaults{Indexing: true})

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/simchain/history"
@@ -48,7 +49,7 @@ func TestFullPoolDropsSilently(t *testing.T) {
 	r.wantWitness(txs[199], "dropped", false)
 	r.send(bob, 0)
 	same(t, "the busy sender made room", r.pendingNonce(alice), 99)
-	same(t, "emptied", must(r.ctl.EmptyPool(t.Context())), 164)
+	same(t, "emptied", must.Get(r.ctl.EmptyPool(t.Context())), 164)
 	r.mine(1)
 	same(t, "mined", r.nonce(alice)+r.nonce(bob), 0)
 }
@@ -72,7 +73,7 @@ func TestSequencer(t *testing.T) {
 	r.refused(r.try(r.tx(alice, 1)), "nonce too high")
 	same(t, "waited for the gap", time.Since(start) >= 50*time.Millisecond, true)
 
-	needed := must(r.eth.EstimateGas(t.Context(), ethereum.CallMsg{From: alice.address, To: &alice.address}))
+	needed := must.Get(r.eth.EstimateGas(t.Context(), ethereum.CallMsg{From: alice.address, To: &alice.address}))
 	noop := r.tx(alice, 0, data(nil), to(&alice.address), gas(needed))
 	r.sendAll([]*types.Transaction{r.tx(alice, 1), noop})
 	r.refused(r.try(r.tx(alice, 1, fees(2*tip, 2*feeCap))), "nonce too low")
@@ -98,7 +99,7 @@ func TestSequencerDropsWhatItsNewTermsRuleOut(t *testing.T) {
 
 func TestSequencerAnswersWhenTheGapCloses(t *testing.T) {
 	r := newRig(t, sequencer, func(c *simchain.Config) { c.Pool.GapWait = simchain.Duration(patience) })
-	must(r.ctl.Hold(t.Context(), simchain.Hold{Sender: alice.address}))
+	must.Get(r.ctl.Hold(t.Context(), simchain.Hold{Sender: alice.address}))
 	r.send(alice, 0)
 	answer := make(chan error)
 	go func() { answer <- r.try(r.tx(alice, 1)) }()
@@ -113,8 +114,8 @@ func TestSequencerAnswersWhenTheGapCloses(t *testing.T) {
 func TestHold(t *testing.T) {
 	r := newRig(t, gethLike)
 	r.send(alice, 0)
-	same(t, "held nonce", must(r.ctl.Hold(t.Context(), simchain.Hold{Sender: alice.address, OutbidPercent: 50})), 1)
-	must(r.ctl.Hold(t.Context(), simchain.Hold{Sender: bob.address}))
+	same(t, "held nonce", must.Get(r.ctl.Hold(t.Context(), simchain.Hold{Sender: alice.address, OutbidPercent: 50})), 1)
+	must.Get(r.ctl.Hold(t.Context(), simchain.Hold{Sender: bob.address}))
 	held, behind := r.send(alice, 1), r.send(alice, 2)
 	r.send(alice, 1, fees(tip*12/10, feeCap*12/10))
 	r.send(bob, 0)
@@ -136,8 +137,8 @@ func TestHold(t *testing.T) {
 
 func TestDrop(t *testing.T) {
 	r := newRig(t, gethLike)
-	must(r.ctl.Drop(t.Context(), simchain.Drop{Sender: alice.address}))
-	must(r.ctl.Drop(t.Context(), simchain.Drop{Sender: bob.address, StillKnown: true}))
+	must.Get(r.ctl.Drop(t.Context(), simchain.Drop{Sender: alice.address}))
+	must.Get(r.ctl.Drop(t.Context(), simchain.Drop{Sender: bob.address, StillKnown: true}))
 	dropped, ghost := r.send(alice, 0), r.send(bob, 0)
 	r.ok(r.try(dropped))
 	r.refused(r.try(ghost), "already known")
@@ -153,7 +154,7 @@ func TestFeeSpike(t *testing.T) {
 	spike := simchain.FeeSpike{BaseFeeFactor: 100, TipFloorFactor: 10, Ramp: simchain.Duration(100 * time.Millisecond)}
 	r.faults(simchain.Faults{FeeSpike: spike})
 	r.eventually("the peak", func() bool { r.mine(1); return r.head().BaseFee.Uint64() == 100*r.cfg.BaseFee })
-	same(t, "suggested tip", must(r.eth.SuggestGasTipCap(t.Context())).Uint64(), 10*tip)
+	same(t, "suggested tip", must.Get(r.eth.SuggestGasTipCap(t.Context())).Uint64(), 10*tip)
 	lowCap, lowTip := r.send(alice, 0, fees(10*tip, feeCap)), r.send(bob, 0, fees(tip, 100*feeCap))
 	r.mine(1)
 	r.wantWitness(lowCap, "pooled", false)
@@ -162,7 +163,7 @@ func TestFeeSpike(t *testing.T) {
 	r.faults(simchain.Faults{SuggestedFeeFactor: 0.5})
 	r.mine(1)
 	same(t, "only the low tip is mined at once", r.receipt(lowTip) != nil && r.receipt(lowCap) == nil, true)
-	same(t, "halved suggestion", must(r.eth.SuggestGasTipCap(t.Context())).Uint64(), tip/2)
+	same(t, "halved suggestion", must.Get(r.eth.SuggestGasTipCap(t.Context())).Uint64(), tip/2)
 	r.mine(20)
 	r.wantWitness(lowCap, "pooled", true)
 }
@@ -186,10 +187,10 @@ func TestStrangersAtTheSignersKey(t *testing.T) {
 	r := newRig(t, gethLike)
 	ours := r.send(alice, 0)
 	outside := r.tx(alice, 0, data(nil), to(&bob.address))
-	must(r.ctl.MineOutside(t.Context(), simchain.Outside{Raw: must(outside.MarshalBinary())}))
+	must.Get(r.ctl.MineOutside(t.Context(), simchain.Outside{Raw: must.Get(outside.MarshalBinary())}))
 	r.refused(r.try(ours), "nonce too low")
 	r.wantWitness(outside, "outside", true)
-	made := must(r.ctl.MineOutside(t.Context(), simchain.Outside{From: alice.address}))
+	made := must.Get(r.ctl.MineOutside(t.Context(), simchain.Outside{From: alice.address}))
 	var seen struct {
 		From  common.Address
 		Nonce hexutil.Uint64
@@ -197,16 +198,16 @@ func TestStrangersAtTheSignersKey(t *testing.T) {
 	r.ok(r.eth.Client().CallContext(t.Context(), &seen, "eth_getTransactionByHash", made))
 	same(t, "made in alice's name at her next nonce", seen.From == alice.address && seen.Nonce == 1, true)
 
-	same(t, "nonce used up", must(r.ctl.Delegate(t.Context(), alice.address, perps.Address)), 2)
+	same(t, "nonce used up", must.Get(r.ctl.Delegate(t.Context(), alice.address, perps.Address)), 2)
 	same(t, "transactions in that block", r.head().TxHash, types.EmptyTxsHash)
 	pooled := r.send(alice, 3)
 	r.wantWitness(r.send(alice, 4), "dropped", false)
 
-	had := must(r.ctl.SetBalance(t.Context(), alice.address, big.NewInt(0)))
+	had := must.Get(r.ctl.SetBalance(t.Context(), alice.address, big.NewInt(0)))
 	r.refused(r.try(pooled), "insufficient funds")
 	r.reorg(simchain.Reorg{Depth: 2})
 	same(t, "nonce after a reorg", r.nonce(alice), 3)
 	r.refused(r.try(pooled), "insufficient funds")
-	must(r.ctl.SetBalance(t.Context(), alice.address, had))
+	must.Get(r.ctl.SetBalance(t.Context(), alice.address, had))
 	r.ok(r.try(pooled))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
@@ -27,7 +28,7 @@ func TestFatesOfOrphans(t *testing.T) {
 			r.reorg(simchain.Reorg{Depth: 2, Orphans: fate})
 			same(t, "head", r.status().Head, 3)
 			same(t, "effects after the reorg", r.position(alice)+r.position(bob), want[0])
-			same(t, "the orphan's state", must(r.callAt(orphan, perps.Position(alice.address, 0))), 2)
+			same(t, "the orphan's state", must.Get(r.callAt(orphan, perps.Position(alice.address, 0))), 2)
 			_, err := r.callAt(map[string]any{"blockHash": orphan, "requireCanonical": true}, perps.Price(0))
 			r.refused(err, "hash is not currently canonical")
 			r.mine(1)
@@ -85,7 +86,7 @@ func TestReadsAreConsistentUnderReorgs(t *testing.T) {
 		}
 		readers.Go(func() {
 			at := r.head().Hash()
-			position, nonce := must(r.callAt(at, perps.Position(alice.address, 0))), must(r.eth.NonceAtHash(t.Context(), alice.address, at))
+			position, nonce := must.Get(r.callAt(at, perps.Position(alice.address, 0))), must.Get(r.eth.NonceAtHash(t.Context(), alice.address, at))
 			if position != int64(nonce) {
 				t.Errorf("at %v the position is %d and the nonce %d", at, position, nonce)
 			}

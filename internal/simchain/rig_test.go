@@ -18,6 +18,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/simchain/history"
@@ -91,26 +92,19 @@ func newRig(t *testing.T, chainID uint64, changes ...func(*simchain.Config)) *ri
 func ticking(cfg *simchain.Config) { cfg.BlockTime = simchain.Duration(10 * time.Millisecond) }
 
 func (r *rig) start() {
-	chain := must(simchain.Start(r.cfg, r.dir))
+	chain := must.Get(simchain.Start(r.cfg, r.dir))
 	r.Cleanup(func() { r.ok(chain.Close()) })
 	r.Chain, r.ctl, r.eth = chain, chain.Control(), r.dial(chain.URLs()[0])
 }
 
 func (r *rig) dial(url string) *ethclient.Client {
-	client := must(ethclient.Dial(url))
+	client := must.Get(ethclient.Dial(url))
 	r.Cleanup(client.Close)
 	return client
 }
 
 func (r *rig) dialSocket() *ethclient.Client {
 	return r.dial("ws" + strings.TrimPrefix(r.URLs()[0], "http"))
-}
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
 }
 
 func (r *rig) ok(err error) {
@@ -165,7 +159,7 @@ func (r *rig) send(w wallet, nonce uint64, tweaks ...tweak) *types.Transaction {
 
 func sends(txs []*types.Transaction) (batch []rpc.BatchElem) {
 	for _, tx := range txs {
-		batch = append(batch, rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{hexutil.Bytes(must(tx.MarshalBinary()))}, Result: new(common.Hash)})
+		batch = append(batch, rpc.BatchElem{Method: "eth_sendRawTransaction", Args: []any{hexutil.Bytes(must.Get(tx.MarshalBinary()))}, Result: new(common.Hash)})
 	}
 	return batch
 }
@@ -180,14 +174,14 @@ func (r *rig) sendAll(txs []*types.Transaction) {
 	}
 }
 
-func (r *rig) mine(blocks int)            { must(r.ctl.Mine(r.Context(), blocks)) }
-func (r *rig) status() simchain.Status    { return must(r.ctl.Status(r.Context())) }
+func (r *rig) mine(blocks int)            { must.Get(r.ctl.Mine(r.Context(), blocks)) }
+func (r *rig) status() simchain.Status    { return must.Get(r.ctl.Status(r.Context())) }
 func (r *rig) faults(f simchain.Faults)   { r.ok(r.ctl.SetFaults(r.Context(), f)) }
-func (r *rig) reorg(reorg simchain.Reorg) { must(r.ctl.Reorg(r.Context(), reorg)) }
-func (r *rig) head() *types.Header        { return must(r.eth.HeaderByNumber(r.Context(), nil)) }
-func (r *rig) nonce(w wallet) uint64      { return must(r.eth.NonceAt(r.Context(), w.address, nil)) }
+func (r *rig) reorg(reorg simchain.Reorg) { must.Get(r.ctl.Reorg(r.Context(), reorg)) }
+func (r *rig) head() *types.Header        { return must.Get(r.eth.HeaderByNumber(r.Context(), nil)) }
+func (r *rig) nonce(w wallet) uint64      { return must.Get(r.eth.NonceAt(r.Context(), w.address, nil)) }
 func (r *rig) pendingNonce(w wallet) uint64 {
-	return must(r.eth.PendingNonceAt(r.Context(), w.address))
+	return must.Get(r.eth.PendingNonceAt(r.Context(), w.address))
 }
 
 func (r *rig) endpointFaults(f simchain.EndpointFaults) {
@@ -207,15 +201,17 @@ func (r *rig) callAt(block any, input []byte) (int64, error) {
 	return int64(word.Big().Uint64()), err
 }
 
-func (r *rig) position(w wallet) int64 { return must(r.callAt("latest", perps.Position(w.address, 0))) }
+func (r *rig) position(w wallet) int64 {
+	return must.Get(r.callAt("latest", perps.Position(w.address, 0)))
+}
 
 func (r *rig) post(body string) string {
-	request := must(http.NewRequestWithContext(r.Context(), http.MethodPost, r.URLs()[0], strings.NewReader(body)))
+	request := must.Get(http.NewRequestWithContext(r.Context(), http.MethodPost, r.URLs()[0], strings.NewReader(body)))
 	request.Header.Set("Content-Type", "application/json")
 	response, err := http.DefaultClient.Do(request)
 	r.ok(err)
 	defer func() { r.ok(response.Body.Close()) }()
-	return string(must(io.ReadAll(response.Body)))
+	return string(must.Get(io.ReadAll(response.Body)))
 }
 
 // replyIDs posts a batch whose ids count from 0, and returns the ids of the replies.
@@ -225,7 +221,7 @@ func (r *rig) replyIDs(calls int) (ids []int) {
 		batch = append(batch, map[string]any{"jsonrpc": "2.0", "id": id, "method": "eth_chainId"})
 	}
 	var replies []struct{ ID int }
-	body := r.post(string(must(json.Marshal(batch))))
+	body := r.post(string(must.Get(json.Marshal(batch))))
 	r.ok(json.Unmarshal([]byte(body), &replies))
 	for _, reply := range replies {
 		ids = append(ids, reply.ID)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -20,13 +21,6 @@ import (
 const patience = time.Minute
 
 var quiet = slog.New(slog.DiscardHandler)
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 func next[T any](t *testing.T, from <-chan T) (value T) {
 	t.Helper()
@@ -61,7 +55,7 @@ type rig struct {
 
 func newRig(t *testing.T) *rig {
 	t.Parallel()
-	r := &rig{T: t, authority: must(pki.NewAuthority("test")), heard: make(chan *wire.Message, 100)}
+	r := &rig{T: t, authority: must.Get(pki.NewAuthority("test")), heard: make(chan *wire.Message, 100)}
 	t.Cleanup(r.running.Wait)
 	r.a, r.b = r.addVoter("a"), r.addVoter("b")
 	cluster := &config.Cluster{Shards: 1}
@@ -77,11 +71,11 @@ func newRig(t *testing.T) *rig {
 }
 
 func (r *rig) credentials(id pki.Identity) *tls.Config {
-	return must(pki.TLS(r.authority.Cert, must(pki.Issue(r.authority, id))))
+	return must.Get(pki.TLS(r.authority.Cert, must.Get(pki.Issue(r.authority, id))))
 }
 
 func (r *rig) addVoter(name string) *voter {
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	v := &voter{
 		Member: wire.Member{Name: name, Address: listener.Addr().String()},
 		conns:  make(chan *link.Conn, 100), requests: make(chan *wire.Request, 100),

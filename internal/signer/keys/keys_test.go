@@ -13,14 +13,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"github.com/kestrel-perps/kestrel/internal/must"
+)
 
 func file(t *testing.T, text string) string {
 	path := filepath.Join(t.TempDir(), "file")
@@ -32,18 +27,18 @@ func file(t *testing.T, text string) string {
 
 func TestKeystore(t *testing.T) {
 	dir := t.TempDir()
-	store := must(Open(dir, file(t, "correct horse")))
-	addresses := must(store.Generate(6, Light))
-	loaded := must(must(Open(dir, file(t, "\ufeffcorrect horse\r\n"))).Load(addresses))
+	store := must.Get(Open(dir, file(t, "correct horse")))
+	addresses := must.Get(store.Generate(6, Light))
+	loaded := must.Get(must.Get(Open(dir, file(t, "\ufeffcorrect horse\r\n"))).Load(addresses))
 	for i, address := range addresses {
 		if crypto.PubkeyToAddress(loaded[i].PublicKey) != address {
 			t.Errorf("key %d is not that of %s", i, address)
 		}
-		if strings.Contains(string(must(os.ReadFile(store.path(address)))), hex.EncodeToString(crypto.FromECDSA(loaded[i]))) {
+		if strings.Contains(string(must.Get(os.ReadFile(store.path(address)))), hex.EncodeToString(crypto.FromECDSA(loaded[i]))) {
 			t.Errorf("key %d is on disk in the clear", i)
 		}
 	}
-	if _, err := must(Open(dir, file(t, "wrong horse"))).Load(addresses); err == nil || !strings.Contains(err.Error(), "passphrase is wrong") {
+	if _, err := must.Get(Open(dir, file(t, "wrong horse"))).Load(addresses); err == nil || !strings.Contains(err.Error(), "passphrase is wrong") {
 		t.Errorf("with a wrong passphrase: %v", err)
 	}
 	if err := os.Rename(store.path(addresses[0]), store.path(addresses[1])); err != nil {
@@ -69,7 +64,7 @@ func TestAPassphraseMustExistAndBeSecret(t *testing.T) {
 }
 
 func TestReadTakesHexAndNeverQuotesIt(t *testing.T) {
-	private := must(crypto.GenerateKey())
+	private := must.Get(crypto.GenerateKey())
 	digits := hex.EncodeToString(crypto.FromECDSA(private))
 	for _, text := range []string{digits, "0x" + digits + "\r\n", " 0X" + strings.ToUpper(digits)} {
 		if got, err := Read(file(t, text), ""); err != nil || !got.Equal(private) {
@@ -85,8 +80,8 @@ func TestReadTakesHexAndNeverQuotesIt(t *testing.T) {
 
 func TestADelayIsPaidOnceABatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		key, began := Delayed(Local(must(crypto.GenerateKey())), time.Second), time.Now()
-		if signatures := must(key.Sign(t.Context(), make([]common.Hash, 20))); len(signatures) != 20 || time.Since(began) != time.Second {
+		key, began := Delayed(Local(must.Get(crypto.GenerateKey())), time.Second), time.Now()
+		if signatures := must.Get(key.Sign(t.Context(), make([]common.Hash, 20))); len(signatures) != 20 || time.Since(began) != time.Second {
 			t.Errorf("%d signatures took %s", len(signatures), time.Since(began))
 		}
 		ctx, cancel := context.WithCancel(t.Context())
