@@ -38,6 +38,19 @@ Sixteen `mixed` runs of 2 to 4 minutes, at 150 to 700 orders/s, confirmed 614,59
 Before those, the runs found one defect. When a leader died during a submit, the executor asked the next leader, found
 the order saved and answered 200, so no request for that key was ever answered 202. It now answers 504.
 
+## A no-op with no successor
+
+The first run to pass 13 minutes (`--minutes 30 --rate 3000 --shape brief --seed 20270105`, 241ca1d) failed in its 28th, after 858 faults
+and 4.5 million orders. One lane stood at one nonce for good, with 27 orders behind it. Three things had met within two seconds:
+
+1. The base fee rose 2,000-fold, so a call became a no-op, priced at exactly its ceiling.
+2. The node dropped that no-op, and from then on called its bytes "already known".
+3. A replacement must offer a tenth more, which the ceiling forbade. So the holder resent the same bytes for ever.
+
+100,000 simulated seeds had missed it, because the model chain's nodes forgot what they dropped. They now remember. A blocking no-op that
+cannot be outbid is signed again every 10 s with one more gas, which changes its hash and not its price (`9f61cb0`). Lowering the cap by a
+wei would also do, but might no longer outbid the call in another node's pool. Leaving more room under the ceiling would only have made it rarer.
+
 ## On starved cores
 
 Three `brief` clusters were once run on four shared cores, at 200 orders/s each. The two that could be audited broke no
@@ -73,4 +86,5 @@ small change gives an executor a signature.
 
 - Halting inclusion and waiting for thousands to be pending does not work: a lane stops signing once it is stuck, and
   184 were. `restart-pending` now sends them in one burst.
+- SIGSTOP is not at once. On busy cores a process took up to 30 ms to stop, so a pause now waits until it has.
 - A halted lane's next nonce does move, past the nonces that a stranger used. The scenarios read its journal instead.

@@ -13,7 +13,7 @@ hiccup took twice its length to drain.
 |---|---|
 | Encode outgoing messages in each connection's writer | Kept. Messages hold only immutable orders, so nothing is copied. |
 | Encode and propose on a goroutine of its own, and apply the leader's own command without decoding it | Kept |
-| Look new keys up on disk while the followers write the entry | Kept. A lookup from before the last checkpoint is dropped, since a key may have left memory meanwhile. |
+| Look new keys up on disk while the followers write the entry | Kept until [a filter in memory](key-index.md) made it needless |
 | Trust the signer's hash instead of rebuilding it (2.2 µs an order on each voter) | Not built. That check is what makes "one slot, one call" the ledger's own rule. |
 | Two log entries in flight, to overlap replication and apply (`25b7f9f`) | Lost: p99 111, 117 and 184 ms against 95 and 121 (and one collapse), for about 4% more CPU. The wait was CPU, not the pipeline. |
 | Answer reads with Raft's ReadIndex | Built in the log, then dropped (`2aa3af2`). A read now rides the next log entry as an empty operation, which is free under load and keeps every answer inside the pure core. |
@@ -22,16 +22,44 @@ The three that were kept (`028d842`) halved the dispatcher's time under the lock
 profile. With [write-behind.md](write-behind.md)'s changes, 20 s runs on a quiet machine went from p99 591, 606
 and 1,219 ms at 14.6 to 14.9 cores, to 95 to 150 ms at 12.1 to 12.7 cores, apart from two that collapsed ([overload.md](overload.md)).
 
-## What limits 30,000 orders/s now
+## The tail at 30,000 orders/s
 
-CPU on the one machine. Kestrel takes 12 cores, the chains 6 and the load 2.5 to 3. Within the leader, a block of chain 9003 brings 10,000 receipts in one
-entry, which takes 15 to 45 ms to apply; each second's orders wait behind it. Splitting an observation across
-entries is one thing to try.
+With [compaction mended](key-index.md), p99 was still 117 to 138 ms. We logged every slow apply, sync, read and send beside each order's
+wait. Nearly every spike began with the once-a-second block of chain 9003: 10,000 receipts in one entry, which took 20 to 45 ms to apply.
+The orders that queued behind it made the next entries and batches large, so a stall of 25 ms became a wait of 100. The leader spent 13 µs
+an order under its lock, most of it in cache misses.
 
-The other is compaction. Over the full two minutes the stores use 9.8 cores, against 6.6 to 7 in 20 s runs, and with 100 million keys
-they use 10 at only 3,000 orders/s. Every checkpoint's keys span the whole key index, so we expect that each is merged into far more
-old data than it adds. That has not been profiled. Holding new keys in memory for many checkpoints, or giving the index a database of
-its own with a deeper level 0, would test it.
+Runs of 40 s on 24 cores, one each, on a machine whose other load varied:
+
+| Option | p50 / p99 | |
+|---|---|---|
+| Before | 30.5 / 117 ms | |
+| Rebuild hashes while the followers write the entry; keep each order's size; filter tags too (`4daaf21`) | 21.6 / 78 ms | Kept. The ledger still compares the hash itself, unless it has been shown to cover that very spec. |
+| That, with two entries in flight again | 20.0 / 81 ms | No gain |
+| Split a block over several entries | | Not built. A half-applied block would be a new state for reorgs, failovers and every lane to get right. |
+
+Two chores also rode on the worst entry. Eviction did twice as much as the entry had changed, and settlement ended up to 2,048 orders, which
+takes 14 to 25 ms once they wait on disk, as they do under real finality. Both now do a small fixed amount, plus a multiple of the orders
+that the entry created, so they still keep up (`5ac2ab6`).
+
+## Small machines
+
+On separate machines with one core for each store, waits spiked at every checkpoint. With one thread, Go polls the network only every 10 ms
+while a long goroutine runs. Three stores, each pinned to its own cores, 30 s, one run each:
+
+| Cores | Orders/s | As many threads | More threads |
+|---|---|---|---|
+| 1 | 8,000 | p99 340 ms, and an election | 43 ms, with 4 |
+| 2 | 15,000 | 47 ms | 45 ms, with 6 |
+
+So a store on fewer than four cores runs four threads, and the kernel shares them out. A container's CPU quota is left to Go, since extra
+threads would only use it up sooner.
+
+## What a light load costs
+
+At 3,000 orders/s an order costs four times what it does at 30,000, nearly all in system calls and waking threads. One thread for each of the
+24 executors saved 0.55 of 3.8 cores at the same p99, but then a follower's parsing of a large block would hold up that executor's lanes.
+Wider pacing ([batching.md](batching.md)) spends the slack that T1 needs on a slower machine. Neither was taken.
 
 ## Messages between nodes
 

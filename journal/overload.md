@@ -1,4 +1,4 @@
-# Overload: three ways to collapse
+# Overload: four ways to collapse
 
 Each of these was a state that fed itself: once a stall had put the cluster in it, the ordinary load kept it
 there. Runs are 20 s at 30,000 orders/s on a 32-core machine that ran nothing else, unless they say otherwise.
@@ -47,8 +47,33 @@ and the window had shrunk to 256 because of delays that it did not cause. `1deb8
 prompt retries to the hedge budget and raises the floor to 1,024. It was not timed by itself;
 [performance.md](../docs/performance.md) has the figures with it.
 
+## 4. A leader too busy to read
+
+At twice the highest rate, the leader's rule for refusing hardly fired, and clients waited a second for any answer. The line was in its
+sockets. Each connection's reader took the store's lock for each message, and applying held that lock nearly all the time, so the leader
+read about one message a peer between two entries. Lanes' messages waited behind new orders in the same streams.
+
+On one machine the load competes with Kestrel for cores, so these runs give each store two threads, which makes the leader the limit:
+`--case overload --seconds 24 --rate 40000 --batch 50 --cpus store=2`, on 24 cores, one run each.
+
+| | Throughput kept | Back under 100 ms | Refusal p99 | Accepted orders' p99 |
+|---|---|---|---|---|
+| Executors refuse when the leader keeps answering late (`5ac2ab6`) | 0.72 | 4.0 s | 432 ms | 4.4 s |
+| And readers leave messages in an inbox, which is emptied before each entry (`7d7e723`) | 1.07 | 0.75 s | 151 ms | 0.8 s |
+
+I built the executors' rule first, and expected it to be enough. It was not, partly because the leader's own quick refusals counted as
+prompt answers and switched it off. It goes by answers that are late, not by answers that are missing, so that a failover refuses nothing.
+
+With no limit on threads, at 55,000 and then 110,000 orders/s, the machine itself was full and the generator ran 600 ms late. That run kept 0.83 of its
+throughput, and refusals took 36 ms at the median and 570 ms at p99.
+
+### A block too large to read
+
+One of these runs failed its audit: 170,535 orders never ended. The backlog had filled a block whose receipts passed our limit of 64 MiB
+on a reply, and the follower asked for it again for ever. No overload is needed for that, since anyone can fill a real block with logs.
+Such a block is now read by hash (`f6aa7ed`). A follower that was behind also fetched 16 blocks to report two, which kept it behind.
+
 ## Left open
 
-Under heavy CPU starvation (three clusters of 35 processes on four cores), leaders and leases change hands without end.
-No promise broke, but orders waited minutes. Timeouts that lengthen under churn would help, at the price of slower
-failover just after it.
+Under heavy CPU starvation (three clusters of 35 processes on four cores), leases change hands without end. No promise broke, but orders
+waited minutes. Leaders now [back off](elections.md#backing-off), which did not raise the throughput.

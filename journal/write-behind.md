@@ -36,6 +36,8 @@ reads it all again to flush. Writing the files directly skips both, and files of
 overlap little that is older. Small checkpoints still go through the memtable, or a client that polls a
 listing would fill level 0 with files.
 
+These runs were too short to show compaction's real cost: see [key-index.md](key-index.md).
+
 **Wrong guess: the remaining stalls were checkpoints.** Logging slow applies beside the collector's
 trace showed one of 276 ms, inside a collection, which cost an election. Recent events sat in one slice
 of some 600,000 structs, and we take its regrowth to be what made the apply goroutine assist for so long.

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/replica"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -35,7 +36,7 @@ func BenchmarkVoter(b *testing.B) {
 			for block := range uint64(b.N/ordersPerBlock + 1) {
 				applying += v.block(c.finalAfter)
 				if began := time.Now(); (block+1)%c.checkpointEvery == 0 {
-					check(b, errors.Join(v.saveDurably(), v.fillFilter()))
+					must.Do(b, errors.Join(v.saveDurably(), v.fillFilter()))
 					saving += time.Since(began)
 				}
 			}

@@ -16,22 +16,9 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/replica"
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 // newNode is the voter whose data is in testdata.
 func newNode(dataDir string) *config.Node {
@@ -43,8 +30,8 @@ func newNode(dataDir string) *config.Node {
 }
 
 func openIn(t testing.TB, dataDir string) *store {
-	s := must(open(newNode(dataDir), 0))
-	t.Cleanup(func() { check(t, s.disk.close()) })
+	s := must.Get(open(newNode(dataDir), 0))
+	t.Cleanup(func() { must.Do(t, s.disk.close()) })
 	return s
 }
 
@@ -53,15 +40,15 @@ func withKeys(t *testing.T, keys ...string) *store {
 	s := openIn(t, t.TempDir())
 	for i, key := range keys {
 		entry := ledger.Encode(&ledger.Command{Time: 1, Ops: []ledger.Op{{Cancel: []string{key}}}})
-		check(t, s.Apply([]replica.Entry{{Index: uint64(i + 1), Data: entry}}))
+		must.Do(t, s.Apply([]replica.Entry{{Index: uint64(i + 1), Data: entry}}))
 	}
-	check(t, s.saveDurably())
+	must.Do(t, s.saveDurably())
 	return s
 }
 
 func snapshot(t *testing.T, keys ...string) (dir string, index uint64) {
 	dir = filepath.Join(t.TempDir(), "snapshot")
-	return dir, must(withKeys(t, keys...).Checkpoint(dir))
+	return dir, must.Get(withKeys(t, keys...).Checkpoint(dir))
 }
 
 func expectSnapshot(t *testing.T, s *store) {
@@ -73,9 +60,9 @@ func expectSnapshot(t *testing.T, s *store) {
 
 func TestASnapshotReplacesTheStateForGood(t *testing.T) {
 	s := withKeys(t, "old")
-	check(t, s.Restore(snapshot(t, "a", "b")))
+	must.Do(t, s.Restore(snapshot(t, "a", "b")))
 	expectSnapshot(t, s)
-	check(t, s.disk.close())
+	must.Do(t, s.disk.close())
 	expectSnapshot(t, openIn(t, s.node.DataDir))
 }
 
@@ -96,10 +83,10 @@ func TestAStagedSnapshotSurvivesACrashAtAnyStep(t *testing.T) {
 			s := withKeys(t, "old")
 			dataDir := s.node.DataDir
 			dir, _ := snapshot(t, "a", "b")
-			check(t, cmp.Or(stageState(dataDir, dir), s.disk.close()))
+			must.Do(t, cmp.Or(stageState(dataDir, dir), s.disk.close()))
 			if doomed != "" {
-				for _, path := range must(filepath.Glob(filepath.Join(dataDir, doomed))) {
-					check(t, os.RemoveAll(path))
+				for _, path := range must.Get(filepath.Glob(filepath.Join(dataDir, doomed))) {
+					must.Do(t, os.RemoveAll(path))
 				}
 			}
 			expectSnapshot(t, openIn(t, dataDir))
@@ -111,28 +98,28 @@ func TestAStagedSnapshotSurvivesACrashAtAnyStep(t *testing.T) {
 func TestANewerFormatIsRefused(t *testing.T) {
 	for name, age := range map[string]func(t *testing.T, dataDir string){
 		"state": func(t *testing.T, dataDir string) {
-			d, key := must(openDisk(dataDir, slog.New(slog.DiscardHandler))), []byte("m")
+			d, key := must.Get(openDisk(dataDir, slog.New(slog.DiscardHandler))), []byte("m")
 			meta := d.Get(key)[0]
 			meta[0] = 99
-			check(t, cmp.Or(d.db.Set(key, meta, pebble.NoSync), d.db.Flush(), d.close()))
+			must.Do(t, cmp.Or(d.db.Set(key, meta, pebble.NoSync), d.db.Flush(), d.close()))
 		},
 		"log": func(t *testing.T, dataDir string) {
 			const labelEnd = 4092
-			path := must(filepath.Glob(filepath.Join(dataDir, "raft", "log", "*.log")))[0]
-			segment := must(os.ReadFile(path))
+			path := must.Get(filepath.Glob(filepath.Join(dataDir, "raft", "log", "*.log")))[0]
+			segment := must.Get(os.ReadFile(path))
 			copy(segment[:labelEnd], bytes.Replace(segment[:labelEnd], []byte(`"Format":1`), []byte(`"Format":99`), 1))
 			binary.LittleEndian.PutUint32(segment[labelEnd:], crc32.Checksum(segment[:labelEnd], crc32.MakeTable(crc32.Castagnoli)))
-			check(t, os.WriteFile(path, segment, 0o600))
+			must.Do(t, os.WriteFile(path, segment, 0o600))
 		},
 		"entry": func(t *testing.T, dataDir string) {
 			s := openIn(t, dataDir)
 			_, cfg, err := replicaConfig(s.node)
-			check(t, cmp.Or(err, replica.ForceRecover(cfg, s.Durable(), []byte{99}), s.disk.close()))
+			must.Do(t, cmp.Or(err, replica.ForceRecover(cfg, s.Durable(), []byte{99}), s.disk.close()))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			dir, archive := t.TempDir(), must(zip.OpenReader("testdata/format-1.zip"))
-			check(t, cmp.Or(os.CopyFS(dir, archive), archive.Close()))
+			dir, archive := t.TempDir(), must.Get(zip.OpenReader("testdata/format-1.zip"))
+			must.Do(t, cmp.Or(os.CopyFS(dir, archive), archive.Close()))
 			node := newNode(filepath.Join(dir, "store-1"))
 			age(t, node.DataDir)
 			// A refusal changes nothing, so the second is the same.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/ledger/memdisk"
+	"github.com/kestrel-perps/kestrel/internal/must"
 )
 
 // Keys are written on both sides of a fill's position, while the first filter and a larger one fill.
@@ -23,7 +24,7 @@ func TestTheFilterNeverHidesAWrittenKey(t *testing.T) {
 	write(&disk, 1000)
 	for _, claimed := range []uint64{1000, minFilterKeys} {
 		for former, steps := filter.whole.Load(), 0; filter.whole.Load() == former; steps++ {
-			check(t, filter.fill(&disk, claimed, 100))
+			must.Do(t, filter.fill(&disk, claimed, 100))
 			write(filtered{&disk, &filter}, 10)
 			for n := range written {
 				if filter.lacks(key(n)) {
@@ -42,13 +43,13 @@ func TestTheFilterNeverHidesAWrittenKey(t *testing.T) {
 
 func TestSavedKeysAreFoundThroughTheFilter(t *testing.T) {
 	s := withKeys(t, "before")
-	check(t, s.fillFilter())
+	must.Do(t, s.fillFilter())
 	for key, durably := range map[string]bool{"ingested": true, "committed": false} {
 		s.apply(s.ledger.Applied()+1, &ledger.Command{Time: 1, Ops: []ledger.Op{{Cancel: []string{key}}}})
-		check(t, s.save(durably))
+		must.Do(t, s.save(durably))
 	}
 	// This one has nothing in memory, and reads through the same filter.
-	fresh := must(ledger.Open(s.disk, 0, 1))
+	fresh := must.Get(ledger.Open(s.disk, 0, 1))
 	for key, saved := range map[string]bool{"before": true, "ingested": true, "committed": true, "new": false} {
 		if found := fresh.Order(key) != nil; found != saved {
 			t.Errorf("%s: found is %t", key, found)
