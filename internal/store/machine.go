@@ -33,8 +33,9 @@ func (s *store) leadLocked(event func(now dispatch.Clock)) bool {
 	if s.leader == nil {
 		return false
 	}
+	event(s.clock())
+	// The event may have read later messages. An entry must not be dated before what it holds.
 	now := s.clock()
-	event(now)
 	if next := s.leader.Step(now); next != s.wakeAt {
 		s.wakeAt = next
 		s.timer.Reset(next - now.Monotonic)
