@@ -78,7 +78,7 @@ func newVoter(tb testing.TB) *voter {
 func (v *voter) do(ops ...ledger.Op) time.Duration {
 	entry := ledger.Encode(&ledger.Command{Time: order.TimeOf(time.Now()), Ops: ops})
 	began := time.Now()
-	check(v, v.Apply([]replica.Entry{{Index: v.ledger.Applied() + 1, Data: entry}}))
+	must.Do(v, v.Apply([]replica.Entry{{Index: v.ledger.Applied() + 1, Data: entry}}))
 	return time.Since(began)
 }
 
