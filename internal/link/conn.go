@@ -7,6 +7,7 @@ package link
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -41,6 +42,8 @@ const (
 // ErrClosed means that a frame was not queued.
 var ErrClosed = errors.New("link: connection closed")
 
+var errTooLarge = errors.New("link: a frame is too large")
+
 // Payload appends its encoding to a buffer, as msgp's generated types do.
 type Payload interface {
 	MarshalMsg(buf []byte) ([]byte, error)
@@ -71,6 +74,8 @@ type Conn struct {
 	spoke    bool
 	isClosed bool
 	watchdog *time.Timer
+	// oversized is set if a frame over MaxFrame closed the connection. Unlike a peer's death, that recurs.
+	oversized error
 }
 
 // newConn speaks on stream. Closing socket, the connection beneath it, never waits for the peer.
@@ -104,9 +109,9 @@ func (c *Conn) Send(kind byte, payload Payload) error {
 	}
 	queue, err := appendFrame(c.queue, frame{kind, payload})
 	if c.queue = queue; err != nil {
-		c.closeLocked() // Later frames must not arrive without this one.
+		return c.failLocked(err) // Later frames must not arrive without this one.
 	}
-	return err
+	return nil
 }
 
 // Defer is Send for a payload that will never change, by a caller with no time to encode it. The
@@ -146,7 +151,7 @@ func appendFrame(buf []byte, f frame) ([]byte, error) {
 	}
 	size := len(buf) - start - headerSize
 	if size > MaxFrame {
-		return nil, fmt.Errorf("link: a frame of %d bytes is too large", size)
+		return nil, fmt.Errorf("%w to send: kind %d, %d bytes", errTooLarge, f.kind, size)
 	}
 	binary.BigEndian.PutUint32(buf[start:], uint32(size))
 	return buf, nil
@@ -175,7 +180,7 @@ func (c *Conn) Receive() (kind byte, payload []byte, err error) {
 		kind, payload, err = c.readFrame()
 	}
 	if err != nil {
-		c.Close()
+		err = c.fail(err)
 	}
 	return kind, payload, err
 }
@@ -187,7 +192,7 @@ func (c *Conn) readFrame() (byte, []byte, error) {
 	}
 	size, kind := binary.BigEndian.Uint32(header), header[4]
 	if size > MaxFrame {
-		return 0, nil, fmt.Errorf("link: %s sent a frame of %d bytes", c.Peer.Name, size)
+		return 0, nil, fmt.Errorf("%w to receive: kind %d, %d bytes", errTooLarge, kind, size)
 	}
 	_, _ = c.reader.Discard(headerSize) // Peek has buffered them.
 	payload := make([]byte, size)
@@ -204,6 +209,21 @@ func (c *Conn) Close() {
 
 // Closed is closed once the connection is.
 func (c *Conn) Closed() <-chan struct{} { return c.closed }
+
+// fail closes the connection. It returns err, unless an oversized frame is the cause behind it.
+func (c *Conn) fail(err error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.failLocked(err)
+}
+
+func (c *Conn) failLocked(err error) error {
+	if errors.Is(err, errTooLarge) {
+		c.oversized = err
+	}
+	c.closeLocked()
+	return cmp.Or(c.oversized, err)
+}
 
 func (c *Conn) closeLocked() {
 	if c.isClosed {
@@ -236,7 +256,7 @@ func (c *Conn) write() {
 		c.mu.Unlock()
 		out, err := c.flush(out, deferred)
 		if err != nil {
-			c.Close()
+			_ = c.fail(err) // Receive reports it.
 			return
 		}
 		for _, drained := range drains {

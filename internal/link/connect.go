@@ -47,7 +47,7 @@ func Maintain(ctx context.Context, log *slog.Logger, creds *tls.Config, address 
 		conn, err := Dial(ctx, creds, address, want)
 		switch {
 		case err == nil:
-			run(ctx, conn, serve)
+			run(ctx, log, conn, serve)
 			if time.Since(began) > connectTimeout {
 				pause, reported = minRedial, false
 			}
@@ -90,15 +90,17 @@ func Serve(ctx context.Context, log *slog.Logger, listener net.Listener, creds *
 				log.Debug("handshake failed", "from", socket.RemoteAddr(), "error", err)
 				return
 			}
-			run(ctx, conn, serve)
+			run(ctx, log, conn, serve)
 		})
 	}
 }
 
-func run(ctx context.Context, conn *Conn, serve func(*Conn)) {
-	defer conn.Close()
+func run(ctx context.Context, log *slog.Logger, conn *Conn, serve func(*Conn)) {
 	defer context.AfterFunc(ctx, conn.Close)()
 	serve(conn)
+	if err := conn.fail(nil); err != nil {
+		log.Error("connection dropped", "peer", conn.Peer.Name, "error", err)
+	}
 }
 
 func handshake(ctx context.Context, stream *tls.Conn) (*Conn, error) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -209,5 +210,35 @@ func TestAnOversizedFrameClosesEitherEnd(t *testing.T) {
 	go func() { _, _ = far.Write(append(binary.BigEndian.AppendUint32(nil, MaxFrame+1), 1)) }()
 	if _, _, err := receiver.Receive(); err == nil || !isClosed(receiver) {
 		t.Error("the receiver accepted a frame that is too large")
+	}
+}
+
+func TestOnlyAnOversizedFrameIsLogged(t *testing.T) {
+	huge := make(Bytes, MaxFrame+1)
+	for name, c := range map[string]struct {
+		happen func(conn *Conn, far net.Conn)
+		want   string
+	}{
+		"sent":     {func(conn *Conn, _ net.Conn) { _ = conn.Send(7, huge) }, "too large to send: kind 7, 67108865 bytes"},
+		"deferred": {func(conn *Conn, _ net.Conn) { _ = conn.Defer(7, huge) }, "too large to send: kind 7, 67108865 bytes"},
+		"received": {func(_ *Conn, far net.Conn) {
+			_, _ = far.Write(append(binary.BigEndian.AppendUint32(nil, MaxFrame+1), 7))
+		}, "too large to receive: kind 7, 67108865 bytes"},
+		"hung up": {func(_ *Conn, far net.Conn) { _ = far.Close() }, ""},
+	} {
+		// The clock stands still, so the watchdog cannot close the connection first.
+		synctest.Test(t, func(t *testing.T) {
+			conn, far := piped(t)
+			go c.happen(conn, far)
+			var logged strings.Builder
+			var received error
+			run(t.Context(), slog.New(slog.NewTextHandler(&logged, nil)), conn, func(conn *Conn) { _, _, received = conn.Receive() })
+			if got := logged.String(); !strings.Contains(got, c.want) || strings.Contains(got, "peer=store-1") != (c.want != "") {
+				t.Errorf("%s: it logged %q", name, got)
+			}
+			if received == nil || !strings.Contains(received.Error(), c.want) {
+				t.Errorf("%s: Receive returned %v", name, received)
+			}
+		})
 	}
 }
