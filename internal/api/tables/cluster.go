@@ -103,7 +103,7 @@ func (t table) chains(chains []client.Chain) {
 func Status(w io.Writer, s *client.Status) error {
 	return write(w, func(t table) {
 		t.header("SHARD LEADER TERM APPLIED STORES")
-		var answered bool
+		var answered int
 		for _, shard := range s.Shards {
 			if shard.Leader == "" {
 				t.row(shard.Shard, "none", "", "", shard.Problem)
@@ -114,9 +114,15 @@ func Status(w io.Writer, s *client.Status) error {
 				stores[i] = store.Node
 			}
 			t.row(shard.Shard, shard.Leader, shard.Term, shard.Applied, census(stores))
-			answered = true
+			answered++
 		}
-		if !answered {
+		if answered < len(s.Shards) {
+			t.row()
+			t.row("no leader", "Such a shard accepts and signs nothing. What it accepted is safe.")
+			t.row("  to do", "Start all of its stores, as a restarted one waits to hear from every other.")
+			t.row("  to do", "Check the network between them, and from this executor to them.")
+		}
+		if answered == 0 {
 			return
 		}
 		t.row()

@@ -30,3 +30,21 @@ func TestLanesExplainEachCauseOnce(t *testing.T) {
 		t.Errorf("got %s, %v", got, err)
 	}
 }
+
+func TestStatusAdvisesOnceOnShardsWithNoLeader(t *testing.T) {
+	led, silent := client.Shard{Leader: "store-1"}, client.Shard{Problem: "no answer"}
+	for _, c := range []struct {
+		shards         []client.Shard
+		advice, counts int
+	}{
+		{[]client.Shard{led}, 0, 1},
+		{[]client.Shard{led, silent}, 1, 1},
+		{[]client.Shard{silent, silent}, 1, 0},
+	} {
+		var out strings.Builder
+		err := Status(&out, &client.Status{Shards: c.shards})
+		if got := out.String(); err != nil || strings.Count(got, "Start all of its stores") != c.advice || strings.Count(got, "0 queued") != c.counts {
+			t.Errorf("%v:\n%s", err, got)
+		}
+	}
+}
