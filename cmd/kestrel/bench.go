@@ -72,6 +72,8 @@ func (c *benchCmd) options() bench.Options {
 const benchSlackMiB = 1024
 
 func (c *benchCmd) Run(ctx context.Context) error {
+	ctx, stop := untilHangup(ctx)
+	defer stop()
 	return new(processFlags).run(benchSlackMiB, func() error { return c.run(ctx) })
 }
 

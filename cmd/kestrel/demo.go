@@ -17,6 +17,8 @@ type demoCmd struct {
 }
 
 func (c *demoCmd) Run(ctx context.Context) error {
+	ctx, stop := untilHangup(ctx)
+	defer stop()
 	fmt.Print("Kestrel will start 3 stores, 2 signers, 3 executors and 3 simulated chains on this machine, send\n",
 		"them a cascade of orders, kill and pause nodes meanwhile, and then audit the chains.\n\n")
 	result, err := bench.Demo(ctx, bench.Options{Seed: c.Seed, Progress: os.Stdout})

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -29,7 +30,16 @@ func TestDemoPassesAndCleansUp(t *testing.T) {
 	}
 }
 
-func TestInterruptingTheDemoLeavesNothing(t *testing.T) {
+func TestInterruptingTheDemoLeavesNothing(t *testing.T) { endDemo(t, os.Interrupt) }
+
+func TestHangingUpOnTheDemoLeavesNothing(t *testing.T) {
+	// If the tests run under nohup, the demo must not inherit that.
+	_, stop := signal.NotifyContext(t.Context(), syscall.SIGHUP)
+	defer stop()
+	endDemo(t, syscall.SIGHUP)
+}
+
+func endDemo(t *testing.T, ending os.Signal) {
 	scratch := t.TempDir()
 	demo := demoIn(t, scratch)
 	output, err := demo.StdoutPipe()
@@ -45,7 +55,7 @@ func TestInterruptingTheDemoLeavesNothing(t *testing.T) {
 		if strings.Contains(lines.Text(), "paused:") {
 			dirs, _ := filepath.Glob(filepath.Join(scratch, "*", "net"))
 			info, _ := devnet.ReadInfo(dirs[0])
-			nodes, _ = info.Nodes, demo.Process.Signal(os.Interrupt)
+			nodes, _ = info.Nodes, demo.Process.Signal(ending)
 		}
 	}
 	err = demo.Wait()

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"syscall"
 
 	"github.com/alecthomas/kong"
@@ -28,6 +29,15 @@ func register(name, group, help string, cmd any) {
 	commands = append(commands, kong.DynamicCommand(name, help, group, cmd))
 }
 
+// untilHangup is for a command that must clean up when its terminal closes. That sends SIGHUP twice,
+// so it stays caught until stop. Under nohup it stays ignored.
+func untilHangup(ctx context.Context) (_ context.Context, stop context.CancelFunc) {
+	if signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
+}
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends a shutdown that hangs.
@@ -37,7 +47,7 @@ func main() {
 		Version kong.VersionFlag `help:"Print the version."`
 	}
 	build, _ := debug.ReadBuildInfo() // Every build of a module has it.
-	parser := kong.Must(&root, append(commands,
+	parser := kong.Must(&root, append(slices.Concat(commands, decimalIntegers()),
 		kong.Name("kestrel"),
 		kong.Description("Kestrel signs and sends money-moving transactions exactly once."),
 		kong.Vars{"version": fmt.Sprintf("kestrel %s, %s", build.Main.Version, build.GoVersion)},
