@@ -1,14 +1,23 @@
 package bench
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
+
+	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/audit"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
 
 // runSmall runs a case at a size that any machine carries. It asserts no speed.
@@ -94,5 +103,34 @@ func TestWaitsAreCorrectedForAChainsClock(t *testing.T) {
 	r.correctClocks(report)
 	if w := orders(report.Orders).waits(timed); w.ReadyP50 != 5 || w.Never != 1 {
 		t.Errorf("%+v", w)
+	}
+}
+
+func TestAClusterWhoseChainIsDownIsRefusedBeforeAnyLoad(t *testing.T) {
+	t.Parallel()
+	// One server plays the API, and a chain that answers nothing.
+	var submissions atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/status":
+			_ = json.MarshalWrite(w, client.Status{Now: time.Now(), Shards: []client.Shard{{Leader: "store-1"}}})
+			return
+		case "/v1/orders", "/v1/orders/batch":
+			submissions.Add(1)
+		}
+		panic(http.ErrAbortHandler)
+	}))
+	defer server.Close()
+	running := must.Get(simchain.Start(simchain.Default(9001), t.TempDir()))
+	defer func() { must.Do(t, running.Close()) }()
+	info := devnet.Info{API: []string{server.URL}, Token: "token", Chains: []devnet.Chain{
+		{ChainID: 9001, Control: running.URLs()[0], DataDir: t.TempDir()},
+		{ChainID: 9002, Control: server.URL, DataDir: t.TempDir()},
+	}}
+	file := filepath.Join(t.TempDir(), "cluster.json")
+	must.Do(t, os.WriteFile(file, must.Get(json.Marshal(info)), 0o600))
+	_, err := Run(t.Context(), Options{Case: "T1", Cluster: file, Rate: 60, Seconds: 3, Dir: t.TempDir(), Progress: t.Output()})
+	if err == nil || !strings.Contains(err.Error(), "chain 9002 does not answer") || submissions.Load() > 0 {
+		t.Errorf("after %d submissions: %v", submissions.Load(), err)
 	}
 }
