@@ -103,11 +103,11 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 	}
 	web.RegisterOnShutdown(connections.closeUnused)
 
-	var helpers sync.WaitGroup
-	defer helpers.Wait()
+	var background sync.WaitGroup
+	defer background.Wait()
 	defer stop()
-	helpers.Go(func() { known.Run(ctx, deps.Node.Log) })
-	helpers.Go(func() {
+	background.Go(func() { known.Run(ctx, deps.Node.Log) })
+	background.Go(func() {
 		<-ctx.Done()
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
 		defer cancel()
