@@ -74,6 +74,7 @@ func (l *Leader) trackLanes() {
 		}
 		ln := &laneState{state: state, chain: c, configured: slices.Contains(l.cfg.Lanes, state.ID)}
 		ln.lease = lease{id: state.ID, recorded: &state.Holder, inherited: true, user: ln}
+		l.inheritGap(ln)
 		c.lanes, l.lanes[state.ID] = append(c.lanes, ln), ln
 	}
 }

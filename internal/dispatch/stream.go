@@ -31,6 +31,15 @@ type stream struct {
 	blockedAt time.Duration
 }
 
+// inheritGap dates a gap from an earlier term by its slot's first signature, so that elections
+// cannot keep it from growing old enough for an alert.
+func (l *Leader) inheritGap(ln *laneState) {
+	if o := l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined}); o != nil {
+		age := max(l.now.Wall.Std().Sub(o.Attempts[0].At.Std()), 0)
+		ln.blocking, ln.blockedAt = o.Nonce, l.now.Monotonic-age
+	}
+}
+
 func (ln *laneState) attach(l *Leader) {
 	ln.orders, ln.done, ln.proposed = nil, nil, [writesRemembered]uint64{}
 	for nonce := ln.state.Mined; nonce < ln.state.Next; nonce++ {

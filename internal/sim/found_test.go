@@ -258,3 +258,20 @@ func TestALateRefusalDoesNotFailALaterRevision(t *testing.T) {
 		w.confirms(&allowed)
 	}, func(w *world) { w.signerCount, w.executorCount = 1, 1 })
 }
+
+func TestAGapKeepsItsAgeThroughAnElection(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.halted = true
+		spec := w.send(c)
+		w.run(20 * time.Second)
+		former := w.leader().running
+		term := former.term
+		former.with((*consensus.Core).Retire)
+		w.await("another leader", func() bool { return w.leader() != nil && w.leader().running.term > term })
+		w.run(time.Second)
+		age := w.leader().running.leader.Overview().Lanes[0].BlockedFor
+		require(age > 20*time.Second && age < 25*time.Second, "the gap is shown as %s old", age)
+		c.halted = false
+		w.confirms(spec)
+	})
+}
