@@ -19,9 +19,9 @@ function shapes(text: string): string[] {
   });
 }
 
-test("the rules, their tests and the runbook name only series that the stores export", async () => {
-  const stores = dev.nodes.filter((node) => node.role === "store");
-  const real = (await Promise.all(stores.map(async ({ ops }) => (await fetch(`${ops}/metrics`)).text()))).join("");
+test("the rules, their tests and the runbook name only series that the stores and executors export", async () => {
+  const scraped = dev.nodes.filter(({ role }) => role === "store" || role === "executor");
+  const real = (await Promise.all(scraped.map(async ({ ops }) => (await fetch(`${ops}/metrics`)).text()))).join("");
   for (const name of all(rules + runbook, /(kestrel_\w+)/g)) assert(real.search(`\\b${name}\\b`) >= 0, name);
   for (const shape of shapes(invented)) assert(shapes(real).includes(shape), shape);
   // increase() cannot see the reverts that create a series, so it must exist before the first.

@@ -1,4 +1,4 @@
-# Prometheus alert rules for one Kestrel cluster. Scrape every store's /metrics, every 15 s or faster.
+# Prometheus alert rules for one Kestrel cluster. Scrape every store and executor, every 15 s or faster.
 #
 # An election must not resolve an alert. Only a shard's leader exports lane and chain series, so those
 # rules aggregate the instance away, and keep firing through a scrape that finds no leader.
@@ -88,6 +88,16 @@ groups:
         annotations:
           summary: Over 1% of due orders wait more than a second to be signed.
           runbook: docs/operations.md#kestrelorderswaiting
+
+      - alert: KestrelTriggersUnreadable
+        # The chain's follower exports it, and that lease moves between executors.
+        expr: max by (chain) (kestrel_executor_unreadable_triggers) > 0
+        for: 1m
+        keep_firing_for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: Some triggers on chain {{ $labels.chain }} cannot be read, so their orders cannot fire.
+          runbook: docs/operations.md#kestreltriggersunreadable
 
       - alert: KestrelDiskLow
         expr: kestrel_store_disk_free_bytes < 10 * 2^30

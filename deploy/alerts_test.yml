@@ -169,6 +169,23 @@ tests:
               summary: Over 1% of due orders wait more than a second to be signed.
               runbook: docs/operations.md#kestrelorderswaiting
 
+  - name: triggers that stay unreadable warn, whichever executor follows the chain
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_executor_unreadable_triggers{chain="9001",shard="0",instance="e1"}', values: '2 2 2 0x12'}
+      - {series: 'kestrel_executor_unreadable_triggers{chain="9001",shard="0",instance="e2"}', values: '_ _ _ 2 2 0 2 0x8'}
+      - {series: 'kestrel_executor_unreadable_triggers{chain="9002",shard="0",instance="e1"}', values: '0 0 0 0 9 9 0x9'}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: KestrelTriggersUnreadable}
+      - eval_time: 75s
+        alertname: KestrelTriggersUnreadable
+        exp_alerts:
+          - exp_labels: {severity: warn, chain: "9001"}
+            exp_annotations:
+              summary: Some triggers on chain 9001 cannot be read, so their orders cannot fire.
+              runbook: docs/operations.md#kestreltriggersunreadable
+      - {eval_time: 3m, alertname: KestrelTriggersUnreadable}
+
   - name: a filling disk warns
     interval: 15s
     input_series:
