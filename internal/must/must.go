@@ -18,3 +18,10 @@ func Do(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+// Succeed panics if err is not nil. It is Do for code that has no testing.TB, or is on another goroutine.
+func Succeed(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -27,12 +27,6 @@ import (
 
 const patience = 30 * time.Second
 
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func eventually(t testing.TB, what string, done func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(patience); !done(); time.Sleep(time.Millisecond) {
@@ -72,7 +66,7 @@ func openCounter(nodeDir string, ballast int) *counter {
 
 func readTally(dir string) (t tally) {
 	if text, err := os.ReadFile(filepath.Join(dir, "tally")); err == nil {
-		check(json.Unmarshal(text, &t))
+		must.Succeed(json.Unmarshal(text, &t))
 	}
 	return t
 }
@@ -118,7 +112,7 @@ func (c *counter) save() {
 	c.files.Lock()
 	defer c.files.Unlock()
 	t, _ := c.state()
-	check(writeTally(c.dir, t))
+	must.Succeed(writeTally(c.dir, t))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.durable = t.Index
@@ -182,7 +176,7 @@ func newCluster(t testing.TB, voters int, tune func(*Config)) *cluster {
 		c.addHost()
 	}
 	for _, h := range c.hosts {
-		check(Bootstrap(c.config(h)))
+		must.Succeed(Bootstrap(c.config(h)))
 		c.start(h)
 	}
 	return c

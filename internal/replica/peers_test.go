@@ -28,7 +28,7 @@ func newScripted(t *testing.T) scripted {
 func (s scripted) open(h hello) *link.Conn {
 	conn := must.Get(s.config(s.peer).Dial(s.t.Context(), s.node.Member))
 	s.t.Cleanup(conn.Close)
-	check(errors.Join(conn.Send(kindHello, jsonFrame{h}), expect(conn, kindHello, new(hello))))
+	must.Succeed(errors.Join(conn.Send(kindHello, jsonFrame{h}), expect(conn, kindHello, new(hello))))
 	return conn
 }
 

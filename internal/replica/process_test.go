@@ -92,7 +92,7 @@ func (m *timer) Apply(entries []Entry) error {
 func runWorker() {
 	var spec workerSpec
 	in := bufio.NewReader(os.Stdin)
-	check(json.Unmarshal(must.Get(in.ReadBytes('\n')), &spec))
+	must.Succeed(json.Unmarshal(must.Get(in.ReadBytes('\n')), &spec))
 	creds := must.Get(pki.TLS(spec.Authority, spec.Pair))
 	cfg := Config{Name: spec.Name, Dir: filepath.Join(spec.Dir, "raft"), Members: spec.Members, ElectionTimeout: spec.Timeout, Heartbeat: spec.Timeout * 4 / 25}
 	cfg.Dial = func(ctx context.Context, m Member) (*link.Conn, error) {
@@ -103,12 +103,12 @@ func runWorker() {
 		out.Lock()
 		defer out.Unlock()
 		e.Name, e.At = spec.Name, time.Now()
-		check(json.NewEncoder(os.Stdout).Encode(e))
+		must.Succeed(json.NewEncoder(os.Stdout).Encode(e))
 	}}
 	node := must.Get(Open(cfg, m))
 	self, _ := cfg.member(spec.Name)
 	go link.Serve(context.Background(), slog.New(slog.DiscardHandler), must.Get(net.Listen("tcp", self.Address)), creds, node.Accept)
-	go func() { check(node.Run(context.Background())) }()
+	go func() { must.Succeed(node.Run(context.Background())) }()
 	go offerLoad(node, m.counter, spec)
 	go func() {
 		for range time.Tick(2 * time.Second) {
@@ -127,7 +127,7 @@ func runWorker() {
 			return
 		}
 		var u syscall.Rusage
-		check(syscall.Getrusage(syscall.RUSAGE_SELF, &u))
+		must.Succeed(syscall.Getrusage(syscall.RUSAGE_SELF, &u))
 		cpu := time.Duration(u.Utime.Nano() + u.Stime.Nano())
 		m.mu.Lock()
 		e := event{Latencies: m.latencies, CPU: cpu - before}
@@ -171,7 +171,7 @@ func startWorkers(b *testing.B, size, rate int) *workers {
 	for i := range 5 {
 		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		members = append(members, Member{Name: fmt.Sprint("store-", i+1), Address: listener.Addr().String()})
-		check(listener.Close())
+		must.Succeed(listener.Close())
 	}
 	for _, m := range members {
 		w := &worker{reports: make(chan event, 1), workerSpec: workerSpec{
@@ -179,7 +179,7 @@ func startWorkers(b *testing.B, size, rate int) *workers {
 			Pair:    must.Get(pki.Issue(authority, pki.Identity{Name: m.Name, Role: pki.Store})),
 			Timeout: *electionTimeout, Size: size, Rate: rate, Busy: *busyGoroutines, Ballast: *ballastMiB << 20,
 		}}
-		check(Bootstrap(Config{Name: m.Name, Dir: filepath.Join(w.Dir, "raft"), Members: members}))
+		must.Succeed(Bootstrap(Config{Name: m.Name, Dir: filepath.Join(w.Dir, "raft"), Members: members}))
 		ws.all = append(ws.all, w)
 		ws.start(w)
 		b.Cleanup(w.kill)
@@ -193,8 +193,8 @@ func (ws *workers) start(w *worker) {
 	w.cmd.Env, w.cmd.Stderr = append(os.Environ(), workerVariable+"=1"), os.Stderr
 	w.in = must.Get(w.cmd.StdinPipe())
 	out := json.NewDecoder(must.Get(w.cmd.StdoutPipe()))
-	check(w.cmd.Start())
-	check(json.NewEncoder(w.in).Encode(w.workerSpec))
+	must.Succeed(w.cmd.Start())
+	must.Succeed(json.NewEncoder(w.in).Encode(w.workerSpec))
 	go func() {
 		for e := (event{}); out.Decode(&e) == nil; e = (event{}) {
 			if e.Led != 0 {
@@ -283,7 +283,7 @@ func BenchmarkFailover(b *testing.B) {
 			for b.Loop() {
 				leader, term := ws.settle()
 				began := time.Now()
-				check(leader.cmd.Process.Signal(fault))
+				must.Succeed(leader.cmd.Process.Signal(fault))
 				e := <-ws.leads
 				for e.Led <= term {
 					e = <-ws.leads
@@ -291,7 +291,7 @@ func BenchmarkFailover(b *testing.B) {
 				stalls, extra = append(stalls, e.At.Sub(began)), extra+e.Led-term-1
 				if fault == syscall.SIGSTOP {
 					time.Sleep(10 * cmp.Or(*electionTimeout, 250*time.Millisecond)) // A leader that woke sooner would lengthen the timeouts.
-					check(leader.cmd.Process.Signal(syscall.SIGCONT))
+					must.Succeed(leader.cmd.Process.Signal(syscall.SIGCONT))
 					continue
 				}
 				leader.kill()
@@ -313,10 +313,10 @@ func BenchmarkFollower(b *testing.B) {
 			leader, _ = ws.settle()
 			w := ws.all[slices.IndexFunc(ws.all, func(w *worker) bool { return w != leader })]
 			if fault == "paused" {
-				check(w.cmd.Process.Signal(syscall.SIGSTOP))
+				must.Succeed(w.cmd.Process.Signal(syscall.SIGSTOP))
 			} else {
 				w.kill()
-				check(os.RemoveAll(w.Dir))
+				must.Succeed(os.RemoveAll(w.Dir))
 				ws.start(w)
 			}
 			for began, open := time.Now(), fault == "paused"; b.Loop(); {
@@ -325,7 +325,7 @@ func BenchmarkFollower(b *testing.B) {
 					b.ReportMetric(time.Since(began).Seconds(), "s-to-rejoin")
 				}
 			}
-			check(w.cmd.Process.Signal(syscall.SIGCONT))
+			must.Succeed(w.cmd.Process.Signal(syscall.SIGCONT))
 			ws.reportLoad()
 		})
 	}

@@ -69,15 +69,15 @@ func TestRestarts(t *testing.T) {
 			h, backup := pick(), t.TempDir()
 			h.machine.save()
 			c.kill(h)
-			check(os.CopyFS(backup, os.DirFS(h.dir)))
+			must.Succeed(os.CopyFS(backup, os.DirFS(h.dir)))
 			c.start(h)
 			c.agree(c.commit(10, 100))
 			c.kill(h)
 			if name != "intact" {
-				check(os.RemoveAll(h.dir))
+				must.Succeed(os.RemoveAll(h.dir))
 			}
 			if name == "old" {
-				check(os.CopyFS(h.dir, os.DirFS(backup)))
+				must.Succeed(os.CopyFS(h.dir, os.DirFS(backup)))
 			}
 			c.start(h)
 			c.agree(c.commit(10, 100))
@@ -94,7 +94,7 @@ func TestTotalRestartWaitsForEveryVoter(t *testing.T) {
 	want := c.commit(5, 10)
 	c.kill(emptied)
 	c.kill(intact)
-	check(os.RemoveAll(emptied.dir))
+	must.Succeed(os.RemoveAll(emptied.dir))
 	c.start(behind)
 	c.start(emptied)
 	for _, h := range c.running() {
@@ -126,7 +126,7 @@ func TestSnapshotReachesALaggardAndAnEmptyDisk(t *testing.T) {
 	for _, empty := range []bool{false, true} {
 		c.kill(h)
 		if empty {
-			check(os.RemoveAll(h.dir))
+			must.Succeed(os.RemoveAll(h.dir))
 		}
 		c.truncate(c.commit(1, 10).Index)
 		c.start(h)
@@ -157,7 +157,7 @@ func TestLogIsKeptUntilTheMachineIsDurable(t *testing.T) {
 	c.agree(want)
 
 	c.kill(h)
-	check(os.RemoveAll(h.machine.dir))
+	must.Succeed(os.RemoveAll(h.machine.dir))
 	_, err := Open(c.config(h), &counter{})
 	wantError(t, err, "empty this node's data directory")
 }
@@ -226,8 +226,8 @@ func TestAStateAheadOfEveryLogIsNotToBeEmptied(t *testing.T) {
 	c.agree(c.commit(5, 10))
 	h.machine.save()
 	c.kill(h)
-	check(os.RemoveAll(c.config(h).Dir))
-	check(Bootstrap(c.config(h)))
+	must.Succeed(os.RemoveAll(c.config(h).Dir))
+	must.Succeed(Bootstrap(c.config(h)))
 	c.start(h)
 	if err := c.wait(h); !errors.Is(err, consensus.ErrLostCommits) || strings.Contains(err.Error(), "empty") {
 		t.Error(err)
@@ -240,10 +240,10 @@ func TestShutdownHandsOver(t *testing.T) {
 	c.agree(before)
 	old, term := c.leader()
 	for range 50 {
-		check(old.node.Propose(term, []byte("x")))
+		must.Succeed(old.node.Propose(term, []byte("x")))
 	}
 	old.cancel()
-	check(c.wait(old))
+	must.Succeed(c.wait(old))
 	if s := old.serving.Load().Status(); s.Leader == "" || s.Leader == old.Name {
 		t.Errorf("stopped with leader %q", s.Leader)
 	}
@@ -285,7 +285,7 @@ func TestReplace(t *testing.T) {
 	hosts := c.running()
 	for _, h := range hosts {
 		h.cancel()
-		check(c.wait(h))
+		must.Succeed(c.wait(h))
 	}
 	for _, h := range hosts {
 		c.start(h)
@@ -315,7 +315,7 @@ func TestForceRecover(t *testing.T) {
 	for _, h := range c.hosts {
 		c.kill(h)
 	}
-	check(ForceRecover(c.config(survivor), survivor.machine.Durable(), []byte("pause")))
+	must.Succeed(ForceRecover(c.config(survivor), survivor.machine.Durable(), []byte("pause")))
 	c.start(survivor)
 	c.leader()
 	if got := survivor.machine.atLead; got.Last != "pause" || got.Count != before.Count+1 {
@@ -333,7 +333,7 @@ func TestForceRecover(t *testing.T) {
 		t.Errorf("the stale node is at %+v", s)
 	}
 	c.kill(stale)
-	check(os.RemoveAll(stale.dir))
+	must.Succeed(os.RemoveAll(stale.dir))
 	wantError(t, ForceRecover(c.config(stale), 0, nil), "disk is empty")
 	c.start(stale)
 	c.replace("", stale)
@@ -358,7 +358,7 @@ func TestRefusesAWrongDisk(t *testing.T) {
 	path := must.Get(filepath.Glob(filepath.Join(cfg.Dir, "log", "*.log")))[0]
 	data := must.Get(os.ReadFile(path))
 	data[2*4096+40]++
-	check(os.WriteFile(path, data, 0o600))
+	must.Succeed(os.WriteFile(path, data, 0o600))
 	_, err = Open(cfg, h.machine)
 	wantError(t, err, "empty this node's data directory")
 }

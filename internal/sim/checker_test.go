@@ -9,6 +9,7 @@ import (
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -110,7 +111,7 @@ func (k *checker) apply(name string, state *ledger.Ledger, entry consensus.Entry
 		require(known.Term == entry.Term && bytes.Equal(known.Data, entry.Data), "%s commits another entry at index %d", name, entry.Index)
 	}
 	command, err := ledger.Decode(entry.Data)
-	must(err)
+	must.Succeed(err)
 	outcomes, changes := state.Apply(entry.Index, command)
 	digest := k.digest(state, outcomes, changes)
 	if first {

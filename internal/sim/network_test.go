@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -163,14 +164,14 @@ type frame struct {
 
 func newFrame(m *wire.Message) *frame {
 	data, err := m.MarshalMsg(nil)
-	must(err)
+	must.Succeed(err)
 	return &frame{data: data}
 }
 
 func (f *frame) message() *wire.Message {
 	m := new(wire.Message)
 	_, err := m.UnmarshalMsg(f.data)
-	must(err)
+	must.Succeed(err)
 	return m
 }
 

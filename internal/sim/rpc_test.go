@@ -11,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -103,7 +104,7 @@ func (n *node) send(signer common.Address, raws [][]byte) chain.Sent {
 // decode reads a transaction with go-ethereum, and holds it against the digest that was signed.
 func (c *modelChain) decode(raw []byte) *transaction {
 	var decoded types.Transaction
-	must(decoded.UnmarshalBinary(raw))
+	must.Succeed(decoded.UnmarshalBinary(raw))
 	_, r, _ := decoded.RawSignatureValues()
 	signed := c.w.signatureAt(r.Bytes())
 	if signed.tx == nil || signed.tx.hash != decoded.Hash() {

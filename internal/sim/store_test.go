@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/ledger/memdisk"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -80,7 +81,7 @@ func (h *storeHost) bootStore(p *process) {
 	s.core, err = consensus.New(consensus.Config{
 		Name: h.Name, Seed: w.rand.Uint64(), HeartbeatTicks: 4, ElectionTicks: 20, StallTicks: 62, CacheBytes: 4000,
 	}, &h.log, s.Durable())
-	must(err)
+	must.Succeed(err)
 	for _, other := range w.stores[slices.Index(w.stores, h)+1:] {
 		p.maintain(other.host, s.joinVoter)
 	}
@@ -99,7 +100,7 @@ func (s *store) load() {
 	var err error
 	s.disk = s.machine.flushed.clone()
 	s.ledger, err = ledger.Open(s.disk, 0, 1)
-	must(err)
+	must.Succeed(err)
 }
 
 func (s *store) diskDelay() time.Duration {
@@ -112,7 +113,7 @@ func (s *store) with(call func(*consensus.Core)) {
 		return
 	}
 	call(s.core)
-	must(s.core.Err())
+	must.Succeed(s.core.Err())
 	for _, m := range s.core.Outbox() {
 		if m.NeedsSnapshot {
 			s.sendSnapshot(m.To)
@@ -142,7 +143,7 @@ func (s *store) write(write consensus.Write) {
 
 func (s *store) work(task consensus.Task) {
 	s.after(s.w.upTo(200*time.Microsecond), func() {
-		must(task.Run(s))
+		must.Succeed(task.Run(s))
 		s.with((*consensus.Core).TaskDone)
 	})
 }

@@ -162,12 +162,6 @@ func require(holds bool, format string, args ...any) {
 	}
 }
 
-func must(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 // play runs a script, and returns what went wrong, or "".
 func (w *world) play(script func()) (failure string) {
 	defer func() {

@@ -16,7 +16,7 @@ import (
 
 func usage() (cpu time.Duration, written int64) {
 	var u syscall.Rusage
-	check(syscall.Getrusage(syscall.RUSAGE_SELF, &u))
+	must.Succeed(syscall.Getrusage(syscall.RUSAGE_SELF, &u))
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano()), u.Oublock * 512
 }
 
@@ -30,7 +30,7 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func benchWrite(b *testing.B, l *Log, size, rate int) {
-	defer func() { check(l.Close()) }()
+	defer func() { must.Succeed(l.Close()) }()
 	data, keep := make([]byte, size), uint64(256<<20/size)
 	must.Get(rand.Read(data))
 	var took []time.Duration
@@ -42,7 +42,7 @@ func benchWrite(b *testing.B, l *Log, size, rate int) {
 			w.State.Base.Index = w.State.Commit - keep
 		}
 		began := time.Now()
-		check(l.Write(w))
+		must.Succeed(l.Write(w))
 		took = append(took, time.Since(began))
 	}
 	cpuAfter, writtenAfter := usage()
@@ -62,12 +62,12 @@ func BenchmarkOpen(b *testing.B) {
 		members = append(members, consensus.Member{Name: fmt.Sprint("store-", i), Address: "10.0.0.1:7000"})
 	}
 	l := must.Get(Open(opts))
-	check(l.Write(consensus.Found(members)))
+	must.Succeed(l.Write(consensus.Found(members)))
 	for range 256 << 20 / blockSize {
-		check(l.Write(appendOne(l, make([]byte, 1<<10))))
+		must.Succeed(l.Write(appendOne(l, make([]byte, 1<<10))))
 	}
-	check(l.Close())
+	must.Succeed(l.Close())
 	for b.Loop() {
-		check(must.Get(Open(opts)).Close())
+		must.Succeed(must.Get(Open(opts)).Close())
 	}
 }

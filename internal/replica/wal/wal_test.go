@@ -18,12 +18,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
 
-func check(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 func options(fs vfs.FS) Options {
 	return Options{FS: fs, Dir: "/data/log", Identity: Identity{Cluster: "c", Name: "store-1"}, SegmentBytes: 8 * blockSize}
 }
@@ -100,12 +94,12 @@ func TestSurvivesPowerLoss(t *testing.T) {
 				w := randomWrite(r, &model)
 				before = model
 				model.Write(w)
-				check(l.Write(w))
+				must.Succeed(l.Write(w))
 			}
 			if !same(l, &model) {
 				t.Fatalf("seed %d: the live log differs from the model", seed)
 			}
-			check(l.Close())
+			must.Succeed(l.Close())
 			fs = <-crashed
 			l, err := Open(options(fs))
 			if err != nil {
@@ -116,7 +110,7 @@ func TestSurvivesPowerLoss(t *testing.T) {
 					t.Fatalf("seed %d: a finished write was lost", seed)
 				}
 			}
-			check(l.Close())
+			must.Succeed(l.Close())
 		}
 	}
 }
@@ -127,12 +121,12 @@ func filled(t *testing.T) (fs *vfs.MemFS, segments []string) {
 	l := must.Get(Open(options(fs)))
 	for range 40 {
 		awaitSpare(t, l)
-		check(l.Write(appendOne(l, bytes.Repeat([]byte("x"), 1000))))
+		must.Succeed(l.Write(appendOne(l, bytes.Repeat([]byte("x"), 1000))))
 	}
 	for _, s := range l.segments {
 		segments = append(segments, l.path(segmentName(s.number)))
 	}
-	check(l.Close())
+	must.Succeed(l.Close())
 	return fs, segments
 }
 
@@ -151,7 +145,7 @@ func await(t *testing.T, what string, done func() bool) {
 func overwrite(fs vfs.FS, path string, at int64, data []byte) {
 	f := must.Get(fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
 	must.Get(f.WriteAt(data, at))
-	check(f.Close())
+	must.Succeed(f.Close())
 }
 
 func TestTellsCorruptionFromATornTail(t *testing.T) {
@@ -162,8 +156,8 @@ func TestTellsCorruptionFromATornTail(t *testing.T) {
 		"header":           func(fs vfs.FS, s []string) { overwrite(fs, s[1], 2*blockSize+16, garbage) },
 		"end of a segment": func(fs vfs.FS, s []string) { overwrite(fs, s[1], 7*blockSize+500, garbage) },
 		"next to last":     func(fs vfs.FS, s []string) { overwrite(fs, s[5], 4*blockSize+500, garbage) },
-		"first segment":    func(fs vfs.FS, s []string) { check(fs.Remove(s[0])) },
-		"middle segment":   func(fs vfs.FS, s []string) { check(fs.Remove(s[2])) },
+		"first segment":    func(fs vfs.FS, s []string) { must.Succeed(fs.Remove(s[0])) },
+		"middle segment":   func(fs vfs.FS, s []string) { must.Succeed(fs.Remove(s[2])) },
 	} {
 		fs, segments := filled(t)
 		damage(fs, segments)
@@ -175,7 +169,7 @@ func TestTellsCorruptionFromATornTail(t *testing.T) {
 	fs, segments := filled(t)
 	overwrite(fs, segments[5], 5*blockSize+500, garbage)
 	l := must.Get(Open(options(fs)))
-	defer func() { check(l.Close()) }()
+	defer func() { must.Succeed(l.Close()) }()
 	if l.LastIndex() != 39 {
 		t.Errorf("after a torn tail the log ends at %d", l.LastIndex())
 	}
@@ -201,13 +195,13 @@ func TestRefusesANewerOrForeignLog(t *testing.T) {
 func TestTruncationBoundsTheFiles(t *testing.T) {
 	fs := vfs.NewMem()
 	l := must.Get(Open(options(fs)))
-	defer func() { check(l.Close()) }()
+	defer func() { must.Succeed(l.Close()) }()
 	const keep = 4
 	for range 500 {
 		awaitSpare(t, l)
 		w := appendOne(l, nil)
 		w.State.Commit, w.State.Base.Index = l.LastIndex(), max(w.State.Base.Index, l.Horizon(keep*l.opts.SegmentBytes))
-		check(l.Write(w))
+		must.Succeed(l.Write(w))
 	}
 	files := func() int { return len(must.Get(fs.List(l.opts.Dir))) }
 	if kept := l.LastIndex() - l.State().Base.Index; kept < keep*7 || files() > keep+maxRecycled+5 {
@@ -217,10 +211,10 @@ func TestTruncationBoundsTheFiles(t *testing.T) {
 	// So far each old segment was reused at once. A follower that catches up frees many together.
 	for range 500 {
 		awaitSpare(t, l)
-		check(l.Write(appendOne(l, nil)))
+		must.Succeed(l.Write(appendOne(l, nil)))
 	}
 	state := l.State()
 	state.Commit, state.Base.Index = l.LastIndex(), l.LastIndex()
-	check(l.Write(consensus.Write{State: state}))
+	must.Succeed(l.Write(consensus.Write{State: state}))
 	await(t, "only the lock, the segment in use, a spare and four for reuse are left", func() bool { return files() <= 7 })
 }
