@@ -87,7 +87,9 @@ func (j *judge) checkSightings(lane Lane, nonce uint64, c claim, sightings []sig
 		}
 		i := slices.IndexFunc(c.attempts, func(a attempt) bool { return a.Hash == seen.hash })
 		if i < 0 {
-			j.violate(notJournaled, slotName(lane, nonce), "the chain received %s at %s", seen.hash, clock(seen.arrived))
+			// A cluster that was still signing may have journaled it since. That is unproven, so it counts too.
+			late := unless(seen.arrived <= j.CollectedAt, ", after the audit began to read the journals")
+			j.violate(notJournaled, slotName(lane, nonce), "the chain received %s at %s%s", seen.hash, clock(seen.arrived), late)
 		} else if kind := c.attempts[i].Kind; seen.noop != (kind == noop) {
 			j.violate(wrongKind, slotName(lane, nonce), "the journal calls %s a %s", seen.hash, kind)
 		}
