@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -341,5 +342,15 @@ func TestNewRefusesBadConfigurationWithoutRepeatingIt(t *testing.T) {
 		if _, err := client.New(config); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%+v: got %v", config, err)
 		}
+	}
+}
+
+func TestAmountsKeepEveryDigit(t *testing.T) {
+	large := new(big.Int).Lsh(big.NewInt(-1), 255)
+	if got := client.Big(large).Big(); got.Cmp(large) != 0 {
+		t.Errorf("%s came back as %s", large, got)
+	}
+	if got := client.Amount("").Big(); got.Sign() != 0 {
+		t.Errorf("an amount that was left out is %s", got)
 	}
 }

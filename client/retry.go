@@ -17,9 +17,9 @@ const (
 	triesPerRound = 3
 	firstPause    = 20 * time.Millisecond
 	maxPause      = 250 * time.Millisecond
-	// A hedge, or a prompt retry after a refusal, adds hedgeCost to a debt that each request pays one of, and that may not pass
-	// maxHedgeDebt. One bad executor never reaches that. A cluster that is slow all over does, and
-	// then gets a tenth more requests instead of several times as many.
+	// A hedge, or a prompt retry after a refusal, adds hedgeCost to a debt that each request pays one
+	// of, and that may not pass maxHedgeDebt. One bad executor never reaches that. A cluster that is
+	// slow all over does, and then gets a tenth more requests instead of several times as many.
 	hedgeCost    = 10
 	maxHedgeDebt = 512 * hedgeCost
 )
