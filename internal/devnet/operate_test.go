@@ -102,6 +102,14 @@ func TestAKeyIsReplacedUnderLoad(t *testing.T) {
 	if signed[old] != last || last == 0 || signed[fresh] == 0 {
 		t.Errorf("the old key was drained at nonce %d, and the keys signed %v", last, signed)
 	}
+
+	// Its owner moves the balance. The next order confirms only after that block has been followed.
+	control := must.Get(simchain.NewControl(o.Info().Chains[0].Control))
+	must.Get(control.MineOutside(patient(t), simchain.Outside{From: old, To: fresh}))
+	confirm(t, o.api, trade("after"))
+	if lane := o.lane(old); lane.Health != "draining" {
+		t.Errorf("the retired lane is %s: %s", lane.Health, lane.Detail)
+	}
 }
 
 func TestAChainIsAddedUnderLoad(t *testing.T) {

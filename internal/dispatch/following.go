@@ -75,9 +75,16 @@ func (l *Leader) shown(o *order.Order) *order.Order {
 	return o
 }
 
+// retired reports whether a lane's key has left the configuration with nothing left to settle. Its
+// owner may now use it, which must not look like theft or a lost journal.
+func (ln *laneState) retired() bool { return !ln.configured && ln.state.Final >= ln.state.Next }
+
 func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	m := &wire.ChainState{Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Compare: !c.compared}
 	for _, ln := range c.lanes {
+		if ln.retired() {
+			continue
+		}
 		m.Signers = append(m.Signers, ln.id.Signer)
 		if !ln.state.Started {
 			m.Unstarted = append(m.Unstarted, ln.id.Signer)
