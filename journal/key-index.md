@@ -50,8 +50,11 @@ At 3,000/s that is a twelfth of a core. Pebble's own separation of values does t
 ## Small files
 
 If every table had its own files, a quiet store would add a tiny file of events every five seconds, which nothing would ever merge.
-So that table shares a span with the small ones after it, which change in every checkpoint and make the files overlap. One that has
-2 MiB gets a file of its own.
+So every checkpoint also writes one empty key just after that table, which makes the files overlap. Events that come to 2 MiB get a file of
+their own.
+
+At first I renamed two tables instead, and made the stored fixture again to match. Review showed that a directory from before then opened
+without a word, had no lanes, and traded one order twice. The names and the fixture are as they were.
 
 ## A slow start
 

@@ -50,6 +50,7 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	for i, e := range cp.entries {
 		cp.orders[i], e.written = version{e.id, e.written, e.order}, e.order
 	}
+	cp.set([]byte{tableFence}, []byte{})
 	cp.set([]byte{tableMeta}, encode([]byte{Format}, &l.meta))
 	for name, g := range l.groups {
 		cp.set(groupKey(name), encode(nil, &g.group))

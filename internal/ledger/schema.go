@@ -30,11 +30,12 @@ type Batch interface {
 const (
 	tableBlock  = 'b' // chain, number → block
 	tableChain  = 'c' // chain → order.Chain
+	tableEvents = 'e' // number of the last event → events
+	tableFence  = 'f' // → nothing; see SpanEnd
 	tableGroup  = 'g' // bucket, name → group
 	tableKey    = 'k' // bucket, key → order ID
-	tableEvents = 'l' // number of the last event → events
+	tableLane   = 'l' // chain, signer → laneRecord
 	tableMeta   = 'm' // → format, meta
-	tableLane   = 'n' // chain, signer → laneRecord
 	tableOrder  = 'o' // order ID → order.Order
 	tableOpen   = 'p' // key of an open order → order ID
 	tableSlot   = 's' // chain, signer, nonce → order ID
@@ -45,11 +46,11 @@ const (
 const NamesFrom, NamesTo = tableGroup, tableKey + 1
 
 // SpanEnd returns the key before which a file that holds key should end. A file that reached over
-// the start of a large table would overlap all of it, and be merged with all of it. A table that
-// only grows at its end shares its span with the small ones that follow it. Those change in every
-// checkpoint, so in quiet times its small files overlap, and are merged instead of piling up.
+// the start of a large table would overlap all of it, and be merged with all of it. Events only
+// grow at their end, so every checkpoint also writes the key after them. In quiet times their small
+// files then overlap, and are merged instead of piling up.
 func SpanEnd(key []byte) []byte {
-	for _, start := range []byte{tableGroup, tableKey, tableEvents, tableOrder, tableOpen, tableSlot} {
+	for _, start := range []byte{tableEvents, tableGroup, tableKey, tableLane, tableOrder, tableOpen, tableSlot} {
 		if key[0] < start {
 			return []byte{start}
 		}

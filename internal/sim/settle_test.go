@@ -211,7 +211,7 @@ func (k *checker) auditEvents() {
 
 // auditReplicas brings every replica to the end of the log, and compares all that they then save.
 func (k *checker) auditReplicas() {
-	const eventsTable = 'l' // Its pages end wherever checkpoints fell, so it is read as a client would.
+	const eventsTable = 'e' // Its pages end wherever checkpoints fell, so it is read as a client would.
 	var first [][]byte
 	for i, h := range k.w.stores {
 		s := h.running
