@@ -151,10 +151,15 @@ func TestStrangerWithAnOpenOrdersCallPausesTheChain(t *testing.T) {
 
 func TestResumedLaneSkipsAStrangersNonceOnlyOnceFinal(t *testing.T) {
 	run(t, func(r *rig) {
-		r.observe(wire.Observation{At: r.Chain(1).Cursor, Accounts: []wire.Account{{Signer: laneA.Signer, Nonce: 2}}})
+		seen := wire.Observation{At: r.Chain(1).Cursor, Accounts: []wire.Account{{Signer: laneA.Signer, Nonce: 2}}}
+		r.observe(seen)
 		r.submit(spec("a"), wire.Saved)
 		r.journal(r.write(laneA, "a", order.Original), ledger.ErrMode)
 		r.do(ledger.Op{Configure: &wire.Configure{Lane: laneA, Mode: order.Active}})
+		r.journal(r.write(laneA, "a", order.Original), ledger.ErrNonce)
+		// One reading may be from a later block. The second halts nothing again.
+		r.pass(3 * time.Second)
+		r.observe(seen)
 		r.journal(r.write(laneA, "a", order.Original), ledger.ErrNonce)
 		r.finalize()
 		r.sign(laneA, "a", order.Original)
@@ -197,6 +202,20 @@ func TestPendingNonceBeyondTheJournalHaltsTheLane(t *testing.T) {
 		r.observe(wire.Observation{At: r.Chain(1).Cursor, Accounts: []wire.Account{{Signer: laneA.Signer, Pending: 1}, {Signer: laneB.Signer, Pending: 1}}})
 		if r.lane(laneA).Halt != "" || r.lane(laneB).Halt == "" {
 			r.Fatalf("%+v %+v", r.lane(laneA), r.lane(laneB))
+		}
+	})
+}
+
+func TestANonceFromABlockThatIsThenReorgedIsNotSkipped(t *testing.T) {
+	run(t, func(r *rig) {
+		for _, nonce := range []order.Nonce{1, 0} {
+			r.observe(wire.Observation{At: r.Chain(1).Cursor, Accounts: []wire.Account{{Signer: laneA.Signer, Nonce: nonce}}})
+			r.pass(time.Minute)
+			r.mine()
+			r.finalize()
+		}
+		if lane := r.lane(laneA); lane.Halt == "" || lane.Mined != 0 || lane.Next != 0 {
+			r.Fatalf("%+v", lane)
 		}
 	})
 }

@@ -78,7 +78,7 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 	switch {
 	case ln.ModeOn(&c.Chain) != order.Active:
 		return ErrMode
-	case tx.Nonce != ln.Next || ln.Mined > ln.Next:
+	case tx.Nonce != ln.Next || ln.unused() > ln.Next:
 		return ErrNonce
 	case o.State != order.Queued:
 		return ErrOrder

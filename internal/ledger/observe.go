@@ -183,11 +183,17 @@ func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
 	if end <= ln.Mined {
 		return
 	}
-	c.halt(ln, fmt.Sprintf("nonce %d was used without a transaction from the signer, as by an EIP-7702 delegation", ln.Mined))
+	if reported := ln.Unmined() == 0 && end <= ln.Ahead; !reported {
+		c.haltForUnseen(ln, ln.Mined)
+	}
 	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
 		l.include(ln, nonce, &order.Inclusion{Block: c.Cursor, Outcome: order.TakenByStranger})
 	}
 	l.advance(c, ln, end)
+}
+
+func (c *chain) haltForUnseen(ln *lane, nonce order.Nonce) {
+	c.halt(ln, fmt.Sprintf("nonce %d was used without a transaction from the signer, as by an EIP-7702 delegation", nonce))
 }
 
 // include sets what the canonical chain did with a slot, or nil once a reorg undoes it.
@@ -224,23 +230,30 @@ func (l *Ledger) compare(c *chain, account *wire.Account) {
 		}
 		return
 	}
+	if account.Nonce > ln.unused() {
+		c.haltForUnseen(ln, ln.unused()) // In whichever block it was used, it was not by us.
+	}
 	l.consumeUnseen(c, ln, ln.believed(account.Nonce, l.now))
 	if account.Nonce < ln.First {
 		c.halt(ln, fmt.Sprintf("a reorg undid an outside transaction from before the lane's first nonce, %d: use nonce %d again with another wallet", ln.First, account.Nonce))
 	} else if account.Nonce < ln.Mined {
 		c.halt(ln, fmt.Sprintf("the chain's nonce is %d, below the journal's %d", account.Nonce, ln.Mined))
 	}
-	if known := max(ln.Next, ln.Mined); account.Pending > known {
+	if known := ln.unused(); account.Pending > known {
 		c.halt(ln, fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", known))
 	}
 }
 
+// unused returns the first nonce that neither the journal nor the chain is known to have used.
+func (ln *lane) unused() order.Nonce { return max(ln.Next, ln.Mined, ln.Ahead) }
+
 // believed returns how much of a reported nonce to believe. Asked for one block's state, a node may
-// answer from the next, as anvil does while it mines. That would fail an order whose call has run,
-// so a nonce that passes an open slot counts only once receipts have had time to account for it.
+// answer from the next, as anvil does while it mines. That would fail an order whose call has run, or
+// skip a nonce for good that a reorg of the next block frees. So a higher nonce counts only once
+// receipts have had time to account for it.
 func (ln *lane) believed(nonce order.Nonce, now order.Time) order.Nonce {
 	switch {
-	case nonce <= ln.Mined || ln.Unmined() == 0:
+	case nonce <= ln.Mined:
 		ln.Ahead = 0
 		return nonce
 	case ln.Ahead <= ln.Mined:
