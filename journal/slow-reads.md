@@ -27,5 +27,8 @@ is tried once a second, and each that then proves prompt lets two more go. A pau
 always the oldest, would keep every lane busy. With the same proxy, nine of the ten plain orders were in a block within 1 s and the last
 within 2 s (one run, on a shared machine).
 
+The line was first come, first served, and an order that met a 2 s hiccup then waited 40 s behind 40 that were always slow. It is now ordered by how
+often each has been slow.
+
 A test found a second cost. Late batches raised the estimate of a batch's duration, which spaces all of a chain's batches, so they no
 longer count towards it.

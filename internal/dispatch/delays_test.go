@@ -114,3 +114,15 @@ func TestAnOrderShowsThatItsTriggerCannotBeReadWhileThatLasts(t *testing.T) {
 		t.Fatalf("it still shows %+v", check)
 	}
 }
+
+func TestAnOrderThatMetAHiccupGoesBeforeThoseThatStaySlow(t *testing.T) {
+	s := startedShard(t)
+	s.submit("slow", 40)
+	s.hold(t, 2*time.Minute, "slow", refused)
+	s.submit("stop", 1)
+	s.hold(t, 2*time.Second, "s", refused)
+	s.hold(t, 3*time.Second, "slow", refused)
+	if s.ledger.Order("stop0").State == order.Queued {
+		t.Fatal("it still waits, 3 s after the hiccup")
+	}
+}

@@ -220,7 +220,7 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 	var ruled rulings
 	for i, t := range b.tickets {
 		verdict := verdictOf[t.order.ID]
-		if t.slow && !late && (t.void || verdict != nil) {
+		if t.slow > 0 && !late && (t.void || verdict != nil) {
 			l.provedPrompt(t)
 		}
 		switch {

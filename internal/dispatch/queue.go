@@ -27,8 +27,8 @@ type ticket struct {
 	doubt *doubt
 	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
 	company int
-	// slow means that its last check ran out of time although it was alone.
-	slow bool
+	// slow counts its checks in a row that ran out of time although it was alone.
+	slow int
 }
 
 func (a *ticket) older(b *ticket) bool {
@@ -63,7 +63,7 @@ type chainQueue struct {
 	forBlock map[*ticket]struct{}
 	tickets  int
 	// slow have run out of time even alone, and each try costs a lane that long. So they wait in
-	// line, and the next is readied at slowAt.
+	// line, the least often slow first, and the next is readied at slowAt.
 	slow   []*ticket
 	slowAt time.Duration
 }

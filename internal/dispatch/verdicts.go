@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
@@ -82,7 +84,10 @@ func (l *Leader) ranOutOfTime(c *chainState, t *ticket, batchSize int, ruled *ru
 		return
 	}
 	line := l.queue.of(c.state.ID)
-	t.slow, line.slow, line.slowAt = true, append(line.slow, t), l.now.Monotonic+l.cfg.Tuning.MaxCheckAge
+	line.slowAt = l.now.Monotonic + l.cfg.Tuning.MaxCheckAge
+	t.slow++
+	place := sort.Search(len(line.slow), func(i int) bool { return line.slow[i].slow > t.slow })
+	line.slow = slices.Insert(line.slow, place, t)
 	if delay := (order.Failure{Detail: "checking and signing it takes longer than max_check_age"}); l.worthShowing(t.order, delay) {
 		ruled.list = append(ruled.list, ledger.Ruling{Order: t.order.ID, Revision: t.order.Spec.Revision, Block: c.state.Cursor.Number, Failure: delay})
 	}
@@ -92,7 +97,7 @@ func (l *Leader) ranOutOfTime(c *chainState, t *ticket, batchSize int, ruled *ru
 // outage leaves behind empties quickly.
 func (l *Leader) provedPrompt(t *ticket) {
 	line := l.queue.of(t.order.Spec.ChainID)
-	t.slow = false
+	t.slow = 0
 	l.queue.wakeSlow(line)
 	l.queue.wakeSlow(line)
 }
