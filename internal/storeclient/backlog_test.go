@@ -8,7 +8,7 @@ import (
 func TestOnlyAStandingBacklogRefuses(t *testing.T) {
 	const ms = time.Millisecond
 	type answer struct{ at, took time.Duration }
-	late := []answer{{100 * ms, 60 * ms}, {150 * ms, 80 * ms}, {200 * ms, 100 * ms}}
+	late := []answer{{50 * ms, 5 * ms}, {100 * ms, 60 * ms}, {150 * ms, 80 * ms}, {200 * ms, 100 * ms}}
 	for name, c := range map[string]struct {
 		waiting int
 		answers []answer
@@ -16,15 +16,16 @@ func TestOnlyAStandingBacklogRefuses(t *testing.T) {
 	}{
 		"a leader that keeps answering late": {minBacklog, late, true},
 		"a slow one with little to do":       {minBacklog - 1, late, false},
+		"one whose disks are always slow":    {100_000, late[1:], false},
 		"one that has stopped":               {100_000, nil, false},
-		"one that wakes from a pause":        {100_000, []answer{{300 * ms, 300 * ms}, {305 * ms, 200 * ms}, {310 * ms, 100 * ms}}, false},
-		"one that has caught up":             {100_000, append(late[:3:3], answer{250 * ms, 10 * ms}), false},
+		"one that wakes from a pause":        {100_000, []answer{late[0], {300 * ms, 300 * ms}, {305 * ms, 200 * ms}, {310 * ms, 100 * ms}}, false},
+		"one that has caught up":             {100_000, append(late[:4:4], answer{250 * ms, 10 * ms}), false},
 	} {
 		var b backlog
 		b.admit(c.waiting + len(c.answers))
 		for _, a := range c.answers {
 			now := time.Unix(1e9, 0).Add(a.at)
-			b.done(1, false, now.Add(-a.took), now)
+			b.done(1, 0, now.Add(-a.took), now)
 		}
 		if refuses := !b.admit(1); refuses != c.refuses {
 			t.Errorf("%s: refuses is %t", name, refuses)

@@ -108,7 +108,7 @@ func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struc
 		defer func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.backlog.done(orders, reply.Problem == wire.Busy, since, time.Now())
+			s.backlog.done(orders, reply.Problem, since, time.Now())
 		}()
 	}
 	answer := make(chan *wire.Reply, 1)
