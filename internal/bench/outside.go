@@ -114,6 +114,12 @@ func (r *run) readEnds(ctx context.Context, a *plainAudit) error {
 	if open := r.drain(ctx); open > 0 {
 		a.violate(audit.NeverLost, "never_ended", "the cluster", fmt.Sprintf("orders are still open, and none has ended for %s", settleLimit))
 	}
+	// One that failed unsigned is in no journal, and would pass for unsaved if its reply was lost.
+	if status, err := ask(ctx, r.probe.Status); err != nil {
+		return err
+	} else if status.Counts.Failed > 0 {
+		a.violate(audit.NeverLost, "failed", "the cluster", fmt.Sprintf("%d orders failed, and the load dooms none", status.Counts.Failed))
+	}
 	lanes, err := ask(ctx, r.probe.Lanes)
 	for _, lane := range lanes {
 		for o, err := range r.probe.Journal(ctx, lane.ChainID, lane.Signer, 0) {

@@ -26,7 +26,7 @@ type plainAudit struct {
 	mu     sync.Mutex
 	orders map[common.Hash]*audit.Order
 	slots  map[slot]common.Hash
-	// acknowledged has each key that was submitted, and says whether any reply called it saved.
+	// acknowledged has each key that was submitted, and says whether any reply was other than "try later".
 	acknowledged map[string]bool
 	report       audit.Report
 }
@@ -63,7 +63,7 @@ func (a *plainAudit) observe(t *client.Try) {
 		if len(batch.Results) == len(t.Keys) {
 			status = batch.Results[i].Status
 		}
-		a.acknowledged[key] = a.acknowledged[key] || status == http.StatusOK || status == http.StatusAccepted
+		a.acknowledged[key] = a.acknowledged[key] || status != 0 && status != http.StatusTooManyRequests && status < http.StatusInternalServerError
 	}
 }
 
@@ -107,7 +107,7 @@ func (a *plainAudit) judge(effects map[common.Hash]int) *audit.Report {
 	for hash, o := range a.orders {
 		acknowledged, submitted := a.acknowledged[o.Key]
 		switch o.Verdict = audit.Confirmed; {
-		case effects[hash] == 0 && submitted && !acknowledged:
+		case effects[hash] == 0 && submitted && !acknowledged && o.Ended == 0:
 			o.Verdict = audit.NotSaved
 		case effects[hash] == 0:
 			o.Verdict = audit.Lost
