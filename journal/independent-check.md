@@ -43,6 +43,42 @@ preconditions and wrong confirmations.
 A second script made 393 checks of the commands, `cluster.json` and the API. A third stepped over each edge of the fault model,
 and [the guarantees](../docs/guarantees.md#the-fault-model) say what it saw. Lying endpoints and starved CPUs were not run again.
 
+## The second pass
+
+Another reader listed the promises again, and added what the recorder lacked. All ran on 15 shared cores, at a load of 35 to 120.
+
+| Promise | Check | Shown to fail by |
+|---|---|---|
+| The README's five; states, reasons, cancellation, revisions, `oco`, `exclusive`, events | The recorder, which now also repeats old keys, adds unreadable triggers, and compares `accepted_at` with the request | Above; 3bfb1bf for the dates |
+| Calls, fields, statuses, scopes, commands | The 393 checks | Not tried |
+| A key is used for ever | 167,000 keys, repeated 790,000 times through kills, pauses, old and empty disks, and on leaders restored from a snapshot | Rolling back every disk |
+| A refusal saves nothing | 540,000 orders sent once each under faults, of which 338,000 were refused: a full store, a busy leader, a full executor | Secretly resending one |
+| 10,000 trigger calls or 4 MiB; a full store and revisions | At each limit; the count also after a wiped leader and a total restart | be0aff2, for 4 MiB and revisions |
+| Unreadable and slow triggers rest, say why, and let the others fire | A proxy that delays marked calls | be0aff2 |
+| A slow order lets its batch go; a failing stop is checked every 5 s | The same. Its 200 mates were signed in 2 to 4.4 s. | be0aff2 |
+| A no-op at its ceiling that a node calls "already known" | `drop_known`, ended without `sim_heal`. The gap was filled in 10 to 11 s. | be0aff2, which signed no no-op |
+| New, retired and restored keys, and their journals | The guide's steps, under load | be0aff2, 3bfb1bf |
+| An executor's limits; 503 for a hash while a chain is down; token files | At each limit | be0aff2, for the first two |
+
+Not checked from outside: the clients, the web page, alerts, TLS roles, real chains, receipts by hash, lengthened timeouts,
+full disks, the filter at millions of keys, and the speed figures.
+
+| Commit | Orders in the recorder's runs | Faults | Result |
+|---|---|---|---|
+| 3bfb1bf | 35,290 | 415 | The three findings below |
+| 2c18add, the same seed | 35,769 | 425 | Everything passed. The oldest check was 453 ms, and the slowest gap took 3.7 s. |
+| 2c18add, a new seed | 67,223 | 445 | **Failed:** both signers got SIGHUP while paused, as the shell that had started the run exited, and stayed down for six minutes. Nothing else was violated. |
+| f6607b5, that seed, five stores only, under `setsid` | 22,875 | 223 | Passed. The oldest check was 498 ms, and the slowest gap took 5.3 s. |
+
+| Finding | Outcome |
+|---|---|
+| Moving a retired key's balance, as the guide says to, halted its lane. A second key halted the chain. | Fixed in 2c18add |
+| 32 attempts were dated before their checks, and 30 orders up to 29 ms before they were sent. The leader read its clock before its inbox. | Fixed in 131e861 |
+| Stops that shared a request with a slow trigger were signed 2 to 4 s late, though the docs said that it held up no other. | Documented |
+
+One new check was wrong. It counted a large body as held once it was written, though a refused one's tail fits in the socket.
+It now counts the unanswered ones, and allows 12 where it allowed 13.
+
 ## The long run
 
 `kestrel chaos --minutes 30 --rate 3000 --shape brief --seed 20270105`, built with `-tags faults` from a clean export.
