@@ -41,6 +41,7 @@ Each is a scenario in `found_test.go`, which failed before its fix.
 | A reorg of an outside transaction from before a lane's first nonce halted the lane without saying what to do. | 2 of the first 3,000 seeds |
 | After an election, a signer's late refusal of an order's old revision failed its new one, since write numbers began again. | 1 of 22,000 seeds |
 | A node reported a stranger's nonce from its next block, which was then reorganised away. Once resumed, the lane skipped that nonce for good. | 2 of 100,000 seeds |
+| An endpoint that lagged on a fork which had just lost to a final block halted the chain. A follower now waits 5 s for it to catch up. | 1 of 100,000 seeds |
 | A tip of 1.5 times the suggestion compounded where our transactions fill the blocks. Sent by that rule, go-ethereum's suggestion went from 0.001 to 288 gwei in 246 blocks, and stayed there through 50 empty ones. | Reading |
 | A new holder could recheck at an older block than the first check, and replace a good order with a no-op. | Reading |
 | A mined slot's reserve was freed before the balance was read again, so a lane could sign what it could not pay for. | Reading |
