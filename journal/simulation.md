@@ -41,7 +41,6 @@ Each is a scenario in `found_test.go`, which failed before its fix.
 | A reorg of an outside transaction from before a lane's first nonce halted the lane without saying what to do. | 2 of the first 3,000 seeds |
 | After an election, a signer's late refusal of an order's old revision failed its new one, since write numbers began again. | 1 of 22,000 seeds |
 | A node reported a stranger's nonce from its next block, which was then reorganised away. Once resumed, the lane skipped that nonce for good. | 2 of 100,000 seeds |
-| An endpoint that lagged on a fork which had just lost to a final block halted the chain. A follower now waits 5 s for it to catch up. | 1 of 100,000 seeds |
 | A tip of 1.5 times the suggestion compounded where our transactions fill the blocks. Sent by that rule, go-ethereum's suggestion went from 0.001 to 288 gwei in 246 blocks, and stayed there through 50 empty ones. | Reading |
 | A new holder could recheck at an older block than the first check, and replace a good order with a no-op. | Reading |
 | A mined slot's reserve was freed before the balance was read again, so a lane could sign what it could not pay for. | Reading |
@@ -105,3 +104,14 @@ The first three are caught as broken rules, at the step that breaks them, not as
     so it gets no no-op before it expires.
 - A chain without empty blocks never reorgs to a shorter one here. Kestrel would wait for it to
   regain its height.
+
+## A false halt that is left
+
+Seed 75990 fails, alone of the first 100,000. Finality there is four blocks deep. One endpoint reports a final block, and then another, which
+lags on the fork that has just lost, serves its rival. The chain halts as if a final block had been reorganised, and waits for an operator.
+No answer is wrong.
+
+`cfc6eea` had the follower hold such blocks back for 5 s, so that the endpoint could catch up. That seed passed, and five others failed: when a
+final block really had been reorganised, four orders were failed wrongly during the wait, and one chain never halted. The two cases look
+the same at first, and a late halt costs more than a needless one, so it was taken out. A pause that lifts itself when the endpoints agree again
+would serve both, and has not been built.

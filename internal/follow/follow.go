@@ -6,7 +6,6 @@
 package follow
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -26,9 +25,6 @@ const (
 	idlePeriod = time.Second
 	// accountsPeriod is how often the accounts of lanes without a mined transaction are read.
 	accountsPeriod = 2 * time.Second
-	// forkPatience is how long blocks may contradict a final one before the ledger hears of them, and
-	// halts the chain. Where finality is quick, an endpoint that lags may still be on a fork that lost.
-	forkPatience = 5 * time.Second
 )
 
 // Source is a chain, as chain.Client reads it.
@@ -51,10 +47,6 @@ type Follower struct {
 	probes probes
 	// ahead is a final block that was above the last observation's blocks, or nil.
 	ahead *order.BlockRef
-	// reported is the newest final block that was reported with its hash. Blocks have contradicted it
-	// since contradictedAt, unless that is zero.
-	reported       order.BlockRef
-	contradictedAt time.Duration
 	// finalErr is why the last observation could not read the final block.
 	finalErr error
 	// strangers are those fetched so far of the transactions that the ledger wants explained.
@@ -99,33 +91,17 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if err := f.readBlocks(ctx, head, seen); err != nil {
 		return nil, err
 	}
-	if f.onLostFork(seen.Blocks, now) {
-		return nil, fmt.Errorf("an endpoint's blocks contradict final block %d", f.reported.Number)
-	}
 	final, err := f.final(ctx, head)
 	if err != nil && f.state.Chain.Cursor.Hash == (common.Hash{}) {
 		return nil, fmt.Errorf("no final block is known (if the chain has no \"finalized\" tag, set confirmations): %w", err)
 	}
 	seen.Final, f.finalErr = f.reachedFinal(final, seen), err
-	if final := seen.Final; final != nil && final.Hash != (common.Hash{}) && final.Number > f.reported.Number {
-		f.reported, f.contradictedAt = *final, 0
-	}
 	if n := len(seen.Blocks); n == 0 || seen.Blocks[n-1].Ref == head.BlockRef {
 		seen.At = head.BlockRef
 		f.readAccounts(ctx, seen, now)
 		f.probes.read(ctx, f.source, seen)
 	}
 	return seen, nil
-}
-
-// onLostFork reports whether to hold blocks back in the hope that their endpoint catches up.
-func (f *Follower) onLostFork(blocks []wire.Block, now time.Duration) bool {
-	rival := func(b wire.Block) bool { return b.Ref.Number == f.reported.Number && b.Ref != f.reported }
-	if f.reported.Hash == (common.Hash{}) || !slices.ContainsFunc(blocks, rival) {
-		return false
-	}
-	f.contradictedAt = cmp.Or(f.contradictedAt, now)
-	return now-f.contradictedAt < forkPatience
 }
 
 func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.Observation) (err error) {

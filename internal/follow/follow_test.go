@@ -6,7 +6,6 @@ import (
 	"errors"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -41,8 +40,6 @@ type rig struct {
 	held     int
 	finalErr error
 	receipts []wire.Receipt
-	// fork changes the hash of every block that is served.
-	fork byte
 }
 
 func ref(number uint64) order.BlockRef {
@@ -90,7 +87,6 @@ func (r *rig) expect(seen *wire.Observation, read, unreadable int) {
 func (r *rig) Blocks(_ context.Context, from uint64, count int, _ map[common.Address]bool) (blocks []wire.Block, _ error) {
 	for i := range uint64(count) {
 		blocks = append(blocks, wire.Block{Ref: ref(from + i), Receipts: r.receipts})
-		blocks[i].Ref.Hash[0] += r.fork
 	}
 	return blocks, nil
 }
@@ -225,17 +221,4 @@ func TestMoreStrangersThanOnePassCanFetchAreExplained(t *testing.T) {
 		}
 	}
 	t.Fatal("the block was never reported")
-}
-
-func TestBlocksThatContradictAFinalOneAreHeldBackForAWhile(t *testing.T) {
-	r := newRig(t)
-	r.passes(6)
-	r.fork, r.state.Next = 1, 2
-	r.Tell(&r.state)
-	for _, second := range []time.Duration{10, 14, 15} {
-		seen, err := r.Observe(t.Context(), chain.Head{BlockRef: ref(r.head + 1)}, second*time.Second)
-		if reported := err == nil && len(seen.Blocks) > 0; reported != (second == 15) {
-			t.Errorf("at %d s: %v", second, err)
-		}
-	}
 }
