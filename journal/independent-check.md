@@ -82,7 +82,17 @@ It now counts the unanswered ones, and allows 12 where it allowed 13.
 ## The long run
 
 `kestrel chaos --minutes 30 --rate 3000 --shape brief --seed 20270105`, built with `-tags faults` from a clean export.
-**It has not been completed.** Three tries each failed early, with no promise broken. The third was set to 15 minutes.
+It passed at the seventh try that was left to end. The machine had other work in each.
+
+| Commit | Ended | Confirmed | Rightly failed | Never saved | Faults | Violations | Longest gap; outside blocking faults |
+|---|---|---|---|---|---|---|---|
+| 241ca1d | Failed after 28 min: [a lane stood for good](fault-runs.md#a-no-op-with-no-successor) | 4,521,543 | 1,010,706 | 65,825 | 858 | **28** | Never filled |
+| 131e861 | **Passed** | 4,714,007 | 1,063,846 | 53,518 | 990 | 0 | 25.2 s; 4.6 s |
+
+One between them, on 3bfb1bf, was stopped by hand after 5 minutes with no finding, because a bug in that commit had been found elsewhere.
+A run of 25 minutes at 400 orders/s on the small shape (4daaf21, seed 7001) also passed, with 944 faults and 554,794 confirmed.
+
+The first three tries each failed early, with no promise broken. The third was set to 15 minutes.
 
 | Commit | Failed after | Confirmed | Rightly failed | Never saved | Faults | Violations | Longest gap; outside blocking faults |
 |---|---|---|---|---|---|---|---|
@@ -96,7 +106,7 @@ The machine's load was 60 to 90.
 - The first was taken for the harness's limit on a busy machine, and started again. That guess was wrong: the second failed at the same step.
 - Closing Pebble waits for its compactions, so 4e51d75 bounds a stop at 2 s.
 - In the third, the store had been started in the same instant. Opening Pebble does not heed a signal, and starts took 6 to 9 s
-  in these runs. On that store's directory and a quieter machine, a signal 0.1 s after the start took 2.6 s. d3c5223 bounds that stop too; why the start is slow is not known.
+  in these runs. On that store's directory and a quieter machine, a signal 0.1 s after the start took 2.6 s. d3c5223 bounds that stop too, and [the slow start](key-index.md#a-slow-start) was mended later.
 
 Two more tries were set to 13 minutes, with the same seed:
 
@@ -108,7 +118,7 @@ Two more tries were set to 13 minutes, with the same seed:
 In the first, no new connection reached an emptied store, so it never got its snapshot. The harness's proxies stopped listening after any
 error, and we took a shortage of file descriptors to be the cause. With that fixed, the second run logged exactly that shortage, for
 over a minute of its 17th round. That was an unplanned partition, and is probably where its 70 s gap came from. The load's connections,
-which share the proxies' process, still need a bound.
+which share the proxies' process, have been bounded since.
 
 ## What it found
 
