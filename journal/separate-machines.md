@@ -16,7 +16,8 @@ One machine cannot show whether fsync is honoured, what a network costs, or whet
 | Highest 5 s step with p99 ≤ 100 ms, four shards | **47,166/s** (32,060, 57,330, 47,166) | 3 | 100,000/s missed |
 | Highest rate held for 30 s, four shards | **45,000/s**, at p99 163 ms. At 60,000/s confirmations fell behind. | 1 each | |
 
-T11's figures are medians, and simulator figures. Of 28 audited runs, 27 were clean. **One failed**: after a ramp to 94,712/s, one order
+T3 leaves out exclusive orders, whose longest wait was 2.5 s. T11's figures are medians, and simulator figures.
+Of 28 audited runs, 27 were clean. **One failed**: after a ramp to 94,712/s, one order
 confirmed only after the audit had stopped waiting. [That run](#the-failed-audit) is described below.
 
 ## The machines
@@ -198,6 +199,10 @@ the longest wait in ms, over all such faults of a run. Every audit was clean, wi
 | | 453 | 420 / **642** / 583 | 200 | 195 / 547 / 598 | 146 | 8, 8 |
 
 The three waits near 770 ms fit a client that tried silent executors several times in a row, as a third of them were. That was not traced.
+
+Exclusive orders are counted apart. Their p99 was 86 to 306 ms, but **their longest wait was 2.4 to 2.5 s** in seeds 441, 452 and 453, and under
+0.7 s in the others. Such an order waits for the one before it in its group, which would explain it; those orders were not looked up.
+
 The chain that took no orders did not recur, so its cause is still unproven.
 
 ## T11: missed (3bfb1bf)
