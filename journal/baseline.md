@@ -1,45 +1,50 @@
 # The baseline
 
-The tag `baseline` is f8656e7332d3da528b7d462507f97f859d26de08, the commit that added the benchmark. It took turns with c00495f
-on a virtual machine with 32 AMD EPYC cores and 125 GiB that ran nothing else, after 40 GiB of its memory had been touched once.
-The host had other tenants, and kept the cores waiting most in the first round.
+The tag `baseline` is f8656e7332d3da528b7d462507f97f859d26de08, the commit that added the benchmark. Each table here is from a fresh
+virtual machine with 32 AMD EPYC cores and 125 GiB that ran nothing else, after 50 GiB of its memory had been touched once.
+The two commits of a table took turns, the older first. Every run is listed, and every audit was clean.
+
+The host had other tenants. *Withheld* is how long the machine's cores waited for the host's during a run, summed over the cores.
 
 ## T1
 
-`kestrel bench --case T1`. Every audit was clean, with no bump, no-op, election or lease move.
+`kestrel bench --case T1`. No run had a bump, a no-op, an election or a lease move.
 
-| Commit | Seed | p50 | p99 | Longest | Cores | Orders/s per core |
-|---|---|---|---|---|---|---|
-| `baseline` | 3184867477 | 13.5 ms | **25.2 ms** | 151 ms | 6.47 | 461 |
-| | 2002433989 | 14.3 ms | 24.7 ms | 120 ms | 6.95 | 430 |
-| | 1909432796 | 14.0 ms | 24.4 ms | 202 ms | 6.80 | 439 |
-| c00495f | 4230741718 | 13.5 ms | 22.5 ms | 39 ms | 6.32 | 472 |
-| | 3800319065 | 14.3 ms | 23.4 ms | 37 ms | 7.03 | 424 |
-| | 61959954 | 13.9 ms | 22.6 ms | 33 ms | 6.94 | 430 |
+| Commit | Seed | p50 | p99 | Longest | Cores | Orders/s per core | Withheld |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 1063533389 | 13.1 ms | 23.1 ms | 135 ms | 6.18 | 483 | 9 s |
+| | 63823111 | 12.4 ms | 22.2 ms | 149 ms | 5.77 | 517 | 2 s |
+| | 2059633343 | 12.6 ms | 21.4 ms | 145 ms | 5.88 | 508 | 4 s |
+| 131e861 | 2119416968 | 12.4 ms | 18.9 ms | 34 ms | 5.75 | 519 | 3 s |
+| | 3993702835 | 12.2 ms | 18.9 ms | 25 ms | 5.55 | 538 | 4 s |
+| | 3525740207 | 12.4 ms | 18.9 ms | 28 ms | 5.73 | 521 | 3 s |
 
-The baseline met T1 in two runs of three. The work since has cut the p99 by 9% and the longest wait by three quarters. It has not
-lowered the CPU per order at this rate.
+The work since the baseline has cut the p99 by 15% and the longest wait by four fifths. The 3% gain in orders per core is less than
+the spread of the baseline's runs.
+
+Machines of one kind differ. On another, with 40 GiB touched, the baseline's p99 was 25.2, 24.7 and 24.4 ms, at 430 to 461 orders/s
+per core, and c00495f's was 22.5, 23.4 and 22.6 ms. So only runs that took turns can be compared.
 
 ## T10
 
-`timeout 50 kestrel bench --case T10 --seconds 15`: 450,000 orders, each in its own request. No run finished, so there is no
-wait and no audit. These are the last progress lines, at 48 s:
+`kestrel bench --case T10`, with gathered requests. The baseline cannot gather them, so the older commit here is 241ca1d.
 
-| Run | Offered | Queued or sent | Included | Confirmed | Failed |
-|---|---|---|---|---|---|
-| 1 | 397,039 | 11,733 | 38,302 | 322,034 | 1,900 |
-| 2 | 450,000 | 0 | 12,040 | 435,649 | 2,311 |
-| 3 | 450,000 | 0 | 14,830 | 432,874 | 2,296 |
+| Commit | Seed | p50 | p99 | Longest | Pace | Stores' cores | Orders/s per core | Withheld |
+|---|---|---|---|---|---|---|---|---|
+| 241ca1d | 3301493909 | 56.8 ms | **193 ms** | 617 ms | 1.00 | 9.73 | 2,016 | 112 s |
+| | 834780728 | 46.2 ms | **139 ms** | 241 ms | 1.00 | 9.96 | **1,980** | 34 s |
+| | 3097314974 | 17.0 s | **33.7 s** | 51.8 s | **0.80** | 9.24 | **1,697** | 403 s |
+| 3bfb1bf | 956456159 | 25.2 ms | 90.2 ms | 159 ms | 1.00 | 7.79 | 2,289 | 8 s |
+| | 2566916474 | 24.9 ms | 94.8 ms | 213 ms | 1.00 | 7.84 | 2,278 | 120 s |
+| | 1871552597 | 26.1 ms | 99.8 ms | 235 ms | 1.00 | 7.87 | 2,274 | 4 s |
 
-The first run had not yet offered its 15 s of load. The other two were waiting for finality, and a longer limit would probably
-have given them a result.
+The saving is in the stores: executors and signers used 5.1 cores before and 5.3 after. [The key index](key-index.md) and
+[the leader's lock](leader-lock.md) describe the changes.
 
-At 32c1b0b, with gathered requests, on another machine of the same kind, the full 2 minutes held the rate with clean audits:
+The host withheld more from 241ca1d, so the ratio of the median p99s, 0.49, flatters the change. The best older run against the worst newer one
+gives 0.72. In its third run 241ca1d fell behind, with 134,372 refusals and 28,533 bumps, and the generator itself ran 19 s late at p99.
+That run does not show what 3bfb1bf would do with as much withheld.
 
-| Seed | p50 | p99 | Longest | Orders/s per core |
-|---|---|---|---|---|
-| 390366565 | 38.5 ms | 134 ms | 216 ms | 1,989 |
-| 1097429898 | 40.6 ms | 130 ms | 227 ms | 2,007 |
-| 3438660965 | 38.8 ms | 138 ms | 271 ms | 1,995 |
-
-That commit was not run with separate requests, so these runs do not say how much of the gain is the gathering.
+The baseline was tried three times on the other machine, as `timeout 50 kestrel bench --case T10 --seconds 15`, with each of the 450,000
+orders in its own request. No run finished, so there is no wait and no audit. At 48 s the first had offered only 397,039 orders. The other
+two had confirmed 435,649 and 432,874 and were waiting for finality, so a longer limit would probably have given them a result.
