@@ -48,3 +48,18 @@ That run does not show what 3bfb1bf would do with as much withheld.
 The baseline was tried three times on the other machine, as `timeout 50 kestrel bench --case T10 --seconds 15`, with each of the 450,000
 orders in its own request. No run finished, so there is no wait and no audit. At 48 s the first had offered only 397,039 orders. The other
 two had confirmed 435,649 and 432,874 and were waiting for finality, so a longer limit would probably have given them a result.
+
+## The seeds of the other cases
+
+These ran at 131e861 on a third such machine, in three rounds. [The performance page](../docs/performance.md) has their commands and figures.
+
+| Case | Seeds | p99 of each run, ms |
+|---|---|---|
+| T2 | 4142463352, 939943292, 3925067463 | 315, 320, 269 |
+| T3, worst part | 3372058167, 919069833, 3794109756 | 309, 272, 222 |
+| T4 | 2653084778, 677404977, 3807844757 | 47.7, 47.3, 46.6 |
+| T5, with the 12 s hold | 1636994405, 2279329755, 778604945 | 11,369, 11,364, 11,287 |
+| T6 | 1544691013, 3551654268, 1597175318 | 211, 224, 203 |
+| T7 | 1566570847, 1834039506, 2738629764 | 20.0, 21.7, 18.7 |
+| T8 | 1699372783, 1606235647, 2111076803 | 157, 155, 155 |
+| `triggers` | 4102853194 | 55.9 |
