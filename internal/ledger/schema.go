@@ -43,7 +43,10 @@ const (
 
 // NamesFrom and NamesTo bound the tables whose keys are names that clients chose. Most names that are
 // looked up are new, and none is ever deleted.
-const NamesFrom, NamesTo = tableGroup, tableKey + 1
+const (
+	NamesFrom = tableGroup
+	NamesTo   = tableKey + 1
+)
 
 // SpanEnd returns the key before which a file that holds key should end. A file that reached over
 // the start of a large table would overlap all of it, and be merged with all of it. Events only

@@ -22,16 +22,16 @@ func (s *store) clock() dispatch.Clock {
 	return dispatch.Clock{Monotonic: time.Since(s.began), Wall: order.TimeOf(failpoint.Wall())}
 }
 
-// lead gives the dispatcher an event, and reports whether this node leads.
-func (s *store) lead(event func(now dispatch.Clock)) bool {
+// lead gives the dispatcher an event, if this node leads.
+func (s *store) lead(event func(now dispatch.Clock)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.leadLocked(event)
+	s.leadLocked(event)
 }
 
-func (s *store) leadLocked(event func(now dispatch.Clock)) bool {
+func (s *store) leadLocked(event func(now dispatch.Clock)) {
 	if s.leader == nil {
-		return false
+		return
 	}
 	event(s.clock())
 	// The event may have read later messages. An entry must not be dated before what it holds.
@@ -40,7 +40,6 @@ func (s *store) leadLocked(event func(now dispatch.Clock)) bool {
 		s.wakeAt = next
 		s.timer.Reset(next - now.Monotonic)
 	}
-	return true
 }
 
 func (s *store) Apply(entries []replica.Entry) error {
