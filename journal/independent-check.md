@@ -69,6 +69,7 @@ full disks, the filter at millions of keys, and the speed figures.
 | 2c18add, the same seed | 35,769 | 425 | Everything passed. The oldest check was 453 ms, and the slowest gap took 3.7 s. |
 | 2c18add, a new seed | 67,223 | 445 | **Failed:** both signers got SIGHUP while paused, as the shell that had started the run exited, and stayed down for six minutes. Nothing else was violated. |
 | f6607b5, that seed, five stores only, under `setsid` | 22,875 | 223 | Passed. The oldest check was 498 ms, and the slowest gap took 5.3 s. |
+| 98d093b, seed 67992 | 35,231 | 420 | **Failed** one step of the key check, [below](#a-store-that-never-led), and was not run again. No promise was violated. The oldest check was 499 ms, and the slowest gap took 4.1 s. |
 
 | Finding | Outcome |
 |---|---|
@@ -78,6 +79,15 @@ full disks, the filter at millions of keys, and the speed figures.
 
 One new check was wrong. It counted a large body as held once it was written, though a refused one's tail fits in the socket.
 It now counts the unanswered ones, and allows 12 where it allowed 13.
+
+### A store that never led
+
+The key check restores a store from an old disk, and stops each leader in turn, up to 30 times, until that store leads. At 98d093b,
+store-2 took its snapshot and followed all 30 handovers, but leadership only passed between the other two.
+
+A leader hands over to the voter with the longest log, then to the one last heard, and a tie goes to the lowest ID. Store-2 has the highest.
+With no disk restored, it led 1 of 60 terms at 98d093b, and none of 60 at 2c18add. The docs do not promise that every voter gets a turn,
+so the step assumes too much. That run repeated its keys on a leader that had been wiped, but not on one that had been rolled back.
 
 ## The long run
 
