@@ -3,6 +3,8 @@ package storeclient
 import (
 	"testing"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func TestOnlyAStandingBacklogRefuses(t *testing.T) {
@@ -17,6 +19,7 @@ func TestOnlyAStandingBacklogRefuses(t *testing.T) {
 		"a leader that keeps answering late": {minBacklog, late, true},
 		"a slow one with little to do":       {minBacklog - 1, late, false},
 		"one whose disks are always slow":    {100_000, late[1:], false},
+		"one that is slower than its best":   {100_000, []answer{{50 * ms, ms}, {100 * ms, 30 * ms}, {300 * ms, 30 * ms}}, false},
 		"one that has stopped":               {100_000, nil, false},
 		"one that wakes from a pause":        {100_000, []answer{late[0], {300 * ms, 300 * ms}, {305 * ms, 200 * ms}, {310 * ms, 100 * ms}}, false},
 		"one that has caught up":             {100_000, append(late[:4:4], answer{250 * ms, 10 * ms}), false},
@@ -30,5 +33,17 @@ func TestOnlyAStandingBacklogRefuses(t *testing.T) {
 		if refuses := !b.admit(1); refuses != c.refuses {
 			t.Errorf("%s: refuses is %t", name, refuses)
 		}
+	}
+}
+
+func TestALeadersRefusalsCountAsLateAndNotAsItsQuickest(t *testing.T) {
+	var b backlog
+	b.admit(100_000)
+	began := time.Unix(1e9, 0)
+	for _, now := range []time.Time{began, began.Add(behindAfter)} {
+		b.done(1, wire.Busy, now.Add(-time.Millisecond), now)
+	}
+	if admits := b.admit(1); admits || b.quickest != 0 {
+		t.Errorf("admits is %t, and the quickest answer took %s", admits, b.quickest)
 	}
 }
