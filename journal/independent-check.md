@@ -89,6 +89,9 @@ A leader hands over to the voter with the longest log, then to the one last hear
 With no disk restored, it led 1 of 60 terms at 98d093b, and none of 60 at 2c18add. The docs do not promise that every voter gets a turn,
 so the step assumes too much. That run repeated its keys on a leader that had been wiped, but not on one that had been rolled back.
 
+The step now pauses the third voter while the leader stops, and its assertions, limits and workload are unchanged.
+Run once more, alone, with the same binary and seed, the key check passed all 1,868 checks, and the rolled-back store-2 led after one handover.
+
 ## The long run
 
 `kestrel chaos --minutes 30 --rate 3000 --shape brief --seed 20270105`, built with `-tags faults` from a clean export.
