@@ -67,6 +67,11 @@ prompt answers and switched it off. It goes by answers that are late, not by ans
 With no limit on threads, at 55,000 and then 110,000 orders/s, the machine itself was full and the generator ran 600 ms late. That run kept 0.83 of its
 throughput, and refusals took 36 ms at the median and 570 ms at p99.
 
+"Late" was first a fixed 50 ms, which was wrong for slow disks. With 40 ms added to each log sync, at 6,000 orders/s, it refused 2,742 requests
+while the leader idled, and accepting took 1,090 ms at p99. Late now also means four times the quickest answer seen: no refusals, and 128 ms
+(one run each, on shared cores). The table above is from before that change. Three 45 s runs after it did less well, and missed their goals:
+[performance.md](../docs/performance.md#other-cases) has them.
+
 ### A block too large to read
 
 One of these runs failed its audit: 170,535 orders never ended. The backlog had filled a block whose receipts passed our limit of 64 MiB
