@@ -36,7 +36,7 @@ func (l *Ledger) group(name string) (g group) {
 	if cached := l.groups[name]; cached != nil {
 		return cached.group
 	}
-	if value := l.disk.Get(groupKey(name))[0]; value != nil {
+	if value := l.disk.Get(groupKey(name)); value != nil {
 		mustDecode(value, &g)
 	}
 	return g

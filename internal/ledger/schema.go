@@ -13,8 +13,9 @@ import (
 // Disk reads the saved checkpoints. A disk that cannot read must stop the process: "not found"
 // would let a key be used twice.
 type Disk interface {
-	// Get returns each key's value, or nil.
-	Get(keys ...[]byte) [][]byte
+	// Get returns a key's value, or nil. GetAll does so for many, which are likely to be there.
+	Get(key []byte) []byte
+	GetAll(keys [][]byte) [][]byte
 	// Scan visits the keys from lo up to hi in order. What it yields is valid until the next step.
 	Scan(lo, hi []byte) iter.Seq2[[]byte, []byte]
 }
@@ -102,7 +103,7 @@ func decodeID(value []byte) order.ID {
 	return order.ID(id)
 }
 
-func readID(disk Disk, key string) order.ID { return decodeID(disk.Get(keyKey(key))[0]) }
+func readID(disk Disk, key string) order.ID { return decodeID(disk.Get(keyKey(key))) }
 
 func readOrders(disk Disk, ids []order.ID) []*order.Order {
 	keys := make([][]byte, len(ids))
@@ -110,7 +111,7 @@ func readOrders(disk Disk, ids []order.ID) []*order.Order {
 		keys[i] = orderKey(id)
 	}
 	orders := make([]*order.Order, len(ids))
-	for i, value := range disk.Get(keys...) {
+	for i, value := range disk.GetAll(keys) {
 		orders[i] = new(order.Order)
 		mustDecode(value, orders[i])
 	}

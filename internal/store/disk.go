@@ -156,11 +156,15 @@ func (d *disk) must(err error) {
 	}
 }
 
-func (d *disk) Get(keys ...[]byte) [][]byte {
-	values := make([][]byte, len(keys))
-	if len(keys) == 1 && d.keys.lacks(keys[0]) {
-		return values
+func (d *disk) Get(key []byte) []byte {
+	if d.keys.lacks(key) {
+		return nil
 	}
+	return d.GetAll([][]byte{key})[0]
+}
+
+func (d *disk) GetAll(keys [][]byte) [][]byte {
+	values := make([][]byte, len(keys))
 	share := max(keysPerReader, len(keys)/maxReaders+1)
 	var readers sync.WaitGroup
 	for from := share; from < len(keys); from += share {

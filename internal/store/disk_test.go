@@ -99,7 +99,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 	for name, age := range map[string]func(t *testing.T, dataDir string){
 		"state": func(t *testing.T, dataDir string) {
 			d, key := must.Get(openDisk(dataDir, slog.New(slog.DiscardHandler))), []byte("m")
-			meta := d.Get(key)[0]
+			meta := d.Get(key)
 			meta[0] = 99
 			must.Do(t, cmp.Or(d.db.Set(key, meta, pebble.NoSync), d.db.Flush(), d.close()))
 		},

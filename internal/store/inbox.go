@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 
-	"github.com/kestrel-perps/kestrel/internal/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -33,7 +32,7 @@ func (s *store) receive(ctx context.Context, l letter) {
 		defer s.mu.Unlock()
 		s.readInbox()
 		s.read(l)
-		s.leadLocked(func(dispatch.Clock) {})
+		s.step()
 		return
 	}
 	select {
@@ -52,7 +51,7 @@ func (s *store) keepReading(ctx context.Context) {
 		case <-s.inbox.posted:
 			s.mu.Lock()
 			s.readInbox()
-			s.leadLocked(func(dispatch.Clock) {})
+			s.step()
 			s.mu.Unlock()
 		case <-ctx.Done():
 			return

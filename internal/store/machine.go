@@ -30,11 +30,17 @@ func (s *store) lead(event func(now dispatch.Clock)) {
 }
 
 func (s *store) leadLocked(event func(now dispatch.Clock)) {
+	if s.leader != nil {
+		event(s.clock())
+		s.step()
+	}
+}
+
+// step needs the lock. It reads the clock anew, since an entry must not be dated before a message that it holds.
+func (s *store) step() {
 	if s.leader == nil {
 		return
 	}
-	event(s.clock())
-	// The event may have read later messages. An entry must not be dated before what it holds.
 	now := s.clock()
 	if next := s.leader.Step(now); next != s.wakeAt {
 		s.wakeAt = next
@@ -83,7 +89,7 @@ func (s *store) Lead(term uint64) {
 		s.leader.Connect(p, p.Peer)
 	}
 	s.announce()
-	s.leadLocked(func(dispatch.Clock) {})
+	s.step()
 }
 
 func (s *store) Follow() {

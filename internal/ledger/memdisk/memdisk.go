@@ -15,10 +15,16 @@ type Disk struct{ tree btree.Map[string, []byte] }
 func (d *Disk) Clone() *Disk { return &Disk{*d.tree.Copy()} }
 
 // Get implements ledger.Disk.
-func (d *Disk) Get(keys ...[]byte) [][]byte {
+func (d *Disk) Get(key []byte) []byte {
+	value, _ := d.tree.Get(string(key))
+	return value
+}
+
+// GetAll implements ledger.Disk.
+func (d *Disk) GetAll(keys [][]byte) [][]byte {
 	values := make([][]byte, len(keys))
 	for i, key := range keys {
-		values[i], _ = d.tree.Get(string(key))
+		values[i] = d.Get(key)
 	}
 	return values
 }
