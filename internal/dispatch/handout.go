@@ -36,6 +36,8 @@ type batch struct {
 	handedAt time.Duration
 	tickets  []*ticket
 	items    []wire.Item
+	// held is its write, while that waits for an early order to be saved.
+	held *wire.Journal
 }
 
 // pacing spaces a chain's batches.
@@ -219,12 +221,14 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 	}
 	var ruled rulings
 	for i, t := range b.tickets {
-		verdict := verdictOf[t.order.ID]
+		verdict := verdictOf[b.items[i].Order]
 		if t.slow > 0 && !late && (t.void || verdict != nil) {
 			l.provedPrompt(t)
 		}
 		switch {
 		case t.void:
+		case t.unsaved(): // No ruling can name it yet.
+			l.queue.makeReady(t)
 		case late && (verdict == nil || verdict.Failure.Reason == ""):
 			l.ranOutOfTime(ln.chain, t, len(b.tickets), &ruled)
 		case verdict != nil:

@@ -81,6 +81,7 @@ type Leader struct {
 
 	proposals proposals
 	queue     queue
+	early     early
 	waits     waits
 	history   history
 }
@@ -101,7 +102,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l := &Leader{
 		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic,
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
-		queue: newQueue(), waits: newWaits(),
+		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(),
 	}
 	l.trackLanes()
 	if missing := slices.DeleteFunc(slices.Clone(cfg.Lanes), func(id order.LaneID) bool { return l.lanes[id] != nil }); len(missing) > 0 {
@@ -153,14 +154,21 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 // Applied takes what the ledger returned for this term's oldest outstanding proposal.
 func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now Clock) {
 	l.now = now
+	applied := l.proposals.finish(now.Monotonic)
+	for i := range applied {
+		l.confirmEarly(applied[i].early, outcomes[i].Results)
+	}
 	for _, change := range changes {
 		l.history.count(change)
 		l.requeue(change)
 		l.streamChange(change.New)
 		l.answerReached(change.New)
 	}
-	l.finishProposal(outcomes)
+	for i := range applied {
+		applied[i].then(outcomes[i])
+	}
 	l.flushStreams()
+	l.retryHeld()
 }
 
 // Step does whatever has become possible. Call it after any other method, and again by the time

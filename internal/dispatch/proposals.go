@@ -32,8 +32,14 @@ type proposals struct {
 	// urgent go before requests, so that a flood of new orders cannot starve accepted ones.
 	urgent, requests []proposal
 	pendingBytes     int
-	inFlight         [][]func(ledger.Outcome)
-	lastSent         time.Duration
+	inFlight         []entry
+	// lastSent is when the last entry was proposed, and took how long the last took to be applied.
+	lastSent, took time.Duration
+}
+
+type entry struct {
+	proposals []proposal
+	sentAt    time.Duration
 }
 
 type proposal struct {
@@ -41,21 +47,23 @@ type proposal struct {
 	size int
 	at   time.Duration
 	then func(ledger.Outcome)
+	// early may hold a ticket for each of op's submissions.
+	early []*ticket
 }
 
 // propose queues an operation. then is called once it is applied.
 func (l *Leader) propose(op ledger.Op, then func(ledger.Outcome)) {
-	l.enqueue(&l.proposals.urgent, op, then)
+	l.enqueue(&l.proposals.urgent, op, nil, then)
 }
 
 // proposeRequest queues a client's operation, behind the cluster's own.
 func (l *Leader) proposeRequest(op ledger.Op, then func(ledger.Outcome)) {
-	l.enqueue(&l.proposals.requests, op, then)
+	l.enqueue(&l.proposals.requests, op, nil, then)
 }
 
-func (l *Leader) enqueue(list *[]proposal, op ledger.Op, then func(ledger.Outcome)) {
+func (l *Leader) enqueue(list *[]proposal, op ledger.Op, early []*ticket, then func(ledger.Outcome)) {
 	size := op.Msgsize()
-	*list = append(*list, proposal{op, size, l.now.Monotonic, then})
+	*list = append(*list, proposal{op, size, l.now.Monotonic, then, early})
 	l.proposals.pendingBytes += size
 }
 
@@ -85,19 +93,19 @@ func (l *Leader) sendProposal() time.Duration {
 func (l *Leader) sendCommand() {
 	p := &l.proposals
 	command := &ledger.Command{Time: l.now.Wall}
-	var thens []func(ledger.Outcome)
+	sent := entry{sentAt: l.now.Monotonic}
 	for _, list := range []*[]proposal{&p.urgent, &p.requests} {
 		taken := takeBytes(*list, maxProposalBytes, func(p proposal) int { return p.size })
 		for _, next := range taken {
 			if write := next.op.Journal; write != nil && l.refuseLate(l.lanes[write.Lane], write) {
 				next.op = ledger.Op{}
 			}
-			command.Ops, thens = append(command.Ops, next.op), append(thens, next.then)
+			command.Ops, sent.proposals = append(command.Ops, next.op), append(sent.proposals, next)
 			p.pendingBytes -= next.size
 		}
 		*list = slices.Delete(*list, 0, len(taken))
 	}
-	p.inFlight, p.lastSent = append(p.inFlight, thens), l.now.Monotonic
+	p.inFlight, p.lastSent = append(p.inFlight, sent), l.now.Monotonic
 	l.host.Propose(command)
 }
 
@@ -110,11 +118,9 @@ func takeBytes[T any](list []T, limit int, size func(T) int) []T {
 	return list[:count]
 }
 
-func (l *Leader) finishProposal(outcomes []ledger.Outcome) {
-	p := &l.proposals
-	thens := p.inFlight[0]
-	p.inFlight[0], p.inFlight = nil, p.inFlight[1:]
-	for i, then := range thens {
-		then(outcomes[i])
-	}
+// finish takes the oldest entry out of flight.
+func (p *proposals) finish(now time.Duration) []proposal {
+	oldest := p.inFlight[0]
+	p.inFlight[0], p.inFlight, p.took = entry{}, p.inFlight[1:], now-oldest.sentAt
+	return oldest.proposals
 }

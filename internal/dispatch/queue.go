@@ -16,7 +16,9 @@ import (
 type ticket struct {
 	order *order.Order
 	due   time.Duration
-	in    *btree.BTreeG[*ticket]
+	// rank breaks ties. It is the order's ID, or the alias that it had first.
+	rank order.ID
+	in   *btree.BTreeG[*ticket]
 	// void means that the order has left the queue, or been replaced by a revision.
 	void bool
 	// wakeAt ends a sleep. So does the chain's reaching wakeBlock, if that is set.
@@ -32,11 +34,11 @@ type ticket struct {
 }
 
 func (a *ticket) older(b *ticket) bool {
-	return a.due < b.due || a.due == b.due && a.order.ID < b.order.ID
+	return a.due < b.due || a.due == b.due && a.rank < b.rank
 }
 
 func (a *ticket) wakesSooner(b *ticket) bool {
-	return a.wakeAt < b.wakeAt || a.wakeAt == b.wakeAt && a.order.ID < b.order.ID
+	return a.wakeAt < b.wakeAt || a.wakeAt == b.wakeAt && a.rank < b.rank
 }
 
 func (a *ticket) moveTo(tree *btree.BTreeG[*ticket]) {
@@ -92,11 +94,14 @@ func (q *queue) of(chainID uint64) *chainQueue {
 	return c
 }
 
-func (q *queue) add(o *order.Order, now time.Duration) {
-	t := &ticket{order: o, due: now}
-	q.tickets[o.ID] = t
+func (q *queue) add(o *order.Order, now time.Duration) { q.tickets[o.ID] = q.line(o, now) }
+
+// line puts an order in line without making it known by its ID.
+func (q *queue) line(o *order.Order, now time.Duration) *ticket {
+	t := &ticket{order: o, due: now, rank: o.ID}
 	q.of(o.Spec.ChainID).tickets++
 	q.makeReady(t)
+	return t
 }
 
 func (q *queue) remove(t *ticket) {
@@ -214,7 +219,7 @@ func (l *Leader) requeue(change ledger.Change) {
 			l.host.Waited(l.now.Monotonic - t.due)
 		}
 	}
-	if change.New.State == order.Queued {
+	if change.New.State == order.Queued && l.queue.tickets[change.New.ID] == nil { // An early order has its ticket.
 		l.queue.add(change.New, l.now.Monotonic)
 	}
 	if change.Old != nil {

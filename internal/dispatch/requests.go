@@ -41,7 +41,7 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 	for len(submissions) > 0 {
 		part := takeBytes(submissions, maxProposalBytes, func(s ledger.Submission) int { return s.Msgsize() })
 		submissions = submissions[len(part):]
-		l.proposeRequest(ledger.Op{Submit: part}, func(out ledger.Outcome) {
+		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part}, l.queueEarly(part), func(out ledger.Outcome) {
 			if results = append(results, out.Results...); len(results) == len(r.Submit) {
 				s.reply(r, resultsReply(results))
 			}

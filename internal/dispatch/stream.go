@@ -70,6 +70,9 @@ func (l *Leader) journal(write *wire.Journal) {
 	if l.refuseLate(ln, write) {
 		return
 	}
+	if write = l.named(ln.batch, write); write == nil {
+		return
+	}
 	failpoint.Reach(failpoint.BeforePropose)
 	ln.proposed[write.Write%writesRemembered] = write.Write
 	l.propose(ledger.Op{Journal: write}, func(ledger.Outcome) {

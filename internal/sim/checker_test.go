@@ -170,13 +170,16 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 	k.calls[slot], k.slotOf[call] = call, slot
 }
 
-// checkBegan returns when the oldest of the reads that a transaction needs was sent.
-func (k *checker) checkBegan(tx *wire.Unsigned, at order.BlockRef, reads map[read]time.Duration) time.Duration {
-	r := k.byID[tx.Order]
-	spec := r.versions[slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.Spec.Revision == tx.Revision })].Spec
+// checkOf returns the check behind a transaction. An order that is not saved yet is known only from
+// the work that the lane was given.
+func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) madeCheck {
+	spec := h.given[tx.Order]
+	if r := k.byID[tx.Order]; r != nil {
+		spec = r.versions[slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.Spec.Revision == tx.Revision })].Spec
+	}
 	began := k.w.now
 	needs := func(data []byte) {
-		sent, made := reads[read{at.Hash, string(data)}]
+		sent, made := h.reads[read{at.Hash, string(data)}]
 		if began = min(began, sent); !made {
 			began = unchecked
 		}
@@ -190,7 +193,13 @@ func (k *checker) checkBegan(tx *wire.Unsigned, at order.BlockRef, reads map[rea
 	if simulates(spec) && (tx.Kind == order.Original || !spec.SkipSimulate) {
 		needs(spec.Call.Data)
 	}
-	return began
+	return madeCheck{spec, began}
+}
+
+// madeCheck is what was checked, and when the oldest of its reads was sent.
+type madeCheck struct {
+	spec  *order.Spec
+	began time.Duration
 }
 
 func (k *checker) arrived(write *wire.Journal) {

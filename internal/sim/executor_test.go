@@ -110,6 +110,9 @@ func (e *executor) fromLeader(m *wire.Message) {
 		e.laneState(m.LaneState)
 	case m.Work != nil:
 		if held := e.lane(m.Work.Lane, m.Work.Epoch); held != nil {
+			for _, item := range m.Work.Items {
+				held.given[item.Order] = item.Spec
+			}
 			held.step(func(now time.Duration) { held.core.Work(m.Work, now) })
 		}
 	case m.ChainState != nil:
@@ -146,7 +149,7 @@ func (e *executor) laneState(m *wire.LaneState) {
 		if e.lanes[index] = nil; m.Lane.Holder != e.Name {
 			return
 		}
-		held = &heldLane{rpcClient: e.chains[w.chain(id.ChainID).index], executor: e, index: index, epoch: m.Lane.Epoch, reads: map[read]time.Duration{}}
+		held = &heldLane{rpcClient: e.chains[w.chain(id.ChainID).index], executor: e, index: index, epoch: m.Lane.Epoch, reads: map[read]time.Duration{}, given: map[order.ID]*order.Spec{}}
 		held.core = lane.New(lane.Config{Profile: held.chain.Profile, Policy: &w.policy, MaxCheckAge: w.tuning.MaxCheckAge}, held)
 		held.alarm = alarm{owner: e.process, ring: func() { held.step(func(time.Duration) {}) }}
 		e.lanes[index] = held
@@ -170,6 +173,8 @@ type heldLane struct {
 	asked    *signerLink
 	// reads holds, for the checker, when each call that has been answered was last sent.
 	reads map[read]time.Duration
+	// given holds, for the checker too, every order that the lane has been given.
+	given map[order.ID]*order.Spec
 }
 
 type read struct {
@@ -201,7 +206,7 @@ func (h *heldLane) Ready(ready *wire.Ready) {
 func (h *heldLane) Sign(request *wire.Sign, again bool) {
 	f := newFrame(&wire.Message{Sign: request})
 	for i := range request.Txs {
-		f.checks = append(f.checks, h.w.checker.checkBegan(&request.Txs[i], request.Checked, h.reads))
+		f.checks = append(f.checks, h.w.checker.checkOf(&request.Txs[i], request.Checked, h))
 	}
 	h.reach(afterCheck, func() {
 		if again && h.asked != nil {

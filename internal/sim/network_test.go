@@ -159,7 +159,7 @@ func (w *world) mendNetwork() {
 type frame struct {
 	data []byte
 	// checks is for the checker alone: when the check behind each transaction of a Sign began.
-	checks []time.Duration
+	checks []madeCheck
 }
 
 func newFrame(m *wire.Message) *frame {

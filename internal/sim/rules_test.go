@@ -56,8 +56,8 @@ func (k *checker) auditWrite(write *wire.Journal, outcome ledger.Outcome) {
 		if tx.Tx.Kind == order.Noop {
 			continue
 		}
-		require(signed.checkBegan != unchecked, "order %d is signed without its reads of block %d", tx.Tx.Order, write.Checked.Number)
-		age := signed.arrived - signed.checkBegan
+		require(signed.check.began != unchecked, "order %d is signed without its reads of block %d", tx.Tx.Order, write.Checked.Number)
+		age := signed.arrived - signed.check.began
 		require(age <= k.w.tuning.MaxCheckAge, "order %d is journaled on a check that is %s old", tx.Tx.Order, age)
 		require(mode == order.Active || mode == order.Draining && tx.Tx.Kind == order.FeeBump, "lane %s signs a call while %s", write.Lane, mode)
 	}
@@ -116,6 +116,7 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	}
 	checked, fee := k.w.chain(spec.ChainID).blocks[attempt.Checked.Hash], attempt.Fees.MaxFee()
 	require(k.w.signatureAt(attempt.Signature[:]).revision == spec.Revision, "%s is signed on the check of another revision", r.key)
+	require(k.w.signatureAt(attempt.Signature[:]).check.spec.Equal(spec), "%s is signed on the check of other content", r.key)
 	require(checked.Number >= spec.MinBlock, "%s is checked before its min_block", r.key)
 	rechecked := *spec
 	rechecked.GasLimit = attempt.Fees.Gas

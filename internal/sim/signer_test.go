@@ -24,9 +24,10 @@ var signatureMark = []byte("\x7fsigned:")
 type signature struct {
 	signer common.Address
 	digest common.Hash
-	// checkBegan is when the reads behind it were sent, and arrived when it reached a store.
-	checkBegan, arrived time.Duration
-	committed           bool
+	check  madeCheck
+	// arrived is when it reached a store.
+	arrived   time.Duration
+	committed bool
 	// revision is that of the order when it was checked.
 	revision uint64
 	// tx is set once the chain has seen it.
@@ -42,7 +43,7 @@ func (w *world) signatureAt(data []byte) *signature {
 type fakeKey struct {
 	w       *world
 	address common.Address
-	checks  []time.Duration
+	checks  []madeCheck
 }
 
 func (k fakeKey) Sign(_ context.Context, digests []common.Hash) ([]keys.Signature, error) {
@@ -52,7 +53,7 @@ func (k fakeKey) Sign(_ context.Context, digests []common.Hash) ([]keys.Signatur
 	signatures := make([]keys.Signature, len(digests))
 	for i, digest := range digests {
 		copy(signatures[i][:], binary.BigEndian.AppendUint32(bytes.Clone(signatureMark), uint32(len(k.w.signatures))))
-		k.w.signatures = append(k.w.signatures, &signature{signer: k.address, digest: digest, checkBegan: k.checks[i]})
+		k.w.signatures = append(k.w.signatures, &signature{signer: k.address, digest: digest, check: k.checks[i]})
 	}
 	return signatures, nil
 }

@@ -1,0 +1,121 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func (s *shard) request(r wire.Request) { s.Receive(s.executor, &wire.Message{Request: &r}, s.now) }
+
+func (s *shard) submitSpecs(specs ...*order.Spec) {
+	for _, spec := range specs {
+		s.request(wire.Request{Submit: []wire.Submission{{Spec: spec}}})
+	}
+}
+
+// work steps the leader without committing anything, and returns the batch that it handed out, if any.
+func (s *shard) work() *wire.Work {
+	s.executor.heard = nil
+	s.Step(s.now)
+	for _, m := range s.executor.heard {
+		if m.Work != nil {
+			return m.Work
+		}
+	}
+	return nil
+}
+
+// sign has all of a lane's first batch signed, and handed to the journal.
+func (s *shard) sign(work *wire.Work) {
+	write := &wire.Journal{Lane: lane, Epoch: work.Epoch, Write: work.Batch, Stamp: work.Stamp}
+	for i, item := range work.Items {
+		tx := order.Tx{Slot: order.Slot{Lane: lane, Nonce: order.Nonce(i)}}
+		write.Txs = append(write.Txs, wire.Signed{Tx: wire.Unsigned{Order: item.Order, Nonce: tx.Slot.Nonce, Kind: order.Original}, Hash: tx.Hash(&[65]byte{})})
+	}
+	s.Receive(s.signer, &wire.Message{Journal: write}, s.now)
+}
+
+// journaled commits everything, and returns how many signatures entered the log.
+func (s *shard) journaled(t *testing.T) (signatures int) {
+	for range 3 {
+		s.now.Monotonic += 5 * time.Millisecond
+		s.Step(s.now)
+		for _, entry := range s.proposed {
+			command, err := ledger.Decode(entry)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for _, op := range command.Ops {
+				if op.Journal != nil {
+					signatures += len(op.Journal.Txs)
+				}
+			}
+		}
+		s.pass(t, 0)
+	}
+	return signatures
+}
+
+func TestAnOrderIsSignedWhileItIsBeingSaved(t *testing.T) {
+	s := startedShard(t)
+	s.submit("new", 3)
+	work := s.work()
+	if work == nil || len(work.Items) != 3 || s.ledger.Keys() != 0 {
+		t.Fatalf("with %d keys saved, the lane was given %+v", s.ledger.Keys(), work)
+	}
+	s.sign(work)
+	if got := s.journaled(t); got != 3 || s.ledger.Counts()[order.Sent] != 3 || s.Overview().Chains[0].Queued != 0 {
+		t.Fatalf("%d signatures were logged, and the counts are %v", got, s.ledger.Counts())
+	}
+}
+
+// Both submissions make the same call at the same revision, so the ledger could not tell them apart.
+func TestACheckOfARefusedSubmissionDoesNotServeTheNext(t *testing.T) {
+	s := startedShard(t)
+	s.request(wire.Request{Overview: true})
+	s.Step(s.now) // Its entry holds the next one back, until the first submission has expired.
+	s.submitSpecs(&order.Spec{Key: "k", ChainID: 1, ExpiresAt: s.now.Wall + 1},
+		&order.Spec{Key: "k", ChainID: 1, Preconditions: []order.Condition{{Op: order.Eq}}})
+	s.sign(s.work())
+	s.now.Wall += 2
+	if got, o := s.journaled(t), s.ledger.Order("k"); got != 0 || o.State != order.Queued || len(o.Spec.Preconditions) != 1 {
+		t.Fatalf("%d signatures were logged, and the order is %+v", got, o)
+	}
+	if queued := s.Overview().Chains[0].Queued; queued != 1 {
+		t.Fatalf("%d orders are in line, want 1", queued)
+	}
+}
+
+func TestAnEarlyWriteEndsBeforeAnOrderThatWasCancelled(t *testing.T) {
+	s := startedShard(t)
+	s.request(wire.Request{Cancel: []string{"new1"}})
+	s.submit("new", 3)
+	s.sign(s.work())
+	if got := s.journaled(t); got != 1 || !s.ledger.Order("new0").HasSlot() || s.ledger.Order("new2").State != order.Queued {
+		t.Fatalf("%d signatures were logged, and the counts are %v", got, s.ledger.Counts())
+	}
+}
+
+func TestOnlyPlainNewOrdersGoEarly(t *testing.T) {
+	s := startedShard(t)
+	s.request(wire.Request{Cancel: []string{"used"}})
+	s.journaled(t)
+	s.submitSpecs(
+		&order.Spec{Key: "used", ChainID: 1},
+		&order.Spec{Key: "revised", ChainID: 1, Revision: 1},
+		&order.Spec{Key: "{t}exclusive", ChainID: 1, Exclusive: true},
+		&order.Spec{Key: "{t}alternative", ChainID: 1, OCO: "o"},
+		&order.Spec{Key: "stop", ChainID: 1, Trigger: &order.Condition{Op: order.Eq}},
+		&order.Spec{Key: "later", ChainID: 1, NotBefore: s.now.Wall + 1},
+		&order.Spec{Key: "expired", ChainID: 1, ExpiresAt: s.now.Wall - 1},
+		&order.Spec{Key: "twice", ChainID: 1}, &order.Spec{Key: "twice", ChainID: 1},
+	)
+	s.request(wire.Request{Submit: []wire.Submission{{Spec: &order.Spec{Key: "forbidden", ChainID: 1}, Refused: true}}})
+	if work := s.work(); work == nil || len(work.Items) != 1 || work.Items[0].Spec.Key != "twice" {
+		t.Fatalf("the lane was given %+v", work)
+	}
+}
