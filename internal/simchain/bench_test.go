@@ -26,6 +26,11 @@ import (
 const (
 	benchSigners = 16
 	benchTraders = 40_000
+	receiptBatch = 500
+	// orderBytes is more than an order's requests take.
+	orderBytes = 4 << 10
+	// benchSlack is the ballast of `kestrel chain`.
+	benchSlack = 192 << 20
 )
 
 // round is what an executor asks of the chain for one batch of orders. Requests are made in advance, so that the
@@ -41,6 +46,8 @@ type workload struct {
 	dir    string
 	client *http.Client
 	rounds [benchSigners][]round
+	// byHash makes the follower ask for receipts one by one, in batches, instead of by block.
+	byHash bool
 }
 
 func newWorkload(b *testing.B, cfg simchain.Config, roundsPerSigner, ordersPerRound int) *workload {
@@ -50,8 +57,10 @@ func newWorkload(b *testing.B, cfg simchain.Config, roundsPerSigner, ordersPerRo
 		signer, random := newWallet(byte(i)), rand.New(rand.NewPCG(1, uint64(i)))
 		cfg.Fund = append(cfg.Fund, signer.address)
 		signing.Go(func() {
+			keep := offHeap(b, roundsPerSigner*ordersPerRound*orderBytes)
 			for n := range roundsPerSigner {
-				w.rounds[i] = append(w.rounds[i], newRound(signer, random, n*ordersPerRound, ordersPerRound))
+				r := newRound(signer, random, n*ordersPerRound, ordersPerRound)
+				w.rounds[i] = append(w.rounds[i], round{keep(r.checks), keep(r.sends)})
 			}
 		})
 	}
@@ -59,6 +68,19 @@ func newWorkload(b *testing.B, cfg simchain.Config, roundsPerSigner, ordersPerRo
 	w.chain = must.Get(simchain.Start(cfg, w.dir))
 	b.Cleanup(func() { same(b, "closing", w.chain.Close(), nil) })
 	return w
+}
+
+// offHeap returns a function that copies up to size bytes in all to where the collector does not count them. On the
+// heap, the requests would make it run less often than in a chain's own process.
+func offHeap(b *testing.B, size int) func([]byte) []byte {
+	memory := must.Get(syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_ANON|syscall.MAP_PRIVATE))
+	b.Cleanup(func() { same(b, "unmapping", syscall.Munmap(memory), nil) })
+	free := memory
+	return func(data []byte) []byte {
+		kept := free[:copy(free, data)]
+		free = free[len(data):]
+		return kept
+	}
 }
 
 func newRound(signer wallet, random *rand.Rand, firstNonce, orders int) round {
@@ -116,9 +138,34 @@ func (w *workload) follow(orders int, newHead func(hash string)) {
 	for reply := new(bytes.Buffer); orders > 0 && !w.Failed(); {
 		hash := (<-heads).Hash.Hex()
 		newHead(hash)
-		w.post(fmt.Appendf(nil, `[{"jsonrpc":"2.0","id":1,"method":"eth_getBlockByHash","params":[%q,false]},{"jsonrpc":"2.0","id":2,"method":"eth_getBlockReceipts","params":[%[1]q]}]`, hash), reply)
-		orders -= bytes.Count(reply.Bytes(), []byte(`"status":"0x1"`))
+		orders -= w.readReceipts(hash, reply)
 	}
+}
+
+// readReceipts reads a block and its receipts, and counts the successes.
+func (w *workload) readReceipts(block string, reply *bytes.Buffer) (successes int) {
+	const request, hashLength = `{"jsonrpc":"2.0","id":1,"method":"%s","params":[%s]}`, len(`"0x"`) + 2*common.HashLength
+	read := func(body []byte) {
+		w.post(body, reply)
+		successes += bytes.Count(reply.Bytes(), []byte(`us":"0x1"`))
+	}
+	w.post(fmt.Appendf(nil, request, "eth_getBlockByHash", strconv.Quote(block)+",false"), reply)
+	if !w.byHash {
+		read(fmt.Appendf(nil, request, "eth_getBlockReceipts", strconv.Quote(block)))
+		return successes
+	}
+	_, hashes, _ := bytes.Cut(reply.Bytes(), []byte(`"transactions":[`))
+	hashes, _, _ = bytes.Cut(hashes, []byte("]"))
+	var body []byte
+	for batch := range slices.Chunk(bytes.Clone(hashes), receiptBatch*(hashLength+1)) {
+		body = body[:0]
+		for hash := range slices.Chunk(batch, hashLength+1) {
+			body = fmt.Appendf(body, ","+request, "eth_getTransactionReceipt", hash[:hashLength])
+		}
+		body[0] = '['
+		read(append(body, ']'))
+	}
+	return successes
 }
 
 func cpuTime() time.Duration {
@@ -153,6 +200,7 @@ func (w *workload) run(orders int, interval time.Duration, stagger bool) (waits 
 			})
 		}
 	})
+	defer runtime.KeepAlive(make([]byte, benchSlack))
 	w.ResetTimer()
 	before := cpuTime()
 	w.follow(orders, func(hash string) {
@@ -171,7 +219,7 @@ func (w *workload) run(orders int, interval time.Duration, stagger bool) (waits 
 }
 
 func (w *workload) reportWaits(waits []time.Duration) {
-	for name, i := range map[string]int{"p50-ms": len(waits) / 2, "p99-ms": len(waits) * 99 / 100, "max-ms": len(waits) - 1} {
+	for name, i := range map[string]int{"p50-ms": len(waits) / 2, "p90-ms": len(waits) * 9 / 10, "p99-ms": len(waits) * 99 / 100, "max-ms": len(waits) - 1} {
 		w.ReportMetric(waits[i].Seconds()*1000, name)
 	}
 }
@@ -180,12 +228,19 @@ func (w *workload) reportWaits(waits []time.Duration) {
 // -benchtime=10x. The waits are those of a round: its checks, then its sends.
 func BenchmarkSteady(b *testing.B) {
 	const ordersPerRound = 10
-	for _, rate := range []int{1_000, 10_000, 20_000} {
-		b.Run(strconv.Itoa(rate), func(b *testing.B) {
-			rounds := b.N * rate / ordersPerRound / benchSigners
-			w := newWorkload(b, simchain.Default(gethLike).SizedFor(5*rate), rounds, ordersPerRound)
-			w.reportWaits(w.run(rounds*ordersPerRound*benchSigners, time.Second*ordersPerRound*benchSigners/time.Duration(rate), true))
-		})
+	for _, rate := range []int{1_000, 10_000, 20_000, 33_000} {
+		for _, blockTime := range []time.Duration{250 * time.Millisecond, time.Second} {
+			for _, receipts := range []string{"block", "hash"} {
+				b.Run(fmt.Sprintf("%d/%v/%s", rate, blockTime, receipts), func(b *testing.B) {
+					cfg := simchain.Default(gethLike).SizedFor(5 * rate * int(blockTime/(250*time.Millisecond)))
+					cfg.BlockTime = simchain.Duration(blockTime)
+					rounds := b.N * rate / ordersPerRound / benchSigners
+					w := newWorkload(b, cfg, rounds, ordersPerRound)
+					w.byHash = receipts == "hash"
+					w.reportWaits(w.run(rounds*ordersPerRound*benchSigners, time.Second*ordersPerRound*benchSigners/time.Duration(rate), true))
+				})
+			}
+		}
 	}
 }
 
