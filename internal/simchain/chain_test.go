@@ -2,6 +2,7 @@ package simchain_test
 
 import (
 	"bufio"
+	"encoding/json"
 	"fmt"
 	"math/big"
 	"os"
@@ -151,6 +152,49 @@ func TestRestartKeepsTheSurvivingBranch(t *testing.T) {
 	}))
 	same(t, "blocks as written", fmt.Sprint(written), "[0 1 2 2 3]")
 	same(t, "canonical transactions", fmt.Sprint(mined), fmt.Sprint([]common.Hash{kept.Hash()}))
+}
+
+func TestReceiptsByHashAreThoseOfTheBlock(t *testing.T) {
+	r := newRig(t, gethLike)
+	var txs []*types.Transaction
+	for first := uint64(0); first < 6; first += 3 {
+		txs = append(txs, r.run(alice, first, first+3)...)
+		r.sendAll(txs[first:])
+		r.mine(1)
+	}
+	compare := func() {
+		var want []json.RawMessage
+		for _, number := range []string{"0x1", "0x2"} {
+			var receipts []json.RawMessage
+			batch := []rpc.BatchElem{{Method: "eth_getBlockReceipts", Args: []any{number}, Result: &receipts}}
+			r.ok(r.eth.Client().BatchCallContext(t.Context(), batch))
+			want = append(want, receipts...)
+		}
+		same(t, "receipts of the blocks", len(want), len(txs))
+		var batch []rpc.BatchElem
+		got := make([]json.RawMessage, len(txs))
+		for _, i := range []int{2, 0, 5, 1, 4, 3} {
+			batch = append(batch, rpc.BatchElem{Method: "eth_getTransactionReceipt", Args: []any{txs[i].Hash()}, Result: &got[i]})
+		}
+		r.ok(r.eth.Client().BatchCallContext(t.Context(), batch))
+		var before uint64
+		for i, tx := range txs {
+			same(t, "receipt", string(got[i]), string(want[i]))
+			receipt := r.receipt(tx)
+			if i%3 == 0 {
+				before = 0
+			}
+			same(t, "cumulative gas", receipt.CumulativeGasUsed, before+receipt.GasUsed)
+			same(t, "log index", receipt.Logs[0].Index, uint(i%3))
+			before = receipt.CumulativeGasUsed
+		}
+	}
+	compare()
+	r.endpointFaults(simchain.EndpointFaults{ShuffleBatches: true})
+	compare()
+	r.ok(r.Close())
+	r.start()
+	compare()
 }
 
 const childDirVariable = "SIMCHAIN_TEST_CHILD_DIR"

@@ -194,7 +194,9 @@ func (e *endpoint) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler)
 	}
 	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Content-Length", strconv.Itoa(len(x.out)))
+	w.Header().Set("Content-Length", strconv.Itoa(len(x.out)+len(x.part)))
 	w.WriteHeader(x.status)
-	_, _ = w.Write(x.out) // a client that has gone needs no reply
+	for _, piece := range [...][]byte{x.out[:x.partAt], x.part, x.out[x.partAt:]} {
+		_, _ = w.Write(piece) // a client that has gone needs no reply
+	}
 }

@@ -34,6 +34,13 @@ type exchange struct {
 	status  int
 	sent    []sendResult // the results of the sends that have run ahead of their turn in the batch
 	after   []func()     // subscriptions, which start once the reply has been written
+
+	receipts *ethjson.Receipts // the last that was used, since a batch mostly asks about one block
+
+	// If inPieces, the reply is out with part put in at partAt.
+	inPieces bool
+	part     []byte
+	partAt   int
 }
 
 // buffers are the memory that exchanges reuse.
@@ -72,6 +79,7 @@ func (x *exchange) serve(client context.Context) bool {
 	if x.lag = x.fault.Lag; x.fault.LagVaries {
 		x.lag = uint64(x.chance() * float64(x.lag+1))
 	}
+	x.inPieces = x.socket == nil && len(calls) == 1 && calls[0].ID != nil && x.fault.PartialBatches == 0 && !x.fault.ShuffleBatches
 	switch limiter := x.fault.limiter; {
 	case err != nil:
 		x.out = ethjson.AppendError(x.out, nil, err)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/consensus/misc/eip1559"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/simchain/evm"
 	"github.com/kestrel-perps/kestrel/internal/simchain/history"
@@ -73,6 +74,7 @@ func (m *miner) mine(evenEmpty bool) error {
 	waiting, _ := m.pool.Size()
 	m.mu.Unlock()
 	if !faults.HaltInclusion {
+		b.block.Txs = make([]history.Receipt, 0, min(uint64(queue.Len()), terms.GasLimit/params.TxGas))
 		queue.Drain(func(tx *pool.Tx) bool { return b.include(tx) == nil })
 	}
 	// Slow inclusion is counted in blocks, so waiting transactions need them even when they are empty.

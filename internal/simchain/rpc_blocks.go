@@ -1,7 +1,6 @@
 package simchain
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/kestrel-perps/kestrel/internal/simchain/ethjson"
@@ -37,16 +36,22 @@ func (c *Chain) render(block *history.Block) *rendering {
 			if err != nil {
 				return nil, err
 			}
-			return ethjson.AppendList(slices.Grow([]byte(nil), receiptBytes*len(block.Txs)), len(block.Txs), receipts.Append), nil
+			return ethjson.AppendList(make([]byte, 0, receiptBytes*len(block.Txs)), len(block.Txs), receipts.Append), nil
 		}),
 	}
 	c.rendered.Add(block.Hash, r)
 	return r
 }
 
-func appendPart(out []byte, part func() ([]byte, error)) ([]byte, error) {
+// appendPart appends part of a rendering, or only notes its place if the reply can be written in pieces. A block's
+// receipts can be 60 MB, and a collection that begins during so long a copy stops every request until it ends.
+func (x *exchange) appendPart(out []byte, part func() ([]byte, error)) ([]byte, error) {
 	encoded, err := part()
-	return append(out, encoded...), err
+	if err != nil || !x.inPieces {
+		return append(out, encoded...), err
+	}
+	x.part, x.partAt = encoded, len(out)
+	return out, nil
 }
 
 // block returns the block that the first argument names, or nil, unless any argument so far was wrong.
@@ -67,7 +72,7 @@ func (x *exchange) getHeader(p *ethjson.Params, out []byte) ([]byte, error) {
 	if block == nil {
 		return ethjson.AppendNull(out), err
 	}
-	return appendPart(out, x.render(block).header)
+	return x.appendPart(out, x.render(block).header)
 }
 
 func (x *exchange) getBlock(p *ethjson.Params, out []byte) ([]byte, error) {
@@ -80,7 +85,7 @@ func (x *exchange) getBlock(p *ethjson.Params, out []byte) ([]byte, error) {
 	case full:
 		return ethjson.AppendBlock(out, block, true)
 	}
-	return appendPart(out, x.render(block).withHashes)
+	return x.appendPart(out, x.render(block).withHashes)
 }
 
 func (x *exchange) getBlockReceipts(p *ethjson.Params, out []byte) ([]byte, error) {
@@ -91,7 +96,7 @@ func (x *exchange) getBlockReceipts(p *ethjson.Params, out []byte) ([]byte, erro
 	if block == nil || x.happens(x.fault.NullReceipts) {
 		return ethjson.AppendNull(out), err
 	}
-	return appendPart(out, x.render(block).receipts)
+	return x.appendPart(out, x.render(block).receipts)
 }
 
 // minedTx finds the transaction that the first argument names, among the blocks that this request can see.
@@ -130,9 +135,10 @@ func (x *exchange) getReceipt(p *ethjson.Params, out []byte) ([]byte, error) {
 	if block == nil || x.happens(x.fault.NullReceipts) {
 		return ethjson.AppendNull(out), err
 	}
-	receipts, err := ethjson.NewReceipts(block)
-	if err != nil {
-		return nil, err
+	if !x.receipts.Serves(block) {
+		if x.receipts, err = ethjson.NewReceipts(block); err != nil {
+			return nil, err
+		}
 	}
-	return receipts.Append(out, index), nil
+	return x.receipts.Append(out, index), nil
 }

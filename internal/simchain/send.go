@@ -137,7 +137,7 @@ func (x *exchange) offer(s *sendResult, now int64) history.Arrival {
 	case s.Err != nil:
 		s.Verdict = history.Refused
 	default:
-		seenHere := x.fault.SeparatePool && x.pool.Get(s.tx.Hash, x.bit) != nil
+		seenHere := x.fault.SeparatePool && x.pool.Seen(s.tx, x.bit)
 		s.Result = x.pool.Add(s.tx, x.bit, s.fault.fate, now)
 		if x.fault.SeparatePool && !seenHere {
 			x.answerAlone(s)

@@ -102,11 +102,10 @@ func (a *Archive) Write(branch []Sealed, sync bool) ([]*Ref, error) {
 
 func (a *Archive) index(sealed Sealed, offset int64) *Ref {
 	block := sealed.Block
-	block.Writes = nil // the state has them now
 	ref := &Ref{Entry: history.Entry{Header: block.Header, Offset: offset}}
 	ref.Ethereum = nil
 	ref.state.Store(sealed.State)
-	a.cache.Add(block.Hash, block)
+	a.keep(block)
 
 	a.txMu.Lock()
 	defer a.txMu.Unlock()
@@ -114,6 +113,13 @@ func (a *Archive) index(sealed Sealed, offset int64) *Ref {
 		a.txs[txKey(block.Txs[i].Hash)] = position{uint32(block.Number), uint32(i)}
 	}
 	return ref
+}
+
+// keep readies a block to be served, and caches it.
+func (a *Archive) keep(block *history.Block) {
+	block.Writes = nil // the state has them
+	block.Tally()
+	a.cache.Add(block.Hash, block)
 }
 
 func txKey(hash common.Hash) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
@@ -194,7 +200,7 @@ func (a *Archive) Load(ref *Ref) (*history.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.cache.Add(ref.Hash, block)
+	a.keep(block)
 	return block, nil
 }
 

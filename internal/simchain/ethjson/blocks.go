@@ -91,16 +91,12 @@ func AppendTx(out []byte, tx *history.Tx, block *history.Block, index int) ([]by
 	return AppendJSON(out, fields)
 }
 
-// Receipts writes the receipts and logs of one block, which must be asked for in order.
+// Receipts writes the receipts and logs of one block. It is not safe for concurrent use.
 type Receipts struct {
 	block  *history.Block
 	blooms *archive.Blooms
 	place  []byte // the fields that every receipt and log of the block shares
 	time   uint64
-
-	// The totals before transaction next.
-	next      int
-	gas, logs uint64
 }
 
 // NewReceipts returns a writer for a block's receipts.
@@ -113,12 +109,11 @@ func NewReceipts(block *history.Block) (*Receipts, error) {
 	return &Receipts{block: block, blooms: archive.NewBlooms(), place: place, time: header.Time}, nil
 }
 
+// Serves reports whether r, which may be nil, is the writer for a block.
+func (r *Receipts) Serves(block *history.Block) bool { return r != nil && r.block == block }
+
 // begin opens an object that belongs to transaction i.
 func (r *Receipts) begin(out []byte, i int) []byte {
-	for ; r.next < i; r.next++ {
-		r.gas += r.block.Txs[r.next].GasUsed
-		r.logs += uint64(len(r.block.Txs[r.next].Logs))
-	}
 	out = dataField(append(out, r.place...), `,"transactionHash":`, r.block.Txs[i].Hash[:])
 	return quantityField(out, `,"transactionIndex":`, uint64(i))
 }
@@ -139,7 +134,7 @@ func (r *Receipts) Append(out []byte, i int) []byte {
 	out = quantityField(out, `,"status":`, status)
 	out = quantityField(out, `,"type":`, txType(tx.Raw))
 	out = quantityField(out, `,"gasUsed":`, tx.GasUsed)
-	out = quantityField(out, `,"cumulativeGasUsed":`, r.gas+tx.GasUsed)
+	out = quantityField(out, `,"cumulativeGasUsed":`, tx.GasBefore+tx.GasUsed)
 	out = quantityField(out, `,"effectiveGasPrice":`, tx.Price)
 	var bloom types.Bloom
 	r.blooms.Add(&bloom, tx.Logs)
@@ -152,7 +147,7 @@ func (r *Receipts) Append(out []byte, i int) []byte {
 func (r *Receipts) AppendLog(out []byte, i, j int) []byte {
 	log := &r.block.Txs[i].Logs[j]
 	out = r.begin(out, i)
-	out = quantityField(out, `,"logIndex":`, r.logs+uint64(j))
+	out = quantityField(out, `,"logIndex":`, r.block.Txs[i].LogsBefore+uint64(j))
 	out = quantityField(out, `,"blockTimestamp":`, r.time)
 	out = dataField(out, `,"removed":false,"address":`, log.Address[:])
 	out = append(dataField(out, `,"data":`, log.Data), `,"topics":`...)

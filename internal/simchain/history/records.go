@@ -103,6 +103,16 @@ type Block struct {
 	Codes  [][]byte // the contracts that it deployed
 }
 
+// Tally sets the receipts' running totals, so that any one can be served without a walk through the block.
+func (b *Block) Tally() {
+	var gas, logs uint64
+	for i := range b.Txs {
+		tx := &b.Txs[i]
+		tx.GasBefore, tx.LogsBefore = gas, logs
+		gas, logs = gas+tx.GasUsed, logs+uint64(len(tx.Logs))
+	}
+}
+
 // Receipt is a mined transaction and its result.
 type Receipt struct {
 	Tx
@@ -111,6 +121,8 @@ type Receipt struct {
 	GasUsed   uint64
 	Price     uint64 // paid for each gas: the base fee plus the effective tip
 	Logs      []Log
+	// These total the transactions ahead of it in the block. They are not stored: Block.Tally sets them.
+	GasBefore, LogsBefore uint64 `msg:"-"`
 }
 
 // Log is an event.

@@ -34,7 +34,7 @@ type Result struct {
 
 // Add offers the pool a transaction that has passed Decode. endpoint is the bit of the endpoint that it came by.
 func (p *Pool) Add(tx *Tx, endpoint uint64, fate Fate, now int64) Result {
-	if pooled := p.byHash[tx.Hash]; pooled != nil {
+	if pooled := p.find(tx); pooled != nil {
 		pooled.seenBy |= endpoint
 		return p.again(pooled)
 	}
@@ -65,10 +65,10 @@ func (p *Pool) Add(tx *Tx, endpoint uint64, fate Fate, now int64) Result {
 	p.advance(s, now)
 	p.trimGapped(s, p.rules.GappedPerSender)
 	p.settle(now, s)
-	switch kept := p.byHash[tx.Hash] != nil; {
-	case !kept && p.rules.Sequencer:
+	switch {
+	case !tx.pooled && p.rules.Sequencer:
 		return Result{Verdict: history.Refused, Err: p.outOfOrder(tx)}
-	case !kept:
+	case !tx.pooled:
 		return Result{Verdict: history.Dropped}
 	case p.rules.Sequencer && tx.Nonce >= s.nextNonce():
 		return Result{Verdict: history.Pooled, Wait: tx.wait()}
@@ -114,12 +114,10 @@ func (p *Pool) check(s *sender, tx *Tx) error {
 	if tx.Nonce < s.nonce {
 		return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, s.nonce, tx.Nonce)
 	}
-	var pending, old *Tx
+	var pending *Tx
+	old := s.at(tx.Nonce)
 	if tx.Nonce < s.nextNonce() {
-		pending = s.pending[tx.Nonce-s.nonce]
-		old = pending
-	} else if i, found := s.findGapped(tx.Nonce); found {
-		old = s.gapped[i]
+		pending = old
 	}
 	if err := s.checkFunds(tx, pending); err != nil {
 		return err
@@ -162,7 +160,8 @@ func (s *sender) checkFunds(tx, replaced *Tx) error {
 }
 
 func (p *Pool) insert(s *sender, tx *Tx) {
-	p.byHash[tx.Hash] = tx
+	p.enter(tx)
+	s.misfit = s.misfit || !tx.fits(p.terms)
 	if tx.Nonce < s.nextNonce() {
 		i := int(tx.Nonce - s.nonce)
 		old := s.pending[i]
@@ -180,7 +179,7 @@ func (p *Pool) insert(s *sender, tx *Tx) {
 
 // Expire refuses a transaction that is still parked behind a gap, and so answers every Wait for it.
 func (p *Pool) Expire(tx *Tx) {
-	parked := p.byHash[tx.Hash]
+	parked := p.find(tx)
 	if parked == nil || len(parked.waiters) == 0 {
 		return
 	}

@@ -51,8 +51,8 @@ type Pool struct {
 
 	senders  []*sender // in order of first arrival, so that one seed gives one outcome
 	bySender map[common.Address]*sender
-	byHash   map[common.Hash]*Tx
-	pending  int // transactions with no gap ahead; the rest of byHash have one
+	size     int // transactions
+	pending  int // those of them with no gap ahead
 	arrivals uint64
 
 	holds  map[common.Address]*Hold
@@ -75,6 +75,7 @@ type sender struct {
 	includable int         // how many of pending are
 	reported   int         // how many of those have been witnessed
 	gapped     []*Tx       // by nonce
+	misfit     bool        // one was decoded just before the terms changed, and does not fit the new ones
 }
 
 func (s *sender) nextNonce() uint64 { return s.nonce + uint64(len(s.pending)) }
@@ -84,29 +85,79 @@ func (s *sender) recheckFrom(i int) {
 	s.includable, s.reported = min(s.includable, i), min(s.reported, i)
 }
 
+// popIfFirst moves the sender past a mined transaction, if that is the first pending one.
+func (s *sender) popIfFirst(tx *Tx) {
+	if len(s.pending) > 0 && s.pending[0] == tx {
+		s.pending[0] = nil
+		s.pending, s.nonce = s.pending[1:], s.nonce+1
+		s.includable, s.reported = max(s.includable-1, 0), max(s.reported-1, 0)
+		s.cost.Sub(&s.cost, &tx.cost)
+	}
+}
+
+// untroubled reports whether all the sender's transactions are includable, and its balance covers them.
+func (s *sender) untroubled() bool {
+	return s.includable == len(s.pending) && len(s.gapped) == 0 && !s.misfit && !s.cost.Gt(&s.balance)
+}
+
 func (s *sender) findGapped(nonce uint64) (int, bool) {
 	return slices.BinarySearchFunc(s.gapped, nonce, func(tx *Tx, nonce uint64) int { return cmp.Compare(tx.Nonce, nonce) })
+}
+
+// at returns the transaction that has a nonce, or nil.
+func (s *sender) at(nonce uint64) *Tx {
+	if nonce >= s.nonce && nonce < s.nextNonce() {
+		return s.pending[nonce-s.nonce]
+	}
+	if i, found := s.findGapped(nonce); found {
+		return s.gapped[i]
+	}
+	return nil
 }
 
 // New returns an empty pool, ready for Reset.
 func New(rules Rules, random *rand.Rand) *Pool {
 	return &Pool{
-		rules: rules, rand: random, bySender: map[common.Address]*sender{}, byHash: map[common.Hash]*Tx{},
+		rules: rules, rand: random, bySender: map[common.Address]*sender{},
 		holds: map[common.Address]*Hold{}, drops: map[common.Address]*drop{},
 		ghosts: lru.NewBasicLRU[common.Hash, struct{}](maxGhosts), rivals: lru.NewBasicLRU[slot, []*Tx](maxRivalSlots),
 	}
 }
 
 // Size counts the transactions without and with a gap ahead.
-func (p *Pool) Size() (pending, gapped int) { return p.pending, len(p.byHash) - p.pending }
+func (p *Pool) Size() (pending, gapped int) { return p.pending, p.size - p.pending }
 
 // Everywhere is the set of all endpoints.
 const Everywhere = ^uint64(0)
 
-// Get returns a waiting transaction, if one of the endpoints, a bit each, has seen it.
+// Get returns a waiting transaction, if one of the endpoints, a bit each, has seen it. It searches the whole pool:
+// lookups are rare, and sends would wait while each block's transactions left an index by hash.
 func (p *Pool) Get(hash common.Hash, endpoints uint64) *Tx {
-	if tx := p.byHash[hash]; tx != nil && tx.seenBy&endpoints != 0 {
+	for _, s := range p.senders {
+		for _, txs := range [...][]*Tx{s.pending, s.gapped} {
+			if i := slices.IndexFunc(txs, func(tx *Tx) bool { return tx.Hash == hash && tx.seenBy&endpoints != 0 }); i >= 0 {
+				return txs[i]
+			}
+		}
+	}
+	return nil
+}
+
+// Seen reports whether tx's bytes are waiting, and one of the endpoints has seen them.
+func (p *Pool) Seen(tx *Tx, endpoints uint64) bool {
+	own := p.find(tx)
+	return own != nil && own.seenBy&endpoints != 0
+}
+
+// find returns the waiting transaction that has tx's bytes, or nil.
+func (p *Pool) find(tx *Tx) *Tx {
+	if tx.pooled {
 		return tx
+	}
+	if s := p.bySender[tx.From]; s != nil {
+		if own := s.at(tx.Nonce); own != nil && own.same(tx) {
+			return own
+		}
 	}
 	return nil
 }
@@ -135,21 +186,31 @@ func (p *Pool) TakeIncludables() []history.Includable {
 
 // Reset moves the pool to a new head, or to new terms. Orphans that the new state still lacks join it.
 func (p *Pool) Reset(state State, terms Terms, mined, orphans []*Tx, now int64) {
+	p.terms.Number = terms.Number
+	sameTerms := p.terms == terms
 	p.state, p.terms = state, terms
 	for _, tx := range mined {
 		p.witness(tx, now)
-		if p.byHash[tx.Hash] != nil {
-			delete(p.byHash, tx.Hash)
+		if own := p.find(tx); own != nil {
+			p.leave(own)
+			p.bySender[own.From].popIfFirst(own)
 			p.rememberWinner(tx)
 		}
 	}
 	for _, tx := range orphans {
 		s := p.sender(tx.From)
-		tx.seenBy, p.byHash[tx.Hash], s.gapped = Everywhere, tx, append(s.gapped, tx)
+		tx.seenBy, s.gapped = Everywhere, append(s.gapped, tx)
+		p.enter(tx)
 	}
 	p.pending = 0
 	for _, s := range p.senders {
-		p.rebuild(s, now)
+		// Sends wait for this, and a large pool takes milliseconds to read, so it is read only where it may have changed.
+		expected := s.nonce
+		if p.load(s); sameTerms && s.nonce == expected && s.untroubled() && p.holds[s.address] == nil {
+			p.pending += len(s.pending)
+		} else {
+			p.rebuild(s, now)
+		}
 	}
 	p.settle(now, p.senders...)
 	p.senders = slices.DeleteFunc(p.senders, func(s *sender) bool {
@@ -179,8 +240,7 @@ func (p *Pool) load(s *sender) {
 func (p *Pool) rebuild(s *sender, now int64) {
 	all := slices.Concat(s.pending, s.gapped)
 	slices.SortStableFunc(all, func(a, b *Tx) int { return cmp.Compare(a.Nonce, b.Nonce) })
-	p.load(s)
-	s.pending, s.cost, s.includable, s.reported = nil, uint256.Int{}, 0, 0
+	s.pending, s.cost, s.includable, s.reported, s.misfit = nil, uint256.Int{}, 0, 0, false
 	s.gapped = p.filter(all, func(tx *Tx) bool {
 		return tx.Nonce >= s.nonce && !tx.cost.Gt(&s.balance) && tx.fits(p.terms) &&
 			(!p.rules.Sequencer || tx.Pays(p.terms))
@@ -256,7 +316,7 @@ func (p *Pool) trim() {
 		s.recheckFrom(last)
 		p.pending--
 	}
-	for len(p.byHash)-p.pending > p.rules.Gapped {
+	for p.size-p.pending > p.rules.Gapped {
 		s := slices.MaxFunc(p.senders, func(a, b *sender) int { return cmp.Compare(len(a.gapped), len(b.gapped)) })
 		p.trimGapped(s, len(s.gapped)-1)
 	}
@@ -273,15 +333,18 @@ func (p *Pool) evict(tx *Tx) {
 	if len(tx.waiters) > 0 {
 		tx.answer(p.outOfOrder(tx))
 	}
-	if p.byHash[tx.Hash] != nil {
-		delete(p.byHash, tx.Hash)
+	if tx.pooled {
+		p.leave(tx)
 		p.rememberRival(tx)
 	}
 }
 
+func (p *Pool) enter(tx *Tx) { tx.pooled, p.size = true, p.size+1 }
+func (p *Pool) leave(tx *Tx) { tx.pooled, p.size = false, p.size-1 }
+
 // Empty forgets every transaction and returns how many there were.
 func (p *Pool) Empty() int {
-	count := len(p.byHash)
+	count := p.size
 	for _, s := range p.senders {
 		p.filter(slices.Concat(s.pending, s.gapped), func(*Tx) bool { return false })
 	}

@@ -34,6 +34,14 @@ func (p *Pool) Queue(pick func(*Tx) *Tx) *Queue {
 	return q
 }
 
+// Len counts the transactions that have yet to be offered.
+func (q *Queue) Len() (count int) {
+	for _, txs := range q.senders {
+		count += len(txs)
+	}
+	return count
+}
+
 // Drain offers each transaction in turn. Once one is not taken, the rest from its sender are skipped.
 func (q *Queue) Drain(take func(*Tx) bool) {
 	for h := (*senderHeap)(q); h.Len() > 0; {

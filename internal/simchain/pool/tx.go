@@ -35,11 +35,13 @@ type Tx struct {
 	accessList types.AccessList
 	auths      []types.SetCodeAuthorization
 	cost       uint256.Int // gas limit × fee cap + value
+	leastGas   uint64      // the lowest valid gas limit, before any extra gas
 
 	// The pool owns these.
 	arrival   uint64 // rank among all arrivals
 	notBefore uint64 // the first block that may include it
 	seenBy    uint64 // one bit for each endpoint
+	pooled    bool   // it is counted in the pool's size
 	witnessed bool   // it has been reported includable
 	waiters   []chan error
 }
@@ -55,30 +57,30 @@ func (t *Tx) Pays(terms Terms) bool {
 // Message is the transaction as the EVM takes it.
 func (t *Tx) Message(baseFee uint64) *core.Message {
 	amounts := &[...]uint256.Int{{baseFee + t.EffectiveTip(baseFee)}, {t.FeeCap}, {t.TipCap}, {}}
-	msg := &core.Message{
-		From: t.From, Nonce: t.Nonce, GasLimit: t.Gas, Data: t.Data(), AccessList: t.accessList, SetCodeAuthorizations: t.auths,
+	return &core.Message{
+		From: t.From, To: t.recipient(), Nonce: t.Nonce, GasLimit: t.Gas, Data: t.Data(), AccessList: t.accessList, SetCodeAuthorizations: t.auths,
 		GasPrice: &amounts[0], GasFeeCap: &amounts[1], GasTipCap: &amounts[2], Value: amounts[3].SetBytes32(t.Value[:]),
 	}
-	if !t.Creates {
-		msg.To = &t.To
+}
+
+// recipient is nil for a transaction that deploys a contract.
+func (t *Tx) recipient() *common.Address {
+	if t.Creates {
+		return nil
 	}
-	return msg
+	return &t.To
 }
 
 // fits reports whether the gas limit is neither too high nor too low for a block.
 func (t *Tx) fits(terms Terms) bool {
-	return t.Gas <= terms.GasLimit && (terms.ExtraGas == 0 || t.Gas >= t.leastGas()+terms.ExtraGas)
+	return t.Gas <= terms.GasLimit && (terms.ExtraGas == 0 || t.Gas >= t.leastGas+terms.ExtraGas)
 }
 
 // gasRules price intrinsic gas, which is the same on every simulated chain.
 var gasRules = evm.ChainConfig(1).Rules(common.Big0, true, 0)
 
-// leastGas is the lowest valid gas limit, before any extra gas.
-func (t *Tx) leastGas() uint64 {
-	to := &t.To
-	if t.Creates {
-		to = nil
-	}
+func (t *Tx) intrinsicGas() uint64 {
+	to := t.recipient()
 	// Both fail only on an overflow, which the limit on size rules out.
 	intrinsic, _ := core.IntrinsicGas(t.Data(), t.accessList, t.auths, t.From, to, nil, gasRules)
 	floor, _ := core.FloorDataGas(gasRules, t.From, to, nil, t.Data(), t.accessList)
@@ -131,7 +133,7 @@ func (d *Decoder) validate(signed *types.Transaction, tx *Tx, terms Terms) error
 	if err := txpool.ValidateTransaction(signed, &head, d.signer, &d.options); err != nil || terms.ExtraGas == 0 {
 		return err
 	}
-	if needed := tx.leastGas() + terms.ExtraGas; tx.Gas < needed {
+	if needed := tx.leastGas + terms.ExtraGas; tx.Gas < needed {
 		return fmt.Errorf("%w: gas %d, minimum needed %d", core.ErrIntrinsicGas, tx.Gas, needed)
 	}
 	return nil
@@ -161,6 +163,7 @@ func newTx(signed *types.Transaction, raw []byte, from common.Address) *Tx {
 	} else {
 		tx.Creates = true
 	}
+	tx.leastGas = tx.intrinsicGas()
 	tx.cost.Mul(uint256.NewInt(tx.Gas), uint256.NewInt(tx.FeeCap))
 	if _, overflow := tx.cost.AddOverflow(&tx.cost, new(uint256.Int).SetBytes32(tx.Value[:])); overflow {
 		tx.cost.SetAllOne()
