@@ -40,8 +40,9 @@ func (d *decoder) outline(block *fastjson.Value) outline {
 }
 
 // Blocks returns up to count consecutive canonical blocks, and at least one, each with all of its
-// receipts from signers. It returns ErrNotFound if from is past the head.
-func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
+// receipts from signers. It returns ErrNotFound if from is past the head. A journal may be given
+// where most of a large block is likely to be others'.
+func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, error) {
 	// A halted chain's head is too old for checks, but its blocks must still be followed.
 	head := c.current.Load()
 	if head == nil {
@@ -68,7 +69,7 @@ func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map
 	scans.SetLimit(maxParallel / 4) // Receipts are large.
 	for i, o := range outlines {
 		scans.Go(func() error {
-			blocks[i], errs[i] = c.scan(ctx, o, signers, c.readsByHash(o))
+			blocks[i], errs[i] = c.scan(ctx, o, signers, journal, c.readsByHash(o))
 			return errs[i]
 		})
 		// Scans by hash take turns and stop at a failure, since only one that failed is remembered.
@@ -78,7 +79,7 @@ func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map
 	}
 	_ = scans.Wait() // Failures are in errs.
 	if errs[0] != nil && !c.readsByHash(outlines[0]) && c.cannotReadWhole(outlines[0], errs[0]) {
-		blocks[0], errs[0] = c.scan(ctx, outlines[0], signers, true)
+		blocks[0], errs[0] = c.scan(ctx, outlines[0], signers, nil, true)
 	}
 	if errs[0] != nil {
 		return nil, errs[0]

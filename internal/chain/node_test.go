@@ -211,7 +211,7 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 		c.Send(ctx, testSigner, raws, false)
 		node.mine()
 		head := c.headAt(t, 2)
-		blocks := must.Get(c.Blocks(ctx, 1, 10, ours))
+		blocks := must.Get(c.Blocks(ctx, 1, 10, ours, nil))
 		if len(blocks) != 2 || blocks[1].Ref != head.BlockRef || blocks[1].Parent != blocks[0].Ref.Hash || len(blocks[1].Receipts) != 2 {
 			t.Fatalf("blocks %+v", blocks)
 		}
@@ -220,8 +220,8 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 				t.Errorf("receipt %d: %+v", i, r)
 			}
 		}
-		eventually(t, "the revert is explained", func() bool { return must.Get(c.Blocks(ctx, 2, 1, ours))[0].Receipts[1].Revert == "too late" })
-		if block := must.Get(c.Blocks(ctx, 2, 1, nil))[0]; len(block.Receipts) != 0 {
+		eventually(t, "the revert is explained", func() bool { return must.Get(c.Blocks(ctx, 2, 1, ours, nil))[0].Receipts[1].Revert == "too late" })
+		if block := must.Get(c.Blocks(ctx, 2, 1, nil, nil))[0]; len(block.Receipts) != 0 {
 			t.Errorf("receipts of strangers: %+v", block)
 		}
 		if from, tx, err := c.Transaction(ctx, crypto.Keccak256Hash(raws[0])); err != nil || from != testSigner || !tx.Call.Equal(order.Call{To: echo, Data: []byte{7}}) {
@@ -231,7 +231,7 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 			_, _, err := c.Transaction(ctx, common.Hash{1})
 			return errors.Is(err, ErrNotFound)
 		})
-		if _, err := c.Blocks(ctx, 3, 1, ours); !errors.Is(err, ErrNotFound) {
+		if _, err := c.Blocks(ctx, 3, 1, ours, nil); !errors.Is(err, ErrNotFound) {
 			t.Errorf("a block past the head: %v", err)
 		}
 		if final, err := c.Finalized(ctx); err != nil || final.Number != 0 {

@@ -20,15 +20,17 @@ import (
 const (
 	// maxReplays bounds the reverted transactions of one block whose reasons are sought.
 	maxReplays = 16
-	// A request for receipts by hash is small, because anvil answers it on a thread that other requests wait for.
-	receiptsPerRequest = 16
-	parallelReceipts   = maxParallel / 2
+	// receiptsPerRequest is small for a node that is slow at receipts: anvil answers on a thread that
+	// other requests wait for. Others get up to maxReceiptsPerRequest.
+	receiptsPerRequest    = 16
+	maxReceiptsPerRequest = 256
+	parallelReceipts      = maxParallel / 2
 	// wholePatience outlasts a node that is only slow to index a new block.
 	wholePatience = 3 * time.Second
 )
 
-// scan completes a block with its receipts from signers.
-func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address]bool, byHash bool) (wire.Block, error) {
+// scan completes a block with its receipts from signers. journal may be nil.
+func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address]bool, journal Journal, byHash bool) (wire.Block, error) {
 	block := wire.Block{Ref: o.BlockRef, Parent: o.parent}
 	if len(o.hashes) == 0 {
 		return block, nil
@@ -38,12 +40,17 @@ func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address
 	if byHash {
 		read = c.receiptsByHash
 	}
-	receipts, err := read(ctx, o, signers)
+	err := errUnaccounted
+	if journal != nil && len(o.hashes) >= minShared {
+		block.Receipts, err = c.ownReceipts(ctx, o, signers, journal)
+	}
+	if err != nil {
+		block.Receipts, err = read(ctx, o, signers)
+	}
 	if err != nil {
 		return wire.Block{}, fmt.Errorf("receipts of block %d: %w", o.Number, err)
 	}
-	c.explainReverts(ctx, o.BlockRef, receipts)
-	block.Receipts = receipts
+	c.explainReverts(ctx, o.BlockRef, block.Receipts)
 	return block, nil
 }
 
@@ -74,31 +81,45 @@ func (c *Client) receiptsOfBlock(ctx context.Context, o outline, signers map[com
 		func(d *decoder, result *fastjson.Value) []wire.Receipt { return d.receipts(result, o, signers) })
 }
 
-// partialScan is the receipts of a block, by request. Those of a request that has not been answered are nil.
+// partialScan is some of a block's transactions and their receipts, by request. Those of a request that
+// has not been answered are nil.
 type partialScan struct {
-	block common.Hash
-	parts [][]wire.Receipt
+	block  common.Hash
+	hashes [][]common.Hash
+	parts  [][]wire.Receipt
 }
 
-// receiptsByHash fails unless every receipt comes and names this block, since a reorg may fall between two.
-// The next call goes on where it failed, so a block that takes longer than any one try is still followed.
-func (c *Client) receiptsByHash(ctx context.Context, o outline, signers map[common.Address]bool) ([]wire.Receipt, error) {
-	hashes := slices.Collect(slices.Chunk(o.hashes, receiptsPerRequest))
-	scan := c.unfinished.Swap(nil)
-	if scan == nil || scan.block != o.Hash || len(scan.parts) != len(hashes) {
-		scan = &partialScan{o.Hash, make([][]wire.Receipt, len(hashes))}
+func (c *Client) newScan(block common.Hash, hashes []common.Hash) *partialScan {
+	size := receiptsPerRequest
+	if c.profile.MaxBlockReceipts == 0 {
+		size = min(max(c.profile.MaxBatch, 1), maxReceiptsPerRequest)
 	}
+	chunks := slices.Collect(slices.Chunk(hashes, size))
+	return &partialScan{block, chunks, make([][]wire.Receipt, len(chunks))}
+}
+
+// complete fails unless every receipt comes and names the block, since a reorg may fall between two.
+func (c *Client) complete(ctx context.Context, scan *partialScan) error {
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(parallelReceipts)
-	for i := range hashes {
+	for i := range scan.parts {
 		if scan.parts[i] == nil {
 			requests.Go(func() (err error) {
-				scan.parts[i], err = c.someReceipts(ctx, o.Hash, hashes[i])
+				scan.parts[i], err = c.someReceipts(ctx, scan.block, scan.hashes[i])
 				return err
 			})
 		}
 	}
-	if err := requests.Wait(); err != nil {
+	return requests.Wait()
+}
+
+// receiptsByHash goes on where the last call failed, so a block that takes longer than any one try is still followed.
+func (c *Client) receiptsByHash(ctx context.Context, o outline, signers map[common.Address]bool) ([]wire.Receipt, error) {
+	scan := c.newScan(o.Hash, o.hashes)
+	if last := c.unfinished.Swap(nil); last != nil && last.block == o.Hash && slices.EqualFunc(last.hashes, scan.hashes, slices.Equal) {
+		scan = last
+	}
+	if err := c.complete(ctx, scan); err != nil {
 		c.unfinished.Store(scan)
 		return nil, err
 	}
@@ -115,6 +136,7 @@ func (c *Client) someReceipts(ctx context.Context, block common.Hash, hashes []c
 		receipts := make([]wire.Receipt, len(hashes))
 		err := c.exchange(ctx, e, batch{
 			size:  len(hashes),
+			bulky: true,
 			write: func(r *request, i int) { r.method("eth_getTransactionReceipt").hex(hashes[i][:]) },
 			read: decoding(func(d *decoder, i int, result *fastjson.Value) {
 				receipts[i] = d.receipt(result, d.sender(result, block, hashes[i]), hashes[i])

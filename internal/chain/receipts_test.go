@@ -53,11 +53,11 @@ func TestABlockThatCannotBeReadWholeIsReadByHash(t *testing.T) {
 	const size = 2 * receiptsPerRequest
 	for refusal, atOnce := range map[string]bool{"response too large": true, "your plan does not allow so many bytes": false} {
 		c := refusingBlocks(t, size, refusal, func(_ uint64, reply string) string { return reply })
-		if _, err := c.Blocks(t.Context(), 0, 2, ours); atOnce && err != nil {
+		if _, err := c.Blocks(t.Context(), 0, 2, ours, nil); atOnce && err != nil {
 			t.Errorf("%s: %v", refusal, err)
 		}
 		eventually(t, "the first block is scanned", func() bool {
-			blocks, _ := c.Blocks(t.Context(), 0, 2, ours) // An error is tried again.
+			blocks, _ := c.Blocks(t.Context(), 0, 2, ours, nil) // An error is tried again.
 			return len(blocks) == 1 && len(blocks[0].Receipts) == size/2
 		})
 	}
@@ -79,7 +79,7 @@ func TestScanByHashMustBeComplete(t *testing.T) {
 			}
 			return reply
 		})
-		if _, err := c.Blocks(t.Context(), 0, 2, ours); err == nil {
+		if _, err := c.Blocks(t.Context(), 0, 2, ours, nil); err == nil {
 			t.Errorf("%s passed for a complete scan", name)
 		}
 	}
@@ -99,7 +99,7 @@ func TestAScanByHashGoesOnWhereItFailed(t *testing.T) {
 	next := uint64(0)
 	eventually(t, "both blocks are scanned", func() bool {
 		allowance.Store(size / 3)
-		blocks, _ := c.Blocks(t.Context(), next, 2, ours) // An error is tried again.
+		blocks, _ := c.Blocks(t.Context(), next, 2, ours, nil) // An error is tried again.
 		for _, block := range blocks {
 			for _, r := range block.Receipts {
 				found = append(found, r.Hash.Big().Uint64())

@@ -304,7 +304,7 @@ func TestScanMustBeComplete(t *testing.T) {
 			}
 			return `"result":` + blockJSON(0, transactions)
 		}})
-		blocks, err := c.Blocks(t.Context(), 0, 1, ours)
+		blocks, err := c.Blocks(t.Context(), 0, 1, ours, nil)
 		if err != nil {
 			return 0, err
 		}

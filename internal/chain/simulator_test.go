@@ -76,7 +76,7 @@ func TestHaltedChainIsNotCurrentButCanBeFollowed(t *testing.T) {
 	c, control := startSimulator(t, 9001)
 	must.Do(t, control.SetFaults(t.Context(), simchain.Faults{Halt: true}))
 	eventually(t, "the head expires", func() bool { _, ok := c.Current(); return !ok })
-	eventually(t, "blocks are served", func() bool { _, err := c.Blocks(t.Context(), 1, 3, ours); return err == nil })
+	eventually(t, "blocks are served", func() bool { _, err := c.Blocks(t.Context(), 1, 3, ours, nil); return err == nil })
 	before := c.onHeads.Load()
 	must.Do(t, control.Heal(t.Context()))
 	eventually(t, "a head is announced", func() bool { _, ok := c.Current(); return ok && c.onHeads.Load() > before })
@@ -100,7 +100,7 @@ func TestEveryReceiptIsFoundThroughFaults(t *testing.T) {
 		simchain.EndpointFaults{NullReceipts: 0.7, ShuffleBatches: true, PartialBatches: 0.2, Lag: 3, LagVaries: true}))
 	found, next := 0, uint64(0)
 	eventually(t, "every receipt is found, and a block is final", func() bool {
-		blocks, _ := c.Blocks(t.Context(), next, 5, ours) // An error is tried again.
+		blocks, _ := c.Blocks(t.Context(), next, 5, ours, nil) // An error is tried again.
 		for _, block := range blocks {
 			found, next = found+len(block.Receipts), next+1
 		}

@@ -1,13 +1,18 @@
 package dispatch
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// maxSpecBytes bounds the memory of open orders, however large each is.
-const maxSpecBytes = 2 << 30
+const (
+	// maxSpecBytes bounds the memory of open orders, however large each is.
+	maxSpecBytes = 2 << 30
+	maxHashes    = ledger.MaxReplyBytes / common.HashLength
+)
 
 func (s *session) reply(request *wire.Request, reply *wire.Reply) {
 	reply.ID = request.ID
@@ -18,6 +23,8 @@ func (s *session) reply(request *wire.Request, reply *wire.Reply) {
 // deposed leader commits nothing, so it cannot answer from stale state.
 func (l *Leader) request(s *session, r *wire.Request) {
 	switch {
+	case r.Attempts != nil: // The follower checks this answer against the chain.
+		s.reply(r, &wire.Reply{Hashes: l.attempts(r.Attempts)})
 	case l.tooBusyFor(r):
 		s.reply(r, &wire.Reply{Problem: wire.Busy})
 	case len(r.Submit) > 0:
@@ -112,6 +119,22 @@ func (l *Leader) configured(s *session, r *wire.Request, out ledger.Outcome) {
 		l.streamChain(c)
 	}
 	s.reply(r, &wire.Reply{Overview: l.Overview()})
+}
+
+func (l *Leader) attempts(spans []wire.Span) (hashes []common.Hash) {
+	for _, span := range spans[:min(len(spans), len(l.lanes))] {
+		ln := l.lanes[span.Lane]
+		if ln == nil {
+			continue
+		}
+		for nonce := max(span.From, ln.state.Mined); nonce < min(span.To, ln.state.Next) && len(hashes) < maxHashes; nonce++ {
+			o := l.ledger.At(order.Slot{Lane: span.Lane, Nonce: nonce})
+			for i := 0; o != nil && i < len(o.Attempts); i++ {
+				hashes = append(hashes, o.Attempts[i].Hash)
+			}
+		}
+	}
+	return hashes
 }
 
 func (l *Leader) read(s *session, r *wire.Request) {

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -44,7 +45,23 @@ type follower struct {
 type source struct {
 	*chain.Client
 	executor *executor
+	shard    int
 	lease    context.Context
+}
+
+func (s source) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
+	if len(s.executor.store.Shards) == 1 {
+		return s.Client.Blocks(ctx, from, count, signers, nil) // One call for a block is cheaper than one for each order.
+	}
+	return s.Client.Blocks(ctx, from, count, signers, s.attempts)
+}
+
+func (s source) attempts(ctx context.Context, spans []wire.Span) ([]common.Hash, error) {
+	reply, _, err := s.executor.store.Shards[s.shard].Do(ctx, wire.Request{Attempts: spans})
+	if err != nil {
+		return nil, err
+	}
+	return reply.Hashes, nil
 }
 
 func (s source) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
@@ -108,7 +125,7 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 }
 
 func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
-	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, ctx})
+	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id.shard, ctx})
 	last := &wire.ChainState{}
 	unreadable := e.unreadable.WithLabelValues(strconv.FormatUint(id.chainID, 10), strconv.Itoa(id.shard))
 	defer unreadable.Set(0)

@@ -3,11 +3,13 @@ package wire
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // Request asks a shard's leader one thing: exactly one of its pointers or slices is set.
-// Every answer is linearizable.
+// Every answer but that to Attempts is linearizable.
 type Request struct {
 	ID uint64
 	// Submit and Cancel are answered with one Result each, in order.
@@ -24,6 +26,14 @@ type Request struct {
 	Overview  bool
 	Configure *Configure
 	Replace   *Replace
+	// Attempts is answered with Hashes: those of every attempt in these slots, as far as they are unmined.
+	Attempts []Span
+}
+
+// Span is a lane's nonces from From up to To.
+type Span struct {
+	Lane     order.LaneID
+	From, To order.Nonce
 }
 
 // Submission is an order to save.
@@ -99,6 +109,7 @@ type Reply struct {
 	// Cursor is the number of the last of Events, or where the stream stands if there are none.
 	Cursor   uint64
 	Overview *Overview
+	Hashes   []common.Hash
 }
 
 // Problem is why a whole request has no answer.

@@ -3562,8 +3562,8 @@ func (z *Replace) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Problem))
 	o = msgp.AppendString(o, z.Detail)
@@ -3603,6 +3603,14 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Overview.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Overview")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0004 := range z.Hashes {
+		o, err = (*packedHash)(&z.Hashes[za0004]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes", za0004)
 			return
 		}
 	}
@@ -3767,6 +3775,31 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Hashes) >= int(zb0006) {
+			z.Hashes = (z.Hashes)[:zb0006]
+		} else {
+			z.Hashes = make([]common.Hash, zb0006)
+		}
+		for za0004 := range z.Hashes {
+			bts, err = (*packedHash)(&z.Hashes[za0004]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3803,14 +3836,18 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Overview.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Hashes {
+		s += (*packedHash)(&z.Hashes[za0004]).Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -3890,6 +3927,26 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Replace.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Replace")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Attempts)))
+	for za0003 := range z.Attempts {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Attempts[za0003].Lane.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempts", za0003, "Lane")
+			return
+		}
+		o, err = z.Attempts[za0003].From.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempts", za0003, "From")
+			return
+		}
+		o, err = z.Attempts[za0003].To.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempts", za0003, "To")
 			return
 		}
 	}
@@ -4250,6 +4307,65 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempts")
+			return
+		}
+		if zb0009 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Attempts) >= int(zb0009) {
+			z.Attempts = (z.Attempts)[:zb0009]
+		} else {
+			z.Attempts = make([]Span, zb0009)
+		}
+		for za0003 := range z.Attempts {
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Attempts", za0003)
+				return
+			}
+			for zb0010 > 0 {
+				bts, err = z.Attempts[za0003].Lane.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Attempts", za0003, "Lane")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				bts, err = z.Attempts[za0003].From.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Attempts", za0003, "From")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				bts, err = z.Attempts[za0003].To.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Attempts", za0003, "To")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4308,6 +4424,10 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Replace.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Attempts {
+		s += 1 + z.Attempts[za0003].Lane.Msgsize() + z.Attempts[za0003].From.Msgsize() + z.Attempts[za0003].To.Msgsize()
 	}
 	return
 }
@@ -4789,6 +4909,80 @@ func (z *Slots) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Slots) Msgsize() (s int) {
 	s = 1 + z.From.Msgsize() + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Span) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Lane.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Lane.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lane")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Span) Msgsize() (s int) {
+	s = 1 + z.Lane.Msgsize() + z.From.Msgsize() + z.To.Msgsize()
 	return
 }
 
