@@ -1,6 +1,7 @@
 package storeclient
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -9,28 +10,39 @@ import (
 const (
 	// A leader is behind once every answer has taken over lateAfter, for behindAfter on end. One
 	// that has stopped gives no answers, and one that stalled for a moment soon gives a prompt one.
-	lateAfter   = 50 * time.Millisecond
+	lateAfter   = 100 * time.Millisecond
 	behindAfter = 100 * time.Millisecond
 	// lateFactor stretches lateAfter where commits are slow by nature, as on network disks. A prompt
 	// answer waits for the log entry in flight, and then for its own.
 	lateFactor = 4
 	// minBacklog is how many new orders may wait for a leader however far behind it is.
 	minBacklog = 128
+	// Each prompt answer raises the limit by this share of its orders, and calmAfter without a late one lifts it.
+	growthShare = 8
+	calmAfter   = time.Second
 )
 
 // backlog decides when to refuse new orders without asking the leader. One that is short of CPU
 // reads its sockets late, so its own refusals would wait in the very line that they are to shorten.
+//
+// There is no limit until the leader is behind, so that a burst is taken whole. The limit then halves
+// while it stays behind and grows back slowly. Lifted at once, it would let in the next flood.
 type backlog struct {
-	orders int
+	// orders wait for the leader, and limit is how many may, or zero.
+	orders, limit int
 	// quickest is the least time that an answer has taken, or zero.
 	quickest time.Duration
-	// lateSince and lateUntil are the times of the first and the last of the late answers in a row.
-	lateSince, lateUntil time.Time
+	// lateSince is when the present row of late answers began, or last lowered the limit. lateAt is
+	// the time of the last late answer.
+	lateSince, lateAt time.Time
 }
 
 // admit counts orders in, unless they must be refused.
-func (b *backlog) admit(orders int) bool {
-	if b.orders >= minBacklog && b.lateUntil.Sub(b.lateSince) >= behindAfter {
+func (b *backlog) admit(orders int, now time.Time) bool {
+	if b.orders == 0 && now.Sub(b.lateAt) > calmAfter {
+		b.limit, b.lateSince = 0, time.Time{}
+	}
+	if b.limit != 0 && b.orders >= b.limit {
 		return false
 	}
 	b.orders += orders
@@ -39,17 +51,22 @@ func (b *backlog) admit(orders int) bool {
 
 // done counts orders out that were admitted at since. The leader's own refusal counts as late.
 func (b *backlog) done(orders int, problem wire.Problem, since, now time.Time) {
+	waiting, took := b.orders, now.Sub(since)
 	b.orders -= orders
-	took := now.Sub(since)
 	if problem == 0 && (b.quickest == 0 || took < b.quickest) {
 		b.quickest = took
 	}
-	switch {
-	case b.orders == 0 || problem != wire.Busy && took < max(lateAfter, lateFactor*b.quickest):
-		b.lateSince, b.lateUntil = time.Time{}, time.Time{}
-	case b.lateSince.IsZero():
-		b.lateSince, b.lateUntil = now, now
-	default:
-		b.lateUntil = now
+	if problem != wire.Busy && took < max(lateAfter, lateFactor*b.quickest) {
+		if b.lateSince = (time.Time{}); now.Sub(b.lateAt) > calmAfter {
+			b.limit = 0
+		} else if b.limit != 0 {
+			b.limit += (orders + growthShare - 1) / growthShare
+		}
+		return
+	}
+	if b.lateAt = now; b.lateSince.IsZero() {
+		b.lateSince = now
+	} else if now.Sub(b.lateSince) >= behindAfter {
+		b.limit, b.lateSince = max(min(cmp.Or(b.limit, waiting), waiting)/2, minBacklog), now
 	}
 }

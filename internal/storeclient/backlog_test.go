@@ -7,10 +7,25 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+const ms = time.Millisecond
+
+var began = time.Unix(1e9, 0)
+
+type answer struct{ at, took time.Duration }
+
+var late = []answer{{50 * ms, 5 * ms}, {150 * ms, 110 * ms}, {200 * ms, 130 * ms}, {250 * ms, 150 * ms}}
+
+// answered returns a backlog that has had answers for one order each, and in which others still wait.
+func answered(waiting int, answers ...answer) *backlog {
+	b := new(backlog)
+	b.admit(waiting+len(answers), began)
+	for _, a := range answers {
+		b.done(1, 0, began.Add(a.at-a.took), began.Add(a.at))
+	}
+	return b
+}
+
 func TestOnlyAStandingBacklogRefuses(t *testing.T) {
-	const ms = time.Millisecond
-	type answer struct{ at, took time.Duration }
-	late := []answer{{50 * ms, 5 * ms}, {100 * ms, 60 * ms}, {150 * ms, 80 * ms}, {200 * ms, 100 * ms}}
 	for name, c := range map[string]struct {
 		waiting int
 		answers []answer
@@ -22,28 +37,38 @@ func TestOnlyAStandingBacklogRefuses(t *testing.T) {
 		"one that is slower than its best":   {100_000, []answer{{50 * ms, ms}, {100 * ms, 30 * ms}, {300 * ms, 30 * ms}}, false},
 		"one that has stopped":               {100_000, nil, false},
 		"one that wakes from a pause":        {100_000, []answer{late[0], {300 * ms, 300 * ms}, {305 * ms, 200 * ms}, {310 * ms, 100 * ms}}, false},
-		"one that has caught up":             {100_000, append(late[:4:4], answer{250 * ms, 10 * ms}), false},
+		"one that has only just caught up":   {100_000, append(late[:4:4], answer{300 * ms, 10 * ms}), true},
+		"one that has stayed prompt":         {100_000, append(late[:4:4], answer{300*ms + calmAfter, 10 * ms}), false},
 	} {
-		var b backlog
-		b.admit(c.waiting + len(c.answers))
-		for _, a := range c.answers {
-			now := time.Unix(1e9, 0).Add(a.at)
-			b.done(1, 0, now.Add(-a.took), now)
-		}
-		if refuses := !b.admit(1); refuses != c.refuses {
+		if refuses := !answered(c.waiting, c.answers...).admit(1, began.Add(310*ms)); refuses != c.refuses {
 			t.Errorf("%s: refuses is %t", name, refuses)
 		}
 	}
 }
 
+func TestTheLimitHalvesGrowsSlowlyAndEnds(t *testing.T) {
+	b := answered(4000, late...)
+	expect := func(at, took time.Duration, orders, limit int) {
+		t.Helper()
+		if b.done(orders, 0, began.Add(at-took), began.Add(at)); b.limit != limit {
+			t.Fatalf("at %s the limit is %d, want %d", at, b.limit, limit)
+		}
+	}
+	expect(300*ms, 200*ms, 100, 2000)
+	expect(350*ms, 200*ms, 100, 1000)
+	expect(400*ms, 10*ms, 3800, 1000+3800/growthShare)
+	if idle := began.Add(400*ms + calmAfter); !b.admit(10_000, idle) || !b.admit(10_000, idle) {
+		t.Fatal("a burst is refused long after the overload")
+	}
+}
+
 func TestALeadersRefusalsCountAsLateAndNotAsItsQuickest(t *testing.T) {
 	var b backlog
-	b.admit(100_000)
-	began := time.Unix(1e9, 0)
+	b.admit(100_000, began)
 	for _, now := range []time.Time{began, began.Add(behindAfter)} {
 		b.done(1, wire.Busy, now.Add(-time.Millisecond), now)
 	}
-	if admits := b.admit(1); admits || b.quickest != 0 {
+	if admits := b.admit(1, began); admits || b.quickest != 0 {
 		t.Errorf("admits is %t, and the quickest answer took %s", admits, b.quickest)
 	}
 }
