@@ -218,9 +218,3 @@ func (s *shard) unsettled(collectedAt int64) (keys []string, err error) {
 	}
 	return keys, err
 }
-
-func (r *Record) snapshot() run {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.run
-}

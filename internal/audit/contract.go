@@ -12,6 +12,7 @@ import (
 
 // truth is what the chain's history says of a claim. The audit knows only the perps contract's
 // storage layout, so a claim about another contract is unknowable, and is counted as such.
+// The values are ordered so that min is "and".
 type truth uint8
 
 const (

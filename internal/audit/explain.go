@@ -83,7 +83,7 @@ func (t *timeline) noteSlot(s *story) {
 	v := s.last
 	for _, a := range v.Attempts {
 		t.note(a.SignedAt, "journaled %s %.4x at %s, epoch %d, checked at block %d",
-			a.Kind, a.Hash[:], slotName(Lane{v.ChainID, v.Signer}, v.Nonce), a.Epoch, a.CheckedNumber)
+			a.Kind, a.Hash[:], v.slot(), a.Epoch, a.CheckedNumber)
 	}
 	for _, seen := range s.chain.lanes[v.Signer].sent[v.Nonce] {
 		t.note(seen.arrived, "chain: first received %.4x; ever refused: %t", seen.hash[:], seen.refused)

@@ -110,6 +110,7 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 		if length := time.Duration(until - from); length > gap.Longest {
 			gap.Nonce, gap.Longest = c.nonce, length
 		}
+		// Faults only shorten a span, so one that is this short can neither set the record nor break the limit.
 		if time.Duration(until-from) > min(gap.AfterFault, GapLimit) {
 			unexcused := chain.unblocked(from, until)
 			if gap.AfterFault = max(gap.AfterFault, unexcused); unexcused > GapLimit {

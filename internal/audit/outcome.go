@@ -91,7 +91,7 @@ func (j *judge) checkCancels(s *story) {
 }
 
 // mined returns the canonical transaction at the order's nonce, if it is one of the order's attempts.
-func (s *story) mined() (r receipt, noop, ok bool) {
+func (s *story) mined() (r receipt, isNoop, ok bool) {
 	if !s.signed() {
 		return r, false, false
 	}
@@ -104,10 +104,10 @@ func (s *story) mined() (r receipt, noop, ok bool) {
 }
 
 func (j *judge) checkConfirmed(s *story) {
-	r, noop, ok := s.mined()
+	r, isNoop, ok := s.mined()
 	emits := s.spec.To == perps.Address && shapedLike(s.spec.Data, executeCall) && argument(s.spec.Data, 0) == perps.KeyHash(s.key)
 	switch {
-	case !ok || noop || !r.succeeded:
+	case !ok || isNoop || !r.succeeded:
 		j.violate(falseConfirm, s.key, "no canonical block holds a successful call of its own")
 	case emits && s.effects == 0:
 		j.violate(falseConfirm, s.key, "the contract emitted nothing for it")
@@ -130,8 +130,8 @@ func (j *judge) checkFinal(s *story) {
 }
 
 func (j *judge) checkFailed(s *story, tag []*story) Verdict {
-	r, noop, ok := s.mined()
-	if s.effects > 0 || ok && !noop && r.succeeded {
+	r, isNoop, ok := s.mined()
+	if s.effects > 0 || ok && !isNoop && r.succeeded {
 		j.violate(falseFailure, s.key, "it failed with %s, and its call succeeded", s.last.Reason)
 		return WronglyFailed
 	}
@@ -165,7 +165,7 @@ func (s *story) where() string {
 	if !s.signed() {
 		return fmt.Sprintf(", for chain %d", s.last.ChainID)
 	}
-	return ", at " + slotName(Lane{s.last.ChainID, s.last.Signer}, s.last.Nonce)
+	return ", at " + s.last.slot()
 }
 
 func (j *judge) couldRunSince(s *story, since int64) bool {
@@ -180,9 +180,14 @@ func (j *judge) couldRunSince(s *story, since int64) bool {
 	return true
 }
 
+// conditionsHold says whether an order's trigger and preconditions are all true at a block.
+func (s *story) conditionsHold(at place) truth {
+	return min(s.chain.holds(s.spec.Trigger, at), s.chain.holds(s.spec.Preconditions, at))
+}
+
 // passes says whether an order's trigger, preconditions and simulation all pass at a block.
 func (s *story) passes(at place) truth {
-	all := min(s.chain.holds(s.spec.Trigger, at), s.chain.holds(s.spec.Preconditions, at))
+	all := s.conditionsHold(at)
 	if s.spec.Simulate {
 		all = min(all, s.chain.succeeds(s.spec, at))
 	}
@@ -196,15 +201,15 @@ func (j *judge) cancelAsked(s *story) bool {
 
 // objectToReason returns why the history does not bear out an order's failure, or "".
 func (j *judge) objectToReason(s *story, tag []*story) string {
-	r, noop, own := s.mined()
+	r, isNoop, own := s.mined()
 	// decided is the latest that the reason can have been found.
 	decided := s.endedBy
 	switch reason := s.last.Reason; {
 	case reason == "reverted":
-		return unless(own && !noop && !r.succeeded, "no canonical block holds a reverted call of its own")
+		return unless(own && !isNoop && !r.succeeded, "no canonical block holds a reverted call of its own")
 	case reason == "nonce_taken":
 		return unless(s.signed() && !own, "its nonce went to one of its own attempts")
-	case s.signed() && !noop:
+	case s.signed() && !isNoop:
 		return "it has a slot, which no no-op of its own took"
 	case s.signed():
 		decided = min(decided, s.chain.blocks[r.at].made)
@@ -265,7 +270,7 @@ func (j *judge) objectToCheck(s *story, decided int64) string {
 		if s.chain.blocks[at].number < s.spec.MinBlock || s.signed() && s.chain.nonceAt(s.last.Signer, at) > s.last.Nonce {
 			continue
 		}
-		result := min(s.chain.holds(s.spec.Preconditions, at), s.chain.holds(s.spec.Trigger, at))
+		result := s.conditionsHold(at)
 		if s.last.Reason == "simulation_reverted" {
 			result = s.chain.succeeds(s.spec, at)
 		}

@@ -135,12 +135,20 @@ func (r *Record) Intend(key string, at time.Time) {
 // NoteFault notes a fault once it has been undone.
 func (r *Record) NoteFault(f Fault) { r.update(func(n *run) { n.Faults = append(n.Faults, f) }) }
 
+func (r *Record) snapshot() run {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.run
+}
+
 func (r *Record) update(change func(*run)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	change(&r.run)
 }
 
+// tagOf returns what a key's first braces enclose. The audit does not borrow Kestrel's reading of a key, or a mistake
+// in it would pass unseen.
 func tagOf(key string) string {
 	_, rest, _ := strings.Cut(key, "{")
 	if tag, _, closed := strings.Cut(rest, "}"); closed {

@@ -17,25 +17,26 @@ const (
 
 func slotName(lane Lane, nonce uint64) string { return fmt.Sprintf("%s nonce %d", lane, nonce) }
 
+func (v *view) lane() Lane   { return Lane{v.ChainID, v.Signer} }
+func (v *view) slot() string { return slotName(v.lane(), v.Nonce) }
+
 // claimSlots hands a key's journal entries to the checks of their lanes.
 func (j *judge) claimSlots(s *story) {
 	for i, e := range s.slots {
 		v := e.View
-		lane := Lane{v.ChainID, v.Signer}
 		if i > 0 {
-			first := s.slots[0].View
-			j.violate(secondSlot, s.key, "it holds %s and %s", slotName(Lane{first.ChainID, first.Signer}, first.Nonce), slotName(lane, v.Nonce))
+			j.violate(secondSlot, s.key, "it holds %s and %s", s.slots[0].View.slot(), v.slot())
 		}
-		j.claims[lane] = append(j.claims[lane], claim{s.key, v.Nonce, v.Attempts})
+		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts})
 	}
 }
 
 // checkSlot checks each attempt of an order against what its client asked for, and notes what the
 // chain did with them. It reports false if the slot is in no lane's journal.
 func (j *judge) checkSlot(s *story, facts *Order) bool {
-	facts.Lane, facts.Nonce = Lane{s.last.ChainID, s.last.Signer}, s.last.Nonce
-	if len(s.slots) == 0 || s.chain.lanes[s.last.Signer] == nil {
-		j.violate(journalChanged, s.key, "it shows %s, which is not in that lane's journal", slotName(facts.Lane, facts.Nonce))
+	facts.Lane, facts.Nonce = s.last.lane(), s.last.Nonce
+	if len(s.slots) == 0 || !s.inLane() {
+		j.violate(journalChanged, s.key, "it shows %s, which is not in that lane's journal", s.last.slot())
 		return false
 	}
 	for _, a := range s.last.Attempts {

@@ -34,6 +34,11 @@ type story struct {
 
 func (s *story) signed() bool { return s.last != nil && len(s.last.Attempts) > 0 }
 
+// inLane reports whether the order has a slot in a lane that the audit knows.
+func (s *story) inLane() bool {
+	return s.signed() && s.chain != nil && s.chain.lanes[s.last.Signer] != nil
+}
+
 func (j *judge) checkShard(from *shard) error {
 	stories := map[string]*story{}
 	err := from.visit(func(e *entry) {
@@ -104,7 +109,7 @@ func (j *judge) piece(s *story) {
 			break
 		}
 	}
-	if s.signed() && s.chain != nil && s.chain.lanes[s.last.Signer] != nil {
+	if s.inLane() {
 		for _, seen := range s.chain.lanes[s.last.Signer].sent[s.last.Nonce] {
 			if slices.ContainsFunc(s.last.Attempts, func(a attempt) bool { return a.Hash == seen.hash }) {
 				s.sightings = append(s.sightings, seen)

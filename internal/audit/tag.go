@@ -27,11 +27,6 @@ func (j *judge) checkTag(tag []*story) {
 	}
 }
 
-// inLane reports whether the order has a slot in a lane that the audit knows.
-func (s *story) inLane() bool {
-	return s.signed() && s.chain != nil && s.chain.lanes[s.last.Signer] != nil
-}
-
 // firstUsed returns when any branch of the chain first used the order's nonce.
 func (s *story) firstUsed() int64 {
 	if used := s.chain.lanes[s.last.Signer].used; s.last.Nonce < uint64(len(used)) {
