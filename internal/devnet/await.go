@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/load"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
 
@@ -67,18 +68,9 @@ func (c *Cluster) await(ctx context.Context, limit time.Duration, condition func
 			return err
 		case time.Now().After(deadline):
 			return fmt.Errorf("%w after %s: %w", errTimedOut, limit, err)
-		case !sleep(ctx, pollPeriod):
+		case load.Sleep(ctx, pollPeriod) != nil:
 			return fmt.Errorf("%w while waiting: %w", ctx.Err(), err)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

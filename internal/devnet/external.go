@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/load"
 )
 
 const (
@@ -53,7 +54,7 @@ func agreedChainID(ctx context.Context, urls []string) (agreed uint64, err error
 	for i, url := range urls {
 		asking.Go(func() {
 			for range askTries {
-				if ids[i], failures[i] = askChainID(ctx, url); failures[i] == nil || !sleep(ctx, askPause) {
+				if ids[i], failures[i] = askChainID(ctx, url); failures[i] == nil || load.Sleep(ctx, askPause) != nil {
 					return
 				}
 			}
