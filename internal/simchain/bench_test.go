@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/rpc"
 
@@ -249,6 +250,33 @@ func BenchmarkBurst(b *testing.B) {
 	const orders = 4000
 	w := newWorkload(b, simchain.Default(gethLike), b.N, orders/benchSigners)
 	w.reportWaits(w.run(b.N*orders, time.Second, false))
+}
+
+// BenchmarkReceipts reads the receipts of blocks of 16,000 transactions, each block once. An operation is one block.
+func BenchmarkReceipts(b *testing.B) {
+	const ordersPerRound, rounds, orders = 250, 4, 250 * 4 * benchSigners
+	for _, receipts := range []string{"block", "hash"} {
+		b.Run(receipts, func(b *testing.B) {
+			cfg := simchain.Default(gethLike).SizedFor(200_000)
+			cfg.BlockTime = simchain.Duration(time.Hour)
+			w, reply := newWorkload(b, cfg, b.N*rounds, ordersPerRound), new(bytes.Buffer)
+			w.byHash = receipts == "hash"
+			for n := range b.N * rounds {
+				for _, signer := range w.rounds {
+					w.post(signer[n].sends, reply)
+				}
+				if n%rounds == rounds-1 {
+					must.Get(w.chain.Control().Mine(b.Context(), 1))
+				}
+			}
+			before := cpuTime()
+			for n := range b.N {
+				same(b, "receipts", w.readReceipts(hexutil.EncodeUint64(uint64(n+1)), reply), orders)
+			}
+			b.ReportMetric(float64((cpuTime()-before).Microseconds())/float64(b.N*orders), "cpu-µs/receipt")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
 }
 
 // BenchmarkHistory fills a chain, weighs its heap, reads it back and restarts it. An operation is 16,000 transactions.

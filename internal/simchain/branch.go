@@ -84,7 +84,7 @@ func (b *branch) seal() error {
 	b.block.Writes, b.block.Codes = b.m.machine.Changes()
 	b.state = b.state.Commit(b.block.Writes, b.block.Codes)
 	err := archive.Seal(b.block, b.m.cfg.ChainID, b.env)
-	b.tip, b.sealed = b.block.Header, append(b.sealed, archive.Sealed{Block: b.block, State: b.state})
+	b.tip, b.sealed = b.block.Header, append(b.sealed, archive.Sealed{Block: b.block, State: b.state, Seconds: b.env.Seconds})
 	return err
 }
 

@@ -238,7 +238,7 @@ func (c *Chain) changePool(change func(now int64) []history.Arrival) error {
 	return c.fatal(c.witness.Flush())
 }
 
-// sleep waits, and reports whether ctx outlived the wait.
+// sleep waits, and reports whether ctx outlived the wait. A wait of no time succeeds even after ctx has ended.
 func sleep(ctx context.Context, d time.Duration) bool {
 	if d <= 0 {
 		return true

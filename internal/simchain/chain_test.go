@@ -84,6 +84,20 @@ func TestBlockHashOpcode(t *testing.T) {
 	same(t, "in a new branch", hexutil.Encode(stored), hashOf(1))
 }
 
+func TestCallSeesItsBlocksTimestamp(t *testing.T) {
+	r := newRig(t, gethLike)
+	r.mine(1)
+	compare := func() {
+		returnTimestamp := ethereum.CallMsg{Data: common.FromHex("425f5260205ff3")}
+		seen := must.Get(r.eth.CallContract(t.Context(), returnTimestamp, nil))
+		same(t, "timestamp", new(big.Int).SetBytes(seen).Uint64(), r.head().Time)
+	}
+	compare()
+	r.ok(r.Close())
+	r.start()
+	compare()
+}
+
 func TestTagsAndPruning(t *testing.T) {
 	r := newRig(t, gethLike)
 	tx := r.send(alice, 0)

@@ -3,7 +3,6 @@ package simchain
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
@@ -141,7 +140,7 @@ func (x *exchange) beginCall(p *ethjson.Params) (*evm.Machine, *core.Message, er
 	}
 	machine := x.machines.Get().(*evm.Machine)
 	machine.Begin(state, evm.Env{
-		Number: ref.Number, Seconds: uint64(ref.Time / int64(time.Second)), GasLimit: ref.GasLimit, BaseFee: ref.BaseFee,
+		Number: ref.Number, Seconds: ref.Seconds, GasLimit: ref.GasLimit, BaseFee: ref.BaseFee,
 		ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent,
 		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, number) },
 	})

@@ -23,16 +23,20 @@ const cachedBlocks = 32
 // Ref stands for a block, canonical or not.
 type Ref struct {
 	history.Entry
-	state atomic.Pointer[evm.State]
+	// Seconds is the timestamp that the block's transactions saw, which may be a second before Time. It is set if the
+	// block has had a state.
+	Seconds uint64
+	state   atomic.Pointer[evm.State]
 }
 
 // State returns the state after the block, or nil if it has been pruned.
 func (r *Ref) State() *evm.State { return r.state.Load() }
 
-// Sealed is a new block and the state after it.
+// Sealed is a new block, the state after it, and its timestamp.
 type Sealed struct {
-	Block *history.Block
-	State *evm.State
+	Block   *history.Block
+	State   *evm.State
+	Seconds uint64
 }
 
 // Archive is a chain's blocks.
@@ -74,8 +78,12 @@ func Open(dir string, stateBlocks uint64) (*Archive, error) {
 		if err != nil {
 			return nil, errors.Join(err, log.Close())
 		}
+		header, err := EthereumHeader(block)
+		if err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
 		state = state.Commit(block.Writes, block.Codes)
-		a.Publish([]*Ref{a.index(Sealed{block, state}, entry.Offset)})
+		a.Publish([]*Ref{a.index(Sealed{block, state, header.Time}, entry.Offset)})
 	}
 	return a, nil
 }
@@ -102,7 +110,7 @@ func (a *Archive) Write(branch []Sealed, sync bool) ([]*Ref, error) {
 
 func (a *Archive) index(sealed Sealed, offset int64) *Ref {
 	block := sealed.Block
-	ref := &Ref{Entry: history.Entry{Header: block.Header, Offset: offset}}
+	ref := &Ref{Entry: history.Entry{Header: block.Header, Offset: offset}, Seconds: sealed.Seconds}
 	ref.Ethereum = nil
 	ref.state.Store(sealed.State)
 	a.keep(block)

@@ -63,15 +63,6 @@ func (x *Index) add(offset int64, payload []byte) error {
 	return nil
 }
 
-func readBlock(file *os.File, offset int64, buf []byte, into *Block) ([]byte, error) {
-	buf, err := readFrame(io.NewSectionReader(file, offset, math.MaxInt64-offset), buf)
-	if err != nil {
-		return nil, fmt.Errorf("%s at byte %d: %w", file.Name(), offset, err)
-	}
-	_, err = into.UnmarshalMsg(buf)
-	return buf, err
-}
-
 // BlockLog is the log of blocks. One goroutine may append while any number read.
 type BlockLog struct{ out *appender }
 
@@ -96,8 +87,12 @@ func (l *BlockLog) Append(blocks ...*Block) ([]int64, error) {
 
 // Read returns the block at an offset. The caller owns it.
 func (l *BlockLog) Read(offset int64) (*Block, error) {
+	payload, err := readFrame(io.NewSectionReader(l.out.file, offset, math.MaxInt64-offset), nil)
+	if err != nil {
+		return nil, fmt.Errorf("%s at byte %d: %w", l.out.file.Name(), offset, err)
+	}
 	block := new(Block)
-	_, err := readBlock(l.out.file, offset, nil, block)
+	_, err = block.UnmarshalMsg(payload)
 	return block, err
 }
 
