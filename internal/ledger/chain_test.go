@@ -157,11 +157,16 @@ func TestResumedLaneSkipsAStrangersNonceOnlyOnceFinal(t *testing.T) {
 		r.journal(r.write(laneA, "a", order.Original), ledger.ErrMode)
 		r.do(ledger.Op{Configure: &wire.Configure{Lane: laneA, Mode: order.Active}})
 		r.journal(r.write(laneA, "a", order.Original), ledger.ErrNonce)
+		if r.NextNonceFree(laneA) || !r.NextNonceFree(laneB) {
+			r.Fatal("a nonce that only the account shows as used must not count as free")
+		}
 		// One reading may be from a later block. The second halts nothing again.
 		r.pass(3 * time.Second)
 		r.observe(seen)
 		r.journal(r.write(laneA, "a", order.Original), ledger.ErrNonce)
-		r.finalize()
+		if r.finalize(); !r.NextNonceFree(laneA) {
+			r.Fatal("the nonce after the stranger's is not free")
+		}
 		r.sign(laneA, "a", order.Original)
 		if nonce := r.Order("a").Nonce; nonce != 2 {
 			r.Fatalf("it got nonce %d", nonce)

@@ -34,6 +34,15 @@ func (l *Ledger) Fenced(write *wire.Journal) bool {
 	return ln == nil || !ln.Started || ln.Holder == "" || ln.Epoch != write.Epoch
 }
 
+// NextNonceFree reports whether a lane's next nonce can take an order. It cannot while the chain has
+// reported it used by someone else, until that is final or taken back.
+func (l *Ledger) NextNonceFree(id order.LaneID) bool {
+	_, ln := l.lane(id)
+	return ln != nil && ln.nextFree()
+}
+
+func (ln *lane) nextFree() bool { return ln.unused() == ln.Next }
+
 // journal commits a write's longest valid prefix.
 func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error) {
 	if l.Fenced(write) {
@@ -78,7 +87,7 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 	switch {
 	case ln.ModeOn(&c.Chain) != order.Active:
 		return ErrMode
-	case tx.Nonce != ln.Next || ln.unused() > ln.Next:
+	case tx.Nonce != ln.Next || !ln.nextFree():
 		return ErrNonce
 	case o.State != order.Queued:
 		return ErrOrder
