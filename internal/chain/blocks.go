@@ -14,10 +14,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// One call fetches at most maxBlocks, and none after the one that brings their transactions to
-// maxScanned. That bounds its memory, and the log entry that reports them.
+// One call of Blocks fetches at most MaxBlocks, and none after the one that brings their transactions
+// to maxScanned. That bounds its memory, and the log entry that reports them.
 const (
-	maxBlocks  = 16
+	MaxBlocks  = 16
 	maxScanned = 16_000
 )
 
@@ -51,7 +51,7 @@ func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map
 	if from > head.Number {
 		return nil, fmt.Errorf("block %d: %w", from, ErrNotFound)
 	}
-	count = int(min(uint64(max(count, 1)), maxBlocks, head.Number-from+1))
+	count = int(min(uint64(max(count, 1)), MaxBlocks, head.Number-from+1))
 	j := job{work: blockWork, units: count, suits: func(e *endpoint) bool { return e.has(head.BlockRef) }}
 	outlines, err := first(ctx, c, j, func(ctx context.Context, e *endpoint) ([]outline, error) {
 		return c.outlines(ctx, e, from, count)

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// maxBlocks bounds one observation. The source may return fewer, but always one.
-	maxBlocks = 16
 	// idlePeriod is how often a head that has not changed is read again, for new triggers and lanes.
 	idlePeriod = time.Second
 	// accountsPeriod is how often the accounts of lanes without a mined transaction are read.
@@ -29,6 +27,7 @@ const (
 
 // Source is a chain, as chain.Client reads it.
 type Source interface {
+	// Blocks may return fewer than count, but always one.
 	Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error)
 	Read(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
 	// Try starts a Read and returns at once. Its answers come within ProbesTimeout, and need not be taken.
@@ -117,7 +116,7 @@ func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.O
 	for _, signer := range f.state.Signers {
 		signers[signer] = true
 	}
-	if seen.Blocks, err = f.source.Blocks(ctx, from, int(min(head.Number+1-from, maxBlocks)), signers); err != nil {
+	if seen.Blocks, err = f.source.Blocks(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), signers); err != nil {
 		return err
 	}
 	return f.explain(ctx, seen)
