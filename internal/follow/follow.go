@@ -94,7 +94,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if err != nil && f.state.Chain.Cursor.Hash == (common.Hash{}) {
 		return nil, fmt.Errorf("no final block is known (if the chain has no \"finalized\" tag, set confirmations): %w", err)
 	}
-	seen.Final, f.finalErr = f.reachedFinal(final, seen), err
+	seen.Final, f.finalErr = f.reachedFinal(final, head, seen), err
 	if n := len(seen.Blocks); n == 0 || seen.Blocks[n-1].Ref == head.BlockRef {
 		seen.At = head.BlockRef
 		f.readAccounts(ctx, seen, now)
@@ -155,23 +155,28 @@ func (f *Follower) final(ctx context.Context, head chain.Head) (*order.BlockRef,
 	return &final, nil
 }
 
-// reachedFinal returns the final block to report. The ledger can use only one that it has followed.
-// Where finality is close behind the head, the newest may be beyond that every time, so one such is
-// kept until the blocks have caught up with it.
-func (f *Follower) reachedFinal(newest *order.BlockRef, seen *wire.Observation) *order.BlockRef {
+// reachedFinal returns the final block to report. The ledger can use only one that it has followed,
+// and would take the very first block for final on the word of any that is as high.
+// Where finality is close behind the head, the newest may be beyond the blocks every time, so one such
+// is kept until they have caught up with it.
+func (f *Follower) reachedFinal(newest *order.BlockRef, head chain.Head, seen *wire.Observation) *order.BlockRef {
 	last := f.state.Chain.Cursor
-	if last.Hash == (common.Hash{}) {
-		return newest // Following starts from any.
-	}
 	if n := len(seen.Blocks); n > 0 {
 		last = seen.Blocks[n-1].Ref
 	}
+	reached := func(final *order.BlockRef) bool {
+		return final.Number < last.Number || *final == last || *final == order.BlockRef{Number: last.Number}
+	}
 	kept := f.ahead
 	switch {
-	case newest != nil && newest.Number <= last.Number:
+	case last.Number == head.Number && last != head.BlockRef:
+		// The blocks are of another fork than the head, so the next pass may undo them. If one were final
+		// by then, that would halt the chain. They are still reported, lest a real reorg be noticed late.
+		return nil
+	case newest != nil && reached(newest):
 		f.ahead = nil
 		return newest
-	case kept == nil || kept.Number <= last.Number:
+	case kept == nil || reached(kept):
 		f.ahead = newest
 		return kept
 	}

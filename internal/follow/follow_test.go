@@ -1,6 +1,7 @@
 package follow_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/follow"
+	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -40,10 +42,16 @@ type rig struct {
 	held     int
 	finalErr error
 	receipts []wire.Receipt
+	// final is the final block. While it is nil, that is ahead of the head with which the pass began.
+	final *order.BlockRef
 }
 
 func ref(number uint64) order.BlockRef {
 	return order.BlockRef{Number: number, Hash: common.Hash{1, byte(number)}}
+}
+
+func rival(number uint64) order.BlockRef {
+	return order.BlockRef{Number: number, Hash: common.Hash{2, byte(number)}}
 }
 
 func newRig(t *testing.T) *rig {
@@ -91,8 +99,9 @@ func (r *rig) Blocks(_ context.Context, from uint64, count int, _ map[common.Add
 	return blocks, nil
 }
 
-// Finalized is ahead of the head with which the pass began.
-func (r *rig) Finalized(context.Context) (order.BlockRef, error) { return ref(r.head + 2), r.finalErr }
+func (r *rig) Finalized(context.Context) (order.BlockRef, error) {
+	return *cmp.Or(r.final, new(ref(r.head+2))), r.finalErr
+}
 
 func (r *rig) Transaction(_ context.Context, hash common.Hash) (common.Address, wire.Stranger, error) {
 	if r.fetches--; r.fetches < 0 {
@@ -206,6 +215,34 @@ func TestFinalityThatIsAlwaysAheadOfTheBlocksStillAdvances(t *testing.T) {
 	r.finalErr = errTimeout
 	if r.passes(1); !errors.Is(r.FinalError(), errTimeout) {
 		t.Fatal("a failure to read the final block is not reported")
+	}
+}
+
+func TestBlocksOfAnotherForkThanTheHeadAreReportedButNotAsFinal(t *testing.T) {
+	r := newRig(t)
+	r.final = new(ref(2))
+	r.Tell(&r.state)
+	for _, head := range []order.BlockRef{rival(3), ref(3)} {
+		seen, err := r.Observe(t.Context(), chain.Head{BlockRef: head}, 0)
+		if err != nil || len(seen.Blocks) != 2 || (seen.Final != nil) != (head == ref(3)) {
+			t.Errorf("at head %v: %+v, %v", head, seen, err)
+		}
+	}
+}
+
+// The head may be orphaned while the final block is read. A ledger that began with it as final could
+// never find the fork.
+func TestFollowingDoesNotStartAtAHeadThatFinalityHasOvertaken(t *testing.T) {
+	for _, final := range []order.BlockRef{rival(2), ref(3)} {
+		r := newRig(t)
+		r.state.Chain.Cursor, r.final = order.BlockRef{}, &final
+		if seen := must.Get(r.observe()); seen.Final != nil {
+			t.Errorf("it starts at block 2 with %v as final", seen.Final)
+		}
+		r.final = nil
+		if seen := must.Get(r.observe()); seen.Final == nil || *seen.Final != final {
+			t.Errorf("at block 3 it reports %v as final, not %v", seen.Final, final)
+		}
 	}
 }
 

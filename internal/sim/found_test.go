@@ -275,3 +275,22 @@ func TestAGapKeepsItsAgeThroughAnElection(t *testing.T) {
 		w.confirms(spec)
 	})
 }
+
+// The follower's head is that of a node which lags by as long as finality takes, so it is often on a
+// fork that has lost. The other node still answers some of its reads.
+func TestAHeadOnAForkThatLostDoesNotHaltTheChain(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.FinalByDepth = false
+		w.restartExecutors()
+		c.addNode()
+		c.nodes[1].lag = finalityBlocks * blockTime
+		for _, client := range c.clients {
+			client.hidden = c.nodes[0]
+		}
+		for range 20 {
+			c.reorg(finalityBlocks, true)
+			w.run((finalityBlocks + 1) * blockTime)
+		}
+		w.confirms(w.send(c))
+	})
+}
