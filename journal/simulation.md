@@ -41,6 +41,7 @@ Each is a scenario in `found_test.go`, which failed before its fix.
 | A reorg of an outside transaction from before a lane's first nonce halted the lane without saying what to do. | 2 of the first 3,000 seeds |
 | After an election, a signer's late refusal of an order's old revision failed its new one, since write numbers began again. | 1 of 22,000 seeds |
 | A node reported a stranger's nonce from its next block, which was then reorganised away. Once resumed, the lane skipped that nonce for good. | 2 of 100,000 seeds |
+| A follower whose head was on a fork that had lost [halted the chain for nothing](#a-false-halt). | 1 of 100,000 seeds |
 | A tip of 1.5 times the suggestion compounded where our transactions fill the blocks. Sent by that rule, go-ethereum's suggestion went from 0.001 to 288 gwei in 246 blocks, and stayed there through 50 empty ones. | Reading |
 | A new holder could recheck at an older block than the first check, and replace a good order with a no-op. | Reading |
 | A mined slot's reserve was freed before the balance was read again, so a lane could sign what it could not pay for. | Reading |
@@ -105,13 +106,36 @@ The first three are caught as broken rules, at the step that breaks them, not as
 - A chain without empty blocks never reorgs to a shorter one here. Kestrel would wait for it to
   regain its height.
 
-## A false halt that is left
+## A false halt
 
-Seed 75990 fails, alone of the first 100,000. Finality there is four blocks deep. One endpoint reports a final block, and then another, which
-lags on the fork that has just lost, serves its rival. The chain halts as if a final block had been reorganised, and waits for an operator.
-No answer is wrong.
+Seed 75990 at commit 7959c6d halted a chain whose final blocks had all stayed final. Finality there is four blocks deep.
+The follower missed the heads of endpoint A, which was at block 22. So its head was B's, block 19′ of a fork that had lost.
 
-`cfc6eea` had the follower hold such blocks back for 5 s, so that the endpoint could catch up. That seed passed, and five others failed: when a
-final block really had been reorganised, four orders were failed wrongly during the wait, and one chain never halted. The two cases look
-the same at first, and a late halt costs more than a needless one, so it was taken out. A pause that lifts itself when the endpoints agree again
-would serve both, and has not been built.
+1. It asked for blocks 18 and 19 by number. A served the winning fork's, and called 18 final. The ledger followed both and made 18 final.
+2. The cursor, 19, was not the head, 19′, so it asked again. B served 18′ and 19′. The ledger undid a final block, and halted.
+
+The fault is in step 1: the follower called a block final that its own head did not descend from, and was bound to undo it.
+It now reports such blocks without a final block. That can only make finality later. A rival of a final block reaches the
+ledger as soon as it did before.
+
+To compare fixes, a throwaway variant of the simulation drew only reorgs, lagging and hidden endpoints, crashes and pauses, one
+every 150 ms, on chains with two or three endpoints and the `finalized` tag.
+
+| Follower | False halts in 40,000 seeds | Remark |
+|---|---|---|
+| As it was | 46 | |
+| Drops blocks that end in a rival of the head | 2 | They may be the first news of a real reorg of a final block. |
+| Reports a final block only with blocks that end in the head | 2 | No order would end while a follower catches up. |
+| Reports no final block with blocks that end in a rival of the head | 2 | Chosen. |
+| The same, and starts only once its blocks have reached a final one | 0 | Built. |
+
+The last two halts were another bug. A chain's first head was orphaned while the final block was being read. That block was higher,
+so the ledger took the orphan for final, and could never find the fork. `TestFollowingDoesNotStartAtAHeadThatFinalityHasOvertaken` has the case.
+
+The first guess was that the lagging endpoint's answer in step 2 was the fault. `cfc6eea` held such blocks back for 5 s. That seed passed,
+and five others failed: when a final block really had been reorganised, four orders were failed wrongly during the wait, and one
+chain never halted. A late halt costs more than a needless one.
+
+So a rival of a final block still halts at once, and a needless halt remains possible. It takes a lost fork as high as the cursor, or
+a load balancer that passes a read by number to a node on that fork. The model has no load balancers. A pause that lifts itself
+would cover both. It was not built, since it needs a new state in the ledger and puts off the alarm for a real reorg.
