@@ -25,7 +25,7 @@ These were weighed by argument; only the chosen ones were built.
 
 ## What it found
 
-Each is a scenario in `found_test.go`, which failed before its fix.
+Each is a scenario in `found_test.go` or a test of the ledger, which failed before its fix.
 
 | Bug | Found by |
 |---|---|
@@ -37,6 +37,7 @@ Each is a scenario in `found_test.go`, which failed before its fix.
 | A lane priced out on a chain without empty blocks waited for a block before it read the tip again. | Seeds |
 | On such a chain, a stop whose failed check was reorged away did not fire again. | 1 of 10,000 seeds |
 | After a reorg of a final block, an oco set waited for ever. | 1 of 6,000 seeds |
+| After such a reorg, an exclusive order failed on the effect of an earlier one, whose slot its tag had forgotten as final. | 1 of 100,000 seeds |
 | After such a reorg, a failed order's call was sent again, and could take effect. | Reading a seed's story |
 | A reorg of an outside transaction from before a lane's first nonce halted the lane without saying what to do. | 2 of the first 3,000 seeds |
 | After an election, a signer's late refusal of an order's old revision failed its new one, since write numbers began again. | 1 of 22,000 seeds |

@@ -111,6 +111,27 @@ func TestReorgOfAFinalBlockPausesTheChain(t *testing.T) {
 	})
 }
 
+func TestATagWaitsAgainForAnOrderWhoseFinalBlockIsReorged(t *testing.T) {
+	run(t, func(r *rig) {
+		for _, key := range []string{"{p}a", "{p}b", "{p}c"} {
+			exclusive := spec(key)
+			exclusive.Exclusive = true
+			r.submit(exclusive, wire.Saved)
+		}
+		a := r.sign(laneA, "{p}a", order.Original)
+		r.mine(a)
+		r.finalize()
+		r.mineAt(firstBlock+1, r.sign(laneB, "{p}b", order.Original))
+		if _, blockedBy := r.Item(r.Order("{p}c")); blockedBy == "" {
+			r.Fatal("the tag is free while an earlier order's slot is open")
+		}
+		r.mine(a)
+		if item, _ := r.Item(r.Order("{p}c")); !slices.Contains(item.After, order.Slot{Lane: laneA}) {
+			r.Fatalf("a false check would count before that slot is final: %v", item.After)
+		}
+	})
+}
+
 func (r *rig) mineStranger(id order.LaneID, nonce order.Nonce, call order.Call) {
 	hash := common.Hash{0xee, id.Signer[0], byte(nonce)}
 	seen := wire.Observation{Blocks: []wire.Block{r.block(r.Chain(1).Cursor.Number+1, wire.Receipt{Signer: id.Signer, Hash: hash})}}
