@@ -25,16 +25,17 @@ const (
 // backlog decides when to refuse new orders without asking the leader. One that is short of CPU
 // reads its sockets late, so its own refusals would wait in the very line that they are to shorten.
 //
-// There is no limit until the leader is behind, so that a burst is taken whole. The limit then halves
-// while it stays behind and grows back slowly. Lifted at once, it would let in the next flood.
+// There is no limit until the leader is behind, so that a burst is taken whole. It is then what the
+// leader has shown that it can answer in time, and grows slowly. Lifted at once, it would let in the next flood.
 type backlog struct {
 	// orders wait for the leader, and limit is how many may, or zero.
 	orders, limit int
 	// quickest is the least time that an answer has taken, or zero.
 	quickest time.Duration
-	// lateSince is when the present row of late answers began, or last lowered the limit. lateAt is
-	// the time of the last late answer.
+	// lateSince is when the present row of late answers began, or last set the limit, and served
+	// counts the orders since. lateAt is the time of the last late answer.
 	lateSince, lateAt time.Time
+	served            int
 }
 
 // admit counts orders in, unless they must be refused.
@@ -51,12 +52,13 @@ func (b *backlog) admit(orders int, now time.Time) bool {
 
 // done counts orders out that were admitted at since. The leader's own refusal counts as late.
 func (b *backlog) done(orders int, problem wire.Problem, since, now time.Time) {
-	waiting, took := b.orders, now.Sub(since)
 	b.orders -= orders
-	if problem == 0 && (b.quickest == 0 || took < b.quickest) {
-		b.quickest = took
+	took := now.Sub(since)
+	if problem == 0 {
+		b.quickest, b.served = min(cmp.Or(b.quickest, took), took), b.served+orders
 	}
-	if problem != wire.Busy && took < max(lateAfter, lateFactor*b.quickest) {
+	late := max(lateAfter, lateFactor*b.quickest)
+	if problem != wire.Busy && took < late {
 		if b.lateSince = (time.Time{}); now.Sub(b.lateAt) > calmAfter {
 			b.limit = 0
 		} else if b.limit != 0 {
@@ -65,8 +67,9 @@ func (b *backlog) done(orders int, problem wire.Problem, since, now time.Time) {
 		return
 	}
 	if b.lateAt = now; b.lateSince.IsZero() {
-		b.lateSince = now
-	} else if now.Sub(b.lateSince) >= behindAfter {
-		b.limit, b.lateSince = max(min(cmp.Or(b.limit, waiting), waiting)/2, minBacklog), now
+		b.lateSince, b.served = now, 0
+	} else if row := now.Sub(b.lateSince); row >= behindAfter {
+		b.limit = max(int(time.Duration(b.served)*late/row), minBacklog)
+		b.lateSince, b.served = now, 0
 	}
 }

@@ -46,7 +46,7 @@ func TestOnlyAStandingBacklogRefuses(t *testing.T) {
 	}
 }
 
-func TestTheLimitHalvesGrowsSlowlyAndEnds(t *testing.T) {
+func TestTheLimitFollowsWhatIsServedGrowsSlowlyAndEnds(t *testing.T) {
 	b := answered(4000, late...)
 	expect := func(at, took time.Duration, orders, limit int) {
 		t.Helper()
@@ -54,10 +54,10 @@ func TestTheLimitHalvesGrowsSlowlyAndEnds(t *testing.T) {
 			t.Fatalf("at %s the limit is %d, want %d", at, b.limit, limit)
 		}
 	}
-	expect(300*ms, 200*ms, 100, 2000)
-	expect(350*ms, 200*ms, 100, 1000)
-	expect(400*ms, 10*ms, 3800, 1000+3800/growthShare)
-	if idle := began.Add(400*ms + calmAfter); !b.admit(10_000, idle) || !b.admit(10_000, idle) {
+	expect(350*ms, 200*ms, 1000, 1000)
+	expect(550*ms, 200*ms, 1000, 500)
+	expect(600*ms, 10*ms, 2000, 500+2000/growthShare)
+	if idle := began.Add(600*ms + calmAfter); !b.admit(10_000, idle) || !b.admit(10_000, idle) {
 		t.Fatal("a burst is refused long after the overload")
 	}
 }
