@@ -65,10 +65,9 @@ func (p *pacing) finished(size int, took, limit time.Duration) {
 
 func (ln *laneState) busy() bool { return ln.batch != nil }
 
-// open reports whether a lane may be given new orders.
+// open reports whether a lane may be given new orders, once its next nonce is free.
 func (ln *laneState) open() bool {
-	return ln.holder != nil && !ln.granting && ln.configured && ln.state.Started &&
-		ln.state.ModeOn(ln.chain.state) == order.Active && ln.state.Mined <= ln.state.Next
+	return ln.holder != nil && !ln.granting && ln.configured && ln.state.Started && ln.state.ModeOn(ln.chain.state) == order.Active
 }
 
 func (l *Leader) ready(s *session, r *wire.Ready) {
@@ -124,7 +123,7 @@ func (l *Leader) nextLane(c *chainState) (free *laneState, working, room int) {
 		case ln.batch != nil:
 			working++
 		case ln.room > 0 && ln.open():
-			if working++; free == nil {
+			if working++; free == nil && l.ledger.NextNonceFree(ln.id) {
 				free, c.lastLane = ln, at
 			}
 		}
