@@ -77,7 +77,7 @@ func TestAnOrderIsSignedWhileItIsBeingSaved(t *testing.T) {
 func TestACheckOfARefusedSubmissionDoesNotServeTheNext(t *testing.T) {
 	s := startedShard(t)
 	s.request(wire.Request{Overview: true})
-	s.Step(s.now) // Its entry holds the next one back, until the first submission has expired.
+	s.Step(s.now) // The next entry must wait its interval, and by then the first submission has expired.
 	s.submitSpecs(&order.Spec{Key: "k", ChainID: 1, ExpiresAt: s.now.Wall + 1},
 		&order.Spec{Key: "k", ChainID: 1, Preconditions: []order.Condition{{Op: order.Eq}}})
 	s.sign(s.work())

@@ -9,9 +9,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// MaxProposalsInFlight is reached only by full entries. Otherwise there is one at a time, and
-// whatever arrives meanwhile forms the next.
-const MaxProposalsInFlight = 4
+// MaxProposalsInFlight is reached only by full entries. Otherwise there are at most usualInFlight, so
+// that one is replicated while the other is applied, and whatever arrives meanwhile forms the next.
+const (
+	MaxProposalsInFlight = 4
+	usualInFlight        = 2
+)
 
 const (
 	never = time.Duration(math.MaxInt64)
@@ -80,7 +83,8 @@ func (l *Leader) sendProposal() time.Duration {
 	for p.pendingBytes >= maxProposalBytes && len(p.inFlight) < MaxProposalsInFlight {
 		l.sendCommand()
 	}
-	if len(p.inFlight) > 0 || p.pendingBytes == 0 && !l.ledger.Due(l.now.Wall) {
+	// An entry in flight may do what is due.
+	if len(p.inFlight) >= usualInFlight || p.pendingBytes == 0 && (len(p.inFlight) > 0 || !l.ledger.Due(l.now.Wall)) {
 		return never
 	}
 	if at := p.lastSent + proposalInterval; l.now.Monotonic < at {
