@@ -41,15 +41,13 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	l.checkpoints++
 	cp := &Checkpoint{
 		Applied: l.meta.Applied, number: l.checkpoints, entries: l.orders.dirty, lastEvent: l.meta.LastEvent,
-		orders: make([]version, len(l.orders.dirty)),
+		orders: l.orders.versions,
 	}
 	for _, page := range l.events.pages[l.events.after(l.events.taken):] {
 		cp.set(numberKey(tableEvents, page.last), page.data)
 	}
-	l.orders.dirty, l.events.taken = make([]*entry, 0, len(cp.entries)), l.meta.LastEvent
-	for i, e := range cp.entries {
-		cp.orders[i], e.written = version{e.id, e.written, e.order}, e.order
-	}
+	l.orders.dirty, l.orders.versions = make([]*entry, 0, len(cp.entries)), make([]version, 0, len(cp.entries))
+	l.events.taken = l.meta.LastEvent
 	cp.set([]byte{tableFence}, []byte{})
 	cp.set([]byte{tableMeta}, encode([]byte{Format}, &l.meta))
 	for name, g := range l.groups {

@@ -84,7 +84,7 @@ func (l *Ledger) loadResidentOrders(included []order.ID) {
 	for chunk := range slices.Chunk(ids, loadChunk) {
 		for _, o := range readOrders(l.disk, chunk) {
 			if resident(o) {
-				l.reindex(l.orders.add(o, o), nil)
+				l.reindex(l.orders.add(o), nil)
 			}
 		}
 	}

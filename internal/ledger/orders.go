@@ -18,15 +18,17 @@ type orderCache struct {
 	// dirty have changed since the last checkpoint was taken. saved were in one that has been
 	// written, and may be fit to evict.
 	dirty, saved []*entry
+	// versions has one for each of dirty. Kept up to date, they let a checkpoint be taken at once.
+	versions []version
 }
 
 type entry struct {
 	id    order.ID
 	order *order.Order
-	// written is the version in the newest checkpoint, or nil.
-	written *order.Order
-	// checkpoint is the number of the checkpoint that does, or will, hold the order as it is.
+	// checkpoint is the number of the checkpoint that does, or will, hold the order as it is, and
+	// version is its place there.
 	checkpoint uint64
+	version    int
 	// specBytes is what the order adds to the ledger's.
 	specBytes int
 }
@@ -67,12 +69,14 @@ func (l *Ledger) update(old *order.Order, edit func(*order.Order)) *order.Order 
 func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	e := l.orders.byID.get(fresh.ID)
 	if e == nil {
-		e = l.orders.add(old, fresh)
+		e = l.orders.add(fresh)
 	}
 	e.order = fresh
-	if e.checkpoint <= l.checkpoints {
-		e.checkpoint = l.checkpoints + 1
-		l.orders.dirty = append(l.orders.dirty, e)
+	if c := &l.orders; e.checkpoint <= l.checkpoints {
+		e.checkpoint, e.version = l.checkpoints+1, len(c.versions)
+		c.dirty, c.versions = append(c.dirty, e), append(c.versions, version{e.id, old, fresh})
+	} else {
+		c.versions[e.version].order = fresh
 	}
 	if old != nil {
 		l.meta.Counts[old.State]--
@@ -89,8 +93,8 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	return fresh
 }
 
-func (c *orderCache) add(written, o *order.Order) *entry {
-	e := &entry{id: o.ID, order: o, written: written}
+func (c *orderCache) add(o *order.Order) *entry {
+	e := &entry{id: o.ID, order: o}
 	c.byID.add(e)
 	c.byKey[o.Spec.Key] = e
 	return e
