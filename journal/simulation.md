@@ -56,25 +56,25 @@ the removal of its revision check.
 
 ## The long run
 
-Seeds 1 to 100,000 at commit 3eb650b: none failed. They took 10 min 19 s on 6 cores of a shared
-machine (35 ms of CPU a seed) and covered 357 simulated hours. The longest recovery took 22.25 s.
+Seeds 1 to 100,000 at commit 9066d05: none failed. They took 10 min 38 s on 7 cores of a shared
+machine (38 ms of CPU a seed) and covered 363 simulated hours. The longest recovery took 30 s.
 
 | Exercised | Count |
 |---|---|
-| Faults, of 27 kinds | 3,248,676 |
-| Orders; of them confirmed | 8,148,962; 3,738,548 |
-| First attempts; bumps; no-ops | 4,216,565; 161,571; 238,801 |
-| Slots that an earlier attempt won | 41,936 |
-| Transactions reorged; reorgs of final blocks | 365,245; 11,400 |
-| Terms; lease grants | 402,238; 1,289,031 |
-| Old or empty disks; snapshots restored | 153,335; 81,192 |
-| Triggers fired; revisions | 929,185; 345,717 |
+| Faults, of 27 kinds | 3,271,114 |
+| Orders; of them confirmed | 8,188,198; 3,756,899 |
+| First attempts; bumps; no-ops | 4,241,028; 173,212; 248,057 |
+| Slots that an earlier attempt won | 46,114 |
+| Transactions reorged; reorgs of final blocks | 360,385; 11,750 |
+| Terms; lease grants | 384,381; 1,147,646 |
+| Old or empty disks; snapshots restored | 153,907; 79,640 |
+| Triggers fired; revisions | 801,117; 337,937 |
 
 The default 300 seeds and all scenarios take 12 s on two cores, and 77 s with the race detector.
 
 ## Removing safeguards
 
-`internal/sim/sabotage.sh` removes each through a build overlay. At the same commit:
+`internal/sim/sabotage.sh` removes each through a build overlay. At commit 3eb650b:
 
 | Removed | Of 300 seeds | Scenario | What the first seed shows |
 |---|---|---|---|
