@@ -40,6 +40,7 @@ type Client struct {
 	// firstAnswer is when any endpoint first gave a head.
 	firstAnswer time.Time
 	routes      map[common.Address]*route
+	retryDebt   int
 	hedging     hedging
 }
 

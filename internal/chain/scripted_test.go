@@ -455,3 +455,22 @@ func FuzzReply(f *testing.F) {
 		}
 	})
 }
+
+func TestRetriesOnlyReadTheNonceWhileTheyAreMany(t *testing.T) {
+	c := startScripted(t, &script{})
+	send := func(retry bool) bool {
+		sent := c.Send(t.Context(), testSigner, [][]byte{{1}}, retry)
+		if !sent.HasPending {
+			t.Fatalf("no nonce was read: %+v", sent)
+		}
+		return sent.Classes[0] == Acknowledged
+	}
+	for i := range maxRetryDebt/retryCost + 2 {
+		if went, want := send(true), i < maxRetryDebt/retryCost; went != want {
+			t.Fatalf("retry %d went out: %t", i, went)
+		}
+	}
+	if !send(false) || !send(true) {
+		t.Fatal("a first send must always go out, and earn room for a retry")
+	}
+}

@@ -12,8 +12,15 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// maxOvertaken is how many retries in a row move a signer off an endpoint that is otherwise well.
-const maxOvertaken = 3
+const (
+	// maxOvertaken is how many retries in a row move a signer off an endpoint that is otherwise well.
+	maxOvertaken = 3
+	// A retry adds retryCost to a debt that each other send pays one of, and that may not pass
+	// maxRetryDebt. Sends that hang now and then never reach that. A chain that is slow all over
+	// does, and is then spared several copies of every transaction.
+	retryCost    = 4
+	maxRetryDebt = 32 * retryCost
+)
 
 // route is where a signer's transactions go. They keep to one endpoint, because a pool that gets
 // them out of order drops those behind a gap.
@@ -25,9 +32,13 @@ type route struct {
 
 // Send sends one signer's transactions in order, then reads its pending nonce from the same
 // endpoint. It moves to another endpoint if one fails, but waits for one that hangs: the caller
-// repeats a slow send with retry set, which goes elsewhere.
+// repeats a slow send with retry set, which goes elsewhere. After too many of those, a retry only reads
+// the nonce, which shows what is left to send.
 func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte, retry bool) Sent {
 	sent := Sent{Classes: make([]Class, len(raws))}
+	if !c.maySend(retry, len(raws)) {
+		raws = nil
+	}
 	var tried []*endpoint
 	for ctx.Err() == nil {
 		e := c.pickRoute(signer, retry, tried)
@@ -48,6 +59,21 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 		}
 	}
 	return sent
+}
+
+func (c *Client) maySend(retry bool, count int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case count == 0:
+	case !retry:
+		c.retryDebt = max(c.retryDebt-1, 0)
+	case c.retryDebt >= maxRetryDebt:
+		return false
+	default:
+		c.retryDebt += retryCost
+	}
+	return true
 }
 
 func (c *Client) sendTo(ctx context.Context, e *endpoint, signer common.Address, raws [][]byte, sent *Sent) error {

@@ -57,8 +57,10 @@ func TestTheLimitFollowsWhatIsServedGrowsSlowlyAndEnds(t *testing.T) {
 	expect(350*ms, 200*ms, 1000, 1000)
 	expect(550*ms, 200*ms, 1000, 500)
 	expect(600*ms, 10*ms, 2000, 500+2000/growthShare)
-	if idle := began.Add(600*ms + calmAfter); !b.admit(10_000, idle) || !b.admit(10_000, idle) {
-		t.Fatal("a burst is refused long after the overload")
+	for range 2 {
+		if !b.admit(10_000, began.Add(600*ms+calmAfter)) {
+			t.Fatal("a burst is refused long after the overload")
+		}
 	}
 }
 
