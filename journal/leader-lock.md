@@ -15,7 +15,7 @@ hiccup took twice its length to drain.
 | Encode and propose on a goroutine of its own, and apply the leader's own command without decoding it | Kept |
 | Look new keys up on disk while the followers write the entry | Kept until [a filter in memory](key-index.md) made it needless |
 | Trust the signer's hash instead of rebuilding it (2.2 µs an order on each voter) | Not built. That check is what makes "one slot, one call" the ledger's own rule. |
-| Two log entries in flight, to overlap replication and apply (`25b7f9f`) | Lost: p99 111, 117 and 184 ms against 95 and 121 (and one collapse), for about 4% more CPU. The wait was CPU, not the pipeline. |
+| Two log entries in flight, to overlap replication and apply (`25b7f9f`) | Lost: p99 111, 117 and 184 ms against 95 and 121 (and one collapse), for about 4% more CPU. The wait was CPU, not the pipeline. It [won later](early-handout.md), between machines. |
 | Answer reads with Raft's ReadIndex | Built in the log, then dropped (`2aa3af2`). A read now rides the next log entry as an empty operation, which is free under load and keeps every answer inside the pure core. |
 
 The three that were kept (`028d842`) halved the dispatcher's time under the lock, from 4.0 to 2.0 s in a 15 s
@@ -41,6 +41,9 @@ Runs of 40 s on 24 cores, one each, on a machine whose other load varied:
 Two chores also rode on the worst entry. Eviction did twice as much as the entry had changed, and settlement ended up to 2,048 orders, which
 takes 14 to 25 ms once they wait on disk, as they do under real finality. Both now do a small fixed amount, plus a multiple of the orders
 that the entry created, so they still keep up (`5ac2ab6`).
+
+Taking a checkpoint visited every changed order under the lock. That took 4 to 30 ms on the separate machines at about 17,000 orders/s a shard, and once 83.
+The list is now kept up to date as orders change, and taking it took 1 to 2 ms (`6d42c25`).
 
 ## Small machines
 

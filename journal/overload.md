@@ -72,7 +72,35 @@ while the leader idled, and accepting took 1,090 ms at p99. Late now also means 
 (one run each, on shared cores). The table above is from before that change. Three 45 s runs after it did less well, and missed their goals:
 [performance.md](../docs/performance.md#other-cases) has them.
 
-### A block too large to read
+## 5. A rule that swung between all and nothing
+
+The executors' rule refused everything while the leader was behind, and nothing after its first prompt answer. I took the misses for a lack
+of CPU. A timeline showed the orders that became ready swinging between 17,000 and 53,000 a second, with acceptance taking up to a
+second. Each opening let in a flood, which set off hedges, and the refusals that came were the leader's own, from the back of its line.
+
+Now a leader that is behind gets a limit on the orders that wait for it. Prompt answers raise it by an eighth of their orders, and a
+second without a late one lifts it, so a burst is still taken whole. The command above, on 24 cores of a shared machine, one run each:
+
+| Rule | First rate | Throughput kept | Back under 100 ms | Refusal p50 / p99 | Accepted orders' p99 |
+|---|---|---|---|---|---|
+| All or nothing (`e05ca14`) | 35,000/s | 0.87 | 3.25 s | 8 / 197 ms | 1.5 s |
+| A limit that halves, late at 50 ms | 35,000/s | 0.91 | 0.25 s | 2 / 38 ms | 0.48 s |
+| The same, late at 100 ms (`c22a426`) | 30,000/s | 1.03, 1.03 | 0.25, 0.5 s | 2 / 88, 2 / 46 ms | 0.50, 0.54 s |
+
+At 50 ms it began to refuse below the highest rate, which lowered the peak and so flattered its 0.91. Halving had a flaw that I found by
+reading: after a short stall it halves what is left of the line, which says nothing of what the leader can do. The limit is now what the leader
+answered in 100 ms of being behind (`12be7fe`). [performance.md](../docs/performance.md#other-cases) has its figures.
+
+## 6. Repeats that keep a chain slow
+
+With four shards at 70,000 orders/s on separate machines, one chain's process paused for 35 to 65 ms, and then stayed slow for seconds. Its
+machine moved 150 to 165 MB/s where the others moved 112. All 160 lanes had taken the pause for a hung send and repeated it, several times
+over. Reads had a budget for hedges, and sends had none, because a lane cannot tell one hung request from a slow chain.
+
+An executor's repeats on a chain now have a budget of one in four sends (`adcd516`). T4 needs about one in twelve. Past it, a repeat only reads
+the pending nonce, which shows what arrived. Runs of 15 s had a p99 of 654 and 421 ms before, and 142 and 130 ms after.
+
+## A block too large to read
 
 One of these runs failed its audit: 170,535 orders never ended. The backlog had filled a block whose receipts passed our limit of 64 MiB
 on a reply, and the follower asked for it again for ever. No overload is needed for that, since anyone can fill a real block with logs.
