@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -20,8 +21,8 @@ const (
 	ownPatience = 5 * time.Second
 )
 
-// Journal returns the hashes of the attempts in some slots. It may leave any out.
-type Journal func(context.Context, []wire.Span) ([]common.Hash, error)
+// Journal returns the hashes of the attempts in each lane's unmined slots below the one given. It may leave any out.
+type Journal func(ctx context.Context, below []order.Slot) ([]common.Hash, error)
 
 var errUnaccounted = errors.New("the journal's attempts do not account for the nonces that the block used")
 
@@ -30,11 +31,11 @@ var errUnaccounted = errors.New("the journal's attempts do not account for the n
 func (c *Client) ownReceipts(ctx context.Context, o outline, signers map[common.Address]bool, journal Journal) ([]wire.Receipt, error) {
 	ctx, cancel := context.WithTimeout(ctx, ownPatience)
 	defer cancel()
-	spans, err := c.usedNonces(ctx, o, slices.Collect(maps.Keys(signers)))
-	if err != nil || len(spans) == 0 {
+	next, used, err := c.usedNonces(ctx, o, slices.Collect(maps.Keys(signers)))
+	if err != nil {
 		return nil, err
 	}
-	attempts, err := journal(ctx, spans)
+	attempts, err := journal(ctx, next)
 	if err != nil {
 		return nil, err
 	}
@@ -48,12 +49,9 @@ func (c *Client) ownReceipts(ctx context.Context, o outline, signers map[common.
 		return nil, err
 	}
 	receipts := slices.Concat(scan.parts...)
-	found, used := map[common.Address]order.Nonce{}, map[common.Address]order.Nonce{}
+	found := map[common.Address]order.Nonce{}
 	for i := range receipts {
 		found[receipts[i].Signer]++
-	}
-	for _, span := range spans {
-		used[span.Lane.Signer] = span.To - span.From
 	}
 	if !maps.Equal(found, used) {
 		return nil, errUnaccounted
@@ -61,20 +59,32 @@ func (c *Client) ownReceipts(ctx context.Context, o outline, signers map[common.
 	return receipts, nil
 }
 
-// usedNonces returns the nonces that a block used, for each signer that has any.
-func (c *Client) usedNonces(ctx context.Context, o outline, signers []common.Address) (spans []wire.Span, err error) {
-	queries := make([]Query, len(signers))
-	for i, signer := range signers {
-		queries[i] = Query{Kind: Nonce, From: signer}
+// usedNonces returns each signer's first slot after a block, and how many nonces the block used of each
+// that has any. Asked for the parent's state, a node that is still adding the block may answer from it.
+// That would hide our receipts, and orders whose calls have run would fail as nonce_taken. So only an
+// endpoint that has the block is asked, and the parent's nonces do not narrow the slots.
+func (c *Client) usedNonces(ctx context.Context, o outline, signers []common.Address) (next []order.Slot, used map[common.Address]order.Nonce, err error) {
+	j := job{work: stateWork, units: 2 * len(signers), suits: func(e *endpoint) bool { return e.has(o.BlockRef) }}
+	nonces, err := first(ctx, c, j, func(ctx context.Context, e *endpoint) ([]order.Nonce, error) {
+		nonces := make([]order.Nonce, j.units)
+		return nonces, c.exchange(ctx, e, batch{
+			size: len(nonces),
+			write: func(r *request, i int) {
+				r.query(&Query{Kind: Nonce, From: signers[i/2]}, [...]order.BlockRef{o.BlockRef, {Hash: o.parent}}[i%2], false)
+			},
+			read: decoding(func(d *decoder, i int, result *fastjson.Value) { nonces[i] = order.Nonce(d.uint64(result)) }),
+		})
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	before, after := c.Read(ctx, order.BlockRef{Number: o.Number - 1, Hash: o.parent}, queries), c.Read(ctx, o.BlockRef, queries)
+	used = map[common.Address]order.Nonce{}
 	for i, signer := range signers {
-		if before[i].Status != Answered || after[i].Status != Answered {
-			return nil, errUnaccounted
-		}
-		if from, to := order.Nonce(before[i].Number.Uint64()), order.Nonce(after[i].Number.Uint64()); from != to {
-			spans = append(spans, wire.Span{Lane: order.LaneID{ChainID: c.profile.ID, Signer: signer}, From: from, To: to})
+		after, before := nonces[2*i], nonces[2*i+1]
+		next = append(next, order.Slot{Lane: order.LaneID{ChainID: c.profile.ID, Signer: signer}, Nonce: after})
+		if after != before {
+			used[signer] = after - before
 		}
 	}
-	return spans, nil
+	return next, used, nil
 }

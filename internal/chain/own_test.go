@@ -14,6 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -32,12 +33,16 @@ func TestOnlyOwnReceiptsAreReadWhileTheNoncesAgree(t *testing.T) {
 	for name, test := range map[string]struct {
 		journal  []common.Hash
 		noNonces bool
-		reads    int
+		// ahead is how many of the block's transactions the nonce before it already counts.
+		ahead, reads int
 	}{
 		"all known":           {journal: append([]common.Hash{hashOf(99)}, own...), reads: len(own)},
 		"a stranger":          {journal: own[1:], reads: len(own) - 1 + size},
 		"another's in place":  {journal: append([]common.Hash{all[1]}, own[1:]...), reads: len(own) + size},
 		"the state is pruned": {journal: own, noNonces: true, reads: size},
+		// A node whose head is the parent answers from the block that it is adding.
+		"the parent's nonce is the block's": {journal: own, ahead: len(own), reads: len(own) + size},
+		"the parent's nonce is too high":    {journal: own, ahead: 1, reads: len(own) + size},
 	} {
 		var reads atomic.Int64
 		s := &script{reply: func(call scriptedCall) string {
@@ -52,16 +57,16 @@ func TestOnlyOwnReceiptsAreReadWhileTheNoncesAgree(t *testing.T) {
 				if test.noNonces {
 					return `"error":{"code":-32000,"message":"missing trie node"}`
 				}
-				return fmt.Sprintf(`"result":"%#x"`, firstNonce+len(own)*strings.Count(string(call.Params[1]), hashOf(1).Hex()))
+				return fmt.Sprintf(`"result":"%#x"`, firstNonce+max(test.ahead, len(own)*strings.Count(string(call.Params[1]), hashOf(1).Hex())))
 			}
 			return `"result":` + blockJSON(1, string(must.Get(json.Marshal(all))))
 		}}
 		s.head.Store(1)
 		c := start(t, profileOf(scriptedID), s.serve(t).URL)
 		c.headAt(t, 1)
-		blocks := must.Get(c.Blocks(t.Context(), 1, 1, ours, func(_ context.Context, spans []wire.Span) ([]common.Hash, error) {
-			if len(spans) != 1 || spans[0].From != firstNonce || spans[0].To != firstNonce+size/4 {
-				t.Errorf("%s: the journal was asked for %v", name, spans)
+		blocks := must.Get(c.Blocks(t.Context(), 1, 1, ours, func(_ context.Context, below []order.Slot) ([]common.Hash, error) {
+			if len(below) != 1 || below[0].Nonce != firstNonce+size/4 {
+				t.Errorf("%s: the journal was asked for %v", name, below)
 			}
 			return test.journal, nil
 		}))

@@ -20,11 +20,10 @@ import (
 const (
 	// maxReplays bounds the reverted transactions of one block whose reasons are sought.
 	maxReplays = 16
-	// receiptsPerRequest is small for a node that is slow at receipts: anvil answers on a thread that
-	// other requests wait for. Others get up to maxReceiptsPerRequest.
-	receiptsPerRequest    = 16
-	maxReceiptsPerRequest = 256
-	parallelReceipts      = maxParallel / 2
+	// A node that is slow at receipts gets many small requests by hash: anvil answers each on a thread that
+	// other requests wait for. Others get a few large ones, lest checks and sends queue behind the replies.
+	receiptsPerRequest, parallelReceipts         = 16, maxParallel / 2
+	maxReceiptsPerRequest, parallelLargeReceipts = 256, 2
 	// wholePatience outlasts a node that is only slow to index a new block.
 	wholePatience = 3 * time.Second
 )
@@ -87,21 +86,23 @@ type partialScan struct {
 	block  common.Hash
 	hashes [][]common.Hash
 	parts  [][]wire.Receipt
+	// parallel is how many requests may be in flight.
+	parallel int
 }
 
 func (c *Client) newScan(block common.Hash, hashes []common.Hash) *partialScan {
-	size := receiptsPerRequest
+	size, parallel := receiptsPerRequest, parallelReceipts
 	if c.profile.MaxBlockReceipts == 0 {
-		size = min(max(c.profile.MaxBatch, 1), maxReceiptsPerRequest)
+		size, parallel = min(max(c.profile.MaxBatch, 1), maxReceiptsPerRequest), parallelLargeReceipts
 	}
 	chunks := slices.Collect(slices.Chunk(hashes, size))
-	return &partialScan{block, chunks, make([][]wire.Receipt, len(chunks))}
+	return &partialScan{block, chunks, make([][]wire.Receipt, len(chunks)), parallel}
 }
 
 // complete fails unless every receipt comes and names the block, since a reorg may fall between two.
 func (c *Client) complete(ctx context.Context, scan *partialScan) error {
 	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(parallelReceipts)
+	requests.SetLimit(scan.parallel)
 	for i := range scan.parts {
 		if scan.parts[i] == nil {
 			requests.Go(func() (err error) {

@@ -10,7 +10,8 @@ import (
 
 // A plain new order is checked and signed while its acceptance is still being committed. Until then it
 // has no ID, so lanes know it by an alias. Its write waits here, and enters the log only under the ID
-// that the ledger gave to that very submission.
+// that the ledger gave to that very submission. Aliases begin again in each term, and so rely on the
+// refusal of a write whose stamp is from another.
 
 const (
 	// firstAlias is above every ID, so the ledger takes an alias for no order at all.

@@ -119,3 +119,86 @@ func TestOnlyPlainNewOrdersGoEarly(t *testing.T) {
 		t.Fatalf("the lane was given %+v", work)
 	}
 }
+
+// The first submission does not go early, so the second does. It makes the same call without the precondition.
+func TestACheckOfAConflictingSubmissionDoesNotServeTheSavedOne(t *testing.T) {
+	s := startedShard(t)
+	s.submitSpecs(&order.Spec{Key: "{t}k", ChainID: 1, Exclusive: true, Preconditions: []order.Condition{{Op: order.Eq}}},
+		&order.Spec{Key: "{t}k", ChainID: 1})
+	s.sign(s.work())
+	if got := s.journaled(t); got != 0 || s.ledger.Order("{t}k").HasSlot() {
+		t.Fatalf("%d signatures were logged, and the counts are %v", got, s.ledger.Counts())
+	}
+}
+
+// Every term counts its aliases from the same start, so only the stamp tells whose a write's are.
+func TestAnAliasOfAnotherTermNamesNoOrder(t *testing.T) {
+	s := startedShard(t)
+	s.submit("new", 1)
+	work := *s.work()
+	work.Stamp.Term--
+	s.sign(&work)
+	if got := s.journaled(t); got != 0 {
+		t.Fatalf("%d signatures were logged", got)
+	}
+}
+
+func TestAnEarlyOrderIsNotSignedIfTheClockStepsBackBeforeItsTime(t *testing.T) {
+	s := startedShard(t)
+	s.request(wire.Request{Overview: true})
+	s.Step(s.now) // The next entry must wait its interval.
+	s.submitSpecs(&order.Spec{Key: "k", ChainID: 1, NotBefore: s.now.Wall})
+	s.sign(s.work())
+	s.now.Wall--
+	if got, queued := s.journaled(t), s.Overview().Chains[0].Queued; got != 0 || queued != 0 {
+		t.Fatalf("%d signatures were logged, and %d orders are in line", got, queued)
+	}
+}
+
+func TestAVerdictOnAnAliasCountsOnceItsOrderIsSaved(t *testing.T) {
+	s := startedShard(t)
+	s.submit("new", 1)
+	work := s.work()
+	s.journaled(t)
+	verdicts := []wire.Verdict{{Order: work.Items[0].Order, Failure: refused}}
+	s.receive(t, &wire.Message{Ready: &wire.Ready{Lane: lane, Epoch: 1, Batch: work.Batch, Verdicts: verdicts}})
+	s.expectQueued(t, 0)
+}
+
+func TestAKeyThatWasNotSavedIsForgotten(t *testing.T) {
+	s := startedShard(t)
+	s.Receive(s.executor, &wire.Message{Ready: &wire.Ready{Lane: lane, Epoch: 1}}, s.now)
+	s.submitSpecs(&order.Spec{Key: "k", ChainID: 1, ExpiresAt: s.now.Wall + 1})
+	s.now.Wall += 2
+	s.journaled(t)
+	s.Receive(s.executor, &wire.Message{Ready: &wire.Ready{Lane: lane, Epoch: 1, Room: 1}}, s.now)
+	s.submitSpecs(&order.Spec{Key: "k", ChainID: 1})
+	if s.work() == nil {
+		t.Fatal("its next submission does not go early")
+	}
+}
+
+func TestAWriteThatGrowsStaleWaitingForItsEntryIsNotLogged(t *testing.T) {
+	s := startedShard(t)
+	s.submit("new", 1)
+	work := s.work()
+	s.journaled(t)
+	s.sign(work)
+	s.now.Monotonic += maxCheckAge
+	if got := s.journaled(t); got != 0 {
+		t.Fatalf("%d signatures were logged", got)
+	}
+}
+
+// Were the answer wrong, followers would fall back on whole blocks, and only speed would show it.
+func TestAFollowerIsToldTheAttemptsOfItsSpans(t *testing.T) {
+	s := startedShard(t)
+	s.submit("new", 3)
+	s.sign(s.work())
+	s.journaled(t)
+	s.executor.heard = nil
+	s.request(wire.Request{Attempts: []order.Slot{{Lane: lane, Nonce: 2}}})
+	if hashes := s.executor.heard[0].Reply.Hashes; len(hashes) != 2 || hashes[1] != s.ledger.Order("new1").Attempts[0].Hash {
+		t.Fatalf("it is told %v", hashes)
+	}
+}

@@ -121,14 +121,14 @@ func (l *Leader) configured(s *session, r *wire.Request, out ledger.Outcome) {
 	s.reply(r, &wire.Reply{Overview: l.Overview()})
 }
 
-func (l *Leader) attempts(spans []wire.Span) (hashes []common.Hash) {
-	for _, span := range spans[:min(len(spans), len(l.lanes))] {
-		ln := l.lanes[span.Lane]
+func (l *Leader) attempts(ends []order.Slot) (hashes []common.Hash) {
+	for _, end := range ends[:min(len(ends), len(l.lanes))] {
+		ln := l.lanes[end.Lane]
 		if ln == nil {
 			continue
 		}
-		for nonce := max(span.From, ln.state.Mined); nonce < min(span.To, ln.state.Next) && len(hashes) < maxHashes; nonce++ {
-			o := l.ledger.At(order.Slot{Lane: span.Lane, Nonce: nonce})
+		for nonce := ln.state.Mined; nonce < min(end.Nonce, ln.state.Next) && len(hashes) < maxHashes; nonce++ {
+			o := l.ledger.At(order.Slot{Lane: end.Lane, Nonce: nonce})
 			for i := 0; o != nil && i < len(o.Attempts); i++ {
 				hashes = append(hashes, o.Attempts[i].Hash)
 			}

@@ -56,8 +56,8 @@ func (s source) Blocks(ctx context.Context, from uint64, count int, signers map[
 	return s.Client.Blocks(ctx, from, count, signers, s.attempts)
 }
 
-func (s source) attempts(ctx context.Context, spans []wire.Span) ([]common.Hash, error) {
-	reply, _, err := s.executor.store.Shards[s.shard].Do(ctx, wire.Request{Attempts: spans})
+func (s source) attempts(ctx context.Context, below []order.Slot) ([]common.Hash, error) {
+	reply, _, err := s.executor.store.Shards[s.shard].Do(ctx, wire.Request{Attempts: below})
 	if err != nil {
 		return nil, err
 	}

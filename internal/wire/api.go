@@ -26,14 +26,8 @@ type Request struct {
 	Overview  bool
 	Configure *Configure
 	Replace   *Replace
-	// Attempts is answered with Hashes: those of every attempt in these slots, as far as they are unmined.
-	Attempts []Span
-}
-
-// Span is a lane's nonces from From up to To.
-type Span struct {
-	Lane     order.LaneID
-	From, To order.Nonce
+	// Attempts is answered with Hashes: those of every attempt in each lane's unmined slots below the one given.
+	Attempts []order.Slot
 }
 
 // Submission is an order to save.

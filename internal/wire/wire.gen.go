@@ -3932,21 +3932,9 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Attempts)))
 	for za0003 := range z.Attempts {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Attempts[za0003].Lane.MarshalMsg(o)
+		o, err = z.Attempts[za0003].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Attempts", za0003, "Lane")
-			return
-		}
-		o, err = z.Attempts[za0003].From.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Attempts", za0003, "From")
-			return
-		}
-		o, err = z.Attempts[za0003].To.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Attempts", za0003, "To")
+			err = msgp.WrapError(err, "Attempts", za0003)
 			return
 		}
 	}
@@ -4320,47 +4308,13 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Attempts) >= int(zb0009) {
 			z.Attempts = (z.Attempts)[:zb0009]
 		} else {
-			z.Attempts = make([]Span, zb0009)
+			z.Attempts = make([]order.Slot, zb0009)
 		}
 		for za0003 := range z.Attempts {
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Attempts[za0003].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Attempts", za0003)
 				return
-			}
-			for zb0010 > 0 {
-				bts, err = z.Attempts[za0003].Lane.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Attempts", za0003, "Lane")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				bts, err = z.Attempts[za0003].From.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Attempts", za0003, "From")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				bts, err = z.Attempts[za0003].To.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Attempts", za0003, "To")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				for ; zb0010 > 0; zb0010-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -4427,7 +4381,7 @@ func (z *Request) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Attempts {
-		s += 1 + z.Attempts[za0003].Lane.Msgsize() + z.Attempts[za0003].From.Msgsize() + z.Attempts[za0003].To.Msgsize()
+		s += z.Attempts[za0003].Msgsize()
 	}
 	return
 }
@@ -4909,80 +4863,6 @@ func (z *Slots) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Slots) Msgsize() (s int) {
 	s = 1 + z.From.Msgsize() + msgp.IntSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Span) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.Lane.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane")
-		return
-	}
-	o, err = z.From.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	o, err = z.To.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Span) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Lane.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Lane")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.From.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.To.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "To")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Span) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.From.Msgsize() + z.To.Msgsize()
 	return
 }
 
