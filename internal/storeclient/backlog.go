@@ -40,8 +40,8 @@ type backlog struct {
 
 // admit counts orders in, unless they must be refused.
 func (b *backlog) admit(orders int, now time.Time) bool {
-	if b.orders == 0 && now.Sub(b.lateAt) > calmAfter {
-		b.limit, b.lateSince = 0, time.Time{}
+	if b.orders == 0 {
+		b.endRow(now) // Idle time says nothing of what the leader can serve.
 	}
 	if b.limit != 0 && b.orders >= b.limit {
 		return false
@@ -53,15 +53,17 @@ func (b *backlog) admit(orders int, now time.Time) bool {
 // done counts orders out that were admitted at since. The leader's own refusal counts as late.
 func (b *backlog) done(orders int, problem wire.Problem, since, now time.Time) {
 	b.orders -= orders
+	if problem == wire.Indeterminate || problem == wire.NotLeader {
+		b.endRow(now) // The time of an election must not be held against its winner.
+		return
+	}
 	took := now.Sub(since)
 	if problem == 0 {
 		b.quickest, b.served = min(cmp.Or(b.quickest, took), took), b.served+orders
 	}
 	late := max(lateAfter, lateFactor*b.quickest)
 	if problem != wire.Busy && took < late {
-		if b.lateSince = (time.Time{}); now.Sub(b.lateAt) > calmAfter {
-			b.limit = 0
-		} else if b.limit != 0 {
+		if b.endRow(now); b.limit != 0 {
 			b.limit += (orders + growthShare - 1) / growthShare
 		}
 		return
@@ -71,5 +73,12 @@ func (b *backlog) done(orders int, problem wire.Problem, since, now time.Time) {
 	} else if row := now.Sub(b.lateSince); row >= behindAfter {
 		b.limit = max(int(time.Duration(b.served)*late/row), minBacklog)
 		b.lateSince, b.served = now, 0
+	}
+}
+
+// endRow ends a row of late answers, and lifts the limit if the last was long ago.
+func (b *backlog) endRow(now time.Time) {
+	if b.lateSince = (time.Time{}); now.Sub(b.lateAt) > calmAfter {
+		b.limit = 0
 	}
 }

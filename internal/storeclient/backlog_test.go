@@ -74,3 +74,25 @@ func TestALeadersRefusalsCountAsLateAndNotAsItsQuickest(t *testing.T) {
 		t.Errorf("admits is %t, and the quickest answer took %s", admits, b.quickest)
 	}
 }
+
+// A leader that hangs is found out after 400 ms. Its requests end unanswered and go to the next,
+// whose first answer is slow too.
+func TestAFailoverSetsNoLimit(t *testing.T) {
+	b := answered(1000, late[0])
+	b.done(1000, wire.Indeterminate, began.Add(100*ms), began.Add(500*ms))
+	b.admit(1000, began.Add(500*ms))
+	b.done(1, 0, began.Add(500*ms), began.Add(620*ms))
+	if !b.admit(1, began.Add(620*ms)) {
+		t.Fatalf("one late answer from a new leader sets the limit %d", b.limit)
+	}
+}
+
+// Time in which nothing waited says nothing of what the leader can serve.
+func TestAHiccupBeforeABurstSetsNoLimit(t *testing.T) {
+	b := answered(0, late[:2]...)
+	b.admit(6000, began.Add(900*ms))
+	b.done(500, 0, began.Add(900*ms), began.Add(1010*ms))
+	if !b.admit(500, began.Add(1010*ms)) {
+		t.Fatalf("the first answer to a burst sets the limit %d", b.limit)
+	}
+}

@@ -218,6 +218,7 @@ func (s *Shard) announce(ctx context.Context, conn *link.Conn, claim *wire.Leade
 	s.mu.Lock()
 	close(s.changed)
 	s.leader, s.term, s.changed, s.since = leader, claim.Term, make(chan struct{}), time.Now()
+	s.backlog = backlog{orders: s.backlog.orders} // The next leader may be slower by nature.
 	s.mu.Unlock()
 	s.listen(s.Number, &wire.Message{Leader: claim})
 }
