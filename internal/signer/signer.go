@@ -149,7 +149,7 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 	case refusal.Order == 0:
 		s.refuse(conn, causeUnable, refusal)
 	default:
-		s.log.Warn("policy forbids a transaction", "executor", conn.Peer.Name, "lane", request.Lane, "order", refusal.Order, "rule", refusal.Detail)
+		s.log.Warn("policy forbids a transaction", "executor", conn.Peer.Name, "lane", request.Lane, "rule", refusal.Detail)
 		s.refuse(conn, causePolicy, refusal)
 	}
 }

@@ -208,6 +208,14 @@ func (k *checker) arrived(write *wire.Journal) {
 	}
 }
 
+func (k *checker) proposed(command *ledger.Command) {
+	for _, op := range command.Ops {
+		for i := 0; op.Journal != nil && i < len(op.Journal.Txs); i++ {
+			k.w.signatureAt(op.Journal.Txs[i].Signature[:]).proposed = k.w.now
+		}
+	}
+}
+
 func (k *checker) submitting(spec *order.Spec) {
 	r := k.record(spec.Key)
 	r.sent = append(r.sent, spec)

@@ -158,7 +158,7 @@ func (w *world) mendNetwork() {
 // frame is an encoded message, so that no two processes share memory.
 type frame struct {
 	data []byte
-	// checks is for the checker alone: when the check behind each transaction of a Sign began.
+	// checks is for the checker alone: the check behind each transaction of a Sign.
 	checks []madeCheck
 }
 

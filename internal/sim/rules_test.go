@@ -57,7 +57,7 @@ func (k *checker) auditWrite(write *wire.Journal, outcome ledger.Outcome) {
 			continue
 		}
 		require(signed.check.began != unchecked, "order %d is signed without its reads of block %d", tx.Tx.Order, write.Checked.Number)
-		age := signed.arrived - signed.check.began
+		age := signed.proposed - signed.check.began
 		require(age <= k.w.tuning.MaxCheckAge, "order %d is journaled on a check that is %s old", tx.Tx.Order, age)
 		require(mode == order.Active || mode == order.Draining && tx.Tx.Kind == order.FeeBump, "lane %s signs a call while %s", write.Lane, mode)
 	}

@@ -25,9 +25,9 @@ type signature struct {
 	signer common.Address
 	digest common.Hash
 	check  madeCheck
-	// arrived is when it reached a store.
-	arrived   time.Duration
-	committed bool
+	// arrived is when it reached a store, and proposed when it entered the log. The leader may hold it back between.
+	arrived, proposed time.Duration
+	committed         bool
 	// revision is that of the order when it was checked.
 	revision uint64
 	// tx is set once the chain has seen it.

@@ -327,6 +327,7 @@ func (s *store) Restore(dir string, index uint64) error {
 }
 
 func (s *store) Propose(command *ledger.Command) {
+	s.w.checker.proposed(command)
 	s.with(func(c *consensus.Core) { _ = c.Propose(s.term, ledger.Encode(command)) }) // After an error, Follow ends the term.
 	if slices.ContainsFunc(command.Ops, func(op ledger.Op) bool { return op.Journal != nil }) {
 		s.reach(afterPropose, func() {})
