@@ -48,3 +48,38 @@ A lane's own receipts do win in two places. They cost nothing when idle. And her
 chain where few are, the shared follower reads everyone else's receipts too, and would lose on bytes. I did not measure that. But
 receipts by hash cannot prove that none of a slot's attempts was mined, which `nonce_taken` needs, so that side would need the block
 scan as well.
+
+## With several shards
+
+Each shard has a follower, so four shards read every receipt four times. On separate machines that took 27% of the executors' CPU, and at
+60,000 orders/s confirmations fell behind. A block of 146,000 transactions had 267 MB of receipts, and every shard then asked for all of them by hash.
+
+| Option | Verdict |
+|---|---|
+| One executor follows a chain for every shard, and reads each block once | Not built. Leaders would have to agree on it without talking, and one process would parse all of a chain's receipts. |
+| Read blocks with whole transactions, to learn the senders | Not built. A transaction is about half the size of its receipt, so the cost would still grow with the shards. |
+| The leader streams the hashes that it journals to the follower | Not built. The follower would need a set to keep, expire and rebuild at each takeover. |
+| **For each block, the follower asks the leader for its unmined attempts, and reads those receipts by hash** | Built (`e05ca14`) |
+
+The leader's list is only a hint. What makes the scan complete is the signers' nonces before and after the block: each must have risen by exactly
+the receipts found. An outside transaction, a reorg or a pruned state breaks that, and the block is then read whole. One shard never
+does this, since one call for a block is cheaper than one for each order.
+
+Four shards of three voters at 25,000 orders/s for 12 s, on 24 cores of one shared machine, one run each:
+
+| | p50 / p99 | Executors' cores | Executors' peak memory | RPC calls an order |
+|---|---|---|---|---|
+| Whole blocks | 34 / 191 ms | 5.8 | 698 MiB | 4.1 |
+| Own receipts | 23 / 84 ms | 5.2 | 230 MiB | 5.1 |
+
+On separate machines, a chain's machine moved 5.5 KB an order at 70,000 orders/s, where it had moved 10.
+
+**My first version could give a wrong answer.** I asked the leader only for the nonces between the two readings. A node that is adding a block
+may answer for its parent from it, as anvil does. The two readings were then equal, no receipt was sought, and the scan passed as complete. A
+reviewer injected that answer on every fifth block of a run with two shards: 3,123 orders failed, where 143 should have. I had thought about that
+quirk, and talked myself into two independent safeguards that were one. Now the leader is asked for everything unmined, and only an endpoint that
+already has the block is asked for nonces (`b5edc78`).
+
+Replies hold up checks and sends that share their link. At 70,000 orders/s, reads were slow only on the machines that followed that chain, and only just after
+its blocks. With 8, 2 and 1 requests of 256 in flight, runs of 12 s had a p99 of 138; 168 and 120; and 112 ms. That is within the noise. Two are used, which still
+leaves room to catch up.
