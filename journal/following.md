@@ -72,7 +72,7 @@ Four shards of three voters at 25,000 orders/s for 12 s, on 24 cores of one shar
 | Whole blocks | 34 / 191 ms | 5.8 | 698 MiB | 4.1 |
 | Own receipts | 23 / 84 ms | 5.2 | 230 MiB | 5.1 |
 
-On separate machines, a chain's machine moved 5.5 KB an order at 70,000 orders/s, where it had moved 10.
+On separate machines, the chains' machines moved 5.5 KB an order at 70,000 orders/s, where they had moved 10.
 
 **My first version could give a wrong answer.** I asked the leader only for the nonces between the two readings. A node that is adding a block
 may answer for its parent from it, as anvil does. The two readings were then equal, no receipt was sought, and the scan passed as complete. A
