@@ -105,7 +105,12 @@ func TestAnOrderShowsThatItsTriggerCannotBeReadWhileThatLasts(t *testing.T) {
 		s.receive(t, &wire.Message{Observation: &wire.Observation{ChainID: 1, Epoch: 1, At: block(2).Ref, Unreadable: unreadable}})
 		s.executor.heard = nil
 		s.receive(t, &wire.Message{Request: &wire.Request{Get: &wire.Get{Key: "a"}}})
-		return s.executor.heard[0].Reply.Orders[0].LastCheck
+		s.receive(t, &wire.Message{Request: &wire.Request{List: &wire.List{Limit: 1}}})
+		read, listed := s.executor.heard[0].Reply.Orders[0].LastCheck, s.executor.heard[1].Reply.Orders[0].LastCheck
+		if listed != read {
+			t.Errorf("a listing shows %+v, and a read %+v", listed, read)
+		}
+		return read
 	}
 	if check := shown(wire.Unreadable{Probe: trigger.Probe.Digest(), Detail: "it reverted"}); check == nil || check.Failure.Detail != "trigger: it reverted" {
 		t.Fatalf("it shows %+v", check)

@@ -14,7 +14,8 @@ type following struct {
 	compared bool
 	// toldProbes is the version of the trigger calls that the follower has.
 	toldProbes uint64
-	// unreadable says, by digest, why trigger calls gave no reading when they were last read.
+	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
+	// replaced, never changed.
 	unreadable map[common.Hash]*order.LastCheck
 }
 
@@ -59,20 +60,46 @@ func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {
 	}
 }
 
+// blindSpots holds each chain's unreadable trigger calls. Any goroutine may read it.
+type blindSpots map[uint64]map[common.Hash]*order.LastCheck
+
+func (l *Leader) blindSpots() blindSpots {
+	spots := blindSpots{}
+	for _, c := range l.chains {
+		if len(c.unreadable) > 0 {
+			spots[c.state.ID] = c.unreadable
+		}
+	}
+	return spots
+}
+
 // shown returns an order as a client reads it. One whose trigger cannot be read says so as its last
 // check. That is not in the ledger, since a million orders may rest on one call.
-func (l *Leader) shown(o *order.Order) *order.Order {
+func (spots blindSpots) shown(o *order.Order) *order.Order {
 	if o.State != order.Waiting || o.Early {
 		return o.Redacted()
 	}
-	if c := l.chain(o.Spec.ChainID); c != nil && len(c.unreadable) > 0 {
-		if check := c.unreadable[o.Spec.Trigger.Probe.Digest()]; check != nil {
+	if unreadable := spots[o.Spec.ChainID]; unreadable != nil {
+		if check := unreadable[o.Spec.Trigger.Probe.Digest()]; check != nil {
 			marked := *o
 			marked.LastCheck = check
 			return &marked
 		}
 	}
 	return o
+}
+
+// lister is a peer that is being sent a listing from the disk.
+type lister struct {
+	Peer
+	blindSpots
+}
+
+func (p lister) Send(m *wire.Message) {
+	for i, o := range m.Reply.Orders {
+		m.Reply.Orders[i] = p.shown(o)
+	}
+	p.Peer.Send(m)
 }
 
 // retired reports whether a lane's key has left the configuration with nothing left to settle. Its

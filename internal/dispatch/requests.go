@@ -143,7 +143,9 @@ func (l *Leader) read(s *session, r *wire.Request) {
 		l.get(s, r)
 	case r.Events != nil:
 		l.events(s, r)
-	case r.List != nil, r.Slots != nil:
+	case r.List != nil:
+		l.host.Scan(lister{s.Peer, l.blindSpots()}, r)
+	case r.Slots != nil:
 		l.host.Scan(s.Peer, r)
 	case r.Overview:
 		s.reply(r, &wire.Reply{Overview: l.Overview()})
