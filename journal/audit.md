@@ -50,6 +50,5 @@ The second run peaked at 28 GiB, which includes the made-up run that it audits.
   came a block too soon. `min_block` is checked exactly.
 - The audit does not know the fee ceilings. `fee_limit` is accepted if fees rose, the order has a `max_fee`, or the
   chain refused its call or passed it over.
-- Any try at cancelling by prefix that may have reached an executor bears out `cancelled`, even one that was refused.
 - An attempt that never reached a chain is known only from the journal.
 - A transaction's arrival is compared with the final journal, not with the moment of its commit.

@@ -161,6 +161,12 @@ var planted = []struct {
 		o.mine(31, client.Failed, "unincludable")
 	}},
 	{"nobody cancelled it", falseReason, func(w *world) { w.accept("k", 2).become(client.Failed, "cancelled", moment(3, 0)) }},
+	{"a refused cancellation by prefix takes effect", falseReason, func(w *world) {
+		o := w.accept("twap.1", 2)
+		o.tries = append(o.tries, try(http.MethodPost, ordersPath+"/cancel", "", moment(2, 16), http.StatusTooManyRequests, map[string]string{"prefix": "twap."}, nil))
+		o.tries[1].Keys = nil
+		o.become(client.Failed, "cancelled", moment(3, 0))
+	}},
 	{"a failed order confirms", endChanged, func(w *world) {
 		o := w.confirm("k", 2)
 		o.read(moment(2, 16), http.StatusOK, o.in(client.Failed))

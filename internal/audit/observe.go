@@ -124,7 +124,10 @@ func (r *Record) observeSweep(e entry, t *client.Try) {
 	var request struct {
 		Prefix string `json:"prefix"`
 	}
-	if e.Status != notSent && json.Unmarshal(t.Body, &request) == nil {
+	var problem client.Problem
+	_ = json.Unmarshal(t.Reply, &problem) // Without a code, a 503 may be a proxy's.
+	e.Code = problem.Code
+	if (succeeded(e.Status) || e.unknown()) && json.Unmarshal(t.Body, &request) == nil {
 		r.update(func(n *run) {
 			n.Sweeps[request.Prefix] = append(n.Sweeps[request.Prefix], sweep{e.Start, e.End, e.Status})
 		})
