@@ -92,6 +92,33 @@ so the step assumes too much. That run repeated its keys on a leader that had be
 The step now pauses the third voter while the leader stops, and its assertions, limits and workload are unchanged.
 Run once more, alone, with the same binary and seed, the key check passed all 1,868 checks, and the rolled-back store-2 led after one handover.
 
+## The third pass
+
+A third reader added five runs for what the product had gained since 98d093b. A key's rival submissions share one call, and each has
+a precondition that no other reads. So the proxy sees whose check was made, and the saved order shows which one won. Each run
+also fails if it does not reach its case. The counts are those of 975433a with seed 52903, on 15 shared cores.
+
+| Promise | Run | Shown to fail by |
+|---|---|---|
+| Only the saved submission runs, and nothing unsaved is sent | 15,900 keys with true and false rivals, tiny expiries and racing cancellations, under 78 faults. 3,814 submissions were checked early and then not saved. | Letting a conflict inherit the early check: 230 orders were signed on a rival's check |
+| Two entries in flight | The same run made 46 entries a second at a round trip of 40 ms, where one at a time allows 25. | Not tried |
+| Ends agree with the chain when shards read their own receipts | 2 shards at 900 orders/s, with 28 blocks of 512 or more, reorgs, bad receipts, lag, hung sends, kills and two outside transactions | Not comparing the nonces: 1,387 wrong ends |
+| The limit on waiting orders | Answers delayed by 200 ms. 120 clients got no 503, and 500 got 22,678, none of them saved. The limit was gone 1.5 s after the delay. | Forwarding refused orders |
+| At most one send in four is repeated, past a burst of 32 for each executor | Every first send answered after 2 s: 80 repeats for 408 | No budget: 1,681 for 2,219 |
+| An endpoint that lags on a lost fork halts nothing | A proxy serves the orphaned blocks while the other endpoint fails and executors restart. | Following a head below the cursor; a real reorg of final blocks. **Not** by removing f38363d's test of the head's fork, which the run does not reach. |
+
+| Commit, seed | Runs | Keys | Faults | Result |
+|---|---|---|---|---|
+| 975433a, 41877 | The earlier ones | 35,480 | 426 | Passed. The oldest check was 492 ms, and the slowest gap took 3.4 s. |
+| 975433a, 52903 | All | 36,185, and 113,527 in the new | 432 and 155 | Passed. The oldest check was 498 ms, and the slowest gap took 4.7 s. |
+| 79b0df1, 60419 | The new ones | 113,662 | 144 | Passed |
+
+Two new runs at first failed to reach their case, and their faults were changed. The simulator mines an outside transaction in a
+block of its own, so one now goes through the pool. A lane learns a delay that every send has, so only first sends are delayed.
+
+No promise was broken. The docs overstated the limit on waiting orders, since a batch of 1,000 was taken whole under it,
+and gave the least wait before a send is repeated, 25 ms, as the usual one.
+
 ## The long run
 
 `kestrel chaos --minutes 30 --rate 3000 --shape brief --seed 20270105`, built with `-tags faults` from a clean export.
