@@ -26,9 +26,9 @@ const (
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
 	// New orders are refused sooner, once more than standingBytes wait and the first has waited
-	// standingWait. A longer line makes clients hedge, and their repeats lengthen it further.
+	// standingWait. Executors keep the line shorter than that, and their refusals are quicker.
 	standingBytes = 2 << 20
-	standingWait  = 100 * time.Millisecond
+	standingWait  = 300 * time.Millisecond
 )
 
 type proposals struct {

@@ -18,7 +18,7 @@ var late = []answer{{50 * ms, 5 * ms}, {150 * ms, 110 * ms}, {200 * ms, 130 * ms
 // answered returns a backlog that has had answers for one order each, and in which others still wait.
 func answered(waiting int, answers ...answer) *backlog {
 	b := new(backlog)
-	b.admit(waiting+len(answers), began)
+	b.admit(waiting + len(answers))
 	for _, a := range answers {
 		b.done(1, 0, began.Add(a.at-a.took), began.Add(a.at))
 	}
@@ -37,40 +37,34 @@ func TestOnlyAStandingBacklogRefuses(t *testing.T) {
 		"one that is slower than its best":   {100_000, []answer{{50 * ms, ms}, {100 * ms, 30 * ms}, {300 * ms, 30 * ms}}, false},
 		"one that has stopped":               {100_000, nil, false},
 		"one that wakes from a pause":        {100_000, []answer{late[0], {300 * ms, 300 * ms}, {305 * ms, 200 * ms}, {310 * ms, 100 * ms}}, false},
-		"one that has only just caught up":   {100_000, append(late[:4:4], answer{300 * ms, 10 * ms}), true},
-		"one that has stayed prompt":         {100_000, append(late[:4:4], answer{300*ms + calmAfter, 10 * ms}), false},
+		"one that has caught up":             {100_000, append(late[:4:4], answer{300 * ms, 10 * ms}), false},
 	} {
-		if refuses := !answered(c.waiting, c.answers...).admit(1, began.Add(310*ms)); refuses != c.refuses {
+		if refuses := !answered(c.waiting, c.answers...).admit(1); refuses != c.refuses {
 			t.Errorf("%s: refuses is %t", name, refuses)
 		}
 	}
 }
 
-func TestTheLimitFollowsWhatIsServedGrowsSlowlyAndEnds(t *testing.T) {
+func TestTheLimitFollowsWhatIsServed(t *testing.T) {
 	b := answered(4000, late...)
-	expect := func(at, took time.Duration, orders, limit int) {
+	expect := func(at, took time.Duration, limit int) {
 		t.Helper()
-		if b.done(orders, 0, began.Add(at-took), began.Add(at)); b.limit != limit {
+		if b.done(1000, 0, began.Add(at-took), began.Add(at)); b.limit != limit {
 			t.Fatalf("at %s the limit is %d, want %d", at, b.limit, limit)
 		}
 	}
-	expect(350*ms, 200*ms, 1000, 1000)
-	expect(550*ms, 200*ms, 1000, 500)
-	expect(600*ms, 10*ms, 2000, 500+2000/growthShare)
-	for range 2 {
-		if !b.admit(10_000, began.Add(600*ms+calmAfter)) {
-			t.Fatal("a burst is refused long after the overload")
-		}
-	}
+	expect(350*ms, 200*ms, 2000)
+	expect(550*ms, 200*ms, 1000)
+	expect(600*ms, 10*ms, 0)
 }
 
 func TestALeadersRefusalsCountAsLateAndNotAsItsQuickest(t *testing.T) {
 	var b backlog
-	b.admit(100_000, began)
+	b.admit(100_000)
 	for _, now := range []time.Time{began, began.Add(behindAfter)} {
 		b.done(1, wire.Busy, now.Add(-time.Millisecond), now)
 	}
-	if admits := b.admit(1, began); admits || b.quickest != 0 {
+	if admits := b.admit(1); admits || b.quickest != 0 {
 		t.Errorf("admits is %t, and the quickest answer took %s", admits, b.quickest)
 	}
 }
@@ -80,9 +74,9 @@ func TestALeadersRefusalsCountAsLateAndNotAsItsQuickest(t *testing.T) {
 func TestAFailoverSetsNoLimit(t *testing.T) {
 	b := answered(1000, late[0])
 	b.done(1000, wire.Indeterminate, began.Add(100*ms), began.Add(500*ms))
-	b.admit(1000, began.Add(500*ms))
+	b.admit(1000)
 	b.done(1, 0, began.Add(500*ms), began.Add(620*ms))
-	if !b.admit(1, began.Add(620*ms)) {
+	if !b.admit(1) {
 		t.Fatalf("one late answer from a new leader sets the limit %d", b.limit)
 	}
 }
@@ -90,9 +84,9 @@ func TestAFailoverSetsNoLimit(t *testing.T) {
 // Time in which nothing waited says nothing of what the leader can serve.
 func TestAHiccupBeforeABurstSetsNoLimit(t *testing.T) {
 	b := answered(0, late[:2]...)
-	b.admit(6000, began.Add(900*ms))
+	b.admit(6000)
 	b.done(500, 0, began.Add(900*ms), began.Add(1010*ms))
-	if !b.admit(500, began.Add(1010*ms)) {
+	if !b.admit(500) {
 		t.Fatalf("the first answer to a burst sets the limit %d", b.limit)
 	}
 }

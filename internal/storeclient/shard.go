@@ -100,7 +100,7 @@ func await(ctx context.Context, changed <-chan struct{}, limit time.Duration) bo
 func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struct{}, request *wire.Request) (reply *wire.Reply) {
 	if orders, since := len(request.Submit), time.Now(); orders > 0 {
 		s.mu.Lock()
-		admitted := s.backlog.admit(orders, since)
+		admitted := s.backlog.admit(orders)
 		s.mu.Unlock()
 		if !admitted {
 			return &wire.Reply{Problem: wire.Busy}
