@@ -1,4 +1,4 @@
-# Overload: four ways to collapse
+# Overload: six ways to collapse
 
 Each of these was a state that fed itself: once a stall had put the cluster in it, the ordinary load kept it
 there. Runs are 20 s at 30,000 orders/s on a 32-core machine that ran nothing else, unless they say otherwise.
@@ -78,8 +78,8 @@ The executors' rule refused everything while the leader was behind, and nothing 
 of CPU. A timeline showed the orders that became ready swinging between 17,000 and 53,000 a second, with acceptance taking up to a
 second. Each opening let in a flood, which set off hedges, and the refusals that came were the leader's own, from the back of its line.
 
-Now a leader that is behind gets a limit on the orders that wait for it. Prompt answers raise it by an eighth of their orders, and a
-second without a late one lifts it, so a burst is still taken whole. The command above, on 24 cores of a shared machine, one run each:
+So a leader that is behind got a limit on the orders that wait for it. Prompt answers raised it by an eighth of their orders, and a
+second without a late one lifted it, so a burst was still taken whole. The command above, on 24 cores of a shared machine, one run each:
 
 | Rule | First rate | Throughput kept | Back under 100 ms | Refusal p50 / p99 | Accepted orders' p99 |
 |---|---|---|---|---|---|
@@ -88,8 +88,25 @@ second without a late one lifts it, so a burst is still taken whole. The command
 | The same, late at 100 ms (`c22a426`) | 30,000/s | 1.03, 1.03 | 0.25, 0.5 s | 2 / 88, 2 / 46 ms | 0.50, 0.54 s |
 
 At 50 ms it began to refuse below the highest rate, which lowered the peak and so flattered its 0.91. Halving had a flaw that I found by
-reading: after a short stall it halves what is left of the line, which says nothing of what the leader can do. The limit is now what the leader
-answered in 100 ms of being behind (`12be7fe`). [performance.md](../docs/performance.md#other-cases) has its figures.
+reading: after a short stall it halves what is left of the line, which says nothing of what the leader can do. The limit became what the leader
+answered in 100 ms of being behind (`12be7fe`).
+
+**That was worse under stalls.** In two T10 runs on a host that withheld much CPU, p99 was 6 and 13 s, where the old rule had 0.2 s with somewhat less
+withheld ([baseline.md](baseline.md)). I had tested only steady overload. So I paused all stores together for 20 to 200 ms at a time, 40% of the time, at
+22,000 orders/s, which is about what they can then carry. A rate measured across a pause is low, and the limit that it gave outlasted the pause and starved
+the leader. Runs of 18 s, on 16 cores beside other work:
+
+| Rule | Refused requests | p99, s |
+|---|---|---|
+| All or nothing (`7959c6d`) | 2,044, 1,461, 1,644 | 1.9, 1.6, 1.6 |
+| A line of 100 ms, which grows slowly (`79b0df1`) | 4,834, 6,473, 5,377 | 4.7, 5.3, 5.1 |
+| A line of 200 ms, which grows fast | 2,647, 3,467, 3,077 | 2.6, 3.3, 3.4 |
+| A line of 200 ms, lifted by one prompt answer | 1,160 | 1.5 |
+| **That, and the leader refuses after 300 ms, not 100 (`b7cb5eb`)** | 1,356 | 1.5 |
+
+The last needs no timer to stay steady. Under lasting overload the line is twice as long as a prompt answer, so none comes. After a stall one soon does.
+In one overload run each, refusals' p99 was 202 ms while the leader still refused at 100 ms, 47 ms with the last rule, and 29 ms with the slowly growing one.
+I gave up those 18 ms. [performance.md](../docs/performance.md#other-cases) has its full runs.
 
 ## 6. Repeats that keep a chain slow
 
