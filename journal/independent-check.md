@@ -112,12 +112,21 @@ also fails if it does not reach its case. The counts are those of 975433a with s
 | 975433a, 41877 | The earlier ones | 35,480 | 426 | Passed. The oldest check was 492 ms, and the slowest gap took 3.4 s. |
 | 975433a, 52903 | All | 36,185, and 113,527 in the new | 432 and 155 | Passed. The oldest check was 498 ms, and the slowest gap took 4.7 s. |
 | 79b0df1, 60419 | The new ones | 113,662 | 144 | Passed |
+| b7cb5eb, 77123 | All | 36,270, and 105,726 in the new | 397 and 177 | **Failed** one assertion, [below](#a-cause-in-listings). No promise was violated. The oldest check was 483 ms, and the slowest gap took 5.0 s. |
 
 Two new runs at first failed to reach their case, and their faults were changed. The simulator mines an outside transaction in a
 block of its own, so one now goes through the pool. A lane learns a delay that every send has, so only first sends are delayed.
 
 No promise was broken. The docs overstated the limit on waiting orders, since a batch of 1,000 was taken whole under it,
 and gave the least wait before a send is repeated, 25 ms, as the usual one.
+
+### A cause in listings
+
+The trigger check asserted that listings do not show why a trigger cannot be read. 1984a1f made them show it on purpose, and changed
+the runbook to rely on that, though it left the old sentence in docs/orders.md. A fourth reader replaced the assertion: a listing must
+give each unreadable order the same `last_check` as a read by key, and none to orders on readable triggers, and the runbook's `jq`
+command must print just the unreadable ones. The workload and limits are unchanged. Run once, alone, with the same binary and seed,
+the trigger check passed all 51 checks.
 
 ## The long run
 
@@ -128,8 +137,11 @@ It passed at the seventh try that was left to end. The machine had other work in
 |---|---|---|---|---|---|---|---|
 | 241ca1d | Failed after 28 min: [a lane stood for good](fault-runs.md#a-no-op-with-no-successor) | 4,521,543 | 1,010,706 | 65,825 | 858 | **28** | Never filled |
 | 131e861 | **Passed** | 4,714,007 | 1,063,846 | 53,518 | 990 | 0 | 25.2 s; 4.6 s |
+| 79b0df1 | **Passed** | 4,742,889 | 1,063,039 | 54,274 | 988 | 0 | 27.3 s; 5.0 s |
 
-One between them, on 3bfb1bf, was stopped by hand after 5 minutes with no finding, because a bug in that commit had been found elsewhere.
+One between the first two, on 3bfb1bf, was stopped by hand after 5 minutes with no finding, because a bug in that commit had been found elsewhere.
+One before the last, on 975433a, was stopped by hand after 4 minutes, without an audit, to take in two small commits.
+At b7cb5eb, which changes only when new orders are refused, 6 minutes with seed 20270106 passed, with 235 faults and 965,818 confirmed.
 A run of 25 minutes at 400 orders/s on the small shape (4daaf21, seed 7001) also passed, with 944 faults and 554,794 confirmed.
 
 The first three tries each failed early, with no promise broken. The third was set to 15 minutes.
