@@ -61,8 +61,10 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 	if b.stalled && s.attempt.Kind == order.FeeBump {
 		b.climbed = s.attempt.Fees.Tip
 	}
-	refused := l.broadcast.pooled == b.nonce
-	live := l.now-b.cursorAt < liveBlocks*profile.BlockTime || refused && !profile.EmptyBlocks
+	// A chain without empty blocks may be waiting for this very slot. That shows if nodes refuse it. The call of
+	// an ended order, whose final block was undone, cannot be bumped, so only a no-op gets past a silent drop.
+	awaited := l.broadcast.pooled == b.nonce || s.order.Ended()
+	live := l.now-b.cursorAt < liveBlocks*profile.BlockTime || awaited && !profile.EmptyBlocks
 	if l.current && l.broadcast.answering && live {
 		b.blockedFor += min(elapsed, 2*waitingPeriod)
 	}

@@ -94,6 +94,16 @@ func TestAFailedOrderIsNotResentAfterAFinalBlockIsReorged(t *testing.T) {
 	})
 }
 
+func TestAReopenedSlotThatANodeWillNotTakeGetsANoop(t *testing.T) {
+	scenario(t, idleRollup, func(w *world, c *modelChain) {
+		spec := w.send(c)
+		w.confirms(spec)
+		c.nodes[0].ghosts[c.seen[w.order(spec).Slot()][0]] = true
+		w.undo(c, spec, false)
+		w.await("the slot being filled again", func() bool { return w.lane().Mined == 1 })
+	})
+}
+
 func TestAGapBelowALanesFirstNonceIsExplained(t *testing.T) {
 	w := tracedWorld(*firstSeed)
 	failure := w.play(func() {
