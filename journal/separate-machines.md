@@ -2,7 +2,41 @@
 
 One machine cannot show whether fsync is honoured, what a network costs, or whether shards add capacity.
 
-## The newest figures (975433a)
+## The newest figures (b7cb5eb)
+
+| Case | Median | Worst | Seeds | Target |
+|---|---|---|---|---|
+| Power loss: one store 10 times, all five 5 times | **All five promises kept** | | 701 | Met |
+| T1, p50 / p99 | 22 / **37 ms** | 24 / **39 ms** | 711 to 713 | Missed |
+| T1, three zones, p50 / p99 | 31 / **48 ms** | 32 / **49 ms** | 721 to 723 | Missed |
+| T3, three zones, longest wait | **502 ms** | | 731 | Met |
+
+These are all eight runs of that commit, and simulator figures. Every audit was clean. They had nine machines of [the same kind](#the-machines): 5 stores on 4 cores each,
+placed 2, 2 and 1 in three zones; 8 cores in each zone for a signer and 8 executors; and 8 cores in the first zone for the chains and the load.
+
+**Power loss** replaces [seed 641](#power-loss), with the same load, faults and allowed clock error of 50 ms. This time the clocks were set first: they were within 0.6 ms of the load's
+before the run, and 6.2 ms after it. Six of the ten single losses hit the leader. Before each total loss the stores were frozen within 0.24 s of each other, and then lost power together.
+338,105 orders confirmed, 70,425 rightly failed, 118 still rested, and no accepted order was lost. Another 6,963 were never saved.
+
+**T1** had pace 1.00, fees 1.005 times the least, and no bump, no-op, election or lease move. The zones added about 2.3 ms to a round trip, and 9 ms to the median wait.
+The same machine led all six runs, from the second zone.
+
+| Seed | Zones | Ready p50 / p99 / longest | Ping from the load to the leader, p50 / p99 | Cores that the host took from the leader | And from the worst executors' machine |
+|---|---|---|---|---|---|
+| 711 | No | 22 / 33 / 77 ms | 2.2 / 5.3 ms | 0.05 | 0.40 |
+| 712 | No | 22 / 37 / 107 ms | 2.1 / 4.1 ms | 0.06 | 1.07 |
+| 713 | No | 24 / 39 / 193 ms | 2.2 / 5.2 ms | 0.21 | 0.95 |
+| 721 | Yes | 31 / 47 / 88 ms | 4.9 / 8.5 ms | 0.11 | 0.23 |
+| 722 | Yes | 31 / 49 / 248 ms | 4.4 / 7.0 ms | 0.06 | 1.02 |
+| 723 | Yes | 32 / 48 / 174 ms | 4.4 / 7.8 ms | 0.11 | 0.85 |
+
+Each run's longest wait fell in its first second.
+
+**T3** had 21 faults of 3 s: every store, and two machines that each held a signer and 8 executors, were killed, paused and cut off in turn. Ten faults hit the leader, and there were ten elections.
+Every order became ready, with no no-op. The longest waits were 398 / **502** / 481 ms for a leader killed / paused / cut off, 129 ms for a follower, and 127 / 483 / 468 ms for executors and their signer.
+Of the 4,351 exclusive orders, which are counted apart, the slowest waited **2,549 ms**. That fits a [wait for its tag's previous order](#t3-met), but the record was not kept, so it was not traced.
+
+## The figures of 975433a
 
 | Case | Median | Worst | Seeds | Target |
 |---|---|---|---|---|
@@ -15,8 +49,8 @@ One machine cannot show whether fsync is honoured, what a network costs, or whet
 | Power loss: one store 10 times, all five 5 times | No accepted order lost | | 641 | [**Audit failed as run**](#power-loss) |
 
 These are all 13 runs of that commit, and simulator figures. Twelve audits were clean. The other was told that clocks were within 50 ms
-when they were not, and its record passes with the measured offsets. Three zones were last run at [3bfb1bf](#earlier-runs).
-The design changes since then are in [early-handout.md](early-handout.md), [overload.md](overload.md) and [following.md](following.md).
+when they were not, and its record passes with the measured offsets. The sections down to [Power loss](#power-loss) describe these runs.
+The design changes since [3bfb1bf](#earlier-runs) are in [early-handout.md](early-handout.md), [overload.md](overload.md) and [following.md](following.md).
 
 ## The machines
 
@@ -140,6 +174,10 @@ example that the audit printed fell in those two stores' terms. The run was not 
 
 By the last, 337,967 orders confirmed, 70,000 rightly failed, 167 still rested, and **no accepted order was lost**. Another 7,386 were never saved.
 `bench --cluster` measures clocks, and `chaos --attach` takes them on trust.
+
+A separate check listed all 29,864, because each of those four rules can also fail for a reason that involves no clock. None did. All fell in those two stores' terms, and each was smaller than
+that store's offset. The record bounds the offsets by itself, since a signature comes after its order and before its arrival at the chain: 161 to 173 ms, and 78 to 88. It also passes with only 5 ms on top of
+each leader's offset. The drift did have an effect: by the load's clock, 396 orders were signed 100 to 150 ms before their `not_before`, and 70 expired up to about 160 ms early. By the leader's own clock none of them was early.
 
 Two earlier runs kept all five promises as run: seed 102 at c89ced0 (5 single and 4 total losses, 211,690 confirmed) and seed 401 at 3bfb1bf (10 and 5, 338,154).
 
