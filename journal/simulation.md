@@ -41,6 +41,7 @@ Each is a scenario in `found_test.go` or a test of the ledger, which failed befo
 | After such a reorg, a failed order's call was sent again, and could take effect. | Reading a seed's story |
 | A reorg of an outside transaction from before a lane's first nonce halted the lane without saying what to do. | 2 of the first 3,000 seeds |
 | After an election, a signer's late refusal of an order's old revision failed its new one, since write numbers began again. | 1 of 22,000 seeds |
+| After a reorg of a final block, a node silently dropped the confirmed call that was sent again. On a chain without empty blocks, its time for a no-op never came. | 1 of 100,000 seeds |
 | A node reported a stranger's nonce from its next block, which was then reorganised away. Once resumed, the lane skipped that nonce for good. | 2 of 100,000 seeds |
 | A follower whose head was on a fork that had lost [halted the chain for nothing](#a-false-halt). | 1 of 100,000 seeds |
 | A tip of 1.5 times the suggestion compounded where our transactions fill the blocks. Sent by that rule, go-ethereum's suggestion went from 0.001 to 288 gwei in 246 blocks, and stayed there through 50 empty ones. | Reading |
