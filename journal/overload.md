@@ -106,7 +106,15 @@ the leader. Runs of 18 s, on 16 cores beside other work:
 
 The last needs no timer to stay steady. Under lasting overload the line is twice as long as a prompt answer, so none comes. After a stall one soon does.
 In one overload run each, refusals' p99 was 202 ms while the leader still refused at 100 ms, 47 ms with the last rule, and 29 ms with the slowly growing one.
-I gave up those 18 ms. [performance.md](../docs/performance.md#other-cases) has its full runs.
+I gave up those 18 ms.
+
+**It still misses.** That run lasted 21 s, on a machine that held its first 35,000 orders/s with room to spare, and it recovered in 0.5 s. Three full runs on a machine that carried only
+31,000 to 34,000 kept 0.91, 0.81 and 0.56 of their throughput and took 5.75 to 9.25 s to recover ([performance.md](../docs/performance.md#other-cases)). The slowly growing limit
+was not run there, so I cannot say how much the trade cost. Accepted orders waited 4 to 7 s, where the line before the leader is 0.2 s. So the backlog stands *after* acceptance,
+where neither rule looks: a starved leader accepts faster than it gets orders signed. I saw the same with one-thread stores, which accepted 33,000 a second and signed 11,000.
+
+The next design to try refuses by the age of the oldest order that is ready to hand out, while that chain's lanes are healthy and its window is full. A pause does not age that queue
+for long, so it may serve both cases. It must not fire for a chain that is down, or for a burst of 12,000.
 
 ## 6. Repeats that keep a chain slow
 
