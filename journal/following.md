@@ -75,8 +75,8 @@ Four shards of three voters at 25,000 orders/s for 12 s, on 24 cores of one shar
 On separate machines, the chains' machines moved 5.5 KB an order at 70,000 orders/s, where they had moved 10.
 
 **My first version could give a wrong answer.** I asked the leader only for the nonces between the two readings. A node that is adding a block
-may answer for its parent from it, as anvil does. The two readings were then equal, no receipt was sought, and the scan passed as complete. A
-reviewer injected that answer on every fifth block of a run with two shards: 3,123 orders failed, where 143 should have. I had thought about that
+may answer for its parent from it, as anvil does. The two readings were then equal, no receipt was sought, and the scan passed as complete. In
+review, that answer was injected on every fifth block of a run with two shards: 3,123 orders failed, where 143 should have. I had thought about that
 quirk, and talked myself into two independent safeguards that were one. Now the leader is asked for everything unmined, and only an endpoint that
 already has the block is asked for nonces (`b5edc78`).
 
