@@ -38,19 +38,41 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	if seen.At != (order.BlockRef{}) {
 		c.noteUnreadable(seen, l.now.Wall)
 	}
-	logged := *seen
-	logged.Unreadable = nil
-	l.propose(ledger.Op{Observation: &logged}, func(out ledger.Outcome) {
-		if out.Followed == nil {
-			return
-		}
-		c.compared = c.compared || out.Followed.Compared
-		l.streamChain(c)
-		l.queue.reached(c.state.ID, c.state.Cursor.Number)
-		if c.holder == s {
-			l.tellFollower(c, *out.Followed)
-		}
-	})
+	ops, propose := observationOps(seen), l.propose
+	if len(ops) > 1 {
+		propose = l.proposePaced
+	}
+	var answer *ledger.Followed
+	for i, op := range ops {
+		propose(op, func(out ledger.Outcome) {
+			if answer == nil || !answer.Stopped {
+				answer = out.Followed
+			}
+			if i == len(ops)-1 && out.Followed != nil {
+				l.observed(c, s, *answer)
+			}
+		})
+	}
+}
+
+// observationOps gives each block or part an operation of its own, so that orders can pass between them.
+func observationOps(seen *wire.Observation) (ops []ledger.Op) {
+	rest := *seen
+	rest.Unreadable = nil
+	for len(rest.Blocks) > 1 {
+		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1], Strangers: rest.Strangers}})
+		rest.Blocks, rest.Strangers = rest.Blocks[1:], nil
+	}
+	return append(ops, ledger.Op{Observation: &rest})
+}
+
+func (l *Leader) observed(c *chainState, follower *session, answer ledger.Followed) {
+	c.compared = c.compared || answer.Compared
+	l.streamChain(c)
+	l.queue.reached(c.state.ID, c.state.Cursor.Number)
+	if c.holder == follower {
+		l.tellFollower(c, answer)
+	}
 }
 
 func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {

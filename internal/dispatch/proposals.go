@@ -23,6 +23,8 @@ const (
 	proposalInterval = 2 * time.Millisecond
 	// maxProposalBytes is the size past which an entry takes no more operations.
 	maxProposalBytes = 1 << 20
+	// pacedShare lets an entry take about four receipts for each order that passes through it.
+	pacedShare = 2
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
 	// New orders are refused sooner, once more than standingBytes wait and the first has waited
@@ -35,7 +37,10 @@ type proposals struct {
 	// urgent go before requests, so that a flood of new orders cannot starve accepted ones.
 	urgent, requests []proposal
 	pendingBytes     int
-	inFlight         []entry
+	// paced are the blocks of long observations. Each entry takes one, and more in proportion to
+	// its other operations, so that they keep up. They are not in pendingBytes.
+	paced    []proposal
+	inFlight []entry
 	// lastSent is when the last entry was proposed, and took how long the last took to be applied.
 	lastSent, took time.Duration
 }
@@ -70,6 +75,11 @@ func (l *Leader) enqueue(list *[]proposal, op ledger.Op, early []*ticket, then f
 	l.proposals.pendingBytes += size
 }
 
+// proposePaced queues an operation that may be spread out with its like.
+func (l *Leader) proposePaced(op ledger.Op, then func(ledger.Outcome)) {
+	l.proposals.paced = append(l.proposals.paced, proposal{op: op, size: op.Msgsize(), then: then})
+}
+
 // tooBusyFor reports whether a request must be refused without a place in the log.
 func (l *Leader) tooBusyFor(r *wire.Request) bool {
 	p := &l.proposals
@@ -84,7 +94,8 @@ func (l *Leader) sendProposal() time.Duration {
 		l.sendCommand()
 	}
 	// An entry in flight may do what is due.
-	if len(p.inFlight) >= usualInFlight || p.pendingBytes == 0 && (len(p.inFlight) > 0 || !l.ledger.Due(l.now.Wall)) {
+	idle := p.pendingBytes == 0 && len(p.paced) == 0
+	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledger.Due(l.now.Wall)) {
 		return never
 	}
 	if at := p.lastSent + proposalInterval; l.now.Monotonic < at {
@@ -96,21 +107,25 @@ func (l *Leader) sendProposal() time.Duration {
 
 func (l *Leader) sendCommand() {
 	p := &l.proposals
-	command := &ledger.Command{Time: l.now.Wall}
 	sent := entry{sentAt: l.now.Monotonic}
-	for _, list := range []*[]proposal{&p.urgent, &p.requests} {
-		taken := takeBytes(*list, maxProposalBytes, func(p proposal) int { return p.size })
-		for _, next := range taken {
-			if write := next.op.Journal; write != nil && l.refuseLate(l.lanes[write.Lane], write) {
-				next.op = ledger.Op{}
-			}
-			command.Ops, sent.proposals = append(command.Ops, next.op), append(sent.proposals, next)
-			p.pendingBytes -= next.size
+	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxProposalBytes)
+	sent.take(&p.paced, 1+size/pacedShare)
+	command := &ledger.Command{Time: l.now.Wall, Ops: make([]ledger.Op, len(sent.proposals))}
+	for i, next := range sent.proposals {
+		if write := next.op.Journal; write == nil || !l.refuseLate(l.lanes[write.Lane], write) {
+			command.Ops[i] = next.op
 		}
-		*list = slices.Delete(*list, 0, len(taken))
 	}
-	p.inFlight, p.lastSent = append(p.inFlight, sent), l.now.Monotonic
+	p.inFlight, p.lastSent, p.pendingBytes = append(p.inFlight, sent), l.now.Monotonic, p.pendingBytes-size
 	l.host.Propose(command)
+}
+
+// take moves the start of a list into the entry, and returns its size.
+func (e *entry) take(list *[]proposal, limit int) (size int) {
+	taken := takeBytes(*list, limit, func(p proposal) int { size += p.size; return p.size })
+	e.proposals = append(e.proposals, taken...)
+	*list = slices.Delete(*list, 0, len(taken))
+	return size
 }
 
 // takeBytes returns the start of list, up to the item with which its size reaches limit.

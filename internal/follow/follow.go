@@ -41,7 +41,9 @@ type Source interface {
 type Follower struct {
 	profile chain.Profile
 	source  Source
-	state   *wire.ChainState
+	// partSize is the count of receipts at which a block's part is full.
+	partSize int
+	state    *wire.ChainState
 
 	probes probes
 	// ahead is a final block that was above the last observation's blocks, or nil.
@@ -55,8 +57,8 @@ type Follower struct {
 }
 
 // New returns a follower, which must be told the chain's state before anything else.
-func New(profile chain.Profile, source Source) *Follower {
-	return &Follower{profile: profile, source: source, observedAt: -idlePeriod, accountsAt: -accountsPeriod}
+func New(profile chain.Profile, source Source, partSize int) *Follower {
+	return &Follower{profile: profile, source: source, partSize: partSize, observedAt: -idlePeriod, accountsAt: -accountsPeriod}
 }
 
 // Tell takes the leader's answer to the last observation.
@@ -99,6 +101,10 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		seen.At = head.BlockRef
 		f.readAccounts(ctx, seen, now)
 		f.probes.read(ctx, f.source, seen)
+	}
+	// The ledger needs strangers together with their block, and a final block with the first of all.
+	if len(seen.Strangers) == 0 && f.state.Chain.Cursor.Hash != (common.Hash{}) {
+		seen.Blocks = inParts(seen.Blocks, f.partSize)
 	}
 	return seen, nil
 }

@@ -56,7 +56,7 @@ func rival(number uint64) order.BlockRef {
 
 func newRig(t *testing.T) *rig {
 	r := &rig{t: t, head: 1, capacity: 1 << 20, state: wire.ChainState{Chain: order.Chain{Cursor: ref(1)}, Next: 2}}
-	r.Follower = follow.New(chain.Profile{}, r)
+	r.Follower = follow.New(chain.Profile{}, r, follow.PartSize)
 	return r
 }
 

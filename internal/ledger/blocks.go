@@ -17,6 +17,7 @@ const (
 	settlementsPerApply = 256
 )
 
+// block returns a remembered block that is whole, or nil.
 func (c *chain) block(number uint64) *block {
 	if len(c.blocks) == 0 || number < c.blocks[0].Ref.Number || number > c.Cursor.Number {
 		return nil
@@ -24,15 +25,29 @@ func (c *chain) block(number uint64) *block {
 	return &c.blocks[number-c.blocks[0].Ref.Number]
 }
 
-func (c *chain) push(b block) {
-	c.blocks, c.Cursor = append(c.blocks, b), b.Ref
-	c.unsavedFrom = min(c.unsavedFrom, b.Ref.Number)
+func (c *chain) newest() *block { return &c.blocks[len(c.blocks)-1] }
+
+// push adds a block, whole or not.
+func (c *chain) push(ref order.BlockRef, whole bool) {
+	if c.blocks = append(c.blocks, block{Ref: ref}); whole {
+		c.Cursor = ref
+	}
+	c.unsavedFrom = min(c.unsavedFrom, ref.Number)
 }
 
-// advance moves a lane's mined nonce to end, and records that in the cursor's block.
+// moveOf returns the index of a lane's move, or -1. It is most likely the last.
+func (b *block) moveOf(ln *lane) int {
+	i := len(b.Moves) - 1
+	for i >= 0 && b.Moves[i].Signer != ln.ID.Signer {
+		i--
+	}
+	return i
+}
+
+// advance moves a lane's mined nonce to end, and records that in the newest block.
 func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
-	b := c.block(c.Cursor.Number)
-	i := slices.IndexFunc(b.Moves, func(m move) bool { return m.Signer == ln.ID.Signer })
+	b := c.newest()
+	i := b.moveOf(ln)
 	if i < 0 {
 		i, b.Moves = len(b.Moves), append(b.Moves, move{Signer: ln.ID.Signer, From: ln.Mined})
 	}
@@ -45,11 +60,11 @@ func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
 
 // rewind undoes every block from a number on.
 func (l *Ledger) rewind(c *chain, from uint64) {
-	if from <= c.Final && from <= c.Cursor.Number {
+	if from <= c.Final && from <= c.newest().Ref.Number {
 		c.Halt = fmt.Sprintf("final block %d was reorganised away, so ended orders may be wrong", from)
 		c.Final = from - 1
 	}
-	for len(c.blocks) > 0 && c.Cursor.Number >= from {
+	for len(c.blocks) > 0 && c.newest().Ref.Number >= from {
 		last := len(c.blocks) - 1
 		for _, m := range c.blocks[last].Moves {
 			ln := c.lane(m.Signer)
@@ -62,22 +77,6 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 			c.Cursor = c.blocks[last-1].Ref
 		}
 	}
-}
-
-// reopenTurn makes a tag wait again for an exclusive order whose final block was undone. The tag may
-// have forgotten the slot, and would fail its next order on an effect that is no longer final.
-func (l *Ledger) reopenTurn(o *order.Order) {
-	if !o.Spec.Exclusive {
-		return
-	}
-	name, slot := tagGroup(o.Spec), o.Slot()
-	g := l.group(name)
-	if i := slices.IndexFunc(g.Slots, func(s order.Slot) bool { return s.Lane == slot.Lane }); i < 0 {
-		g.Slots = append(slices.Clip(g.Slots), slot)
-	} else if g.Slots[i].Nonce < slot.Nonce {
-		g.Slots = slices.Replace(slices.Clone(g.Slots), i, i+1, slot)
-	}
-	l.putGroup(name, g)
 }
 
 // finalize makes the blocks up to a number final. settle ends their orders.

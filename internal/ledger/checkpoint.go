@@ -71,16 +71,16 @@ func (cp *Checkpoint) takeChain(c *chain) {
 	if len(c.blocks) == 0 {
 		return
 	}
+	from, to := c.blocks[0].Ref.Number, c.newest().Ref.Number+1
 	for number := c.savedFrom; number < c.savedTo; number++ {
-		if c.block(number) == nil {
+		if number < from || number >= to {
 			cp.set(numberKey(tableBlock, c.ID, number), nil)
 		}
 	}
-	c.savedFrom, c.savedTo = c.blocks[0].Ref.Number, c.Cursor.Number+1
-	for number := max(c.unsavedFrom, c.savedFrom); number < c.savedTo; number++ {
-		cp.set(numberKey(tableBlock, c.ID, number), encode(nil, c.block(number)))
+	for number := max(c.unsavedFrom, from); number < to; number++ {
+		cp.set(numberKey(tableBlock, c.ID, number), encode(nil, &c.blocks[number-from]))
 	}
-	c.unsavedFrom = math.MaxUint64
+	c.savedFrom, c.savedTo, c.unsavedFrom = from, to, math.MaxUint64
 }
 
 // Write adds the checkpoint to a batch, in the order of its keys.

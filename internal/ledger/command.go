@@ -78,6 +78,8 @@ type Outcome struct {
 type Followed struct {
 	Next    uint64
 	Explain []common.Hash
+	// Stopped means that one of the blocks could not be followed.
+	Stopped bool
 	// Compared means that every lane has been compared with the chain's nonces.
 	Compared bool
 }

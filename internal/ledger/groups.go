@@ -92,6 +92,22 @@ func (l *Ledger) takeTurn(o *order.Order) {
 	}
 }
 
+// reopenTurn makes a tag wait again for an exclusive order whose final block was undone. The tag may
+// have forgotten the slot, and would fail its next order on an effect that is no longer final.
+func (l *Ledger) reopenTurn(o *order.Order) {
+	if !o.Spec.Exclusive {
+		return
+	}
+	name, slot := tagGroup(o.Spec), o.Slot()
+	g := l.group(name)
+	if i := slices.IndexFunc(g.Slots, func(s order.Slot) bool { return s.Lane == slot.Lane }); i < 0 {
+		g.Slots = append(slices.Clip(g.Slots), slot)
+	} else if g.Slots[i].Nonce < slot.Nonce {
+		g.Slots = slices.Replace(slices.Clone(g.Slots), i, i+1, slot)
+	}
+	l.putGroup(name, g)
+}
+
 // winOCO fails the other members of a confirmed order's set, and all that come later.
 func (l *Ledger) winOCO(winner *order.Order) {
 	name := ocoGroup(winner.Spec)

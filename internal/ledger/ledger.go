@@ -57,7 +57,8 @@ type chain struct {
 	order.Chain
 	// lanes is sorted by signer.
 	lanes []*lane
-	// blocks are consecutive and end with the cursor. Those from unsavedFrom on are not in a checkpoint.
+	// blocks are consecutive. They end with the cursor, or with the block after it while that lacks parts.
+	// Those from unsavedFrom on are not in a checkpoint.
 	blocks      []block
 	unsavedFrom uint64
 	// savedFrom and savedTo bound the block numbers that checkpoints hold.

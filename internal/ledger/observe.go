@@ -27,16 +27,18 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 			return &Followed{}
 		}
 		c.Final = min(seen.Final.Number, seen.Blocks[0].Ref.Number)
-		c.push(block{Ref: seen.Blocks[0].Ref})
+		c.push(seen.Blocks[0].Ref, true)
 	}
 	next, strangers := c.Cursor.Number+1, seen.Strangers
 	for i := range seen.Blocks {
 		if stopped := l.follow(c, &seen.Blocks[i], strangers); stopped != nil {
+			stopped.Stopped = true
 			return stopped
 		}
 		next, strangers = seen.Blocks[i].Ref.Number+1, nil // They are all of the first block.
 	}
-	atCursor := seen.At == c.Cursor
+	// While the next block lacks parts, some lanes are past the cursor.
+	atCursor := seen.At == c.Cursor && c.newest().Ref == c.Cursor
 	if atCursor {
 		for i := range seen.Accounts {
 			l.compare(c, &seen.Accounts[i])
@@ -51,12 +53,49 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	return &Followed{Next: next, Compared: atCursor && seen.Compared}
 }
 
-// follow makes b the cursor unless it is remembered already. If it cannot, it says what it needs.
+// follow makes b the cursor unless it is remembered already, or is a part with more to come. If it
+// cannot, it says what it needs.
 func (l *Ledger) follow(c *chain, b *wire.Block, strangers []wire.Stranger) *Followed {
-	number, oldest := b.Ref.Number, c.blocks[0].Ref.Number
+	number := b.Ref.Number
 	if known := c.block(number); known != nil && known.Ref == b.Ref {
 		return nil
 	}
+	begun := c.newest()
+	if begun.Ref != b.Ref {
+		begun = &block{}
+	}
+	if b.Part != 0 && b.Part != begun.Parts {
+		return &Followed{Next: c.Cursor.Number + 1}
+	}
+	if begun.Ref != b.Ref {
+		if stopped := l.link(c, b); stopped != nil || c.Cursor == b.Ref {
+			return stopped
+		}
+	}
+	begun.Parts, c.unsavedFrom = 0, min(c.unsavedFrom, number) // No later part may follow one that fails.
+	uses, unexplained := l.explain(c, b.Receipts, strangers, begun)
+	if len(unexplained) > 0 {
+		return &Followed{Next: number, Explain: unexplained}
+	}
+	if begun.Ref != b.Ref {
+		c.push(b.Ref, false)
+	}
+	for _, u := range uses {
+		l.consume(c, u)
+	}
+	if b.More {
+		c.newest().Parts = b.Part + 1
+	} else {
+		c.Cursor = b.Ref
+	}
+	l.suspectLostJournal(c, strangers)
+	return nil
+}
+
+// link makes b's parent the cursor, or b itself if it can hold nothing of ours. If it cannot, it
+// says which block it needs first.
+func (l *Ledger) link(c *chain, b *wire.Block) *Followed {
+	number, oldest := b.Ref.Number, c.blocks[0].Ref.Number
 	parent := c.block(number - 1)
 	switch {
 	case number > c.Cursor.Number+1:
@@ -64,10 +103,9 @@ func (l *Ledger) follow(c *chain, b *wire.Block, strangers []wire.Stranger) *Fol
 	case parent != nil && parent.Ref.Hash == b.Parent:
 		l.rewind(c, number)
 	case c.Final < oldest && number <= c.Final:
-		// This block was final before any lane started, so it holds nothing of ours.
+		// This block was final before any lane started.
 		l.rewind(c, oldest)
-		c.push(block{Ref: b.Ref})
-		return nil
+		c.push(b.Ref, true)
 	case c.Final < oldest && number <= oldest+1:
 		return &Followed{Next: c.Final}
 	case number <= oldest+1:
@@ -76,15 +114,6 @@ func (l *Ledger) follow(c *chain, b *wire.Block, strangers []wire.Stranger) *Fol
 	default: // Step back twice as far.
 		return &Followed{Next: number - min(max(c.Cursor.Number+1-number, 1), number-oldest-1)}
 	}
-	uses, unexplained := l.explain(c, b.Receipts, strangers)
-	if len(unexplained) > 0 {
-		return &Followed{Next: number, Explain: unexplained}
-	}
-	c.push(block{Ref: b.Ref})
-	for _, u := range uses {
-		l.consume(c, u)
-	}
-	l.suspectLostJournal(c, strangers)
 	return nil
 }
 
@@ -99,16 +128,22 @@ type use struct {
 
 // explain finds each receipt's nonce, from the journal or else from strangers. If strangers lacks
 // any, it asks for all of the block's: the follower's next answer holds only what it was asked for.
-func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Stranger) (uses []use, unexplained []common.Hash) {
+// It skips the lanes that have moved in begun, since a new follower starts a block from its first part.
+func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Stranger, begun *block) (uses []use, unexplained []common.Hash) {
 	expected, complete := map[*lane]order.Nonce{}, true
 	nonceOf := make(map[common.Hash]order.Nonce, len(strangers))
 	for i := range strangers {
 		nonceOf[strangers[i].Hash] = strangers[i].Nonce
 	}
+	var ln *lane
 	for i := range receipts {
 		receipt := &receipts[i]
-		ln := c.lane(receipt.Signer)
-		if ln == nil || !ln.Started {
+		if i == 0 || receipt.Signer != receipts[i-1].Signer {
+			if ln = c.lane(receipt.Signer); ln != nil && (!ln.Started || begun.moveOf(ln) >= 0) {
+				ln = nil
+			}
+		}
+		if ln == nil {
 			continue
 		}
 		u := use{lane: ln, receipt: receipt}
@@ -143,17 +178,17 @@ func (l *Ledger) findAttempt(ln *lane, from order.Nonce, hash common.Hash) (orde
 	return 0, nil
 }
 
-// consume records that the cursor's block used a nonce.
+// consume records that the newest block used a nonce.
 func (l *Ledger) consume(c *chain, u use) {
 	ln, receipt := u.lane, u.receipt
 	if u.nonce < ln.Mined {
 		return // It is from before the lane's first nonce, and a reorg has brought it again.
 	}
 	l.consumeUnseen(c, ln, u.nonce)
-	inclusion := &order.Inclusion{Block: c.Cursor, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee}
+	inclusion := &order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee}
 	switch {
 	case u.attempt == nil:
-		inclusion = &order.Inclusion{Block: c.Cursor, Hash: receipt.Hash, Outcome: order.TakenByStranger}
+		inclusion = &order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, Outcome: order.TakenByStranger}
 		c.halt(ln, fmt.Sprintf("nonce %d was used by transaction %s, which the journal does not hold", u.nonce, receipt.Hash))
 	case u.attempt.Kind == order.Noop:
 		inclusion.Outcome = order.NoopMined
@@ -177,7 +212,7 @@ func (ln *lane) debit(amount *uint256.Int) {
 }
 
 // consumeUnseen records that the nonces below end were used without a transaction from the signer,
-// as an EIP-7702 authorization does. Every block up to the cursor has been scanned in full, so
+// as an EIP-7702 authorization does. Every block so far has been scanned in full for the lane, so
 // none of their attempts was mined.
 func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
 	if end <= ln.Mined {
@@ -187,7 +222,7 @@ func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
 		c.haltForUnseen(ln, ln.Mined)
 	}
 	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
-		l.include(ln, nonce, &order.Inclusion{Block: c.Cursor, Outcome: order.TakenByStranger})
+		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByStranger})
 	}
 	l.advance(c, ln, end)
 }

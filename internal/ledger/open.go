@@ -47,7 +47,7 @@ func (l *Ledger) loadChains() {
 			c.blocks = append(c.blocks, b)
 		}
 		if len(c.blocks) > 0 {
-			c.savedFrom, c.savedTo = c.blocks[0].Ref.Number, c.Cursor.Number+1
+			c.savedFrom, c.savedTo = c.blocks[0].Ref.Number, c.newest().Ref.Number+1
 		}
 	}
 }

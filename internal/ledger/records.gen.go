@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -37,6 +37,7 @@ func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt(o, z.Parts)
 	return
 }
 
@@ -98,6 +99,14 @@ func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Parts, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -116,6 +125,7 @@ func (z *block) Msgsize() (s int) {
 	for za0001 := range z.Moves {
 		s += 1 + (*packedAddress)(&z.Moves[za0001].Signer).Msgsize() + z.Moves[za0001].From.Msgsize() + z.Moves[za0001].To.Msgsize()
 	}
+	s += msgp.IntSize
 	return
 }
 

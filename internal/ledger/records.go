@@ -41,6 +41,8 @@ type laneRecord struct {
 type block struct {
 	Ref   order.BlockRef
 	Moves []move
+	// Parts is how many of its parts have come in a row, while more are to come.
+	Parts int
 }
 
 type move struct {

@@ -79,7 +79,7 @@ func (f *follower) rest() {
 
 func (f *follower) follow(yield func(struct{}) bool) {
 	f.yield = yield
-	core, last := follow.New(f.chain.Profile, f), &wire.ChainState{}
+	core, last := follow.New(f.chain.Profile, f, 1+int(f.epoch%3)), &wire.ChainState{}
 	for f.await(func() bool { return f.told != last }) {
 		state := f.told
 		if core.Tell(state); state.Chain.Cursor == last.Chain.Cursor && state.Next == last.Next {

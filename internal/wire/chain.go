@@ -47,11 +47,15 @@ type Observation struct {
 	Unreadable []Unreadable
 }
 
-// Block is a block with every receipt in it that is from one of the shard's signers, in order.
+// Block is a block with every receipt in it that is from one of the shard's signers, each signer's in
+// order. A large one comes in parts, which never divide a signer's receipts.
 type Block struct {
 	Ref      order.BlockRef
 	Parent   common.Hash
 	Receipts []Receipt
+	// Part is how many parts came before this one, and More means that another follows.
+	Part int
+	More bool
 }
 
 // Receipt is the result of one mined transaction.

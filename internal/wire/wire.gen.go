@@ -112,8 +112,8 @@ func (z *Account) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -132,6 +132,8 @@ func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt(o, z.Part)
+	o = msgp.AppendBool(o, z.More)
 	return
 }
 
@@ -185,6 +187,22 @@ func (z *Block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Part, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Part")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.More, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "More")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -203,6 +221,7 @@ func (z *Block) Msgsize() (s int) {
 	for za0001 := range z.Receipts {
 		s += z.Receipts[za0001].Msgsize()
 	}
+	s += msgp.IntSize + msgp.BoolSize
 	return
 }
 
