@@ -23,6 +23,9 @@ const (
 	proposalInterval = 2 * time.Millisecond
 	// maxProposalBytes is the size past which an entry takes no more operations.
 	maxProposalBytes = 1 << 20
+	// maxRequestBytes is the same for clients' requests. Accepted orders wait for every entry in flight, and
+	// their checks age meanwhile, so a flood of new ones must wait outside the log.
+	maxRequestBytes = 192 << 10
 	// pacedShare lets an entry take about four receipts for each order that passes through it.
 	pacedShare = 2
 	// maxPendingBytes is the backlog past which clients' requests are refused.
@@ -90,7 +93,7 @@ func (l *Leader) tooBusyFor(r *wire.Request) bool {
 // sendProposal proposes what it can, and returns when it could next.
 func (l *Leader) sendProposal() time.Duration {
 	p := &l.proposals
-	for p.pendingBytes >= maxProposalBytes && len(p.inFlight) < MaxProposalsInFlight {
+	for p.pendingBytes >= maxRequestBytes && len(p.inFlight) < MaxProposalsInFlight {
 		l.sendCommand()
 	}
 	// An entry in flight may do what is due.
@@ -108,7 +111,7 @@ func (l *Leader) sendProposal() time.Duration {
 func (l *Leader) sendCommand() {
 	p := &l.proposals
 	sent := entry{sentAt: l.now.Monotonic}
-	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxProposalBytes)
+	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxRequestBytes)
 	sent.take(&p.paced, 1+size/pacedShare)
 	command := &ledger.Command{Time: l.now.Wall, Ops: make([]ledger.Op, len(sent.proposals))}
 	for i, next := range sent.proposals {

@@ -46,7 +46,7 @@ func (l *Leader) request(s *session, r *wire.Request) {
 func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submission) {
 	var results []wire.Result
 	for len(submissions) > 0 {
-		part := takeBytes(submissions, maxProposalBytes, func(s ledger.Submission) int { return s.Msgsize() })
+		part := takeBytes(submissions, maxRequestBytes, func(s ledger.Submission) int { return s.Msgsize() })
 		submissions = submissions[len(part):]
 		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part}, l.queueEarly(part), func(out ledger.Outcome) {
 			if results = append(results, out.Results...); len(results) == len(r.Submit) {
