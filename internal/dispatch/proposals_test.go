@@ -1,0 +1,82 @@
+package dispatch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// inFlight proposes all that the leader will while nothing commits.
+func (s *shard) inFlight(t *testing.T) (commands []*ledger.Command) {
+	for range 10 {
+		s.now.Monotonic += 5 * time.Millisecond
+		s.Step(s.now)
+	}
+	for _, data := range s.proposed {
+		command, err := ledger.Decode(data)
+		if err != nil {
+			t.Fatal(err)
+		}
+		commands = append(commands, command)
+	}
+	return commands
+}
+
+func TestFloodWaitsOutsideTheLog(t *testing.T) {
+	s := startedShard(t)
+	const flood = 20_000
+	s.submit("a", flood)
+	logged := 0
+	for _, command := range s.inFlight(t) {
+		for _, op := range command.Ops {
+			logged += len(op.Submit)
+		}
+	}
+	if logged == 0 || logged > flood/4 {
+		t.Fatalf("%d of %d new orders stand before every accepted one", logged, flood)
+	}
+	for range 100 {
+		s.pass(t, time.Millisecond)
+	}
+	if saved := s.ledger.Keys(); saved != flood {
+		t.Fatalf("%d of %d were saved", saved, flood)
+	}
+}
+
+func TestOrdersPassBetweenPartsAndTheFirstStopIsTheAnswer(t *testing.T) {
+	s := startedShard(t)
+	outside := common.Hash{9}
+	seen := &wire.Observation{ChainID: 1, Epoch: 1}
+	for part := range 5 {
+		seen.Blocks = append(seen.Blocks, block(3))
+		seen.Blocks[part].Part, seen.Blocks[part].More = part, part < 4
+	}
+	seen.Blocks[3].Receipts = []wire.Receipt{{Signer: lane.Signer, Hash: outside}}
+	s.executor.heard = nil
+	s.Receive(s.executor, &wire.Message{Observation: seen}, s.now)
+	s.pass(t, 5*time.Millisecond)
+	s.submit("a", 1)
+	s.pass(t, 5*time.Millisecond)
+	answers := func() (states []*wire.ChainState) {
+		for _, m := range s.executor.heard {
+			if m.ChainState != nil {
+				states = append(states, m.ChainState)
+			}
+		}
+		return states
+	}
+	if s.ledger.Keys() != 1 || len(answers()) != 0 {
+		t.Fatalf("%d orders were saved, and the follower had %d answers", s.ledger.Keys(), len(answers()))
+	}
+	for range 5 {
+		s.pass(t, 5*time.Millisecond)
+	}
+	if got := answers(); len(got) != 1 || got[0].Next != 3 || !slices.Equal(got[0].Explain, []common.Hash{outside}) {
+		t.Fatalf("the follower was told %+v", got)
+	}
+}
