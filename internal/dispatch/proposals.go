@@ -30,9 +30,9 @@ const (
 	pacedShare = 2
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
-	// New orders are refused sooner, once more than standingBytes wait and the first has waited
-	// standingWait. Executors keep the line shorter than that, and their refusals are quicker.
-	standingBytes = 2 << 20
+	// The line of requests stands from when its first has waited standingWait until it is empty. New
+	// orders are then refused while more than standingBytes wait. A burst has passed before that.
+	standingBytes = 4 << 20
 	standingWait  = 300 * time.Millisecond
 )
 
@@ -40,6 +40,7 @@ type proposals struct {
 	// urgent go before requests, so that a flood of new orders cannot starve accepted ones.
 	urgent, requests []proposal
 	pendingBytes     int
+	standing         bool
 	// paced are the blocks of long observations. Each entry takes one, and more in proportion to
 	// its other operations, so that they keep up. They are not in pendingBytes.
 	paced    []proposal
@@ -86,8 +87,7 @@ func (l *Leader) proposePaced(op ledger.Op, then func(ledger.Outcome)) {
 // tooBusyFor reports whether a request must be refused without a place in the log.
 func (l *Leader) tooBusyFor(r *wire.Request) bool {
 	p := &l.proposals
-	standing := p.pendingBytes > standingBytes && len(p.requests) > 0 && l.now.Monotonic-p.requests[0].at > standingWait
-	return p.pendingBytes > maxPendingBytes || standing && len(r.Submit) > 0
+	return p.pendingBytes > maxPendingBytes || p.standing && p.pendingBytes > standingBytes && len(r.Submit) > 0
 }
 
 // sendProposal proposes what it can, and returns when it could next.
@@ -113,6 +113,7 @@ func (l *Leader) sendCommand() {
 	sent := entry{sentAt: l.now.Monotonic}
 	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxRequestBytes)
 	sent.take(&p.paced, 1+size/pacedShare)
+	p.standing = len(p.requests) > 0 && (p.standing || l.now.Monotonic-p.requests[0].at > standingWait)
 	command := &ledger.Command{Time: l.now.Wall, Ops: make([]ledger.Op, len(sent.proposals))}
 	for i, next := range sent.proposals {
 		if write := next.op.Journal; write == nil || !l.refuseLate(l.lanes[write.Lane], write) {
