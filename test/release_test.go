@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"flag"
+	"fmt"
 	"io/fs"
 	"maps"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/pki"
@@ -28,13 +30,15 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/store"
 )
 
-// releasedData holds the data directories of a store and its chain, as format 1 wrote them. Every
-// later version must finish its orders. Until format 1 is released, this command makes it anew:
+// releasedData holds the data directories of a store and its chain, as one format wrote them. Every
+// later version must finish its orders. This command makes the file for a new format:
 //
 //	go test ./test -run TestMakeReleasedData -make-released-data
-const releasedData = "../internal/store/testdata/format-1.zip"
+func releasedData(format int) string {
+	return fmt.Sprintf("../internal/store/testdata/format-%d.zip", format)
+}
 
-var makeReleasedData = flag.Bool("make-released-data", false, "overwrite "+releasedData)
+var makeReleasedData = flag.Bool("make-released-data", false, "overwrite "+releasedData(ledger.Format))
 
 // releasedOrders gives each order's state in the data, and how it must end: confirmed, or a reason.
 var releasedOrders = map[string]struct {
@@ -81,8 +85,15 @@ func layOutReleased(t *testing.T) (dir string, paths config.Paths) {
 
 func TestReleasedDataIsOpenedAndFinished(t *testing.T) {
 	t.Parallel()
+	for format := 1; format <= ledger.Format; format++ {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { finishReleasedData(t, format) })
+	}
+}
+
+func finishReleasedData(t *testing.T, format int) {
+	t.Parallel()
 	dir, paths := layOutReleased(t)
-	archive := must.Get(zip.OpenReader(releasedData))
+	archive := must.Get(zip.OpenReader(releasedData(format)))
 	must.Do(t, cmp.Or(os.CopyFS(paths.Data(""), archive), archive.Close()))
 	c := startCluster(t, devnet.Options{Dir: dir})
 
@@ -161,6 +172,6 @@ func pack(t *testing.T, data fs.FS) {
 		_, err = must.Get(archive.Create(path)).Write(content)
 		return err
 	}))
-	must.Do(t, cmp.Or(archive.Close(), os.MkdirAll(filepath.Dir(releasedData), 0o755)))
-	must.Do(t, os.WriteFile(releasedData, packed.Bytes(), 0o644))
+	must.Do(t, archive.Close())
+	must.Do(t, os.WriteFile(releasedData(ledger.Format), packed.Bytes(), 0o644))
 }

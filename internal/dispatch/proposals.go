@@ -26,7 +26,9 @@ const (
 	// maxRequestBytes is the same for clients' requests. Accepted orders wait for every entry in flight, and
 	// their checks age meanwhile, so a flood of new ones must wait outside the log.
 	maxRequestBytes = 192 << 10
-	// pacedShare lets an entry take about four receipts for each order that passes through it.
+	// An entry takes pacedBytes of blocks, which is about one full part, and a share of its other bytes
+	// more. That is about four receipts for each order that passes through it, so following keeps up.
+	pacedBytes = 24 << 10
 	pacedShare = 2
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
@@ -41,8 +43,7 @@ type proposals struct {
 	urgent, requests []proposal
 	pendingBytes     int
 	standing         bool
-	// paced are the blocks of long observations. Each entry takes one, and more in proportion to
-	// its other operations, so that they keep up. They are not in pendingBytes.
+	// paced are the blocks and parts of observations that have several. They are not in pendingBytes.
 	paced    []proposal
 	inFlight []entry
 	// lastSent is when the last entry was proposed, and took how long the last took to be applied.
@@ -112,7 +113,7 @@ func (l *Leader) sendCommand() {
 	p := &l.proposals
 	sent := entry{sentAt: l.now.Monotonic}
 	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxRequestBytes)
-	sent.take(&p.paced, 1+size/pacedShare)
+	sent.take(&p.paced, pacedBytes+size/pacedShare)
 	p.standing = len(p.requests) > 0 && (p.standing || l.now.Monotonic-p.requests[0].at > standingWait)
 	command := &ledger.Command{Time: l.now.Wall, Ops: make([]ledger.Op, len(sent.proposals))}
 	for i, next := range sent.proposals {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/follow"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -53,7 +54,7 @@ func TestOrdersPassBetweenPartsAndTheFirstStopIsTheAnswer(t *testing.T) {
 	outside := common.Hash{9}
 	seen := &wire.Observation{ChainID: 1, Epoch: 1}
 	for part := range 5 {
-		seen.Blocks = append(seen.Blocks, block(3))
+		seen.Blocks = append(seen.Blocks, block(3, make([]wire.Receipt, follow.PartSize)...))
 		seen.Blocks[part].Part, seen.Blocks[part].More = part, part < 4
 	}
 	seen.Blocks[3].Receipts = []wire.Receipt{{Signer: lane.Signer, Hash: outside}}
@@ -78,5 +79,46 @@ func TestOrdersPassBetweenPartsAndTheFirstStopIsTheAnswer(t *testing.T) {
 	}
 	if got := answers(); len(got) != 1 || got[0].Next != 3 || !slices.Equal(got[0].Explain, []common.Hash{outside}) {
 		t.Fatalf("the follower was told %+v", got)
+	}
+}
+
+func TestSmallBlocksShareAnEntry(t *testing.T) {
+	s := startedShard(t)
+	seen := &wire.Observation{ChainID: 1, Epoch: 1}
+	for number := range uint64(16) {
+		seen.Blocks = append(seen.Blocks, block(3+number))
+	}
+	s.Receive(s.executor, &wire.Message{Observation: seen}, s.now)
+	if entries := len(s.inFlight(t)); entries != 1 {
+		t.Fatalf("they took %d entries", entries)
+	}
+}
+
+func TestOnlyAStandingLineRefusesAndOnlyItsExcess(t *testing.T) {
+	s := startedShard(t)
+	refuses := func(prefix string) bool {
+		s.executor.heard = nil
+		s.submit(prefix, 1)
+		return slices.ContainsFunc(s.executor.heard, func(m *wire.Message) bool { return m.Reply != nil && m.Reply.Problem == wire.Busy })
+	}
+	const flood = 30_000
+	s.submit("flood", flood)
+	if s.pass(t, 200*time.Millisecond); refuses("burst") {
+		t.Fatal("an order behind a burst was refused")
+	}
+	if s.pass(t, 200*time.Millisecond); !refuses("standing") {
+		t.Fatal("a standing line grew")
+	}
+	for refuses("shorter") {
+		s.pass(t, 10*time.Millisecond)
+	}
+	if saved := s.ledger.Keys(); saved > flood*9/10 {
+		t.Fatalf("orders were refused until %d of %d had left the line", saved, flood)
+	}
+	for range 100 {
+		s.pass(t, 10*time.Millisecond)
+	}
+	if s.submit("again", flood); refuses("burst again") {
+		t.Fatal("an order behind the next burst was refused")
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Format is the version of log entries and of the state on disk.
-const Format = 1
+// Format is the version of log entries and of the state on disk. Format 1 lacks blocks in parts, and reads as it is.
+const Format = 2
 
 // Encode returns a command as a log entry.
 func Encode(command *Command) []byte {
@@ -20,7 +20,7 @@ func Decode(data []byte) (*Command, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	if data[0] != Format {
+	if data[0] > Format {
 		return nil, fmt.Errorf("the log holds an entry of format %d, and this version of Kestrel reads format %d: upgrade it", data[0], Format)
 	}
 	command := new(Command)

@@ -22,7 +22,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		ocoSets: map[string]map[order.ID]struct{}{},
 	}
 	if value := disk.Get([]byte{tableMeta}); value != nil {
-		if value[0] != Format {
+		if value[0] > Format {
 			return nil, fmt.Errorf("the store's data has format %d, and this version of Kestrel reads format %d: upgrade it", value[0], Format)
 		}
 		mustDecode(value[1:], &l.meta)

@@ -3,7 +3,7 @@ package wire
 import "github.com/kestrel-perps/kestrel/internal/link"
 
 // frameKind is the protocol's version. A peer that speaks another is disconnected.
-const frameKind = 1
+const frameKind = 2
 
 // Send queues a message. An error means that the peer will never see it.
 func Send(conn *link.Conn, m *Message) error { return conn.Send(frameKind, m) }
