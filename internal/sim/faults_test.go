@@ -24,6 +24,7 @@ var faults = []fault{
 	{"ambush", 6, func(w *world) {
 		w.ambush(pick(w, steps...), pick(w, w.crash, func(h *host) { h.pause(w.outage()) }))
 	}},
+	{"unfinished block", 3, (*world).interruptBlock},
 	{"graceful restart", 1, (*world).restartGracefully},
 	{"power loss", 1, (*world).losePower},
 	{"old or empty disk", 3, func(w *world) {
@@ -124,6 +125,17 @@ func (w *world) anyHost() *host {
 func (w *world) crash(h *host) {
 	pick(w, h.kill, h.powerOff)()
 	w.after(w.outage(), h.start)
+}
+
+// interruptBlock crashes the leader or an executor between the parts of the next block that has any.
+// A reorg may then take the block away.
+func (w *world) interruptBlock() {
+	w.ambush(betweenParts, func(leader *host) {
+		w.crash(pick(w, leader, pick(w, w.executors...).host))
+		if w.chance(0.5) {
+			pick(w, w.chains...).reorg(1+w.rand.Uint64N(finalityBlocks), w.chance(0.5))
+		}
+	})
 }
 
 func (w *world) restartGracefully() {

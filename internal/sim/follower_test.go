@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,6 +22,9 @@ const (
 )
 
 var errNoAnswer = errors.New("no answer")
+
+// ballast is of no lane. It gives a small part the weight of a full one, which ends its log entry.
+var ballast = wire.Receipt{Revert: strings.Repeat("x", 32<<10)}
 
 // follower runs a production follower as a coroutine, so that the world moves on during each of
 // its blocking reads. It is that follower's follow.Source.
@@ -79,7 +84,7 @@ func (f *follower) rest() {
 
 func (f *follower) follow(yield func(struct{}) bool) {
 	f.yield = yield
-	core, last := follow.New(f.chain.Profile, f, 1+int(f.epoch%3)), &wire.ChainState{}
+	core, last := follow.New(f.chain.Profile, f, f.w.partSizes[int(f.epoch)%len(f.w.partSizes)]), &wire.ChainState{}
 	for f.await(func() bool { return f.told != last }) {
 		state := f.told
 		if core.Tell(state); state.Chain.Cursor == last.Chain.Cursor && state.Next == last.Next {
@@ -98,6 +103,11 @@ func (f *follower) report(core *follow.Follower) bool {
 	}
 	seen, err := core.Observe(context.Background(), head, f.monotonic())
 	if err == nil && !f.ended {
+		for i := range seen.Blocks {
+			if b := &seen.Blocks[i]; b.More {
+				b.Receipts = append(slices.Clip(b.Receipts), ballast)
+			}
+		}
 		f.executor.store.send(&wire.Message{Observation: seen})
 	}
 	return err == nil

@@ -304,3 +304,25 @@ func TestAHeadOnAForkThatLostDoesNotHaltTheChain(t *testing.T) {
 		w.confirms(w.send(c))
 	})
 }
+
+// Each block used to take a log entry of its own, so following was no faster than commits.
+func TestAChainThatIsFasterThanCommitsIsFollowed(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.every(10*time.Millisecond, c.tick)
+		w.rates.diskLatency = 40 * time.Millisecond
+		w.run(5 * time.Second)
+		w.confirms(w.send(c))
+	})
+}
+
+func TestTheBlocksOfALongOutageAreFollowedQuickly(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		for _, h := range w.hosts {
+			h.kill()
+		}
+		w.run(30 * time.Minute)
+		w.rates.diskLatency = 30 * time.Millisecond
+		w.startAll()
+		w.confirms(w.send(c))
+	})
+}

@@ -179,6 +179,8 @@ const (
 	afterPropose  step = "after proposing"
 	afterCommit   step = "after the commit"
 	inBroadcast   step = "inside the broadcast"
+	// betweenParts is on a block's way instead, so it is not among steps.
+	betweenParts step = "between the parts of a block"
 )
 
 var steps = []step{afterCheck, beforeSign, afterSign, beforePropose, afterPropose, afterCommit, inBroadcast}

@@ -332,6 +332,11 @@ func (s *store) Propose(command *ledger.Command) {
 	if slices.ContainsFunc(command.Ops, func(op ledger.Op) bool { return op.Journal != nil }) {
 		s.reach(afterPropose, func() {})
 	}
+	if n := len(command.Ops); n > 0 {
+		if seen := command.Ops[n-1].Observation; seen != nil && len(seen.Blocks) > 0 && seen.Blocks[0].More {
+			s.reach(betweenParts, func() {})
+		}
+	}
 }
 
 func (s *store) Scan(peer dispatch.Peer, request *wire.Request) {

@@ -11,6 +11,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/follow"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -56,7 +57,9 @@ type world struct {
 	planned uint64
 	trace   io.Writer
 
-	tuning config.Tuning
+	// partSizes are taken in turn by a chain's followers, so that one cuts a block otherwise than the last.
+	partSizes []int
+	tuning    config.Tuning
 	// signerPolicy is stricter than the executors' policy, as after a change that only signers have.
 	policy, signerPolicy policy.Rules
 
@@ -84,7 +87,7 @@ type world struct {
 func newWorld(seed uint64) *world {
 	w := &world{
 		shape: shape{storeCount: 3, signerCount: 2, executorCount: 2, keys: 1, inFlight: 5000, savePeriod: time.Second},
-		rand:  rand.New(rand.NewPCG(seed, 0)), rates: calmRates, tuning: config.DefaultTuning(),
+		rand:  rand.New(rand.NewPCG(seed, 0)), rates: calmRates, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
 		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, counts: map[string]int{},
 	}
 	allow := policy.Allow{To: exchange, MaxValue: uint256.Int{params.Ether}}
