@@ -40,7 +40,7 @@ type Client struct {
 	// firstAnswer is when any endpoint first gave a head.
 	firstAnswer time.Time
 	routes      map[common.Address]*route
-	retryDebt   int
+	retries     budget
 	hedging     hedging
 }
 
@@ -83,7 +83,8 @@ func New(profile Profile, urls []string, log *slog.Logger, metrics prometheus.Re
 		heads:       heads{profile: profile},
 		changed:     make(chan struct{}),
 		routes:      map[common.Address]*route{},
-		hedging:     hedging{budget: maxHedgeBudget},
+		hedging:     hedging{budget: budget{cost: hedgeCost, burst: hedgeBurst}},
+		retries:     budget{cost: retryCost, burst: retryBurst},
 	}
 	for i, url := range urls {
 		e := &endpoint{

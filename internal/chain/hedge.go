@@ -8,10 +8,8 @@ import (
 
 const (
 	minHedgeDelay = 25 * time.Millisecond
-	// Each job earns one unit of budget and a hedge costs hedgeCost, so that an overloaded chain
-	// gets a tenth more requests, not twice as many.
-	hedgeCost      = 10
-	maxHedgeBudget = 20 * hedgeCost
+	// hedgeCost and hedgeBurst are the budget for hedges.
+	hedgeCost, hedgeBurst = 10, 20
 	// smallJob is the most units in a job whose time counts as a round trip.
 	smallJob = 16
 )
@@ -29,7 +27,7 @@ const (
 // hedging is what a client has learnt of how long jobs take, and how many hedges it may send.
 type hedging struct {
 	perUnit [workKinds]time.Duration
-	budget  int
+	budget  budget
 }
 
 // job is a read that any suitable endpoint can serve.
@@ -143,11 +141,10 @@ func (c *Client) advance(r *race, overdue bool) (*attempt, <-chan struct{}) {
 	case e == nil:
 		return nil, changed
 	case !waiting:
-		c.hedging.budget = min(c.hedging.budget+1, maxHedgeBudget)
+		c.hedging.budget.earn()
 	case !hopeful && e.well: // Leaving a bad endpoint for a good one is not overload.
 		e.metrics.hedges.Inc()
-	case overdue && c.hedging.budget >= hedgeCost:
-		c.hedging.budget -= hedgeCost
+	case overdue && c.hedging.budget.spend():
 		e.metrics.hedges.Inc()
 	default:
 		if overdue {

@@ -39,11 +39,12 @@ func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address
 	if byHash {
 		read = c.receiptsByHash
 	}
-	err := errUnaccounted
-	if journal != nil && len(o.hashes) >= minShared {
+	var err error
+	shared := journal != nil && len(o.hashes) >= minShared
+	if shared {
 		block.Receipts, err = c.ownReceipts(ctx, o, signers, journal)
 	}
-	if err != nil {
+	if !shared || err != nil {
 		block.Receipts, err = read(ctx, o, signers)
 	}
 	if err != nil {

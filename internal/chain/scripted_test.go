@@ -398,7 +398,7 @@ func TestOverloadIsNotDoubled(t *testing.T) {
 			hedges++
 		}
 	}
-	if hedges < jobs/hedgeCost || hedges > (jobs+maxHedgeBudget)/hedgeCost {
+	if hedges < jobs/hedgeCost || hedges > jobs/hedgeCost+hedgeBurst {
 		t.Errorf("%d slow jobs made %d hedges", jobs, hedges)
 	}
 }
@@ -465,8 +465,8 @@ func TestRetriesOnlyReadTheNonceWhileTheyAreMany(t *testing.T) {
 		}
 		return sent.Classes[0] == Acknowledged
 	}
-	for i := range maxRetryDebt/retryCost + 2 {
-		if went, want := send(true), i < maxRetryDebt/retryCost; went != want {
+	for i := range retryBurst + 2 {
+		if went, want := send(true), i < retryBurst; went != want {
 			t.Fatalf("retry %d went out: %t", i, went)
 		}
 	}

@@ -15,11 +15,8 @@ import (
 const (
 	// maxOvertaken is how many retries in a row move a signer off an endpoint that is otherwise well.
 	maxOvertaken = 3
-	// A retry adds retryCost to a debt that each other send pays one of, and that may not pass
-	// maxRetryDebt. Sends that hang now and then never reach that. A chain that is slow all over
-	// does, and is then spared several copies of every transaction.
-	retryCost    = 4
-	maxRetryDebt = 32 * retryCost
+	// retryCost and retryBurst are the budget for repeated sends.
+	retryCost, retryBurst = 4, 32
 )
 
 // route is where a signer's transactions go. They keep to one endpoint, because a pool that gets
@@ -66,12 +63,10 @@ func (c *Client) maySend(retry bool, count int) bool {
 	defer c.mu.Unlock()
 	switch {
 	case count == 0:
-	case !retry:
-		c.retryDebt = max(c.retryDebt-1, 0)
-	case c.retryDebt >= maxRetryDebt:
-		return false
+	case retry:
+		return c.retries.spend()
 	default:
-		c.retryDebt += retryCost
+		c.retries.earn()
 	}
 	return true
 }
