@@ -33,9 +33,10 @@ const (
 	// maxPendingBytes is the backlog past which clients' requests are refused.
 	maxPendingBytes = 32 << 20
 	// The line of requests stands from when its first has waited standingWait until it is empty. New
-	// orders are then refused while more than standingBytes wait. A burst has passed before that.
+	// orders are then refused while more than standingBytes wait. A burst or a stall has passed
+	// before that, and waiting it out costs an order less than the second that a refusal does.
 	standingBytes = 4 << 20
-	standingWait  = 300 * time.Millisecond
+	standingWait  = 750 * time.Millisecond
 )
 
 type proposals struct {

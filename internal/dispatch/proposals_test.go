@@ -103,10 +103,10 @@ func TestOnlyAStandingLineRefusesAndOnlyItsExcess(t *testing.T) {
 	}
 	const flood = 30_000
 	s.submit("flood", flood)
-	if s.pass(t, 200*time.Millisecond); refuses("burst") {
+	if s.pass(t, 500*time.Millisecond); refuses("burst") {
 		t.Fatal("an order behind a burst was refused")
 	}
-	if s.pass(t, 200*time.Millisecond); !refuses("standing") {
+	if s.pass(t, 500*time.Millisecond); !refuses("standing") {
 		t.Fatal("a standing line grew")
 	}
 	for refuses("shorter") {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -223,4 +224,39 @@ func TestTheLeadersListOfVotersIsFollowed(t *testing.T) {
 	r.expectAnswer(done, r.a, false)
 	r.lead(fresh, 2)
 	r.expectAnswer(r.start(t.Context()), fresh, false)
+}
+
+func TestALeadersRefusalOfOrdersIsRepeatedBrieflyAndOnlyForOrders(t *testing.T) {
+	r := newRig(t)
+	r.lead(r.a, 1)
+	var asked atomic.Int64
+	r.running.Go(func() {
+		for {
+			select {
+			case request := <-r.a.requests:
+				asked.Add(1)
+				r.a.send(&wire.Message{Reply: &wire.Reply{ID: request.ID, Problem: wire.Busy}})
+			case <-t.Context().Done():
+				return
+			}
+		}
+	})
+	reaches := func(request wire.Request) bool {
+		before := asked.Load()
+		if reply, unsure, err := r.Do(t.Context(), request); err != nil || unsure || reply.Problem != wire.Busy {
+			t.Fatalf("got %+v, unsure %t, %v", reply, unsure, err)
+		}
+		return asked.Load() > before
+	}
+	submit, deadline := wire.Request{Submit: []wire.Submission{{}}}, time.Now().Add(patience)
+	for _, want := range []bool{true, false, true, false} {
+		for reaches(submit) != want {
+			if time.Now().After(deadline) {
+				t.Fatalf("whether a submit reaches the leader never became %t", want)
+			}
+		}
+		if !reaches(wire.Request{Cancel: []string{"key"}}) {
+			t.Fatal("a cancellation was refused without asking")
+		}
+	}
 }

@@ -15,6 +15,10 @@ import (
 // An election takes less; in a longer outage requests are refused at once.
 const leaderPatience = time.Second
 
+// busyFor is how long a leader's refusal of new orders is repeated for it, which spares it reading
+// them. Its line lasts longer than that.
+const busyFor = 30 * time.Millisecond
+
 // Shard is the connection to one shard's leader.
 type Shard struct {
 	Number int
@@ -34,7 +38,8 @@ type Shard struct {
 	since   time.Time
 	lastID  uint64
 	waiting map[uint64]chan *wire.Reply
-	backlog backlog
+	// busyAt is when the leader last had no time for new orders.
+	busyAt time.Time
 }
 
 func newShard(node *config.Node, number int, listen Listener) *Shard {
@@ -97,22 +102,14 @@ func await(ctx context.Context, changed <-chan struct{}, limit time.Duration) bo
 	return false
 }
 
-func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struct{}, request *wire.Request) (reply *wire.Reply) {
-	if orders, since := len(request.Submit), time.Now(); orders > 0 {
-		s.mu.Lock()
-		admitted := s.backlog.admit(orders)
+func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struct{}, request *wire.Request) *wire.Reply {
+	submits := len(request.Submit) > 0
+	s.mu.Lock()
+	if submits && time.Since(s.busyAt) < busyFor {
 		s.mu.Unlock()
-		if !admitted {
-			return &wire.Reply{Problem: wire.Busy}
-		}
-		defer func() {
-			s.mu.Lock()
-			defer s.mu.Unlock()
-			s.backlog.done(orders, reply.Problem, since, time.Now())
-		}()
+		return &wire.Reply{Problem: wire.Busy}
 	}
 	answer := make(chan *wire.Reply, 1)
-	s.mu.Lock()
 	s.lastID++
 	request.ID = s.lastID
 	s.waiting[request.ID] = answer
@@ -122,6 +119,11 @@ func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struc
 		problem = wire.Indeterminate
 		select {
 		case reply := <-answer:
+			if submits && reply.Problem == wire.Busy {
+				s.mu.Lock()
+				s.busyAt = time.Now()
+				s.mu.Unlock()
+			}
 			return reply
 		case <-changed:
 		case <-ctx.Done():
@@ -218,7 +220,6 @@ func (s *Shard) announce(ctx context.Context, conn *link.Conn, claim *wire.Leade
 	s.mu.Lock()
 	close(s.changed)
 	s.leader, s.term, s.changed, s.since = leader, claim.Term, make(chan struct{}), time.Now()
-	s.backlog = backlog{orders: s.backlog.orders} // The next leader may be slower by nature.
 	s.mu.Unlock()
 	s.listen(s.Number, &wire.Message{Leader: claim})
 }
