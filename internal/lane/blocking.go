@@ -12,6 +12,9 @@ const (
 	// noopAfter is how long a slot may block a live chain before a no-op takes its place. It
 	// leaves time to have the no-op out within 30 s.
 	noopAfter = 25 * time.Second
+	// ceilingAfter is how long before that no-op goes straight to its ceiling. It leaves time to
+	// have the gap filled within 60 s.
+	ceilingAfter = 45 * time.Second
 	// maxEscalations bounds how often a call's tip is doubled for no reason that the market shows.
 	maxEscalations = 8
 	// liveBlocks is how many block times may pass without a block before a chain counts as halted.
@@ -37,6 +40,14 @@ type blocking struct {
 	// cursor has been the newest followed block since cursorAt.
 	cursor   uint64
 	cursorAt time.Duration
+}
+
+// blockedFor returns how long a slot has blocked the lane, which is zero for all but the first.
+func (l *Lane) blockedFor(s *slot) time.Duration {
+	if s.order.Nonce != l.blocking.nonce {
+		return 0
+	}
+	return l.blocking.blockedFor
 }
 
 // watchBlocking counts the blocks that the store has followed, not those that this executor has

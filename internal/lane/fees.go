@@ -61,15 +61,22 @@ func (l *Lane) prices() prices {
 }
 
 // pricesFor raises the tip to the proven one if that holds for a slot. The evidence for it is thin,
-// so it never pushes a call past its ceiling and into a no-op.
+// so it never pushes a call past its ceiling and into a no-op. A no-op that is running out of time
+// offers all that it may.
 func (l *Lane) pricesFor(s *slot) prices {
 	usual, last := l.prices(), s.attempt.Fees
-	if s.order.Nonce >= l.market.provenBelow || l.market.proven <= usual.tip {
+	raised, ceiling := usual, uint64(0)
+	switch {
+	case s.attempt.Kind == order.Noop && l.blockedFor(s) >= ceilingAfter:
+		ceiling = l.noopCeiling(last.Gas, lastCallCap(s.order))
+		raised.tip = ceiling - min(usual.base, ceiling)
+	case s.order.Nonce < l.market.provenBelow:
+		ceiling, raised.tip = l.callCeiling(s.order.Spec, last.Gas), l.market.proven
+	}
+	if raised.tip <= usual.tip {
 		return usual
 	}
-	raised := usual
-	raised.tip = l.market.proven
-	if _, allowed := raised.replace(last, last.Gas, l.callCeiling(s.order.Spec, last.Gas), false); !allowed {
+	if _, allowed := raised.replace(last, last.Gas, ceiling, false); !allowed {
 		return usual
 	}
 	return raised

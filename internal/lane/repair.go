@@ -116,9 +116,7 @@ func (l *Lane) condemn(s *slot, now order.Time) {
 	}
 }
 
-func (l *Lane) givenUp(s *slot) bool {
-	return s.order.Nonce == l.blocking.nonce && l.blocking.blockedFor >= noopAfter
-}
+func (l *Lane) givenUp(s *slot) bool { return l.blockedFor(s) >= noopAfter }
 
 // replaceable reports whether a new attempt could get past the one that nodes hold.
 func (l *Lane) replaceable(s *slot) bool {

@@ -77,6 +77,7 @@ func TestASignatureThatOutlivesItsCheckIsRefused(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		spec := w.newOrder(c, 0)
 		spec.Preconditions = []order.Condition{*priceIs(order.Eq, 0)}
+		spec.Revision = 1 // So it is not handed out early, which has safeguards of its own.
 		w.ambush(afterSign, func(signer *host) {
 			signer.pause(w.tuning.MaxCheckAge + blockTime)
 			c.price, w.rates.failedRead = 1, 1 // No later check ends the order first.
@@ -95,7 +96,10 @@ func TestAFormerHoldersWriteIsFenced(t *testing.T) {
 			signer.pause(w.tuning.MaxCheckAge / 2)
 			w.holder().kill()
 		})
-		spec := w.send(c)
+		spec := w.newOrder(c, 0)
+		spec.Revision = 1 // So it is not handed out early, which has safeguards of its own.
+		w.submit(spec)
+		w.awaitAttempts(spec, 1)
 		require(w.order(spec).Attempts[0].Epoch > former && w.signatures[0].arrived != 0 && !w.signatures[0].committed, "the write was not refused")
 	}, func(w *world) { w.signerCount = 1 })
 }
@@ -181,4 +185,19 @@ func TestABumpThatCrossesACancellationIsRefused(t *testing.T) {
 		w.fails(order.Cancelled, spec)
 		require(w.attempts(spec) == 2 && len(w.signatures) > 2, "%d of %d signatures were journaled", w.attempts(spec), len(w.signatures))
 	}, func(w *world) { w.signerCount = 1 })
+}
+
+func TestAGapThatOnlyAPriceNearTheCeilingFillsIsFilledWithin60Seconds(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.InclusionBlocks = 12 // Doubling the tip then takes 3 s or more, as on a chain with slower blocks.
+		w.restartExecutors()
+		price := w.policy.Ceilings.Noop / 10 * 9
+		c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && tx.fees.Tip < price }
+		since := w.now
+		w.send(c)
+		behind := w.send(c)
+		w.await("the no-op", func() bool { return c.head.nonces[0] > 0 })
+		require(w.now-since < 60*time.Second, "the gap took %s", w.now-since)
+		w.confirms(behind)
+	})
 }
