@@ -6,7 +6,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | Area | Decision |
 |---|---|
 | Exactly once | [The fence in front of the signature](fence-before-signature.md), [one slot for a key](one-slot-per-key.md) |
-| Store | [Which store](store.md), [the Raft log](raft-log.md), [the restart gate](restart-gate.md), [elections](elections.md), [writing the ledger behind](write-behind.md), [the key index](key-index.md), [the leader's lock](leader-lock.md) |
+| Store | [Which store](store.md), [the Raft log](raft-log.md), [the restart gate](restart-gate.md), [elections](elections.md), [writing the ledger behind](write-behind.md), [the key index](key-index.md), [the leader's lock](leader-lock.md), [large blocks in parts](block-parts.md) |
 | Lanes | [Batching](batching.md), [checking an order while it is being saved](early-handout.md), [the first fee cap](fee-cap.md), [following a chain](following.md), [leases](leases.md), [slow reads](slow-reads.md), [overload](overload.md) |
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [anvil](anvil.md), [the simulator](simulator.md) |
 | Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md) |

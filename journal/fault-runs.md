@@ -51,6 +51,14 @@ and 4.5 million orders. One lane stood at one nonce for good, with 27 orders beh
 cannot be outbid is signed again every 10 s with one more gas, which changes its hash and not its price (`9f61cb0`). Lowering the cap by a
 wei would also do, but might no longer outbid the call in another node's pool. Leaving more room under the ceiling would only have made it rarer.
 
+## A no-op that climbs too slowly
+
+[The independent check](independent-check.md#the-fourth-pass) held a nonce until an attempt offered four times its first cap. The no-op ceiling allowed that, yet the gap stood for
+over 73 s. Replacements double the tip, but raise the cap by only the tenth that pools ask for. The same holds for any miner that wants a price near the ceiling, when the tip starts far below.
+
+Doubling the cap too would reach the ceiling while the tip is still low, and leave no room for the replacement that raises it. So the climb is unchanged, and after 45 s the no-op offers its whole ceiling as cap and
+tip (`ea17439`). At the default that is 0.0021 ether. It is wasted where price was never the obstacle, but the ceiling is what the operator said that a gap is worth.
+
 ## On starved cores
 
 Three `brief` clusters were once run on four shared cores, at 200 orders/s each. The two that could be audited broke no

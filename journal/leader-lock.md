@@ -36,12 +36,11 @@ Runs of 40 s on 24 cores, one each, on a machine whose other load varied:
 | Before | 30.5 / 117 ms | |
 | Rebuild hashes while the followers write the entry; keep each order's size; filter tags too (`4daaf21`) | 21.6 / 78 ms | Kept. The ledger still compares the hash itself, unless it has been shown to cover that very spec. |
 | That, with two entries in flight again | 20.0 / 81 ms | No gain |
-| Split a block over several entries | | Not built. A half-applied block would be a new state for reorgs, failovers and every lane to get right. |
+| Split a block over several entries | | Put off, and [built later](block-parts.md) |
 
-At b7cb5eb that block is still the tail. In one run of 80 s with a p99 of 89 ms, most of the spikes over 100 ms began with an entry of about
+At b7cb5eb that block was still the tail. In one run of 80 s with a p99 of 89 ms, most of the spikes over 100 ms began with an entry of about
 10,000 changes that took 29 to 59 ms. The rest came in the last 12 s, when small entries were slow too. Three full runs on a busy host had 83, 110 and 146 ms, so T10
-is met only when the host is quiet. Splitting the block is the next thing to build. The simplest form that I found moves the cursor with the first part, and marks it
-unfinished until the last. Meanwhile no account is compared, nothing becomes final and lanes hear of the parent. A new follower rewinds it, as for a reorg.
+was met only when the host was quiet.
 
 Two chores also rode on the worst entry. Eviction did twice as much as the entry had changed, and settlement ended up to 2,048 orders, which
 takes 14 to 25 ms once they wait on disk, as they do under real finality. Both now do a small fixed amount, plus a multiple of the orders

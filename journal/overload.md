@@ -1,4 +1,4 @@
-# Overload: six ways to collapse
+# Overload: seven ways to collapse
 
 Each of these was a state that fed itself: once a stall had put the cluster in it, the ordinary load kept it
 there. Runs are 20 s at 30,000 orders/s on a 32-core machine that ran nothing else, unless they say otherwise.
@@ -108,13 +108,9 @@ The last needs no timer to stay steady. Under lasting overload the line is twice
 In one overload run each, refusals' p99 was 202 ms while the leader still refused at 100 ms, 47 ms with the last rule, and 29 ms with the slowly growing one.
 I gave up those 18 ms.
 
-**It still misses.** That run lasted 21 s, on a machine that held its first 35,000 orders/s with room to spare, and it recovered in 0.5 s. Three full runs on a machine that carried only
-31,000 to 34,000 kept 0.91, 0.81 and 0.56 of their throughput and took 5.75 to 9.25 s to recover ([performance.md](../docs/performance.md#other-cases)). The slowly growing limit
-was not run there, so I cannot say how much the trade cost. Accepted orders waited 4 to 7 s, where the line before the leader is 0.2 s. So the backlog stands *after* acceptance,
-where neither rule looks: a starved leader accepts faster than it gets orders signed. I saw the same with one-thread stores, which accepted 33,000 a second and signed 11,000.
-
-The next design to try refuses by the age of the oldest order that is ready to hand out, while that chain's lanes are healthy and its window is full. A pause does not age that queue
-for long, so it may serve both cases. It must not fire for a chain that is down, or for a burst of 12,000.
+**It still missed.** That run lasted 21 s, on a machine that held its first 35,000 orders/s with room to spare, and it recovered in 0.5 s. Three full runs on a machine that carried only
+31,000 to 34,000 kept 0.91, 0.81 and 0.56 of their throughput and took 5.75 to 9.25 s to recover. Accepted orders waited 4 to 7 s, where the line before the leader is 0.2 s.
+So the backlog stood *after* acceptance, where neither rule looked. [Section 7](#7-a-flood-inside-the-log) has the cause.
 
 ## 6. Repeats that keep a chain slow
 
@@ -124,6 +120,54 @@ over. Reads had a budget for hedges, and sends had none, because a lane cannot t
 
 An executor's repeats on a chain now have a budget of one in four sends (`adcd516`). T4 needs about one in twelve. Past it, a repeat only reads
 the pending nonce, which shows what arrived. Runs of 15 s had a p99 of 654 and 421 ms before, and 142 and 130 ms after.
+
+## 7. A flood inside the log
+
+My plan was a third rule, which would refuse by the age of the oldest order that is ready to hand out. First I traced the leader twice a second, and the rule turned
+out to be needless. Under overload a commit took 100 to 400 ms, and a batch 300 to 500 ms, so many ran out of `max_check_age` and were checked again.
+
+Signatures went ahead of new orders *within* an entry. But four entries were in flight, each with a megabyte of new orders, and a signature waited for all four.
+The priority was in the wrong place. An entry now takes 192 KiB of requests (`b18e00f`), and the flood waits outside the log, where accepted orders can pass it.
+
+`--case overload --seconds 30 --batch 50`, one run each on a machine with other work. With one core for each store and four threads, from 25,000 orders/s:
+
+| Requests in an entry | A commit | A batch | Late batches | Orders/s under overload | Refusals' p99 | Accepted orders' p99 |
+|---|---|---|---|---|---|---|
+| 1 MiB | 70 to 380 ms | 140 to 540 ms | 158 | 29,444 | 297 ms | 1,156 ms |
+| 192 KiB | 9 to 54 ms | 34 to 108 ms | 0 | 40,998 | 27 ms | 574 ms |
+
+With two threads for each store, from 48,000 orders/s, smaller entries cost throughput and larger ones time:
+
+| Requests in an entry | Throughput kept | Refusals' p99 | Accepted orders' p99 |
+|---|---|---|---|
+| 1 MiB | 0.95, 0.95 | 187, 469 ms | 1.2, 1.7 s |
+| 512 KiB | 0.88 | 132 ms | 1.0 s |
+| 192 KiB | 1.02, 0.88, 0.87 | 52, 107, 60 ms | 0.7, 1.0, 1.0 s |
+| 64 KiB | 0.82 | 33 ms | 1.0 s |
+
+The price is a ceiling on slow disks: about 1,100 new orders for each commit's time, or 27,000 a second at 40 ms.
+
+### One rule in place of two
+
+The line still swung between 2 and 20 MB, and the two rules were the cause. The leader refused everything until its line had drained. That left each executor with nothing waiting, which
+lifted its limit, which let in the next flood. The leader now holds a standing line at 4 MiB by refusing only the excess (`451ae1a`), and the trace is flat.
+
+Then I ran section 5's stalls again, at 20,000 orders/s, and the new code refused more than the old. Requests now wait longer after a stall, by design, and both rules took that for overload.
+A refusal costs an order a second of `Retry-After`, so any line that drains sooner is better waited out.
+
+| Who refuses | Refused requests under stalls | Their runs' p99, s | Kept under overload | Refusals' p99 |
+|---|---|---|---|---|
+| As before (`db134ba`) | 414, 609, 879, 395 | 1.2, 1.2, 1.6, 0.8 | Above | Above |
+| The leader after 300 ms, and executors after 100 ms (`5784c26`) | 1,372, 988 | 2.2, 1.4 | 0.82, 1.00 | 141, 87 ms |
+| The same, and executors after 300 ms | 1,566, 1,846 | 3.3, 2.7 | 0.83 | 100 ms |
+| The leader alone, after 300 ms | 762, 882 | 1.4, 1.5 | 0.90 | 118 ms |
+| **The leader after 750 ms; executors repeat its refusal for 30 ms (`751c3b4`)** | 0, 257 | 0.8, 1.3 | 0.89 | 80 ms |
+
+The executors' rule of sections 4 and 5 is gone. It was built because the leader's refusals were slow, and they were slow because its entries were large. The first second of an
+overload now waits in line, since nothing tells it from a burst.
+
+The share kept varies by a tenth between runs of one binary. Those runs began at 36,000 to 38,000 orders/s. With two threads the leader's rate dips by half every few seconds, probably for checkpoints and garbage collection, and the doubled load competes for the same
+machine. Reading a refused order costs the leader about a tenth of what an accepted one does. [baseline.md](baseline.md) has full runs on a quiet machine.
 
 ## A block too large to read
 

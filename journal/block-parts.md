@@ -1,0 +1,48 @@
+# A large block is applied in parts
+
+## Problem
+
+At 30,000 orders/s, chain 9003 makes a block of 10,000 of our receipts each second. As one log entry it held the leader's lock for 20 to 60 ms, and
+the orders behind it made the next entries large. [Nearly every spike](leader-lock.md#the-tail-at-30000-orderss) in T10 began there, and T10 was met only on a quiet host.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Apply receipts faster | They cost 2 to 6 µs each, in cache misses. Halving that would only move the rate at which it hurts. |
+| Move the mined nonces at once, and update the orders later | Not built. The receipts would have to be stored, and every read of an order would have to look there. |
+| Cut by position in the block. The cursor moves with the first part, and a new follower rewinds it. | Not built. Every reader of the cursor must know of parts, and a failover sends orders back from `included` with no reorg. |
+| **Cut by signer. The cursor moves with the last part** (`fa1c76d`) | Kept |
+
+I had put this off, because a half-applied block looked like a new state for everyone. Two choices made it small:
+
+- **A signer's receipts are never divided.** A lane that has a move in the block is done with it. So a new follower starts from the first part, cuts the block
+  as it likes, and the ledger skips what it has. No event is repeated.
+- **The cursor waits.** Finality, triggers, the comparison of nonces, lanes and the API all go by the cursor, so they see nothing until the block is whole.
+
+The ledger counts the parts that came in a row, and takes the last only after all the others. Without that, a part that stopped at an outside transaction
+would be skipped, and its orders would fail as `nonce_taken`. The follower sorts and cuts, off the leader's lock. One key's receipts stay in one part, however many.
+
+An entry takes about one part, and more in proportion to its other operations. Waiting for each part to commit would have let the follower fall behind
+whenever commits are slow.
+
+`--case T10 --seconds 25`, taking turns on 24 cores of a fast machine:
+
+| | p99, ms | p99.9, ms | Orders/s per core |
+|---|---|---|---|
+| Whole blocks (`db134ba`) | 34, 50, 29 | 59, 103, 50 | 4,172, 4,027, 4,379 |
+| Parts (`fa1c76d`) | 60, 20, 20 | 139, 31, 30 | 3,592, 4,220, 4,144 |
+
+The 60 was the first run of the six, when this machine's memory is slow to touch. [baseline.md](baseline.md) has full runs.
+
+## What review found
+
+My tests and 20,000 seeds passed. A reader who had not written it found two bugs, both fixed in `871ee98`.
+
+- **Following could fall behind for good.** Each block, even an empty one, took an entry of its own when nothing else flowed. A follower that is behind
+  compares no nonces, so under a new leader nothing else does flow. Three chains of 100 ms blocks with 120 ms commits confirmed no order in ten minutes.
+  An entry now takes 24 KiB of blocks, however many that is.
+- **An older store took the first part for the block,** since decoders skip fields that they do not know. It would have failed orders that had run.
+  Adding a field at the end is safe only if ignoring it is. The ledger's format and the protocol's version both went to 2.
+
+That reader also counted what the seeds reached. None of 300 undid an unfinished block by a reorg. With a fault made for it, they do so 37 times (`64746aa`).
