@@ -89,6 +89,7 @@ func (l *Leader) proposePaced(op ledger.Op, then func(ledger.Outcome)) {
 // tooBusyFor reports whether a request must be refused without a place in the log.
 func (l *Leader) tooBusyFor(r *wire.Request) bool {
 	p := &l.proposals
+	p.standing = p.standing || len(p.requests) > 0 && l.now.Monotonic-p.requests[0].at > standingWait
 	return p.pendingBytes > maxPendingBytes || p.standing && p.pendingBytes > standingBytes && len(r.Submit) > 0
 }
 
@@ -115,7 +116,7 @@ func (l *Leader) sendCommand() {
 	sent := entry{sentAt: l.now.Monotonic}
 	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxRequestBytes)
 	sent.take(&p.paced, pacedBytes+size/pacedShare)
-	p.standing = len(p.requests) > 0 && (p.standing || l.now.Monotonic-p.requests[0].at > standingWait)
+	p.standing = p.standing && len(p.requests) > 0
 	command := &ledger.Command{Time: l.now.Wall, Ops: make([]ledger.Op, len(sent.proposals))}
 	for i, next := range sent.proposals {
 		if write := next.op.Journal; write == nil || !l.refuseLate(l.lanes[write.Lane], write) {

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/follow"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -120,5 +122,27 @@ func TestOnlyAStandingLineRefusesAndOnlyItsExcess(t *testing.T) {
 	}
 	if s.submit("again", flood); refuses("burst again") {
 		t.Fatal("an order behind the next burst was refused")
+	}
+}
+
+func TestAStalledLogKeepsRoomForCancellations(t *testing.T) {
+	s := startedShard(t)
+	busy := func() bool {
+		return slices.ContainsFunc(s.executor.heard, func(m *wire.Message) bool { return m.Reply != nil && m.Reply.Problem == wire.Busy })
+	}
+	for i := range 40 {
+		s.now.Monotonic += 100 * time.Millisecond
+		s.Step(s.now)
+		flood := &wire.Request{}
+		for j := range 3000 {
+			spec := &order.Spec{Key: fmt.Sprint("flood", i, "-", j), ChainID: 1, Revision: 1, Call: order.Call{Data: make([]byte, 164)}}
+			flood.Submit = append(flood.Submit, wire.Submission{Spec: spec})
+		}
+		s.Receive(s.executor, &wire.Message{Request: flood}, s.now)
+		s.executor.heard = nil
+		s.Receive(s.executor, &wire.Message{Request: &wire.Request{ID: 1, Cancel: []string{"key"}}}, s.now)
+		if busy() {
+			t.Fatalf("a cancellation is refused after %d ms", (i+1)*100)
+		}
 	}
 }

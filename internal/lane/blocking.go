@@ -50,6 +50,14 @@ func (l *Lane) blockedFor(s *slot) time.Duration {
 	return l.blocking.blockedFor
 }
 
+// needsLastOffer reports whether a no-op is running out of time, and price may be why. Fees cannot
+// come down again, so the balance must cover them and the no-op must have had its chance.
+func (l *Lane) needsLastOffer(s *slot) bool {
+	chance := time.Duration(l.cfg.Profile.InclusionBlocks) * l.cfg.Profile.BlockTime
+	funded := s.complaint != chain.NoFunds && !l.state.Balance.Lt(&l.reserved)
+	return s.attempt.Kind == order.Noop && l.blockedFor(s) >= ceilingAfter && funded && l.now-max(s.learntAt, s.takenAt) >= chance
+}
+
 // watchBlocking counts the blocks that the store has followed, not those that this executor has
 // seen, since only for those is it known that the slot was not mined.
 func (l *Lane) watchBlocking(elapsed time.Duration) {

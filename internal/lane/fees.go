@@ -67,7 +67,7 @@ func (l *Lane) pricesFor(s *slot) prices {
 	usual, last := l.prices(), s.attempt.Fees
 	raised, ceiling := usual, uint64(0)
 	switch {
-	case s.attempt.Kind == order.Noop && l.blockedFor(s) >= ceilingAfter:
+	case l.needsLastOffer(s):
 		ceiling = l.noopCeiling(last.Gas, lastCallCap(s.order))
 		raised.tip = ceiling - min(usual.base, ceiling)
 	case s.order.Nonce < l.market.provenBelow:

@@ -74,8 +74,8 @@ type Conn struct {
 	spoke    bool
 	isClosed bool
 	watchdog *time.Timer
-	// oversized is set if a frame over MaxFrame closed the connection. Unlike a peer's death, that recurs.
-	oversized error
+	// cause is why the connection was dropped, if that belongs in the log.
+	cause error
 }
 
 // newConn speaks on stream. Closing socket, the connection beneath it, never waits for the peer.
@@ -207,10 +207,18 @@ func (c *Conn) Close() {
 	c.closeLocked()
 }
 
+// Reject drops the connection for a cause that belongs in the log.
+func (c *Conn) Reject(cause error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cause = cause
+	c.closeLocked()
+}
+
 // Closed is closed once the connection is.
 func (c *Conn) Closed() <-chan struct{} { return c.closed }
 
-// fail closes the connection. It returns err, unless an oversized frame is the cause behind it.
+// fail closes the connection. It returns err, unless an oversized or rejected frame is the cause behind it.
 func (c *Conn) fail(err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -219,10 +227,10 @@ func (c *Conn) fail(err error) error {
 
 func (c *Conn) failLocked(err error) error {
 	if errors.Is(err, errTooLarge) {
-		c.oversized = err
+		c.cause = err
 	}
 	c.closeLocked()
-	return cmp.Or(c.oversized, err)
+	return cmp.Or(c.cause, err)
 }
 
 func (c *Conn) closeLocked() {

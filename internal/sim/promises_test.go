@@ -201,3 +201,42 @@ func TestAGapThatOnlyAPriceNearTheCeilingFillsIsFilledWithin60Seconds(t *testing
 		w.confirms(behind)
 	})
 }
+
+func TestANoopThatWaitedForFundsIsNotRaisedToItsCeiling(t *testing.T) {
+	for name, f := range map[string]flavour{"public": publicPool, "private": privatePool, "sequencer": sequencer} {
+		for size, ceilings := range map[string]float64{"small": 0.5, "ample": 100} {
+			t.Run(name+"/"+size, func(t *testing.T) {
+				scenario(t, f, func(w *world, c *modelChain) {
+					ceiling := w.policy.Ceilings.Noop * plainGas
+					w.ambush(afterSign, func(*host) { c.funds[0] = 0; c.tick() })
+					w.send(c)
+					w.run(50 * time.Second)
+					require(c.head.nonces[0] == 0, "it was mined without funds")
+					c.funds[0] = uint64(ceilings * float64(ceiling))
+					w.await("the gap's end", func() bool { return c.head.nonces[0] > 0 })
+					require(c.head.spent[0] < ceiling/2, "it paid %d", c.head.spent[0])
+				})
+			})
+		}
+	}
+}
+
+func TestALateNoopHasItsChanceBeforeItIsRaisedToItsCeiling(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.InclusionBlocks = 12
+		w.restartExecutors()
+		var first time.Duration
+		c.shunned = func(tx *transaction) bool {
+			if tx.noop() && first == 0 {
+				first = w.now
+			}
+			return !tx.noop() || w.now-first < 4*blockTime
+		}
+		w.send(c)
+		w.rates.keyFailure = 1
+		w.run(50 * time.Second)
+		w.rates.keyFailure = 0
+		w.await("the no-op", func() bool { return c.head.nonces[0] > 0 })
+		require(c.head.spent[0] < w.policy.Ceilings.Noop*plainGas/2, "it paid %d", c.head.spent[0])
+	})
+}

@@ -58,4 +58,4 @@ without "whole signers in a part" follow/parts.go 'rest[end].Signer == rest[end-
 without "whole blocks for strangers" follow/follow.go 'len(seen.Strangers) == 0 && ' ''
 without "answering for the first part that fails" dispatch/following.go 'answer == nil || !answer.Stopped' 'true'
 without "several blocks in an entry" dispatch/proposals.go 'pacedBytes+size' '1+size'
-without "a no-op's last offer" lane/fees.go 'l.blockedFor(s) >= ceilingAfter' 'false'
+without "a no-op's last offer" lane/blocking.go 'l.blockedFor(s) >= ceilingAfter' 'false'

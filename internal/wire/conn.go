@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/kestrel-perps/kestrel/internal/link"
+import (
+	"fmt"
+
+	"github.com/kestrel-perps/kestrel/internal/link"
+)
 
 // frameKind is the protocol's version. A peer that speaks another is disconnected.
 const frameKind = 2
@@ -16,7 +20,11 @@ func Receive(conn *link.Conn, handle func(*Message)) {
 	defer conn.Close()
 	for {
 		kind, payload, err := conn.Receive()
-		if err != nil || kind != frameKind {
+		if err != nil {
+			return
+		}
+		if kind != frameKind {
+			conn.Reject(fmt.Errorf("it speaks protocol %d, and this version of Kestrel speaks %d: run one version on every node", kind, frameKind))
 			return
 		}
 		var m Message
