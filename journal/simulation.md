@@ -60,7 +60,7 @@ the removal of its revision check.
 Seeds 1 to 100,000 at commit 9066d05: none failed. They took 10 min 38 s on 7 cores of a shared
 machine (38 ms of CPU a seed) and covered 363 simulated hours. The longest recovery took 30 s.
 Any change to the cores redraws every seed's story, so a new commit is a new sample. At b7cb5eb seed 90057 failed, on the reopened slot
-above. With its fix, at 1c4ee8d, none of the 100,000 did.
+above. With its fix, at 1c4ee8d, none of the 100,000 did. Nor did any at ea17439.
 
 | Exercised | Count |
 |---|---|
@@ -77,23 +77,36 @@ The default 300 seeds and all scenarios take 12 s on two cores, and 77 s with th
 
 ## Removing safeguards
 
-`internal/sim/sabotage.sh` removes each through a build overlay. At commit 3eb650b:
+`internal/sim/sabotage.sh` removes each through a build overlay. At commit ea17439, a test noticed all 24:
 
-| Removed | Of 300 seeds | Scenario | What the first seed shows |
+| Removed | Scenarios that fail | Of 300 seeds | What the first seed shows |
 |---|---|---|---|
-| The epoch check | 11 | `TestAFormerHoldersWriteIsFenced` | A write of epoch 3 commits in epoch 4 |
-| Commit before broadcast | 300 | 40, among them `TestField01TwoWorkersPrepareOneOrder` | An executor is sent an uncommitted signature |
-| The freshness stamp | 19 | `TestASignatureThatOutlivesItsCheckIsRefused` | A check 569 ms old is journaled |
-| Waiting for finality | 298 | 36, among them `TestField04TheEarlierAttemptWins` | An order ends before its slot is final |
-| The restart gate | 50 | `TestAnOldDiskCannotOutvoteAnAcceptedOrder` | Raft panics over a log that has lost entries |
-| One slot for each key | 2 | `TestAnOrderThatTwoLanesSignGetsOneSlot` | An order changes its slot |
-| The check of a revision | 36 | none | An order is signed on another revision's check |
-| Only no-ops after a stop | 2 | `TestABumpThatCrossesACancellationIsRefused` | A stopped order gets a call |
-| Exclusive turns | 20 | none | Two orders of a tag are in flight |
-| Oco turns | 109 | none | Two members of a set are in flight |
-| Saving changed blocks | 285 | 39 | Replicas' states differ |
+| The epoch check | 1 | 11 | A write of epoch 2 commits in epoch 3 |
+| Commit before broadcast | 53 | 300 | An executor is sent an uncommitted signature |
+| The freshness stamp | 1 | 15 | A check 587 ms old is journaled |
+| Waiting for finality | 49 | 300 | An order ends before its slot is final |
+| The restart gate | 1 | 65 | Raft panics over a log that has lost entries |
+| One slot for each key | 1 | 0 | |
+| The check of a revision | 0 | 21 | An order is signed on another revision's check |
+| Only no-ops after a stop | 1 | 0 | |
+| Exclusive turns | 0 | 35 | Two orders of a tag are in flight |
+| Oco turns | 0 | 103 | A member is signed while another is included |
+| Saving changed blocks | 0 | 6 | Replicas save different states |
+| The halt after a reorg of a final block | 3 | 10 | An order's end is undone, and its chain runs on |
+| Waiting for a block's last part | 5 | 117 | A false alarm halts a lane |
+| The order of parts | 2 | 2 | An order wrongly fails as `nonce_taken` |
+| Forgetting the parts before one that fails | 1 | 0 | |
+| Skipping the lanes of earlier parts | 1 | 0 | |
+| Comparing only between whole blocks | 1 | 0 | |
+| Undoing an unfinished block | 1 | 4 | A false alarm halts a lane |
+| Saving an unfinished block | 1 | 1 | Replicas' states differ |
+| Whole signers in a part | 15 | 206 | A false alarm halts a lane |
+| Whole blocks for strangers | 1 | 3 | No recovery within a minute of healing |
+| Answering for the first part that fails | 8 | 130 | No recovery within a minute of healing |
+| Several blocks in an entry | 2 | 0 | |
+| A no-op's last offer | 1 | 0 | |
 
-The first three are caught as broken rules, at the step that breaks them, not as doubled effects.
+The script names the scenarios. The first three removals are caught as broken rules, at the step that breaks them, not as doubled effects.
 
 ## What it does not cover
 
@@ -101,7 +114,7 @@ The first three are caught as broken rules, at the step that breaks them, not as
 - More than one shard, changes of membership, forced recovery, and monotonic clocks that drift.
 - The outcome of an order whose nonce was used in a final block that a reorg then replaced. Its end
   must still match the replaced block, its chain must halt, and it has one effect at most. In 2,000
-  seeds that excused 143 of 164,163 orders. Without the halt, 8 of 300 seeds fail.
+  seeds that excused 143 of 164,163 orders.
 - Healing ends these, which Kestrel does not clear within a minute while they last:
   - Miners that want more than nodes suggest. Each blocking slot then climbs by itself, which took
     about 12 s a slot on a chain with half-second blocks.
