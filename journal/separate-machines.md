@@ -2,7 +2,110 @@
 
 One machine cannot show whether fsync is honoured, what a network costs, or whether shards add capacity.
 
-## The newest figures (b7cb5eb)
+## The newest figures (b826ffd to 42b11e8)
+
+| Case | Median | Worst | Seeds | Commit | Target |
+|---|---|---|---|---|---|
+| T11, four shards over one, six chains | **3.02 times** | **2.85** | 803 to 808 | 871ee98 | Met in one pair of three |
+| Highest 5 s step carried, four shards | 118,020/s | 118,020 | 804, 806, 808 | 871ee98 | Over 100,000/s |
+| The same, one shard | 39,094/s | 34,793 | 803, 805, 807 | 871ee98 | |
+| T11 with three chains, one pair | **2.26 times** | | 801, 802 | b826ffd | Missed |
+| 100,000/s for 30 s, six chains, p99 | 69 ms | **126 ms** | 816 to 818 | 42b11e8 | Met in two runs of three |
+| 120,000/s for 30 s, six chains, p99 | **109 ms** | **127 ms** | 813 to 815 | 42b11e8 | Met in one run of three |
+| 80,000 and 100,000/s for 30 s, three chains | | **Fell behind** | 811, 841, 842 | See below | Missed |
+| T1, p50 / p99 | 16 / **25.3 ms** | 16 / **28.4 ms** | 821 to 823 | 871ee98 | Met in one run of three |
+| T1, three zones, p50 / p99 | 23 / **32 ms** | 23 / **33 ms** | 824 to 826 | 871ee98 | Missed |
+| T3, longest wait | 765 ms | 765 ms | 834 to 836 | 871ee98, ea17439 | Met |
+| T3, three zones, longest wait | 523 ms | 768 ms | 831 to 833 | 871ee98 | Met |
+
+These are simulator figures. The tables below hold all 30 runs. Every audit was clean, every order became ready, and there was no no-op.
+Only T3 had elections or lease moves. The machines were of [the same kind](#the-machines) as before, but other ones, so a change from the older figures is not the code's alone.
+
+### Shards
+
+Every machine had 8 cores. A shard had three for its voters, and two that each ran an executor and a signer. Each chain had one, six sent the load, and one
+coordinated and audited. There were 160 keys and the chains were sized 40 times the default. Chains and loaders ran with `GOGC=400`. `clock_error_ms` was 3.4 to 5.2, and 7.1 and 8.3 in the first pair.
+
+**Machines were assigned before any run**, by the time of a small job on all cores at once. The three fastest ran chains (0.14 to 0.15 s), the next 12 stores (0.15 to 0.21 s),
+the next 8 executors (0.22 to 0.27 s), and the slowest the load (0.26 to 0.30 s). Stores and executors were dealt back and forth into four groups of like speed, A to D. One shard ran on A, B and C in turn, and four on all of them.
+
+**Three chains were the limit**, since a simulated chain cannot use more than one machine. In the first pair, which had four loaders, their machines reached 6.6 to 7.1 cores. Four shards had a p99 of 81 ms at
+122,856/s, but confirmations had fallen behind. So later runs had **six chains**, each default one twice, with a sixth of the orders each. That departs from the standard load. The three added machines took 0.22 to 0.25 s.
+
+The coordinator was built with steps 6% apart: 18 from 18,000 and 57,600/s in the first pair, and then 12.
+
+| Seeds | Chains | One shard on | One carried | Four carried | Gain | Most made ready in a step, one / four |
+|---|---|---|---|---|---|---|
+| 801, 802 | 3 | A | 40,696 | 91,805 | **2.26** | 48,077 / 137,122 |
+| 803, 804 | 6 | A | 34,793 | 118,020 | 3.39 | 46,848 / 156,119 |
+| 805, 806 | 6 | B | 43,926 | 125,102 | **2.85** | 48,378 / 157,834 |
+| 807, 808 | 6 | C | 39,094 | 118,020 | **3.02** | 49,958 / 156,065 |
+
+Each step's p50 / p99 in ms, with the carried step in bold:
+
+| One shard | 803 | 805 | 807 | Four shards | 804 | 806 | 808 |
+|---|---|---|---|---|---|---|---|
+| 26,000 | 25 / 68 | 21 / 206 | 20 / 207 | 83,200 | 18 / 83 | 20 / 100 | 20 / 40 |
+| 27,560 | 27 / 68 | 20 / 57 | 21 / 57 | 88,192 | 19 / 56 | 21 / 42 | 20 / 38 |
+| 29,213 | 32 / 300 | 23 / 87 | 21 / 86 | 93,483 | 22 / 124 | 23 / 119 | 21 / 47 |
+| 30,966 | 27 / 88 | 22 / 116 | 23 / 94 | 99,092 | 21 / 106 | 22 / 153 | 22 / 66 |
+| 32,824 | 31 / 91 | 23 / 150 | 22 / 180 | 105,038 | 21 / 161 | 26 / 191 | 22 / 130 |
+| 34,793 | **33 / 71** | 23 / 136 | 21 / 59 | 111,340 | 22 / 90 | 25 / 175 | 22 / 55 |
+| 36,881 | 38 / 145 | 25 / 130 | 23 / 49 | 118,020 | **23 / 93** | 25 / 226 | **23 / 99** |
+| 39,094 | 40 / 159 | 28 / 121 | **22 / 51** | 125,102 | 27 / 179 | **26 / 94** | 25 / 294 |
+| 41,440 | 130 / 1,364 | 29 / 187 | 27 / 148 | 132,608 | 31 / 298 | 27 / 132 | 27 / 213 |
+| 43,926 | 77 / 173 | **27 / 81** | 34 / 170 | 140,564 | 30 / 148 | 29 / 263 | 30 / 161 |
+| 46,562 | 162 / 2,384 | 44 / 193 | 36 / 1,065 | 148,998 | 34 / 256 | 37 / 430 | 33 / 625 |
+| 49,355 | 201 / 3,172 | 73 / 530 | 84 / 1,166 | 157,938 | 45 / 1,143 | 45 / 521 | 32 / 1,055 |
+
+**With six chains the tail sets the gain.** Every run reached its last step, with a pace of 0.99 or more, and no machine under load used more than 6.2 of its 8 cores over 5 s. Bursts of slow orders, mostly
+under a second long, put steps over 100 ms, also below the carried one. Their cause was not traced. In seeds 805 to 808, pings to the loaders stalled for up to 312 ms in the first 6 s, just after the previous run's memory was freed.
+
+Steady runs of 30 s on four shards (`--case T10`), in the order run, each on a new cluster that had idled for 25 s:
+
+| Seed | Commit | Chains | Load | p50 / p99 / longest | Pace | Kestrel's cores |
+|---|---|---|---|---|---|---|
+| 811 | ea17439 | 3 | 100,000/s | 1,277 / **26,562** / 30,884 ms | **0.61** | 35.2 |
+| 812 | ea17439 | 6 | 100,000/s | 22 / 51 / 123 ms | 1.00 | 36.4 |
+| 813 | 42b11e8 | 6 | 120,000/s | 27 / 80 / 170 ms | 1.00 | 41.1 |
+| 814 | 42b11e8 | 6 | 120,000/s | 27 / **109** / 1,167 ms | 1.00 | 40.8 |
+| 815 | 42b11e8 | 6 | 120,000/s | 29 / **127** / 272 ms | 1.00 | 40.6 |
+| 816 | 42b11e8 | 6 | 100,000/s | 26 / **126** / 598 ms | 1.00 | 38.1 |
+| 817 | 42b11e8 | 6 | 100,000/s | 28 / 67 / 201 ms | 1.00 | 38.3 |
+| 818 | 42b11e8 | 6 | 100,000/s | 30 / 69 / 302 ms | 1.00 | 39.0 |
+| 841 | 42b11e8 | 3 | 80,000/s | 38 / **9,796** / 13,419 ms | **0.75** | 34.2 |
+| 842 | b826ffd | 3 | 80,000/s | 33 / **17,686** / 20,347 ms | **0.62** | 33.4 |
+
+**The machines slowed as these runs went on.** The cores that the host took from the worst executor's machine rose from 0.1 in seed 813 to 1.2 in seed 817. After seed 841 the small job took 0.27 to 0.50 s, and over twice
+as long as before on the chains' machines. Seed 816's worst second came with slow pings to four machines. In seeds 811 and 841 the chains' machines reached 7 cores, waits soared after 9 and 13 s, and executors found the newest blocks too old.
+Seed 842 went back to the commit of seed 802, which had carried 91,805/s. It fell behind too, so the later commits are not the cause.
+
+### T1 and T3
+
+5 stores and 3 signers had 4 cores each. Three machines of 8 cores ran 8 executors each, with `--cpus 2`, and one more ran the chains and the load, so one clock measured each wait. The small job took 0.15 to 0.38 s.
+The zones held 2, 2 and 1 stores, and a signer and 8 executors each. They added about 2 ms to round trips of 1 to 2 ms. The shards' runs went on meanwhile, on their own machines.
+
+| T1's seed | 821 | 822 | 823 | 824, zones | 825, zones | 826, zones |
+|---|---|---|---|---|---|---|
+| p50 / p99 / longest, ms | 16 / **28.4** / 116 | 16 / **25.3** / 67 | 16 / 23.8 / 149 | 23 / **31.7** / 51 | 23 / **32.7** / 52 | 23 / **30.9** / 55 |
+
+Each had pace 1.00, fees 1.005 times the least, and no bump. The slowest of the five stores' machines led all six, from the second zone.
+
+T3 was T1's load for 145 s, with 21 faults of 3 s. Every store, one signer and one machine of 8 executors were killed, paused and cut off in turn. Each fault of a leader caused one election, and there were no others.
+The longest waits in ms, killed / paused / cut off:
+
+| Seed | Commit | Zones | Faults of a leader | Leader | Follower | Executors | Signer | Exclusive orders |
+|---|---|---|---|---|---|---|---|---|
+| 831 | 871ee98 | Yes | 7 | 144 / 398 / 483 | 65 / 39 / 52 | 244 / 449 / **768** | 76 / 96 / 91 | 1,422 |
+| 832 | 871ee98 | Yes | 9 | 218 / 415 / 434 | 46 / 40 / 40 | 72 / 453 / **523** | 87 / 84 / 84 | 439 |
+| 833 | 871ee98 | Yes | 9 | 206 / **502** / 439 | 46 / 41 / 43 | 74 / 444 / 461 | 84 / 90 / 88 | 1,999 |
+| 834 | 871ee98 | No | 10 | 144 / 365 / 412 | 30 / 30 / 28 | 54 / 424 / **765** | 71 / 71 / 82 | 1,262 |
+| 835 | ea17439 | No | 8 | 160 / 380 / 354 | 40 / 31 / 44 | 71 / 431 / **539** | 71 / 83 / 81 | 2,799 |
+| 836 | ea17439 | No | 10 | 137 / 385 / 392 | 50 / 28 / 26 | 71 / **765** / 549 | 72 / 81 / 83 | 2,094 |
+
+Exclusive orders are counted apart, and [wait for their tag's previous order](#t3-met). They waited up to 2,431 ms in T1, with no fault. No lane stood at one nonce for over 3 s.
+
+## The figures of b7cb5eb
 
 | Case | Median | Worst | Seeds | Target |
 |---|---|---|---|---|
