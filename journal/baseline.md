@@ -13,86 +13,105 @@ The host had other tenants. *Withheld* is how long the machine's cores waited fo
 
 | Commit | Seed | p50 | p99 | Longest | Cores | Orders/s per core | Withheld |
 |---|---|---|---|---|---|---|---|
-| `baseline` | 1563995707 | 12.3 ms | 19.7 ms | 107 ms | 5.77 | 517 | 2 s |
-| | 1910068531 | 12.3 ms | 20.3 ms | 92 ms | 5.74 | 520 | 3 s |
-| | 1951770288 | 12.9 ms | 21.8 ms | 136 ms | 6.12 | 488 | 4 s |
-| 79b0df1 | 4125272476 | 10.5 ms | 16.3 ms | 23 ms | 5.65 | 528 | 2 s |
-| | 1838625524 | 10.5 ms | 16.5 ms | 50 ms | 5.63 | 530 | 3 s |
-| | 1664211310 | 10.9 ms | 18.8 ms | 54 ms | 5.84 | 511 | 24 s |
+| `baseline` | 2260337333 | 13.1 ms | 23.5 ms | 172 ms | 6.10 | 490 | 6 s |
+| | 849246156 | 12.8 ms | 21.8 ms | 91 ms | 6.01 | 497 | 7 s |
+| | 4095203350 | 12.4 ms | 19.7 ms | 90 ms | 5.78 | 517 | 1 s |
+| 42b11e8 | 3264160194 | 10.5 ms | 16.6 ms | 45 ms | 5.73 | 521 | 1 s |
+| | 1054884513 | 10.4 ms | 16.1 ms | 24 ms | 5.62 | 531 | 1 s |
+| | 3672501652 | 10.2 ms | 15.7 ms | 22 ms | 5.46 | 546 | 1 s |
 
-The work since the baseline has cut the median p99 by 18% and the longest wait by half. The 2% gain in orders per core is less than
-the spread of the baseline's runs. The longest wait leaves out exclusive orders, whose longest was 784 ms at the baseline and 1,274 ms at 79b0df1.
+The median p99 fell by 26%. The baseline had more withheld in two runs; in the last pair, which had the same, it fell by 20%.
+The longest wait leaves out exclusive orders, whose longest was 1.9 s at both commits.
 
 ## T10
 
-`kestrel bench --case T10`, with gathered requests. The baseline cannot gather them, so the older commit here is 7959c6d.
+`kestrel bench --case T10`, with gathered requests. The baseline cannot gather them, so the older commit here is db134ba, before
+[blocks were applied in parts](block-parts.md). Every run held the rate.
 
-| Commit | Seed | p50 | p99 | Longest | Pace | Refusals | Orders/s per core | Withheld |
+| Commit | Seed | p50 | p99 | Longest | Generator's lateness, p99 | Refusals | Bumps | Orders/s per core | Store, MiB | Withheld |
+|---|---|---|---|---|---|---|---|---|---|---|
+| db134ba | 1624454343 | 30.4 ms | **119 ms** | 381 ms | 10 ms | 2 | 0 | 2,193 | 1,945 | 169 s |
+| | 2924561583 | 30.2 ms | **193 ms** | 469 ms | 14 ms | 2 | 4 | 2,229 | 1,980 | 181 s |
+| | 3791857764 | 23.4 ms | 86.7 ms | 426 ms | 6 ms | 0 | 0 | 2,189 | 2,007 | 75 s |
+| ea17439 | 2698562995 | 26.7 ms | **783 ms** | 1,215 ms | 175 ms | 0 | 6 | 2,205 | 2,119 | 204 s |
+| | 264634961 | 24.4 ms | 72.2 ms | 181 ms | 8 ms | 0 | 0 | 2,197 | 2,131 | 117 s |
+| | 1486683282 | 27.2 ms | **105 ms** | 261 ms | 10 ms | 0 | 0 | 2,164 | 2,097 | 128 s |
+
+Each commit met the target once, in its run with the least withheld. The new median lies inside the old range, so these runs show no gain.
+In the worst run the generator was late too, which suggests that the whole machine stalled. Kestrel used 13.4 to 13.8 cores, of which
+the stores took about 8.1. The chains used 5.9 more, and the load 2.5.
+
+## Overload
+
+`kestrel bench --case overload --rate 20000 --batch 50 --cpus store=2`. A rule set beforehand chose the rate: run `T10 --seconds 12` with
+those options at 20,000, 25,000 and so on, and take the last with p99 ≤ 250 ms and pace ≥ 0.98. At 42b11e8, 20,000 gave 117 ms
+(seed 2122487806) and 25,000 gave 279 ms (seed 1179316748).
+
+**The rule chose too low a rate.** The cluster went on to carry about 36,000 orders/s, so the second stage offered 1.1 times its capacity, not twice.
+`throughput_kept` was 1.76 to 1.88 of a first stage of 19,900/s, and says nothing. [overload.md](overload.md) has heavier floods.
+
+| Commit | Seed | Carried of 40,000/s | Refusals' p99 | Recovery | Accepted orders' p99 | Generator's lateness, p99 | Store, MiB | Withheld |
 |---|---|---|---|---|---|---|---|---|
-| 7959c6d | 1348848795 | 65.0 ms | **235 ms** | 1,306 ms | 1.00 | 181 | 2,175 | 211 s |
-| | 721578503 | 33.4 ms | **224 ms** | 422 ms | 1.00 | 54 | 2,234 | 65 s |
-| | 1758268939 | 28.2 ms | **102 ms** | 317 ms | 1.00 | 0 | 2,273 | 15 s |
-| dd4ea56 | 2576819344 | 70.7 ms | **13.3 s** | 33.7 s | **0.94** | 22,938 | 2,013 | 374 s |
-| | 566539488 | 57.6 ms | **6.2 s** | 18.0 s | 0.995 | 12,212 | 2,144 | 313 s |
-| | 3250466643 | 21.9 ms | 85.0 ms | 155 ms | 1.00 | 0 | 2,240 | 16 s |
+| db134ba | 954415635 | 36,192 | 71 ms | **5.50 s** | 763 ms | 8 ms | 2,029 | 22 s |
+| | 2225432538 | 37,273 | 73 ms | 0.25 s | 640 ms | 6 ms | 2,108 | 7 s |
+| | 2893884227 | 35,028 | 70 ms | 0.25 s | 834 ms | 9 ms | 2,168 | 17 s |
+| 42b11e8 | 3577351419 | 35,570 | 65 ms | 0.75 s | 1,040 ms | 6 ms | 1,994 | 7 s |
+| | 3097202824 | 36,801 | 73 ms | **6.25 s** | 1,053 ms | 4 ms | 2,015 | 3 s |
+| | 2760375476 | 36,103 | 82 ms | 5.00 s | 1,056 ms | 5 ms | 2,029 | 3 s |
 
-Only one run of the six met the target. The last pair alone had a quiet host, and there p99 fell from 102 to 85 ms. dd4ea56's two bad runs had the
-most withheld, so this table cannot separate the host from the code. [Stalls made on purpose](overload.md) then showed that its limit on waiting orders
-made matters worse, and b7cb5eb replaced that limit. T10 was not run on such a machine after that.
+Each commit missed the recovery goal once, for a cause that was not found. Accepted orders wait longer at 42b11e8.
 
-## T2 to T8
+## T2 to T7
 
-`kestrel bench --case X` at 79b0df1, at full length, in three rounds. Every run met its target. [The performance page](../docs/performance.md) has the other figures.
+`kestrel bench --case X` at 42b11e8, at full length, in three rounds. Every run met its target. [The performance page](../docs/performance.md) has the other figures.
 
 | Case | Seeds | Figure | Each run, ms |
 |---|---|---|---|
-| T2 | 1175974416, 3246833376, 465449638 | The burst is ready | 250, 217, 201 |
-| T3 | 4025961309, 2167129438, 2455868646 | Longest wait | 415, 438, 432 |
-| | | Exclusive orders' longest | 1,720, 2,822, 1,059 |
-| T4 | 320444255, 3481952752, 4047268908 | p99 | 44.7, 52.2, 44.4 |
-| T5 | 2073515264, 2676493250, 2259412419 | A dropped nonce is cleared | 46, 49, 47 |
-| | | An underpriced one is cleared | 2,133, 2,139, 2,186 |
-| | | All are ready after the hold | 419, 421, 301 |
-| T6 | 2310786177, 870248814, 1953999974 | New orders are ready | 146, 327, 234 |
-| | | All is reconciled | 2,501, 2,334, 2,415 |
-| T7 | 2397956816, 39978291, 1961577193 | p99 | 17.4, 63.7, 17.2 |
-| T8 | 1999347148, 942362809, 714964068 | p99 | 151, 152, 153 |
+| T2 | 2694101833, 2007394025, 2886670380 | The burst is ready | 240, 240, 225 |
+| T3 | 436876324, 990685493, 3187647628 | Longest wait | 422, 396, 423 |
+| | | Exclusive orders' longest | 2,071, 2,427, 1,061 |
+| T4 | 3779887681, 30260675, 516253800 | p99 | 45.1, 44.9, 44.9 |
+| T5 | 222089693, 2352186103, 2146912569 | A dropped nonce is cleared | 48, 49, 34 |
+| | | Later orders' p99 | 18.1, 16.2, 16.0 |
+| | | An underpriced one is cleared | 2,023, 1,997, 2,246 |
+| | | Later orders' p99 | 15.9, 15.3, 14.5 |
+| | | All are ready after the hold | 342, 368, 257 |
+| T6 | 2679706571, 2682731312, 3224846020 | New orders are ready | 230, 214, 273 |
+| | | All is reconciled | 2,349, 2,514, 2,315 |
+| T7 | 1523300906, 776035537, 673718056 | p99 | 18.4, 17.4, 19.2 |
 
-The host withheld 10, 639 and 11 s from T3, T4 and T7 together, and 4, 7 and 22 s from the other four.
+The host withheld 24, 14 and 20 s from T3, T4 and T7 together, and 11, 19 and 12 s from the other three.
 
-## Overload and the other cases
+## Cases not run again
 
-These ran at c8310f9, whose code is b7cb5eb's, in three rounds.
+| Command | Commit | Seeds | Figure | Each run |
+|---|---|---|---|---|
+| `T8` | 79b0df1 | 1999347148, 942362809, 714964068 | p99 | 151, 152, 153 ms |
+| `triggers` | b7cb5eb | 1282453530, 4131907488, 3495356889 | The fired stops are ready | 338, 337, 293 ms |
+| `idle` | b7cb5eb | 4271860886, 3346215383, 2783140445 | Cores | 0.68, 0.69, 0.68 |
+| `rig --seconds 30` | b7cb5eb | 2017843634, not recorded, 2403396148 | p99 | **35.5 ms**, no result, **25.6 ms** |
 
-| Command | Seeds | Figure | Each run |
-|---|---|---|---|
-| `overload --rate 35000 --batch 50 --cpus store=2` | 3637822977, 144638751, 37271998 | Throughput kept | 91, **81**, **56%** |
-| | | Peak, orders/s | 33,832, 33,106, 30,812 |
-| | | Refusals' p99 | **190, 517, 703 ms** |
-| | | Recovery | **5.75, 9.25, 8.00 s** |
-| | | Accepted orders' p99 | 3.7, 4.2, 6.8 s |
-| | | The generator's lateness at p99 | 64, 431, 1,007 ms |
-| `T1` | 864446837, 470878864, 1032521857 | p99 | 17.0, 17.7, 16.8 ms |
-| `triggers` | 1282453530, 4131907488, 3495356889 | The fired stops are ready | 338, 337, 293 ms |
-| `idle` | 4271860886, 3346215383, 2783140445 | Cores | 0.68, 0.69, 0.68 |
-| `rig --seconds 30` | 2017843634, not recorded, 2403396148 | p99 | **35.5 ms**, no result, **25.6 ms** |
-
-The host withheld 102, 65 and 223 s from `overload` and T1 together, and 101, 274 and 95 s from the other three. A time limit on the round
-ended the second `rig` after 68 s; the other two took 68 and 69 s.
+The host withheld 101, 274 and 95 s from the last three together. A time limit on the round ended the second `rig` after 68 s; the other two took 68 and 69 s.
 
 ## Older comparisons
 
-Machines of one kind differ: on three of them the baseline's median p99 in T1 was 20.3, 22.2 and 24.7 ms. So only runs that took turns can be compared.
-This page at commit 5678d6b has the seeds and the other figures of these runs.
+Machines of one kind differ: on four of them the baseline's median p99 in T1 was 20.3, 21.8, 22.2 and 24.7 ms. So only runs that took turns can be compared.
+This page at commits 73ab8ec and 5678d6b has the seeds and the other figures of these runs.
 
 | Case | Older commit | Its p99s | Newer commit | Its p99s |
 |---|---|---|---|---|
-| T1, with 40 GiB touched | `baseline` | 25.2, 24.7, 24.4 ms | c00495f | 22.5, 23.4, 22.6 ms |
-| T1 | `baseline` | 23.1, 22.2, 21.4 ms | 131e861 | 18.9, 18.9, 18.9 ms |
+| T1 | `baseline` | 19.7, 20.3, 21.8 ms | 79b0df1 | 16.3, 16.5, 18.8 ms |
 | T10 | 241ca1d | 193 ms, 139 ms, 33.7 s | 3bfb1bf | 90.2, 94.8, 99.8 ms |
+| T10 | 7959c6d | 235, 224, 102 ms | dd4ea56 | 13.3 s, 6.2 s, 85.0 ms |
 
-In that T10 the host withheld 112, 34 and 403 s from 241ca1d and 8, 120 and 4 s from 3bfb1bf, which flatters the change. The stores' cores fell from
+The host withheld 112, 34 and 403 s from 241ca1d and 8, 120 and 4 s from 3bfb1bf, which flatters the change. The stores' cores fell from
 9.7 to 7.8, through [the key index](key-index.md) and [the leader's lock](leader-lock.md).
+
+It withheld 374 and 313 s from dd4ea56's two bad runs. [Stalls made on purpose](overload.md) then showed that its limit on waiting orders
+made matters worse, and b7cb5eb replaced that limit.
+
+At b7cb5eb, `overload --rate 35000` on a machine that carried 31,000 to 34,000 orders/s kept 91, 81 and 56% of its throughput, with refusals'
+p99 of 190 to 703 ms and recovery in 5.75 to 9.25 s. That was a far heavier flood than the one above.
 
 The baseline has no T10 result. Three tries of `timeout 50 kestrel bench --case T10 --seconds 15`, with each order in its own request, did not finish.
 Two were waiting for finality, so a longer limit would probably have given them a result.
