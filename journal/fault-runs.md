@@ -59,6 +59,9 @@ over 73 s. Replacements double the tip, but raise the cap by only the tenth that
 Doubling the cap too would reach the ceiling while the tip is still low, and leave no room for the replacement that raises it. So the climb is unchanged, and after 45 s the no-op offers its whole ceiling as cap and
 tip (`ea17439`). At the default that is 0.0021 ether. It is wasted where price was never the obstacle, but the ceiling is what the operator said that a gap is worth.
 
+Review showed that fees cannot come down again. A no-op that had waited 50 s for funds went to its ceiling, which a small top-up could then not pay, and the gap stayed open. So the last offer needs
+a funded lane and an attempt that has had its chance (`42b11e8`). One case is left: with a base fee of 46 gwei and a ceiling of 100, the cap arrives first and the tip stays at 29.
+
 ## On starved cores
 
 Three `brief` clusters were once run on four shared cores, at 200 orders/s each. The two that could be audited broke no
