@@ -35,6 +35,21 @@ whenever commits are slow.
 
 The 60 was the first run of the six, when this machine's memory is slow to touch. [baseline.md](baseline.md) has full runs.
 
+## What limits T10 now
+
+On a machine half as fast, whose host withheld 75 to 204 s of CPU in each run, parts showed **no clear gain**: p99 was 783, 72 and 105 ms against 119, 193 and 87. In the worst run the generator itself was 175 ms late.
+
+I logged slow applies again, in a run of 40 s beside other work that had a p99 of 229 ms. The largest now had about 3,000 changes. Most bursts of slow orders lasted 200 to 500 ms, and ended
+as one of the leader's garbage collections did. Those come every 2 to 4 s. So I tried collecting less often and on fewer threads, in runs of 30 s on a quiet machine:
+
+| | p99, ms |
+|---|---|
+| As it is | 57, 43 |
+| `GOGC=200` | 77, 52 |
+| Six threads for each store | 62, 53 |
+
+Neither helped. My guess is that what is left is the collector's work itself: several hundred thousand orders in memory, each a handful of pointers. Keeping included orders as encoded bytes would remove most of it, and is the next design to try.
+
 ## What review found
 
 My tests and 20,000 seeds passed. A reader who had not written it found two bugs, both fixed in `871ee98`.

@@ -131,6 +131,36 @@ the trigger check passed all 51 checks.
 The whole check was repeated at 1c4ee8d, after the last fix, with seed 88241. Every case passed. The oldest check behind a signature was 498 ms, and the slowest gap was filled
 5.1 s after healing.
 
+## The fourth pass
+
+For [blocks in parts](block-parts.md) and [the new rule for refusing](overload.md#7-a-flood-inside-the-log), a fifth reader listed the promises and wrote a new recorder and judge. Each run has three cases,
+on 5 stores and on 2 shards of 3: mixed faults; 21 blocks of 4,500 to 15,000 orders, each followed by a kill, a wipe, a pause or a reorg; and floods, bursts of 12,000 and a dead chain. It cannot tell whether a kill fell
+between two parts, which [the simulation](simulation.md) covers. The judge caught all 28 doctored records, and a build without five safeguards.
+
+| Commit, seed | Orders | Faults | Result |
+|---|---|---|---|
+| db134ba, 2 | 1,332,791 | 593 | **Failed:** the judge's rule for `fee_limit` knew no cap for a call that was never sent. The record passes with one. |
+| 871ee98, 3 | 1,359,628 | 589 | Every promise held. One doctored record was not caught, because it was doctored wrongly. |
+| 64746aa, 4 | 1,355,630 | 602 | Passed |
+| ea17439, 5 | 1,394,290 | 595 | **Failed** two assertions, below |
+| 42b11e8, 5 | 1,480,545 | 588 | **Passed.** The oldest check was 495 ms, and the longest gap 48 s. |
+| 42b11e8, 6 | 1,524,828 | 590 | **Passed.** The oldest check was 457 ms, and the longest gap 49 s. |
+
+The long gaps are a nonce held until it pays four times its first cap. At first that stood for over 73 s, and the reader eased the fault. [The product was changed](fault-runs.md#a-no-op-that-climbs-too-slowly)
+instead, and the last two runs have the fault as it was, with 90 s to end in place of 75.
+
+Both failures at ea17439 were the check's. I replaced the two assertions, and a sixth reader found both of my replacements too loose.
+
+| Assertion | Why it was wrong | Its replacement |
+|---|---|---|
+| A `fee_limit` order's last cap is within a tenth of the ceiling | For 159 orders the base fee jumped past the ceiling, so no bump could cover it. | That also counts, but only between the last call and the no-op. Mine caught 3 of 6 doctored failures, and this catches all. |
+| Five stores give at least 1,000 answers of 503 | They came from a rule that is gone, which refused when the leader was merely late. | A flood against one core must draw them, and a leader that is only late must refuse nothing. |
+
+Two things that it saw break no promise:
+
+- **A flood can price itself out.** At 36,000 orders/s on chains that carry 15,000, Kestrel's own full blocks raised the base fee 500-fold, to the ceiling. Up to 62,000 signed orders then failed as `fee_limit`, behind no-ops that were paid for.
+- **A longer line makes more answers unknown when its leader dies.** A kill during a flood on two cores gave 34,706 answers of 504, where the shorter line had given 1,149 and 5,046.
+
 ## The long run
 
 `kestrel chaos --minutes 30 --rate 3000 --shape brief --seed 20270105`, built with `-tags faults` from a clean export.
@@ -145,6 +175,7 @@ It passed at the seventh try that was left to end. The machine had other work in
 One between the first two, on 3bfb1bf, was stopped by hand after 5 minutes with no finding, because a bug in that commit had been found elsewhere.
 One before the last, on 975433a, was stopped by hand after 4 minutes, without an audit, to take in two small commits.
 At b7cb5eb, which changes only when new orders are refused, 6 minutes with seed 20270106 passed, with 235 faults and 965,818 confirmed.
+At ea17439 the full 30 minutes passed with seed 20270106: 937 faults, 4,678,026 confirmed, 1,041,750 rightly failed and 63,571 never saved. The longest gap was 17.0 s, or 5.0 s outside blocking faults, and one order waited 30.9 s outside them.
 A run of 25 minutes at 400 orders/s on the small shape (4daaf21, seed 7001) also passed, with 944 faults and 554,794 confirmed.
 
 The first three tries each failed early, with no promise broken. The third was set to 15 minutes.

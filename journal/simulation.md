@@ -60,7 +60,7 @@ the removal of its revision check.
 Seeds 1 to 100,000 at commit 9066d05: none failed. They took 10 min 38 s on 7 cores of a shared
 machine (38 ms of CPU a seed) and covered 363 simulated hours. The longest recovery took 30 s.
 Any change to the cores redraws every seed's story, so a new commit is a new sample. At b7cb5eb seed 90057 failed, on the reopened slot
-above. With its fix, at 1c4ee8d, none of the 100,000 did. Nor did any at ea17439.
+above. With its fix, at 1c4ee8d, none of the 100,000 did. Nor did any at ea17439 or 42b11e8.
 
 | Exercised | Count |
 |---|---|
