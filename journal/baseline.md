@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is f8656e7332d3da528b7d462507f97f859d26de08, the commit that added the benchmark. Each section here is from a fresh
+`baseline` is f8656e7332d3da528b7d462507f97f859d26de08, the commit that added the benchmark. Unless it says otherwise, a section is from a fresh
 virtual machine that ran nothing else, with 32 AMD EPYC cores and 125 GiB, after 50 GiB of its memory had been touched once.
 Two commits in one table took turns, the older first. Every run had a new seed and is listed. No audit found a violation, and no run had a
 no-op, a needless election or a needless lease move.
@@ -82,7 +82,35 @@ Each commit missed the recovery goal once, for a cause that was not found. Accep
 
 The host withheld 24, 14 and 20 s from T3, T4 and T7 together, and 11, 19 and 12 s from the other three.
 
-## Cases not run again
+## On a shared machine
+
+These ran at 42b11e8, on a machine of the same kind whose memory had not been touched first. Every audit was clean.
+
+| Command | Cores, and other work | Seeds | Figure | Each run |
+|---|---|---|---|---|
+| `overload --rate 35000 --batch 50 --cpus store=2` | 32, none | 2243312799, 3001932417, 1598642262 | First stage, orders/s | 34,034, 33,929, 31,679 |
+| | | | Throughput kept | 91, 93, 101% |
+| | | | Refusals' p99 | **117**, 95, 88 ms |
+| | | | Recovery | **6.5**, 0.25, 0.25 s |
+| | | | Accepted orders' p99 | 984, 935, 985 ms |
+| `rig --seconds 30` | 32, none | 778827189, 1453314697, 2985121730 | p99 | 16.1, 18.9, 20.1 ms |
+| `catch-up` | 18; `anvil` or `slow-finality` beside the first two | 1289121242, 3885402931, 197450373 | p99 | **31.5, 27.4, 33.1 ms** |
+| | | | Caught up in | 262, 262, 260 s |
+| `T1 --seconds 30` | The same 18, none | 3615332174 | p99 | 19.2 ms |
+| `slow-finality` | 14, beside `catch-up` | 3757013461, 1861421024 | p99 | **3,444, 145 ms** |
+| | 32, none | 2517892690 | p99 | 20.0 ms |
+| `triggers` | 8, beside a fault run | 1851365981, 1199813482, 2309532206 | The fired stops are ready | **2,264, 1,377, 2,112 ms** |
+| | 24, beside the outside check | 2979186459 | The same | 265 ms; db134ba had 231 |
+| `idle` | 8, beside a fault run | 3443847064, 1224823350, 3897203665 | Cores | 0.69, 0.67, 0.72 |
+
+Running cases side by side to save time was a mistake: `triggers` and `slow-finality` missed by far, and met their goals once they had the cores. In the worst `slow-finality` the generator was 650 ms late.
+
+`catch-up` missed even alone, by 14 ms more than T1 on the same cores. It writes 27 GiB to the disk that all five logs sync to, and so into page cache that this machine is slow to touch. On a machine with touched
+memory it once had 15.6 ms. I take that for the cause, but did not trace it.
+
+Overload's late recoveries come 5 to 6.5 s after the flood, in old and new code alike. That is about when the flood's blocks are final and saved, on a leader with two threads. That too is a guess.
+
+## Older runs of other cases
 
 | Command | Commit | Seeds | Figure | Each run |
 |---|---|---|---|---|
