@@ -61,7 +61,7 @@ those options at 20,000, 25,000 and so on, and take the last with p99 ≤ 250 ms
 
 Each commit missed the recovery goal once, for a cause that was not found. Accepted orders wait longer at 42b11e8.
 
-## T2 to T7
+## T2 to T8
 
 `kestrel bench --case X` at 42b11e8, at full length, in three rounds. Every run met its target. [The performance page](../docs/performance.md) has the other figures.
 
@@ -81,6 +81,8 @@ Each commit missed the recovery goal once, for a cause that was not found. Accep
 | T7 | 1523300906, 776035537, 673718056 | p99 | 18.4, 17.4, 19.2 |
 
 The host withheld 24, 14 and 20 s from T3, T4 and T7 together, and 11, 19 and 12 s from the other three.
+
+T8 ran on another machine, with 16 GiB touched. Seeds 4028871511, 190710956 and 2474830255 had a p99 of 152, 153 and 153 ms.
 
 ## On a shared machine
 
@@ -114,12 +116,11 @@ Overload's late recoveries come 5 to 6.5 s after the flood, in old and new code 
 
 | Command | Commit | Seeds | Figure | Each run |
 |---|---|---|---|---|
-| `T8` | 79b0df1 | 1999347148, 942362809, 714964068 | p99 | 151, 152, 153 ms |
 | `triggers` | b7cb5eb | 1282453530, 4131907488, 3495356889 | The fired stops are ready | 338, 337, 293 ms |
 | `idle` | b7cb5eb | 4271860886, 3346215383, 2783140445 | Cores | 0.68, 0.69, 0.68 |
 | `rig --seconds 30` | b7cb5eb | 2017843634, not recorded, 2403396148 | p99 | **35.5 ms**, no result, **25.6 ms** |
 
-The host withheld 101, 274 and 95 s from the last three together. A time limit on the round ended the second `rig` after 68 s; the other two took 68 and 69 s.
+The host withheld 101, 274 and 95 s from the three together. A time limit on the round ended the second `rig` after 68 s; the other two took 68 and 69 s.
 
 ## Older comparisons
 
