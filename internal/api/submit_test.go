@@ -21,7 +21,6 @@ func verdict(status wire.Status, saved *order.Order) wire.Reply {
 }
 
 func TestEachVerdictHasItsStatus(t *testing.T) {
-	r := newRig(t, 1)
 	saved := openOrder("k")
 	barred := &order.Order{Spec: &order.Spec{Key: "k"}, State: order.Failed, Failure: &order.Failure{Reason: order.Cancelled}}
 	const submit, cancel = "POST /v1/orders", "POST /v1/orders/k/cancel"
@@ -49,6 +48,7 @@ func TestEachVerdictHasItsStatus(t *testing.T) {
 		{cancel, verdict(wire.MayExecute, saved), 202, ""},
 		{cancel, verdict(wire.Executed, saved), 409, client.CodeAlreadyConfirmed},
 	} {
+		r := newRig(t, 1) // An executor repeats a busy leader's refusal, so no two cases share one.
 		r.always(c.reply)
 		if got := r.expect(c.line, orderJSON("k"), c.status, c.code); (got.problem.Order != nil) != (c.status == http.StatusConflict) {
 			t.Errorf("only a 409 carries the saved order: %s", got.body)
@@ -57,11 +57,11 @@ func TestEachVerdictHasItsStatus(t *testing.T) {
 }
 
 func TestDenialAfterALostTryIsUnknown(t *testing.T) {
-	r := newRig(t, 1)
 	for _, second := range []wire.Reply{
 		verdict(wire.Overloaded, nil), verdict(wire.AlreadyExpired, nil), {Problem: wire.Busy},
 		verdict(wire.AlreadySaved, openOrder("k")), verdict(wire.StaleRevision, openOrder("k")),
 	} {
+		r := newRig(t, 1)
 		var tries atomic.Int32
 		r.play(func(int, *wire.Request) *wire.Reply {
 			if tries.Add(1) == 1 {
