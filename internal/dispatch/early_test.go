@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -44,11 +43,7 @@ func (s *shard) journaled(t *testing.T) (signatures int) {
 	for range 3 {
 		s.now.Monotonic += 5 * time.Millisecond
 		s.Step(s.now)
-		for _, entry := range s.proposed {
-			command, err := ledger.Decode(entry)
-			if err != nil {
-				t.Fatal(err)
-			}
+		for _, command := range s.commands(t) {
 			for _, op := range command.Ops {
 				if op.Journal != nil {
 					signatures += len(op.Journal.Txs)

@@ -15,11 +15,16 @@ import (
 )
 
 // inFlight proposes all that the leader will while nothing commits.
-func (s *shard) inFlight(t *testing.T) (commands []*ledger.Command) {
+func (s *shard) inFlight(t *testing.T) []*ledger.Command {
 	for range 10 {
 		s.now.Monotonic += 5 * time.Millisecond
 		s.Step(s.now)
 	}
+	return s.commands(t)
+}
+
+// commands returns what is proposed and not yet applied.
+func (s *shard) commands(t *testing.T) (commands []*ledger.Command) {
 	for _, data := range s.proposed {
 		command, err := ledger.Decode(data)
 		if err != nil {
@@ -28,6 +33,10 @@ func (s *shard) inFlight(t *testing.T) (commands []*ledger.Command) {
 		commands = append(commands, command)
 	}
 	return commands
+}
+
+func (s *shard) heardBusy() bool {
+	return slices.ContainsFunc(s.executor.heard, func(m *wire.Message) bool { return m.Reply != nil && m.Reply.Problem == wire.Busy })
 }
 
 func TestFloodWaitsOutsideTheLog(t *testing.T) {
@@ -101,7 +110,7 @@ func TestOnlyAStandingLineRefusesAndOnlyItsExcess(t *testing.T) {
 	refuses := func(prefix string) bool {
 		s.executor.heard = nil
 		s.submit(prefix, 1)
-		return slices.ContainsFunc(s.executor.heard, func(m *wire.Message) bool { return m.Reply != nil && m.Reply.Problem == wire.Busy })
+		return s.heardBusy()
 	}
 	const flood = 30_000
 	s.submit("flood", flood)
@@ -127,9 +136,6 @@ func TestOnlyAStandingLineRefusesAndOnlyItsExcess(t *testing.T) {
 
 func TestAStalledLogKeepsRoomForCancellations(t *testing.T) {
 	s := startedShard(t)
-	busy := func() bool {
-		return slices.ContainsFunc(s.executor.heard, func(m *wire.Message) bool { return m.Reply != nil && m.Reply.Problem == wire.Busy })
-	}
 	for i := range 40 {
 		s.now.Monotonic += 100 * time.Millisecond
 		s.Step(s.now)
@@ -141,7 +147,7 @@ func TestAStalledLogKeepsRoomForCancellations(t *testing.T) {
 		s.Receive(s.executor, &wire.Message{Request: flood}, s.now)
 		s.executor.heard = nil
 		s.Receive(s.executor, &wire.Message{Request: &wire.Request{ID: 1, Cancel: []string{"key"}}}, s.now)
-		if busy() {
+		if s.heardBusy() {
 			t.Fatalf("a cancellation is refused after %d ms", (i+1)*100)
 		}
 	}
