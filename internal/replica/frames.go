@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
 
-// The kinds of frame between store nodes. Raft's messages are protobuf, chunks are bytes, and the rest is JSON.
+// The kinds of frame between store nodes. Raft's messages are protobuf, chunks and notes are bytes, and the rest is JSON.
 const (
 	kindHello byte = iota + 1
 	kindReady
@@ -24,6 +24,7 @@ const (
 	kindChunk
 	kindChecksum
 	kindBackoff
+	kindNote
 )
 
 type raftFrame struct{ *pb.Message }
@@ -51,18 +52,16 @@ func encodeMessage(m consensus.Message) (kind byte, payload link.Payload) {
 	return kindRaft, raftFrame{m.Raft}
 }
 
-func receiveMessage(c *link.Conn) (m consensus.Message, err error) {
-	kind, payload, err := c.Receive()
-	switch {
-	case err != nil:
-	case kind == kindRaft:
+func decodeMessage(kind byte, payload []byte) (m consensus.Message, err error) {
+	switch kind {
+	case kindRaft:
 		m.Raft = new(pb.Message)
 		err = proto.Unmarshal(payload, m.Raft)
-	case kind == kindAsk:
+	case kindAsk:
 		err = json.Unmarshal(payload, &m.Ask)
-	case kind == kindReport:
+	case kindReport:
 		err = json.Unmarshal(payload, &m.Report)
-	case kind == kindBackoff:
+	case kindBackoff:
 		err = json.Unmarshal(payload, &m.Backoff)
 	default:
 		err = unexpected(kind)

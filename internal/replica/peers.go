@@ -215,21 +215,37 @@ func (n *Node) serve(s *session, dialled bool) error {
 	n.with(func(*consensus.Core) { err = n.attach(s, dialled) })
 	defer n.with(func(*consensus.Core) { n.detach(s) })
 	for err == nil {
-		var m consensus.Message
-		if m, err = receiveMessage(s.Conn); err != nil {
-			break
-		}
-		m.From = s.id
-		n.with(func(c *consensus.Core) {
-			// A peer that said hello with an empty disk shows its generation in its reports.
-			if m.Report != nil {
-				s.Generation = cmp.Or(s.Generation, m.Report.Roster.Generation)
-			}
-			if err = n.admit(s); err == nil {
-				c.Receive(m)
-			}
-		})
+		err = n.receive(s)
 	}
+	return err
+}
+
+// receive handles a session's next frame.
+func (n *Node) receive(s *session) error {
+	kind, payload, err := s.Receive()
+	if err != nil {
+		return err
+	}
+	if kind == kindNote {
+		if n.with(func(*consensus.Core) { err = n.admit(s) }) && err == nil && n.cfg.OnNote != nil {
+			n.cfg.OnNote(s.Peer.Name, slices.Clone(payload))
+		}
+		return err
+	}
+	m, err := decodeMessage(kind, payload)
+	if err != nil {
+		return err
+	}
+	m.From = s.id
+	n.with(func(c *consensus.Core) {
+		// A peer that said hello with an empty disk shows its generation in its reports.
+		if m.Report != nil {
+			s.Generation = cmp.Or(s.Generation, m.Report.Roster.Generation)
+		}
+		if err = n.admit(s); err == nil {
+			c.Receive(m)
+		}
+	})
 	return err
 }
 

@@ -73,6 +73,9 @@ type Config struct {
 	// replicated one.
 	Members []Member
 	Dial    func(context.Context, Member) (*link.Conn, error)
+	// OnNote is given what a peer passed to SendNote, and may keep it. It is called from several goroutines, with no lock
+	// held. That peer's other messages wait until it returns.
+	OnNote func(from string, note []byte)
 
 	Heartbeat       time.Duration // default 40 ms
 	ElectionTimeout time.Duration // default 250 ms: the silence after which followers replace a leader

@@ -25,6 +25,8 @@ type Status struct {
 	Commit  uint64
 	Applied uint64
 	Members []MemberStatus
+	// Generation names the history that this node holds. It is 0 on an empty disk, until a peer has answered.
+	Generation uint64
 }
 
 // MemberStatus describes one member. Only a leader knows Match, and a follower hears only from its leader.
@@ -71,7 +73,7 @@ func (c *Core) Roster() Roster {
 // Status reports the node's view.
 func (c *Core) Status() Status {
 	s := Status{
-		Name: c.cfg.Name, Term: c.log.State.Term, Gate: c.View().Gate,
+		Name: c.cfg.Name, Term: c.log.State.Term, Gate: c.View().Gate, Generation: c.Roster().Generation,
 		First: c.log.Base.Index + 1, Commit: c.log.Commit, Applied: c.machine.applied,
 	}
 	if c.raft == nil {

@@ -1,0 +1,20 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
+)
+
+// SendNote passes a copy of a few bytes to the Config.OnNote of another store of the shard, whatever the state of either's
+// gate. It never waits for the network, and drops the note if there is no connection.
+func (n *Node) SendNote(to string, note []byte) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if p := n.peers[consensus.IDOf(to)]; p != nil {
+		if s := cmp.Or(p.dialled, p.accepted); s != nil {
+			_ = s.Send(kindNote, link.Bytes(note)) // The connection's reader reports that it closed.
+		}
+	}
+}
