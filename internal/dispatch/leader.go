@@ -11,6 +11,7 @@
 package dispatch
 
 import (
+	"log/slog"
 	"slices"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/warning"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -33,6 +35,8 @@ type Config struct {
 	Lanes  []order.LaneID
 	Chains map[uint64]chain.Profile
 	Tuning config.Tuning
+	// Log, if set, is told when a warning begins and ends.
+	Log *slog.Logger
 }
 
 // Clock is a reading of the leader's two clocks.
@@ -84,6 +88,10 @@ type Leader struct {
 	early     early
 	waits     waits
 	history   history
+
+	// reports is sorted by name.
+	reports  []*report
+	warnings *warning.Board
 }
 
 // session is one connected node.
@@ -102,7 +110,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l := &Leader{
 		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic,
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
-		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(),
+		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
 	l.trackLanes()
 	if missing := slices.DeleteFunc(slices.Clone(cfg.Lanes), func(id order.LaneID) bool { return l.lanes[id] != nil }); len(missing) > 0 {
@@ -140,6 +148,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.request(s, m.Request)
 	case m.Request != nil:
 		s.Send(&wire.Message{Reply: &wire.Reply{ID: m.Request.ID, Problem: wire.Denied}})
+	case m.Report != nil && s.Role != pki.Operator:
+		l.Reported(s.Identity, m.Report, now)
 	case m.Journal != nil && s.Role == pki.Signer:
 		l.journal(m.Journal)
 	case m.Heartbeat != nil && executor:
@@ -198,6 +208,7 @@ func (l *Leader) tick() {
 	l.reviewLeases()
 	l.reclaimBatches()
 	l.endWaits()
+	l.forgetSilentNodes()
 	l.history.roll(l.now)
 }
 

@@ -1,13 +1,14 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Format is the version of log entries and of the state on disk. Format 1 lacks blocks in parts, and reads as it is.
-const Format = 2
+// Format is the version of log entries and of the state on disk. Older ones read as they are.
+const Format = 3
 
 // Encode returns a command as a log entry.
 func Encode(command *Command) []byte {
@@ -23,7 +24,7 @@ func Decode(data []byte) (*Command, error) {
 	if data[0] > Format {
 		return nil, fmt.Errorf("the log holds an entry of format %d, and this version of Kestrel reads format %d: upgrade it", data[0], Format)
 	}
-	command := new(Command)
+	command := &Command{format: data[0]}
 	if _, err := command.UnmarshalMsg(data[1:]); err != nil {
 		return nil, fmt.Errorf("unreadable log entry: %w", err)
 	}
@@ -38,7 +39,7 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 		return nil, nil
 	}
 	clear(l.changes)
-	l.now, l.changes = command.Time, l.changes[:0]
+	l.version, l.now, l.changes = cmp.Or(command.format, Format), command.Time, l.changes[:0]
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
@@ -78,7 +79,7 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		}
 	case op.HaltAll != "":
 		for _, c := range l.chains {
-			c.Halt = op.HaltAll
+			c.Halted(op.HaltAll)
 		}
 	}
 	return out

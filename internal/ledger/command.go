@@ -16,6 +16,9 @@ type Command struct {
 	// Time is the leader's clock when it proposed the command.
 	Time order.Time
 	Ops  []Op
+
+	// format is that of the entry from which the command was decoded, or zero.
+	format uint8
 }
 
 // Op is one operation: at most one of its fields is set. An empty one does nothing, and serves as

@@ -47,7 +47,9 @@ type Ledger struct {
 	// unsettled means that some lane may have final slots whose orders have not ended.
 	unsettled bool
 
-	// These belong to the command being applied.
+	// These belong to the command being applied. version is its format: replicas replay entries
+	// that others applied with an older build, so an entry keeps the effect that its format gave it.
+	version uint8
 	now     order.Time
 	changes []Change
 }

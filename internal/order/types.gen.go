@@ -324,8 +324,8 @@ func (z Ceilings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendString(o, z.Follower)
@@ -348,6 +348,7 @@ func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Final)
+	o = msgp.AppendUint64(o, z.SettingsVersion)
 	return
 }
 
@@ -511,6 +512,14 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SettingsVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettingsVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -525,7 +534,7 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Chain) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1113,8 +1122,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.ChainID)
@@ -1145,6 +1154,7 @@ func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Balance")
 		return
 	}
+	o = msgp.AppendUint64(o, z.SettingsVersion)
 	return
 }
 
@@ -1356,6 +1366,14 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SettingsVersion, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettingsVersion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1370,7 +1388,7 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lane) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize()
+	s = 1 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -278,6 +278,8 @@ type Lane struct {
 	Mined   Nonce
 	Next    Nonce
 	Balance uint256.Int
+	// SettingsVersion rises with each change of settings, and with each halt.
+	SettingsVersion uint64
 }
 
 // Chain is what a shard knows about one chain.
@@ -295,6 +297,8 @@ type Chain struct {
 	Cursor BlockRef
 	// Final is the number of the newest final block.
 	Final uint64
+	// SettingsVersion rises with each change of settings, and with each halt.
+	SettingsVersion uint64
 }
 
 // Event is one change of an order's state.

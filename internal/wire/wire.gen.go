@@ -518,6 +518,63 @@ func (z *ChainView) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ClockReading) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.AskedAt)
+	o, err = z.Wall.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wall")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ClockReading) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.AskedAt, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AskedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Wall.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ClockReading) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + z.Wall.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Configure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1628,8 +1685,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1764,6 +1821,25 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendArrayHeader(o, uint32(len(z.Reach.Shards)))
 		for za0002 := range z.Reach.Shards {
 			o = msgp.AppendInt(o, z.Reach.Shards[za0002])
+		}
+	}
+	if z.Report == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Report.Wall.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Report", "Wall")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Report.Warnings)))
+		for za0003 := range z.Report.Warnings {
+			o, err = z.Report.Warnings[za0003].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Report", "Warnings", za0003)
+				return
+			}
 		}
 	}
 	return
@@ -2182,6 +2258,68 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Report = nil
+		} else {
+			if z.Report == nil {
+				z.Report = new(Report)
+			}
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Report")
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.Report.Wall.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Report", "Wall")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Report", "Warnings")
+					return
+				}
+				if zb0009 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Report.Warnings) >= int(zb0009) {
+					z.Report.Warnings = (z.Report.Warnings)[:zb0009]
+				} else {
+					z.Report.Warnings = make([]Warning, zb0009)
+				}
+				for za0003 := range z.Report.Warnings {
+					bts, err = z.Report.Warnings[za0003].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Report", "Warnings", za0003)
+						return
+					}
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2269,6 +2407,210 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.ArrayHeaderSize + (len(z.Reach.Shards) * (msgp.IntSize))
+	}
+	if z.Report == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Report.Wall.Msgsize() + msgp.ArrayHeaderSize
+		for za0003 := range z.Report.Warnings {
+			s += z.Report.Warnings[za0003].Msgsize()
+		}
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	if z.Report == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Report.Wall.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Report", "Wall")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Report.Warnings)))
+		for za0001 := range z.Report.Warnings {
+			o, err = z.Report.Warnings[za0001].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Report", "Warnings", za0001)
+				return
+			}
+		}
+	}
+	o = msgp.AppendDuration(o, z.AskedAt)
+	if z.Clock == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendDuration(o, z.Clock.AskedAt)
+		o, err = z.Clock.Wall.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Clock", "Wall")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Report = nil
+		} else {
+			if z.Report == nil {
+				z.Report = new(Report)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Report")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = z.Report.Wall.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Report", "Wall")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Report", "Warnings")
+					return
+				}
+				if zb0003 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Report.Warnings) >= int(zb0003) {
+					z.Report.Warnings = (z.Report.Warnings)[:zb0003]
+				} else {
+					z.Report.Warnings = make([]Warning, zb0003)
+				}
+				for za0001 := range z.Report.Warnings {
+					bts, err = z.Report.Warnings[za0001].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Report", "Warnings", za0001)
+						return
+					}
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AskedAt, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AskedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Clock = nil
+		} else {
+			if z.Clock == nil {
+				z.Clock = new(ClockReading)
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Clock")
+				return
+			}
+			for zb0004 > 0 {
+				z.Clock.AskedAt, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Clock", "AskedAt")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Clock.Wall.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Clock", "Wall")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Note) Msgsize() (s int) {
+	s = 1
+	if z.Report == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Report.Wall.Msgsize() + msgp.ArrayHeaderSize
+		for za0001 := range z.Report.Warnings {
+			s += z.Report.Warnings[za0001].Msgsize()
+		}
+	}
+	s += msgp.DurationSize
+	if z.Clock == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.DurationSize + z.Clock.Wall.Msgsize()
 	}
 	return
 }
@@ -3858,6 +4200,90 @@ func (z *Reply) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Hashes {
 		s += (*packedHash)(&z.Hashes[za0004]).Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Wall.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Wall")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Warnings)))
+	for za0001 := range z.Warnings {
+		o, err = z.Warnings[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Warnings", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Wall.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Wall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Warnings")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Warnings) >= int(zb0002) {
+			z.Warnings = (z.Warnings)[:zb0002]
+		} else {
+			z.Warnings = make([]Warning, zb0002)
+		}
+		for za0001 := range z.Warnings {
+			bts, err = z.Warnings[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Warnings", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Report) Msgsize() (s int) {
+	s = 1 + z.Wall.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Warnings {
+		s += z.Warnings[za0001].Msgsize()
 	}
 	return
 }
@@ -5515,6 +5941,109 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
 	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Warning) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, string(z.Kind))
+	o = msgp.AppendString(o, z.Node)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendString(o, z.Detail)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Warning) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = WarningKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Node, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Detail, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Detail")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Warning) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(string(z.Kind)) + msgp.StringPrefixSize + len(z.Node) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Detail)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z WarningKind) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *WarningKind) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = WarningKind(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z WarningKind) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 

@@ -50,6 +50,9 @@ type Message struct {
 	Journal *Journal
 	Refusal *Refusal
 	Reach   *Reach
+
+	// From an executor or a signer to the leader.
+	Report *Report
 }
 
 // Member is a voter of a shard.

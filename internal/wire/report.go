@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+//msgp:vartuple Report Warning Note ClockReading
+
+// ReportPeriod is how often a node repeats its Report.
+const ReportPeriod = time.Second
+
+// Report is what a node says of itself. Executors and signers send one to each shard's leader when
+// they connect and every ReportPeriod. Stores send theirs to each other, in a Note.
+type Report struct {
+	// Wall is the node's own clock.
+	Wall     order.Time
+	Warnings []Warning
+}
+
+// Warning is a fault that an operator should mend, though it gives no wrong answer.
+type Warning struct {
+	Kind WarningKind
+	// Node and ChainID say where the fault is. Either may be left out.
+	Node    string
+	ChainID uint64
+	// Detail is a sentence for people. It holds no secret.
+	Detail string
+}
+
+// WarningKind names a kind of fault in the API, metrics and alerts.
+type WarningKind string
+
+// The warnings about time.
+const (
+	// ClockWrong means that a node's clock is far from the time that the stores agree on.
+	ClockWrong WarningKind = "clock_wrong"
+	// ClocksDisagree means that no majority of a shard's voters agrees on the time.
+	ClocksDisagree WarningKind = "clocks_disagree"
+)
+
+// Note is what the stores of a shard tell each other outside the log.
+type Note struct {
+	Report *Report
+	// AskedAt, unless zero, asks for a ClockReading. It is on the sender's monotonic clock.
+	AskedAt time.Duration
+	Clock   *ClockReading
+}
+
+// ClockReading answers a Note.
+type ClockReading struct {
+	AskedAt time.Duration
+	Wall    order.Time
+}
