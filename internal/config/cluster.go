@@ -3,8 +3,6 @@
 package config
 
 import (
-	"crypto/tls"
-	"log/slog"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -106,19 +104,4 @@ func DefaultTuning() Tuning {
 		MinFreeDisk:     1 << 30,
 		EventRetention:  7 * 24 * time.Hour,
 	}
-}
-
-// Node is everything that one process needs to run.
-type Node struct {
-	Name    string
-	Cluster *Cluster
-	// TLS serves and dials other nodes.
-	TLS *tls.Config
-	// DataDir holds a store's state. Other roles keep none.
-	DataDir string
-	// KeystoreDir and PassphraseFile are a signer's.
-	KeystoreDir, PassphraseFile string
-	// TokensFile is an executor's.
-	TokensFile string
-	Log        *slog.Logger
 }

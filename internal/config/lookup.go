@@ -17,6 +17,16 @@ func (c *Cluster) Signer(name string) *Signer { return named(c.Signers, name) }
 // Executor returns the executor with this name, or nil.
 func (c *Cluster) Executor(name string) *Executor { return named(c.Executors, name) }
 
+// Chain returns the chain with this ID, or nil.
+func (c *Cluster) Chain(id uint64) *Chain {
+	for i := range c.Chains {
+		if c.Chains[i].ID == id {
+			return &c.Chains[i]
+		}
+	}
+	return nil
+}
+
 func (e Endpoint) name() string { return e.Name }
 
 func named[T interface{ name() string }](nodes []T, name string) *T {

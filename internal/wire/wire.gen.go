@@ -226,6 +226,106 @@ func (z *Block) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.ID)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Finality.Tag)
+	o = msgp.AppendUint64(o, z.Finality.Depth)
+	o = msgp.AppendDuration(o, z.BlockTime)
+	o = msgp.AppendInt(o, z.MaxInFlight)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finality")
+			return
+		}
+		for zb0002 > 0 {
+			z.Finality.Tag, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Finality", "Tag")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Finality.Depth, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Finality", "Depth")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BlockTime, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BlockTime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxInFlight, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxInFlight")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ChainRules) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -575,6 +675,208 @@ func (z *ClockReading) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Placement.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Placement")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Chains)))
+	for za0001 := range z.Chains {
+		o, err = z.Chains[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Chains", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
+	for za0002 := range z.Parts {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Parts[za0002].Name)
+		o = msgp.AppendUint64(o, z.Parts[za0002].ChainID)
+		o = msgp.AppendUint64(o, z.Parts[za0002].Digest)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ceded)))
+	for za0003 := range z.Ceded {
+		o, err = (*packedAddress)(&z.Ceded[za0003]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceded", za0003)
+			return
+		}
+	}
+	o = msgp.AppendDuration(o, z.EventRetention)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Configuration) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Placement.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Placement")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chains")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Chains) >= int(zb0002) {
+			z.Chains = (z.Chains)[:zb0002]
+		} else {
+			z.Chains = make([]ChainRules, zb0002)
+		}
+		for za0001 := range z.Chains {
+			bts, err = z.Chains[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Chains", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parts")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Parts) >= int(zb0003) {
+			z.Parts = (z.Parts)[:zb0003]
+		} else {
+			z.Parts = make([]Part, zb0003)
+		}
+		for za0002 := range z.Parts {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parts", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Parts[za0002].Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0002, "Name")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Parts[za0002].ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0002, "ChainID")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Parts[za0002].Digest, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Parts", za0002, "Digest")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceded")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Ceded) >= int(zb0005) {
+			z.Ceded = (z.Ceded)[:zb0005]
+		} else {
+			z.Ceded = make([]common.Address, zb0005)
+		}
+		for za0003 := range z.Ceded {
+			bts, err = (*packedAddress)(&z.Ceded[za0003]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ceded", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.EventRetention, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EventRetention")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Configuration) Msgsize() (s int) {
+	s = 1 + z.Placement.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Chains {
+		s += z.Chains[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Parts {
+		s += 1 + msgp.StringPrefixSize + len(z.Parts[za0002].Name) + msgp.Uint64Size + msgp.Uint64Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Ceded {
+		s += (*packedAddress)(&z.Ceded[za0003]).Msgsize()
+	}
+	s += msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Configure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -762,6 +1064,59 @@ func (z *Events) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Events) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Finality) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Tag)
+	o = msgp.AppendUint64(o, z.Depth)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Finality) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Tag, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Depth, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Depth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Finality) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -1236,6 +1591,63 @@ func (z *Journal) Msgsize() (s int) {
 	for za0001 := range z.Txs {
 		s += z.Txs[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *KeyPlace) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*packedAddress)(&z.Address).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Address")
+		return
+	}
+	o = msgp.AppendInt(o, z.Shard)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *KeyPlace) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.Address).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Address")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shard, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *KeyPlace) Msgsize() (s int) {
+	s = 1 + (*packedAddress)(&z.Address).Msgsize() + msgp.IntSize
 	return
 }
 
@@ -3341,6 +3753,186 @@ func (z *Overview) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.Counts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0007 := range z.History {
 		s += z.History[za0007].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Part) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendUint64(o, z.Digest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Part) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Part) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Shard)
+	o = msgp.AppendInt(o, z.Shards)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = (*packedAddress)(&z.Keys[za0001].Address).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys", za0001, "Address")
+			return
+		}
+		o = msgp.AppendInt(o, z.Keys[za0001].Shard)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Placement) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shards, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shards")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Keys) >= int(zb0002) {
+			z.Keys = (z.Keys)[:zb0002]
+		} else {
+			z.Keys = make([]KeyPlace, zb0002)
+		}
+		for za0001 := range z.Keys {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = (*packedAddress)(&z.Keys[za0001].Address).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0001, "Address")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Keys[za0001].Shard, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Keys", za0001, "Shard")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Placement) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += 1 + (*packedAddress)(&z.Keys[za0001].Address).Msgsize() + msgp.IntSize
 	}
 	return
 }
