@@ -110,6 +110,72 @@ func (z *Account) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Key)
+	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	o = msgp.AppendBool(o, z.OtherCall)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OtherCall, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OtherCall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Adopt) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + (*packedHash)(&z.Hash).Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1652,6 +1718,98 @@ func (z *KeyPlace) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LaneRecovery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Lane.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Window)
+	o, err = z.Final.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Final")
+		return
+	}
+	o, err = z.Fence.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fence")
+		return
+	}
+	o = msgp.AppendString(o, z.Unwatched)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LaneRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Lane.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lane")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Final.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Final")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fence.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unwatched, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unwatched")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LaneRecovery) Msgsize() (s int) {
+	s = 1 + z.Lane.Msgsize() + msgp.Uint64Size + z.Final.Msgsize() + z.Fence.Msgsize() + msgp.StringPrefixSize + len(z.Unwatched)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1875,6 +2033,63 @@ func (z *LaneView) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LaneWindow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Lane.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Window)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LaneWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Lane.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lane")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LaneWindow) Msgsize() (s int) {
+	s = 1 + z.Lane.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Leader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2038,6 +2253,63 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z List) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.After) + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ListOutside) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o = msgp.AppendInt(o, z.Limit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ListOutside) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ListOutside) Msgsize() (s int) {
+	s = 1 + z.From.Msgsize() + msgp.IntSize
 	return
 }
 
@@ -4330,6 +4602,738 @@ func (z *Receipt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 11
+	o = append(o, 0x9b)
+	if z.Begin == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Begin.Cause)
+		o = msgp.AppendUint64(o, z.Begin.Generation)
+		o, err = z.Begin.ServedSince.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Begin", "ServedSince")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Fence)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Adopt)))
+	for za0001 := range z.Adopt {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Adopt[za0001].Key)
+		o, err = (*packedHash)(&z.Adopt[za0001].Hash).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopt", za0001, "Hash")
+			return
+		}
+		o = msgp.AppendBool(o, z.Adopt[za0001].OtherCall)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Dismiss)))
+	for za0002 := range z.Dismiss {
+		o, err = (*packedHash)(&z.Dismiss[za0002]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Dismiss", za0002)
+			return
+		}
+	}
+	if z.Release == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendString(o, *z.Release)
+	}
+	o = msgp.AppendBool(o, z.Resume)
+	o = msgp.AppendBool(o, z.AcceptUnwatched)
+	if z.List == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.List.From.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "List", "From")
+			return
+		}
+		o = msgp.AppendInt(o, z.List.Limit)
+	}
+	o = msgp.AppendUint64(o, z.Window)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
+	for za0003 := range z.Lanes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Lanes[za0003].Lane.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes", za0003, "Lane")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Lanes[za0003].Window)
+	}
+	o = msgp.AppendString(o, z.By)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Begin = nil
+		} else {
+			if z.Begin == nil {
+				z.Begin = new(Rollback)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Begin")
+				return
+			}
+			for zb0002 > 0 {
+				z.Begin.Cause, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Begin", "Cause")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Begin.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Begin", "Generation")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = z.Begin.ServedSince.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Begin", "ServedSince")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fence, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fence")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopt")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Adopt) >= int(zb0003) {
+			z.Adopt = (z.Adopt)[:zb0003]
+		} else {
+			z.Adopt = make([]Adopt, zb0003)
+		}
+		for za0001 := range z.Adopt {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adopt", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				z.Adopt[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Adopt", za0001, "Key")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = (*packedHash)(&z.Adopt[za0001].Hash).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Adopt", za0001, "Hash")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Adopt[za0001].OtherCall, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Adopt", za0001, "OtherCall")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dismiss")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Dismiss) >= int(zb0005) {
+			z.Dismiss = (z.Dismiss)[:zb0005]
+		} else {
+			z.Dismiss = make([]common.Hash, zb0005)
+		}
+		for za0002 := range z.Dismiss {
+			bts, err = (*packedHash)(&z.Dismiss[za0002]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dismiss", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Release = nil
+		} else {
+			if z.Release == nil {
+				z.Release = new(string)
+			}
+			*z.Release, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Release")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Resume, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resume")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AcceptUnwatched, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptUnwatched")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.List = nil
+		} else {
+			if z.List == nil {
+				z.List = new(ListOutside)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "List")
+				return
+			}
+			for zb0006 > 0 {
+				bts, err = z.List.From.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", "From")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				z.List.Limit, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "List", "Limit")
+					return
+				}
+				if zb0006--; zb0006 == 0 {
+					break
+				}
+				for ; zb0006 > 0; zb0006-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes")
+			return
+		}
+		if zb0007 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lanes) >= int(zb0007) {
+			z.Lanes = (z.Lanes)[:zb0007]
+		} else {
+			z.Lanes = make([]LaneWindow, zb0007)
+		}
+		for za0003 := range z.Lanes {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lanes", za0003)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.Lanes[za0003].Lane.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lanes", za0003, "Lane")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.Lanes[za0003].Window, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lanes", za0003, "Window")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.By, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "By")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recover) Msgsize() (s int) {
+	s = 1
+	if z.Begin == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Begin.Cause) + msgp.Uint64Size + z.Begin.ServedSince.Msgsize()
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Adopt {
+		s += 1 + msgp.StringPrefixSize + len(z.Adopt[za0001].Key) + (*packedHash)(&z.Adopt[za0001].Hash).Msgsize() + msgp.BoolSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Dismiss {
+		s += (*packedHash)(&z.Dismiss[za0002]).Msgsize()
+	}
+	if z.Release == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.StringPrefixSize + len(*z.Release)
+	}
+	s += msgp.BoolSize + msgp.BoolSize
+	if z.List == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.List.From.Msgsize() + msgp.IntSize
+	}
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Lanes {
+		s += 1 + z.Lanes[za0003].Lane.Msgsize() + msgp.Uint64Size
+	}
+	s += msgp.StringPrefixSize + len(z.By)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 14
+	o = append(o, 0x9e)
+	o = msgp.AppendBool(o, z.Active)
+	o = msgp.AppendString(o, z.Cause)
+	o, err = z.BeganAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "BeganAt")
+		return
+	}
+	o, err = z.KnownUntil.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "KnownUntil")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
+	for za0001 := range z.Lanes {
+		o, err = z.Lanes[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes", za0001)
+			return
+		}
+	}
+	o = msgp.AppendInt(o, z.Outside)
+	o = msgp.AppendInt(o, z.Held)
+	o = msgp.AppendInt(o, z.Replayed)
+	o = msgp.AppendUint8(o, uint8(z.Next))
+	o = msgp.AppendString(o, z.Refused)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Resolutions)))
+	for za0002 := range z.Resolutions {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendBool(o, z.Resolutions[za0002].Unknown)
+		o = msgp.AppendString(o, z.Resolutions[za0002].Refused)
+	}
+	o = msgp.AppendInt(o, z.Released)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suggestions)))
+	for za0003 := range z.Suggestions {
+		o, err = z.Suggestions[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Suggestions", za0003)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.More)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Active, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Active")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.BeganAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BeganAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.KnownUntil.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KnownUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lanes")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Lanes) >= int(zb0002) {
+			z.Lanes = (z.Lanes)[:zb0002]
+		} else {
+			z.Lanes = make([]LaneRecovery, zb0002)
+		}
+		for za0001 := range z.Lanes {
+			bts, err = z.Lanes[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lanes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Outside, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outside")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Held, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Held")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Replayed, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replayed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint8
+			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next")
+				return
+			}
+			z.Next = RecoveryStep(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Refused, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resolutions")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Resolutions) >= int(zb0004) {
+			z.Resolutions = (z.Resolutions)[:zb0004]
+		} else {
+			z.Resolutions = make([]Resolution, zb0004)
+		}
+		for za0002 := range z.Resolutions {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Resolutions", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				z.Resolutions[za0002].Unknown, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Resolutions", za0002, "Unknown")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Resolutions[za0002].Refused, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Resolutions", za0002, "Refused")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Released, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Released")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suggestions")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Suggestions) >= int(zb0006) {
+			z.Suggestions = (z.Suggestions)[:zb0006]
+		} else {
+			z.Suggestions = make([]Suggestion, zb0006)
+		}
+		for za0003 := range z.Suggestions {
+			bts, err = z.Suggestions[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suggestions", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.More, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "More")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recovery) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Cause) + z.BeganAt.Msgsize() + z.KnownUntil.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Lanes {
+		s += z.Lanes[za0001].Msgsize()
+	}
+	s += msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Refused) + msgp.ArrayHeaderSize
+	for za0002 := range z.Resolutions {
+		s += 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Resolutions[za0002].Refused)
+	}
+	s += msgp.IntSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Suggestions {
+		s += z.Suggestions[za0003].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z RecoveryStep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *RecoveryStep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = RecoveryStep(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z RecoveryStep) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -5424,6 +6428,59 @@ func (z *Request) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Resolution) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendBool(o, z.Unknown)
+	o = msgp.AppendString(o, z.Refused)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Resolution) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Unknown, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unknown")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Refused, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Resolution) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Refused)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -5501,6 +6558,72 @@ func (z *Result) Msgsize() (s int) {
 	} else {
 		s += z.Order.Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Rollback) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Cause)
+	o = msgp.AppendUint64(o, z.Generation)
+	o, err = z.ServedSince.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ServedSince")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rollback) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Cause, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ServedSince.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ServedSince")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Rollback) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Cause) + msgp.Uint64Size + z.ServedSince.Msgsize()
 	return
 }
 
@@ -6235,6 +7358,149 @@ func (z *Submission) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Spec.Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Suggestion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o, err = z.Slot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot")
+		return
+	}
+	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendBool(o, z.Final)
+	o = msgp.AppendBool(o, z.Reverted)
+	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keys)))
+	for za0001 := range z.Keys {
+		o = msgp.AppendString(o, z.Keys[za0001])
+	}
+	o = msgp.AppendBool(o, z.Unique)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Suggestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Slot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Final, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Final")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reverted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reverted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keys")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Keys) >= int(zb0002) {
+			z.Keys = (z.Keys)[:zb0002]
+		} else {
+			z.Keys = make([]string, zb0002)
+		}
+		for za0001 := range z.Keys {
+			z.Keys[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keys", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unique, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unique")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Suggestion) Msgsize() (s int) {
+	s = 1 + z.Slot.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.To).Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Keys {
+		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
 	s += msgp.BoolSize
 	return

@@ -1,0 +1,132 @@
+package wire
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+//msgp:vartuple Recover Rollback LaneWindow Adopt ListOutside Recovery LaneRecovery Suggestion Resolution
+
+// Recover is one step of a recovery. It is stored in the Raft log. With no step set, it only reads.
+type Recover struct {
+	// Begin starts a recovery. Only a store may ask.
+	Begin *Rollback
+	// Fence has no-ops use up every nonce for which the lost journal may hold a signature.
+	Fence bool
+	// Adopt and Dismiss deal with outside transactions, in a recovery or not. Each gets one Resolution.
+	Adopt   []Adopt
+	Dismiss []common.Hash
+	// Release frees the held orders whose keys have this prefix.
+	Release *string
+	// Resume ends the recovery, if that is safe. AcceptUnwatched lets it end despite unwatched lanes.
+	Resume          bool
+	AcceptUnwatched bool
+	// List is answered with Suggestions.
+	List *ListOutside
+	// Window, unless zero, is the highest max_in_flight_per_signer that the lost journal can have had.
+	Window uint64
+	// Lanes are the configured lanes. The leader sets them.
+	Lanes []LaneWindow
+	By    string
+}
+
+// Rollback says that a store has gone back in time.
+type Rollback struct {
+	Cause string
+	// Generation is the time of the discovery, in Unix milliseconds, so that two restores of one backup differ.
+	Generation uint64
+	// ServedSince, unless zero, is when the store began to serve its old state, unaware.
+	ServedSince order.Time
+}
+
+// LaneWindow is how many unmined slots a lane can have had at once.
+type LaneWindow struct {
+	Lane   order.LaneID
+	Window uint64
+}
+
+// Adopt says that an outside transaction was a key's.
+type Adopt struct {
+	Key  string
+	Hash common.Hash
+	// OtherCall allows it although the key is only known with other calls.
+	OtherCall bool
+}
+
+// ListOutside reads the outside transactions that are neither adopted nor dismissed, by lane and nonce.
+type ListOutside struct {
+	From  order.Slot
+	Limit int
+}
+
+// Recovery answers a Recover.
+type Recovery struct {
+	// Active means that the shard is recovering, since BeganAt. KnownUntil is the last moment of the history that it kept.
+	Active     bool
+	Cause      string
+	BeganAt    order.Time
+	KnownUntil order.Time
+	Lanes      []LaneRecovery
+	// Outside counts the outside transactions that are neither adopted nor dismissed.
+	Outside int
+	// Held counts the orders that wait to be submitted again or released, and Replayed the refused submissions.
+	Held, Replayed int
+	// Next is what has to happen next.
+	Next RecoveryStep
+	// Refused is why the step was not taken.
+	Refused     string
+	Resolutions []Resolution
+	Released    int
+	Suggestions []Suggestion
+	More        bool
+}
+
+// RecoveryStep is what a recovery waits for. Later steps are greater.
+type RecoveryStep uint8
+
+// The steps.
+const (
+	// StepFence waits for an operator to start the fence, and StepSettle for its no-ops to be final.
+	StepFence RecoveryStep = iota + 1
+	StepSettle
+	// StepAdopt waits until every outside transaction is adopted or dismissed.
+	StepAdopt
+	StepResume
+	// StepRelease waits for held orders to be submitted again, released or cancelled.
+	StepRelease
+	StepNone
+)
+
+// LaneRecovery is one lane's part in a recovery.
+type LaneRecovery struct {
+	Lane order.LaneID
+	// Window is how far past its last mined transaction the lost journal can have signed.
+	Window uint64
+	// Final has to reach Fence, which is zero until the fence is started.
+	Final, Fence order.Nonce
+	// Unwatched is why some of the lane's lost transactions cannot be listed, if they cannot.
+	Unwatched string
+}
+
+// Suggestion is an outside transaction with the keys whose call it made.
+type Suggestion struct {
+	Slot     order.Slot
+	Hash     common.Hash
+	Block    uint64
+	Final    bool
+	Reverted bool
+	To       common.Address
+	// Keys holds the first few.
+	Keys []string
+	// Unique means that one key has this call, and no other outside transaction could be that key's.
+	Unique bool
+}
+
+// Resolution is what came of adopting or dismissing one transaction.
+type Resolution struct {
+	// Unknown means that the shard has no such outside transaction.
+	Unknown bool
+	// Refused is why nothing was done otherwise.
+	Refused string
+}
