@@ -115,14 +115,20 @@ func (c *Client) outlines(ctx context.Context, e *endpoint, from uint64, count i
 	return outlines[:linked], nil
 }
 
-// Finalized returns the block that has the "finalized" tag.
+// Finalized returns the newest final block, by the "finalized" tag or by depth, as the profile says.
 func (c *Client) Finalized(ctx context.Context) (order.BlockRef, error) {
-	head := c.current.Load()
+	head, profile := c.current.Load(), c.profile()
 	if head == nil {
 		return order.BlockRef{}, errNoEndpoint
 	}
 	return fetch(ctx, c, job{work: blockWork, units: 1, suits: func(e *endpoint) bool { return e.has(head.BlockRef) }},
-		func(r *request) { r.method("eth_getBlockByNumber").text(`"finalized",false`) },
+		func(r *request) {
+			if r.method("eth_getBlockByNumber"); profile.FinalByDepth {
+				r.quantity(head.Number - min(profile.Confirmations, head.Number)).text(",false")
+			} else {
+				r.text(`"finalized",false`)
+			}
+		},
 		(*decoder).ref)
 }
 

@@ -10,6 +10,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-perps/kestrel/internal/warning"
 )
 
 const (
@@ -22,18 +24,23 @@ const (
 // Client is one chain's endpoints. Its methods may be called from any goroutine, and find no
 // endpoint unless Run is running.
 type Client struct {
-	profile   Profile
-	log       *slog.Logger
-	onHead    func()
-	endpoints []*endpoint
-	current   atomic.Pointer[currentHead]
+	settings atomic.Pointer[Profile]
+	log      *slog.Logger
+	registry prometheus.Registerer
+	onHead   func()
+	current  atomic.Pointer[currentHead]
+	board    atomic.Pointer[warning.Board]
 	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
 	unfinished atomic.Pointer[partialScan]
 	failing    atomic.Pointer[failingBlock]
 	// headChanged wakes Run, which alone calls onHead.
 	headChanged chan struct{}
 
-	mu    sync.Mutex
+	mu sync.Mutex
+	// endpoints is replaced, never changed in place.
+	endpoints []*endpoint
+	// watch starts watching an endpoint. It is nil unless Run is running.
+	watch func(*endpoint)
 	heads heads
 	// changed is closed and replaced whenever an endpoint's head or health changes.
 	changed chan struct{}
@@ -47,6 +54,9 @@ type Client struct {
 // endpoint is one URL. The fields from view on are guarded by the client's lock.
 type endpoint struct {
 	*transport
+	url string
+	// place is its index in the configured list, by which it is named: the URL may hold a key.
+	place   int
 	log     *slog.Logger
 	metrics endpointMetrics
 	// nudges asks for a poll now.
@@ -56,6 +66,8 @@ type endpoint struct {
 
 	view
 	health
+	// stop ends its watchers, if it has any.
+	stop func()
 	feed
 	// well means reachable, neither ill nor far behind.
 	well bool
@@ -76,44 +88,23 @@ type currentHead struct {
 // lock held, after Current's result has changed.
 func New(profile Profile, urls []string, log *slog.Logger, metrics prometheus.Registerer, onHead func()) *Client {
 	c := &Client{
-		profile:     profile,
 		log:         log.With("chain", profile.ID),
+		registry:    metrics,
 		onHead:      onHead,
 		headChanged: make(chan struct{}, 1),
-		heads:       heads{profile: profile},
 		changed:     make(chan struct{}),
 		routes:      map[common.Address]*route{},
 		hedging:     hedging{budget: budget{cost: hedgeCost, burst: hedgeBurst}},
 		retries:     budget{cost: retryCost, burst: retryBurst},
 	}
-	for i, url := range urls {
-		e := &endpoint{
-			log:     c.log.With("endpoint", i),
-			metrics: newEndpointMetrics(metrics, profile.ID, i),
-			nudges:  make(chan struct{}, 1),
-		}
-		var err error
-		if e.transport, err = newTransport(url); err != nil {
-			e.log.Error("RPC endpoint will not be used", "error", err)
-			continue
-		}
-		c.endpoints = append(c.endpoints, e)
-		c.heads.views = append(c.heads.views, &e.view)
-	}
+	c.Reconfigure(profile, urls)
 	return c
 }
 
-// Run watches the endpoints until ctx ends.
-func (c *Client) Run(ctx context.Context) {
-	var watchers sync.WaitGroup
-	for _, e := range c.endpoints {
-		defer e.closeIdle()
-		watchers.Go(func() { c.keepPolling(ctx, e) })
-		watchers.Go(func() { c.keepSubscribed(ctx, e) })
-	}
-	c.announce(ctx)
-	watchers.Wait()
-}
+func (c *Client) profile() *Profile { return c.settings.Load() }
+
+// WarnOn makes the client raise its warnings on a board.
+func (c *Client) WarnOn(board *warning.Board) { c.board.Store(board) }
 
 // Current returns the chain's head. It returns false unless a reachable endpoint has a head that
 // is recent, and not behind any block seen.
@@ -182,7 +173,7 @@ func (c *Client) update(change func(now time.Time)) {
 		signal(c.headChanged)
 	}
 	// Endpoints hear of a block at slightly different times.
-	lag := uint64(1 + 500*time.Millisecond/max(c.profile.BlockTime, time.Millisecond))
+	lag := uint64(1 + 500*time.Millisecond/max(c.profile().BlockTime, time.Millisecond))
 	for _, e := range c.endpoints {
 		e.well = e.reachable && !e.ill && e.highest.Number+lag >= head.Number
 		setFlag(e.metrics.up, e.reachable)
@@ -237,7 +228,7 @@ func (c *Client) batchLimit(e *endpoint) int {
 	if time.Now().Before(e.batchLimitEnd) {
 		return e.batchLimit
 	}
-	return max(c.profile.MaxBatch, 1)
+	return max(c.profile().MaxBatch, 1)
 }
 
 func (c *Client) learnBatchLimit(e *endpoint, limit int) {

@@ -70,7 +70,7 @@ func first[T any](ctx context.Context, c *Client, j job, try func(context.Contex
 		err   error
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	outcomes, running := make(chan outcome, len(c.endpoints)), 0
+	outcomes, running := make(chan outcome, len(c.list())), 0
 	defer func() {
 		cancel()
 		for range running {

@@ -19,6 +19,14 @@ type endpointMetrics struct {
 	head          prometheus.Gauge
 }
 
+func (m *endpointMetrics) unregister(registry prometheus.Registerer) {
+	for _, metric := range []prometheus.Collector{m.requests, m.calls, m.hedges, m.seconds, m.up, m.well, m.head} {
+		if registry != nil {
+			registry.Unregister(metric)
+		}
+	}
+}
+
 func newEndpointMetrics(registry prometheus.Registerer, chainID uint64, index int) endpointMetrics {
 	with := promauto.With(registry)
 	labels := prometheus.Labels{"chain": strconv.FormatUint(chainID, 10), "endpoint": strconv.Itoa(index)}

@@ -30,7 +30,7 @@ func (c *Client) Nonces(ctx context.Context, signers []common.Address) ([]Nonces
 		grace   *time.Timer
 		failure = errNoEndpoint
 	)
-	for _, e := range c.endpoints {
+	for _, e := range c.list() {
 		asked.Go(func() {
 			if !c.awaitReachable(ctx, e) {
 				return

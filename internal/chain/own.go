@@ -81,7 +81,7 @@ func (c *Client) usedNonces(ctx context.Context, o outline, signers []common.Add
 	used = map[common.Address]order.Nonce{}
 	for i, signer := range signers {
 		after, before := nonces[2*i], nonces[2*i+1]
-		next = append(next, order.Slot{Lane: order.LaneID{ChainID: c.profile.ID, Signer: signer}, Nonce: after})
+		next = append(next, order.Slot{Lane: order.LaneID{ChainID: c.profile().ID, Signer: signer}, Nonce: after})
 		if after != before {
 			used[signer] = after - before
 		}

@@ -18,7 +18,7 @@ const maxParallel = 16
 // Read answers queries from the state of one block, which must be canonical.
 func (c *Client) Read(ctx context.Context, at order.BlockRef, queries []Query) []Answer {
 	answers := make([]Answer, len(queries))
-	size := max(c.profile.MaxBatch, 1)
+	size := max(c.profile().MaxBatch, 1)
 	var parts errgroup.Group
 	parts.SetLimit(maxParallel)
 	for from := size; from < len(queries); from += size {

@@ -55,7 +55,7 @@ func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address
 }
 
 func (c *Client) readsByHash(o outline) bool {
-	return c.profile.MaxBlockReceipts > 0 && len(o.hashes) > c.profile.MaxBlockReceipts
+	return c.profile().MaxBlockReceipts > 0 && len(o.hashes) > c.profile().MaxBlockReceipts
 }
 
 // failingBlock is a block whose receipts could not be read together, first at since.
@@ -93,8 +93,8 @@ type partialScan struct {
 
 func (c *Client) newScan(block common.Hash, hashes []common.Hash) *partialScan {
 	size, parallel := receiptsPerRequest, parallelReceipts
-	if c.profile.MaxBlockReceipts == 0 {
-		size, parallel = min(max(c.profile.MaxBatch, 1), maxReceiptsPerRequest), parallelLargeReceipts
+	if c.profile().MaxBlockReceipts == 0 {
+		size, parallel = min(max(c.profile().MaxBatch, 1), maxReceiptsPerRequest), parallelLargeReceipts
 	}
 	chunks := slices.Collect(slices.Chunk(hashes, size))
 	return &partialScan{block, chunks, make([][]wire.Receipt, len(chunks)), parallel}

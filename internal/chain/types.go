@@ -87,6 +87,8 @@ type Answer struct {
 	Number uint256.Int
 	// Detail is the decoded revert reason, or what went wrong.
 	Detail string
+	// Agreed means that two endpoints gave this answer, or the only one that can be asked.
+	Agreed bool
 }
 
 // Status says what may be concluded from an Answer.

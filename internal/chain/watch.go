@@ -60,7 +60,7 @@ func (c *Client) keepPolling(ctx context.Context, e *endpoint) {
 func (c *Client) nextPoll(e *endpoint, nudged bool) time.Time {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	gap := min(c.profile.BlockTime/5, time.Second)
+	gap := min(c.profile().BlockTime/5, time.Second)
 	switch {
 	case errors.Is(e.trouble, errWrongChain):
 		gap = time.Second
@@ -69,8 +69,8 @@ func (c *Client) nextPoll(e *endpoint, nudged bool) time.Time {
 	case !e.reachable:
 		gap = minPenalty / 2
 	case e.unsubscribe == nil || e.missed > 0:
-	case c.profile.EmptyBlocks:
-		overdue := e.pushed.Add(c.profile.BlockTime * 3 / 2)
+	case c.profile().EmptyBlocks:
+		overdue := e.pushed.Add(c.profile().BlockTime * 3 / 2)
 		gap = min(max(gap, overdue.Sub(e.lastPoll)), maxPollGap)
 	default:
 		gap = time.Second
@@ -176,8 +176,8 @@ func (c *Client) askHead(ctx context.Context, e *endpoint) (head header, err err
 			}
 		}),
 	})
-	if err == nil && id != c.profile.ID {
-		err = fmt.Errorf("%w: its chain ID is %d, not %d", errWrongChain, id, c.profile.ID)
+	if err == nil && id != c.profile().ID {
+		err = fmt.Errorf("%w: its chain ID is %d, not %d", errWrongChain, id, c.profile().ID)
 	}
 	return head, err
 }
@@ -218,7 +218,7 @@ func (c *Client) subscribe(ctx context.Context, e *endpoint) error {
 	if err != nil {
 		return err
 	}
-	if new(decoder).uint64(id) != c.profile.ID {
+	if new(decoder).uint64(id) != c.profile().ID {
 		return errWrongChain
 	}
 	if _, err := e.ask(conn, &s, `"eth_subscribe","params":["newHeads"]`); err != nil {
