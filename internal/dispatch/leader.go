@@ -39,12 +39,6 @@ type Config struct {
 	Log *slog.Logger
 }
 
-// Clock is a reading of the leader's two clocks.
-type Clock struct {
-	Monotonic time.Duration
-	Wall      order.Time
-}
-
 // Peer is a connection. Send must not block, and may lose messages only by ending the connection.
 // A message is never changed once it is sent.
 type Peer interface {
@@ -72,7 +66,8 @@ type Leader struct {
 	term   uint64
 
 	now, began Clock
-	lastTick   time.Duration
+	// agreedAt is when the voters last agreed on the time.
+	lastTick, agreedAt time.Duration
 
 	// sessions is in order of connection.
 	sessions []*session
@@ -108,7 +103,7 @@ type session struct {
 // New begins a term. The ledger must have applied everything from earlier terms.
 func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *Leader {
 	l := &Leader{
-		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic,
+		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic, agreedAt: now.Monotonic,
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
 		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
@@ -209,9 +204,11 @@ func (l *Leader) tick() {
 	l.reclaimBatches()
 	l.endWaits()
 	l.forgetSilentNodes()
+	l.reviewClocks()
 	l.history.roll(l.now)
 }
 
 func (l *Leader) stamp() wire.Stamp {
-	return wire.Stamp{Term: l.term, Monotonic: l.now.Monotonic, Wall: l.now.Wall}
+	now := l.now.Interval()
+	return wire.Stamp{Term: l.term, Monotonic: l.now.Monotonic, Wall: now.Earliest, Latest: now.Latest}
 }

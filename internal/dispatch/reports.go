@@ -19,7 +19,8 @@ type report struct {
 	pki.Identity
 	*wire.Report
 	// at is when it came, on the monotonic clock.
-	at time.Duration
+	at   time.Duration
+	skew skew
 }
 
 // Reported takes a node's report. The host gives it those of the shard's stores, its own included.
@@ -31,6 +32,7 @@ func (l *Leader) Reported(who pki.Identity, said *wire.Report, now Clock) {
 	}
 	r := l.reports[i]
 	r.Report, r.at = said, now.Monotonic
+	r.skew.measure(said.Wall, now)
 }
 
 func (l *Leader) forgetSilentNodes() {

@@ -78,7 +78,7 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 func (l *Leader) room(spec *order.Spec) wire.Status {
 	counts := l.ledger.Counts()
 	full := l.queue.of(spec.ChainID).tickets >= l.cfg.Tuning.MaxQueued
-	if spec.Trigger != nil || spec.NotBefore > l.now.Wall {
+	if spec.Trigger != nil || spec.NotBefore > l.now.Interval().Earliest {
 		full = counts[order.Waiting] >= uint64(l.cfg.Tuning.MaxWaiting)
 	}
 	if spec.Trigger != nil {

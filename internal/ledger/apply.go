@@ -40,9 +40,13 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	}
 	clear(l.changes)
 	l.version, l.now, l.changes = cmp.Or(command.format, Format), command.Time, l.changes[:0]
+	l.time = command.Margin.Around(command.Time)
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
+	}
+	if l.version < 3 {
+		l.clearSettingsVersions()
 	}
 	l.runTimers()
 	created := int(l.meta.LastOrder - before)
@@ -83,4 +87,14 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		}
 	}
 	return out
+}
+
+// clearSettingsVersions keeps an old entry's halts from being counted, as the build that wrote it counted none.
+func (l *Ledger) clearSettingsVersions() {
+	for _, c := range l.chains {
+		c.SettingsVersion = 0
+		for _, ln := range c.lanes {
+			ln.SettingsVersion = 0
+		}
+	}
 }

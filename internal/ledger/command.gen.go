@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Time.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Time")
@@ -25,6 +25,11 @@ func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Ops", za0001)
 			return
 		}
+	}
+	o, err = z.Margin.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Margin")
+		return
 	}
 	return
 }
@@ -67,6 +72,14 @@ func (z *Command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Margin.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Margin")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -85,6 +98,7 @@ func (z *Command) Msgsize() (s int) {
 	for za0001 := range z.Ops {
 		s += z.Ops[za0001].Msgsize()
 	}
+	s += z.Margin.Msgsize()
 	return
 }
 

@@ -13,9 +13,10 @@ import (
 
 // Command is one log entry. Even one without operations moves time on.
 type Command struct {
-	// Time is the leader's clock when it proposed the command.
-	Time order.Time
-	Ops  []Op
+	// Time is when the leader proposed the command, to within Margin.
+	Time   order.Time
+	Ops    []Op
+	Margin order.Margin
 
 	// format is that of the entry from which the command was decoded, or zero.
 	format uint8

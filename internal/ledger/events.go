@@ -111,7 +111,7 @@ func scanEvents(view Disk, request *wire.Events, reply *wire.Reply) {
 }
 
 // ExpireEvents deletes the oldest events, if they are from before a time. The newest page always
-// stays, so that a cursor behind it is known to be too old. Each node does this by its own clock.
+// stays, so that a cursor behind it is known to be too old. Each node does this by the earliest agreed time.
 func ExpireEvents(disk Disk, batch Batch, before order.Time) {
 	var expired []byte
 	budget := expiriesPerCheckpoint

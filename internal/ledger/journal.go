@@ -112,7 +112,7 @@ func (l *Ledger) admitCall(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned
 	case ln.ModeOn(&c.Chain) == order.Paused:
 		return ErrMode
 	// A no-op always leaves a Failure on an open order, so this also keeps calls from following one.
-	case o.Failure != nil || o.Ended() || o.ExpiredAt(l.now) || len(o.Attempts) >= MaxCallAttempts:
+	case o.Failure != nil || o.Ended() || !o.InTime(l.time) || len(o.Attempts) >= MaxCallAttempts:
 		return ErrStopped
 	case checked.Number < o.MinBlock:
 		return ErrOldCheck

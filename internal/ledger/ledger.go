@@ -50,7 +50,9 @@ type Ledger struct {
 	// These belong to the command being applied. version is its format: replicas replay entries
 	// that others applied with an older build, so an entry keeps the effect that its format gave it.
 	version uint8
+	// now dates records, and time decides what becomes of orders.
 	now     order.Time
+	time    order.Interval
 	changes []Change
 }
 

@@ -17,6 +17,8 @@ func timerOf(o *order.Order) timer {
 	switch {
 	case !resident(o) || o.Failure != nil:
 		return timer{}
+	case lacksDeadline(o):
+		return timer{1, o.ID} // As soon as the time is agreed.
 	case o.Early:
 		return timer{o.Spec.NotBefore, o.ID}
 	case o.Deadline != 0:
@@ -25,21 +27,35 @@ func timerOf(o *order.Order) timer {
 	return timer{}
 }
 
+// lacksDeadline reports whether an order is owed the default deadline.
+func lacksDeadline(o *order.Order) bool { return o.Deadline == 0 && o.Spec.Trigger == nil }
+
+// defaultDeadline returns zero while the time is disputed.
+func (l *Ledger) defaultDeadline() order.Time {
+	if l.time == order.AnyTime {
+		return 0
+	}
+	return l.time.Latest.Add(defaultLifetime)
+}
+
 func (l *Ledger) runTimers() {
 	for range timersPerApply {
 		next, ok := l.timers.Min()
-		if !ok || next.at > l.now {
+		if !ok || next.at > l.time.Earliest {
 			return
 		}
-		if o := l.order(next.id); o.ExpiredAt(l.now) {
+		switch o := l.order(next.id); {
+		case lacksDeadline(o):
+			l.update(o, func(o *order.Order) { o.Deadline = l.defaultDeadline() })
+		case o.ExpiredAt(l.time.Earliest):
 			l.stop(o, o.Expiry())
-		} else {
+		default:
 			l.update(o, func(o *order.Order) { o.State, o.Early = startState(o.Spec), false })
 		}
 	}
 }
 
-// Due reports whether a command at time now would have work to do, even without operations.
+// Due reports whether a command whose earliest time is now would have work to do, even without operations.
 func (l *Ledger) Due(now order.Time) bool {
 	if next, ok := l.timers.Min(); ok && next.at <= now {
 		return true

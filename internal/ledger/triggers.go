@@ -183,7 +183,10 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 
 // restsAfter reports whether an order's last check still keeps it from firing at a block.
 func (l *Ledger) restsAfter(check *order.LastCheck, block uint64) bool {
-	return check != nil && (l.now < check.RestUntil || check.Block >= block && l.now < check.At.Add(restAfterCheck))
+	if check == nil || l.version >= 3 && l.now < check.At.Add(-maxRest) {
+		return false // A check that was dated far ahead must not disarm its order for that long.
+	}
+	return (l.now < check.RestUntil || check.Block >= block && l.now < check.At.Add(restAfterCheck))
 }
 
 // restUntil backs off an order that failed a check with its trigger true. A stop whose position is

@@ -50,5 +50,8 @@ func TimeOf(t time.Time) Time { return Time(t.UnixMicro()) }
 // Std converts to the standard library's time, in UTC.
 func (t Time) Std() time.Time { return time.UnixMicro(int64(t)).UTC() }
 
+// Sub returns t less u.
+func (t Time) Sub(u Time) time.Duration { return t.Std().Sub(u.Std()) }
+
 // Add returns t moved by d.
 func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }

@@ -9,6 +9,8 @@
 package order
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 )
@@ -17,7 +19,7 @@ import (
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
-//msgp:vartuple Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event
+//msgp:vartuple Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:tuple LaneID Slot BlockRef Fees Call Probe
 
 type (
@@ -33,9 +35,16 @@ type (
 	Nonce uint64
 	// Epoch is a lease's fencing token. Every grant raises it.
 	Epoch uint64
-	// Time is Unix microseconds on the store leader's clock. Zero means none.
+	// Time is Unix microseconds on the stores' agreed clock. Zero means none.
 	Time int64
 )
+
+// Margin says how far the true time may lie from a reading. The zero Margin trusts it exactly.
+type Margin struct {
+	Before, After time.Duration
+	// Disputed means that no majority of the voters' clocks agree, so the reading is only a guess.
+	Disputed bool
+}
 
 // Call is what a transaction does.
 type Call struct {
@@ -137,7 +146,7 @@ type Order struct {
 	EndedAt    Time
 	// Early means that a Waiting order waits for Spec.NotBefore, not yet for its trigger.
 	Early bool
-	// Deadline is Spec.ExpiresAt or its default.
+	// Deadline is Spec.ExpiresAt or its default, which is set once the time is agreed.
 	Deadline Time
 	// MinBlock is Spec.MinBlock, or the block that fired the trigger if that is later.
 	MinBlock uint64

@@ -9,9 +9,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// maxSkew bounds how wrong a wall clock is.
-const maxSkew = 2 * time.Second
-
 type fault struct {
 	name   string
 	weight int
@@ -43,7 +40,8 @@ var faults = []fault{
 			p.do(pick(w, p.ends...).close)
 		}
 	}},
-	{"clock jump", 2, func(w *world) { w.anyHost().skew = w.upTo(2*maxSkew) - maxSkew }},
+	{"clock jump", 2, (*world).jumpClock},
+	{"clock wrong by hours", 2, (*world).breakClock},
 	{"mode", 1, func(w *world) {
 		id := pick(w, w.lanes...)
 		w.configure(wire.Configure{Lane: pick(w, id, order.LaneID{ChainID: id.ChainID}), Mode: pick(w, order.Active, order.Draining, order.Paused)})

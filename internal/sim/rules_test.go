@@ -96,7 +96,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		require(o.State == old.State && (o.Failure == nil || *o.Failure == *old.Failure), "%s changes its end", r.key)
 	} else if o.Ended() {
 		k.open--
-		k.auditEnd(r, now)
+		k.auditEnd(r)
 	}
 }
 
@@ -122,11 +122,12 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	rechecked.GasLimit = attempt.Fees.Gas
 	require(checked.market.permits(&rechecked), "%s is signed, though its check is false at block %d", r.key, checked.Number)
 	require(!old.Ended() && old.Failure == nil && (!old.HasSlot() || old.Newest().Kind != order.Noop), "%s gets a call after it was stopped", r.key)
-	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt, "%s is signed after its expiry", r.key)
+	proposed := wallOrigin.Add(k.w.signatureAt(attempt.Signature[:]).proposed)
+	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(proposed, spec.ExpiresAt), "%s is signed after its expiry", r.key)
 	require(spec.MaxFee.IsZero() || !fee.Gt(&spec.MaxFee), "%s is signed above its max_fee", r.key)
 	require(spec.Call.Data[0] != forbidden, "%s is signed against policy", r.key)
 	if attempt.Kind == order.Original {
-		require(k.w.wall().Add(maxSkew) >= spec.NotBefore, "%s is signed before its time", r.key)
+		require(k.w.maybePast(spec.NotBefore), "%s is signed before its time", r.key)
 		require(k.slots[o.Slot()] == nil, "slot %v has two orders", o.Slot())
 		k.slots[o.Slot()] = r
 		k.takeTurn(r, checked)
@@ -157,13 +158,13 @@ func (k *checker) takeTurn(r *record, checked *block) {
 	}
 }
 
-func (k *checker) auditEnd(r *record, now order.Time) {
+func (k *checker) auditEnd(r *record) {
 	o := r.order()
 	if o.State == order.Confirmed {
 		k.w.counts["ended: confirmed"]++
 	} else {
 		k.w.counts["ended: "+string(o.Failure.Reason)]++
-		require(k.justified(r, now), "%s fails without cause: %v", r.key, *o.Failure)
+		require(k.justified(r), "%s fails without cause: %v", r.key, *o.Failure)
 	}
 	if !o.HasSlot() {
 		require(o.State == order.Failed, "%s confirms without a slot", r.key)
@@ -199,14 +200,13 @@ func faultOfEnd(o *order.Order, final *block) string {
 }
 
 // justified reports whether what a failure says has happened. auditEnd holds the rest against the chain.
-func (k *checker) justified(r *record, now order.Time) bool {
+func (k *checker) justified(r *record) bool {
 	o := r.order()
 	switch o.Failure.Reason {
 	case order.Cancelled:
 		return r.cancelling
 	case order.Expired:
-		// A slot's no-op may have been decided under another leader, whose clock was ahead.
-		return o.Deadline != 0 && (now > o.Deadline || o.HasSlot() && k.w.wall().Add(maxSkew) > o.Deadline)
+		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1)
 	case order.Superseded:
 		return slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
 	case order.Policy:

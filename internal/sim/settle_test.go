@@ -15,7 +15,7 @@ import (
 // recoveryLimit is the promise: this long after the last fault, every gap is filled and every order has ended.
 const recoveryLimit = 60 * time.Second
 
-// heal ends every fault. Clocks stay as wrong as they are.
+// heal ends every fault. Only a minority of the stores' clocks stays wrong.
 func (w *world) heal() {
 	w.logf("everything heals")
 	w.rates, w.healed = calmRates, true
@@ -27,6 +27,7 @@ func (w *world) heal() {
 		c.calm()
 	}
 	w.mendNetwork()
+	w.mendClocks()
 	for _, s := range w.stores {
 		s.stalledUntil, s.full = 0, false
 	}

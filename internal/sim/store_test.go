@@ -69,6 +69,7 @@ type store struct {
 	leader *dispatch.Leader
 	term   uint64
 	alarm  alarm
+	notes
 }
 
 func (h *storeHost) bootStore(p *process) {
@@ -86,6 +87,7 @@ func (h *storeHost) bootStore(p *process) {
 		p.maintain(other.host, s.joinVoter)
 	}
 	p.watchConnections()
+	s.startNotes()
 	p.every(raftTick, func() { s.with((*consensus.Core).Tick) })
 	p.every(w.savePeriod/2+w.upTo(w.savePeriod), func() { s.save(s.compact) })
 }
@@ -155,6 +157,10 @@ func (s *store) joinVoter(e *end) {
 	}
 	s.voters[id] = e
 	e.receive = func(packet any) {
+		if note, ok := packet.(*wire.Note); ok {
+			s.receiveNote(e, note)
+			return
+		}
 		s.with(func(c *consensus.Core) {
 			if snapshot, ok := packet.(consensus.Restore); ok {
 				c.ReceiveSnapshot(id, snapshot)
@@ -266,10 +272,6 @@ func (s *store) receive(from *end, m *wire.Message) {
 	}
 }
 
-func (s *store) clock() dispatch.Clock {
-	return dispatch.Clock{Monotonic: s.monotonic(), Wall: s.w.wall().Add(s.skew)}
-}
-
 // lead gives the dispatcher an event, and reports whether this node leads.
 func (s *store) lead(event func(dispatch.Clock)) bool {
 	if s.leader == nil {
@@ -300,7 +302,8 @@ func (s *store) Lead(term uint64) {
 		cfg.Chains[c.ID] = c.Profile
 	}
 	s.leader, s.term = dispatch.New(cfg, s.ledger, s, term, s.clock()), term
-	s.lead(func(dispatch.Clock) {
+	s.lead(func(now dispatch.Clock) {
+		s.readReports(now)
 		for _, e := range s.peers {
 			s.welcome(e)
 		}

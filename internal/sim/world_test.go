@@ -80,6 +80,8 @@ type world struct {
 	checker *checker
 	counts  map[string]int
 	healed  bool
+	// timeError is the most by which a majority of the stores' clocks may have been wrong.
+	timeError time.Duration
 	// recovery is how long settle took.
 	recovery time.Duration
 }

@@ -39,8 +39,12 @@ func (s *store) receive(ctx context.Context, l letter) {
 	case s.inbox.letters <- l:
 	case <-ctx.Done():
 	}
+	s.inbox.post()
+}
+
+func (in inbox) post() {
 	select {
-	case s.inbox.posted <- struct{}{}:
+	case in.posted <- struct{}{}:
 	default:
 	}
 }
@@ -50,6 +54,7 @@ func (s *store) keepReading(ctx context.Context) {
 		select {
 		case <-s.inbox.posted:
 			s.mu.Lock()
+			s.readReports(false)
 			s.readInbox()
 			s.step()
 			s.mu.Unlock()

@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/dispatch"
-	"github.com/kestrel-perps/kestrel/internal/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/replica"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -17,10 +15,6 @@ var (
 	_ replica.Machine = (*store)(nil)
 	_ dispatch.Host   = (*store)(nil)
 )
-
-func (s *store) clock() dispatch.Clock {
-	return dispatch.Clock{Monotonic: time.Since(s.began), Wall: order.TimeOf(failpoint.Wall())}
-}
 
 // lead gives the dispatcher an event, if this node leads.
 func (s *store) lead(event func(now dispatch.Clock)) {
@@ -85,6 +79,7 @@ func (s *store) Lead(term uint64) {
 	s.node.Log.Info("leading", "shard", s.shard, "term", term)
 	s.proposer = startProposer(s.replica, term)
 	s.leader, s.term, s.wakeAt = dispatch.New(s.dispatchConfig(), s.ledger, s, term, s.clock()), term, 0
+	s.readReports(true)
 	for p := range s.peers {
 		s.leader.Connect(p, p.Peer)
 	}

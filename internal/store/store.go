@@ -45,6 +45,7 @@ type store struct {
 	metrics *metrics
 	saver   saver
 	inbox   inbox
+	notes   notes
 
 	mu     sync.Mutex
 	disk   *disk
@@ -92,7 +93,7 @@ func run(ctx context.Context, node *config.Node) error {
 		return err
 	}
 	registry := ops.NewRegistry()
-	s.metrics, cfg.Metrics = newMetrics(s, registry), registry
+	s.metrics, cfg.Metrics, cfg.OnNote = newMetrics(s, registry), registry, s.receiveNote
 	if s.replica, err = replica.Open(cfg, s); err != nil {
 		return errors.Join(err, s.disk.close())
 	}
@@ -102,6 +103,7 @@ func run(ctx context.Context, node *config.Node) error {
 	tasks.Go(func() error { defer end(); return s.replica.Run(running) })
 	tasks.Go(func() error { return s.keepSaving(life) })
 	tasks.Go(func() error { s.keepReading(life); return nil })
+	tasks.Go(func() error { s.keepAsking(life); return nil })
 	tasks.Go(func() error { return ops.Serve(life, self.Ops, registry, s.ready) })
 	tasks.Go(func() error {
 		link.Serve(life, node.Log, listener, node.TLS, func(conn *link.Conn) { s.serve(life, conn) })
@@ -111,7 +113,7 @@ func run(ctx context.Context, node *config.Node) error {
 }
 
 func open(node *config.Node, shard int) (s *store, err error) {
-	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox()}
+	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox(), notes: newNotes(node.Name)}
 	s.saver.scans = make(chan scan, maxScans)
 	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })
 	return s, s.load()
@@ -177,7 +179,7 @@ func replicaConfig(node *config.Node) (*config.Store, replica.Config, error) {
 
 func (s *store) dispatchConfig() dispatch.Config {
 	cluster := s.node.Cluster
-	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Chains: map[uint64]chain.Profile{}}
+	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Log: s.node.Log, Chains: map[uint64]chain.Profile{}}
 	for _, c := range cluster.Chains {
 		cfg.Chains[c.ID] = c.Profile
 		for _, key := range cluster.Keys {
@@ -210,8 +212,8 @@ func ForceRecover(node *config.Node) error {
 		return err
 	}
 	halt := ledger.Encode(&ledger.Command{
-		Time: order.TimeOf(time.Now()),
-		Ops:  []ledger.Op{{HaltAll: "the store was force-recovered, so the journal may have lost data"}},
+		Time: order.TimeOf(time.Now()), Margin: order.Margin{Disputed: true},
+		Ops: []ledger.Op{{HaltAll: "the store was force-recovered, so the journal may have lost data"}},
 	})
 	return errors.Join(replica.ForceRecover(cfg, s.Durable(), halt), s.disk.close())
 }

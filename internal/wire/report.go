@@ -48,6 +48,9 @@ type Note struct {
 	Clock   *ClockReading
 }
 
+// Interval returns the bounds on the true time when the stamp was made.
+func (s Stamp) Interval() order.Interval { return order.Interval{Earliest: s.Wall, Latest: s.Latest} }
+
 // ClockReading answers a Note.
 type ClockReading struct {
 	AskedAt time.Duration

@@ -1506,13 +1506,9 @@ func (z *Journal) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Write)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Stamp.Term)
-	o = msgp.AppendDuration(o, z.Stamp.Monotonic)
-	o, err = z.Stamp.Wall.MarshalMsg(o)
+	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Stamp", "Wall")
+		err = msgp.WrapError(err, "Stamp")
 		return
 	}
 	o, err = z.Checked.MarshalMsg(o)
@@ -1564,44 +1560,10 @@ func (z *Journal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Stamp.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Stamp")
 			return
-		}
-		for zb0002 > 0 {
-			z.Stamp.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Stamp.Monotonic, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Monotonic")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Stamp.Wall.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Wall")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1614,20 +1576,20 @@ func (z *Journal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Txs")
 			return
 		}
-		if zb0003 > z120873c7limitArrays {
+		if zb0002 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Txs) >= int(zb0003) {
-			z.Txs = (z.Txs)[:zb0003]
+		if cap(z.Txs) >= int(zb0002) {
+			z.Txs = (z.Txs)[:zb0002]
 		} else {
-			z.Txs = make([]Signed, zb0003)
+			z.Txs = make([]Signed, zb0002)
 		}
 		for za0001 := range z.Txs {
 			bts, err = z.Txs[za0001].UnmarshalMsg(bts)
@@ -1653,7 +1615,7 @@ func (z *Journal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Journal) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.DurationSize + z.Stamp.Wall.Msgsize() + z.Checked.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Stamp.Msgsize() + z.Checked.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Txs {
 		s += z.Txs[za0001].Msgsize()
 	}
@@ -2433,13 +2395,9 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Stamp == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendUint64(o, z.Stamp.Term)
-		o = msgp.AppendDuration(o, z.Stamp.Monotonic)
-		o, err = z.Stamp.Wall.MarshalMsg(o)
+		o, err = z.Stamp.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Stamp", "Wall")
+			err = msgp.WrapError(err, "Stamp")
 			return
 		}
 	}
@@ -2731,44 +2689,10 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Stamp == nil {
 				z.Stamp = new(Stamp)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Stamp.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Stamp")
 				return
-			}
-			for zb0005 > 0 {
-				z.Stamp.Term, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Stamp", "Term")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Stamp.Monotonic, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Stamp", "Monotonic")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				bts, err = z.Stamp.Wall.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Stamp", "Wall")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2898,27 +2822,27 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Reach == nil {
 				z.Reach = new(Reach)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Reach")
 				return
 			}
-			for zb0006 > 0 {
-				var zb0007 uint32
-				zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for zb0005 > 0 {
+				var zb0006 uint32
+				zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Reach", "Shards")
 					return
 				}
-				if zb0007 > z120873c7limitArrays {
+				if zb0006 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Reach.Shards) >= int(zb0007) {
-					z.Reach.Shards = (z.Reach.Shards)[:zb0007]
+				if cap(z.Reach.Shards) >= int(zb0006) {
+					z.Reach.Shards = (z.Reach.Shards)[:zb0006]
 				} else {
-					z.Reach.Shards = make([]int, zb0007)
+					z.Reach.Shards = make([]int, zb0006)
 				}
 				for za0002 := range z.Reach.Shards {
 					z.Reach.Shards[za0002], bts, err = msgp.ReadIntBytes(bts)
@@ -2927,10 +2851,10 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -2952,35 +2876,35 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Report == nil {
 				z.Report = new(Report)
 			}
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Report")
 				return
 			}
-			for zb0008 > 0 {
+			for zb0007 > 0 {
 				bts, err = z.Report.Wall.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Report", "Wall")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				var zb0009 uint32
-				zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0008 uint32
+				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Report", "Warnings")
 					return
 				}
-				if zb0009 > z120873c7limitArrays {
+				if zb0008 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Report.Warnings) >= int(zb0009) {
-					z.Report.Warnings = (z.Report.Warnings)[:zb0009]
+				if cap(z.Report.Warnings) >= int(zb0008) {
+					z.Report.Warnings = (z.Report.Warnings)[:zb0008]
 				} else {
-					z.Report.Warnings = make([]Warning, zb0009)
+					z.Report.Warnings = make([]Warning, zb0008)
 				}
 				for za0003 := range z.Report.Warnings {
 					bts, err = z.Report.Warnings[za0003].UnmarshalMsg(bts)
@@ -2989,10 +2913,10 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -3055,7 +2979,7 @@ func (z *Message) Msgsize() (s int) {
 	if z.Stamp == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + msgp.DurationSize + z.Stamp.Wall.Msgsize()
+		s += z.Stamp.Msgsize()
 	}
 	if z.LaneState == nil {
 		s += msgp.NilSize
@@ -6745,13 +6669,9 @@ func (z *Sign) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Write)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Stamp.Term)
-	o = msgp.AppendDuration(o, z.Stamp.Monotonic)
-	o, err = z.Stamp.Wall.MarshalMsg(o)
+	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Stamp", "Wall")
+		err = msgp.WrapError(err, "Stamp")
 		return
 	}
 	o, err = z.Checked.MarshalMsg(o)
@@ -6803,44 +6723,10 @@ func (z *Sign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Stamp.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Stamp")
 			return
-		}
-		for zb0002 > 0 {
-			z.Stamp.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Stamp.Monotonic, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Monotonic")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Stamp.Wall.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Wall")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -6853,20 +6739,20 @@ func (z *Sign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Txs")
 			return
 		}
-		if zb0003 > z120873c7limitArrays {
+		if zb0002 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Txs) >= int(zb0003) {
-			z.Txs = (z.Txs)[:zb0003]
+		if cap(z.Txs) >= int(zb0002) {
+			z.Txs = (z.Txs)[:zb0002]
 		} else {
-			z.Txs = make([]Unsigned, zb0003)
+			z.Txs = make([]Unsigned, zb0002)
 		}
 		for za0001 := range z.Txs {
 			bts, err = z.Txs[za0001].UnmarshalMsg(bts)
@@ -6892,7 +6778,7 @@ func (z *Sign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sign) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.DurationSize + z.Stamp.Wall.Msgsize() + z.Checked.Msgsize() + msgp.ArrayHeaderSize
+	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Stamp.Msgsize() + z.Checked.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Txs {
 		s += z.Txs[za0001].Msgsize()
 	}
@@ -7029,13 +6915,18 @@ func (z *Slots) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stamp) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendDuration(o, z.Monotonic)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
+		return
+	}
+	o, err = z.Latest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Latest")
 		return
 	}
 	return
@@ -7074,6 +6965,14 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Latest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Latest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7088,7 +6987,7 @@ func (z *Stamp) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stamp) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.DurationSize + z.Wall.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.DurationSize + z.Wall.Msgsize() + z.Latest.Msgsize()
 	return
 }
 
@@ -7921,13 +7820,9 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Batch)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Stamp.Term)
-	o = msgp.AppendDuration(o, z.Stamp.Monotonic)
-	o, err = z.Stamp.Wall.MarshalMsg(o)
+	o, err = z.Stamp.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Stamp", "Wall")
+		err = msgp.WrapError(err, "Stamp")
 		return
 	}
 	o = msgp.AppendUint64(o, z.MinBlock)
@@ -7975,44 +7870,10 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Stamp.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Stamp")
 			return
-		}
-		for zb0002 > 0 {
-			z.Stamp.Term, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Term")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Stamp.Monotonic, bts, err = msgp.ReadDurationBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Monotonic")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.Stamp.Wall.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Stamp", "Wall")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -8025,20 +7886,20 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Items")
 			return
 		}
-		if zb0003 > z120873c7limitArrays {
+		if zb0002 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Items) >= int(zb0003) {
-			z.Items = (z.Items)[:zb0003]
+		if cap(z.Items) >= int(zb0002) {
+			z.Items = (z.Items)[:zb0002]
 		} else {
-			z.Items = make([]Item, zb0003)
+			z.Items = make([]Item, zb0002)
 		}
 		for za0001 := range z.Items {
 			bts, err = z.Items[za0001].UnmarshalMsg(bts)
@@ -8064,7 +7925,7 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Work) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.DurationSize + z.Stamp.Wall.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Stamp.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}

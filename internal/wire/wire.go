@@ -74,7 +74,8 @@ type Leader struct {
 type Stamp struct {
 	Term      uint64
 	Monotonic time.Duration
-	Wall      order.Time
+	// Wall is the earliest that the true time can be, and Latest the latest.
+	Wall, Latest order.Time
 }
 
 // Heartbeat keeps an executor's leases, and says which it could serve. The reply is a Stamp.

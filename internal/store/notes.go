@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/clock"
+	"github.com/kestrel-perps/kestrel/internal/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// notes holds what the shard's stores have told this one outside the log. Every store keeps it, so
+// that a new leader knows the time and the others' reports from its first entry.
+type notes struct {
+	// mu is taken after the store's, and held for no wait. An answer about the time must not wait for the ledger.
+	mu        sync.Mutex
+	agreement *clock.Agreement
+	// reports holds each store's latest, and unread those that the dispatcher has yet to see.
+	reports, unread map[string]*wire.Report
+}
+
+func newNotes(self string) notes {
+	return notes{agreement: clock.New(self), reports: map[string]*wire.Report{}, unread: map[string]*wire.Report{}}
+}
+
+func (s *store) clock() dispatch.Clock {
+	s.notes.mu.Lock()
+	defer s.notes.mu.Unlock()
+	now := dispatch.Clock{Monotonic: time.Since(s.began)}
+	now.Wall, now.Margin = s.notes.agreement.Now(now.Monotonic, order.TimeOf(failpoint.Wall()))
+	return now
+}
+
+func (s *store) keepAsking(ctx context.Context) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-timer.C:
+			s.ask()
+			timer.Reset(clock.AskAgainIn(s.clock().Margin))
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// ask sends this store's report to the others, and asks them for the time.
+func (s *store) ask() {
+	report := s.report()
+	var voters []string
+	for _, m := range s.replica.Status().Members {
+		if m.Voter {
+			voters = append(voters, m.Name)
+		}
+		if m.Name != s.node.Name {
+			s.sendNote(m.Name, &wire.Note{Report: report, AskedAt: time.Since(s.began)})
+		}
+	}
+	s.notes.mu.Lock()
+	s.notes.agreement.SetVoters(voters)
+	s.notes.mu.Unlock()
+	s.keepReport(s.node.Name, report)
+}
+
+func (s *store) report() *wire.Report { return &wire.Report{Wall: order.TimeOf(failpoint.Wall())} }
+
+func (s *store) sendNote(to string, note *wire.Note) {
+	data, _ := note.MarshalMsg(nil) // Encoding to memory cannot fail.
+	s.replica.SendNote(to, data)
+}
+
+func (s *store) receiveNote(from string, data []byte) {
+	var note wire.Note
+	if _, err := note.UnmarshalMsg(data); err != nil {
+		s.node.Log.Error("cannot read a store's note", "peer", from, "error", err)
+		return
+	}
+	if note.AskedAt != 0 {
+		s.sendNote(from, &wire.Note{Clock: &wire.ClockReading{AskedAt: note.AskedAt, Wall: order.TimeOf(failpoint.Wall())}})
+	}
+	if note.Clock != nil {
+		s.notes.mu.Lock()
+		s.notes.agreement.Heard(from, note.Clock, time.Since(s.began))
+		s.notes.mu.Unlock()
+	}
+	if note.Report != nil {
+		s.keepReport(from, note.Report)
+	}
+}
+
+// keepReport leaves a report for keepReading, since the connection's reader must not wait for the store's lock.
+func (s *store) keepReport(from string, report *wire.Report) {
+	s.notes.mu.Lock()
+	s.notes.reports[from], s.notes.unread[from] = report, report
+	s.notes.mu.Unlock()
+	s.inbox.post()
+}
+
+// readReports gives the dispatcher the stores' reports: all of them, or only the new. It needs the store's lock.
+func (s *store) readReports(all bool) {
+	s.notes.mu.Lock()
+	reports := s.notes.unread
+	if all {
+		reports = s.notes.reports
+	}
+	reports = maps.Clone(reports)
+	clear(s.notes.unread)
+	s.notes.mu.Unlock()
+	if s.leader != nil {
+		for name, report := range reports {
+			s.leader.Reported(pki.Identity{Name: name, Role: pki.Store}, report, s.clock())
+		}
+	}
+}
