@@ -1,7 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"os"
 
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/signer"
@@ -16,6 +19,7 @@ const signerSlackMiB = 32
 type signerCmd struct {
 	nodeFlags
 	processFlags
+	DataDir        string `type:"path" placeholder:"DIR" help:"Where the signer notes the newest commit that it has seen (default: data/NAME beside the configuration)."`
 	PassphraseFile string `type:"path" placeholder:"FILE" help:"The keystore's passphrase (default: signer/passphrase beside the configuration)."`
 }
 
@@ -26,6 +30,10 @@ func (c *signerCmd) Run(ctx context.Context) error {
 	}
 	if c.PassphraseFile != "" {
 		node.PassphraseFile = c.PassphraseFile
+	}
+	node.DataDir = cmp.Or(c.DataDir, node.DataDir)
+	if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
+		return fmt.Errorf("a signer keeps a small file, so it needs a --data-dir that it can write to: %w", err)
 	}
 	return c.run(signerSlackMiB, func() error { return signer.Run(ctx, node) })
 }

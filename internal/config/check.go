@@ -49,6 +49,8 @@ func (f *File) Check(path string) (*Cluster, error) {
 	c := &checker{path: path, taken: map[string]string{}}
 	cluster := &Cluster{ID: f.ID, Shards: 1, Tuning: c.tuning(f.Tuning)}
 	set(&cluster.Shards, f.Shards)
+	cluster.Backup = Backup{Target: strings.TrimSpace(f.Backup.Target), Keep: defaultKeep}
+	c.duration("[backup]", "keep", &cluster.Backup.Keep, f.Backup.Keep, time.Second)
 	c.require(f.ID != "", "id", "missing: `kestrel init` writes it")
 	if !c.require(cluster.Shards >= 1 && cluster.Shards <= order.Buckets, "shards", "must be from 1 to %d", order.Buckets) {
 		return nil, errors.Join(c.mistakes...)

@@ -22,7 +22,18 @@ type Cluster struct {
 	Keys      []Key
 	Chains    []Chain
 	Tuning    Tuning
+	Backup    Backup
 }
+
+// Backup says where `kestrel backup` writes, and for how long it keeps what it has written.
+type Backup struct {
+	// Target is empty in a cluster without backups.
+	Target string
+	Keep   time.Duration
+}
+
+// defaultKeep lets damage that is done before a weekend be undone after it.
+const defaultKeep = 72 * time.Hour
 
 // Endpoint is where a node is found.
 type Endpoint struct {

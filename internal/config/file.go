@@ -19,6 +19,7 @@ type File struct {
 	ID        string         `toml:"id" comment:"Tells this cluster's disks from another's. Never change it, nor the number of shards."`
 	Shards    *int           `toml:"shards,omitempty"`
 	Tuning    TuningFile     `toml:"tuning,omitempty"`
+	Backup    BackupFile     `toml:"backup,omitempty"`
 	Chains    []ChainFile    `toml:"chain,omitempty" comment:"An RPC endpoint is a URL, \"env:NAME\" or \"file:PATH\". Orders may call only what is allowed."`
 	Stores    []StoreFile    `toml:"store,omitempty"`
 	Signers   []SignerFile   `toml:"signer,omitempty"`
@@ -91,6 +92,12 @@ type AllowFile struct {
 	To        Address     `toml:"to"`
 	Selectors *[]Selector `toml:"selectors,omitempty"`
 	MaxValue  *Amount     `toml:"max_value,omitempty"`
+}
+
+// BackupFile is the [backup] table.
+type BackupFile struct {
+	Target string    `toml:"target,omitempty"`
+	Keep   *Duration `toml:"keep,omitempty"`
 }
 
 // TuningFile is the [tuning] table.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/textfile"
+	"github.com/kestrel-perps/kestrel/internal/warning"
 )
 
 // FileName is the configuration's name in a cluster's directory.
@@ -16,6 +17,9 @@ const FileName = "cluster.toml"
 
 // Operator is who the command line is when it talks to a store.
 var Operator = pki.Identity{Name: "operator", Role: pki.Operator}
+
+// BackupIdentity is who `kestrel backup` is.
+var BackupIdentity = pki.Identity{Name: "backup", Role: pki.Backup}
 
 // Paths is a cluster's directory. Its credentials are grouped by who needs them, so that a host
 // is given only its role's.
@@ -82,9 +86,23 @@ func Parse(path string, text []byte) (*Cluster, error) {
 	return file.Check(path)
 }
 
-// LoadNode reads a configuration and one identity's credentials. Only an executor is given the
-// chains' URLs, so no other host needs their secrets.
+// LoadNode reads a configuration and one identity's credentials.
 func LoadNode(path string, id pki.Identity, log *slog.Logger) (*Node, error) {
+	cluster, err := loadFor(path, id)
+	if err != nil {
+		return nil, err
+	}
+	paths := PathsOf(path)
+	node := &Node{
+		Name: id.Name, Cluster: cluster, Log: log, Warnings: warning.NewBoard(log), DataDir: paths.Data(id.Name),
+		KeystoreDir: paths.Keystore(), PassphraseFile: paths.Passphrase(), TokensFile: paths.Tokens(),
+		file: path, role: id.Role,
+	}
+	return node, node.loadCredential(paths, id)
+}
+
+// loadFor gives only an executor the chains' URLs, so no other host needs their secrets.
+func loadFor(path string, id pki.Identity) (*Cluster, error) {
 	cluster, err := Load(path)
 	if err != nil {
 		return nil, err
@@ -92,23 +110,18 @@ func LoadNode(path string, id pki.Identity, log *slog.Logger) (*Node, error) {
 	if all := cluster.Identities(); !slices.Contains(all, id) {
 		return nil, fmt.Errorf("%s: no [[%s]] is named %q; there are %s", path, id.Role, id.Name, namesOf(all, id.Role))
 	}
-	paths := PathsOf(path)
-	node := &Node{
-		Name: id.Name, Cluster: cluster, Log: log, DataDir: paths.Data(id.Name),
-		KeystoreDir: paths.Keystore(), PassphraseFile: paths.Passphrase(), TokensFile: paths.Tokens(),
-	}
 	for i := range cluster.Chains {
 		chain := &cluster.Chains[i]
 		if id.Role != pki.Executor {
 			chain.RPC = nil
 		}
 		for j, source := range chain.RPC {
-			if chain.RPC[j], err = paths.ResolveRPC(source); err != nil {
+			if chain.RPC[j], err = PathsOf(path).ResolveRPC(source); err != nil {
 				return nil, fmt.Errorf("%s: [[chain]] %d: rpc number %d: %w", path, chain.ID, j+1, err)
 			}
 		}
 	}
-	return node, node.loadCredential(paths, id)
+	return cluster, nil
 }
 
 func namesOf(all []pki.Identity, role pki.Role) string {

@@ -36,7 +36,7 @@ func named[T interface{ name() string }](nodes []T, name string) *T {
 	return nil
 }
 
-// Identities returns everyone who holds a certificate: each node, and the operator.
+// Identities returns everyone who holds a certificate: each node, the operator and the backup.
 func (c *Cluster) Identities() []pki.Identity {
 	var all []pki.Identity
 	for _, store := range c.Stores {
@@ -48,7 +48,7 @@ func (c *Cluster) Identities() []pki.Identity {
 	for _, executor := range c.Executors {
 		all = append(all, pki.Identity{Name: executor.Name, Role: pki.Executor})
 	}
-	return append(all, Operator)
+	return append(all, Operator, BackupIdentity)
 }
 
 // Addresses returns every key's address.

@@ -4,7 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"sync"
 	"sync/atomic"
+
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/warning"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // Node is everything that one process needs to run.
@@ -22,18 +27,31 @@ type Node struct {
 	// TokensFile is an executor's.
 	TokensFile string
 	Log        *slog.Logger
+	// Warnings go into the node's reports.
+	Warnings *warning.Board
 
+	// file is the configuration's path, and role what the node is in it.
+	file    string
+	role    pki.Role
 	inForce atomic.Pointer[revision]
+
+	mu sync.Mutex
+	// standings holds what each shard last said, and misplaced how the configuration in force goes against it.
+	standings map[int]*wire.Standing
+	misplaced atomic.Pointer[error]
 }
 
 // revision is one configuration's time in force.
 type revision struct {
 	cluster *Cluster
+	told    wire.Configuration
 	// ended is closed once the next is in force.
 	ended chan struct{}
 }
 
-func newRevision(cluster *Cluster) *revision { return &revision{cluster, make(chan struct{})} }
+func newRevision(cluster *Cluster) *revision {
+	return &revision{cluster, cluster.Describe(), make(chan struct{})}
+}
 
 func (n *Node) revision() *revision {
 	if n.inForce.Load() == nil {
@@ -45,10 +63,13 @@ func (n *Node) revision() *revision {
 // Current returns the configuration in force, which nobody may change. Any goroutine may call it.
 func (n *Node) Current() *Cluster { return n.revision().cluster }
 
-// Adopt puts a configuration in force. One goroutine at a time may call it.
+// Adopt puts a configuration in force.
 func (n *Node) Adopt(cluster *Cluster) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
 	former := n.revision()
 	n.inForce.Store(newRevision(cluster))
+	n.checkPlacement()
 	close(former.ended)
 }
 

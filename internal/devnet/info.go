@@ -51,7 +51,7 @@ type Node struct {
 	Role string `json:"role"`
 	// PID is that of the last process that the cluster started for it.
 	PID int `json:"pid"`
-	// DataDir stays empty for a signer or an executor.
+	// DataDir stays empty for an executor.
 	DataDir string   `json:"data_dir"`
 	Argv    []string `json:"argv"`
 	// Ops is the URL under which /healthz, /readyz and /metrics are served.
@@ -197,7 +197,7 @@ func (c *Cluster) node(role, name string, count int, listens ...string) Node {
 		c.options.Binary, role, "--config", c.configOf(node), "--name", name,
 		"--cpus", strconv.Itoa(cmp.Or(c.options.CPUs[role], cpus(count))), "--lock-file", c.lockFile(name),
 	}
-	if role == RoleStore || role == RoleChain {
+	if role != RoleExecutor {
 		node.Argv = append(node.Argv, "--data-dir", node.DataDir)
 	}
 	return node

@@ -1,12 +1,13 @@
 package wire
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 )
 
-//msgp:vartuple Configuration Part ChainRules Finality Placement KeyPlace
+//msgp:vartuple Configuration Part ChainRules Finality Placement KeyPlace Standing
 
 // Configuration is what a node says of the configuration that it has in force. It holds no secret.
 type Configuration struct {
@@ -25,6 +26,16 @@ type Part struct {
 	// ChainID is zero for a part that is no chain's.
 	ChainID uint64
 	Digest  uint64
+}
+
+// Digest returns the digest of one of parts, or zero if there is no such part.
+func Digest(parts []Part, name string, chainID uint64) uint64 {
+	for _, part := range parts {
+		if part.Name == name && part.ChainID == chainID {
+			return part.Digest
+		}
+	}
+	return 0
 }
 
 // ChainRules is what a leader must know of a chain, even if its own file lacks it.
@@ -47,7 +58,7 @@ func (f Finality) Stricter(other Finality) Finality {
 	return Finality{Tag: f.Tag || other.Tag, Depth: max(f.Depth, other.Depth)}
 }
 
-// Placement says how a cluster is divided. A leader sends its ledger's to executors and signers.
+// Placement says how a cluster is divided, as one shard sees it.
 type Placement struct {
 	Shard, Shards int
 	Keys          []KeyPlace
@@ -58,3 +69,66 @@ type KeyPlace struct {
 	Address common.Address
 	Shard   int
 }
+
+// Contradiction returns how a node's placement goes against the one that a shard has recorded, or nil.
+// A key that only one of them lists is no contradiction.
+func (p *Placement) Contradiction(recorded *Placement) error {
+	switch {
+	case p.Shards != recorded.Shards:
+		return fmt.Errorf("the configuration has shards = %d, but the cluster has %d: the count cannot change", p.Shards, recorded.Shards)
+	case p.Shard != recorded.Shard:
+		return fmt.Errorf("the configuration puts a store of shard %d in shard %d: a store cannot change shards", recorded.Shard, p.Shard)
+	}
+	shards := recorded.ShardOf()
+	for _, key := range p.Keys {
+		if shard, known := shards[key.Address]; known && shard != key.Shard {
+			return fmt.Errorf("the configuration puts key %s in shard %d, but its journal is in shard %d: a key cannot change shards", key.Address, key.Shard, shard)
+		}
+	}
+	return nil
+}
+
+// ShardOf returns each key's shard.
+func (p *Placement) ShardOf() map[common.Address]int {
+	shards := make(map[common.Address]int, len(p.Keys))
+	for _, key := range p.Keys {
+		shards[key.Address] = key.Shard
+	}
+	return shards
+}
+
+// Standing is what a leader holds nodes' configurations against. It answers a node's first report, and
+// is sent again when it changes.
+type Standing struct {
+	// Placement is the ledger's.
+	Placement Placement
+	// Parts has the digest that most nodes have of each part.
+	Parts []Part
+}
+
+// The parts of a configuration.
+const (
+	PartID     = "id"
+	PartKeys   = "keys"
+	PartNodes  = "nodes"
+	PartTuning = "tuning"
+	// Each chain has the rest.
+	PartAllow    = "allow list"
+	PartCeilings = "ceilings"
+	PartFinality = "finality"
+	PartProfile  = "other settings"
+)
+
+// The warnings about a node's files.
+const (
+	// ConfigDiffers means that a part of a node's configuration is not what most nodes have.
+	ConfigDiffers WarningKind = "config_differs"
+	// ConfigMisplaced means that a node serves nothing, as its shards or its placement of keys are wrong.
+	ConfigMisplaced WarningKind = "config_misplaced"
+	// ConfigNotLoaded means that a node's file has a mistake, so the one before stays in force.
+	ConfigNotLoaded WarningKind = "config_not_loaded"
+	// ConfigNeedsRestart means that a node's file has a change that only a restart puts in force.
+	ConfigNeedsRestart WarningKind = "config_needs_restart"
+	// TokensDamaged means that an executor's token file is missing or empty, or has lines that do not count.
+	TokensDamaged WarningKind = "tokens_damaged"
+)

@@ -1,0 +1,98 @@
+package config
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Describe returns what a node tells others of its configuration. Digests are of meaning: order,
+// spelling and written-out defaults do not change them. What may rightly differ between hosts is
+// left out, and with it every secret: endpoints, addresses, paths, max_batch, min_free_disk and sign_delay.
+func (c *Cluster) Describe() wire.Configuration {
+	tuning := c.Tuning
+	tuning.MinFreeDisk, tuning.SignDelay = 0, 0
+	told := wire.Configuration{Placement: c.Placement(0), EventRetention: tuning.EventRetention}
+	told.Parts = []wire.Part{
+		part(wire.PartID, 0, c.ID), part(wire.PartKeys, 0, told.Placement.ShardOf()), part(wire.PartNodes, 0, c.places()),
+		part(wire.PartTuning, 0, tuning),
+	}
+	for i := range c.Chains {
+		chain := &c.Chains[i]
+		told.Chains = append(told.Chains, wire.ChainRules{ID: chain.ID, Finality: chain.Finality(), BlockTime: chain.BlockTime, MaxInFlight: chain.MaxInFlight})
+		profile := chain.Profile
+		profile.FinalByDepth, profile.Confirmations, profile.MaxBatch = false, 0, 0
+		told.Parts = append(told.Parts,
+			part(wire.PartAllow, chain.ID, permissions(chain.Policy.Allow)),
+			part(wire.PartCeilings, chain.ID, []any{chain.Policy.Ceilings, chain.Policy.MaxGas}),
+			part(wire.PartFinality, chain.ID, chain.Finality()),
+			part(wire.PartProfile, chain.ID, profile),
+		)
+	}
+	return told
+}
+
+// Placement returns how the configuration divides the cluster, as this shard should see it.
+func (c *Cluster) Placement(shard int) wire.Placement {
+	placement := wire.Placement{Shard: shard, Shards: c.Shards}
+	for _, key := range c.Keys {
+		placement.Keys = append(placement.Keys, wire.KeyPlace(key))
+	}
+	return placement
+}
+
+func part(name string, chainID uint64, meaning any) wire.Part {
+	text, _ := json.Marshal(meaning) // Plain values always encode, and maps in order.
+	sum := sha256.Sum256(text)
+	return wire.Part{Name: name, ChainID: chainID, Digest: binary.BigEndian.Uint64(sum[:])}
+}
+
+// places returns each node's role, and a store's shard.
+func (c *Cluster) places() map[string]string {
+	places := map[string]string{}
+	for _, id := range c.Identities() {
+		places[id.Name] = string(id.Role)
+	}
+	for _, store := range c.Stores {
+		places[store.Name] += fmt.Sprint(store.Shard)
+	}
+	return places
+}
+
+// permissions lists what an allow list permits, however its tables are split, ordered or repeated.
+func permissions(list []policy.Allow) (lines []string) {
+	type function struct {
+		to common.Address
+		// selector is empty for any data.
+		selector string
+	}
+	limits := map[function]uint256.Int{}
+	raise := func(f function, to uint256.Int) {
+		if limit := limits[f]; !limit.Gt(&to) {
+			limits[f] = to
+		}
+	}
+	for _, allow := range list {
+		if len(allow.Selectors) == 0 {
+			raise(function{to: allow.To}, allow.MaxValue)
+		}
+		for _, selector := range allow.Selectors {
+			raise(function{allow.To, string(selector[:])}, allow.MaxValue)
+		}
+	}
+	for f, limit := range limits {
+		if anyData, open := limits[function{to: f.to}]; f.selector == "" || !open || limit.Gt(&anyData) {
+			lines = append(lines, fmt.Sprintf("%x %x %s", f.to, f.selector, limit.Dec()))
+		}
+	}
+	slices.Sort(lines)
+	return lines
+}
