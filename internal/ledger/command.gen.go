@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -243,6 +243,15 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.HaltAll)
+	if z.Recover == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Recover.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recover")
+			return
+		}
+	}
 	return
 }
 
@@ -486,6 +495,25 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Recover = nil
+		} else {
+			if z.Recover == nil {
+				z.Recover = new(wire.Recover)
+			}
+			bts, err = z.Recover.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recover")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -543,6 +571,11 @@ func (z *Op) Msgsize() (s int) {
 		s += z.Rulings[za0004].Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.HaltAll)
+	if z.Recover == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recover.Msgsize()
+	}
 	return
 }
 

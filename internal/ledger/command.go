@@ -35,6 +35,7 @@ type Op struct {
 	Rulings     []Ruling
 	// HaltAll pauses every chain, for this reason.
 	HaltAll string
+	Recover *wire.Recover
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec
@@ -76,6 +77,8 @@ type Outcome struct {
 	Refusal   error
 	// Followed answers an Observation that had the current epoch.
 	Followed *Followed
+	// Recovery answers Recover.
+	Recovery *wire.Recovery
 }
 
 // Followed tells a chain's follower how to go on.

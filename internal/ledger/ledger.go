@@ -37,6 +37,8 @@ type Ledger struct {
 	orders orderCache
 	groups map[string]*cachedGroup
 	events eventLog
+	// recovery is zero unless the store has ever gone back in time.
+	recovery recovery
 	// checkpoints counts those taken, and saved those written.
 	checkpoints, saved uint64
 

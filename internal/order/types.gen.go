@@ -7,6 +7,85 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendString(o, z.By)
+	o, err = z.Slot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot")
+		return
+	}
+	o, err = (*packedHash)(&z.Call).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Call")
+		return
+	}
+	o = msgp.AppendBool(o, z.Bare)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Adoption) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.By, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "By")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Slot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Call).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bare, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bare")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Adoption) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.By) + z.Slot.Msgsize() + (*packedHash)(&z.Call).Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -941,6 +1020,34 @@ func (z Fees) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Hold) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Hold) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Hold(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Hold) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z ID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -1122,8 +1229,8 @@ func (z Kind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.ChainID)
@@ -1155,6 +1262,7 @@ func (z *Lane) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.SettingsVersion)
+	o = msgp.AppendUint64(o, uint64(z.Fence))
 	return
 }
 
@@ -1374,6 +1482,18 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0012 uint64
+			zb0012, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fence")
+				return
+			}
+			z.Fence = Nonce(zb0012)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1388,7 +1508,7 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lane) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size
+	s = 1 + 1 + msgp.Uint64Size + (*packedAddress)(&z.ID.Signer).Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Holder) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Balance).Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1699,8 +1819,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -1754,6 +1874,16 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Inclusion.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Inclusion")
+			return
+		}
+	}
+	o = msgp.AppendUint8(o, uint8(z.Hold))
+	if z.Adoption == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Adoption.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Adoption")
 			return
 		}
 	}
@@ -1992,6 +2122,37 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0011 uint8
+			zb0011, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hold")
+				return
+			}
+			z.Hold = Hold(zb0011)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Adoption = nil
+		} else {
+			if z.Adoption == nil {
+				z.Adoption = new(Adoption)
+			}
+			bts, err = z.Adoption.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adoption")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2006,7 +2167,7 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Order) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size
+	s = 3 + msgp.Uint64Size
 	if z.Spec == nil {
 		s += msgp.NilSize
 	} else {
@@ -2031,6 +2192,12 @@ func (z *Order) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Inclusion.Msgsize()
+	}
+	s += msgp.Uint8Size
+	if z.Adoption == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Adoption.Msgsize()
 	}
 	return
 }

@@ -19,7 +19,7 @@ import (
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
-//msgp:vartuple Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
+//msgp:vartuple Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:tuple LaneID Slot BlockRef Fees Call Probe
 
 type (
@@ -128,6 +128,7 @@ const (
 	Unincludable       Reason = "unincludable"
 	Policy             Reason = "policy"
 	NonceTaken         Reason = "nonce_taken"
+	Fenced             Reason = "fenced"
 )
 
 // Failure is a reason with its detail for people.
@@ -161,6 +162,32 @@ type Order struct {
 	Nonce     Nonce
 	Attempts  []Attempt
 	Inclusion *Inclusion
+	// Hold keeps an unsigned order back after a rollback. Such an order is Waiting and Early.
+	Hold Hold
+	// Adoption is set if the order ended by an outside transaction, which Inclusion then describes.
+	Adoption *Adoption
+}
+
+// Hold is why an order that was open when its store went back in time does not go on.
+type Hold uint8
+
+// The holds.
+const (
+	// InDoubt may have run in the history that was lost. It cannot end until the recovery does.
+	InDoubt Hold = iota + 1
+	// Wanted is in doubt too, but has been submitted again or released.
+	Wanted
+	// Unclaimed has not run, but may have been cancelled in the history that was lost.
+	Unclaimed
+)
+
+// Adoption is an operator's word that an outside transaction was an order's.
+type Adoption struct {
+	By   string
+	Slot Slot
+	// Call is the digest of the transaction's call. Bare means that Spec lacks that call, as no client has submitted it.
+	Call common.Hash
+	Bare bool
 }
 
 // LastCheck is a failed check that did not end its order.
@@ -289,6 +316,8 @@ type Lane struct {
 	Balance uint256.Int
 	// SettingsVersion rises with each change of settings, and with each halt.
 	SettingsVersion uint64
+	// Fence, during a recovery, is the nonce up to which the lane's holder signs no-ops.
+	Fence Nonce
 }
 
 // Chain is what a shard knows about one chain.
