@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -249,6 +249,14 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Recover.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Recover")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Cede)))
+	for za0005 := range z.Cede {
+		o, err = z.Cede[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Cede", za0005)
 			return
 		}
 	}
@@ -514,6 +522,27 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cede")
+			return
+		}
+		if cap(z.Cede) >= int(zb0008) {
+			z.Cede = (z.Cede)[:zb0008]
+		} else {
+			z.Cede = make([]wire.KeyPlace, zb0008)
+		}
+		for za0005 := range z.Cede {
+			bts, err = z.Cede[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cede", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -575,6 +604,10 @@ func (z *Op) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Recover.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Cede {
+		s += z.Cede[za0005].Msgsize()
 	}
 	return
 }

@@ -36,6 +36,8 @@ type Op struct {
 	// HaltAll pauses every chain, for this reason.
 	HaltAll string
 	Recover *wire.Recover
+	// Cede leaves keys to other shards, for good.
+	Cede []wire.KeyPlace
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

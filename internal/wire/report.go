@@ -17,6 +17,7 @@ type Report struct {
 	// Wall is the node's own clock.
 	Wall     order.Time
 	Warnings []Warning
+	Config   *Configuration
 }
 
 // Warning is a fault that an operator should mend, though it gives no wrong answer.

@@ -2331,8 +2331,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2468,20 +2468,29 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Report == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Report.Wall.MarshalMsg(o)
+		o, err = z.Report.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Report", "Wall")
+			err = msgp.WrapError(err, "Report")
 			return
 		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Report.Warnings)))
-		for za0003 := range z.Report.Warnings {
-			o, err = z.Report.Warnings[za0003].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Report", "Warnings", za0003)
-				return
-			}
+	}
+	if z.Standing == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Standing.Placement.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Standing", "Placement")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Standing.Parts)))
+		for za0003 := range z.Standing.Parts {
+			// array header, size 3
+			o = append(o, 0x93)
+			o = msgp.AppendString(o, z.Standing.Parts[za0003].Name)
+			o = msgp.AppendUint64(o, z.Standing.Parts[za0003].ChainID)
+			o = msgp.AppendUint64(o, z.Standing.Parts[za0003].Digest)
 		}
 	}
 	return
@@ -2876,16 +2885,35 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Report == nil {
 				z.Report = new(Report)
 			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Report.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Report")
 				return
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Standing = nil
+		} else {
+			if z.Standing == nil {
+				z.Standing = new(Standing)
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Standing")
+				return
+			}
 			for zb0007 > 0 {
-				bts, err = z.Report.Wall.UnmarshalMsg(bts)
+				bts, err = z.Standing.Placement.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Report", "Wall")
+					err = msgp.WrapError(err, "Standing", "Placement")
 					return
 				}
 				if zb0007--; zb0007 == 0 {
@@ -2894,23 +2922,57 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				var zb0008 uint32
 				zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Report", "Warnings")
+					err = msgp.WrapError(err, "Standing", "Parts")
 					return
 				}
 				if zb0008 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Report.Warnings) >= int(zb0008) {
-					z.Report.Warnings = (z.Report.Warnings)[:zb0008]
+				if cap(z.Standing.Parts) >= int(zb0008) {
+					z.Standing.Parts = (z.Standing.Parts)[:zb0008]
 				} else {
-					z.Report.Warnings = make([]Warning, zb0008)
+					z.Standing.Parts = make([]Part, zb0008)
 				}
-				for za0003 := range z.Report.Warnings {
-					bts, err = z.Report.Warnings[za0003].UnmarshalMsg(bts)
+				for za0003 := range z.Standing.Parts {
+					var zb0009 uint32
+					zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Report", "Warnings", za0003)
+						err = msgp.WrapError(err, "Standing", "Parts", za0003)
 						return
+					}
+					for zb0009 > 0 {
+						z.Standing.Parts[za0003].Name, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Standing", "Parts", za0003, "Name")
+							return
+						}
+						if zb0009--; zb0009 == 0 {
+							break
+						}
+						z.Standing.Parts[za0003].ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Standing", "Parts", za0003, "ChainID")
+							return
+						}
+						if zb0009--; zb0009 == 0 {
+							break
+						}
+						z.Standing.Parts[za0003].Digest, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Standing", "Parts", za0003, "Digest")
+							return
+						}
+						if zb0009--; zb0009 == 0 {
+							break
+						}
+						for ; zb0009 > 0; zb0009-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
 					}
 				}
 				if zb0007--; zb0007 == 0 {
@@ -2942,7 +3004,7 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Message) Msgsize() (s int) {
-	s = 1
+	s = 3
 	if z.Request == nil {
 		s += msgp.NilSize
 	} else {
@@ -3019,9 +3081,14 @@ func (z *Message) Msgsize() (s int) {
 	if z.Report == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Report.Wall.Msgsize() + msgp.ArrayHeaderSize
-		for za0003 := range z.Report.Warnings {
-			s += z.Report.Warnings[za0003].Msgsize()
+		s += z.Report.Msgsize()
+	}
+	if z.Standing == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Standing.Placement.Msgsize() + msgp.ArrayHeaderSize
+		for za0003 := range z.Standing.Parts {
+			s += 1 + msgp.StringPrefixSize + len(z.Standing.Parts[za0003].Name) + msgp.Uint64Size + msgp.Uint64Size
 		}
 	}
 	return
@@ -3035,20 +3102,10 @@ func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Report == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Report.Wall.MarshalMsg(o)
+		o, err = z.Report.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Report", "Wall")
+			err = msgp.WrapError(err, "Report")
 			return
-		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Report.Warnings)))
-		for za0001 := range z.Report.Warnings {
-			o, err = z.Report.Warnings[za0001].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Report", "Warnings", za0001)
-				return
-			}
 		}
 	}
 	o = msgp.AppendDuration(o, z.AskedAt)
@@ -3086,53 +3143,10 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Report == nil {
 				z.Report = new(Report)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Report.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Report")
 				return
-			}
-			for zb0002 > 0 {
-				bts, err = z.Report.Wall.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Report", "Wall")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				var zb0003 uint32
-				zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Report", "Warnings")
-					return
-				}
-				if zb0003 > z120873c7limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Report.Warnings) >= int(zb0003) {
-					z.Report.Warnings = (z.Report.Warnings)[:zb0003]
-				} else {
-					z.Report.Warnings = make([]Warning, zb0003)
-				}
-				for za0001 := range z.Report.Warnings {
-					bts, err = z.Report.Warnings[za0001].UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Report", "Warnings", za0001)
-						return
-					}
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3156,19 +3170,19 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Clock == nil {
 				z.Clock = new(ClockReading)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Clock")
 				return
 			}
-			for zb0004 > 0 {
+			for zb0002 > 0 {
 				z.Clock.AskedAt, bts, err = msgp.ReadDurationBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Clock", "AskedAt")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
 				bts, err = z.Clock.Wall.UnmarshalMsg(bts)
@@ -3176,10 +3190,10 @@ func (z *Note) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Clock", "Wall")
 					return
 				}
-				if zb0004--; zb0004 == 0 {
+				if zb0002--; zb0002 == 0 {
 					break
 				}
-				for ; zb0004 > 0; zb0004-- {
+				for ; zb0002 > 0; zb0002-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -3209,10 +3223,7 @@ func (z *Note) Msgsize() (s int) {
 	if z.Report == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.Report.Wall.Msgsize() + msgp.ArrayHeaderSize
-		for za0001 := range z.Report.Warnings {
-			s += z.Report.Warnings[za0001].Msgsize()
-		}
+		s += z.Report.Msgsize()
 	}
 	s += msgp.DurationSize
 	if z.Clock == nil {
@@ -5727,8 +5738,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -5739,6 +5750,15 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Warnings[za0001].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Warnings", za0001)
+			return
+		}
+	}
+	if z.Config == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Config.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Config")
 			return
 		}
 	}
@@ -5787,6 +5807,25 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Config = nil
+		} else {
+			if z.Config == nil {
+				z.Config = new(Configuration)
+			}
+			bts, err = z.Config.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Config")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5804,6 +5843,11 @@ func (z *Report) Msgsize() (s int) {
 	s = 1 + z.Wall.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Warnings {
 		s += z.Warnings[za0001].Msgsize()
+	}
+	if z.Config == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Config.Msgsize()
 	}
 	return
 }

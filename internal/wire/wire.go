@@ -53,6 +53,9 @@ type Message struct {
 
 	// From an executor or a signer to the leader.
 	Report *Report
+
+	// From the leader to whoever reports.
+	Standing *Standing
 }
 
 // Member is a voter of a shard.
