@@ -31,7 +31,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	switch {
 	case s.Refusal == wire.Forbidden, s.Refusal != 0 && needsRoom(saved, spec):
 		return wire.Result{Status: s.Refusal}
-	case spec.ExpiresAt != 0 && l.now > spec.ExpiresAt:
+	case spec.ExpiresAt != 0 && l.time.Earliest > spec.ExpiresAt:
 		return wire.Result{Status: wire.AlreadyExpired}
 	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
 		// The leader asked too, but before the submissions ahead of this one were applied.
@@ -70,13 +70,13 @@ func compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
 // accept returns the order as it starts out.
 func (l *Ledger) accept(spec *order.Spec) order.Order {
 	o := order.Order{Spec: spec, State: startState(spec), Deadline: spec.ExpiresAt, MinBlock: spec.MinBlock}
-	if o.Deadline == 0 && spec.Trigger == nil {
-		o.Deadline = l.now.Add(defaultLifetime)
+	if lacksDeadline(&o) {
+		o.Deadline = l.defaultDeadline()
 	}
 	switch {
 	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
 		o.State, o.Failure = order.Failed, superseded
-	case spec.NotBefore > l.now:
+	case spec.NotBefore > l.time.Earliest:
 		o.State, o.Early = order.Waiting, true
 	}
 	return o
