@@ -8,5 +8,5 @@ import (
 
 // Report returns what the node says of itself to the stores of a shard.
 func (n *Node) Report(shard int) *wire.Report {
-	return &wire.Report{Wall: order.TimeOf(failpoint.Wall()), Warnings: n.Warnings.List()}
+	return &wire.Report{Wall: order.TimeOf(failpoint.Wall()), Warnings: n.Warnings.List(), Config: n.Configuration(shard)}
 }
