@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/ops"
 )
 
 // Limits on what one request holds. docs/api.md and openapi.json state them.
@@ -49,13 +50,16 @@ const (
 // limits bounds what an executor serves at once. Each kind of request has its own quota, so a
 // flood of one kind leaves room for the others, cancellations above all.
 type limits struct {
-	connections, bodyBytes                                         quota
+	connections, bodyBytes quota
+	// pauses bounds how long a change of settings may have waited to be read.
+	pauses                                                         pauses
 	submits, batches, cancels, reads, pages, waits, streams, admin quota
 }
 
 func newLimits() *limits {
 	return &limits{
-		connections: quota{max: 32_768},
+		// A quarter of the descriptors is kept for the stores, the signers and the chains.
+		connections: quota{max: int64(min(32_768, ops.Descriptors()/4*3))},
 		bodyBytes:   quota{max: 256 << 20, of: "bytes of request bodies"},
 		submits:     quota{max: 8192, of: "submissions"},
 		batches:     quota{max: 512, of: "batches"},

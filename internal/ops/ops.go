@@ -18,8 +18,13 @@ import (
 )
 
 const (
-	headerTimeout = 5 * time.Second
-	idleTimeout   = 2 * time.Minute
+	readTimeout = 5 * time.Second
+	// writeTimeout ends a reply that nobody reads. A profile adds its own length to it.
+	writeTimeout = 20 * time.Second
+	idleTimeout  = 2 * time.Minute
+	// The port takes at most maxConnections, and one in descriptorShare of the process's descriptors.
+	maxConnections  = 128
+	descriptorShare = 16
 )
 
 // NewRegistry returns a registry that already reports the process's CPU, memory and runtime.
@@ -58,7 +63,10 @@ func Serve(ctx context.Context, address string, registry *prometheus.Registry, r
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout}
+	server := &http.Server{
+		Handler: mux, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		ConnState: NewConnections(min(maxConnections, Descriptors()/descriptorShare)).Track,
+	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
