@@ -4,7 +4,7 @@
 // Each store asks the others for the time. An answer bounds that voter's clock, because it was read
 // between the question and the answer. The true time is no earlier than what a majority has passed,
 // and no later than what a majority has yet to pass, since every majority has a right clock in it.
-// Nothing is kept of earlier results, so a wrong clock is forgotten as soon as it is mended.
+// No earlier result bounds a later one, so a wrong clock is forgotten as soon as it is mended.
 //
 // An Agreement has no goroutines, sockets or clocks, and is not safe for concurrent use.
 package clock
@@ -36,6 +36,8 @@ type Agreement struct {
 	self    string
 	voters  []string
 	answers map[string]answer
+	// origin is the monotonic clock's zero by the last agreement. It dates records during a dispute, and decides nothing.
+	origin order.Time
 	// clocks is scratch space.
 	clocks []order.Interval
 }
@@ -76,7 +78,10 @@ func (a *Agreement) Heard(voter string, reading *wire.ClockReading, now time.Dur
 // Now returns the best reading of the time, given this store's own, and how far it may be wrong.
 func (a *Agreement) Now(now time.Duration, own order.Time) (order.Time, order.Margin) {
 	clocks, majority := a.known(now, own), len(a.voters)/2+1
-	if len(clocks) < majority {
+	if !agree(clocks, majority) {
+		if a.origin != 0 {
+			own = a.origin.Add(now)
+		}
 		return own, order.Margin{Disputed: true}
 	}
 	slices.SortFunc(clocks, func(a, b order.Interval) int { return cmp.Compare(b.Earliest, a.Earliest) })
@@ -84,9 +89,7 @@ func (a *Agreement) Now(now time.Duration, own order.Time) (order.Time, order.Ma
 	slices.SortFunc(clocks, func(a, b order.Interval) int { return cmp.Compare(a.Latest, b.Latest) })
 	latest := clocks[majority-1].Latest
 	best := min(max(own, earliest), latest)
-	if !agree(clocks, majority) {
-		return best, order.Margin{Disputed: true}
-	}
+	a.origin = best.Add(-now)
 	return best, order.Margin{Before: best.Sub(earliest), After: latest.Sub(best)}
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// maxSpecBytes bounds the memory of open orders, however large each is.
+	// maxSpecBytes bounds the orders in memory, however large each is.
 	maxSpecBytes = 2 << 30
 	maxHashes    = ledger.MaxReplyBytes / common.HashLength
 )
@@ -34,7 +34,11 @@ func (l *Leader) request(s *session, r *wire.Request) {
 			l.submit(s, r, submissions)
 		}
 	case r.Cancel != nil:
-		l.proposeRequest(ledger.Op{Cancel: r.Cancel}, func(out ledger.Outcome) { s.reply(r, resultsReply(out.Results)) })
+		op := ledger.Op{Cancel: r.Cancel}
+		if l.host.DiskFull() {
+			op.CancelRefusal = wire.DiskFull
+		}
+		l.proposeRequest(op, func(out ledger.Outcome) { s.reply(r, resultsReply(out.Results)) })
 	case r.Configure != nil:
 		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
 	default:

@@ -65,7 +65,9 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 	case op.Cancel != nil:
 		out.Results = make([]wire.Result, len(op.Cancel))
 		for i, key := range op.Cancel {
-			out.Results[i] = l.cancel(key)
+			if out.Results[i].Status = op.CancelRefusal; op.CancelRefusal == 0 || l.Order(key) != nil {
+				out.Results[i] = l.cancel(key)
+			}
 		}
 	case op.Configure != nil:
 		out.Missing = !l.configure(op.Configure)

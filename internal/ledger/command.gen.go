@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -259,6 +259,11 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cede", za0005)
 			return
 		}
+	}
+	o, err = z.CancelRefusal.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "CancelRefusal")
+		return
 	}
 	return
 }
@@ -543,6 +548,14 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.CancelRefusal.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CancelRefusal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -609,6 +622,7 @@ func (z *Op) Msgsize() (s int) {
 	for za0005 := range z.Cede {
 		s += z.Cede[za0005].Msgsize()
 	}
+	s += z.CancelRefusal.Msgsize()
 	return
 }
 

@@ -38,6 +38,8 @@ type Op struct {
 	Recover *wire.Recover
 	// Cede leaves keys to other shards, for good.
 	Cede []wire.KeyPlace
+	// CancelRefusal, if set, is Cancel's answer for a key that is not saved, since barring it takes room.
+	CancelRefusal wire.Status
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

@@ -43,9 +43,8 @@ type Ledger struct {
 	checkpoints, saved uint64
 
 	// These index the orders that are in memory for certain. Only reindex changes them.
-	timers    *btree.BTreeG[timer]
-	ocoSets   map[string]map[order.ID]struct{}
-	specBytes int
+	timers  *btree.BTreeG[timer]
+	ocoSets map[string]map[order.ID]struct{}
 	// unsettled means that some lane may have final slots whose orders have not ended.
 	unsettled bool
 
@@ -127,8 +126,8 @@ func (l *Ledger) Keys() uint64 { return uint64(l.meta.LastOrder) }
 // Counts returns how many orders are in each state, indexed by order.State.
 func (l *Ledger) Counts() [order.Failed + 1]uint64 { return l.meta.Counts }
 
-// SpecBytes estimates the memory taken by the orders that cannot leave it.
-func (l *Ledger) SpecBytes() int { return l.specBytes }
+// SpecBytes estimates the memory that orders take.
+func (l *Ledger) SpecBytes() int { return l.orders.specBytes }
 
 // Chain returns a chain's live state, or nil. The caller must not change it.
 func (l *Ledger) Chain(id uint64) *order.Chain {

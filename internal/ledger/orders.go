@@ -5,8 +5,10 @@ import (
 )
 
 const (
-	// maxIncludedCached is how many orders may await finality before further ones wait on disk.
+	// Orders that await finality wait on disk once there are maxIncludedCached of them, or once the
+	// orders that need not be in memory take MaxIncludedBytes of it.
 	maxIncludedCached = 200_000
+	MaxIncludedBytes  = 256 << 20
 	// evictionsPerApply spreads the work of a saved checkpoint over many commands.
 	evictionsPerApply = 512
 )
@@ -20,6 +22,8 @@ type orderCache struct {
 	dirty, saved []*entry
 	// versions has one for each of dirty. Kept up to date, they let a checkpoint be taken at once.
 	versions []version
+	// specBytes is the size of every entry's spec, and residentBytes of those that cannot leave.
+	specBytes, residentBytes int
 }
 
 type entry struct {
@@ -29,7 +33,7 @@ type entry struct {
 	// version is its place there.
 	checkpoint uint64
 	version    int
-	// specBytes is what the order adds to the ledger's.
+	// specBytes is what the order adds to the cache's.
 	specBytes int
 }
 
@@ -118,13 +122,17 @@ func (l *Ledger) reindex(e *entry, old *order.Order) {
 	if resident(old) && resident(fresh) && old.Spec == fresh.Spec {
 		return
 	}
+	c := &l.orders
 	if resident(old) {
-		l.specBytes -= e.specBytes
+		c.residentBytes -= e.specBytes
 		l.leaveOCO(old)
 	}
+	if e.specBytes == 0 || old.Spec != fresh.Spec {
+		size := fresh.Spec.Msgsize()
+		c.specBytes, e.specBytes = c.specBytes+size-e.specBytes, size
+	}
 	if resident(fresh) {
-		e.specBytes = fresh.Spec.Msgsize()
-		l.specBytes += e.specBytes
+		c.residentBytes += e.specBytes
 		l.joinOCO(fresh)
 	}
 }
@@ -133,14 +141,15 @@ func (l *Ledger) reindex(e *entry, old *order.Order) {
 // each of which may be in several checkpoints.
 func (l *Ledger) evict(created int) {
 	c := &l.orders
-	keepIncluded := l.meta.Counts[order.Included] <= maxIncludedCached
+	fewIncluded := l.meta.Counts[order.Included] <= maxIncludedCached
 	n := min(len(c.saved), evictionsPerApply+4*created)
 	for _, e := range c.saved[:n] {
-		o := e.order
+		o, keepIncluded := e.order, fewIncluded && c.specBytes-c.residentBytes <= MaxIncludedBytes
 		if e.checkpoint > l.saved || resident(o) || keepIncluded && !o.Ended() || c.byID.get(e.id) != e {
 			continue
 		}
 		c.byID.remove(e.id)
+		c.specBytes -= e.specBytes
 		delete(c.byKey, o.Spec.Key)
 	}
 	clear(c.saved[:n])

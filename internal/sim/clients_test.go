@@ -78,6 +78,9 @@ func (w *world) submit(specs ...*order.Spec) {
 func (w *world) cancel(key string) {
 	w.checker.record(key).cancelling = true
 	w.ask(wire.Request{Cancel: []string{key}}, func(reply *wire.Reply) bool {
+		if reply.Results[0].Status == wire.DiskFull {
+			return false
+		}
 		w.checker.cancelled(key, reply.Results[0])
 		return true
 	})
