@@ -87,6 +87,7 @@ type Leader struct {
 	// reports is sorted by name.
 	reports  []*report
 	warnings *warning.Board
+	files    files
 }
 
 // session is one connected node.

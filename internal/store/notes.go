@@ -68,7 +68,7 @@ func (s *store) ask() {
 	s.keepReport(s.node.Name, report)
 }
 
-func (s *store) report() *wire.Report { return &wire.Report{Wall: order.TimeOf(failpoint.Wall())} }
+func (s *store) report() *wire.Report { return s.node.Report(s.shard) }
 
 func (s *store) sendNote(to string, note *wire.Note) {
 	data, _ := note.MarshalMsg(nil) // Encoding to memory cannot fail.
