@@ -4,14 +4,186 @@ package ledger
 
 import (
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Slot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot")
+		return
+	}
+	o, err = z.Inclusion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inclusion")
+		return
+	}
+	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o, err = (*packedHash)(&z.Call).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Call")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Outside) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Slot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Inclusion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inclusion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Call).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Outside) Msgsize() (s int) {
+	s = 1 + z.Slot.Msgsize() + z.Inclusion.Msgsize() + (*packedAddress)(&z.To).Msgsize() + (*packedHash)(&z.Call).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *alarm) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signer")
+		return
+	}
+	o = msgp.AppendString(o, z.Why)
+	o = msgp.AppendString(o, z.Shard)
+	o = msgp.AppendBool(o, z.Inferred)
+	o = msgp.AppendBool(o, z.Proved)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.Signer).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Why, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Why")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shard, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Inferred, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inferred")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Proved, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Proved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *alarm) Msgsize() (s int) {
+	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.Why) + msgp.StringPrefixSize + len(z.Shard) + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -38,6 +210,20 @@ func (z *block) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt(o, z.Parts)
+	o = msgp.AppendBool(o, z.Tentative)
+	o, err = (*packedHash)(&z.Digest).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Digest")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Alarms)))
+	for za0002 := range z.Alarms {
+		o, err = z.Alarms[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Alarms", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -107,6 +293,43 @@ func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Tentative, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tentative")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Digest).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Alarms")
+			return
+		}
+		if cap(z.Alarms) >= int(zb0004) {
+			z.Alarms = (z.Alarms)[:zb0004]
+		} else {
+			z.Alarms = make([]alarm, zb0004)
+		}
+		for za0002 := range z.Alarms {
+			bts, err = z.Alarms[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Alarms", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -125,7 +348,181 @@ func (z *block) Msgsize() (s int) {
 	for za0001 := range z.Moves {
 		s += 1 + (*packedAddress)(&z.Moves[za0001].Signer).Msgsize() + z.Moves[za0001].From.Msgsize() + z.Moves[za0001].To.Msgsize()
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize() + msgp.ArrayHeaderSize
+	for za0002 := range z.Alarms {
+		s += z.Alarms[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendBool(o, z.Restarted)
+	o = msgp.AppendUint64(o, z.WaryUntil)
+	o = msgp.AppendUint64(o, z.Fork)
+	o = msgp.AppendString(o, z.Suspicion)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Doubt.Why)
+	o = msgp.AppendBool(o, z.Doubt.Lifts)
+	o = msgp.AppendUint64(o, z.Unrecorded)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Restarted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restarted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WaryUntil, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WaryUntil")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fork, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fork")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Suspicion, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspicion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubt")
+			return
+		}
+		for zb0002 > 0 {
+			z.Doubt.Why, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubt", "Why")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Doubt.Lifts, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubt", "Lifts")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unrecorded, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unrecorded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *chainRecord) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Suspicion) + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z doubt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Why)
+	o = msgp.AppendBool(o, z.Lifts)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *doubt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Why, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Why")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lifts, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z doubt) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Why) + msgp.BoolSize
 	return
 }
 
@@ -218,8 +615,8 @@ func (z *group) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -248,6 +645,24 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.AheadAt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "AheadAt")
+		return
+	}
+	o = msgp.AppendInt(o, z.Sightings)
+	o = msgp.AppendString(o, z.Behind)
+	o, err = z.Pending.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Pending")
+		return
+	}
+	o = msgp.AppendBool(o, z.Odd)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Doubt.Why)
+	o = msgp.AppendBool(o, z.Doubt.Lifts)
+	o = msgp.AppendInt(o, z.Receipts)
+	o, err = z.Outside.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Outside")
 		return
 	}
 	return
@@ -310,6 +725,88 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sightings, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sightings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Behind, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Pending.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Odd, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Odd")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubt")
+			return
+		}
+		for zb0002 > 0 {
+			z.Doubt.Why, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubt", "Why")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Doubt.Lifts, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubt", "Lifts")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Receipts, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Outside.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outside")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -324,15 +821,15 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.Due.Msgsize() + z.Strayed.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize()
+	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.Due.Msgsize() + z.Strayed.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + msgp.StringPrefixSize + len(z.Behind) + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -345,6 +842,14 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Counts[za0001])
 	}
 	o = msgp.AppendInt(o, z.Shards)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ceded)))
+	for za0002 := range z.Ceded {
+		o, err = z.Ceded[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceded", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -409,6 +914,27 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceded")
+			return
+		}
+		if cap(z.Ceded) >= int(zb0003) {
+			z.Ceded = (z.Ceded)[:zb0003]
+		} else {
+			z.Ceded = make([]wire.KeyPlace, zb0003)
+		}
+		for za0002 := range z.Ceded {
+			bts, err = z.Ceded[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ceded", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -423,7 +949,10 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *meta) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.LastOrder.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (7 * (msgp.Uint64Size)) + msgp.IntSize
+	s = 1 + msgp.Uint64Size + z.LastOrder.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (7 * (msgp.Uint64Size)) + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Ceded {
+		s += z.Ceded[za0002].Msgsize()
+	}
 	return
 }
 
@@ -508,5 +1037,29 @@ func (z *packedAddress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *packedAddress) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (20 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *packedHash) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *packedHash) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *packedHash) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (32 * (msgp.ByteSize))
 	return
 }

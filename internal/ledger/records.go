@@ -4,16 +4,21 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // These are stored on disk. A field is only ever added at the end of its struct.
 
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
-//msgp:vartuple meta laneRecord block group
+//msgp:replace common.Hash with:packedHash
+//msgp:vartuple meta laneRecord block group chainRecord Outside doubt alarm
 //msgp:tuple move
 
-type packedAddress [20]byte
+type (
+	packedAddress [20]byte
+	packedHash    [32]byte
+)
 
 type meta struct {
 	Applied   uint64
@@ -22,6 +27,39 @@ type meta struct {
 	Counts    [7]uint64
 	// Shards is fixed by the first checkpoint, since another count would send keys elsewhere.
 	Shards int
+	// Ceded are the keys that this shard has left to others for good.
+	Ceded []wire.KeyPlace
+}
+
+// chainRecord is what the ledger keeps of a chain besides order.Chain.
+type chainRecord struct {
+	// Restarted means that every store has restarted, and the lanes have not been found to match the chain since.
+	Restarted bool
+	// WaryUntil is the last block in which a signature from before that restart is still expected.
+	WaryUntil uint64
+	// Fork is the first final block that the endpoints no longer show, or zero.
+	Fork uint64
+	// Suspicion is why this chain makes the shard's journal look incomplete, while that is not proved.
+	Suspicion string
+	Doubt     doubt
+	// Unrecorded counts the outside transactions for which there was no room.
+	Unrecorded uint64
+}
+
+// Outside is a mined transaction from one of our keys that belongs to no order in the journal.
+type Outside struct {
+	Slot      order.Slot
+	Inclusion order.Inclusion
+	To        common.Address
+	// Call is the digest of its call.
+	Call common.Hash
+}
+
+// doubt is a reason to halt that may yet turn out wrong.
+type doubt struct {
+	Why string
+	// Lifts means that it caused the halt, which ends with it.
+	Lifts bool
 }
 
 type laneRecord struct {
@@ -32,9 +70,22 @@ type laneRecord struct {
 	Due  order.Nonce
 	// Strayed is above every nonce at which a stranger took an order's slot.
 	Strayed order.Nonce
-	// Ahead is a nonce that the chain reported, at AheadAt, before receipts accounted for it.
+	// Ahead is a nonce that the chain reported before receipts accounted for it. Only format 2 uses AheadAt.
 	Ahead   order.Nonce
 	AheadAt order.Time
+	// Sightings counts the agreed readings in a row that showed Ahead.
+	Sightings int
+	// Behind is why the last agreed reading was too low, if it was.
+	Behind string
+	// Pending is a pending nonce past the journal, or zero.
+	Pending order.Nonce
+	// Odd means that one endpoint's reading differed from Mined, so an agreed one is wanted.
+	Odd   bool
+	Doubt doubt
+	// Receipts is how many of the lane's receipts have been applied in the last block that moved it.
+	Receipts int
+	// Outside is above every nonce that was agreed to be used by something that the journal does not hold.
+	Outside order.Nonce
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.
@@ -43,6 +94,21 @@ type block struct {
 	Moves []move
 	// Parts is how many of its parts have come in a row, while more are to come.
 	Parts int
+	// Tentative means that only one endpoint has shown it, with the receipts that have Digest.
+	Tentative bool
+	Digest    common.Hash
+	Alarms    []alarm
+}
+
+// alarm is the first thing that a block did to a lane which the journal does not explain.
+type alarm struct {
+	Signer common.Address
+	Why    string
+	// Shard is why it suggests that the journal has lost data, if it does.
+	Shard string
+	// Inferred means that it rests on readings of the nonce, not on receipts.
+	Inferred bool
+	Proved   bool
 }
 
 type move struct {
