@@ -320,6 +320,14 @@ func (n *Node) Replace(ctx context.Context, old string, fresh Member) (err error
 	return err
 }
 
+// Committed returns committed entries from an index on, as the machine gets them: at least one if there is any, and
+// about maxBytes at most. It returns ErrCompacted if the log starts later.
+func (n *Node) Committed(from uint64, maxBytes int) (entries []Entry, err error) {
+	err = errStopped
+	n.with(func(c *consensus.Core) { entries, err = c.Committed(from, uint64(maxBytes)) })
+	return entries, err
+}
+
 // Status reports the node's view of its shard.
 func (n *Node) Status() Status {
 	n.mu.Lock()

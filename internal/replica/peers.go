@@ -29,6 +29,7 @@ type hello struct {
 	Protocol   int
 	Cluster    string
 	Shard      int
+	Shards     int
 	Generation uint64
 	Boot       uint64
 	Snapshot   bool // the dialler will send one snapshot, and nothing else
@@ -171,7 +172,7 @@ func (n *Node) Accept(c *link.Conn) {
 // greet exchanges hellos, and then a second frame, which proves that the peer was alive after this call began.
 func (n *Node) greet(c *link.Conn, snapshot bool) (*session, error) {
 	s := &session{Conn: c, id: consensus.IDOf(c.Peer.Name)}
-	ours := hello{Protocol: protocol, Cluster: n.cfg.Cluster, Shard: n.cfg.Shard, Boot: n.boot, Snapshot: snapshot}
+	ours := hello{Protocol: protocol, Cluster: n.cfg.Cluster, Shard: n.cfg.Shard, Shards: n.cfg.Shards, Boot: n.boot, Snapshot: snapshot}
 	n.mu.Lock()
 	n.connections++
 	s.order, ours.Generation = n.connections, n.view.Generation
@@ -187,6 +188,8 @@ func (n *Node) greet(c *link.Conn, snapshot bool) (*session, error) {
 		err = fmt.Errorf("the peer speaks replication protocol %d, and this node %d", s.Protocol, protocol)
 	case s.Cluster != ours.Cluster || s.Shard != ours.Shard:
 		err = fmt.Errorf("the peer belongs to shard %d of cluster %q", s.Shard, s.Cluster)
+	case s.Shards != ours.Shards:
+		err = fmt.Errorf("the peer's configuration has shards = %d, and this node's has %d", s.Shards, ours.Shards)
 	default:
 		err = checkGeneration(ours.Generation, s.Generation)
 	}

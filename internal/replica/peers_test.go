@@ -66,6 +66,7 @@ func TestStrangersAreRefused(t *testing.T) {
 		"protocol":   {Protocol: protocol + 1, Cluster: "test"},
 		"cluster":    {Protocol: protocol, Cluster: "other"},
 		"shard":      {Protocol: protocol, Cluster: "test", Shard: 1},
+		"shards":     {Protocol: protocol, Cluster: "test", Shards: 2},
 		"generation": {Protocol: protocol, Cluster: "test", Generation: 2},
 	} {
 		if answers(s.open(h)) {

@@ -32,6 +32,8 @@ type (
 	Machine = consensus.Machine
 	// Member is a store node.
 	Member = consensus.Member
+	// Position is a place in the log.
+	Position = consensus.Position
 	// Status is a node's view of its shard.
 	Status = consensus.Status
 )
@@ -48,6 +50,8 @@ const (
 var (
 	// ErrNotLeader means that this node does not lead in the given term, and did nothing.
 	ErrNotLeader = consensus.ErrNotLeader
+	// ErrCompacted means that the log no longer holds an entry.
+	ErrCompacted = consensus.ErrCompacted
 	// ErrRemoved is what Run returns on a node that has been replaced.
 	ErrRemoved = consensus.ErrRemoved
 	// ErrBootstrapped means that Bootstrap found a log already.
@@ -68,7 +72,8 @@ type Config struct {
 	// Dir is for this package alone, on the same file system as the machine's files.
 	Dir     string
 	Cluster string
-	Shard   int
+	// Shard is this node's, of the cluster's Shards. Peers must agree on both.
+	Shard, Shards int
 	// Members are the founding voters for Bootstrap. For Open they are whom to dial, and an address here wins over a
 	// replicated one.
 	Members []Member
@@ -162,12 +167,15 @@ func rewrite(cfg Config, decide func(log *wal.Log, self Member) (consensus.Write
 
 // Bootstrap writes a founding member's first disk. Every founder must be given the same members. The machine starts at
 // index 0.
-func Bootstrap(cfg Config) error {
+func Bootstrap(cfg Config) error { return found(cfg, consensus.Found(cfg.Members)) }
+
+// found makes the first write to an empty log.
+func found(cfg Config, first consensus.Write) error {
 	return rewrite(cfg, func(log *wal.Log, _ Member) (consensus.Write, error) {
 		if log.State().Roster.Generation != 0 {
 			return consensus.Write{}, fmt.Errorf("%w in %s", ErrBootstrapped, cfg.Dir)
 		}
-		return consensus.Found(cfg.Members), nil
+		return first, nil
 	})
 }
 
@@ -178,7 +186,16 @@ func Bootstrap(cfg Config) error {
 // Replace adds them again.
 func ForceRecover(cfg Config, durable uint64, data []byte) error {
 	return rewrite(cfg, func(log *wal.Log, self Member) (consensus.Write, error) {
-		// The time keeps apart two nodes that were each recovered.
-		return consensus.Recover(log, self, durable, uint64(time.Now().UnixMilli()), data)
+		return consensus.Recover(log, self, durable, generationAfter(0), data)
 	})
 }
+
+// Restore writes the first log of a node whose machine was restored to at. It starts a generation above after, in which
+// every member votes, and appends data as a committed entry. The other members must start on empty directories.
+func Restore(cfg Config, at Position, after uint64, data []byte) (generation uint64, err error) {
+	generation = generationAfter(after)
+	return generation, found(cfg, consensus.Refound(cfg.Members, at, generation, data))
+}
+
+// generationAfter uses the time, which keeps apart two nodes that were each recovered.
+func generationAfter(previous uint64) uint64 { return max(previous+1, uint64(time.Now().UnixMilli())) }

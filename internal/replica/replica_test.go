@@ -340,6 +340,36 @@ func TestForceRecover(t *testing.T) {
 	c.agree(c.commit(5, 10))
 }
 
+func TestRestoreFoundsANewGeneration(t *testing.T) {
+	c := newCluster(t, 3, nil)
+	before := c.commit(5, 10)
+	c.agree(before)
+	first := c.hosts[0]
+	first.machine.save()
+	at := must.Get(first.node.Committed(first.machine.Durable(), 1))[0]
+	for _, h := range c.hosts {
+		c.kill(h)
+		must.Succeed(os.RemoveAll(c.config(h).Dir))
+		if h != first {
+			must.Succeed(os.RemoveAll(h.dir))
+		}
+	}
+	generation := must.Get(Restore(c.config(first), Position{Term: at.Term, Index: at.Index}, 1<<60, []byte("pause")))
+	for _, h := range c.hosts {
+		c.start(h)
+	}
+	got := c.commit(1, 10)
+	if c.agree(got); got.Count != before.Count+2 || generation != 1<<60+1 || c.follower().node.Status().Generation != generation {
+		t.Errorf("generation %d is at %+v", generation, got)
+	}
+	if _, err := first.node.Committed(at.Index, 1); !errors.Is(err, ErrCompacted) {
+		t.Errorf("reading below the base: %v", err)
+	}
+	if entries := must.Get(first.node.Committed(at.Index+1, 1)); string(entries[0].Data) != "pause" {
+		t.Errorf("the first entries are %+v", entries)
+	}
+}
+
 func TestRefusesAWrongDisk(t *testing.T) {
 	c := newCluster(t, 1, nil)
 	h := c.hosts[0]

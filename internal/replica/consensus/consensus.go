@@ -39,6 +39,8 @@ const (
 var (
 	// ErrNotLeader means that this node does not lead in the given term, and did nothing.
 	ErrNotLeader = errors.New("this store node is not the leader")
+	// ErrCompacted means that the log no longer holds an entry.
+	ErrCompacted = errors.New("the log no longer reaches back that far")
 	// ErrRemoved stops a node that has been replaced.
 	ErrRemoved = errors.New("this store node was replaced, and its name cannot rejoin the shard")
 	// ErrLostCommits stops a node whose state shows that too many disks have lost synced writes.

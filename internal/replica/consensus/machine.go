@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -76,27 +78,40 @@ func (c *Core) NextTask() (Task, bool) {
 	case c.mustLead():
 		t.Lead, m.term = c.reign.term, c.reign.term
 	default:
-		t.Entries = c.committed()
+		t.Entries = c.applicable()
 	}
 	m.busy, m.startedAt, m.task = true, c.now, t
 	return t, true
 }
 
-func (c *Core) committed() []Entry {
+// applicable returns the next entries for the machine. While it leads, they are of its own term.
+func (c *Core) applicable() []Entry {
 	m := &c.machine
-	entries, _ := c.log.Entries(m.applied+1, c.log.Commit+1, maxTaskBytes) // Err reports a failure.
-	out := make([]Entry, 0, len(entries))
-	for _, e := range entries {
-		if m.term != 0 && e.GetTerm() != m.term {
-			break
-		}
-		entry := Entry{Index: e.GetIndex(), Term: e.GetTerm()}
-		if e.GetType() == pb.EntryNormal {
-			entry.Data = e.GetData()
-		}
-		out = append(out, entry)
+	entries, _ := c.Committed(m.applied+1, maxTaskBytes) // Err reports a failure.
+	if i := slices.IndexFunc(entries, func(e Entry) bool { return e.Term != m.term }); m.term != 0 && i >= 0 {
+		return entries[:i]
 	}
-	return out
+	return entries
+}
+
+// Committed returns the committed entries from an index on: at least one if there is any, and no more once their data
+// exceeds maxBytes.
+func (c *Core) Committed(from, maxBytes uint64) ([]Entry, error) {
+	if from > c.log.Commit {
+		return nil, nil
+	}
+	entries, err := c.log.Entries(from, c.log.Commit+1, maxBytes)
+	if err != nil {
+		return nil, cmp.Or(c.log.err, ErrCompacted)
+	}
+	out := make([]Entry, len(entries))
+	for i, e := range entries {
+		out[i] = Entry{Index: e.GetIndex(), Term: e.GetTerm()}
+		if e.GetType() == pb.EntryNormal {
+			out[i].Data = e.GetData()
+		}
+	}
+	return out, nil
 }
 
 // TaskDone says that the last task has run without error.

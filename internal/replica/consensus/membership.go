@@ -23,6 +23,17 @@ func Found(members []Member) Write {
 	return Write{State: State{Roster: roster}}
 }
 
+// Refound returns the first write of a node whose machine was restored to at. It starts a new generation of these members,
+// and commits data. The other members start with empty disks, and copy this node's state.
+func Refound(members []Member, at Position, generation uint64, data []byte) Write {
+	w := Found(members)
+	s := &w.State
+	s.Term, s.Commit, s.Base = at.Term+1, at.Index+1, at
+	s.Roster.Generation, s.Roster.Index = generation, s.Commit
+	w.Entries = []*pb.Entry{{Term: new(s.Term), Index: new(s.Commit), Data: data}}
+	return w
+}
+
 // Recover returns the write that makes self the only voter of a new generation, commits everything on its disk, and
 // then commits data. applied is the machine's Durable index. Whatever only other disks held is lost.
 func Recover(disk Disk, self Member, applied, generation uint64, data []byte) (Write, error) {
