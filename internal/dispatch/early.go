@@ -52,7 +52,8 @@ func (l *Leader) queueEarly(submissions []ledger.Submission) []*ticket {
 func (l *Leader) likelyDue(spec *order.Spec) bool {
 	_, pending := l.early.keys[spec.Key]
 	plain := spec.Revision == 0 && spec.Trigger == nil && len(ledger.Groups(spec)) == 0
-	inTime := spec.NotBefore <= l.now.Wall && (spec.ExpiresAt == 0 || spec.ExpiresAt > l.now.Wall)
+	now := l.now.Interval()
+	inTime := spec.NotBefore <= now.Earliest && (spec.ExpiresAt == 0 || spec.ExpiresAt > now.Latest)
 	return plain && inTime && !pending && l.ledger.Order(spec.Key) == nil
 }
 

@@ -152,6 +152,11 @@ func (l *Leader) fill(ln *laneState, limit int) bool {
 			q.passTurn(spec, "")
 			continue
 		}
+		if !t.order.InTime(l.now.Interval()) { // The ledger would refuse it, and the rest of its batch.
+			q.sleep(t, l.now.Monotonic+timeRetry, 0)
+			q.passTurn(spec, "")
+			continue
+		}
 		item, blockedBy := l.item(t)
 		if blockedBy != "" {
 			q.park(t, blockedBy)

@@ -73,6 +73,8 @@ func (l *Lane) stepRepair() {
 		switch {
 		case l.wantsNoop(s):
 			r.cases = append(r.cases, repairCase{slot: s})
+		case !s.order.Ended() && !s.order.InTime(stamp.Interval()):
+			// It may have expired, and waits until the stores know.
 		case l.head.Number < s.attempt.Checked.Number:
 			// An earlier holder saw further. This head may be from before the order's reason to act.
 		case l.wantsBump(s) || s.due && !l.sendable(s) && !s.stopping():
