@@ -20,12 +20,14 @@ const (
 
 // Settings are what an operator sets on a lane or a chain. A change leaves empty fields alone.
 type Settings struct {
-	// Mode also clears a halt, unless it is Paused.
+	// Mode also clears a halt, unless it is Paused. That needs a Version.
 	Mode Mode `json:"mode,omitzero"`
 	// FeeCeiling and NoopFeeCeiling are in wei per gas. They can only lower the configured
 	// ceilings, and "0" removes them.
 	FeeCeiling     Amount `json:"fee_ceiling,omitzero"`
 	NoopFeeCeiling Amount `json:"noop_fee_ceiling,omitzero"`
+	// Version changes with each change and each halt. A change that gives one is made only if it is still current.
+	Version string `json:"settings_version,omitzero"`
 }
 
 // Change records the token that last changed some settings.
@@ -34,8 +36,27 @@ type Change struct {
 	At time.Time `json:"at"`
 }
 
-// Healthy is the Health of a lane or chain that takes new orders.
-const Healthy = "healthy"
+const (
+	// Healthy is the Health of a lane or chain that takes new orders, and of a cluster with nothing to mend.
+	Healthy = "healthy"
+	// Degraded is the Health of any other cluster.
+	Degraded = "degraded"
+)
+
+// Warning is a fault that an operator should mend.
+type Warning struct {
+	// Kind is from an open set.
+	Kind string `json:"kind"`
+	// Urgent means that orders wait, or could be lost, until someone acts.
+	Urgent bool `json:"urgent"`
+	// Node and ChainID say where the fault is, if it is in one place.
+	Node    string `json:"node,omitzero"`
+	ChainID uint64 `json:"chain_id,omitzero"`
+	// Detail is what was found. Why and Advice say what the kind means, and what to do about it.
+	Detail string `json:"detail"`
+	Why    string `json:"why"`
+	Advice string `json:"advice"`
+}
 
 // Diagnosis says whether a lane or chain takes new orders.
 type Diagnosis struct {
@@ -58,6 +79,8 @@ type Lane struct {
 	Epoch  uint64 `json:"epoch"`
 	Settings
 	Changed *Change `json:"changed,omitzero"`
+	// Halt is why the lane itself is halted, if it is.
+	Halt string `json:"halt,omitzero"`
 	Diagnosis
 	// FirstNonce is where the journal starts. FinalNonce, MinedNonce and NextNonce are the first
 	// nonces that are not yet final, mined and journaled.
@@ -94,9 +117,12 @@ type JournalPage struct {
 type Status struct {
 	Cluster string `json:"cluster"`
 	// Node is the executor that answered.
-	Node   string    `json:"node"`
-	Now    time.Time `json:"now"`
-	Shards []Shard   `json:"shards"`
+	Node string    `json:"node"`
+	Now  time.Time `json:"now"`
+	// Health is Healthy only while every node is up, every lane takes orders and no warning stands.
+	Health   string    `json:"health"`
+	Warnings []Warning `json:"warnings"`
+	Shards   []Shard   `json:"shards"`
 	// Executors and Signers are healthy if they are connected to some shard's leader.
 	Executors []Node  `json:"executors"`
 	Signers   []Node  `json:"signers"`
@@ -137,6 +163,8 @@ type Chain struct {
 	ChainID uint64 `json:"chain_id"`
 	Settings
 	Changed *Change `json:"changed,omitzero"`
+	// Halt is why the chain is halted, if it is.
+	Halt string `json:"halt,omitzero"`
 	Diagnosis
 	// Followers are the executors that follow the chain, one for each shard that has one.
 	Followers  []string `json:"followers"`

@@ -14,8 +14,9 @@ var (
 	// ErrUnknown means that a try may have been saved, or may yet be. Submit the same order again,
 	// or cancel its key; never submit it under a new key.
 	ErrUnknown = errors.New("the outcome is unknown")
-	// ErrConflict means that the saved order, which comes with it, stands in the way.
-	ErrConflict = errors.New("the saved order stands in the way")
+	// ErrConflict means that the saved order, which comes with it, stands in the way. For a change
+	// of settings, their version does.
+	ErrConflict = errors.New("what is saved stands in the way")
 )
 
 // Problem is an RFC 9457 problem document.
@@ -56,6 +57,8 @@ const (
 	CodeStaleRevision    = "stale_revision"
 	CodeTooLate          = "too_late"
 	CodeAlreadyConfirmed = "already_confirmed"
+	CodeStaleSettings    = "stale_settings"
+	CodeVersionRequired  = "version_required"
 	CodeCursorGone       = "cursor_gone"
 	CodeTooLarge         = "too_large"
 	CodeUnknownChain     = "unknown_chain"
@@ -83,6 +86,8 @@ var statusOf = map[string]int{
 	CodeStaleRevision:    http.StatusConflict,
 	CodeTooLate:          http.StatusConflict,
 	CodeAlreadyConfirmed: http.StatusConflict,
+	CodeStaleSettings:    http.StatusConflict,
+	CodeVersionRequired:  http.StatusConflict,
 	CodeCursorGone:       http.StatusGone,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeUnknownChain:     http.StatusUnprocessableEntity,

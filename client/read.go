@@ -117,16 +117,6 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 	return read[Status](ctx, c, request{path: "/v1/status"})
 }
 
-// SetLane changes a lane's settings. It needs an admin token.
-func (c *Client) SetLane(ctx context.Context, chainID uint64, signer common.Address, settings Settings) (*Lane, error) {
-	return change[Lane](ctx, c, http.MethodPatch, lanePath(chainID, signer), settings)
-}
-
-// SetChain changes a chain's settings. It needs an admin token.
-func (c *Client) SetChain(ctx context.Context, chainID uint64, settings Settings) (*Chain, error) {
-	return change[Chain](ctx, c, http.MethodPatch, fmt.Sprintf("/v1/chains/%d", chainID), settings)
-}
-
 func lanePath(chainID uint64, signer common.Address) string {
 	return fmt.Sprintf("/v1/lanes/%d/%#x", chainID, signer)
 }

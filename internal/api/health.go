@@ -1,7 +1,10 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/warning"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -45,7 +48,7 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 	},
 	wire.Halted: {
 		"The chain and the journal disagree, so only no-ops are signed.",
-		"Find out what else used the key, or whether the store lost data. Then set the mode to active, on the chain too if it is halted.",
+		"Find out what else used the key, or whether the store lost data. Then set the mode to active, with the settings version, on the chain too if it is halted.",
 	},
 	wire.Paused: {
 		"An operator paused the lane or its chain, so only no-ops are signed.",
@@ -60,4 +63,35 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 func diagnose(health wire.Health, detail string) client.Diagnosis {
 	known := diagnoses[health]
 	return client.Diagnosis{Health: string(health), Why: known.why, Advice: known.advice, Detail: detail}
+}
+
+// warningsOf lists once what several shards report.
+func warningsOf(overviews []*wire.Overview) (warnings []client.Warning) {
+	var all []wire.Warning
+	for _, overview := range overviews {
+		all = append(all, overview.Warnings...)
+	}
+	for _, w := range warning.Sorted(all) {
+		meaning := warning.MeaningOf(w.Kind)
+		warnings = append(warnings, client.Warning{
+			Kind: string(w.Kind), Urgent: meaning.Urgent, Node: w.Node, ChainID: w.ChainID,
+			Detail: w.Detail, Why: meaning.Why, Advice: meaning.Advice,
+		})
+	}
+	return warnings
+}
+
+// healthOf calls a cluster healthy only if there is nothing at all to mend.
+func healthOf(status *client.Status, overviews []*wire.Overview) string {
+	well := len(overviews) == len(status.Shards) && len(status.Warnings) == 0 &&
+		!slices.ContainsFunc(slices.Concat(status.Executors, status.Signers), func(n client.Node) bool { return !n.Healthy }) &&
+		!slices.ContainsFunc(status.Chains, func(c client.Chain) bool { return c.Health != client.Healthy })
+	for _, overview := range overviews {
+		well = well && !slices.ContainsFunc(overview.Stores, func(s wire.StoreView) bool { return !s.Healthy }) &&
+			!slices.ContainsFunc(overview.Lanes, func(l wire.LaneView) bool { return l.Health != wire.Healthy })
+	}
+	if well {
+		return client.Healthy
+	}
+	return client.Degraded
 }

@@ -13,7 +13,7 @@ import (
 
 // lanes fails as a whole if any shard does: a partial list would pass for a complete one.
 func (s *server) lanes(x *exchange) *client.Problem {
-	overviews, refusals := s.overviews(x.request.Context())
+	overviews, refusals := overviewsOf(x.request.Context(), s.Store.Shards)
 	if refusal := cmp.Or(refusals...); refusal != nil {
 		return refusal
 	}
@@ -34,7 +34,7 @@ func laneOf(shard int, view *wire.LaneView) client.Lane {
 	l := &view.Lane
 	lane := client.Lane{
 		ChainID: l.ID.ChainID, Signer: l.ID.Signer, Shard: shard, Holder: l.Holder, Epoch: uint64(l.Epoch),
-		Settings: settingsOf(l.Mode, l.Ceilings), Changed: changeOf(l.Changed),
+		Settings: settingsOf(l.Mode, l.Ceilings, version{&l.SettingsVersion}), Changed: changeOf(l.Changed), Halt: l.Halt,
 		Diagnosis:  diagnose(view.Health, cmp.Or(view.Detail, l.Halt)),
 		FirstNonce: uint64(l.First), FinalNonce: uint64(l.Final), MinedNonce: uint64(l.Mined), NextNonce: uint64(l.Next),
 		Balance: client.Amount(l.Balance.Dec()),
@@ -45,14 +45,14 @@ func laneOf(shard int, view *wire.LaneView) client.Lane {
 	return lane
 }
 
-func settingsOf(mode order.Mode, ceilings order.Ceilings) client.Settings {
+func settingsOf(mode order.Mode, ceilings order.Ceilings, v version) client.Settings {
 	amount := func(wei uint64) client.Amount {
 		if wei == 0 {
 			return ""
 		}
 		return client.Amount(strconv.FormatUint(wei, 10))
 	}
-	return client.Settings{Mode: client.Mode(mode.String()), FeeCeiling: amount(ceilings.Call), NoopFeeCeiling: amount(ceilings.Noop)}
+	return client.Settings{Mode: client.Mode(mode.String()), FeeCeiling: amount(ceilings.Call), NoopFeeCeiling: amount(ceilings.Noop), Version: v.String()}
 }
 
 func changeOf(change order.Change) *client.Change {
@@ -65,7 +65,7 @@ func changeOf(change order.Change) *client.Change {
 // chainID reads the path's chain.
 func (s *server) chainID(x *exchange) (uint64, *client.Problem) {
 	id, refusal := number("chain_id", x.request.PathValue("chain_id"), 0)
-	if refusal == nil && s.policies[id] == nil {
+	if refusal == nil && s.Node.Current().Chain(id) == nil {
 		refusal = problem(client.CodeNotFound, "chain %d is not configured", id)
 	}
 	return id, refusal
@@ -84,12 +84,12 @@ func (s *server) laneID(x *exchange) (order.LaneID, *client.Problem) {
 // ownerOf asks the shards about a key that this executor's configuration lacks: one that is new, or
 // retired. Its journal outlives it.
 func (s *server) ownerOf(x *exchange, lane order.LaneID) (*storeclient.Shard, *client.Problem) {
-	for _, key := range s.Node.Cluster.Keys {
+	for _, key := range s.Node.Current().Keys {
 		if key.Address == lane.Signer {
 			return s.Store.Shards[key.Shard], nil
 		}
 	}
-	overviews, refusals := s.overviews(x.request.Context())
+	overviews, refusals := overviewsOf(x.request.Context(), s.Store.Shards)
 	for shard, overview := range overviews {
 		if overview != nil && findLane(overview, lane) >= 0 {
 			return s.Store.Shards[shard], nil
@@ -129,57 +129,27 @@ func (s *server) journal(x *exchange) *client.Problem {
 	return nil
 }
 
-func (s *server) setLane(x *exchange) *client.Problem {
-	lane, badLane := s.laneID(x)
-	change, badBody := parseSettings(x.body)
-	if refusal := cmp.Or(badLane, badBody); refusal != nil {
+func (s *server) lane(x *exchange) *client.Problem {
+	lane, refusal := s.laneID(x)
+	if refusal != nil {
 		return refusal
 	}
 	shard, refusal := s.ownerOf(x, lane)
 	if refusal != nil {
 		return refusal
 	}
-	change.Lane = lane
-	overview, refusal := s.configure(x, shard, change)
-	if refusal != nil {
-		return refusal
+	overviews, refusals := overviewsOf(x.request.Context(), []*storeclient.Shard{shard})
+	if refusals[0] != nil {
+		return refusals[0]
 	}
+	return sendLane(x, overviews[0], lane)
+}
+
+func sendLane(x *exchange, overview *wire.Overview, lane order.LaneID) *client.Problem {
 	i := findLane(overview, lane)
 	if i < 0 {
 		return problem(client.CodeNotFound, "the store has no lane %s", lane)
 	}
-	x.sendValue(laneOf(shard.Number, &overview.Lanes[i]))
+	x.sendValue(laneOf(overview.Shard, &overview.Lanes[i]))
 	return nil
-}
-
-func (s *server) setChain(x *exchange) *client.Problem {
-	id, badChain := s.chainID(x)
-	change, badBody := parseSettings(x.body)
-	if refusal := cmp.Or(badChain, badBody); refusal != nil {
-		return refusal
-	}
-	change.Lane.ChainID = id
-	overviews := make([]*wire.Overview, len(s.Store.Shards))
-	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) (refusal *client.Problem) {
-		overviews[shard.Number], refusal = s.configure(x, shard, change)
-		return refusal
-	})
-	if refusal := cmp.Or(refusals...); refusal != nil {
-		if slices.ContainsFunc(refusals, func(p *client.Problem) bool { return p == nil || p.Code == client.CodeOutcomeUnknown }) {
-			return problem(client.CodeOutcomeUnknown, "the change may have reached only some shards; send the same request again, to any executor")
-		}
-		return refusal
-	}
-	x.sendValue(chainOf(id, overviews))
-	return nil
-}
-
-func (s *server) configure(x *exchange, shard *storeclient.Shard, change wire.Configure) (*wire.Overview, *client.Problem) {
-	change.By = x.token.Name
-	reply, _, refusal := write(shard, wire.Request{Configure: &change})
-	if refusal != nil {
-		return nil, refusal
-	}
-	s.Node.Log.Info("settings changed", "by", change.By, "shard", shard.Number, "path", x.request.URL.Path, "settings", string(x.body))
-	return reply.Overview, nil
 }

@@ -19,7 +19,7 @@ var (
 	conditionShape = shape{required: 3, names: []string{"to", "op", "value", "data", "signed", "word"}}
 	batchShape     = shape{required: 1, names: []string{"orders"}}
 	prefixShape    = shape{required: 1, names: []string{"prefix"}}
-	settingsShape  = shape{names: []string{"mode", "fee_ceiling", "noop_fee_ceiling"}}
+	settingsShape  = shape{names: []string{"mode", "fee_ceiling", "noop_fee_ceiling", "settings_version"}}
 )
 
 // parseOrder returns equal specs for orders that mean the same. It applies only rules that never
@@ -163,7 +163,7 @@ func parsePrefix(body []byte) (prefix string, refusal *client.Problem) {
 	return prefix, refusal
 }
 
-func parseSettings(body []byte) (change wire.Configure, refusal *client.Problem) {
+func parseSettings(body []byte) (change settingsChange, refusal *client.Problem) {
 	refusal = decode(body, func(d *decoder) {
 		d.object(&settingsShape, func(name string) {
 			switch name {
@@ -176,10 +176,15 @@ func parseSettings(body []byte) (change wire.Configure, refusal *client.Problem)
 				change.CallCeiling = new(d.count(0, math.MaxUint64))
 			case "noop_fee_ceiling":
 				change.NoopCeiling = new(d.count(0, math.MaxUint64))
+			case "settings_version":
+				var ok bool
+				if change.seen, ok = parseVersion(string(d.text())); !ok {
+					d.invalid("must be the text that the lane or chain shows")
+				}
 			}
 		})
 	})
-	if refusal == nil && change == (wire.Configure{}) {
+	if refusal == nil && change.Configure == (wire.Configure{}) {
 		refusal = problem(client.CodeMissingField, "give at least one of mode, fee_ceiling and noop_fee_ceiling")
 	}
 	return change, refusal

@@ -206,31 +206,3 @@ func TestStatusAndLanesMergeShards(t *testing.T) {
 	}
 	r.expect("GET /v1/lanes", "", 503, client.CodeUnavailable)
 }
-
-func TestSettingsCarryTheTokensName(t *testing.T) {
-	r := newRig(t, 2)
-	changes := make(chan wire.Configure, 10)
-	r.play(func(shard int, request *wire.Request) *wire.Reply {
-		if request.Overview {
-			return &wire.Reply{Overview: &wire.Overview{}}
-		}
-		changes <- *request.Configure
-		o := overviewOf(shard)
-		changed := order.Change{By: request.Configure.By, At: 1}
-		o.Lanes[0].Lane.Changed, o.Chains[0].Chain.Changed, o.Chains[0].Chain.Ceilings.Call = changed, changed, 9
-		return &wire.Reply{Overview: o}
-	})
-	lane := as[client.Lane](t, r.expect("PATCH /v1/lanes/9001/"+signerAddress.Hex(), `{"mode":"draining","fee_ceiling":"0"}`, 200, ""))
-	if c := <-changes; lane.Changed.By != "admin-token" || c.Lane.Signer != signerAddress || c.Mode != order.Draining || *c.CallCeiling != 0 || c.NoopCeiling != nil {
-		t.Errorf("sent %+v, got %+v", c, lane)
-	}
-	// To the store, the zero address means the whole chain.
-	r.expect("PATCH /v1/lanes/9001/"+common.Address{}.Hex(), `{"mode":"paused"}`, 404, client.CodeNotFound)
-	r.expect("PATCH /v1/chains/9001", `{}`, 400, client.CodeMissingField)
-	r.expect("PATCH /v1/chains/9001", `{"mode":"stopped"}`, 400, client.CodeInvalidField)
-	if chain := as[client.Chain](t, r.expect("PATCH /v1/chains/9001", `{"fee_ceiling":9}`, 200, "")); chain.FeeCeiling != "9" || len(changes) != 2 {
-		t.Errorf("got %+v from %d shards", chain, len(changes))
-	}
-	r.stopShard[0]()
-	r.expect("PATCH /v1/chains/9001", `{"mode":"paused"}`, 504, client.CodeOutcomeUnknown)
-}

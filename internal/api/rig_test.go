@@ -87,7 +87,7 @@ func newRig(t testing.TB, shards int, adjust ...func(*rig)) *rig {
 	credentials := func(name string, role pki.Role) *tls.Config {
 		return must.Get(pki.TLS(authority.Cert, must.Get(pki.Issue(authority, pki.Identity{Name: name, Role: role}))))
 	}
-	rules := policy.Rules{Allow: []policy.Allow{{To: common.HexToAddress(contract)}}, MaxGas: 10_000_000}
+	rules := policy.Rules{Allow: []policy.Allow{{To: common.HexToAddress(contract)}}, MaxGas: 10_000_000, Ceilings: order.Ceilings{Call: 100, Noop: 200}}
 	node := &config.Node{
 		Name: "executor-1", TLS: credentials("executor-1", pki.Executor), Log: slog.New(slog.DiscardHandler),
 		TokensFile: filepath.Join(t.TempDir(), "tokens"),

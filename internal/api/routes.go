@@ -43,6 +43,8 @@ func (s *server) routes() []route {
 		{"GET /v1/events", s.events, tokens.Read, &l.streams, 0, []string{"cursor"}},
 		{"GET /v1/lanes/{chain_id}/{signer}/journal", s.journal, tokens.Read, &l.pages, 0, []string{"from", "limit"}},
 		{"GET /v1/lanes", s.lanes, tokens.Read, &l.admin, 0, nil},
+		{"GET /v1/lanes/{chain_id}/{signer}", s.lane, tokens.Read, &l.admin, 0, nil},
+		{"GET /v1/chains/{chain_id}", s.chain, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/status", s.status, tokens.Read, &l.admin, 0, nil},
 		{"PATCH /v1/lanes/{chain_id}/{signer}", s.setLane, tokens.Admin, &l.admin, freeBody, nil},
 		{"PATCH /v1/chains/{chain_id}", s.setChain, tokens.Admin, &l.admin, freeBody, nil},

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -16,15 +17,15 @@ import (
 // overviewTimeout is short, because people ask for an overview just when a leader hangs.
 const overviewTimeout = time.Second
 
-// overviews returns, for each shard, its overview or why there is none.
-func (s *server) overviews(ctx context.Context) ([]*wire.Overview, []*client.Problem) {
+// overviewsOf returns, for each of shards, its overview or why there is none.
+func overviewsOf(ctx context.Context, shards []*storeclient.Shard) ([]*wire.Overview, []*client.Problem) {
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
-	overviews := make([]*wire.Overview, len(s.Store.Shards))
-	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+	overviews := make([]*wire.Overview, len(shards))
+	refusals := onEach(shards, func(shard *storeclient.Shard) *client.Problem {
 		reply, refusal := read(ctx, shard, wire.Request{Overview: true})
 		if refusal == nil {
-			overviews[shard.Number] = reply.Overview
+			overviews[slices.Index(shards, shard)] = reply.Overview
 		}
 		return refusal
 	})
@@ -32,8 +33,8 @@ func (s *server) overviews(ctx context.Context) ([]*wire.Overview, []*client.Pro
 }
 
 func (s *server) status(x *exchange) *client.Problem {
-	cluster := s.Node.Cluster
-	overviews, refusals := s.overviews(x.request.Context())
+	cluster := s.Node.Current()
+	overviews, refusals := overviewsOf(x.request.Context(), s.Store.Shards)
 	status := client.Status{Cluster: cluster.ID, Node: s.Node.Name, Now: time.Now().UTC()}
 	var executors, signers roster
 	for _, executor := range cluster.Executors {
@@ -52,15 +53,38 @@ func (s *server) status(x *exchange) *client.Problem {
 		executors.add(true, overview.Executors...)
 		signers.add(true, overview.Signers...)
 	}
-	overviews = slices.DeleteFunc(overviews, func(o *wire.Overview) bool { return o == nil })
-	if len(overviews) > 0 {
+	answered := slices.DeleteFunc(slices.Clone(overviews), func(o *wire.Overview) bool { return o == nil })
+	if len(answered) > 0 {
 		for _, chain := range cluster.Chains {
 			status.Chains = append(status.Chains, chainOf(chain.ID, overviews))
 		}
 	}
-	status.Executors, status.Signers, status.History = executors, signers, historyOf(overviews)
+	status.Executors, status.Signers, status.History = executors, signers, historyOf(answered)
+	status.Warnings = warningsOf(answered)
+	status.Health = healthOf(&status, answered)
 	x.sendValue(status)
 	return nil
+}
+
+// chain fails only if no shard answers: a chain must be pausable while one is down.
+func (s *server) chain(x *exchange) *client.Problem {
+	id, refusal := s.chainID(x)
+	if refusal != nil {
+		return refusal
+	}
+	overviews, refusals := overviewsOf(x.request.Context(), s.Store.Shards)
+	if !slices.Contains(refusals, nil) {
+		return refusals[0]
+	}
+	x.sendValue(chainOf(id, overviews))
+	return nil
+}
+
+func findChain(overview *wire.Overview, id uint64) int {
+	if overview == nil {
+		return -1
+	}
+	return slices.IndexFunc(overview.Chains, func(view wire.ChainView) bool { return view.Chain.ID == id })
 }
 
 // roster lists nodes in the order in which they were first added.
@@ -78,7 +102,7 @@ func (r *roster) add(healthy bool, names ...string) {
 
 func (s *server) silentShard(number int, why *client.Problem) client.Shard {
 	shard := client.Shard{Shard: number, Problem: why.Detail}
-	for _, store := range s.Node.Cluster.Stores {
+	for _, store := range s.Node.Current().Stores {
 		if store.Shard == number {
 			shard.Stores = append(shard.Stores, client.Store{Node: client.Node{Name: store.Name}, Address: store.Address})
 		}
@@ -107,13 +131,15 @@ func addCounts(total *client.Counts, byState []uint64) {
 	total.Failed += counts[order.Failed]
 }
 
-// chainOf merges the shards' views of a chain, showing the worst of each figure.
+// chainOf merges the shards' views of a chain, showing the worst of each figure. A shard that did not answer is nil.
 func chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 	merged := client.Chain{ChainID: id}
 	worst := order.Chain{Mode: order.Active}
 	var health wire.Health
-	for _, overview := range overviews {
-		i := slices.IndexFunc(overview.Chains, func(view wire.ChainView) bool { return view.Chain.ID == id })
+	var halts []string
+	versions := make(version, len(overviews))
+	for shard, overview := range overviews {
+		i := findChain(overview, id)
 		if i < 0 {
 			continue
 		}
@@ -131,12 +157,16 @@ func chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		if chain.Follower != "" {
 			merged.Followers = append(merged.Followers, chain.Follower)
 		}
-		worst.Mode, worst.Ceilings, worst.Halt = max(worst.Mode, chain.Mode), worst.Ceilings.Lower(chain.Ceilings), cmp.Or(worst.Halt, chain.Halt)
+		if chain.Halt != "" && !slices.Contains(halts, chain.Halt) {
+			halts = append(halts, chain.Halt)
+		}
+		worst.Mode, worst.Ceilings, versions[shard] = max(worst.Mode, chain.Mode), worst.Ceilings.Lower(chain.Ceilings), &chain.SettingsVersion
 		merged.HeadBlock, merged.FinalBlock = min(merged.HeadBlock, chain.Cursor.Number), min(merged.FinalBlock, chain.Final)
 		merged.Queued += view.Queued
 	}
-	merged.Settings, merged.Changed = settingsOf(worst.Mode, worst.Ceilings), changeOf(worst.Changed)
-	merged.Diagnosis = diagnose(cmp.Or(health, wire.NoHolder), worst.Halt)
+	merged.Settings, merged.Changed = settingsOf(worst.Mode, worst.Ceilings, versions), changeOf(worst.Changed)
+	merged.Halt = strings.Join(halts, "; ")
+	merged.Diagnosis = diagnose(cmp.Or(health, wire.NoHolder), merged.Halt)
 	return merged
 }
 

@@ -62,13 +62,21 @@ func (t *trial) expectHalt(chosen func(client.Lane) bool) {
 
 func (t *trial) setChain(chainID uint64, mode client.Mode) {
 	t.await("the chain is set "+string(mode), func(ctx context.Context) error {
-		return second(t.api.SetChain(ctx, chainID, client.Settings{Mode: mode}))
+		seen, err := t.api.Chain(ctx, chainID)
+		if err != nil {
+			return err
+		}
+		return second(t.api.SetChain(ctx, chainID, client.Settings{Mode: mode, Version: seen.Version}))
 	})
 }
 
 func (t *trial) resumeLane(chainID uint64, signer common.Address) {
 	t.await("the lane is resumed", func(ctx context.Context) error {
-		return second(t.api.SetLane(ctx, chainID, signer, client.Settings{Mode: client.Active}))
+		seen, err := t.api.Lane(ctx, chainID, signer)
+		if err != nil {
+			return err
+		}
+		return second(t.api.SetLane(ctx, chainID, signer, client.Settings{Mode: client.Active, Version: seen.Version}))
 	})
 }
 

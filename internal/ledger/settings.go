@@ -32,28 +32,29 @@ func (l *Ledger) grant(g *Grant) {
 
 // configure reports whether the lane or chain exists.
 func (l *Ledger) configure(change *wire.Configure) bool {
-	set := func(mode *order.Mode, halt *string, ceilings *order.Ceilings, changed *order.Change) {
-		if change.Mode >= order.Active && change.Mode <= order.Paused {
-			*mode = change.Mode
-		}
-		if change.Mode == order.Active || change.Mode == order.Draining {
-			*halt = ""
-		}
-		if change.CallCeiling != nil {
-			ceilings.Call = *change.CallCeiling
-		}
-		if change.NoopCeiling != nil {
-			ceilings.Noop = *change.NoopCeiling
-		}
-		*changed = order.Change{By: change.By, At: l.now}
-	}
 	switch c, ln := l.lane(change.Lane); {
 	case ln != nil:
-		set(&ln.Mode, &ln.Halt, &ln.Ceilings, &ln.Changed)
+		ln.Set(l.changed(ln.Settings(), change))
 	case c != nil && change.Lane.Signer == (common.Address{}):
-		set(&c.Mode, &c.Halt, &c.Ceilings, &c.Changed)
+		c.Set(l.changed(c.Settings(), change))
 	default:
 		return false
 	}
 	return true
+}
+
+func (l *Ledger) changed(s order.Settings, change *wire.Configure) order.Settings {
+	switch {
+	case change.Version == nil || *change.Version == s.Version:
+		s = change.Over(s)
+		s.Changed = order.Change{By: change.By, At: l.now}
+	case !change.InForce(s):
+		return s
+	}
+	// A change that is in force already, such as one repeated after a failover, succeeds. So it must
+	// fence the changes that were asked for before it, as any other does.
+	if change.Version != nil {
+		s.Version++
+	}
+	return s
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/warning"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -24,6 +25,7 @@ var (
 	laneBalance = describe("lane_balance_wei", "The signer's balance.", "chain", "signer")
 	laneHalted  = describe("lane_halted", "1 if the lane is paused because chain and journal disagree.", "chain", "signer")
 	laneHealthy = describe("lane_healthy", "1 if the lane takes new orders.", "chain", "signer")
+	warnings    = describe("warning", "1 while a warning stands.", "kind", "severity", "node", "chain")
 	laneUnmined = describe("lane_unmined", "Slots that wait for a block.", "chain", "signer")
 )
 
@@ -88,6 +90,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for state := order.Waiting; state <= order.Failed; state++ {
 		gauge(ordersIn, float64(counts[state]), state.String())
 	}
+	if leads {
+		for labels, value := range warningSeries(view.Warnings) {
+			gauge(warnings, value, labels[:]...)
+		}
+	}
 	for _, c := range view.Chains {
 		id := strconv.FormatUint(c.Chain.ID, 10)
 		gauge(chainHalted, flag[c.Chain.Halt != ""], id)
@@ -101,4 +108,26 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(laneHealthy, flag[l.Health == wire.Healthy], labels...)
 		gauge(laneUnmined, float64(l.Lane.Unmined()), labels...)
 	}
+}
+
+// warningSeries has a 0 for each kind, so that a quiet cluster can be told from one that is not scraped.
+func warningSeries(standing []wire.Warning) map[[4]string]float64 {
+	labels := func(w wire.Warning) [4]string {
+		severity, chain := "warn", ""
+		if warning.MeaningOf(w.Kind).Urgent {
+			severity = "page"
+		}
+		if w.ChainID != 0 {
+			chain = strconv.FormatUint(w.ChainID, 10)
+		}
+		return [4]string{string(w.Kind), severity, w.Node, chain}
+	}
+	series := map[[4]string]float64{}
+	for kind := range warning.Meanings {
+		series[labels(wire.Warning{Kind: kind})] = 0
+	}
+	for _, w := range standing {
+		series[labels(w)] = 1
+	}
+	return series
 }

@@ -83,6 +83,9 @@ type Configure struct {
 	CallCeiling *uint64
 	NoopCeiling *uint64
 	By          string
+	// Version is that of the settings which the change was judged against. If they have another by now,
+	// the change is dropped. Entries of formats 1 and 2 have none.
+	Version *uint64
 }
 
 // Replace swaps a dead voter for a new one. Only an operator's certificate may ask.
@@ -166,6 +169,8 @@ type Overview struct {
 	Counts []uint64
 	// History covers the last minutes of this leader's term, oldest first.
 	History []Second
+	// Warnings are the leader's own, and those that nodes report to it.
+	Warnings []Warning
 }
 
 // StoreView is one voter.

@@ -945,8 +945,8 @@ func (z *Configuration) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Configure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -968,6 +968,11 @@ func (z *Configure) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, *z.NoopCeiling)
 	}
 	o = msgp.AppendString(o, z.By)
+	if z.Version == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.Version)
+	}
 	return
 }
 
@@ -1042,6 +1047,25 @@ func (z *Configure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Version = nil
+		} else {
+			if z.Version == nil {
+				z.Version = new(uint64)
+			}
+			*z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Version")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1068,6 +1092,11 @@ func (z *Configure) Msgsize() (s int) {
 		s += msgp.Uint64Size
 	}
 	s += msgp.StringPrefixSize + len(z.By)
+	if z.Version == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
 	return
 }
 
@@ -3641,8 +3670,8 @@ func (z *Observation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendString(o, z.Leader)
 	o = msgp.AppendUint64(o, z.Term)
@@ -3693,6 +3722,14 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.History[za0007].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "History", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Warnings)))
+	for za0008 := range z.Warnings {
+		o, err = z.Warnings[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Warnings", za0008)
 			return
 		}
 	}
@@ -3923,6 +3960,31 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Warnings")
+			return
+		}
+		if zb0009 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Warnings) >= int(zb0009) {
+			z.Warnings = (z.Warnings)[:zb0009]
+		} else {
+			z.Warnings = make([]Warning, zb0009)
+		}
+		for za0008 := range z.Warnings {
+			bts, err = z.Warnings[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Warnings", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3960,6 +4022,10 @@ func (z *Overview) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize + (len(z.Counts) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0007 := range z.History {
 		s += z.History[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.Warnings {
+		s += z.Warnings[za0008].Msgsize()
 	}
 	return
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"slices"
 	"strings"
 	"time"
 
@@ -26,7 +27,7 @@ func Lanes(w io.Writer, list client.LaneList) error {
 			balance := new(big.Rat).SetFrac(l.Balance.Big(), big.NewInt(params.Ether)).FloatString(4)
 			t.row(l.ChainID, l.Signer, l.Holder, l.Epoch, l.Mode, l.Health, l.NextNonce,
 				l.NextNonce-min(l.MinedNonce, l.NextNonce), balance, ceilings(l.Settings), blocking)
-			causes.add(fmt.Sprintf("%d/%s", l.ChainID, l.Signer), l.Diagnosis, l.Changed)
+			causes.add(fmt.Sprintf("%d/%s", l.ChainID, l.Signer), withHalt(l.Diagnosis, l.Halt, l.Version), l.Changed)
 		}
 		causes.print(t)
 	})
@@ -35,6 +36,14 @@ func Lanes(w io.Writer, list client.LaneList) error {
 // Lane prints one lane.
 func Lane(w io.Writer, lane *client.Lane) error {
 	return Lanes(w, client.LaneList{Lanes: []client.Lane{*lane}})
+}
+
+// withHalt puts beside a halt the version that clears it.
+func withHalt(d client.Diagnosis, halt, version string) client.Diagnosis {
+	if halt != "" {
+		d.Detail = fmt.Sprintf("%s (settings version %s)", halt, version)
+	}
+	return d
 }
 
 func ceilings(s client.Settings) string {
@@ -65,7 +74,7 @@ func (e *explanations) add(subject string, d client.Diagnosis, changed *client.C
 		cause = &explanation{Diagnosis: d}
 		*e = append(*e, cause)
 	}
-	if d.Detail == "" && changed != nil {
+	if d.Detail == "" && changed != nil && (d.Health == string(client.Paused) || d.Health == string(client.Draining)) {
 		d.Detail = "settings changed " + text(changed)
 	}
 	if d.Detail != "" {
@@ -86,15 +95,19 @@ func (e explanations) print(t table) {
 
 // Chain prints one chain.
 func Chain(w io.Writer, chain *client.Chain) error {
-	return write(w, func(t table) { t.chains([]client.Chain{*chain}) })
+	return write(w, func(t table) { t.chains([]client.Chain{*chain}, nil) })
 }
 
-func (t table) chains(chains []client.Chain) {
+func (t table) chains(chains []client.Chain, warnings []client.Warning) {
 	t.header("CHAIN MODE HEALTH HEAD FINAL QUEUED CEILINGS FOLLOWERS")
 	var causes explanations
 	for _, c := range chains {
-		t.row(c.ChainID, c.Mode, c.Health, c.HeadBlock, c.FinalBlock, c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
-		causes.add(fmt.Sprint(c.ChainID), c.Diagnosis, c.Changed)
+		health := c.Health
+		if health == client.Healthy && slices.ContainsFunc(warnings, func(w client.Warning) bool { return w.ChainID == c.ChainID }) {
+			health = client.Degraded
+		}
+		t.row(c.ChainID, c.Mode, health, c.HeadBlock, c.FinalBlock, c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
+		causes.add(fmt.Sprint(c.ChainID), withHalt(c.Diagnosis, c.Halt, c.Version), c.Changed)
 	}
 	causes.print(t)
 }
@@ -102,6 +115,9 @@ func (t table) chains(chains []client.Chain) {
 // Status prints the state of a cluster.
 func Status(w io.Writer, s *client.Status) error {
 	return write(w, func(t table) {
+		t.row("cluster", s.Health)
+		t.warnings(s.Warnings)
+		t.row()
 		t.header("SHARD LEADER TERM APPLIED STORES")
 		var answered int
 		for _, shard := range s.Shards {
@@ -137,8 +153,24 @@ func Status(w io.Writer, s *client.Status) error {
 				last.Accepted, last.Sent, last.Confirmed, last.Failed, last.WaitP50MS, last.WaitP99MS))
 		}
 		t.row()
-		t.chains(s.Chains)
+		t.chains(s.Chains, s.Warnings)
 	})
+}
+
+// warnings explains each kind once, and then says where it was found.
+func (t table) warnings(warnings []client.Warning) {
+	var causes explanations
+	for _, w := range warnings {
+		var where []string
+		if w.Node != "" {
+			where = append(where, w.Node)
+		}
+		if w.ChainID != 0 {
+			where = append(where, fmt.Sprint("chain ", w.ChainID))
+		}
+		causes.add(cmp.Or(strings.Join(where, ", "), "cluster"), client.Diagnosis{Health: w.Kind, Why: w.Why, Advice: w.Advice, Detail: w.Detail}, nil)
+	}
+	causes.print(t)
 }
 
 func census(nodes []client.Node) string {
