@@ -30,7 +30,7 @@ type operated struct {
 func newOperated(t *testing.T) *operated {
 	o := &operated{rig: newRig(t, 2)}
 	for shard, signer := range []common.Address{{1}, signerAddress} {
-		o.ledgers[shard] = must.Get(ledger.Open(memdisk.New(), shard, 2))
+		o.ledgers[shard] = must.Get(ledger.Open(new(memdisk.Disk), shard, 2))
 		o.apply(shard, ledger.Op{AddLanes: []order.LaneID{{ChainID: 9001, Signer: signer}}})
 	}
 	o.play(func(shard int, request *wire.Request) *wire.Reply {

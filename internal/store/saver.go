@@ -11,9 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-perps/kestrel/internal/dispatch"
-	"github.com/kestrel-perps/kestrel/internal/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -164,7 +162,7 @@ func (s *store) write(checkpoint *ledger.Checkpoint, durably bool) error {
 	if !durably {
 		return s.disk.commit(checkpoint.Write)
 	}
-	oldest := order.TimeOf(failpoint.Wall()).Add(-s.node.Cluster.Tuning.EventRetention)
+	oldest := s.clock().Interval().Earliest.Add(-s.node.Cluster.Tuning.EventRetention)
 	if err := s.disk.ingest(checkpoint); err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type Request struct {
 	Replace   *Replace
 	// Attempts is answered with Hashes: those of every attempt in each lane's unmined slots below the one given.
 	Attempts []order.Slot
+	// Recover is answered with Recovery.
+	Recover *Recover
 }
 
 // Submission is an order to save.
@@ -107,6 +109,7 @@ type Reply struct {
 	Cursor   uint64
 	Overview *Overview
 	Hashes   []common.Hash
+	Recovery *Recovery
 }
 
 // Problem is why a whole request has no answer.
@@ -151,6 +154,9 @@ const (
 	NeverExecutes
 	MayExecute
 	Executed
+
+	// Recovering refuses a key that may have run in a history that the store has lost. It saved nothing, and will pass.
+	Recovering
 )
 
 // Overview is a shard as its leader sees it.

@@ -5520,8 +5520,8 @@ func (z *Replace) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Problem))
 	o = msgp.AppendString(o, z.Detail)
@@ -5569,6 +5569,15 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = (*packedHash)(&z.Hashes[za0004]).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Hashes", za0004)
+			return
+		}
+	}
+	if z.Recovery == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Recovery.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovery")
 			return
 		}
 	}
@@ -5758,6 +5767,25 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Recovery = nil
+		} else {
+			if z.Recovery == nil {
+				z.Recovery = new(Recovery)
+			}
+			bts, err = z.Recovery.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recovery")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5797,6 +5825,11 @@ func (z *Reply) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Hashes {
 		s += (*packedHash)(&z.Hashes[za0004]).Msgsize()
+	}
+	if z.Recovery == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recovery.Msgsize()
 	}
 	return
 }
@@ -5921,8 +5954,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -6010,6 +6043,15 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Attempts[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Attempts", za0003)
+			return
+		}
+	}
+	if z.Recover == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Recover.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recover")
 			return
 		}
 	}
@@ -6395,6 +6437,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Recover = nil
+		} else {
+			if z.Recover == nil {
+				z.Recover = new(Recover)
+			}
+			bts, err = z.Recover.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recover")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6457,6 +6518,11 @@ func (z *Request) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Attempts {
 		s += z.Attempts[za0003].Msgsize()
+	}
+	if z.Recover == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recover.Msgsize()
 	}
 	return
 }
