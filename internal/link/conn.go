@@ -1,4 +1,5 @@
-// Package link carries frames between nodes over mutual TLS.
+// Package link carries frames between nodes over mutual TLS, whose handshake also agrees on the
+// cluster and a version.
 //
 // Frames on one connection arrive in order, or the connection closes. Sending never blocks, so a
 // paused peer cannot slow its sender: frames queue, go out together in one write, and a full queue
@@ -59,6 +60,8 @@ func (b Bytes) MarshalMsg(buf []byte) ([]byte, error) { return append(buf, b...)
 type Conn struct {
 	// Peer is who the other end proved to be.
 	Peer pki.Identity
+	// Version is the newest that both ends speak.
+	Version uint8
 
 	stream io.Writer
 	socket io.Closer
@@ -100,7 +103,7 @@ func (l listening) Read(p []byte) (int, error) {
 	return l.Reader.Read(p)
 }
 
-// Send queues a frame of a kind above zero. An error means that the peer will never see it.
+// Send queues a frame of a kind from 1 to 254. An error means that the peer will never see it.
 func (c *Conn) Send(kind byte, payload Payload) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -179,6 +182,9 @@ func (c *Conn) Receive() (kind byte, payload []byte, err error) {
 	for kind == kindPing && err == nil {
 		kind, payload, err = c.readFrame()
 	}
+	if err == nil && kind == kindRefusal {
+		err = refusal(payload)
+	}
 	if err != nil {
 		err = c.fail(err)
 	}
@@ -218,7 +224,7 @@ func (c *Conn) Reject(cause error) {
 // Closed is closed once the connection is.
 func (c *Conn) Closed() <-chan struct{} { return c.closed }
 
-// fail closes the connection. It returns err, unless an oversized or rejected frame is the cause behind it.
+// fail closes the connection. It returns err, unless a refusal or a bad frame is the cause behind it.
 func (c *Conn) fail(err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -226,7 +232,7 @@ func (c *Conn) fail(err error) error {
 }
 
 func (c *Conn) failLocked(err error) error {
-	if errors.Is(err, errTooLarge) {
+	if errors.Is(err, errTooLarge) || errors.Is(err, errRefused) {
 		c.cause = err
 	}
 	c.closeLocked()

@@ -232,7 +232,7 @@ func TestOnlyAnOversizedFrameIsLogged(t *testing.T) {
 			go c.happen(conn, far)
 			var logged strings.Builder
 			var received error
-			run(t.Context(), slog.New(slog.NewTextHandler(&logged, nil)), conn, func(conn *Conn) { _, _, received = conn.Receive() })
+			run(t.Context(), newFaultLog(slog.New(slog.NewTextHandler(&logged, nil))), conn, func(conn *Conn) { _, _, received = conn.Receive() })
 			if got := logged.String(); !strings.Contains(got, c.want) || strings.Contains(got, "peer=store-1") != (c.want != "") {
 				t.Errorf("%s: it logged %q", name, got)
 			}

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/link"
 )
 
-// frameKind is the protocol's version. A peer that speaks another is disconnected.
+// frameKind marks a frame that holds a Message.
 const frameKind = 2
 
 // Send queues a message. An error means that the peer will never see it.
@@ -24,11 +24,12 @@ func Receive(conn *link.Conn, handle func(*Message)) {
 			return
 		}
 		if kind != frameKind {
-			conn.Reject(fmt.Errorf("it speaks protocol %d, and this version of Kestrel speaks %d: run one version on every node", kind, frameKind))
+			conn.Reject(fmt.Errorf("it sent a frame of the unknown kind %d", kind))
 			return
 		}
 		var m Message
 		if _, err := m.UnmarshalMsg(payload); err != nil {
+			conn.Reject(fmt.Errorf("it sent a message of %d bytes that cannot be decoded: %w", len(payload), err))
 			return
 		}
 		handle(&m)

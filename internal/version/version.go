@@ -1,0 +1,11 @@
+// Package version numbers the formats of the log, the state on disk and the messages between nodes.
+// They change together.
+//
+// A cluster runs at one version, which its ledger holds. A build serves a cluster at any version
+// from Oldest to Newest, and uses nothing newer than the cluster's, so it can run beside the build
+// before it. docs/upgrade.md says what a change of format needs.
+package version
+
+// Oldest is the version at which this build runs a cluster until an operator raises it. Data of
+// earlier versions is read as it is, but their nodes cannot connect.
+const Oldest = 3

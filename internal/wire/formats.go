@@ -1,0 +1,48 @@
+package wire
+
+//msgp:vartuple Upgrade Versions NodeVersion Checksum Commit
+
+// Upgrade raises a shard's version, for good. Only an operator's certificate may ask. It is answered
+// with Overview, or is Denied with the nodes that cannot follow.
+type Upgrade struct {
+	To uint8
+	// DryRun only asks whether it could be raised.
+	DryRun bool
+}
+
+// Versions says what a shard runs at, and how far each of its nodes could follow.
+type Versions struct {
+	Cluster uint8
+	Nodes   []NodeVersion
+}
+
+// NodeVersion is the newest version of a node's build.
+type NodeVersion struct {
+	Name   string
+	Role   string
+	Newest uint8
+}
+
+// Checksum sums up what the log has done to a replica's state, up to an index.
+type Checksum struct {
+	Index, Sum uint64
+}
+
+// Commit names a committed log entry. A leader shows its newest to executors and signers, and
+// they begin each connection to a store with the last that they were shown, or with an empty one.
+type Commit struct {
+	Generation uint64
+	// TermID tells the term from another of the same number, after a rollback.
+	Term, TermID uint64
+	Index        uint64
+	// Signature is by the store whose certificate this is, so that no witness can make a commit up.
+	Certificate, Signature []byte
+}
+
+// The warnings about replicas and witnesses.
+const (
+	// StateDiffers means that the same log has given a store another state than the others.
+	StateDiffers WarningKind = "state_differs"
+	// WitnessUnsaved means that a signer cannot keep its file, so after a restart it would notice no rollback.
+	WitnessUnsaved WarningKind = "witness_unsaved"
+)
