@@ -1,0 +1,99 @@
+package witness
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// syncPeriod is how much of a signer's memory a power cut can take. A crash of its process takes none.
+const syncPeriod = time.Second
+
+// Memory is the last commit that one shard's leaders showed a node. It is safe for concurrent use.
+type Memory struct {
+	last    atomic.Pointer[wire.Commit]
+	changed chan struct{}
+}
+
+// NewMemory returns an empty memory.
+func NewMemory() *Memory {
+	m := &Memory{changed: make(chan struct{}, 1)}
+	m.last.Store(new(wire.Commit))
+	return m
+}
+
+// Last returns the node's testimony, which nobody may change.
+func (m *Memory) Last() *wire.Commit { return m.last.Load() }
+
+// Remember replaces the commit. A leader shows one only once it has dealt with the node's testimony.
+func (m *Memory) Remember(commit *wire.Commit) {
+	m.last.Store(commit)
+	select {
+	case m.changed <- struct{}{}:
+	default:
+	}
+}
+
+// Load reads what Keep wrote, if it wrote anything.
+func (m *Memory) Load(path string) error {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(data) == 0 {
+		return nil
+	}
+	var commit wire.Commit
+	if err == nil {
+		_, err = commit.UnmarshalMsg(data)
+	}
+	if err == nil {
+		m.last.Store(&commit)
+	}
+	return err
+}
+
+// Keep writes each new commit to a file, until ctx ends or a write fails. Nothing waits for it.
+// opened is called once the file can be written.
+//
+// It writes in place, since replacing the file would need a sync each time. A torn write spoils the
+// signature, and leaves a witness that knows nothing.
+func (m *Memory) Keep(ctx context.Context, path string, opened func()) (err error) {
+	file, err := create(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	opened()
+	syncs := time.NewTicker(syncPeriod)
+	defer syncs.Stop()
+	write := func() error {
+		data, _ := m.Last().MarshalMsg(nil) // Encoding to memory cannot fail.
+		_, err := file.WriteAt(data, 0)
+		return err
+	}
+	for err == nil {
+		select {
+		case <-m.changed:
+			err = write()
+		case <-syncs.C:
+			err = file.Sync()
+		case <-ctx.Done():
+			if m.Last().Index != 0 {
+				err = write()
+			}
+			return errors.Join(err, file.Sync())
+		}
+	}
+	return err
+}
+
+func create(path string) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+}

@@ -1,0 +1,70 @@
+// Package witness lets executors and signers notice a store that has gone back in time.
+//
+// A leader shows them its newest commit, signed with its certificate's key. Each remembers the last
+// that it was shown, and begins every connection to a store with it. Stores go back only by starting
+// again, so a leader has that testimony before any request or signature from the same node.
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// patience is how long after its first witness a store waits for the others. One that is running
+// dials at least four times in it.
+const patience = time.Second
+
+// Testimony is the newest commit that a witness has named. Its index is zero if it has named none.
+type Testimony struct {
+	Name   string
+	Commit wire.Commit
+}
+
+// Panel holds what witnesses have told one store process, whether it leads or not. It has no
+// sockets or clocks, and is not safe for concurrent use.
+type Panel struct {
+	// Expected names the configured executors and signers.
+	Expected []string
+	// Nonce is random. It tells this process's terms from any others of the same numbers.
+	Nonce uint64
+	// Sign makes a commit one that stores will believe.
+	Sign func(*wire.Commit)
+
+	heard   []Testimony
+	firstAt time.Duration
+	changes uint64
+}
+
+// Hear takes a commit whose signature has been checked, or an empty one.
+func (p *Panel) Hear(name string, commit wire.Commit, now time.Duration) {
+	if p.changes++; len(p.heard) == 0 {
+		p.firstAt = now
+	}
+	i := p.find(name)
+	if i < 0 {
+		p.heard = append(p.heard, Testimony{name, commit})
+		return
+	}
+	// An executor that restarts has forgotten what it said, and that may not have been judged yet.
+	if former := &p.heard[i].Commit; cmp.Or(cmp.Compare(commit.Generation, former.Generation), cmp.Compare(commit.Index, former.Index)) >= 0 {
+		*former = commit
+	}
+}
+
+func (p *Panel) find(name string) int {
+	return slices.IndexFunc(p.heard, func(t Testimony) bool { return t.Name == name })
+}
+
+// Heard reports whether a node has testified.
+func (p *Panel) Heard(name string) bool { return p.find(name) >= 0 }
+
+// Testimonies returns them all, and a number that changes when they may have.
+func (p *Panel) Testimonies() (all []Testimony, changes uint64) { return p.heard, p.changes }
+
+// Complete reports whether every witness has been heard, or has had the time to be.
+func (p *Panel) Complete(now time.Duration) bool {
+	return len(p.heard) > 0 && now-p.firstAt >= patience || !slices.ContainsFunc(p.Expected, func(name string) bool { return !p.Heard(name) })
+}
