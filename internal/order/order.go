@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // Ended reports whether the order is confirmed or failed.
@@ -77,10 +78,10 @@ func (p Probe) Read(result []byte) (word uint256.Int, ok bool) {
 	return word, true
 }
 
-// Digest names the probe.
+// Digest names the probe. The log holds these names, so it must not change when Probe gains a field.
 func (p Probe) Digest() common.Hash {
-	encoded, _ := p.MarshalMsg(nil) // Encoding to memory cannot fail.
-	return sha256.Sum256(encoded)
+	encoded := msgp.AppendBytes(msgp.AppendArrayHeader(make([]byte, 0, p.Msgsize()), 3), p.To[:])
+	return sha256.Sum256(msgp.AppendUint32(msgp.AppendBytes(encoded, p.Data), p.Word))
 }
 
 // Holds reports whether the condition is true of word.
