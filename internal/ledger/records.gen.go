@@ -98,14 +98,19 @@ func (z *Outside) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *alarm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
 		return
 	}
 	o = msgp.AppendString(o, z.Why)
+	o, err = z.End.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "End")
+		return
+	}
 	o = msgp.AppendString(o, z.Shard)
 	o = msgp.AppendBool(o, z.Inferred)
 	o = msgp.AppendBool(o, z.Proved)
@@ -132,6 +137,14 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Why, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Why")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.End.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -175,7 +188,7 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *alarm) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.Why) + msgp.StringPrefixSize + len(z.Shard) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.Why) + z.End.Msgsize() + msgp.StringPrefixSize + len(z.Shard) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -262,24 +275,38 @@ func (z *block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Moves", za0001)
 				return
 			}
-			if zb0003 != 3 {
-				err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-				return
-			}
-			bts, err = (*packedAddress)(&z.Moves[za0001].Signer).UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moves", za0001, "Signer")
-				return
-			}
-			bts, err = z.Moves[za0001].From.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moves", za0001, "From")
-				return
-			}
-			bts, err = z.Moves[za0001].To.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Moves", za0001, "To")
-				return
+			for zb0003 > 0 {
+				bts, err = (*packedAddress)(&z.Moves[za0001].Signer).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0001, "Signer")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Moves[za0001].From.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0001, "From")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Moves[za0001].To.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Moves", za0001, "To")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -358,11 +385,13 @@ func (z *block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.WaryUntil)
 	o = msgp.AppendUint64(o, z.Fork)
+	o = msgp.AppendBool(o, z.Unlinked)
+	o = msgp.AppendUint64(o, z.Confirm)
 	o = msgp.AppendString(o, z.Suspicion)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -400,6 +429,22 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Fork, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Fork")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unlinked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unlinked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Confirm, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirm")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -469,7 +514,7 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chainRecord) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Suspicion) + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Suspicion) + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -987,24 +1032,38 @@ func (z *move) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = (*packedAddress)(&z.Signer).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Signer")
-		return
-	}
-	bts, err = z.From.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	bts, err = z.To.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.Signer).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return

@@ -12,8 +12,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
-//msgp:vartuple meta laneRecord block group chainRecord Outside doubt alarm
-//msgp:tuple move
+//msgp:vartuple meta laneRecord block group chainRecord Outside doubt alarm move
 
 type (
 	packedAddress [20]byte
@@ -38,7 +37,11 @@ type chainRecord struct {
 	// WaryUntil is the last block in which a signature from before that restart is still expected.
 	WaryUntil uint64
 	// Fork is the first final block that the endpoints no longer show, or zero.
-	Fork uint64
+	// Unlinked means that it is the oldest one remembered.
+	Fork     uint64
+	Unlinked bool
+	// Confirm is the number of a block that is taken only if it is agreed, or zero.
+	Confirm uint64
 	// Suspicion is why this chain makes the shard's journal look incomplete, while that is not proved.
 	Suspicion string
 	Doubt     doubt
@@ -104,6 +107,8 @@ type block struct {
 type alarm struct {
 	Signer common.Address
 	Why    string
+	// End is above every such nonce of the lane in the block.
+	End order.Nonce
 	// Shard is why it suggests that the journal has lost data, if it does.
 	Shard string
 	// Inferred means that it rests on readings of the nonce, not on receipts.

@@ -1,11 +1,15 @@
 package wire
 
 import (
+	"hash/crc32"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
+
+//msgp:vartuple Transaction AgreedBlock Nonces
 
 // ChainState is what a chain's follower needs for its next Observation. It is sent with the lease
 // and in answer to each Observation. One that names another follower takes the lease away.
@@ -22,9 +26,22 @@ type ChainState struct {
 	// Probes are the distinct trigger calls. They are sent only with NewProbes.
 	NewProbes bool
 	Probes    []order.Probe
-	// Explain lists transactions of block Next that the journal does not hold. It must be sent
-	// again with them as Strangers.
+	// Explain names a transaction of block Next that the journal does not hold. The block must be
+	// sent again, with each receipt's Tx.
 	Explain []common.Hash
+	// Stopped means that not all of the last observation's blocks were taken.
+	Stopped bool
+	// Confirm means that block Next is taken only if it is agreed.
+	Confirm bool
+	// AgreedTo is the number of the last block before the first tentative one.
+	AgreedTo uint64
+	// Tag asks for the block that has the "finalized" tag.
+	Tag bool
+	// Doubted are the signers whose nonces must be agreed, and Pools asks for pending nonces.
+	Doubted []common.Address
+	Pools   bool
+	// Settled, if not nil, asks for a Base below block Next, by which none of these slots was used.
+	Settled []order.Slot
 }
 
 // Observation is what a chain's follower saw.
@@ -32,9 +49,11 @@ type Observation struct {
 	ChainID uint64
 	Epoch   order.Epoch
 	// Blocks are consecutive and canonical.
-	Blocks    []Block
+	Blocks []Block
+	// Strangers is only in log entries of formats 1 and 2.
 	Strangers []Stranger
-	// Final is a final block, if one is known. Without a hash, it is final by its depth under At.
+	// Final is the agreed block with the "finalized" tag, if one is known. Where no tag is needed,
+	// the leader puts the number of At here, without a hash.
 	Final *order.BlockRef
 	// At is the block whose state Accounts and Readings show. They count only if it is the cursor
 	// once Blocks are applied.
@@ -45,10 +64,30 @@ type Observation struct {
 	Compared bool
 	// Unreadable are the probes that gave no reading at At. The leader keeps them out of the log.
 	Unreadable []Unreadable
+	// Depth is how many agreed blocks must stand on a final one. The leader sets it.
+	Depth uint64
+	// Pools means that Accounts have their pending nonces.
+	Pools bool
+	// Agreed are blocks that were read again, until endpoints agreed.
+	Agreed []AgreedBlock
+	// Nonces answers ChainState.Doubted, and Base answers ChainState.Settled.
+	Nonces, Base *Nonces
+}
+
+// AgreedBlock is a block on which endpoints agree, with the digest of its receipts.
+type AgreedBlock struct {
+	Ref    order.BlockRef
+	Digest common.Hash
+}
+
+// Nonces are the first slots that were unused after a block, as endpoints agree.
+type Nonces struct {
+	At    order.BlockRef
+	Slots []order.Slot
 }
 
 // Block is a block with every receipt in it that is from one of the shard's signers, each signer's in
-// order. A large one comes in parts, which never divide a signer's receipts.
+// order. A large one comes in parts, with its receipts sorted by signer.
 type Block struct {
 	Ref      order.BlockRef
 	Parent   common.Hash
@@ -56,6 +95,11 @@ type Block struct {
 	// Part is how many parts came before this one, and More means that another follows.
 	Part int
 	More bool
+	// Skipped is how many receipts of this part's first signer were in earlier parts.
+	Skipped int
+	// Tentative means that only one endpoint has shown it. Digest names the receipts of all its parts.
+	Tentative bool
+	Digest    common.Hash
 }
 
 // Receipt is the result of one mined transaction.
@@ -68,6 +112,19 @@ type Receipt struct {
 	Fee uint256.Int
 	// Revert is the decoded reason, where it could be had.
 	Revert string
+	// Tx is set only when the ledger has asked for it.
+	Tx *Transaction
+}
+
+// Transaction is what the ledger needs to know of a mined transaction. Its size does not depend on the call's.
+type Transaction struct {
+	Nonce order.Nonce
+	To    common.Address
+	// Call is the call's digest. Size and Checksum are the length and the CRC-32 of its data.
+	Call     common.Hash
+	Size     int
+	Checksum uint32
+	Noop     bool
 }
 
 // Stranger is a mined transaction from one of our keys that the journal does not hold.
@@ -75,6 +132,14 @@ type Stranger struct {
 	Hash  common.Hash
 	Nonce order.Nonce
 	Call  order.Call
+}
+
+// Summary returns what the ledger needs to know of the transaction, which signer sent.
+func (s *Stranger) Summary(signer common.Address) *Transaction {
+	return &Transaction{
+		Nonce: s.Nonce, To: s.Call.To, Call: s.Call.Digest(), Size: len(s.Call.Data), Checksum: crc32.ChecksumIEEE(s.Call.Data),
+		Noop: s.Call.Equal(order.Call{To: signer}),
+	}
 }
 
 // Account is a signer's state at one block.

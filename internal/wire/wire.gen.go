@@ -176,10 +176,71 @@ func (z *Adopt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *AgreedBlock) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Ref.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ref")
+		return
+	}
+	o, err = (*packedHash)(&z.Digest).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Digest")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AgreedBlock) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ref.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ref")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Digest).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *AgreedBlock) Msgsize() (s int) {
+	s = 1 + z.Ref.Msgsize() + (*packedHash)(&z.Digest).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -200,6 +261,13 @@ func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Part)
 	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendInt(o, z.Skipped)
+	o = msgp.AppendBool(o, z.Tentative)
+	o, err = (*packedHash)(&z.Digest).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Digest")
+		return
+	}
 	return
 }
 
@@ -269,6 +337,30 @@ func (z *Block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Skipped, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Skipped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tentative, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tentative")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Digest).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -287,7 +379,7 @@ func (z *Block) Msgsize() (s int) {
 	for za0001 := range z.Receipts {
 		s += z.Receipts[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize
+	s += msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize()
 	return
 }
 
@@ -394,8 +486,8 @@ func (z *ChainRules) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -433,6 +525,27 @@ func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = (*packedHash)(&z.Explain[za0004]).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Explain", za0004)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Stopped)
+	o = msgp.AppendBool(o, z.Confirm)
+	o = msgp.AppendUint64(o, z.AgreedTo)
+	o = msgp.AppendBool(o, z.Tag)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Doubted)))
+	for za0005 := range z.Doubted {
+		o, err = (*packedAddress)(&z.Doubted[za0005]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubted", za0005)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Pools)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Settled)))
+	for za0006 := range z.Settled {
+		o, err = z.Settled[za0006].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled", za0006)
 			return
 		}
 	}
@@ -580,6 +693,96 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stopped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stopped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Confirm, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confirm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AgreedTo, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AgreedTo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tag, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubted")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Doubted) >= int(zb0006) {
+			z.Doubted = (z.Doubted)[:zb0006]
+		} else {
+			z.Doubted = make([]common.Address, zb0006)
+		}
+		for za0005 := range z.Doubted {
+			bts, err = (*packedAddress)(&z.Doubted[za0005]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doubted", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pools, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pools")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Settled")
+			return
+		}
+		if zb0007 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Settled) >= int(zb0007) {
+			z.Settled = (z.Settled)[:zb0007]
+		} else {
+			z.Settled = make([]order.Slot, zb0007)
+		}
+		for za0006 := range z.Settled {
+			bts, err = z.Settled[za0006].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Settled", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -609,6 +812,14 @@ func (z *ChainState) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Explain {
 		s += (*packedHash)(&z.Explain[za0004]).Msgsize()
+	}
+	s += msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Doubted {
+		s += (*packedAddress)(&z.Doubted[za0005]).Msgsize()
+	}
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0006 := range z.Settled {
+		s += z.Settled[za0006].Msgsize()
 	}
 	return
 }
@@ -3360,6 +3571,90 @@ func (z NodeVersion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Nonces) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Slots)))
+	for za0001 := range z.Slots {
+		o, err = z.Slots[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Slots", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Nonces) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slots")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Slots) >= int(zb0002) {
+			z.Slots = (z.Slots)[:zb0002]
+		} else {
+			z.Slots = make([]order.Slot, zb0002)
+		}
+		for za0001 := range z.Slots {
+			bts, err = z.Slots[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slots", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Nonces) Msgsize() (s int) {
+	s = 1 + z.At.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Slots {
+		s += z.Slots[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Note) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -3502,8 +3797,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -3586,6 +3881,61 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendString(o, z.Unreadable[za0005].Detail)
+	}
+	o = msgp.AppendUint64(o, z.Depth)
+	o = msgp.AppendBool(o, z.Pools)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Agreed)))
+	for za0006 := range z.Agreed {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Agreed[za0006].Ref.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Agreed", za0006, "Ref")
+			return
+		}
+		o, err = (*packedHash)(&z.Agreed[za0006].Digest).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Agreed", za0006, "Digest")
+			return
+		}
+	}
+	if z.Nonces == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Nonces.At.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonces", "At")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Nonces.Slots)))
+		for za0007 := range z.Nonces.Slots {
+			o, err = z.Nonces.Slots[za0007].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonces", "Slots", za0007)
+				return
+			}
+		}
+	}
+	if z.Base == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Base.At.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Base", "At")
+			return
+		}
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Base.Slots)))
+		for za0008 := range z.Base.Slots {
+			o, err = z.Base.Slots[za0008].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Base", "Slots", za0008)
+				return
+			}
+		}
 	}
 	return
 }
@@ -3861,6 +4211,197 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Depth, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Depth")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Pools, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pools")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Agreed")
+			return
+		}
+		if zb0010 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Agreed) >= int(zb0010) {
+			z.Agreed = (z.Agreed)[:zb0010]
+		} else {
+			z.Agreed = make([]AgreedBlock, zb0010)
+		}
+		for za0006 := range z.Agreed {
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Agreed", za0006)
+				return
+			}
+			for zb0011 > 0 {
+				bts, err = z.Agreed[za0006].Ref.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Agreed", za0006, "Ref")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				bts, err = (*packedHash)(&z.Agreed[za0006].Digest).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Agreed", za0006, "Digest")
+					return
+				}
+				if zb0011--; zb0011 == 0 {
+					break
+				}
+				for ; zb0011 > 0; zb0011-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Nonces = nil
+		} else {
+			if z.Nonces == nil {
+				z.Nonces = new(Nonces)
+			}
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonces")
+				return
+			}
+			for zb0012 > 0 {
+				bts, err = z.Nonces.At.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nonces", "At")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nonces", "Slots")
+					return
+				}
+				if zb0013 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Nonces.Slots) >= int(zb0013) {
+					z.Nonces.Slots = (z.Nonces.Slots)[:zb0013]
+				} else {
+					z.Nonces.Slots = make([]order.Slot, zb0013)
+				}
+				for za0007 := range z.Nonces.Slots {
+					bts, err = z.Nonces.Slots[za0007].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Nonces", "Slots", za0007)
+						return
+					}
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				for ; zb0012 > 0; zb0012-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Base = nil
+		} else {
+			if z.Base == nil {
+				z.Base = new(Nonces)
+			}
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Base")
+				return
+			}
+			for zb0014 > 0 {
+				bts, err = z.Base.At.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Base", "At")
+					return
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				var zb0015 uint32
+				zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Base", "Slots")
+					return
+				}
+				if zb0015 > z120873c7limitArrays {
+					err = msgp.ErrLimitExceeded
+					return
+				}
+				if cap(z.Base.Slots) >= int(zb0015) {
+					z.Base.Slots = (z.Base.Slots)[:zb0015]
+				} else {
+					z.Base.Slots = make([]order.Slot, zb0015)
+				}
+				for za0008 := range z.Base.Slots {
+					bts, err = z.Base.Slots[za0008].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Base", "Slots", za0008)
+						return
+					}
+				}
+				if zb0014--; zb0014 == 0 {
+					break
+				}
+				for ; zb0014 > 0; zb0014-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3899,6 +4440,26 @@ func (z *Observation) Msgsize() (s int) {
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Unreadable {
 		s += 1 + (*packedHash)(&z.Unreadable[za0005].Probe).Msgsize() + msgp.StringPrefixSize + len(z.Unreadable[za0005].Detail)
+	}
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0006 := range z.Agreed {
+		s += 1 + z.Agreed[za0006].Ref.Msgsize() + (*packedHash)(&z.Agreed[za0006].Digest).Msgsize()
+	}
+	if z.Nonces == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Nonces.At.Msgsize() + msgp.ArrayHeaderSize
+		for za0007 := range z.Nonces.Slots {
+			s += z.Nonces.Slots[za0007].Msgsize()
+		}
+	}
+	if z.Base == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Base.At.Msgsize() + msgp.ArrayHeaderSize
+		for za0008 := range z.Base.Slots {
+			s += z.Base.Slots[za0008].Msgsize()
+		}
 	}
 	return
 }
@@ -4740,8 +5301,8 @@ func (z *Ready) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
@@ -4760,6 +5321,15 @@ func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Revert)
+	if z.Tx == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Tx.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Tx")
+			return
+		}
+	}
 	return
 }
 
@@ -4820,6 +5390,25 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Tx = nil
+		} else {
+			if z.Tx == nil {
+				z.Tx = new(Transaction)
+			}
+			bts, err = z.Tx.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tx")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4835,6 +5424,11 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Receipt) Msgsize() (s int) {
 	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.BoolSize + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize() + msgp.StringPrefixSize + len(z.Revert)
+	if z.Tx == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Tx.Msgsize()
+	}
 	return
 }
 
@@ -7932,6 +8526,107 @@ func (z *Suggestion) Msgsize() (s int) {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
 	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o, err = z.Nonce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o, err = (*packedHash)(&z.Call).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Call")
+		return
+	}
+	o = msgp.AppendInt(o, z.Size)
+	o = msgp.AppendUint32(o, z.Checksum)
+	o = msgp.AppendBool(o, z.Noop)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Nonce.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Call).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Size, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Size")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Noop, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Noop")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Transaction) Msgsize() (s int) {
+	s = 1 + z.Nonce.Msgsize() + (*packedAddress)(&z.To).Msgsize() + (*packedHash)(&z.Call).Msgsize() + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 
