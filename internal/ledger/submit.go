@@ -47,7 +47,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 
 // needsRoom is false for a revision that is no larger, so that a full store still lets a stop trail.
 func needsRoom(saved *order.Order, spec *order.Spec) bool {
-	return saved == nil || spec.Msgsize() > saved.Spec.Msgsize()
+	return saved == nil || specSize(spec) > specSize(saved.Spec)
 }
 
 // compareSaved returns Saved if spec may replace the saved order, or else the answer to it.
