@@ -1,0 +1,155 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+// CodeRecovering refuses a key that may have run in a history which the store has lost. The outcome is unknown.
+const CodeRecovering = "recovering"
+
+// Step is what a recovery waits for.
+type Step string
+
+// The steps, in order.
+const (
+	StepFence   Step = "fence"
+	StepSettle  Step = "settle"
+	StepAdopt   Step = "adopt"
+	StepResume  Step = "resume"
+	StepRelease Step = "release"
+	StepNone    Step = "none"
+)
+
+// Recovery answers GET /v1/recovery.
+type Recovery struct {
+	// Next is the step of the least advanced shard, and Advice says how to take it.
+	Next   Step   `json:"next"`
+	Advice string `json:"advice"`
+	// Shards are those that have gone back in time and have not resumed.
+	Shards []ShardRecovery `json:"shards"`
+	// Outside counts the outside transactions that are neither adopted nor dismissed.
+	Outside int `json:"outside"`
+	// Held counts the orders that wait to be submitted again or released.
+	Held int `json:"held"`
+	// Replayed counts the refused submissions, from which keys are suggested.
+	Replayed int `json:"replayed"`
+	// Released is how many orders this request released.
+	Released int `json:"released,omitzero"`
+}
+
+// ShardRecovery is one shard that has gone back in time.
+type ShardRecovery struct {
+	Shard int    `json:"shard"`
+	Cause string `json:"cause"`
+	// KnownUntil is when the newest order that it kept was accepted. Later orders are lost.
+	KnownUntil time.Time      `json:"known_until,omitzero"`
+	Lanes      []LaneRecovery `json:"lanes"`
+}
+
+// LaneRecovery is one lane's part in a recovery.
+type LaneRecovery struct {
+	ChainID uint64         `json:"chain_id"`
+	Signer  common.Address `json:"signer"`
+	// Window is how many nonces the fence uses up.
+	Window uint64 `json:"window"`
+	// FinalNonce has to reach FenceNonce, which is zero until the fence is started.
+	FinalNonce uint64 `json:"final_nonce"`
+	FenceNonce uint64 `json:"fence_nonce"`
+	// Unwatched is why some of the lane's lost transactions cannot be listed, if they cannot.
+	Unwatched string `json:"unwatched,omitzero"`
+}
+
+// Outside is a mined transaction from one of the cluster's keys that the journal does not hold.
+type Outside struct {
+	TxHash      common.Hash    `json:"tx_hash"`
+	ChainID     uint64         `json:"chain_id"`
+	Signer      common.Address `json:"signer"`
+	Nonce       uint64         `json:"nonce"`
+	To          common.Address `json:"to"`
+	BlockNumber uint64         `json:"block_number"`
+	Final       bool           `json:"final"`
+	Reverted    bool           `json:"reverted"`
+	// Keys are the first few whose call it made.
+	Keys []string `json:"keys"`
+	// Unique means that one key has this call, and no other outside transaction could be that key's.
+	Unique bool `json:"unique"`
+}
+
+// OutsidePage answers GET /v1/recovery/transactions.
+type OutsidePage struct {
+	Transactions []Outside `json:"transactions"`
+	// Next is the "from" of the next page, or null on the last.
+	Next *string `json:"next"`
+}
+
+// Adoption says that an outside transaction was a key's.
+type Adoption struct {
+	Key    string      `json:"key"`
+	TxHash common.Hash `json:"tx_hash"`
+	// OtherCall allows it although the key is only known with other calls.
+	OtherCall bool `json:"other_call,omitzero"`
+}
+
+// Resolutions answers a request to adopt or dismiss.
+type Resolutions struct {
+	Done    int          `json:"done"`
+	Refused []Unresolved `json:"refused"`
+}
+
+// Unresolved is a transaction that was not adopted or dismissed.
+type Unresolved struct {
+	Key    string      `json:"key,omitzero"`
+	TxHash common.Hash `json:"tx_hash"`
+	Why    string      `json:"why"`
+}
+
+// Recovery says where a recovery stands.
+func (c *Client) Recovery(ctx context.Context) (*Recovery, error) {
+	return read[Recovery](ctx, c, request{path: "/v1/recovery", patience: bulkPatience})
+}
+
+// Outside returns a page of the outside transactions that are neither adopted nor dismissed. from is empty for the first.
+// It needs an admin token, like the calls below.
+func (c *Client) Outside(ctx context.Context, from string) (*OutsidePage, error) {
+	return read[OutsidePage](ctx, c, request{path: "/v1/recovery/transactions?from=" + url.QueryEscape(from), patience: bulkPatience})
+}
+
+// Fence starts the no-ops after which no lost signature can be mined. A window above
+// max_in_flight_per_signer replaces that.
+func (c *Client) Fence(ctx context.Context, window uint64) (*Recovery, error) {
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/fence", map[string]uint64{"window": window})
+}
+
+// Adopt ends each key's order as its transaction did. It takes up to MaxBatch.
+func (c *Client) Adopt(ctx context.Context, adoptions []Adoption) (*Resolutions, error) {
+	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/adopt", map[string][]Adoption{"adoptions": adoptions})
+}
+
+// Dismiss declares that transactions were no order's. It takes up to MaxBatch.
+func (c *Client) Dismiss(ctx context.Context, hashes []common.Hash) (*Resolutions, error) {
+	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/dismiss", map[string][]common.Hash{"tx_hashes": hashes})
+}
+
+// Resume ends the recovery. The error is ErrConflict, with the reason, while that is not safe.
+func (c *Client) Resume(ctx context.Context, acceptUnwatched bool) (*Recovery, error) {
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/resume", map[string]bool{"accept_unwatched": acceptUnwatched})
+}
+
+// Release frees the held orders whose keys start with prefix, which must not be empty.
+func (c *Client) Release(ctx context.Context, prefix string) (*Recovery, error) {
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", map[string]string{"prefix": prefix})
+}
+
+// ReleaseAll frees every held order.
+func (c *Client) ReleaseAll(ctx context.Context) (*Recovery, error) {
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", map[string]bool{"all": true})
+}
+
+// recovering reports whether a problem will last until an operator ends a recovery. Asking again at
+// once is pointless, and would keep the rest of a replay from being sent.
+func (p *Problem) recovering() bool { return p != nil && p.Code == CodeRecovering }

@@ -1,0 +1,190 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/api/adoptfile"
+	"github.com/kestrel-perps/kestrel/internal/api/tables"
+	"github.com/kestrel-perps/kestrel/internal/textfile"
+)
+
+func init() {
+	register("recover", groupOrders, "Resume after a restore, and give outside transactions to their keys.", &recoverCommand{})
+}
+
+type recoverCommand struct {
+	Status  recoverStatusCommand  `cmd:"" default:"withargs" help:"Say what is lacking and what to do next. This is the default."`
+	Fence   recoverFenceCommand   `cmd:"" help:"Send no-ops until no lost signature can be mined."`
+	List    recoverListCommand    `cmd:"" help:"List outside transactions, with the keys whose call they made."`
+	Adopt   recoverAdoptCommand   `cmd:"" help:"Record outside transactions as their keys' own, for ever."`
+	Dismiss recoverDismissCommand `cmd:"" help:"Declare that outside transactions were no order's."`
+	Resume  recoverResumeCommand  `cmd:"" help:"End the recovery, if that is safe."`
+	Release recoverReleaseCommand `cmd:"" help:"Free held orders that clients have not submitted again."`
+}
+
+type recoverStatusCommand struct{ apiFlags }
+
+func (c *recoverStatusCommand) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
+		return api.Recovery(ctx)
+	})
+}
+
+type recoverFenceCommand struct {
+	Window uint64 `placeholder:"N" help:"Give this if max_in_flight_per_signer was higher in the lost history than it is now."`
+	apiFlags
+}
+
+func (c *recoverFenceCommand) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
+		return api.Fence(ctx, c.Window)
+	})
+}
+
+type recoverResumeCommand struct {
+	AcceptUnwatched bool `help:"Resume although some lanes' lost transactions cannot be listed. Their keys can then run twice, unless clients leave them out."`
+	apiFlags
+}
+
+func (c *recoverResumeCommand) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
+		r, err := api.Resume(ctx, c.AcceptUnwatched)
+		if problem, ok := errors.AsType[*client.Problem](err); ok && errors.Is(err, client.ErrConflict) {
+			return nil, errors.New(problem.Detail)
+		}
+		return r, err
+	})
+}
+
+type recoverReleaseCommand struct {
+	Prefix string `xor:"which" required:"" help:"Release the held orders whose keys start with this."`
+	All    bool   `xor:"which" required:"" help:"Release them all. One whose cancellation was lost, and not replayed, will run."`
+	apiFlags
+}
+
+func (c *recoverReleaseCommand) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
+		if c.All {
+			return api.ReleaseAll(ctx)
+		}
+		return api.Release(ctx, c.Prefix)
+	})
+}
+
+// listOutside reads every page. The timeout is for each.
+func listOutside(ctx context.Context, f *apiFlags, api *client.Client) (all []client.Outside, err error) {
+	for from := new(""); from != nil; {
+		ctx, cancel := f.trying(ctx)
+		page, err := api.Outside(ctx, *from)
+		if cancel(); err != nil {
+			return nil, err
+		}
+		all, from = append(all, page.Transactions...), page.Next
+	}
+	return all, nil
+}
+
+type recoverListCommand struct{ apiFlags }
+
+func (c *recoverListCommand) Run(ctx context.Context) error {
+	return c.withClient(func(api *client.Client) error {
+		all, err := listOutside(ctx, &c.apiFlags, api)
+		if err != nil {
+			return err
+		}
+		return printAnswers(&c.apiFlags, tables.Outside, all)
+	})
+}
+
+// resolveAll sends items in batches, and prints what came of them.
+func resolveAll[T any](ctx context.Context, f *apiFlags, items []T, send func(context.Context, []T) (*client.Resolutions, error)) error {
+	var total client.Resolutions
+	for batch := range slices.Chunk(items, client.MaxBatch) {
+		ctx, cancel := f.trying(ctx)
+		part, err := send(ctx, batch)
+		if cancel(); err != nil {
+			return fmt.Errorf("after %d of %d: %w", total.Done+len(total.Refused), len(items), err)
+		}
+		total.Done, total.Refused = total.Done+part.Done, append(total.Refused, part.Refused...)
+	}
+	if err := printAnswer(f, tables.Resolutions, &total); err != nil || len(total.Refused) == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of %d refused", len(total.Refused), len(items))
+}
+
+type recoverAdoptCommand struct {
+	Key       string      `arg:"" optional:"" help:"The order's key."`
+	Hash      common.Hash `arg:"" optional:"" help:"The transaction that ran it."`
+	File      string      `type:"existingfile" placeholder:"CSV" help:"Adopt from your own records: a key and a transaction hash on each line."`
+	Unique    bool        `help:"Adopt every final transaction whose match is unique. Clients must first have submitted all their keys again."`
+	OtherCall bool        `help:"Adopt even if the key is only known with another call, as when a lost revision ran."`
+	apiFlags
+}
+
+func (c *recoverAdoptCommand) Run(ctx context.Context) error {
+	return c.withClient(func(api *client.Client) error {
+		adoptions, err := c.adoptions(ctx, api)
+		if err != nil {
+			return err
+		}
+		for i := range adoptions {
+			adoptions[i].OtherCall = c.OtherCall
+		}
+		return resolveAll(ctx, &c.apiFlags, adoptions, api.Adopt)
+	})
+}
+
+func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client) (adoptions []client.Adoption, err error) {
+	switch {
+	case c.Hash != (common.Hash{}) && c.File == "" && !c.Unique:
+		return []client.Adoption{{Key: c.Key, TxHash: c.Hash}}, nil
+	case c.Key != "" || c.Unique == (c.File != ""):
+		return nil, errors.New("give a key and a transaction hash, or --file, or --unique")
+	case c.File != "":
+		text, err := textfile.Read(c.File)
+		if err != nil {
+			return nil, err
+		}
+		return adoptfile.Parse(text)
+	}
+	all, err := listOutside(ctx, &c.apiFlags, api)
+	for _, tx := range all {
+		if tx.Unique && tx.Final {
+			adoptions = append(adoptions, client.Adoption{Key: tx.Keys[0], TxHash: tx.TxHash})
+		}
+	}
+	return adoptions, err
+}
+
+type recoverDismissCommand struct {
+	Hashes    []common.Hash `arg:"" optional:"" name:"hash" help:"The transactions. If one did run a key, that key can run again."`
+	Unmatched bool          `help:"Dismiss every final transaction for which no key is suggested."`
+	apiFlags
+}
+
+func (c *recoverDismissCommand) Run(ctx context.Context) error {
+	if c.Unmatched == (len(c.Hashes) > 0) {
+		return errors.New("give either transaction hashes or --unmatched")
+	}
+	return c.withClient(func(api *client.Client) error {
+		if c.Unmatched {
+			all, err := listOutside(ctx, &c.apiFlags, api)
+			if err != nil {
+				return err
+			}
+			for _, tx := range all {
+				if len(tx.Keys) == 0 && tx.Final {
+					c.Hashes = append(c.Hashes, tx.TxHash)
+				}
+			}
+		}
+		return resolveAll(ctx, &c.apiFlags, c.Hashes, api.Dismiss)
+	})
+}

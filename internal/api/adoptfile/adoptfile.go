@@ -1,0 +1,44 @@
+// Package adoptfile reads an operator's records of which transaction ran which key.
+package adoptfile
+
+import (
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+// Parse reads CSV with a key and a transaction hash on each line. The first line may be a heading.
+func Parse(text []byte) (adoptions []client.Adoption, err error) {
+	reader := csv.NewReader(bytes.NewReader(text))
+	reader.FieldsPerRecord = -1
+	for first := true; ; first = false {
+		fields, err := reader.Read()
+		switch {
+		case errors.Is(err, io.EOF) && len(adoptions) == 0:
+			return nil, errors.New("the file names no transaction")
+		case errors.Is(err, io.EOF):
+			return adoptions, nil
+		case err != nil:
+			return nil, err
+		case strings.TrimSpace(strings.Join(fields, "")) == "":
+			continue
+		}
+		line, _ := reader.FieldPos(0)
+		if len(fields) != 2 {
+			return nil, fmt.Errorf("line %d: expected a key and a transaction hash, with one comma between them", line)
+		}
+		// Spaces are a key's own.
+		adoption, hash := client.Adoption{Key: fields[0]}, strings.TrimSpace(fields[1])
+		switch err := adoption.TxHash.UnmarshalText([]byte(hash)); {
+		case err == nil && hash != "":
+			adoptions = append(adoptions, adoption)
+		case !first || !strings.EqualFold(strings.TrimSpace(fields[0]), "key"):
+			return nil, fmt.Errorf("line %d: %q is not a transaction hash, which is 0x and 64 hex digits", line, hash)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package tables
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+const heldNote = "since the store went back in time, until it is submitted again or released"
+
+// Recovery prints what is lost, how far the recovery has come, and what to do next.
+func Recovery(w io.Writer, r *client.Recovery) error {
+	return write(w, func(t table) {
+		for _, shard := range r.Shards {
+			t.row(fmt.Sprintf("Shard %d is halted: %s.", shard.Shard, shard.Cause))
+			t.row("Orders and cancellations after " + cmp.Or(text(shard.KnownUntil), "its first start") + " are lost, until clients send them again.")
+			t.row()
+			t.header("CHAIN SIGNER WINDOW FINAL FENCE UNWATCHED")
+			for _, ln := range shard.Lanes {
+				fence := "not started"
+				if ln.FenceNonce != 0 {
+					fence = text(ln.FenceNonce)
+				}
+				t.row(ln.ChainID, ln.Signer, ln.Window, ln.FinalNonce, fence, ln.Unwatched)
+			}
+			t.row()
+		}
+		if r.Released > 0 {
+			t.row("Released", r.Released)
+		}
+		t.row("Outside transactions", r.Outside)
+		t.row("Held orders", r.Held)
+		if len(r.Shards) > 0 {
+			t.row("Keys sent again and refused", r.Replayed)
+		}
+		t.row()
+		t.row("Next: " + r.Advice)
+	})
+}
+
+// Outside prints outside transactions with their suggested keys.
+func Outside(w io.Writer, transactions []client.Outside) error {
+	return write(w, func(t table) {
+		t.header("TRANSACTION CHAIN SIGNER NONCE TO OUTCOME MATCH KEYS")
+		for _, tx := range transactions {
+			outcome, match := "succeeded", "ambiguous"
+			switch {
+			case !tx.Final:
+				outcome = "not final"
+			case tx.Reverted:
+				outcome = "reverted"
+			}
+			switch {
+			case tx.Unique:
+				match = "unique"
+			case len(tx.Keys) == 0:
+				match = "none"
+			}
+			t.row(tx.TxHash, tx.ChainID, tx.Signer, tx.Nonce, tx.To, outcome, match, strings.Join(tx.Keys, " / "))
+		}
+	})
+}
+
+// Resolutions prints how many transactions were adopted or dismissed, and why the others were not.
+func Resolutions(w io.Writer, r *client.Resolutions) error {
+	return write(w, func(t table) {
+		if len(r.Refused) > 0 {
+			t.header("TRANSACTION KEY REFUSED")
+		}
+		for _, left := range r.Refused {
+			t.row(left.TxHash, left.Key, left.Why)
+		}
+		t.row(fmt.Sprintf("%d done, %d refused", r.Done, len(r.Refused)))
+	})
+}
