@@ -11,8 +11,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/failpoint"
 )
 
-const longestSkew = 5 * time.Second
-
 // The steps at which each role can be frozen.
 var (
 	holderSteps = []failpoint.Step{failpoint.AfterCheck, failpoint.AtSigner, failpoint.AfterCommit, failpoint.InBroadcast}
@@ -41,7 +39,7 @@ func (t *trial) restart(gracefully bool, down time.Duration, names ...string) {
 // faults unless they take so many that nobody can stand in.
 func (t *trial) harmProcesses(d dice, names []string, tooMany bool, steps []failpoint.Step) {
 	span, step, kill := d.span(), pick(d, steps...), d.coin()
-	skew := time.Duration(d.Int64N(int64(2*longestSkew)) - int64(longestSkew)).Round(time.Millisecond)
+	skew := d.skew()
 	named := func(format string, args ...any) audit.Fault {
 		return audit.Fault{Name: fmt.Sprintf("%s: %v for %s", fmt.Sprintf(format, args...), names, span), Blocking: tooMany}
 	}
@@ -50,14 +48,8 @@ func (t *trial) harmProcesses(d dice, names []string, tooMany bool, steps []fail
 		names, tooMany = names[:1], tooMany && len(names) == 1
 	}
 	switch {
-	case choice == 0 && t.Failpoints:
-		f := named("skew the clock by %s", skew)
-		f.Skew = skew
-		t.fault(f, func() {
-			t.tell(names[0], "skew/"+skew.String())
-			t.sleep(span)
-			t.tell(names[0], "skew/0s")
-		})
+	case choice == 0 && t.Failpoints && !tooMany: // A lone store has no other clock to go by.
+		t.skewClock(named("skew the clock by %s", skew), names[0], skew, func() { t.sleep(span) })
 	case choice == 1 && t.Failpoints:
 		t.fault(named("freeze at %s, then kill=%t", step, kill), func() {
 			t.tell(names[0], arm(step))
