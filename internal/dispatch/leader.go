@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/warning"
 	"github.com/kestrel-perps/kestrel/internal/wire"
+	"github.com/kestrel-perps/kestrel/internal/witness"
 )
 
 // tickPeriod is how often leases, timers and waits are looked at.
@@ -37,6 +38,8 @@ type Config struct {
 	Tuning config.Tuning
 	// Log, if set, is told when a warning begins and ends.
 	Log *slog.Logger
+	// Witnesses, if set, is what executors and signers have told this store of its past.
+	Witnesses *witness.Panel
 }
 
 // Peer is a connection. Send must not block, and may lose messages only by ending the connection.
@@ -78,11 +81,12 @@ type Leader struct {
 	touched   []*laneState
 	lastBatch uint64
 
-	proposals proposals
-	queue     queue
-	early     early
-	waits     waits
-	history   history
+	proposals  proposals
+	queue      queue
+	early      early
+	waits      waits
+	history    history
+	witnessing witnessing
 
 	// reports is sorted by name.
 	reports  []*report

@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -265,6 +265,8 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "CancelRefusal")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint8(o, z.Raise)
 	return
 }
 
@@ -556,6 +558,22 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Raise, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Raise")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -622,7 +640,7 @@ func (z *Op) Msgsize() (s int) {
 	for za0005 := range z.Cede {
 		s += z.Cede[za0005].Msgsize()
 	}
-	s += z.CancelRefusal.Msgsize()
+	s += z.CancelRefusal.Msgsize() + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 

@@ -40,6 +40,10 @@ type Op struct {
 	Cede []wire.KeyPlace
 	// CancelRefusal, if set, is Cancel's answer for a key that is not saved, since barring it takes room.
 	CancelRefusal wire.Status
+	// Term begins a leader's commands, and is its term's ID.
+	Term uint64
+	// Raise raises the shard's version to this.
+	Raise uint8
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

@@ -32,6 +32,8 @@ type Ledger struct {
 	disk          Disk
 	shard, shards int
 	meta          meta
+	lineage       lineage
+	sums          sums
 	chains        map[uint64]*chain
 
 	orders orderCache

@@ -99,7 +99,7 @@ func (t *triggers) add(o *order.Order) {
 		}
 		w = &watch{probe: o.Spec.Trigger.Probe, orders: NewTree(threshold.before)}
 		t.watches[name] = w
-		t.bytes += w.probe.Msgsize()
+		t.bytes += probeSize(&w.probe)
 	}
 	if w.users++; resting(o) {
 		t.rest(w, o, true)
@@ -114,7 +114,7 @@ func (t *triggers) remove(o *order.Order) {
 	}
 	if w.users--; w.users == 0 {
 		delete(t.watches, name)
-		t.bytes -= w.probe.Msgsize()
+		t.bytes -= probeSize(&w.probe)
 	}
 }
 

@@ -142,24 +142,38 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Fees")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
-		}
-		z.Fees.Gas, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fees", "Gas")
-			return
-		}
-		z.Fees.Tip, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fees", "Tip")
-			return
-		}
-		z.Fees.Cap, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Fees", "Cap")
-			return
+		for zb0003 > 0 {
+			z.Fees.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fees", "Gas")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Fees.Tip, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fees", "Tip")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Fees.Cap, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Fees", "Cap")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -198,19 +212,30 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Checked")
 			return
 		}
-		if zb0005 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0005}
-			return
-		}
-		z.Checked.Number, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Checked", "Number")
-			return
-		}
-		bts, err = (*packedHash)(&z.Checked.Hash).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Checked", "Hash")
-			return
+		for zb0005 > 0 {
+			z.Checked.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checked", "Number")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			bts, err = (*packedHash)(&z.Checked.Hash).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checked", "Hash")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -267,19 +292,30 @@ func (z *BlockRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Number, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Number")
-		return
-	}
-	bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
+	for zb0001 > 0 {
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -318,24 +354,38 @@ func (z *Call) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	bts, err = (*packedAmount)(&z.Value).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
-	}
-	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.Value).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -566,19 +616,30 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Cursor")
 			return
 		}
-		if zb0007 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0007}
-			return
-		}
-		z.Cursor.Number, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Cursor", "Number")
-			return
-		}
-		bts, err = (*packedHash)(&z.Cursor.Hash).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Cursor", "Hash")
-			return
+		for zb0007 > 0 {
+			z.Cursor.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Number")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			bts, err = (*packedHash)(&z.Cursor.Hash).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cursor", "Hash")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			for ; zb0007 > 0; zb0007-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -713,24 +774,38 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Probe")
 			return
 		}
-		if zb0002 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-			return
-		}
-		bts, err = (*packedAddress)(&z.Probe.To).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Probe", "To")
-			return
-		}
-		z.Probe.Data, bts, err = msgp.ReadBytesBytes(bts, z.Probe.Data)
-		if err != nil {
-			err = msgp.WrapError(err, "Probe", "Data")
-			return
-		}
-		z.Probe.Word, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Probe", "Word")
-			return
+		for zb0002 > 0 {
+			bts, err = (*packedAddress)(&z.Probe.To).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Probe", "To")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Probe.Data, bts, err = msgp.ReadBytesBytes(bts, z.Probe.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Probe", "Data")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Probe.Word, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Probe", "Word")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -990,24 +1065,38 @@ func (z *Fees) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Gas")
-		return
-	}
-	z.Tip, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tip")
-		return
-	}
-	z.Cap, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cap")
-		return
+	for zb0001 > 0 {
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tip, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cap, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cap")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1119,19 +1208,30 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Block")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-			return
-		}
-		z.Block.Number, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Block", "Number")
-			return
-		}
-		bts, err = (*packedHash)(&z.Block.Hash).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Block", "Hash")
-			return
+		for zb0002 > 0 {
+			z.Block.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block", "Number")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = (*packedHash)(&z.Block.Hash).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block", "Hash")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1281,19 +1381,30 @@ func (z *Lane) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "ID")
 			return
 		}
-		if zb0002 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-			return
-		}
-		z.ID.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID", "ChainID")
-			return
-		}
-		bts, err = (*packedAddress)(&z.ID.Signer).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID", "Signer")
-			return
+		for zb0002 > 0 {
+			z.ID.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID", "ChainID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = (*packedAddress)(&z.ID.Signer).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID", "Signer")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1534,19 +1645,30 @@ func (z *LaneID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ChainID")
-		return
-	}
-	bts, err = (*packedAddress)(&z.Signer).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Signer")
-		return
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.Signer).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2253,24 +2375,38 @@ func (z *Probe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "To")
-		return
-	}
-	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	z.Word, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Word")
-		return
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.To).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Word, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Word")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2335,38 +2471,60 @@ func (z *Slot) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.Lane.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane", "ChainID")
-		return
-	}
-	bts, err = (*packedAddress)(&z.Lane.Signer).UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lane", "Signer")
-		return
-	}
-	{
-		var zb0003 uint64
-		zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Nonce")
+			err = msgp.WrapError(err, "Lane")
 			return
 		}
-		z.Nonce = Nonce(zb0003)
+		for zb0002 > 0 {
+			z.Lane.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lane", "ChainID")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = (*packedAddress)(&z.Lane.Signer).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lane", "Signer")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nonce")
+				return
+			}
+			z.Nonce = Nonce(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -2462,24 +2620,38 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Call")
 			return
 		}
-		if zb0002 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-			return
-		}
-		bts, err = (*packedAddress)(&z.Call.To).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "To")
-			return
-		}
-		bts, err = (*packedAmount)(&z.Call.Value).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "Value")
-			return
-		}
-		z.Call.Data, bts, err = msgp.ReadBytesBytes(bts, z.Call.Data)
-		if err != nil {
-			err = msgp.WrapError(err, "Call", "Data")
-			return
+		for zb0002 > 0 {
+			bts, err = (*packedAddress)(&z.Call.To).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Call", "To")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = (*packedAmount)(&z.Call.Value).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Call", "Value")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Call.Data, bts, err = msgp.ReadBytesBytes(bts, z.Call.Data)
+			if err != nil {
+				err = msgp.WrapError(err, "Call", "Data")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break

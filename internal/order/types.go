@@ -20,7 +20,7 @@ import (
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
-//msgp:tuple LaneID Slot BlockRef Fees Call Probe
+//msgp:vartuple LaneID Slot BlockRef Fees Call Probe
 
 type (
 	packedAddress [20]byte

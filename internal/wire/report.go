@@ -18,6 +18,9 @@ type Report struct {
 	Wall     order.Time
 	Warnings []Warning
 	Config   *Configuration
+	// Version is the newest of the node's build. Checksum is a store's.
+	Version  uint8
+	Checksum Checksum
 }
 
 // Warning is a fault that an operator should mend, though it gives no wrong answer.

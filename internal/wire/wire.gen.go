@@ -2745,8 +2745,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -2905,6 +2905,15 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 			o = msgp.AppendString(o, z.Standing.Parts[za0003].Name)
 			o = msgp.AppendUint64(o, z.Standing.Parts[za0003].ChainID)
 			o = msgp.AppendUint64(o, z.Standing.Parts[za0003].Digest)
+		}
+	}
+	if z.Commit == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Commit.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Commit")
+			return
 		}
 	}
 	return
@@ -3404,6 +3413,25 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Commit = nil
+		} else {
+			if z.Commit == nil {
+				z.Commit = new(Commit)
+			}
+			bts, err = z.Commit.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Commit")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3504,6 +3532,11 @@ func (z *Message) Msgsize() (s int) {
 		for za0003 := range z.Standing.Parts {
 			s += 1 + msgp.StringPrefixSize + len(z.Standing.Parts[za0003].Name) + msgp.Uint64Size + msgp.Uint64Size
 		}
+	}
+	if z.Commit == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Commit.Msgsize()
 	}
 	return
 }
@@ -6667,8 +6700,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -6691,6 +6724,11 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint8(o, z.Version)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Checksum.Index)
+	o = msgp.AppendUint64(o, z.Checksum.Sum)
 	return
 }
 
@@ -6755,6 +6793,48 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Version, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		for zb0003 > 0 {
+			z.Checksum.Index, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checksum", "Index")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Checksum.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checksum", "Sum")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6778,6 +6858,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
+	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

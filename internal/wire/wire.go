@@ -56,6 +56,9 @@ type Message struct {
 
 	// From the leader to whoever reports.
 	Standing *Standing
+
+	// From the leader to an executor or a signer, and from those to any store.
+	Commit *Commit
 }
 
 // Member is a voter of a shard.
