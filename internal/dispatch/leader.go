@@ -36,6 +36,8 @@ type Config struct {
 	Lanes  []order.LaneID
 	Chains map[uint64]chain.Profile
 	Tuning config.Tuning
+	// Cold means that this process has applied no live leader's command, so every store may have restarted.
+	Cold bool
 	// Log, if set, is told when a warning begins and ends.
 	Log *slog.Logger
 	// Witnesses, if set, is what executors and signers have told this store of its past.
@@ -113,6 +115,9 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
 	l.trackLanes()
+	if cfg.Cold {
+		l.propose(ledger.Op{Restarted: true}, func(ledger.Outcome) {})
+	}
 	if missing := slices.DeleteFunc(slices.Clone(cfg.Lanes), func(id order.LaneID) bool { return l.lanes[id] != nil }); len(missing) > 0 {
 		l.propose(ledger.Op{AddLanes: missing}, func(ledger.Outcome) { l.trackLanes() })
 	}

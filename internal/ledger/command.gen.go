@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -267,6 +267,7 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint8(o, z.Raise)
+	o = msgp.AppendBool(o, z.Restarted)
 	return
 }
 
@@ -574,6 +575,14 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Restarted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restarted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -640,7 +649,7 @@ func (z *Op) Msgsize() (s int) {
 	for za0005 := range z.Cede {
 		s += z.Cede[za0005].Msgsize()
 	}
-	s += z.CancelRefusal.Msgsize() + msgp.Uint64Size + msgp.Uint8Size
+	s += z.CancelRefusal.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

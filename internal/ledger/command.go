@@ -44,6 +44,8 @@ type Op struct {
 	Term uint64
 	// Raise raises the shard's version to this.
 	Raise uint8
+	// Restarted means that every store may have restarted since the last command.
+	Restarted bool
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

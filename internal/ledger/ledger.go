@@ -71,6 +71,7 @@ type chain struct {
 	// savedFrom and savedTo bound the block numbers that checkpoints hold.
 	savedFrom, savedTo uint64
 	triggers           triggers
+	following
 }
 
 // lane is a lane's state with its recent slots.

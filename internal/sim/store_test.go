@@ -55,6 +55,7 @@ type store struct {
 	*process
 	machine *storeHost
 	core    *consensus.Core
+	warm    bool
 	voters  map[consensus.ID]*end
 	writing *consensus.Write
 	sending map[consensus.ID]bool
@@ -287,6 +288,10 @@ func (s *store) Apply(entries []consensus.Entry) error {
 	for _, entry := range entries {
 		command, outcomes, changes := s.w.checker.apply(s.Name, s.ledger, entry)
 		if command != nil {
+			if !s.warm {
+				status := s.core.Status()
+				s.warm = status.Leader != "" && status.Term == entry.Term
+			}
 			s.lead(func(now dispatch.Clock) { s.leader.Applied(outcomes, changes, now) })
 		}
 	}
@@ -297,7 +302,7 @@ func (s *store) Lead(term uint64) {
 	w := s.w
 	w.logf("%s leads term %d", s.Name, term)
 	w.counts["terms"]++
-	cfg := dispatch.Config{Name: s.Name, Shards: 1, Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
+	cfg := dispatch.Config{Name: s.Name, Cold: !s.warm, Shards: 1, Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
 	for _, c := range w.chains {
 		cfg.Chains[c.ID] = c.Profile
 	}

@@ -44,6 +44,10 @@ func (s *store) step() {
 
 func (s *store) Apply(entries []replica.Entry) error {
 	for _, entry := range entries {
+		if !s.warm.Load() && len(entry.Data) > 0 {
+			status := s.replica.Status()
+			s.warm.Store(status.Leader != "" && status.Term == entry.Term)
+		}
 		if s.proposer != nil && len(entry.Data) > 0 {
 			if entry.Term != s.term {
 				return errors.New("a leader was given another term's command")

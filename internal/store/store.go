@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,8 @@ type store struct {
 	saver   saver
 	inbox   inbox
 	notes   notes
+	// warm means that this process has applied a command of a leader that was alive.
+	warm atomic.Bool
 
 	mu     sync.Mutex
 	disk   *disk
@@ -180,6 +183,7 @@ func replicaConfig(node *config.Node) (*config.Store, replica.Config, error) {
 func (s *store) dispatchConfig() dispatch.Config {
 	cluster := s.node.Cluster
 	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Log: s.node.Log, Chains: map[uint64]chain.Profile{}}
+	cfg.Cold = !s.warm.Load()
 	for _, c := range cluster.Chains {
 		cfg.Chains[c.ID] = c.Profile
 		for _, key := range cluster.Keys {
