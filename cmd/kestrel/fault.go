@@ -29,7 +29,7 @@ type faultCmd struct {
 	Status    faultStatusCmd    `cmd:"" help:"Show each chain's head, pool and faults."`
 	Heal      faultHealCmd      `cmd:"" help:"End every fault."`
 	Send      faultSendCmd      `cmd:"" help:"Make a share of sends hang, fail or vanish."`
-	Endpoint  faultEndpointCmd  `cmd:"" help:"Make an RPC endpoint go down, slow or fall behind."`
+	Endpoint  faultEndpointCmd  `cmd:"" help:"Make an RPC endpoint go down, slow, fall behind or lie."`
 	Fees      faultFeesCmd      `cmd:"" help:"Start a fee spike."`
 	Capacity  faultCapacityCmd  `cmd:"" help:"Shrink the blocks."`
 	Halt      faultHaltCmd      `cmd:"" help:"Stop making blocks."`
@@ -140,12 +140,13 @@ type faultEndpointCmd struct {
 	NullReceipts   float64       `placeholder:"CHANCE" help:"From 0 to 1: a receipt comes back null."`
 	PartialBatches float64       `placeholder:"CHANCE" help:"A batch is answered in part."`
 	ShuffleBatches bool          `help:"Answer batches out of order."`
+	Lie            simchain.Lie  `placeholder:"HOW" help:"Answer wrongly: zero, double, revert, contracts, estimate, final, next-nonce, used-nonce, huge-nonce, fork, ahead, frozen, status, omit or unindexed. docs/simulator.md explains them."`
 }
 
 func (c *faultEndpointCmd) Run(ctx context.Context, on *faultCmd) error {
 	faults := simchain.EndpointFaults{
 		Down: c.Down, Paused: c.Paused, Delay: simchain.Duration(c.Delay), RateLimit: c.RateLimit, Lag: c.Lag,
-		NullReceipts: c.NullReceipts, PartialBatches: c.PartialBatches, ShuffleBatches: c.ShuffleBatches,
+		NullReceipts: c.NullReceipts, PartialBatches: c.PartialBatches, ShuffleBatches: c.ShuffleBatches, Lie: c.Lie,
 	}
 	index := countOr(c.Number, simchain.AllEndpoints)
 	return on.each(ctx, func(ctx context.Context, chain *simchain.Control) (string, error) {

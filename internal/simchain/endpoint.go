@@ -47,6 +47,7 @@ type condition struct {
 	EndpointFaults
 	limiter *rate.Limiter
 	ended   chan struct{}
+	onset   onset
 }
 
 // newEndpoint listens as endpoint i of the configuration, or as the control endpoint if i is past the last.
@@ -117,7 +118,11 @@ func reset(conn *net.TCPConn) {
 }
 
 func (e *endpoint) setFaults(faults EndpointFaults) {
-	next := &condition{EndpointFaults: faults, ended: make(chan struct{})}
+	head := e.blocks.Head(0)
+	next := &condition{EndpointFaults: faults, ended: make(chan struct{}), onset: onset{number: head.Number}}
+	if faults.Lie == LieFork {
+		next.onset.state = head.State()
+	}
 	if faults.RateLimit > 0 {
 		next.limiter = rate.NewLimiter(rate.Limit(faults.RateLimit), max(1, int(faults.RateLimit)))
 	}

@@ -76,10 +76,10 @@ func (x *exchange) serve(client context.Context) bool {
 	}
 	x.requests.Add(1)
 	x.fault, x.arrived = x.condition.Load(), time.Now().UnixNano()
-	if x.lag = x.fault.Lag; x.fault.LagVaries {
+	if x.lag = x.fault.hidden(x.blocks.Head(0).Number); x.fault.LagVaries {
 		x.lag = uint64(x.chance() * float64(x.lag+1))
 	}
-	x.inPieces = x.socket == nil && len(calls) == 1 && calls[0].ID != nil && x.fault.PartialBatches == 0 && !x.fault.ShuffleBatches
+	x.inPieces = x.socket == nil && len(calls) == 1 && calls[0].ID != nil && x.fault.PartialBatches == 0 && !x.fault.ShuffleBatches && x.fault.Lie == ""
 	switch limiter := x.fault.limiter; {
 	case err != nil:
 		x.out = ethjson.AppendError(x.out, nil, err)
@@ -171,6 +171,9 @@ func (x *exchange) run(call *ethjson.Call, out []byte) ([]byte, error) {
 	// A send has already run, and its result must be taken even if that is an error in its arguments.
 	if err := call.Params.Expect(m.least, m.most); err != nil && len(x.sent) == 0 {
 		return nil, err
+	}
+	if x.fault.Lie != "" {
+		return x.lie(string(call.Method), m, &call.Params, out)
 	}
 	return m.run(x, &call.Params, out)
 }

@@ -119,6 +119,8 @@ type EndpointFaults struct {
 	BatchLimit  int        `json:"batch_limit,omitempty" toml:"batch_limit,omitempty"`
 	StateBlocks uint64     `json:"state_blocks,omitempty" toml:"state_blocks,omitempty"`
 	Send        SendFaults `json:"send,omitzero" toml:"send,omitempty"`
+	// Lie makes some of its answers wrong.
+	Lie Lie `json:"lie,omitempty" toml:"lie,omitempty"`
 }
 
 // Hold keeps one nonce of one sender, and so all behind it, from being includable.
@@ -184,7 +186,7 @@ func (f SendFaults) validate() error {
 
 func (f EndpointFaults) validate() error {
 	return errors.Join(
-		f.Send.validate(),
+		f.Send.validate(), f.Lie.validate(),
 		require(f.Lag <= math.MaxUint32, "lag is too great"),
 		within(1, "null_receipts and partial_batches", f.NullReceipts, f.PartialBatches),
 		require(f.Delay >= 0 && f.RateLimit >= 0 && f.BatchLimit >= 0, "delay, rate_limit and batch_limit must not be negative"),

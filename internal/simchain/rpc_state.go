@@ -34,12 +34,12 @@ func (x *exchange) find(id ethjson.BlockID) (*archive.Ref, error) {
 	var ref *archive.Ref
 	switch {
 	case id.ByHash:
-		ref = x.blocks.ByHash(id.Hash)
+		ref = x.byHash(id.Hash)
 	case id.Number >= 0:
 		ref = x.blocks.ByNumber(uint64(id.Number))
 	case id.Number == rpc.EarliestBlockNumber:
 		return x.blocks.ByNumber(0), nil
-	case id.Number == rpc.FinalizedBlockNumber:
+	case id.Number == rpc.FinalizedBlockNumber && x.fault.Lie != LieFinal:
 		return x.blocks.Head(x.lag + x.cfg.FinalityDepth), nil
 	case id.Number == rpc.SafeBlockNumber:
 		return x.blocks.Head(x.lag + x.cfg.FinalityDepth/2), nil
@@ -71,6 +71,9 @@ func (x *exchange) state(p *ethjson.Params, i int) (*archive.Ref, *evm.State, er
 		return nil, nil, errNoHeader
 	}
 	state := ref.State()
+	if x.fault.forked(ref.Number) {
+		state = x.fault.onset.state
+	}
 	if kept := x.fault.StateBlocks; state == nil || kept > 0 && ref.Number+kept <= x.head().Number {
 		return nil, nil, fmt.Errorf("historical state %x is not available", ref.Hash)
 	}

@@ -115,7 +115,7 @@ func (x *exchange) subscribe(p *ethjson.Params, out []byte) ([]byte, error) {
 	if len(s.subscriptions) == maxSubscriptions {
 		return nil, errors.New("too many subscriptions")
 	}
-	id, last := rpc.NewID(), x.blocks.Head(x.fault.Lag)
+	id, last := rpc.NewID(), x.blocks.Head(x.fault.hidden(x.blocks.Head(0).Number))
 	ctx, cancel := context.WithCancel(s.open)
 	s.subscriptions[id] = cancel
 	x.after = append(x.after, func() {
@@ -147,7 +147,7 @@ func (x *exchange) unsubscribe(p *ethjson.Params, out []byte) ([]byte, error) {
 func (s *socket) follow(ctx context.Context, id rpc.ID, last *archive.Ref) {
 	for ctx.Err() == nil && s.awake() {
 		changed, now := s.blocks.Changed(), s.condition.Load()
-		next := s.blocks.Head(now.Lag)
+		next := s.blocks.Head(now.hidden(s.blocks.Head(0).Number))
 		if next.Number <= last.Number {
 			select {
 			case <-changed:
@@ -172,6 +172,9 @@ func (s *socket) announce(id rpc.ID, ref *archive.Ref) error {
 		return err
 	}
 	header, err := s.render(block).header()
+	if err == nil {
+		header, err = s.condition.Load().announced(header)
+	}
 	if err == nil {
 		s.write(fmt.Appendf(nil, `{"jsonrpc":"2.0","method":"eth_subscription","params":{"subscription":%q,"result":%s}}`, id, header))
 	}
