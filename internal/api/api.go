@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/ops"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/storeclient"
@@ -90,7 +91,7 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 		chain := &deps.Node.Cluster.Chains[i]
 		s.policies[chain.ID] = &chain.Policy
 	}
-	connections := connections{open: &limits.connections}
+	connections := ops.NewConnections(int(limits.connections.max))
 	web := &http.Server{
 		Handler:           s.handler(),
 		ReadHeaderTimeout: headerTimeout,
@@ -98,14 +99,15 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 		WriteTimeout:      writeTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ConnState:         connections.track,
+		ConnState:         connections.Track,
 		ErrorLog:          slog.NewLogLogger(deps.Node.Log.Handler(), slog.LevelWarn),
 	}
-	web.RegisterOnShutdown(connections.closeUnused)
+	web.RegisterOnShutdown(connections.CloseIdle)
 
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stop()
+	background.Go(func() { limits.pauses.watch(ctx) })
 	background.Go(func() { known.Run(ctx, deps.Node.Log) })
 	background.Go(func() {
 		<-ctx.Done()
