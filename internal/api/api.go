@@ -7,6 +7,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -14,11 +15,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/ops"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -93,7 +96,7 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 	}
 	connections := ops.NewConnections(int(limits.connections.max))
 	web := &http.Server{
-		Handler:           s.handler(),
+		Handler:           s.unlessMisplaced(s.handler()),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,
@@ -121,6 +124,19 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 		return fmt.Errorf("API: %w", err)
 	}
 	return nil
+}
+
+// unlessMisplaced refuses the whole API while the executor's shards or keys are not the cluster's.
+func (s *server) unlessMisplaced(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		err := s.Node.Misplaced()
+		if err == nil || !strings.HasPrefix(r.URL.Path, "/v1/") {
+			next.ServeHTTP(w, r)
+			return
+		}
+		x := &exchange{writer: w, request: r}
+		x.refuse(cmp.Or(s.authorize(x, tokens.Read), problem(client.CodeUnavailable, "%s serves nothing, because %v", s.Node.Name, err)), nil)
+	})
 }
 
 // whileServing returns a context that ends when the client leaves or the server starts to shut down.

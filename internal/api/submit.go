@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -91,31 +92,38 @@ func fitting(entries []*entry) int {
 
 // save answers entries, which all belong to shard.
 func (s *server) save(shard *storeclient.Shard, entries []*entry) {
+	cluster := s.Node.Current()
 	submissions := make([]wire.Submission, len(entries))
 	for i, e := range entries {
-		e.refusal = s.forbids(e.spec)
+		e.refusal = forbids(cluster, e.spec)
 		submissions[i] = wire.Submission{Spec: e.spec, Refused: e.refusal != nil}
 	}
 	reply, unsure, refusal := write(shard, wire.Request{Submit: submissions})
 	for i, e := range entries {
-		if refusal != nil {
+		switch {
+		case refusal != nil:
 			e.refusal = refusal
-		} else if result := reply.Results[i]; result.Status != wire.Forbidden || e.refusal == nil {
-			e.answer = answerTo(result, unsure)
+		case reply.Results[i].Status != wire.Forbidden:
+			e.answer = answerTo(reply.Results[i], unsure)
+		case e.refusal != nil && s.Node.Current() == cluster && s.Node.SharesPolicy(shard.Number, e.spec.ChainID): // The refusal stands.
+		case unsure:
+			e.refusal = outcomeUnknown()
+		default:
+			e.refusal = problem(client.CodeUnavailable, "the configuration of %s differs from most nodes' for chain %d, so it cannot judge this order; try another executor", s.Node.Name, e.spec.ChainID)
 		}
 		s.metrics.submissions.WithLabelValues(strconv.Itoa(e.code())).Inc()
 	}
 }
 
-// forbids returns the rule of today's configuration that stands against an order.
-func (s *server) forbids(spec *order.Spec) *client.Problem {
-	rules, configured := s.policies[spec.ChainID]
-	if !configured {
+// forbids returns the rule of a configuration that stands against an order.
+func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
+	chain := cluster.Chain(spec.ChainID)
+	if chain == nil {
 		return fieldProblem(client.CodeUnknownChain, "chain_id", "chain %d is not configured", spec.ChainID)
 	}
-	err := rules.Call(spec.Call)
+	err := chain.Policy.Call(spec.Call)
 	if err == nil {
-		err = rules.Gas(spec.GasLimit)
+		err = chain.Policy.Gas(spec.GasLimit)
 	}
 	if err == nil {
 		return nil

@@ -20,7 +20,7 @@ import (
 func (c *Cluster) Describe() wire.Configuration {
 	tuning := c.Tuning
 	tuning.MinFreeDisk, tuning.SignDelay = 0, 0
-	told := wire.Configuration{Placement: c.Placement(0), EventRetention: tuning.EventRetention}
+	told := wire.Configuration{Placement: c.placement(), EventRetention: tuning.EventRetention}
 	told.Parts = []wire.Part{
 		part(wire.PartID, 0, c.ID), part(wire.PartKeys, 0, told.Placement.ShardOf()), part(wire.PartNodes, 0, c.places()),
 		part(wire.PartTuning, 0, tuning),
@@ -40,9 +40,8 @@ func (c *Cluster) Describe() wire.Configuration {
 	return told
 }
 
-// Placement returns how the configuration divides the cluster, as this shard should see it.
-func (c *Cluster) Placement(shard int) wire.Placement {
-	placement := wire.Placement{Shard: shard, Shards: c.Shards}
+func (c *Cluster) placement() wire.Placement {
+	placement := wire.Placement{Shards: c.Shards}
 	for _, key := range c.Keys {
 		placement.Keys = append(placement.Keys, wire.KeyPlace(key))
 	}

@@ -26,7 +26,9 @@ type Node struct {
 	KeystoreDir, PassphraseFile string
 	// TokensFile is an executor's.
 	TokensFile string
-	Log        *slog.Logger
+	// TokensDigest stands for the tokens that it has in force.
+	TokensDigest atomic.Uint64
+	Log          *slog.Logger
 	// Warnings go into the node's reports.
 	Warnings *warning.Board
 

@@ -83,7 +83,7 @@ func (r *reloader) apply(written *Cluster) (waiting []string, err error) {
 	current := n.Current()
 	next := current.reloaded(written)
 	n.mu.Lock()
-	err = n.contradiction(written)
+	err = n.contradiction(new(written.Describe()))
 	n.mu.Unlock()
 	if err != nil {
 		return nil, err

@@ -13,7 +13,7 @@ import (
 // Configuration returns what the node tells a shard of the configuration in force.
 func (n *Node) Configuration(shard int) *wire.Configuration {
 	told := n.revision().told
-	told.Placement.Shard = shard
+	told.Placement.Shard, told.Tokens = shard, n.TokensDigest.Load()
 	if n.role == pki.Signer && told.Placement.Shards > 1 {
 		told.Ceded = n.ceded(told.Placement)
 	}
@@ -53,16 +53,15 @@ func (n *Node) Heard(shard int, standing *wire.Standing) {
 
 // checkPlacement and contradiction need the lock.
 func (n *Node) checkPlacement() {
-	err := n.contradiction(n.Current())
+	err := n.contradiction(&n.revision().told)
 	if former := n.misplaced.Swap(&err); err != nil && (former == nil || *former == nil) {
 		n.Log.Error("this node serves nothing until its configuration is mended", "error", err)
 	}
 }
 
-func (n *Node) contradiction(cluster *Cluster) error {
+func (n *Node) contradiction(told *wire.Configuration) error {
 	for _, shard := range slices.Sorted(maps.Keys(n.standings)) {
-		placement := cluster.Placement(shard)
-		if err := placement.Contradiction(&n.standings[shard].Placement); err != nil {
+		if err := told.Contradiction(shard, n.standings[shard]); err != nil {
 			return err
 		}
 	}

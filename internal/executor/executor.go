@@ -56,6 +56,7 @@ type executor struct {
 
 type chainLink struct {
 	*chain.Client
+	// config is as it was at the start. Its endpoints and policy may since have been reloaded.
 	config  *config.Chain
 	current atomic.Bool
 }
@@ -80,6 +81,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	for i := range node.Cluster.Chains {
 		link := &chainLink{config: &node.Cluster.Chains[i]}
 		link.Client = chain.New(link.config.Profile, link.config.RPC, node.Log, registry, func() { e.headChanged(link) })
+		link.WarnOn(node.Warnings)
 		e.chains[link.config.ID] = link
 	}
 	for _, link := range e.chains {
@@ -89,9 +91,11 @@ func Run(ctx context.Context, node *config.Node) error {
 	e.tasks.Go(func() { e.store.Run(life) })
 	e.tasks.Go(func() { e.signers.run(life) })
 	e.tasks.Go(e.beat)
+	e.tasks.Go(func() { node.KeepReloading(life, nil) })
+	e.tasks.Go(func() { node.Watch(life, e.reconfigure) })
 
 	defer context.AfterFunc(ctx, e.leave)()
-	err := api.Serve(ctx, api.Deps{Node: node, Store: e.store, Registry: registry, Ready: e.store.Ready, FindTx: e.findTx})
+	err := api.Serve(ctx, api.Deps{Node: node, Store: e.store, Registry: registry, Ready: e.ready, FindTx: e.findTx})
 	e.leave()
 	for deadline := time.Now().Add(handoverTimeout); e.leases() > 0 && time.Now().Before(deadline); {
 		time.Sleep(handoverPoll)
@@ -138,7 +142,7 @@ func (e *executor) beat() {
 		chains := slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !e.chains[id].current.Load() })
 		for _, shard := range e.store.Shards {
 			shard.Send(&wire.Message{Heartbeat: &wire.Heartbeat{
-				Chains: chains, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load(),
+				Chains: chains, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil,
 			}})
 		}
 	}
@@ -151,6 +155,8 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 		e.dropLeases(shard)
 		e.stamps[shard].Store(nil)
 		e.beatNow()
+	case m.Standing != nil:
+		e.node.Heard(shard, m.Standing)
 	case m.Stamp != nil:
 		e.stamps[shard].Store(&heardStamp{*m.Stamp, e.now()})
 	case m.LaneState != nil:

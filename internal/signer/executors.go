@@ -15,6 +15,8 @@ type executors struct {
 	mu      sync.Mutex
 	conns   map[*link.Conn]struct{}
 	reached map[int]struct{}
+	// withdrawn means that it serves no shard, whichever it reaches.
+	withdrawn bool
 }
 
 func newExecutors() *executors {
@@ -51,12 +53,29 @@ func (e *executors) setReach(shard int, reached bool) {
 	} else {
 		delete(e.reached, shard)
 	}
+	e.tellAll()
+}
+
+// withdraw asks whether to under its lock, so that the last answer is the one that stands.
+func (e *executors) withdraw(should func() bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if withdrawn := should(); withdrawn != e.withdrawn {
+		e.withdrawn = withdrawn
+		e.tellAll()
+	}
+}
+
+func (e *executors) tellAll() {
 	for conn := range e.conns {
 		e.tell(conn)
 	}
 }
 
 func (e *executors) tell(conn *link.Conn) {
-	reach := &wire.Reach{Shards: slices.Sorted(maps.Keys(e.reached))}
+	reach := new(wire.Reach)
+	if !e.withdrawn {
+		reach.Shards = slices.Sorted(maps.Keys(e.reached))
+	}
 	_ = wire.Send(conn, &wire.Message{Reach: reach}) // It is told again when it reconnects.
 }

@@ -5,13 +5,13 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
 	"sync"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -21,7 +21,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/ops"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/policy"
-	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 	"github.com/kestrel-perps/kestrel/internal/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -32,9 +31,8 @@ const maxPending = 16_384
 
 type signer struct {
 	log       *slog.Logger
-	keys      map[common.Address]keys.Key
-	shardOf   map[common.Address]int
-	rules     map[uint64]*policy.Rules
+	node      *config.Node
+	keys      keyring
 	stores    *storeclient.Client
 	executors *executors
 	pending   *semaphore.Weighted
@@ -52,55 +50,42 @@ func Run(ctx context.Context, node *config.Node) error {
 	if err != nil {
 		return err
 	}
-	s.log.Info("signer serving", "listen", self.Listen, "keys", len(s.keys), "chains", len(s.rules))
+	s.log.Info("signer serving", "listen", self.Listen, "keys", len(node.Cluster.Keys), "chains", len(node.Cluster.Chains))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return ops.Serve(ctx, self.Ops, s.metrics.registry, s.stores.Ready) })
+	group.Go(func() error { return ops.Serve(ctx, self.Ops, s.metrics.registry, s.ready) })
+	group.Go(func() error { node.KeepReloading(ctx, s.keys.load); return nil })
+	group.Go(func() error { node.Watch(ctx, func(*config.Cluster) { s.tellPlacement() }); return nil })
 	group.Go(func() error { s.stores.Run(ctx); return nil })
 	link.Serve(ctx, s.log, listener, node.TLS, func(conn *link.Conn) { s.serve(ctx, conn) })
 	return group.Wait()
 }
 
 func newSigner(node *config.Node) (*signer, error) {
-	s := &signer{
-		log: node.Log, shardOf: map[common.Address]int{}, rules: map[uint64]*policy.Rules{},
-		executors: newExecutors(), pending: semaphore.NewWeighted(maxPending),
-	}
-	for _, key := range node.Cluster.Keys {
-		s.shardOf[key.Address] = key.Shard
-	}
-	for i := range node.Cluster.Chains {
-		chain := &node.Cluster.Chains[i]
-		s.rules[chain.ID] = &chain.Policy
-	}
+	s := &signer{log: node.Log, node: node, keys: keyring{node: node}, executors: newExecutors(), pending: semaphore.NewWeighted(maxPending)}
 	s.stores = storeclient.New(node, func(shard int, m *wire.Message) {
 		if m.Leader != nil {
 			s.executors.setReach(shard, m.Leader.Term != 0)
+		} else if m.Standing != nil {
+			node.Heard(shard, m.Standing)
+			s.tellPlacement()
 		}
 	})
 	s.metrics = newMetrics(s.executors)
-	var err error
-	s.keys, err = loadKeys(node)
-	return s, err
+	return s, s.keys.load(node.Cluster)
 }
 
-func loadKeys(node *config.Node) (map[common.Address]keys.Key, error) {
-	keystore, err := keys.Open(node.KeystoreDir, node.PassphraseFile)
-	if err != nil {
-		return nil, err
+func (s *signer) ready() error { return cmp.Or(s.node.Misplaced(), s.stores.Ready()) }
+
+func (s *signer) tellPlacement() {
+	s.executors.withdraw(func() bool { return s.node.Misplaced() != nil })
+}
+
+// rules returns nil for a chain that the configuration lacks.
+func (s *signer) rules(chainID uint64) *policy.Rules {
+	if chain := s.node.Current().Chain(chainID); chain != nil {
+		return &chain.Policy
 	}
-	addresses := node.Cluster.Addresses()
-	private, err := keystore.Load(addresses)
-	if err != nil {
-		return nil, err
-	}
-	loaded := make(map[common.Address]keys.Key, len(addresses))
-	for i, address := range addresses {
-		loaded[address] = keys.Local(private[i])
-		if delay := node.Cluster.Tuning.SignDelay; delay > 0 {
-			loaded[address] = keys.Delayed(loaded[address], delay)
-		}
-	}
-	return loaded, nil
+	return nil
 }
 
 // serve gives each of an executor's requests a goroutine, so that a slow one holds up no other.
@@ -133,12 +118,16 @@ func (s *signer) serve(ctx context.Context, conn *link.Conn) {
 func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) {
 	failpoint.Reach(failpoint.BeforeSign)
 	began := time.Now()
-	address := request.Lane.Signer
-	journal, refusal := Decide(ctx, request, s.keys[address], s.rules[request.Lane.ChainID])
+	if err := s.node.Misplaced(); err != nil {
+		s.refuse(conn, causeUnable, decline(request, err.Error()))
+		return
+	}
+	held := s.keys.find(request.Lane.Signer)
+	journal, refusal := Decide(ctx, request, held.key, s.rules(request.Lane.ChainID))
 	if journal != nil {
 		s.metrics.signed(len(journal.Txs), time.Since(began))
 		failpoint.Reach(failpoint.AfterSign)
-		if !s.stores.Shards[s.shardOf[address]].Send(&wire.Message{Journal: journal}) {
+		if !s.stores.Shards[held.shard].Send(&wire.Message{Journal: journal}) {
 			// A policy refusal would claim that the transactions before it were handed over.
 			s.refuse(conn, causeNoLeader, decline(request, "this signer does not reach the store's leader"))
 			return

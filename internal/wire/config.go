@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -18,6 +19,8 @@ type Configuration struct {
 	// Ceded are the keys that a signer has seen every shard but their own give up.
 	Ceded          []common.Address
 	EventRetention time.Duration
+	// Tokens is the digest of an executor's tokens.
+	Tokens uint64
 }
 
 // Part is the digest of one part of a configuration.
@@ -70,19 +73,22 @@ type KeyPlace struct {
 	Shard   int
 }
 
-// Contradiction returns how a node's placement goes against the one that a shard has recorded, or nil.
-// A key that only one of them lists is no contradiction.
-func (p *Placement) Contradiction(recorded *Placement) error {
+// Contradiction returns how a configuration goes against the standing of the shard that it takes for
+// this one, or nil. A key that only one of them lists is no contradiction.
+func (c *Configuration) Contradiction(shard int, standing *Standing) error {
+	recorded, id := &standing.Placement, Digest(standing.Parts, PartID, 0)
 	switch {
-	case p.Shards != recorded.Shards:
-		return fmt.Errorf("the configuration has shards = %d, but the cluster has %d: the count cannot change", p.Shards, recorded.Shards)
-	case p.Shard != recorded.Shard:
-		return fmt.Errorf("the configuration puts a store of shard %d in shard %d: a store cannot change shards", recorded.Shard, p.Shard)
+	case id != 0 && id != Digest(c.Parts, PartID, 0):
+		return errors.New("the configuration has another id than the stores' disks: the id cannot change")
+	case c.Placement.Shards != recorded.Shards:
+		return fmt.Errorf("the configuration has shards = %d, but the cluster has %d: the count cannot change", c.Placement.Shards, recorded.Shards)
+	case shard != recorded.Shard:
+		return fmt.Errorf("the configuration puts a store of shard %d in shard %d: a store cannot change shards", recorded.Shard, shard)
 	}
-	shards := recorded.ShardOf()
-	for _, key := range p.Keys {
-		if shard, known := shards[key.Address]; known && shard != key.Shard {
-			return fmt.Errorf("the configuration puts key %s in shard %d, but its journal is in shard %d: a key cannot change shards", key.Address, key.Shard, shard)
+	owners := recorded.ShardOf()
+	for _, key := range c.Placement.Keys {
+		if owner, known := owners[key.Address]; known && owner != key.Shard {
+			return fmt.Errorf("the configuration puts key %s in shard %d, but its journal is in shard %d: a key cannot change shards", key.Address, key.Shard, owner)
 		}
 	}
 	return nil

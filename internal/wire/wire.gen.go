@@ -1128,8 +1128,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Placement")
@@ -1160,6 +1160,7 @@ func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.EventRetention)
+	o = msgp.AppendUint64(o, z.Tokens)
 	return
 }
 
@@ -1297,6 +1298,14 @@ func (z *Configuration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Tokens, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tokens")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1323,7 +1332,7 @@ func (z *Configuration) Msgsize() (s int) {
 	for za0003 := range z.Ceded {
 		s += (*packedAddress)(&z.Ceded[za0003]).Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.Uint64Size
 	return
 }
 

@@ -1,0 +1,154 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// service is which chains and keys a shard works: those that most of its voters list, or most of the signers.
+type service struct {
+	// chains is nil until files have been compared.
+	chains map[uint64]wire.ChainRules
+	// placing means that a change to the ledger's placement is on its way.
+	placing bool
+}
+
+func (s *service) serves(chainID uint64) bool {
+	_, served := s.chains[chainID]
+	return served || s.chains == nil
+}
+
+// majority is what most nodes of one role have.
+type majority struct {
+	chains map[uint64]wire.ChainRules
+	keys   map[common.Address]int
+}
+
+func majorityOf(nodes []*file, role pki.Role) majority {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *file) bool { return node.Role != role })
+	most := majority{map[uint64]wire.ChainRules{}, map[common.Address]int{}}
+	chains, keys := map[uint64]int{}, map[wire.KeyPlace]int{}
+	for _, node := range nodes {
+		for _, rules := range node.Chains {
+			if chains[rules.ID]++; chains[rules.ID] > len(nodes)/2 {
+				most.chains[rules.ID] = rules
+			}
+		}
+		for _, key := range node.Placement.Keys {
+			if keys[key]++; keys[key] > len(nodes)/2 {
+				most.keys[key.Address] = key.Shard
+			}
+		}
+	}
+	return most
+}
+
+// serve opens the lanes that are in service, adds those that are new, and closes the rest.
+func (l *Leader) serve(nodes []*file, recorded wire.Placement) {
+	if !slices.ContainsFunc(nodes, func(node *file) bool { return node.Role == pki.Store }) {
+		return
+	}
+	voters, signers := majorityOf(nodes, pki.Store), majorityOf(nodes, pki.Signer)
+	l.files.chains = maps.Clone(signers.chains)
+	maps.Copy(l.files.chains, voters.chains)
+	l.learnChains()
+	own, ceded := l.sortKeys(nodes, voters, signers, recorded.ShardOf())
+	l.cfg.Lanes = nil
+	for _, chainID := range slices.Sorted(maps.Keys(l.files.chains)) {
+		for _, address := range own {
+			l.cfg.Lanes = append(l.cfg.Lanes, order.LaneID{ChainID: chainID, Signer: address})
+		}
+	}
+	for _, c := range l.chains {
+		l.openLanes(c)
+	}
+	if missing := l.missingLanes(); len(missing) > 0 {
+		l.place(ledger.Op{AddLanes: missing})
+	} else if len(ceded) > 0 {
+		l.place(ledger.Op{Cede: ceded})
+	}
+}
+
+func (l *Leader) openLanes(c *chainState) {
+	returned := false
+	for _, ln := range c.lanes {
+		wasRetired := ln.retired()
+		ln.configured = slices.Contains(l.cfg.Lanes, ln.id)
+		returned = returned || wasRetired && ln.configured
+	}
+	// The follower leaves a retired key's transactions out of the block that it is reading, so it must begin anew.
+	if returned && c.holder != nil && !c.granting {
+		c.compared = false
+		l.grant(&c.lease, nil)
+	}
+}
+
+func (l *Leader) missingLanes() []order.LaneID {
+	return slices.DeleteFunc(slices.Clone(l.cfg.Lanes), func(id order.LaneID) bool { return l.lanes[id] != nil })
+}
+
+// learnChains gives the leader a profile for each chain in service that its own file lacks.
+func (l *Leader) learnChains() {
+	for id, rules := range l.files.chains {
+		if _, known := l.cfg.Chains[id]; known {
+			continue
+		}
+		profile, _, _ := chain.DefaultProfile(id)
+		profile.BlockTime, profile.MaxInFlight = rules.BlockTime, rules.MaxInFlight
+		profile.FinalByDepth, profile.Confirmations = !rules.Finality.Tag, rules.Finality.Depth
+		l.cfg.Chains[id] = profile
+		if c := l.chain(id); c != nil {
+			c.profile = profile
+		}
+	}
+}
+
+// sortKeys returns the keys in service that this shard may have lanes for, and those that it should now cede.
+// Ceding cannot be undone, so it needs the signers' word, and the voters must not be against it.
+func (l *Leader) sortKeys(nodes []*file, voters, signers majority, recorded map[common.Address]int) (own []common.Address, ceded []wire.KeyPlace) {
+	listed := maps.Clone(voters.keys)
+	maps.Copy(listed, signers.keys)
+	for _, address := range slices.SortedFunc(maps.Keys(listed), common.Address.Cmp) {
+		shard := listed[address]
+		_, settled := recorded[address]
+		_, bySigners := signers.keys[address]
+		votersShard, byVoters := voters.keys[address]
+		leftToUs := func(node *file) bool { return node.Role == pki.Signer && slices.Contains(node.Ceded, address) }
+		switch {
+		case byVoters && votersShard != shard:
+		case shard == l.cfg.Shard && (settled || l.cfg.Shards == 1 || slices.ContainsFunc(nodes, leftToUs)):
+			own = append(own, address)
+		case shard != l.cfg.Shard && !settled && bySigners:
+			ceded = append(ceded, wire.KeyPlace{Address: address, Shard: shard})
+		}
+	}
+	return own, ceded
+}
+
+// place proposes one change of placement at a time, so that no key is both taken and ceded.
+func (l *Leader) place(op ledger.Op) {
+	if l.files.placing {
+		return
+	}
+	l.files.placing = true
+	l.propose(op, func(ledger.Outcome) {
+		l.trackLanes()
+		l.files.placing, l.files.stale = false, true
+		l.compareFiles()
+	})
+}
+
+// addOwnLanes adds the lanes of the leader's own file at once, where there is no other shard to ask.
+func (l *Leader) addOwnLanes() {
+	if missing := l.missingLanes(); l.cfg.Shards == 1 && len(missing) > 0 {
+		l.place(ledger.Op{AddLanes: missing})
+	}
+}

@@ -1,0 +1,22 @@
+package executor
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+)
+
+// reconfigure passes a reloaded configuration on to the chains' clients and to the lanes in hand.
+func (e *executor) reconfigure(cluster *config.Cluster) {
+	for id, link := range e.chains {
+		link.Reconfigure(link.config.Profile, cluster.Chain(id).RPC)
+	}
+	e.mu.RLock()
+	defer e.mu.RUnlock()
+	for id, held := range e.lanes {
+		held.do(func(time.Duration) { held.core.SetPolicy(&cluster.Chain(id.ChainID).Policy) })
+	}
+}
+
+func (e *executor) ready() error { return cmp.Or(e.node.Misplaced(), e.store.Ready()) }

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// keepConfigured reloads the configuration until ctx ends. It fails once the one in force contradicts
+// the ledger, as a store that began on an empty disk finds out only later.
+func (s *store) keepConfigured(ctx context.Context) error {
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { s.node.KeepReloading(ctx, nil); return nil })
+	tasks.Go(func() error {
+		for {
+			select {
+			case <-time.After(config.ReloadPeriod):
+			case <-ctx.Done():
+				return nil
+			}
+			s.mu.Lock()
+			err := s.checkPlacement()
+			s.mu.Unlock()
+			if err != nil {
+				return err
+			}
+		}
+	})
+	return tasks.Wait()
+}
+
+// checkPlacement holds the configuration against the ledger. It needs the lock.
+func (s *store) checkPlacement() error {
+	s.node.Heard(s.shard, &wire.Standing{Placement: s.ledger.Placement()})
+	return s.node.Misplaced()
+}
+
+// eventRetention returns the longest that any store of the shard keeps events, since this one's file
+// may be the odd one. It is not known until most voters have reported.
+func (s *store) eventRetention() (longest time.Duration, known bool) {
+	voters := len(s.replica.Status().Members)
+	s.notes.mu.Lock()
+	defer s.notes.mu.Unlock()
+	for _, report := range s.notes.reports {
+		if report.Config != nil {
+			longest = max(longest, report.Config.EventRetention)
+		}
+	}
+	return longest, len(s.notes.reports) > voters/2
+}
