@@ -78,6 +78,7 @@ type Lane struct {
 	repair    repair
 	broadcast broadcast
 	blocking  blocking
+	fence     fence
 }
 
 // slot is an unmined slot. Only State makes one, from the journal's stream.
@@ -122,11 +123,12 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.stepBroadcast()
 	l.stepSigning()
 	l.stepRepair()
+	l.fence.step(l)
 	l.stepIntake()
 	switch {
-	case l.intake.work != nil || l.repair.job != nil || l.broadcast.active():
+	case l.intake.work != nil || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
 		return busyPeriod
-	case len(l.slots) > 0 || l.intake.told.Room == 0:
+	case len(l.slots) > 0 || l.fenceRoom() > 0 || l.intake.told.Room == 0:
 		return waitingPeriod
 	}
 	return idlePeriod
@@ -205,6 +207,8 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 		l.checked(j, answers)
 	} else if j := l.repair.job; j != nil && j.id == id {
 		l.rechecked(j, answers)
+	} else if j := l.fence.job; j != nil && j.id == id {
+		l.fence.priced(l, answers)
 	}
 }
 

@@ -176,13 +176,7 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 		return
 	}
 	r.consumed, r.consumedAt = order.Nonce(answers[r.nonce].Number.Uint64()), j.head.Number
-	switch estimate := &answers[r.noopGas]; estimate.Status {
-	case chain.Answered:
-		l.market.noopGas = l.withMargin(estimate.Number.Uint64(), order.Call{})
-	case chain.Reverted:
-		l.market.noopGas = delegatedNoopGas
-	case chain.Unknown:
-	}
+	l.noteNoopGas(&answers[r.noopGas])
 	var txs []wire.Unsigned
 	budget := l.spare()
 	for _, c := range r.cases {
