@@ -2,14 +2,19 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/valyala/fastjson"
 )
 
@@ -28,6 +33,7 @@ var (
 
 const (
 	codeReverted      = 3
+	codeNoMethod      = -32601
 	codeInvalidParams = -32602
 	// maxDetail bounds the bytes of text that are passed on from an endpoint or a contract.
 	maxDetail = 256
@@ -78,14 +84,46 @@ func (r *refusal) limit() error {
 	return nil
 }
 
-// reverted reports whether the EVM ran a call and it failed.
+// reverted reports whether the EVM ran a call and it failed, for a cause that no node's limit can be.
 func (r *refusal) reverted() bool {
-	return r.code == codeReverted && r.says("revert") || strings.HasPrefix(r.text, "revert") || r.says(
-		"execution reverted", "vm execution error: revert", "evm error",
-		"out of gas", "outofgas", "gas required exceeds", "gas uint64 overflow",
-		"invalid opcode", "bad instruction", "badinstruction", "invalid jump",
+	if r.code == codeReverted && r.says("revert") || strings.HasPrefix(r.text, "revert") || r.says("execution reverted", "vm execution error: revert") {
+		return true
+	}
+	// As a substring, "evm error" would match reth's "Revm error", which is a fault of the node.
+	return !r.outOfGas() && (strings.HasPrefix(r.text, "evm error") || r.says(
+		"invalid opcode", "invalid instruction", "bad instruction", "badinstruction", "invalid jump", "gas uint64 overflow",
 		"stack underflow", "stack limit reached", "write protection", "return data out of bounds",
-	)
+	))
+}
+
+func (r *refusal) outOfGas() bool {
+	return r.says("out of gas", "outofgas", "gas required exceeds", "intrinsic gas too low", "floor data gas")
+}
+
+var allowancePattern = regexp.MustCompile(`gas required exceeds\D*(\d+)`)
+
+// allowance returns the most gas with which a node tried an estimate, or zero if it does not say.
+func (r *refusal) allowance() (gas uint64) {
+	if match := allowancePattern.FindStringSubmatch(r.text); match != nil {
+		gas, _ = strconv.ParseUint(match[1], 10, 64) // On overflow it gives the largest.
+	}
+	return gas
+}
+
+// meaning translates the refusal of a query.
+func (r *refusal) meaning(q *Query) (Status, Limit) {
+	switch runs := q.Kind == Call || q.Kind == Estimate; {
+	case r.code == codeNoMethod:
+		return Unknown, NoMethod
+	case runs && r.reverted(), q.Kind == Estimate && r.allowance() >= cmp.Or(q.Gas, params.MaxTxGas):
+		return Reverted, 0
+	case runs && r.outOfGas() && q.From == (common.Address{}):
+		// A probe has all the gas that the node allows, so it is not worth trying there again.
+		return Reverted, OutOfGas
+	case runs && r.outOfGas():
+		return Unknown, OutOfGas
+	}
+	return Unknown, 0
 }
 
 // refusesHash reports whether an estimate may have been refused for naming its block by hash.
@@ -125,11 +163,12 @@ var sendErrors = []struct {
 	{Delegated, []string{"delegated account", "delegated sender"}},
 	{Cheap, []string{
 		"underpriced", "pool is full", "feetoolow", "fee_too_low", "gas price below", "less than block base fee",
+		"transaction fee too low", "priority fee below minimum",
 	}},
 	{NoFunds, []string{"insufficient funds", "insufficientfunds", "upfront cost exceeds", "insufficient balance"}},
 	{BadGas, []string{
 		"intrinsic gas", "intrinsicgas", "exceeds block gas limit", "gas limit too high", "gas limit is too high",
-		"gas limit reached", "floor data gas", "oversized data", "exceeds the configured cap",
+		"gas limit reached", "floor data gas", "gas limit too low", "transaction gas limit",
 	}},
 }
 

@@ -44,7 +44,7 @@ func TestEveryClientsSendErrors(t *testing.T) {
 			"INTERNAL_ERROR: IntrinsicGas", "Intrinsic gas exceeds gas limit", "exceeds block gas limit",
 			"transaction gas limit too high (cap: 16777216, tx: 20000000)", "gas limit reached", "INTERNAL_ERROR: gas limit is too high",
 			"Transaction gas limit exceeds block gas limit", "intrinsic gas too high -- tx.gas_limit > env.block.gas_limit",
-			"oversized data", "tx fee (2.10 ether) exceeds the configured cap (1.00 ether)",
+			"Gas limit too low", "Exceeds transaction gas limit", "Transaction gas limit cap exceeded", "exceeds max transaction gas limit",
 		},
 		Delegated:  {"in-flight transaction limit reached for delegated accounts"},
 		Unanswered: {"", "sequencer temporarily not available", "request timed out", "unknown transaction type", "sender is over rate limit"},
@@ -74,7 +74,8 @@ func TestOnlyTheEVMReverts(t *testing.T) {
 	for _, message := range []string{
 		"header for hash not found", "hash is not currently canonical", "historical state ab is not available", "missing trie node",
 		"transaction indexing is in progress", "execution aborted (timeout = 5s)", "err: intrinsic gas too low", "internal error",
-		"insufficient funds for transfer", "cannot revert to snapshot", "VM execution error", "",
+		"insufficient funds for transfer", "cannot revert to snapshot", "VM execution error", "", "Revm error: database is locked",
+		"out of gas", "EVM error OutOfGas", "gas required exceeds allowance (100000)",
 	} {
 		if refusalOf(-32000, message, "").reverted() {
 			t.Errorf("%q counts as a revert", message)
@@ -83,6 +84,30 @@ func TestOnlyTheEVMReverts(t *testing.T) {
 	nethermind := refusalOf(-32015, "VM execution error", "Reverted "+hexutil.Encode(errorData("closed")))
 	if !nethermind.reverted() || nethermind.reason() != "closed" {
 		t.Errorf("%+v gives %q", nethermind, nethermind.reason())
+	}
+}
+
+func TestANodesOwnCapOnGasIsNoRevert(t *testing.T) {
+	estimate, call := Query{Kind: Estimate, From: testSigner}, Query{Kind: Call, From: testSigner, Gas: 500_000}
+	for _, c := range []struct {
+		query   Query
+		message string
+		status  Status
+		limit   Limit
+	}{
+		{estimate, "gas required exceeds allowance (100000)", Unknown, OutOfGas},
+		{estimate, "out of gas: gas required exceeds: 100000", Unknown, OutOfGas},
+		{estimate, "gas required exceeds allowance (16777216)", Reverted, 0},
+		{estimate, "Out of gas: gas required exceeds allowance: 30000000", Reverted, 0},
+		{call, "out of gas", Unknown, OutOfGas},
+		{call, "err: insufficient gas for floor data gas cost", Unknown, OutOfGas},
+		{call, "execution reverted: out of gas", Reverted, 0},
+		{call, "EVM error InvalidFEOpcode", Reverted, 0},
+		{Query{Kind: Call}, "out of gas", Reverted, OutOfGas},
+	} {
+		if status, limit := refusalOf(-32000, c.message, "").meaning(&c.query); status != c.status || limit != c.limit {
+			t.Errorf("%q gives status %d and limit %d", c.message, status, limit)
+		}
 	}
 }
 
