@@ -1,6 +1,20 @@
 package ledger
 
-import "github.com/ethereum/go-ethereum/common"
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+const (
+	// tableFollowing holds chain → chainRecord, and chain, hash → Outside.
+	tableFollowing = 'd'
+	// maxOutside bounds the outside transactions that are recorded for a chain, at about 150 MB.
+	maxOutside = 500_000
+)
 
 // following is what the ledger knows of a chain besides its blocks and lanes.
 type following struct {
@@ -9,3 +23,101 @@ type following struct {
 	// unsavedOutside are the hashes that have entered or left outside since the last checkpoint.
 	unsavedOutside map[common.Hash]struct{}
 }
+
+// Outside returns a chain's outside transactions, other than no-ops, by signer and nonce. A reorg
+// may still undo those in blocks that are not final. The caller must not change them.
+func (l *Ledger) Outside(chainID uint64) []*Outside {
+	c := l.chains[chainID]
+	if c == nil {
+		return nil
+	}
+	return slices.SortedFunc(maps.Values(c.outside), func(a, b *Outside) int {
+		return cmp.Or(a.Slot.Lane.Compare(b.Slot.Lane), cmp.Compare(a.Slot.Nonce, b.Slot.Nonce), a.Inclusion.Hash.Cmp(b.Inclusion.Hash))
+	})
+}
+
+// OutsideByHash returns one outside transaction, or nil.
+func (l *Ledger) OutsideByHash(chainID uint64, hash common.Hash) *Outside {
+	if c := l.chains[chainID]; c != nil {
+		return c.outside[hash]
+	}
+	return nil
+}
+
+// Unrecorded returns how many of a chain's outside transactions there was no room to record.
+func (l *Ledger) Unrecorded(chainID uint64) uint64 {
+	if c := l.chains[chainID]; c != nil {
+		return c.Unrecorded
+	}
+	return 0
+}
+
+func (c *chain) recordOutside(tx *Outside) {
+	if len(c.outside) >= maxOutside {
+		c.Unrecorded++
+		return
+	}
+	c.setOutside(tx.Inclusion.Hash, tx)
+}
+
+func (l *Ledger) dropOutside(chainID uint64, hash common.Hash) {
+	l.chains[chainID].setOutside(hash, nil)
+}
+
+// undoOutside forgets the outside transactions of every block from a number on.
+func (l *Ledger) undoOutside(c *chain, from uint64) {
+	for hash, tx := range c.outside {
+		if tx.Inclusion.Block.Number >= from {
+			l.dropOutside(c.ID, hash)
+		}
+	}
+}
+
+func (c *chain) setOutside(hash common.Hash, tx *Outside) {
+	if c.unsavedOutside == nil {
+		c.unsavedOutside = map[common.Hash]struct{}{}
+	}
+	if c.outside == nil {
+		c.outside = map[common.Hash]*Outside{}
+	}
+	c.unsavedOutside[hash] = struct{}{}
+	if c.outside[hash] = tx; tx == nil {
+		delete(c.outside, hash)
+	}
+}
+
+func (cp *Checkpoint) takeFollowing(c *chain) {
+	cp.set(numberKey(tableFollowing, c.ID), encode(nil, &c.chainRecord))
+	for hash := range c.unsavedOutside {
+		var value []byte
+		if tx := c.outside[hash]; tx != nil {
+			value = encode(nil, tx)
+		}
+		cp.set(append(numberKey(tableFollowing, c.ID), hash[:]...), value)
+	}
+	c.unsavedOutside = nil
+}
+
+func (l *Ledger) loadFollowing(c *chain) {
+	first := numberKey(tableFollowing, c.ID)
+	c.outside = map[common.Hash]*Outside{}
+	for key, value := range l.disk.Scan(first, append(slices.Clip(first), bytes.Repeat([]byte{0xff}, common.HashLength+1)...)) {
+		if len(key) == len(first) {
+			mustDecode(value, &c.chainRecord)
+			continue
+		}
+		tx := new(Outside)
+		mustDecode(value, tx)
+		c.outside[tx.Inclusion.Hash] = tx
+	}
+}
+
+// restarted marks the chains on which the journal could have forgotten a signature.
+func (l *Ledger) restarted() {
+	for _, c := range l.chains {
+		c.Restarted = c.Restarted || slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Started })
+	}
+}
+
+// Restarted reports whether every store has restarted, and a chain's lanes have not been found to match it since.
+func (l *Ledger) Restarted(chainID uint64) bool { return l.chains[chainID].Restarted }
