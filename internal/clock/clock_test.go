@@ -81,3 +81,10 @@ func TestAMendedMajorityIsBelievedAtOnce(t *testing.T) {
 		t.Errorf("the time is off by %s, with margin %+v", best.Sub(origin.Add(2*time.Second)), margin)
 	}
 }
+
+func BenchmarkNow(b *testing.B) {
+	a := shard(0, ms, -ms, 2*ms, time.Hour)
+	for b.Loop() {
+		a.Now(time.Second, origin.Add(time.Second))
+	}
+}
