@@ -83,6 +83,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		for i := range op.Rulings {
 			l.rule(&op.Rulings[i])
 		}
+	case op.Restarted:
+		l.restarted()
 	case op.HaltAll != "":
 		for _, c := range l.chains {
 			c.Halted(op.HaltAll)
