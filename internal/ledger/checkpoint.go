@@ -65,6 +65,7 @@ func (cp *Checkpoint) set(key, value []byte) {
 
 func (cp *Checkpoint) takeChain(c *chain) {
 	cp.set(numberKey(tableChain, c.ID), encode(nil, &c.Chain))
+	cp.takeFollowing(c)
 	for _, ln := range c.lanes {
 		cp.set(laneKey(tableLane, ln.ID), encode(nil, &ln.laneRecord))
 	}

@@ -41,6 +41,7 @@ func (l *Ledger) loadChains() {
 		c := &chain{unsavedFrom: math.MaxUint64}
 		mustDecode(value, &c.Chain)
 		l.chains[c.ID] = c
+		l.loadFollowing(c)
 		for _, value := range l.disk.Scan(numberKey(tableBlock, c.ID), numberKey(tableBlock, c.ID, math.MaxUint64)) {
 			var b block
 			mustDecode(value, &b)
