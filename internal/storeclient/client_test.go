@@ -85,7 +85,11 @@ func (r *rig) addVoter(name string) *voter {
 	r.running.Go(func() {
 		link.Serve(r.Context(), quiet, listener, r.credentials(pki.Identity{Name: name, Role: pki.Store}), func(conn *link.Conn) {
 			v.conns <- conn
-			wire.Receive(conn, func(m *wire.Message) { v.requests <- m.Request })
+			wire.Receive(conn, func(m *wire.Message) {
+				if m.Request != nil {
+					v.requests <- m.Request
+				}
+			})
 		})
 	})
 	return v

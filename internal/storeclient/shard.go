@@ -9,6 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/link"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/wire"
+	"github.com/kestrel-perps/kestrel/internal/witness"
 )
 
 // leaderPatience is how long after losing its leader a shard holds requests for the next one.
@@ -23,9 +24,11 @@ const busyFor = 30 * time.Millisecond
 type Shard struct {
 	Number int
 
-	node   *config.Node
-	listen Listener
-	dials  sync.WaitGroup
+	node    *config.Node
+	listen  Listener
+	role    pki.Role
+	witness *witness.Memory
+	tasks   sync.WaitGroup
 	// delivering keeps the listener's messages in order across a change of leader.
 	delivering sync.Mutex
 
@@ -45,6 +48,7 @@ type Shard struct {
 func newShard(node *config.Node, number int, listen Listener) *Shard {
 	return &Shard{
 		Number: number, node: node, listen: listen, since: time.Now(), changed: make(chan struct{}),
+		role: pki.IdentityOf(node.TLS.Certificates[0].Leaf).Role, witness: witness.NewMemory(),
 		members: map[string]context.CancelFunc{}, waiting: map[uint64]chan *wire.Reply{},
 	}
 }
@@ -148,8 +152,32 @@ func (s *Shard) run(ctx context.Context) {
 			configured = append(configured, wire.Member{Name: store.Name, Address: store.Address})
 		}
 	}
+	if s.role == pki.Signer && s.node.DataDir != "" {
+		s.keepWitness(ctx)
+	}
 	s.connect(ctx, configured)
-	s.dials.Wait()
+	if s.serves() {
+		s.keepReporting(ctx)
+	}
+	s.tasks.Wait()
+}
+
+// serves is false for an operator's command, which neither reports nor testifies.
+func (s *Shard) serves() bool { return s.role == pki.Executor || s.role == pki.Signer }
+
+func (s *Shard) report() *wire.Message { return &wire.Message{Report: s.node.Report(s.Number)} }
+
+func (s *Shard) keepReporting(ctx context.Context) {
+	ticker := time.NewTicker(wire.ReportPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			s.Send(s.report())
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // connect keeps a connection to each of members and to no other voter. A name keeps the address
@@ -167,9 +195,12 @@ func (s *Shard) connect(ctx context.Context, members []wire.Member) {
 		}
 		dialing, stop := context.WithCancel(ctx)
 		s.members[member.Name] = stop
-		s.dials.Go(func() {
+		s.tasks.Go(func() {
 			peer := pki.Identity{Name: member.Name, Role: pki.Store}
 			link.Maintain(dialing, s.node.Log, s.node.TLS, member.Address, peer, func(conn *link.Conn) {
+				if s.serves() {
+					_ = wire.Send(conn, &wire.Message{Commit: s.witness.Last()}) // Nothing follows one that is lost.
+				}
 				wire.Receive(conn, func(m *wire.Message) { s.receive(ctx, conn, m) })
 				s.announce(ctx, conn, &wire.Leader{})
 			})
@@ -191,7 +222,11 @@ func (s *Shard) receive(ctx context.Context, conn *link.Conn, m *wire.Message) {
 	default:
 		s.delivering.Lock()
 		defer s.delivering.Unlock()
-		if conn == s.leader { // Only announce changes it, and it holds delivering too.
+		switch {
+		case conn != s.leader: // Only announce changes it, and it holds delivering too.
+		case m.Commit != nil:
+			s.witness.Remember(m.Commit)
+		default:
 			s.listen(s.Number, m)
 		}
 	}
@@ -216,6 +251,9 @@ func (s *Shard) announce(ctx context.Context, conn *link.Conn, claim *wire.Leade
 	}
 	if leader == s.leader && claim.Term == s.term {
 		return // Only the members changed.
+	}
+	if leader != nil && s.serves() {
+		_ = wire.Send(leader, s.report()) // No request may pass it, and none follows one that is lost.
 	}
 	s.mu.Lock()
 	close(s.changed)
