@@ -7,8 +7,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kestrel-perps/kestrel/internal/link"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/textfile"
+	"github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/warning"
 )
 
@@ -160,5 +162,6 @@ func (n *Node) loadCredential(paths Paths, id pki.Identity) error {
 	if err != nil {
 		return fmt.Errorf("%s, with %s: %w", paths.Credential(id), paths.AuthorityCert(), err)
 	}
+	link.Offer(n.TLS, n.Cluster.ID, version.Oldest, version.Newest)
 	return nil
 }
