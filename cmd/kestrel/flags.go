@@ -60,7 +60,7 @@ func countOr(flag *int, otherwise int) int {
 // policyFlags apply to every chain of a new cluster.
 type policyFlags struct {
 	Confirmations *uint64          `placeholder:"N" help:"Count a block as final once N blocks stand on it, in place of the chain's 'finalized' tag."`
-	Allow         []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and value. Repeatable."`
+	Allow         []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data. In 'kestrel dev' they may also send it any value. Repeatable."`
 }
 
 func (f *policyFlags) allowed() (addresses []common.Address) {

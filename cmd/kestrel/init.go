@@ -123,7 +123,7 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 		node(pki.Store, store.Endpoint, "")
 	}
 	for _, signer := range cluster.Signers {
-		node(pki.Signer, signer.Endpoint, " signer/keystore signer/passphrase")
+		node(pki.Signer, signer.Endpoint, " signer/keystore secrets/passphrase")
 	}
 	scheme, files := "http", " executor/tokens"
 	if cluster.Executors[0].TLSCert != "" {
@@ -140,6 +140,10 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 	}
 	fmt.Printf("\nThe API will be at %s://%s, and its admin token is in %s.\n", scheme, cluster.Executors[0].Address, paths.AdminToken())
 	fmt.Printf("Back up %s, and keep %s off the nodes' hosts.\n", filepath.Dir(paths.Keystore()), filepath.Dir(paths.AuthorityKey()))
+	fmt.Printf("The keys are useless without %s. Keep a copy of it in a secret manager, never with that backup.\n", paths.Passphrase())
+	if len(plan.Allow) > 0 {
+		fmt.Println("Orders may send no coin to the allowed addresses. To permit it, raise max_value in the configuration.")
+	}
 	if len(plan.Chains) > 0 {
 		fmt.Println("Fund the addresses that `kestrel key list` shows, and review each chain's allow list.")
 	}

@@ -25,7 +25,8 @@ type keyCmd struct {
 }
 
 type keyAddCmd struct {
-	Shard *int `placeholder:"N" help:"The shard that owns the key's lanes (default: the one with the fewest keys)."`
+	Shard                  *int   `placeholder:"N" help:"The shard that owns the key's lanes (default: the one with the fewest keys)."`
+	KeystorePassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of the cluster's keystore (default: secrets/passphrase or signer/passphrase, beside the configuration)."`
 }
 
 func (c *keyAddCmd) Run(parent *keyCmd) error {
@@ -37,12 +38,12 @@ func (c *keyAddCmd) Run(parent *keyCmd) error {
 }
 
 func (c *keyAddCmd) add(configFile string, private *ecdsa.PrivateKey) error {
-	key, err := setup.AddKey(configFile, private, c.Shard, keys.Standard)
+	key, err := setup.AddKey(configFile, c.KeystorePassphraseFile, private, c.Shard, keys.Standard)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Added a key to shard %d. Copy the configuration to every host, and the keystore to the signers.\n"+
-		"Restart the signers and then the stores, one at a time. Then fund this address:\n", key.Shard)
+	fmt.Fprintf(os.Stderr, "Added a key to shard %d. Copy the keystore to the signers, and the configuration to every host.\n"+
+		"Nodes take it up without a restart. Then fund this address:\n", key.Shard)
 	fmt.Println(key.Address)
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"syscall"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
@@ -32,7 +33,9 @@ func (f *nodeFlags) logger() *slog.Logger {
 	return slog.New(handler).With("node", f.Name)
 }
 
+// load also makes every file that the node will write its user's alone, even in a directory that others can read.
 func (f *nodeFlags) load(role pki.Role) (*config.Node, error) {
+	syscall.Umask(0o077)
 	return config.LoadNode(f.Config, pki.Identity{Name: f.Name, Role: role}, f.logger())
 }
 

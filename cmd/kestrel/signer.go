@@ -20,7 +20,7 @@ type signerCmd struct {
 	nodeFlags
 	processFlags
 	DataDir        string `type:"path" placeholder:"DIR" help:"Where the signer notes the newest commit that it has seen (default: data/NAME beside the configuration)."`
-	PassphraseFile string `type:"path" placeholder:"FILE" help:"The keystore's passphrase (default: signer/passphrase beside the configuration)."`
+	PassphraseFile string `type:"path" placeholder:"FILE" help:"The keystore's passphrase (default: secrets/passphrase or signer/passphrase, beside the configuration)."`
 }
 
 func (c *signerCmd) Run(ctx context.Context) error {

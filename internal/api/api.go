@@ -25,10 +25,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/ops"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/textfile"
 	"github.com/kestrel-perps/kestrel/internal/tokens"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // Deps is what the API needs of its executor.
@@ -46,11 +46,10 @@ type Deps struct {
 type server struct {
 	Deps
 	// life ends when the server starts to shut down.
-	life     context.Context
-	tokens   *tokens.Set
-	policies map[uint64]*policy.Rules
-	metrics  metrics
-	limits   *limits
+	life    context.Context
+	tokens  *tokens.Set
+	metrics metrics
+	limits  *limits
 }
 
 // Serve listens on the executor's endpoint until ctx ends. It then ends waits and streams, finishes
@@ -89,14 +88,10 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 		return errors.Join(err, listener.Close())
 	}
 	ctx, stop := context.WithCancel(ctx)
-	s := &server{Deps: deps, life: ctx, tokens: known, limits: limits, metrics: newMetrics(deps.Registry), policies: map[uint64]*policy.Rules{}}
-	for i := range deps.Node.Cluster.Chains {
-		chain := &deps.Node.Cluster.Chains[i]
-		s.policies[chain.ID] = &chain.Policy
-	}
+	s := &server{Deps: deps, life: ctx, tokens: known, limits: limits, metrics: newMetrics(deps.Registry)}
 	connections := ops.NewConnections(int(limits.connections.max))
 	web := &http.Server{
-		Handler:           s.unlessMisplaced(s.handler()),
+		Handler:           s.guard(s.handler()),
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       readTimeout,
 		WriteTimeout:      writeTimeout,
@@ -111,7 +106,7 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 	defer background.Wait()
 	defer stop()
 	background.Go(func() { limits.pauses.watch(ctx) })
-	background.Go(func() { known.Run(ctx, deps.Node.Log) })
+	background.Go(func() { known.Run(ctx, s.tokensRead) })
 	background.Go(func() {
 		<-ctx.Done()
 		grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownGrace)
@@ -126,16 +121,33 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 	return nil
 }
 
-// unlessMisplaced refuses the whole API while the executor's shards or keys are not the cluster's.
-func (s *server) unlessMisplaced(next http.Handler) http.Handler {
+func (s *server) tokensRead(digest uint64, damage error) {
+	if s.Node.TokensDigest.Swap(digest) != digest {
+		s.Node.Log.Info("tokens loaded")
+	}
+	var warnings []wire.Warning
+	if damage != nil {
+		warnings = []wire.Warning{{Kind: wire.TokensDamaged, Detail: "only the sound lines of the token file count: " + damage.Error()}}
+	}
+	s.Node.Warnings.Set("tokens", warnings...)
+}
+
+// guard refuses the whole API while the executor's shards or keys are not the cluster's. It also asks
+// for a token of those who scrape metrics from a public address.
+func (s *server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		err := s.Node.Misplaced()
-		if err == nil || !strings.HasPrefix(r.URL.Path, "/v1/") {
-			next.ServeHTTP(w, r)
+		var refusal *client.Problem
+		x := exchange{writer: w, request: r}
+		if err := s.Node.Misplaced(); err != nil && strings.HasPrefix(r.URL.Path, "/v1/") {
+			refusal = cmp.Or(s.authorize(&x, tokens.Read), problem(client.CodeUnavailable, "%s serves nothing, because %v", s.Node.Name, err))
+		} else if ops.PublicScrape(r) {
+			refusal = s.authorize(&x, tokens.Read)
+		}
+		if refusal != nil {
+			x.refuse(refusal, nil)
 			return
 		}
-		x := &exchange{writer: w, request: r}
-		x.refuse(cmp.Or(s.authorize(x, tokens.Read), problem(client.CodeUnavailable, "%s serves nothing, because %v", s.Node.Name, err)), nil)
+		next.ServeHTTP(w, r)
 	})
 }
 

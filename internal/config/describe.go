@@ -22,8 +22,7 @@ func (c *Cluster) Describe() wire.Configuration {
 	tuning.MinFreeDisk, tuning.SignDelay = 0, 0
 	told := wire.Configuration{Placement: c.placement(), EventRetention: tuning.EventRetention}
 	told.Parts = []wire.Part{
-		part(wire.PartID, 0, c.ID), part(wire.PartKeys, 0, told.Placement.ShardOf()), part(wire.PartNodes, 0, c.places()),
-		part(wire.PartTuning, 0, tuning),
+		part(wire.PartKeys, 0, told.Placement.ShardOf()), part(wire.PartNodes, 0, c.places()), part(wire.PartTuning, 0, tuning),
 	}
 	for i := range c.Chains {
 		chain := &c.Chains[i]

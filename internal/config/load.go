@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -58,8 +59,17 @@ func (p Paths) Credential(id pki.Identity) string {
 // Keystore is the directory of encrypted signing keys.
 func (p Paths) Keystore() string { return p.Resolve("signer/keystore") }
 
-// Passphrase opens the keystore.
-func (p Paths) Passphrase() string { return p.Resolve("signer/passphrase") }
+// Passphrase opens the keystore. It lies apart from it, so that a backup of the keys does not open them,
+// unless the directory has one beside the keystore.
+func (p Paths) Passphrase() string {
+	if _, err := os.Stat(p.PassphraseBesideKeys()); err == nil {
+		return p.PassphraseBesideKeys()
+	}
+	return p.Resolve("secrets/passphrase")
+}
+
+// PassphraseBesideKeys is where a development cluster has its passphrase.
+func (p Paths) PassphraseBesideKeys() string { return p.Resolve("signer/passphrase") }
 
 // Tokens holds the hashes of API tokens.
 func (p Paths) Tokens() string { return p.Resolve("executor/tokens") }

@@ -61,7 +61,7 @@ func (n *Node) checkPlacement() {
 
 func (n *Node) contradiction(told *wire.Configuration) error {
 	for _, shard := range slices.Sorted(maps.Keys(n.standings)) {
-		if err := told.Contradiction(shard, n.standings[shard]); err != nil {
+		if err := told.Contradiction(shard, &n.standings[shard].Placement); err != nil {
 			return err
 		}
 	}

@@ -73,7 +73,7 @@ func (c *Cluster) create(ctx context.Context) error {
 	plan := setup.Plan{
 		Stores: layout.Stores, Signers: layout.Signers, Executors: layout.Executors, Keys: layout.Keys, Shards: layout.Shards,
 		Port: c.ports.next, Allow: layout.Allow, Confirmations: layout.Confirmations,
-		Simulated: c.options.Chains, Strength: keys.Light, Configure: c.options.Configure,
+		Simulated: c.options.Chains, Development: true, Strength: keys.Light, Configure: c.options.Configure,
 	}
 	if len(layout.RPC) == 0 && len(plan.Simulated) == 0 {
 		plan.Simulated = simchain.Defaults()

@@ -59,7 +59,7 @@ func (l *Leader) compareFiles() {
 	f.settled = f.settled || l.heardMostVoters()
 	placement := l.ledger.Placement()
 	for _, node := range f.byName {
-		node.misplaced = node.Contradiction(node.Placement.Shard, &wire.Standing{Placement: placement, Parts: l.ownParts()})
+		node.misplaced = node.Contradiction(node.Placement.Shard, &placement)
 	}
 	f.finality = map[uint64]wire.Finality{}
 	for _, node := range f.live {
@@ -104,14 +104,6 @@ func (f *files) takeReports(reports []*report) bool {
 	changed := f.stale || !slices.Equal(live, f.live)
 	f.live, f.stale = live, false
 	return changed
-}
-
-// ownParts has the cluster's true id, since a store's disk bears it.
-func (l *Leader) ownParts() []wire.Part {
-	if own := l.files.byName[l.cfg.Name]; own != nil {
-		return own.Parts
-	}
-	return nil
 }
 
 func (l *Leader) heardMostVoters() bool {

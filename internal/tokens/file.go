@@ -1,6 +1,7 @@
 package tokens
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
@@ -24,6 +25,13 @@ const (
 	header       = "# API tokens: name, scope, hash. Change them with `kestrel token`.\n"
 )
 
+// The fields of a line.
+const (
+	nameField = iota
+	scopeField
+	hashField
+)
+
 var (
 	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 	lineEnd   = regexp.MustCompile(`\r\n?|\n`)
@@ -37,8 +45,6 @@ var (
 type entry struct {
 	Token
 	hash hash
-	// line counts from 0.
-	line int
 }
 
 // Add makes a token, creating the file if need be, and returns its secret, which is kept nowhere.
@@ -47,31 +53,37 @@ func Add(path string, token Token) (secret string, err error) {
 		return "", errName
 	}
 	secret = secretPrefix + rand.Text()
-	return secret, edit(path, token.Name, func(lines []string, existing *entry) ([]string, error) {
-		if existing != nil {
+	return secret, edit(path, func(lines []string) ([]string, error) {
+		if slices.ContainsFunc(lines, func(line string) bool { return field(line, nameField) == token.Name }) {
 			return nil, fmt.Errorf("there is already a token named %s: choose another name, or remove it first", token.Name)
 		}
 		return append(lines, fmt.Sprintf("%s %s %s%x", token.Name, token.Scope, hashPrefix, sha256.Sum256([]byte(secret)))), nil
 	})
 }
 
-// Remove revokes a token.
+// Remove revokes a token. It takes out every line with its name or its hash, sound or not, so that none
+// comes to life in its place.
 func Remove(path, name string) error {
-	return edit(path, name, func(lines []string, existing *entry) ([]string, error) {
-		if existing == nil {
+	return edit(path, func(lines []string) ([]string, error) {
+		hashes := map[string]bool{}
+		for _, line := range lines {
+			if name != "" && field(line, nameField) == name {
+				hashes[strings.ToLower(field(line, hashField))] = true
+			}
+		}
+		if len(hashes) == 0 {
 			return nil, errors.New("no token has that name: `kestrel token list` shows them")
 		}
-		return slices.Delete(lines, existing.line, existing.line+1), nil
+		delete(hashes, "")
+		return slices.DeleteFunc(lines, func(line string) bool {
+			return field(line, nameField) == name || hashes[strings.ToLower(field(line, hashField))]
+		}), nil
 	})
 }
 
-// List returns the file's tokens.
+// List returns the file's tokens, and what is wrong with its other lines.
 func List(path string) ([]Token, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
-	}
-	entries, err := parse(path, text)
+	entries, err := readFile(path)
 	list := make([]Token, len(entries))
 	for i, e := range entries {
 		list[i] = e.Token
@@ -79,8 +91,16 @@ func List(path string) ([]Token, error) {
 	return list, err
 }
 
+func readFile(path string) ([]entry, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parse(path, text)
+}
+
 // edit rewrites the file under a lock, so that a concurrent add cannot bring a revoked token back.
-func edit(path, name string, change func(lines []string, existing *entry) ([]string, error)) error {
+func edit(path string, change func(lines []string) ([]string, error)) error {
 	lock := flock.New(path + ".lock")
 	if err := lock.Lock(); err != nil {
 		return err
@@ -92,15 +112,7 @@ func edit(path, name string, change func(lines []string, existing *entry) ([]str
 	} else if err != nil {
 		return err
 	}
-	entries, err := parse(path, text)
-	if err != nil {
-		return err
-	}
-	var existing *entry
-	if i := slices.IndexFunc(entries, func(e entry) bool { return e.Name == name }); i >= 0 {
-		existing = &entries[i]
-	}
-	lines, err := change(split(text), existing)
+	lines, err := change(split(text))
 	if err != nil {
 		return err
 	}
@@ -112,43 +124,55 @@ func split(text []byte) []string {
 	return lineEnd.Split(strings.TrimRight(string(textfile.Decode(text)), "\r\n"), -1)
 }
 
-func parse(path string, text []byte) ([]entry, error) {
-	if len(text) == 0 { // A copy in progress looks like this, and must not revoke every token.
+func fields(line string) []string {
+	line, _, _ = strings.Cut(line, "#")
+	return strings.Fields(line)
+}
+
+// field returns "" if the line is too short.
+func field(line string, index int) string {
+	if all := fields(line); index < len(all) {
+		return all[index]
+	}
+	return ""
+}
+
+// parse returns the sound lines, and what is wrong with the first of the others.
+func parse(path string, text []byte) (entries []entry, damage error) {
+	if len(text) == 0 {
 		return nil, fmt.Errorf("%s is empty", path)
 	}
-	var entries []entry
 	names, hashes := map[string]bool{}, map[hash]bool{}
 	for number, line := range split(text) {
-		line, _, _ = strings.Cut(line, "#")
-		fields := strings.Fields(line)
-		if len(fields) == 0 {
+		if len(fields(line)) == 0 {
 			continue
 		}
-		e, err := parseEntry(fields)
+		e, err := parseEntry(fields(line))
 		if err == nil && (names[e.Name] || hashes[e.hash]) {
 			err = errors.New("an earlier line has the same name or hash")
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%s:%d: %w", path, number+1, err)
+			damage = cmp.Or(damage, fmt.Errorf("%s:%d: %w", path, number+1, err))
+			continue
 		}
-		e.line, names[e.Name], hashes[e.hash] = number, true, true
+		names[e.Name], hashes[e.hash] = true, true
 		entries = append(entries, e)
 	}
-	return entries, nil
+	return entries, damage
 }
 
 func parseEntry(fields []string) (e entry, err error) {
 	if len(fields) != 3 {
 		return e, errors.New("expected a name, a scope and a hash")
 	}
-	if e.Name = fields[0]; !validName.MatchString(e.Name) {
+	if e.Name = fields[nameField]; !validName.MatchString(e.Name) {
 		return e, errName
 	}
-	digits, prefixed := strings.CutPrefix(fields[2], hashPrefix)
+	digits, prefixed := strings.CutPrefix(fields[hashField], hashPrefix)
 	sum, err := hex.DecodeString(digits)
 	if !prefixed || err != nil || len(sum) != sha256.Size {
 		return e, errHash
 	}
 	e.hash = hash(sum)
-	return e, e.Scope.UnmarshalText([]byte(fields[1]))
+	return e, e.Scope.UnmarshalText([]byte(fields[scopeField]))
 }

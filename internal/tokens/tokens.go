@@ -9,16 +9,15 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"fmt"
-	"log/slog"
-	"os"
+	"encoding/binary"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 )
 
-// reloadPeriod is how soon a running executor sees a change to the file.
-const reloadPeriod = 500 * time.Millisecond
+// reloadPeriod is how often a running executor reads the file. A revocation takes two reads.
+const reloadPeriod = 250 * time.Millisecond
 
 // Scope is what a token may do. Each scope includes the lesser ones.
 type Scope uint8
@@ -57,15 +56,17 @@ type hash = [sha256.Size]byte
 
 // Set is the tokens of one file. Any goroutine may look one up.
 type Set struct {
-	path   string
-	text   []byte
+	path string
+	// last is what the last read gave. byHash adds what the one before gave, so that a token
+	// outlives a copy in progress.
+	last   map[hash]Token
 	byHash atomic.Pointer[map[hash]Token]
 }
 
-// Open reads the file at path.
+// Open reads the file at path. It fails if the file is damaged and gives no token at all.
 func Open(path string) (*Set, error) {
 	s := &Set{path: path}
-	if _, err := s.reload(); err != nil {
+	if err := s.read(); err != nil && len(s.last) == 0 {
 		return nil, err
 	}
 	return s, nil
@@ -77,47 +78,45 @@ func (s *Set) Lookup(secret string) (Token, bool) {
 	return token, ok
 }
 
-// Run follows the file until ctx ends. While the file is missing or malformed the last good tokens
-// stay in force, so that a slip in an editor does not lock every client out.
-func (s *Set) Run(ctx context.Context, log *slog.Logger) {
+// Run follows the file until ctx ends. Only its sound lines count, so a file that is missing or empty
+// admits nobody until it is back. After each read, tell is given the tokens' digest and what is wrong
+// with the file, if that has lasted.
+func (s *Set) Run(ctx context.Context, tell func(digest uint64, damage error)) {
 	ticker := time.NewTicker(reloadPeriod)
 	defer ticker.Stop()
-	reported := ""
-	for {
+	for sound := true; ; {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
 			return
 		}
-		switch changed, err := s.reload(); {
-		case err == nil:
-			if reported = ""; changed {
-				log.Info("tokens reloaded", "tokens", len(*s.byHash.Load()))
-			}
-		case err.Error() != reported:
-			reported = err.Error()
-			log.Error("tokens not reloaded; the previous ones stay in force", "error", err)
+		err := s.read()
+		if err == nil || !sound {
+			tell(s.digest(), err)
 		}
+		sound = err == nil
 	}
 }
 
-func (s *Set) reload() (changed bool, err error) {
-	text, err := os.ReadFile(s.path)
-	if err != nil {
-		return false, fmt.Errorf("tokens: %w", err)
-	}
-	if s.byHash.Load() != nil && bytes.Equal(text, s.text) {
-		return false, nil
-	}
-	entries, err := parse(s.path, text)
-	if err != nil {
-		return false, err
-	}
-	byHash := make(map[hash]Token, len(entries))
+func (s *Set) read() error {
+	entries, err := readFile(s.path)
+	found := make(map[hash]Token, len(entries))
 	for _, e := range entries {
-		byHash[e.hash] = e.Token
+		found[e.hash] = e.Token
 	}
-	s.text = text
-	s.byHash.Store(&byHash)
-	return true, nil
+	admitted := map[hash]Token{}
+	maps.Copy(admitted, s.last)
+	maps.Copy(admitted, found)
+	s.last = found
+	s.byHash.Store(&admitted)
+	return err
+}
+
+// digest stands for who is admitted with which scope, in any order. It is not zero.
+func (s *Set) digest() (digest uint64) {
+	for hash, token := range s.last {
+		sum := sha256.Sum256(append(hash[:], byte(token.Scope)))
+		digest ^= binary.BigEndian.Uint64(sum[:])
+	}
+	return digest | 1
 }

@@ -1,10 +1,7 @@
 package tokens
 
 import (
-	"bytes"
-	"context"
 	"fmt"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,44 +48,92 @@ func TestScopesNest(t *testing.T) {
 	}
 }
 
+// followed is a token file that a Set follows.
+type followed struct {
+	t      *testing.T
+	path   string
+	set    *Set
+	damage error
+}
+
+func follow(t *testing.T, path string) *followed {
+	f := &followed{t: t, path: path, set: must.Get(Open(path))}
+	go f.set.Run(t.Context(), func(_ uint64, damage error) { f.damage = damage })
+	time.Sleep(reloadPeriod / 2)
+	return f
+}
+
+func (f *followed) expect(reads int, when, secret string, want bool) {
+	f.t.Helper()
+	time.Sleep(time.Duration(reads) * reloadPeriod)
+	synctest.Wait()
+	if _, ok := f.set.Lookup(secret); ok != want {
+		f.t.Fatalf("%s: valid = %t", when, ok)
+	}
+}
+
 func TestRotationNeedsNoRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "tokens")
 		old := must.Get(Add(path, Token{Name: "old", Scope: Admin}))
-		set := must.Get(Open(path))
-		var log bytes.Buffer
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		go set.Run(ctx, slog.New(slog.NewTextHandler(&log, nil)))
-		expect := func(when, secret string, want bool) {
-			t.Helper()
-			time.Sleep(2 * reloadPeriod)
-			synctest.Wait()
-			if _, ok := set.Lookup(secret); ok != want {
-				t.Fatalf("%s: valid = %t", when, ok)
-			}
-		}
-
+		f := follow(t, path)
 		fresh := must.Get(Add(path, Token{Name: "fresh", Scope: Admin}))
-		expect("added", fresh, true)
-		if err := Remove(path, "old"); err != nil {
-			t.Fatal(err)
-		}
-		expect("removed", old, false)
+		f.expect(1, "added", fresh, true)
+		must.Do(t, Remove(path, "old"))
+		f.expect(2, "removed", old, false)
 		good := string(must.Get(os.ReadFile(path)))
 		write(t, path, "")
-		expect("while the file is being copied", fresh, true)
-		write(t, path, good+"pasted admin "+old+"\n")
-		expect("while the file is malformed", fresh, true)
-		if text := log.String(); strings.Count(text, "tokens:3") != 1 || strings.Contains(text, old) {
-			t.Errorf("the log must name the line once, without its text:\n%s", text)
-		}
+		f.expect(1, "while the file is being copied", fresh, true)
 		write(t, path, good)
-		if err := Remove(path, "fresh"); err != nil {
-			t.Fatal(err)
+		if f.expect(1, "once it is copied", fresh, true); f.damage != nil {
+			t.Error(f.damage)
 		}
-		expect("the last one removed", fresh, false)
+		must.Do(t, Remove(path, "fresh"))
+		f.expect(2, "the last one removed", fresh, false)
 	})
+}
+
+func TestADamagedFileKeepsNoRevokedTokenAlive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "tokens")
+		kept := must.Get(Add(path, Token{Name: "kept", Scope: Admin}))
+		good := string(must.Get(os.ReadFile(path)))
+		revoked := must.Get(Add(path, Token{Name: "revoked", Scope: Admin}))
+		f := follow(t, path)
+
+		write(t, path, "pasted admin "+revoked+"\n"+good)
+		f.expect(2, "a bad line", revoked, false)
+		f.expect(0, "a bad line", kept, true)
+		if text := fmt.Sprint(f.damage); !strings.Contains(text, "tokens:1") || strings.Contains(text, revoked) {
+			t.Errorf("the damage must name the line, without its text: %s", text)
+		}
+		for name, damage := range map[string]func(){
+			"emptied":      func() { write(t, path, "") },
+			"deleted":      func() { must.Do(t, os.Remove(path)) },
+			"half written": func() { write(t, path, good[:len(good)-9]) },
+		} {
+			damage()
+			if f.expect(2, name, kept, false); f.damage == nil {
+				t.Errorf("%s: no damage is told", name)
+			}
+			write(t, path, good)
+			f.expect(1, "back after it was "+name, kept, true)
+		}
+	})
+}
+
+func TestRemoveWorksOnADamagedFileAndLeavesNoCopy(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tokens")
+	secret := must.Get(Add(path, Token{Name: "desk", Scope: Read}))
+	text := string(must.Get(os.ReadFile(path)))
+	write(t, path, text+strings.Replace(text, "desk", "copy", 1)+"nonsense\n")
+	kept := must.Get(Add(path, Token{Name: "kept", Scope: Read}))
+	must.Do(t, Remove(path, "desk"))
+	set := must.Get(Open(path))
+	_, alive := set.Lookup(secret)
+	if _, ok := set.Lookup(kept); alive || !ok {
+		t.Errorf("the removed token is valid: %t; the other: %t", alive, ok)
+	}
 }
 
 func TestRemovingTheOnlyLineStillRevokes(t *testing.T) {

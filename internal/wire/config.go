@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -73,13 +72,10 @@ type KeyPlace struct {
 	Shard   int
 }
 
-// Contradiction returns how a configuration goes against the standing of the shard that it takes for
-// this one, or nil. A key that only one of them lists is no contradiction.
-func (c *Configuration) Contradiction(shard int, standing *Standing) error {
-	recorded, id := &standing.Placement, Digest(standing.Parts, PartID, 0)
+// Contradiction returns how a configuration goes against what is recorded by the shard that it takes
+// for this one, or nil. A key that only one of them lists is no contradiction.
+func (c *Configuration) Contradiction(shard int, recorded *Placement) error {
 	switch {
-	case id != 0 && id != Digest(c.Parts, PartID, 0):
-		return errors.New("the configuration has another id than the stores' disks: the id cannot change")
 	case c.Placement.Shards != recorded.Shards:
 		return fmt.Errorf("the configuration has shards = %d, but the cluster has %d: the count cannot change", c.Placement.Shards, recorded.Shards)
 	case shard != recorded.Shard:
@@ -114,7 +110,6 @@ type Standing struct {
 
 // The parts of a configuration.
 const (
-	PartID     = "id"
 	PartKeys   = "keys"
 	PartNodes  = "nodes"
 	PartTuning = "tuning"

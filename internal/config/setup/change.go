@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"fmt"
 	"slices"
@@ -15,11 +16,12 @@ import (
 )
 
 // AddKey saves a key in the keystore, and appends it to the configuration, whose comments and
-// layout it keeps. With no shard, the key goes to the one that has the fewest.
-func AddKey(configFile string, private *ecdsa.PrivateKey, shard *int, strength keys.Strength) (config.Key, error) {
+// layout it keeps. With no shard, the key goes to the one that has the fewest. With no
+// passphraseFile, the usual one is read.
+func AddKey(configFile, passphraseFile string, private *ecdsa.PrivateKey, shard *int, strength keys.Strength) (config.Key, error) {
 	paths := config.PathsOf(configFile)
 	key := config.Key{Address: crypto.PubkeyToAddress(private.PublicKey)}
-	keystore, err := keys.Open(paths.Keystore(), paths.Passphrase())
+	keystore, err := keys.Open(paths.Keystore(), cmp.Or(passphraseFile, paths.Passphrase()))
 	if err != nil {
 		return key, err
 	}

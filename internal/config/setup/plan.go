@@ -41,8 +41,10 @@ type Plan struct {
 	// Chains are real ones. Simulated ones fund every key, and allow the perps contract.
 	Chains    []config.ChainFile
 	Simulated []simchain.Config
-	// Allow permits any data and value to these addresses, on every chain.
+	// Allow permits any data to these addresses, on every chain.
 	Allow []common.Address
+	// Development lets those calls send any value, and keeps the passphrase beside the keystore.
+	Development bool
 	// Confirmations sets every chain's finality to a depth.
 	Confirmations *uint64
 
@@ -82,13 +84,17 @@ func (p *Plan) layOut() (*config.File, []simchain.Config, error) {
 	for i := range simulated {
 		file.Chains = append(file.Chains, places.simulator(&simulated[i], HostOf(p.ChainHosts, i)))
 	}
+	maxValue := config.Wei(0)
+	if p.Development {
+		maxValue = config.Unlimited()
+	}
 	for i := range file.Chains {
 		chain := &file.Chains[i]
 		if p.Confirmations != nil {
 			chain.Confirmations = p.Confirmations
 		}
 		for _, address := range p.Allow {
-			chain.Allow = append(chain.Allow, config.AllowFile{To: config.Address(address), MaxValue: config.Unlimited()})
+			chain.Allow = append(chain.Allow, config.AllowFile{To: config.Address(address), MaxValue: maxValue})
 		}
 	}
 	return file, simulated, places.err

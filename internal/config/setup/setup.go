@@ -42,7 +42,7 @@ func Create(dir string, plan Plan) (*config.Cluster, error) {
 	if _, err := file.Check(paths.Config()); err != nil {
 		return nil, err
 	}
-	addresses, err := createKeys(paths, len(file.Keys), plan.Strength)
+	addresses, err := plan.createKeys(paths, len(file.Keys))
 	if err != nil {
 		return nil, err
 	}
@@ -65,15 +65,19 @@ func Create(dir string, plan Plan) (*config.Cluster, error) {
 	return cluster, config.WriteTOML(paths.Config(), file)
 }
 
-func createKeys(paths config.Paths, count int, strength keys.Strength) ([]common.Address, error) {
-	if err := textfile.Replace(paths.Passphrase(), []byte(rand.Text()+"\n")); err != nil {
+func (p *Plan) createKeys(paths config.Paths, count int) ([]common.Address, error) {
+	passphrase := paths.Passphrase()
+	if p.Development {
+		passphrase = paths.PassphraseBesideKeys()
+	}
+	if err := textfile.Replace(passphrase, []byte(rand.Text()+"\n")); err != nil {
 		return nil, err
 	}
-	keystore, err := keys.Open(paths.Keystore(), paths.Passphrase())
+	keystore, err := keys.Open(paths.Keystore(), passphrase)
 	if err != nil {
 		return nil, err
 	}
-	return keystore.Generate(count, strength)
+	return keystore.Generate(count, p.Strength)
 }
 
 func createCertificates(paths config.Paths, cluster *config.Cluster) error {
