@@ -168,12 +168,28 @@ func TestOverloadAndShutdown(t *testing.T) {
 	submitter.Wait()
 }
 
-func TestConnectionsPastTheLimitAreClosed(t *testing.T) {
+func TestAtTheLimitAnIdleConnectionMakesRoomAndABusyOneDoesNot(t *testing.T) {
 	r := newRig(t, 1, func(r *rig) { r.limits.connections.max = 1 })
-	r.expect("GET /healthz", "", 200, "")
-	if answer, _ := io.ReadAll(r.stall("/v1/orders", 0, 0)); len(answer) > 0 {
-		t.Errorf("a second connection got %s", answer)
+	idle := must.Get(net.Dial("tcp", r.listener.Addr().String()))
+	defer func() { _ = idle.Close() }()
+	entered, release := make(chan struct{}), make(chan struct{})
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if len(request.Submit) > 0 {
+			close(entered)
+			<-release
+		}
+		return acceptAll(shard, request)
+	})
+	var submitter sync.WaitGroup
+	submitter.Go(func() { r.expect("POST /v1/orders", orderJSON("k"), 202, "") })
+	<-entered
+	for what, conn := range map[string]net.Conn{"the idle connection": idle, "a newcomer": r.stall("/v1/orders", 0, 0)} {
+		if answer, _ := io.ReadAll(conn); len(answer) > 0 {
+			t.Errorf("%s got %s", what, answer)
+		}
 	}
+	close(release)
+	submitter.Wait()
 	r.expect("GET /healthz", "", 200, "")
 }
 

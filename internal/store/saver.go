@@ -162,9 +162,13 @@ func (s *store) write(checkpoint *ledger.Checkpoint, durably bool) error {
 	if !durably {
 		return s.disk.commit(checkpoint.Write)
 	}
-	oldest := s.clock().Interval().Earliest.Add(-s.node.Cluster.Tuning.EventRetention)
-	if err := s.disk.ingest(checkpoint); err != nil {
+	if err := s.disk.ingest(checkpoint); err != nil || s.replica == nil {
 		return err
 	}
+	retention, known := s.eventRetention()
+	if !known {
+		return nil
+	}
+	oldest := s.clock().Interval().Earliest.Add(-retention)
 	return s.disk.commit(func(writes ledger.Batch) { ledger.ExpireEvents(s.disk, writes, oldest) })
 }

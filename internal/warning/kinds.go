@@ -15,6 +15,31 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A node's clock is far from the time that the stores agree on. No order is affected.",
 		Advice: "Mend the time service on that host.",
 	},
+	wire.ConfigDiffers: {
+		Why:    "A node's cluster.toml differs from most nodes'. Meanwhile finality follows the stricter rule.",
+		Advice: "Copy the right file to that host.",
+	},
+	wire.ConfigMisplaced: {
+		Urgent: true,
+		Why:    "A node's number of shards or placement of keys differs from the stores', so it serves nothing.",
+		Advice: "Put the right cluster.toml back on that host.",
+	},
+	wire.ConfigNotLoaded: {
+		Why:    "A node's cluster.toml, or a file that it names, is invalid. The last valid one stays in force.",
+		Advice: "Mend the file. The node could not start with it.",
+	},
+	wire.ConfigNeedsRestart: {
+		Why:    "A node's cluster.toml has a change that takes effect only at a start.",
+		Advice: "Restart that node.",
+	},
+	wire.TokensDamaged: {
+		Why:    "An executor's tokens file is missing, is empty or has bad lines. Only its sound lines count.",
+		Advice: "Mend the file, or copy it from another executor.",
+	},
+	wire.BackupLate: {
+		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
+		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",
+	},
 	wire.ClocksDisagree: {
 		Urgent: true,
 		Why:    "No majority of the stores agrees on the time, so orders with not_before or expires_at wait.",

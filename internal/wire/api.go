@@ -30,6 +30,7 @@ type Request struct {
 	Attempts []order.Slot
 	// Recover is answered with Recovery.
 	Recover *Recover
+	Upgrade *Upgrade
 }
 
 // Submission is an order to save.
@@ -177,6 +178,7 @@ type Overview struct {
 	History []Second
 	// Warnings are the leader's own, and those that nodes report to it.
 	Warnings []Warning
+	Versions Versions
 }
 
 // StoreView is one voter.

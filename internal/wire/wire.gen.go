@@ -4509,8 +4509,8 @@ func (z *Observation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendString(o, z.Leader)
 	o = msgp.AppendUint64(o, z.Term)
@@ -4571,6 +4571,17 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Warnings", za0008)
 			return
 		}
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint8(o, z.Versions.Cluster)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Versions.Nodes)))
+	for za0009 := range z.Versions.Nodes {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Versions.Nodes[za0009].Name)
+		o = msgp.AppendString(o, z.Versions.Nodes[za0009].Role)
+		o = msgp.AppendUint8(o, z.Versions.Nodes[za0009].Newest)
 	}
 	return
 }
@@ -4824,6 +4835,91 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Versions")
+			return
+		}
+		for zb0010 > 0 {
+			z.Versions.Cluster, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions", "Cluster")
+				return
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Versions", "Nodes")
+				return
+			}
+			if zb0011 > z120873c7limitArrays {
+				err = msgp.ErrLimitExceeded
+				return
+			}
+			if cap(z.Versions.Nodes) >= int(zb0011) {
+				z.Versions.Nodes = (z.Versions.Nodes)[:zb0011]
+			} else {
+				z.Versions.Nodes = make([]NodeVersion, zb0011)
+			}
+			for za0009 := range z.Versions.Nodes {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Versions", "Nodes", za0009)
+					return
+				}
+				for zb0012 > 0 {
+					z.Versions.Nodes[za0009].Name, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Versions", "Nodes", za0009, "Name")
+						return
+					}
+					if zb0012--; zb0012 == 0 {
+						break
+					}
+					z.Versions.Nodes[za0009].Role, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Versions", "Nodes", za0009, "Role")
+						return
+					}
+					if zb0012--; zb0012 == 0 {
+						break
+					}
+					z.Versions.Nodes[za0009].Newest, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Versions", "Nodes", za0009, "Newest")
+						return
+					}
+					if zb0012--; zb0012 == 0 {
+						break
+					}
+					for ; zb0012 > 0; zb0012-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+			if zb0010--; zb0010 == 0 {
+				break
+			}
+			for ; zb0010 > 0; zb0010-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4865,6 +4961,10 @@ func (z *Overview) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0008 := range z.Warnings {
 		s += z.Warnings[za0008].Msgsize()
+	}
+	s += 1 + msgp.Uint8Size + msgp.ArrayHeaderSize
+	for za0009 := range z.Versions.Nodes {
+		s += 1 + msgp.StringPrefixSize + len(z.Versions.Nodes[za0009].Name) + msgp.StringPrefixSize + len(z.Versions.Nodes[za0009].Role) + msgp.Uint8Size
 	}
 	return
 }
@@ -6874,8 +6974,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -6974,6 +7074,14 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Recover")
 			return
 		}
+	}
+	if z.Upgrade == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint8(o, z.Upgrade.To)
+		o = msgp.AppendBool(o, z.Upgrade.DryRun)
 	}
 	return
 }
@@ -7376,6 +7484,51 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Upgrade = nil
+		} else {
+			if z.Upgrade == nil {
+				z.Upgrade = new(Upgrade)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Upgrade")
+				return
+			}
+			for zb0010 > 0 {
+				z.Upgrade.To, bts, err = msgp.ReadUint8Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Upgrade", "To")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Upgrade.DryRun, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Upgrade", "DryRun")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7443,6 +7596,11 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Recover.Msgsize()
+	}
+	if z.Upgrade == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.Uint8Size + msgp.BoolSize
 	}
 	return
 }
