@@ -38,6 +38,9 @@ func releasedData(format int) string {
 	return fmt.Sprintf("../internal/store/testdata/format-%d.zip", format)
 }
 
+// lastReleased is the newest format that has such a file.
+const lastReleased = 2
+
 var makeReleasedData = flag.Bool("make-released-data", false, "overwrite "+releasedData(ledger.Format))
 
 // releasedOrders gives each order's state in the data, and how it must end: confirmed, or a reason.
@@ -85,7 +88,7 @@ func layOutReleased(t *testing.T) (dir string, paths config.Paths) {
 
 func TestReleasedDataIsOpenedAndFinished(t *testing.T) {
 	t.Parallel()
-	for format := 1; format <= ledger.Format; format++ {
+	for format := 1; format <= lastReleased; format++ {
 		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { finishReleasedData(t, format) })
 	}
 }

@@ -49,7 +49,8 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	l.orders.dirty, l.orders.versions = make([]*entry, 0, len(cp.entries)), make([]version, 0, len(cp.entries))
 	l.events.taken = l.meta.LastEvent
 	cp.set([]byte{tableFence}, []byte{})
-	cp.set([]byte{tableMeta}, encode([]byte{Format}, &l.meta))
+	cp.set([]byte{tableMeta}, encode([]byte{l.Version()}, &l.meta))
+	cp.set(lineageKey, encode(nil, &l.lineage))
 	for name, g := range l.groups {
 		cp.set(groupKey(name), encode(nil, &g.group))
 	}

@@ -23,9 +23,12 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	}
 	if value := disk.Get([]byte{tableMeta}); value != nil {
 		if value[0] > Format {
-			return nil, fmt.Errorf("the store's data has format %d, and this version of Kestrel reads format %d: upgrade it", value[0], Format)
+			return nil, fmt.Errorf("the store's data is of version %d, and this build of Kestrel reads up to version %d: upgrade it", value[0], Format)
 		}
 		mustDecode(value[1:], &l.meta)
+	}
+	if value := disk.Get(lineageKey); value != nil {
+		mustDecode(value, &l.lineage)
 	}
 	if l.meta.Shards != shards {
 		return nil, fmt.Errorf("the store's data is from a cluster of %d shards, but the configuration has %d: the count cannot change", l.meta.Shards, shards)

@@ -82,6 +82,6 @@ func (p *Preload) Adopt(disk Disk, to Batch) error {
 		return errors.New("only a store that has never had an order can be filled in advance")
 	}
 	l.meta.LastOrder, l.meta.Counts = p.meta.LastOrder, p.meta.Counts
-	to.Set([]byte{tableMeta}, encode([]byte{Format}, &l.meta))
+	to.Set([]byte{tableMeta}, encode([]byte{l.Version()}, &l.meta))
 	return nil
 }

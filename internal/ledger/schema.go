@@ -36,11 +36,13 @@ const (
 	tableGroup  = 'g' // bucket, name → group
 	tableKey    = 'k' // bucket, key → order ID
 	tableLane   = 'l' // chain, signer → laneRecord
-	tableMeta   = 'm' // → format, meta
+	tableMeta   = 'm' // → version, meta; and see lineageKey
 	tableOrder  = 'o' // order ID → order.Order
 	tableOpen   = 'p' // key of an open order → order ID
 	tableSlot   = 's' // chain, signer, nonce → order ID
 )
+
+var lineageKey = []byte{tableMeta, 'l'}
 
 // NamesFrom and NamesTo bound the tables whose keys are names that clients chose. Most names that are
 // looked up are new, and none is ever deleted.

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"encoding/binary"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The checksum is a hash chain over what each command did, so a difference stays once it has shown.
+// It takes named fields, not encodings: a build that has added a field must reach the same sum.
+
+const (
+	// firstSummed is the first format whose entries count. Replicas applied different numbers of
+	// earlier ones with a build that kept no checksum.
+	firstSummed = 3
+	// Lanes and chains are summed at every entriesPerLaneSum-th index, since most entries change few.
+	entriesPerLaneSum = 16
+	// sumsKept is how far behind another replica can be and still be compared. It is over half a minute of entries.
+	sumsKept = 1 << 14
+)
+
+// Checksum returns the sum after the newest command. Its index is zero if this process has applied none.
+func (l *Ledger) Checksum() wire.Checksum { return l.sums.newest }
+
+// ChecksumAt returns the sum after a recent command.
+func (l *Ledger) ChecksumAt(index uint64) (sum uint64, known bool) {
+	c := l.sums.recent[index%sumsKept]
+	return c.Sum, index != 0 && c.Index == index
+}
+
+func (l *Ledger) sumChanges() {
+	s, m := &l.sums, &l.meta
+	b := summand(s.buf[:0]).numbers(l.lineage.Checksum, m.Applied, uint64(m.LastOrder), m.LastEvent).numbers(m.Counts[:]...)
+	for _, change := range l.changes {
+		b = b[:0].numbers(xxhash.Sum64(b)).order(change.New)
+	}
+	if m.Applied%entriesPerLaneSum == 0 {
+		for _, c := range l.sortedChains() {
+			b = b.chain(&c.Chain)
+			for _, ln := range c.lanes {
+				b = b.lane(&ln.Lane)
+			}
+		}
+	}
+	l.lineage.Checksum, s.buf = xxhash.Sum64(b), b
+	s.newest = wire.Checksum{Index: m.Applied, Sum: l.lineage.Checksum}
+	if s.recent == nil {
+		s.recent = map[uint64]wire.Checksum{}
+	}
+	s.recent[m.Applied%sumsKept] = s.newest
+}
+
+// summand is the bytes that are hashed.
+type summand []byte
+
+func (b summand) numbers(numbers ...uint64) summand {
+	for _, n := range numbers {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	return b
+}
+
+func (b summand) text(s string) summand { return append(b.numbers(uint64(len(s))), s...) }
+
+// order leaves the call out. It comes from the log, and every attempt's hash is checked against it.
+func (b summand) order(o *order.Order) summand {
+	b = b.text(o.Spec.Key).numbers(o.Spec.ChainID, o.Spec.Revision, uint64(o.ID), uint64(o.State), uint64(o.AcceptedAt),
+		uint64(o.EndedAt), uint64(o.Deadline), o.MinBlock, uint64(o.Nonce), uint64(len(o.Attempts)))
+	if o.Failure != nil {
+		b = b.text(string(o.Failure.Reason))
+	}
+	if check := o.LastCheck; check != nil {
+		b = b.numbers(check.Block, uint64(check.RestUntil))
+	}
+	if o.HasSlot() {
+		b = append(append(b, o.Signer[:]...), o.Newest().Hash[:]...)
+	}
+	if in := o.Inclusion; in != nil {
+		b = append(append(b.numbers(uint64(in.Outcome)), in.Block.Hash[:]...), in.Hash[:]...)
+	}
+	return b
+}
+
+// settings leaves a halt's words out, as order does a failure's, so that a build may reword them.
+func (b summand) settings(epoch order.Epoch, holder string, mode order.Mode, ceilings order.Ceilings, halt string) summand {
+	return b.text(holder).numbers(uint64(epoch), uint64(mode), ceilings.Call, ceilings.Noop, uint64(min(len(halt), 1)))
+}
+
+func (b summand) chain(c *order.Chain) summand {
+	return append(b.settings(c.Epoch, c.Follower, c.Mode, c.Ceilings, c.Halt).numbers(c.ID, c.Final, c.Cursor.Number), c.Cursor.Hash[:]...)
+}
+
+func (b summand) lane(ln *order.Lane) summand {
+	b = append(b.settings(ln.Epoch, ln.Holder, ln.Mode, ln.Ceilings, ln.Halt), ln.ID.Signer[:]...)
+	return b.numbers(uint64(ln.First), uint64(ln.Final), uint64(ln.Mined), uint64(ln.Next)).numbers(ln.Balance[:]...)
+}
