@@ -26,6 +26,7 @@ var (
 	laneHalted  = describe("lane_halted", "1 if the lane is paused because chain and journal disagree.", "chain", "signer")
 	laneHealthy = describe("lane_healthy", "1 if the lane takes new orders.", "chain", "signer")
 	warnings    = describe("warning", "1 while a warning stands.", "kind", "severity", "node", "chain")
+	backupLag   = describe("backup_lag_seconds", "The age of the oldest commit that the backup lacks.", "shard")
 	laneUnmined = describe("lane_unmined", "Slots that wait for a block.", "chain", "signer")
 )
 
@@ -89,6 +90,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	gauge(diskFree, float64(s.saver.free.Load()))
 	for state := order.Waiting; state <= order.Failed; state++ {
 		gauge(ordersIn, float64(counts[state]), state.String())
+	}
+	if lag, expected := s.saver.backup.Behind(); leads && expected {
+		gauge(backupLag, lag.Seconds(), strconv.Itoa(s.shard))
 	}
 	if leads {
 		for labels, value := range warningSeries(view.Warnings) {

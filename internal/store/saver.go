@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-perps/kestrel/internal/backup"
 	"github.com/kestrel-perps/kestrel/internal/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -40,6 +42,7 @@ type saver struct {
 	scans   chan scan
 	// yieldedAt is when this node last gave up leadership for want of disk.
 	yieldedAt time.Time
+	backup    backup.Source
 }
 
 type scan struct {
@@ -59,7 +62,7 @@ func (s *store) keepSaving(ctx context.Context) error {
 	poll := time.NewTicker(saverPoll)
 	defer poll.Stop()
 	// Voters save at different moments, so that a quorum of them is never busy with it at once.
-	savedAt, err := time.Now().Add(-rand.N(savePeriod)), s.measureDisk()
+	savedAt, err := time.Now().Add(-rand.N(savePeriod)), errors.Join(os.RemoveAll(s.outgoing()), s.measureDisk())
 	for err == nil {
 		select {
 		case first := <-s.saver.scans:
@@ -73,6 +76,7 @@ func (s *store) keepSaving(ctx context.Context) error {
 			}
 			err = errors.Join(err, s.measureDisk(), s.fillFilter())
 			s.yieldIfFull()
+			s.watchBackup()
 		case <-ctx.Done():
 			return s.saveDurably()
 		}

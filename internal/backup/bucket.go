@@ -1,0 +1,80 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// bucketTries is low, because the writer tries again itself, and says why meanwhile.
+const bucketTries = 3
+
+// bucket is a Target in a store that speaks S3.
+type bucket struct {
+	client       *minio.Client
+	name, prefix string
+}
+
+// openBucket repeats none of text in an error, in case it holds a secret.
+func openBucket(text string) (*bucket, error) {
+	address, err := url.Parse(text)
+	if err != nil || address.Host == "" || address.User != nil {
+		return nil, errors.New("write an object store as s3://BUCKET/PREFIX, and put its credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	query := address.Query()
+	for name := range query {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("an s3:// target takes endpoint and region, and not %q", name)
+		}
+	}
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3.amazonaws.com"))
+	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("write an s3:// target's endpoint as https://HOST or http://HOST:PORT")
+	}
+	sources := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
+	if query.Get("endpoint") == "" {
+		sources = append(sources, &credentials.IAM{})
+	}
+	b := &bucket{name: address.Host, prefix: strings.TrimPrefix(strings.Trim(address.Path, "/")+"/", "/")}
+	b.client, err = minio.New(endpoint.Host, &minio.Options{
+		Creds: credentials.NewChainCredentials(sources), Secure: endpoint.Scheme == "https",
+		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: bucketTries,
+	})
+	return b, err
+}
+
+func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, content.Size(), minio.PutObjectOptions{SendContentMd5: true})
+	return err
+}
+
+func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, fs.ErrNotExist
+	}
+	return content, err
+}
+
+func (b *bucket) List(ctx context.Context, prefix string) (listed []Stored, err error) {
+	for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
+		if info.Err != nil {
+			return nil, info.Err
+		}
+		listed = append(listed, Stored{strings.TrimPrefix(info.Key, b.prefix), info.Size, info.LastModified})
+	}
+	return listed, ctx.Err() // The library ends a listing early without a word when ctx ends.
+}
+
+func (b *bucket) Delete(ctx context.Context, name string) error {
+	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+}

@@ -1,0 +1,159 @@
+package backup
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+const (
+	// A new base is due once replaying the log would cost more than reading the last base, and at least
+	// minReplayBytes. Fetching an object costs as much as objectBytes of it.
+	minReplayBytes = 256 << 20
+	objectBytes    = 64 << 10
+	// maxReplayObjects is a day of log, after which a base is due however large it is.
+	maxReplayObjects = int(24 * time.Hour / logPeriod)
+	// basesKept are kept whatever their age, with their logs, so that one damaged base loses nothing.
+	basesKept = 2
+)
+
+// catalog is what a shelf holds.
+type catalog struct {
+	// series is oldest first.
+	series []*series
+	// foreign are the names that no backup gives. They are left alone.
+	foreign    []string
+	unfinished []Stored
+}
+
+// series lists its bases and its logs by index. Logs overlap if two processes wrote at once, or a reply was lost.
+type series struct {
+	seriesID
+	bases, logs []object
+}
+
+func catalogOf(prefix string, listed []Stored) *catalog {
+	c := &catalog{}
+	slices.SortFunc(listed, func(a, b Stored) int { return cmp.Compare(a.Name, b.Name) }) // Indexes have a fixed width.
+	for _, stored := range listed {
+		switch o, ours := parseObject(prefix, stored); {
+		case ours:
+			if newest := c.newest(); newest == nil || newest.seriesID != o.series {
+				c.series = append(c.series, &series{seriesID: o.series})
+			}
+			c.newest().add(o)
+		case unfinishedName.MatchString(stored.Name):
+			c.unfinished = append(c.unfinished, stored)
+		default:
+			c.foreign = append(c.foreign, stored.Name)
+		}
+	}
+	return c
+}
+
+// newest returns nil for an empty shelf.
+func (c *catalog) newest() *series {
+	if len(c.series) == 0 {
+		return nil
+	}
+	return c.series[len(c.series)-1]
+}
+
+func (s *series) add(o object) {
+	if o.base {
+		s.bases = append(s.bases, o)
+	} else {
+		s.logs = append(s.logs, o)
+	}
+}
+
+// tip returns the log that reaches furthest, which is zero if there is none.
+func (s *series) tip() (tip object) {
+	for _, log := range s.logs {
+		if log.last > tip.last {
+			tip = log
+		}
+	}
+	return tip
+}
+
+// end is the highest index that any object holds.
+func (s *series) end() uint64 {
+	if len(s.bases) == 0 {
+		return s.tip().last
+	}
+	return max(s.tip().last, s.bases[len(s.bases)-1].last)
+}
+
+// chain returns what a restore would read: the newest base, and the logs that follow it without a gap.
+func (s *series) chain() (chain []object) {
+	if len(s.bases) == 0 {
+		return nil
+	}
+	chain = append(chain, s.bases[len(s.bases)-1])
+	for _, log := range s.logs {
+		if reach := chain[len(chain)-1].last; log.first <= reach+1 && log.last > reach {
+			chain = append(chain, log)
+		}
+	}
+	return chain
+}
+
+// reach returns the index to which the series can be restored, or 0.
+func (s *series) reach() uint64 {
+	chain := s.chain()
+	if len(chain) == 0 {
+		return 0
+	}
+	return chain[len(chain)-1].last
+}
+
+// wantsBase reports whether a base is due, given the last index that was written to the log.
+func (s *series) wantsBase(written uint64) bool {
+	chain := s.chain()
+	if len(chain) == 0 || chain[len(chain)-1].last < written {
+		return true
+	}
+	var cost int64
+	for _, log := range chain[1:] {
+		cost += log.Size + objectBytes
+	}
+	return cost > max(chain[0].Size, minReplayBytes) || len(chain) > maxReplayObjects
+}
+
+// expired returns what may be deleted, bases first. Age counts back from the newest object, so a backup
+// that has stopped loses nothing, and no clock but the target's matters.
+func (c *catalog) expired(keep time.Duration) (names []string) {
+	var latest time.Time
+	for _, s := range c.series {
+		for _, o := range slices.Concat(s.bases, s.logs) {
+			if o.Modified.After(latest) {
+				latest = o.Modified
+			}
+		}
+	}
+	young := func(o object) bool { return latest.Sub(o.Modified) < keep }
+	var logs []string
+	kept := 0
+	for _, s := range slices.Backward(c.series) {
+		neededFrom, lives := ^uint64(0), slices.ContainsFunc(s.logs, young)
+		for i, base := range slices.Backward(s.bases) {
+			if kept < basesKept || young(base) || lives && i == len(s.bases)-1 {
+				kept, neededFrom = kept+1, base.last
+			} else {
+				names = append(names, base.Name)
+			}
+		}
+		for _, log := range s.logs {
+			if log.last < neededFrom && !young(log) {
+				logs = append(logs, log.Name)
+			}
+		}
+	}
+	for _, stored := range c.unfinished {
+		if !young(object{Stored: stored}) {
+			logs = append(logs, stored.Name)
+		}
+	}
+	return append(names, logs...)
+}

@@ -1,0 +1,223 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/kestrel-perps/kestrel/internal/replica"
+)
+
+// readAhead is how many objects of the log are fetched at once.
+const readAhead = 16
+
+// ErrDamaged means that a series could be read only up to some damage.
+var ErrDamaged = errors.New("the backup is damaged")
+
+// Sink takes a backup's content.
+type Sink interface {
+	// Base takes a tar file of the state. It is called again, with an older base, if that turns out to be damaged.
+	Base(state io.Reader) error
+	// Apply takes the entries that follow the base at index base, in order.
+	Apply(base uint64, entries []replica.Entry) error
+}
+
+// Reading says how to read a shard's backup.
+type Reading struct {
+	Shelf Shelf
+	Keys  []age.Identity
+	// Series is the number of the series to read, or 0 for the newest.
+	Series uint64
+}
+
+// Reached says how far a backup could be read.
+type Reached struct {
+	Series uint64
+	// Generation is the highest on the shelf.
+	Generation uint64
+	// Base is the index of the base that was read, and At the last entry. Its term is 0 if the log adds nothing to the base.
+	Base uint64
+	At   replica.Position
+	// Written is when the target stored the last object that was read, on its own clock.
+	Written time.Time
+	// Damage names each object that is missing or unreadable, and Foreign those that no backup wrote.
+	Damage, Foreign []string
+}
+
+// Replay reads a series into sink: its newest sound base, and the log from there on. With ErrDamaged,
+// sink has been given everything up to the damage, and the result says how far that is.
+func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
+	found, err := r.Shelf.catalog(ctx)
+	if err != nil {
+		return nil, err
+	}
+	chosen, err := found.choose(r.Series)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", r.Shelf.prefix, err)
+	}
+	reached := &Reached{Series: chosen.number, Foreign: found.foreign}
+	for _, s := range found.series {
+		reached.Generation = max(reached.Generation, s.generation)
+	}
+	if err := r.readBase(ctx, chosen, sink, reached); err != nil {
+		return nil, err
+	}
+	if err := r.readLogs(ctx, chosen, sink, reached); err != nil {
+		return nil, err
+	}
+	if newest := found.newest(); r.Series == 0 && newest != chosen {
+		reached.Damage = append(reached.Damage, fmt.Sprintf("series %d is newer, but its base is missing or was never finished", newest.number))
+	} else if reached.At.Index == chosen.end() {
+		return reached, nil
+	}
+	return reached, ErrDamaged
+}
+
+// choose leaves it to a person to decide between two histories.
+func (c *catalog) choose(number uint64) (*series, error) {
+	whole := slices.DeleteFunc(slices.Clone(c.series), func(s *series) bool { return len(s.bases) == 0 })
+	if len(whole) == 0 {
+		return nil, errors.New("the target holds no base here; check the target, and the id in cluster.toml")
+	}
+	var list strings.Builder
+	for _, s := range whole {
+		if s.number == number {
+			return s, nil
+		}
+		fmt.Fprintf(&list, "\n  series %d reaches index %d, and was last written at %s", s.number, s.end(), s.tip().Modified.UTC().Format(time.RFC3339))
+	}
+	if number != 0 {
+		return nil, fmt.Errorf("there is no series %d with a base. There are:%s", number, &list)
+	}
+	newest := whole[len(whole)-1]
+	for _, s := range c.series {
+		if s.forked && s.generation == newest.generation && whole[0].number < s.number && s.number <= newest.number {
+			return nil, fmt.Errorf("the stores went back in time before series %d, which lacks what they lost then. Choose one with --series:%s", s.number, &list)
+		}
+	}
+	return newest, nil
+}
+
+func (r Reading) readBase(ctx context.Context, s *series, sink Sink, reached *Reached) error {
+	opened := false
+	for _, base := range slices.Backward(s.bases) {
+		damage, err := r.read(ctx, base, sink.Base)
+		if err != nil {
+			return err
+		}
+		if damage == nil {
+			reached.Base, reached.At.Index, reached.Written = base.last, base.last, base.Modified
+			return nil
+		}
+		opened = opened || !errors.Is(damage, errWrongKey)
+		reached.Damage = append(reached.Damage, damage.Error())
+	}
+	if !opened {
+		return fmt.Errorf("the key does not open this backup: give the file that `kestrel backup init` wrote for it (%s)", reached.Damage[0])
+	}
+	return fmt.Errorf("series %d has no sound base; --series chooses an older one, if there is any:\n  %s", s.number, strings.Join(reached.Damage, "\n  "))
+}
+
+// fetched is one object of the log, or why it is not.
+type fetched struct {
+	object
+	entries     []replica.Entry
+	damage, err error
+}
+
+func (r Reading) readLogs(ctx context.Context, s *series, sink Sink, reached *Reached) error {
+	logs := slices.DeleteFunc(slices.Clone(s.logs), func(o object) bool { return o.last <= reached.Base })
+	unreadable := uint64(0)
+	for batch := range slices.Chunk(logs, readAhead) {
+		for _, log := range r.fetch(ctx, batch) {
+			switch next := reached.At.Index + 1; {
+			case log.err != nil:
+				return log.err
+			case log.first > next:
+				if unreadable < next {
+					reached.Damage = append(reached.Damage, fmt.Sprintf("the entries from %d to %d are missing, before %s", next, log.first-1, log.Name))
+				}
+				return nil
+			case log.damage != nil: // Another object may hold the same entries.
+				unreadable, reached.Damage = max(unreadable, log.last), append(reached.Damage, log.damage.Error())
+			case log.last >= next:
+				if err := sink.Apply(reached.Base, log.entries[next-log.first:]); err != nil {
+					return err
+				}
+				reached.At, reached.Written = replica.Position{Term: log.entries[len(log.entries)-1].Term, Index: log.last}, log.Modified
+			}
+		}
+	}
+	return nil
+}
+
+func (r Reading) fetch(ctx context.Context, logs []object) []fetched {
+	results := make([]fetched, len(logs))
+	var fetches sync.WaitGroup
+	for i, log := range logs {
+		fetches.Go(func() {
+			f := &results[i]
+			f.object = log
+			f.damage, f.err = r.read(ctx, log, func(content io.Reader) (err error) {
+				if f.entries, err = readEntries(content, log.first); err == nil && uint64(len(f.entries)) != log.last-log.first+1 {
+					err = io.ErrUnexpectedEOF
+				}
+				return err
+			})
+		})
+	}
+	fetches.Wait()
+	return results
+}
+
+// read tells an object's damage from a failure to fetch or to use it, which says nothing about the backup.
+func (r Reading) read(ctx context.Context, o object, use func(io.Reader) error) (damage, err error) {
+	stream, err := r.Shelf.Get(ctx, o.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%s: it is missing", o.Name), nil
+	} else if err != nil {
+		return nil, fmt.Errorf("reading %s: %w", o.Name, err)
+	}
+	defer func() { _ = stream.Close() }() // It was only read.
+	source := &watched{Reader: stream}
+	damage = unseal(source, o.Name, r.Keys, use)
+	if _, local := errors.AsType[*fs.PathError](damage); local || source.err != nil || ctx.Err() != nil {
+		return nil, fmt.Errorf("reading %s: %w", o.Name, cmp.Or(ctx.Err(), source.err, errors.Unwrap(damage)))
+	}
+	if damage != nil {
+		return fmt.Errorf("%s: %w", o.Name, damage), nil
+	}
+	return nil, nil
+}
+
+// watched remembers its reader's failure.
+type watched struct {
+	io.Reader
+	err error
+}
+
+func (w *watched) Read(into []byte) (int, error) {
+	n, err := w.Reader.Read(into)
+	if err != nil && err != io.EOF {
+		w.err = err
+	}
+	return n, err
+}
+
+// Discard is a Sink for checking a backup.
+type Discard struct{}
+
+// Base implements Sink.
+func (Discard) Base(io.Reader) error { return nil }
+
+// Apply implements Sink.
+func (Discard) Apply(uint64, []replica.Entry) error { return nil }

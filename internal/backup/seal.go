@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"filippo.io/age"
+	"github.com/cespare/xxhash/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/kestrel-perps/kestrel/internal/replica"
+)
+
+// An object is an age file. Inside is a zstd stream: a line with the format and the object's own name,
+// and then a tar file of the state, or entries. The name shows an object that was moved or renamed.
+const formatLine = "kestrel backup 1 "
+
+var errWrongKey = errors.New("it is encrypted to another key")
+
+func seal(to io.Writer, name string, recipients []age.Recipient, content io.Reader) error {
+	encrypted, err := age.Encrypt(to, recipients...)
+	if err != nil {
+		return err
+	}
+	compressed, err := zstd.NewWriter(encrypted, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(compressed, io.MultiReader(strings.NewReader(formatLine+name+"\n"), content))
+	return errors.Join(err, compressed.Close(), encrypted.Close())
+}
+
+// unseal gives use the content. Only if it returns nil was all of that authentic.
+func unseal(from io.Reader, name string, keys []age.Identity, use func(io.Reader) error) error {
+	decrypted, err := age.Decrypt(from, keys...)
+	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
+		return errWrongKey
+	} else if err != nil {
+		return fmt.Errorf("it is torn, or is no backup: %w", err)
+	}
+	decompressed, err := zstd.NewReader(decrypted, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	defer decompressed.Close()
+	content := bufio.NewReader(decompressed)
+	line, err := content.ReadSlice('\n')
+	if err == nil {
+		switch written, known := strings.CutPrefix(strings.TrimSuffix(string(line), "\n"), formatLine); {
+		case !known:
+			return errors.New("it has a format that this version of Kestrel does not read")
+		case written != name:
+			return fmt.Errorf("it is foreign: it was written as %q", written)
+		}
+		if err = use(content); err == nil {
+			_, err = io.Copy(io.Discard, content)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("it is torn or altered: %w", err)
+	}
+	return nil
+}
+
+// entryHeader is an index, a term and the length of the data.
+const entryHeader = 8 + 8 + 4
+
+func appendEntries(buf []byte, entries ...replica.Entry) []byte {
+	for _, e := range entries {
+		buf = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(buf, e.Index), e.Term)
+		buf = append(binary.BigEndian.AppendUint32(buf, uint32(len(e.Data))), e.Data...)
+	}
+	return buf
+}
+
+// readEntries reads consecutive entries from index first on, until from ends.
+func readEntries(from io.Reader, first uint64) (entries []replica.Entry, err error) {
+	for header := make([]byte, entryHeader); ; {
+		if _, err := io.ReadFull(from, header); err == io.EOF {
+			return entries, nil
+		} else if err != nil {
+			return nil, err
+		}
+		e, size := replica.Entry{Index: binary.BigEndian.Uint64(header), Term: binary.BigEndian.Uint64(header[8:])}, binary.BigEndian.Uint32(header[16:])
+		if due := first + uint64(len(entries)); e.Index != due || size > replica.MaxEntryBytes {
+			return nil, fmt.Errorf("entry %d, of %d bytes, stands where %d is due", e.Index, size, due)
+		}
+		e.Data = make([]byte, size)
+		if _, err := io.ReadFull(from, e.Data); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", e.Index, err)
+		}
+		entries = append(entries, e)
+	}
+}
+
+func sumOf(e replica.Entry) uint64 { return xxhash.Sum64(appendEntries(nil, e)) }

@@ -1,0 +1,120 @@
+package backup
+
+import (
+	"archive/tar"
+	"bufio"
+	"context"
+	"errors"
+	"os"
+	"sync"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/replica"
+)
+
+const (
+	chunkBytes = 256 << 10
+	// maxLogBytes is about the most log in one answer, and so in one object.
+	maxLogBytes = 16 << 20
+	// sendRate, in bytes a second, leaves a store's disk and network room for commits.
+	sendRate = 64 << 20
+)
+
+// Store is what a store offers a backup.
+type Store interface {
+	Standing() Standing
+	// Committed and Checkpoint are those of its replica and its machine.
+	Committed(from uint64, maxBytes int) ([]replica.Entry, error)
+	Checkpoint(dir string) (index uint64, err error)
+}
+
+// Source is a store's side of the backup.
+type Source struct {
+	Lag
+	// copying is held while a base goes out.
+	copying sync.Mutex
+}
+
+// Serve answers one request. scratch is a directory for a base, on the file system of the store's state.
+func (s *Source) Serve(ctx context.Context, conn *link.Conn, store Store, scratch string) {
+	var r request
+	if receiveJSON(conn, kindRequest, &r) != nil {
+		return
+	}
+	// The backup closes once it has read everything, and its pings must be read until then.
+	var listening sync.WaitGroup
+	defer listening.Wait()
+	listening.Go(func() { _, _, _ = conn.Receive() })
+
+	a := answer{Standing: store.Standing()}
+	s.hear(r.Progress, a.Standing)
+	out := bufio.NewWriterSize(&chunkWriter{ctx, conn, rate.NewLimiter(sendRate, chunkBytes)}, chunkBytes)
+	var err error
+	if r.Base {
+		err = s.sendBase(conn, out, a, store, scratch)
+	} else {
+		err = sendLog(conn, out, a, store, r.From)
+	}
+	if err != nil || out.Flush() != nil || conn.Send(kindEnd, link.Bytes(nil)) != nil {
+		conn.Close()
+	}
+}
+
+func sendLog(conn *link.Conn, out *bufio.Writer, a answer, store Store, from uint64) error {
+	if from == 0 {
+		return sendJSON(conn, kindAnswer, a)
+	}
+	entries, err := store.Committed(from, chunkBytes)
+	if a.Compacted = errors.Is(err, replica.ErrCompacted); err != nil && !a.Compacted {
+		a.Problem = err.Error()
+	}
+	err = sendJSON(conn, kindAnswer, a)
+	var buf []byte
+	for sent := 0; err == nil && len(entries) > 0; {
+		buf, from = appendEntries(buf[:0], entries...), from+uint64(len(entries))
+		if _, err = out.Write(buf); err != nil {
+			return err
+		}
+		if sent += len(buf); sent >= maxLogBytes || from > a.Commit {
+			break
+		}
+		entries, err = store.Committed(from, chunkBytes)
+	}
+	return err
+}
+
+func (s *Source) sendBase(conn *link.Conn, out *bufio.Writer, a answer, store Store, scratch string) error {
+	if !s.copying.TryLock() {
+		a.Problem = "it is sending a base already"
+		return sendJSON(conn, kindAnswer, a)
+	}
+	defer s.copying.Unlock()
+	defer func() { _ = os.RemoveAll(scratch) }() // The store clears what is left when it starts.
+	var err error
+	if a.Base, err = store.Checkpoint(scratch); err != nil {
+		a.Problem = err.Error()
+	}
+	if err := sendJSON(conn, kindAnswer, a); err != nil || a.Problem != "" {
+		return err
+	}
+	files := tar.NewWriter(out)
+	return errors.Join(files.AddFS(os.DirFS(scratch)), files.Close())
+}
+
+// chunkWriter has one chunk on its way at a time.
+type chunkWriter struct {
+	ctx  context.Context
+	conn *link.Conn
+	pace *rate.Limiter
+}
+
+func (w *chunkWriter) Write(data []byte) (written int, err error) {
+	for err == nil && written < len(data) {
+		chunk := data[written:min(written+chunkBytes, len(data))]
+		written += len(chunk)
+		err = errors.Join(w.pace.WaitN(w.ctx, len(chunk)), w.conn.Send(kindChunk, link.Bytes(chunk)), w.conn.Drain(w.ctx))
+	}
+	return written, err
+}

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+)
+
+// Target holds objects under names with slashes.
+type Target interface {
+	// Put stores an object durably. It appears whole or not at all.
+	Put(ctx context.Context, name string, content *io.SectionReader) error
+	// Get returns fs.ErrNotExist if there is no such object.
+	Get(ctx context.Context, name string) (io.ReadCloser, error)
+	// List returns every object under a prefix that ends in a slash.
+	List(ctx context.Context, prefix string) ([]Stored, error)
+	Delete(ctx context.Context, name string) error
+}
+
+// Stored is an object as its target lists it.
+type Stored struct {
+	Name string
+	Size int64
+	// Modified is on the target's clock.
+	Modified time.Time
+}
+
+// OpenTarget takes a directory, or s3://BUCKET/PREFIX with an optional endpoint and region. It reaches nothing yet.
+func OpenTarget(text string, paths config.Paths) (Target, error) {
+	switch scheme, _, isURL := strings.Cut(text, "://"); {
+	case text == "":
+		return nil, errors.New("the configuration names no target for backups: run `kestrel backup init`")
+	case !isURL:
+		return directory(paths.Resolve(text)), nil
+	case strings.EqualFold(scheme, "s3"):
+		return openBucket(text)
+	default:
+		return nil, fmt.Errorf("a backup's target is a directory or s3://BUCKET/PREFIX, and cannot start with %s://", scheme)
+	}
+}
+
+// Shelf is one shard's part of a target.
+type Shelf struct {
+	Target
+	prefix string
+}
+
+// ShelfOf returns where a shard's backup is. Clusters can share a target.
+func ShelfOf(target Target, cluster string, shard int) Shelf {
+	return Shelf{target, fmt.Sprintf("cluster-%s/shard-%d/", url.PathEscape(cluster), shard)}
+}
+
+func (s Shelf) catalog(ctx context.Context) (*catalog, error) {
+	listed, err := s.List(ctx, s.prefix)
+	if err != nil {
+		return nil, fmt.Errorf("listing the target: %w", err)
+	}
+	return catalogOf(s.prefix, listed), nil
+}

@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+)
+
+const (
+	// minBaseRate, in bytes a second, is the slowest upload of a base that is waited for.
+	minBaseRate = 256 << 10
+	// deleteTimeout bounds one deletion.
+	deleteTimeout = 30 * time.Second
+)
+
+// spooled is a sealed base in a file without a name. A store is read once and at its own pace, however
+// slow the target is and however often it fails.
+type spooled struct {
+	object
+	file *os.File
+}
+
+// upkeep is the state of the goroutine that writes bases, and checks and prunes the shelf.
+type upkeep struct {
+	*writer
+	base     *spooled
+	listedAt time.Time
+}
+
+func (w *writer) keepUp(ctx context.Context) {
+	u := &upkeep{writer: w}
+	defer u.dropBase()
+	w.repeat(ctx, 1, func() (bool, error) { return false, u.step(ctx) })
+}
+
+func (u *upkeep) step(ctx context.Context) error {
+	u.mu.Lock()
+	current, written, sources := u.series, u.tip.last, u.survey.ranked
+	wanted := written > 0 && current.wantsBase(written)
+	u.mu.Unlock()
+	switch {
+	case wanted:
+		return u.writeBase(ctx, current, written, sources)
+	case time.Since(u.listedAt) >= upkeepPeriod:
+		u.listedAt = time.Now()
+		return u.inspect(ctx, current)
+	}
+	return nil
+}
+
+func (u *upkeep) dropBase() {
+	if u.base != nil {
+		_ = u.base.file.Close() // Nothing more is read from it.
+		u.base = nil
+	}
+}
+
+func (u *upkeep) writeBase(ctx context.Context, to *series, written uint64, sources []polled) error {
+	if u.base != nil && u.base.series != to.seriesID {
+		u.dropBase()
+	}
+	if u.base == nil {
+		i := slices.IndexFunc(sources, func(p polled) bool { return p.Generation == to.generation })
+		if i < 0 {
+			return nil // The log's goroutine says why.
+		}
+		if err := u.spool(ctx, sources[i].name, to.seriesID, written); err != nil {
+			u.dropBase()
+			return fmt.Errorf("reading a base from %s: %w", sources[i].name, err)
+		}
+	}
+	base := u.base.object
+	ctx, cancel := context.WithTimeout(ctx, putTimeout+time.Duration(base.Size/minBaseRate)*time.Second)
+	defer cancel()
+	if err := u.shelf.Put(ctx, base.Name, io.NewSectionReader(u.base.file, 0, base.Size)); err != nil {
+		return fmt.Errorf("writing a base to the target: %w", err)
+	}
+	u.dropBase()
+	u.log.Info("wrote a base", "object", base.Name, "bytes", base.Size)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	to.add(base)
+	return nil
+}
+
+// spool reads a base that is no older than the log's end, so that the log goes on from it.
+func (u *upkeep) spool(ctx context.Context, store string, id seriesID, written uint64) error {
+	file, err := os.CreateTemp(u.scratch, "base-")
+	if err != nil {
+		return err
+	}
+	u.base = &spooled{file: file}
+	if err := os.Remove(file.Name()); err != nil {
+		return err
+	}
+	return u.stores.ask(ctx, store, request{Base: true, Progress: u.progress()}, func(a answer, state io.Reader) (err error) {
+		if a.Generation != id.generation || a.Base < written {
+			return errors.New("its state is behind the backup's log")
+		}
+		u.base.object = object{series: id, base: true, last: a.Base}.named(u.shelf.prefix)
+		if err := seal(file, u.base.Name, u.recipients, state); err != nil {
+			return err
+		}
+		u.base.Size, err = file.Seek(0, io.SeekCurrent)
+		return err
+	})
+}
+
+// inspect forgets what the target has lost, which makes a base due. If it has lost nothing, it prunes.
+func (u *upkeep) inspect(ctx context.Context, current *series) error {
+	u.mu.Lock()
+	needed := current.chain()
+	u.mu.Unlock()
+	listing, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	found, err := u.shelf.catalog(listing)
+	if err != nil {
+		return err
+	}
+	for _, name := range found.foreign {
+		u.log.Warn("the target holds a foreign object, which is left alone", "object", name)
+	}
+	if lost := u.lost(needed, found); len(lost) > 0 || len(needed) == 0 {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		gone := func(o object) bool { return lost[o.Name] }
+		if current.logs = slices.DeleteFunc(current.logs, gone); len(needed) > 0 && gone(needed[0]) {
+			current.bases = nil
+		}
+		return nil
+	}
+	for _, name := range found.expired(u.keep()) {
+		deleting, cancel := context.WithTimeout(ctx, deleteTimeout)
+		err := u.shelf.Delete(deleting, name)
+		if cancel(); err != nil {
+			return fmt.Errorf("pruning the target: %w", err)
+		}
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	current.logs = slices.DeleteFunc(current.logs, func(o object) bool { return o.last < needed[0].last })
+	return nil
+}
+
+// lost names the needed objects that are missing, or have another size than was written.
+func (u *upkeep) lost(needed []object, found *catalog) map[string]bool {
+	sizes, lost := map[string]int64{}, map[string]bool{}
+	for _, s := range found.series {
+		for _, o := range slices.Concat(s.bases, s.logs) {
+			sizes[o.Name] = o.Size
+		}
+	}
+	for _, o := range needed {
+		if size, listed := sizes[o.Name]; size != o.Size {
+			lost[o.Name] = true
+			u.log.Error("an object is missing or torn, so a new base will be written", "object", o.Name, "listed", listed, "bytes", size, "written", o.Size)
+		}
+	}
+	return lost
+}

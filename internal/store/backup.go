@@ -1,0 +1,45 @@
+package store
+
+import (
+	"context"
+	"path/filepath"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/backup"
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// outgoingDir holds a base while the backup reads it.
+const outgoingDir = "outgoing"
+
+func (s *store) outgoing() string { return filepath.Join(s.node.DataDir, outgoingDir) }
+
+func (s *store) serveBackup(ctx context.Context, conn *link.Conn) {
+	s.saver.backup.Serve(ctx, conn, s, s.outgoing())
+}
+
+func (s *store) Standing() backup.Standing {
+	status := s.replica.Status()
+	standing := backup.Standing{Cluster: s.node.Cluster.ID, Shard: s.shard, Commit: status.Commit, Leading: status.Leader == s.node.Name}
+	if status.Gate == replica.GateOpen {
+		standing.Generation = status.Generation
+	}
+	return standing
+}
+
+func (s *store) Committed(from uint64, maxBytes int) ([]replica.Entry, error) {
+	return s.replica.Committed(from, maxBytes)
+}
+
+// watchBackup measures the lag on every store, so that a new leader knows it. Only the leader warns.
+func (s *store) watchBackup() {
+	standing := s.Standing()
+	s.saver.backup.Sample(standing.Commit, s.node.Current().Backup.Target != "", time.Since(s.began))
+	var late []wire.Warning
+	if standing.Leading {
+		late = s.saver.backup.Warnings(s.shard)
+	}
+	s.node.Warnings.Set("backup", late...)
+}

@@ -1,0 +1,136 @@
+package store
+
+import (
+	"archive/tar"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-perps/kestrel/internal/backup"
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/replica/wal"
+)
+
+// restoringDir holds a store's disk until it is whole.
+const restoringDir = "restoring"
+
+// Restored describes a store that was rebuilt from a backup.
+type Restored struct {
+	*backup.Reached
+	// NewGeneration is the one that the store begins.
+	NewGeneration uint64
+	Keys          uint64
+}
+
+// Restore rebuilds one store in its empty data directory. The store begins a new generation with a recovery,
+// and the shard's others copy it. With backup.ErrDamaged, which partial overrides, it returns how far it could have got.
+func Restore(ctx context.Context, node *config.Node, from backup.Reading, partial bool) (*Restored, error) {
+	self, cfg, err := replicaConfig(node)
+	if err != nil {
+		return nil, err
+	}
+	home, logDir := node.DataDir, cfg.Dir
+	for _, dir := range []string{logDir, filepath.Join(home, stateDir), filepath.Join(home, stagedDir)} {
+		if _, err := os.Stat(dir); err == nil {
+			return nil, fmt.Errorf("%s is not empty, and may be newer than the backup. To restore anyway, stop the store and move that directory away", home)
+		}
+	}
+	work := filepath.Join(home, restoringDir)
+	if err := os.RemoveAll(work); err != nil {
+		return nil, err
+	}
+	defer func() { _ = os.RemoveAll(work) }() // It is empty, unless the restore failed.
+	r := &rebuilder{node: &config.Node{Name: node.Name, Cluster: node.Cluster, Log: node.Log, DataDir: work}, shard: self.Shard}
+	restored, err := r.rebuild(ctx, from, partial)
+	if err != nil {
+		return restored, err
+	}
+	cfg.Dir, restored.At.Term = filepath.Join(work, filepath.Base(logDir)), max(restored.At.Term, 1)
+	if restored.NewGeneration, err = replica.Restore(cfg, restored.At, restored.Generation, r.firstEntry()); err != nil {
+		return nil, err
+	}
+	// A crash between these leaves a log without its state, on which a store refuses to start.
+	if err := renameDurably(cfg.Dir, logDir); err != nil {
+		return nil, err
+	}
+	return restored, renameDurably(filepath.Join(work, stateDir), filepath.Join(home, stateDir))
+}
+
+// rebuilder is a backup.Sink that builds a store's state.
+type rebuilder struct {
+	node  *config.Node
+	shard int
+	// store is opened once the base is known to be sound.
+	store *store
+}
+
+func (r *rebuilder) rebuild(ctx context.Context, from backup.Reading, partial bool) (_ *Restored, err error) {
+	defer func() {
+		if r.store != nil {
+			err = errors.Join(err, r.store.disk.close())
+		}
+	}()
+	reached, err := from.Replay(ctx, r)
+	if err != nil && (!partial || !errors.Is(err, backup.ErrDamaged)) {
+		return &Restored{Reached: reached}, err
+	}
+	if err := r.Apply(reached.Base, nil); err != nil {
+		return nil, err
+	}
+	return &Restored{Reached: reached, Keys: uint64(r.store.ledger.Keys())}, r.store.saveDurably()
+}
+
+func (r *rebuilder) firstEntry() []byte {
+	return ledger.Encode(&ledger.Command{
+		Time: order.TimeOf(time.Now()), Margin: order.Margin{Disputed: true},
+		Ops: []ledger.Op{{HaltAll: "the store was restored from a backup"}},
+	})
+}
+
+func (r *rebuilder) Base(state io.Reader) error {
+	dir := filepath.Join(r.node.DataDir, stateDir)
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+		return err
+	}
+	for files := tar.NewReader(state); ; {
+		header, err := files.Next()
+		if err == io.EOF {
+			return wal.SyncDir(vfs.Default, dir)
+		} else if err != nil {
+			return err
+		}
+		file, err := os.OpenFile(filepath.Join(dir, filepath.Base(header.Name)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(file, files)
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *rebuilder) Apply(base uint64, entries []replica.Entry) error {
+	if r.store == nil {
+		s, err := open(r.node, r.shard)
+		if err != nil {
+			return err
+		}
+		if r.store = s; s.ledger.Applied() != base {
+			return fmt.Errorf("the base of index %d holds the state of index %d", base, s.ledger.Applied())
+		}
+	}
+	if err := r.store.Apply(entries); err != nil || r.store.ledger.Unsaved() < maxUnsaved {
+		return err
+	}
+	return r.store.saveDurably()
+}
