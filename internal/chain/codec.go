@@ -136,6 +136,7 @@ type header struct {
 func (d *decoder) header(block *fastjson.Value) header {
 	h := header{timestamp: d.uint64(block.Get("timestamp"))}
 	h.BlockRef = d.ref(block)
+	h.Time, h.Amsterdam = h.timestamp, !isNull(block.Get("blockAccessListHash"))
 	h.Parent = d.hash(block.Get("parentHash"))
 	h.GasLimit, h.GasUsed = d.uint64(block.Get("gasLimit")), d.uint64(block.Get("gasUsed"))
 	if field := block.Get("baseFeePerGas"); !isNull(field) {

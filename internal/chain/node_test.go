@@ -146,7 +146,7 @@ func TestRealNodeReads(t *testing.T) {
 			{call(Call, reverter, nil, 0), Reverted, ""},
 			{call(Call, invalid, nil, 0), Reverted, ""},
 			{call(Estimate, invalid, nil, 0), Reverted, ""},
-			{call(Call, spinner, nil, 50_000), Reverted, ""},
+			{call(Call, spinner, nil, 50_000), Unknown, ""},
 			{call(Estimate, spinner, nil, 50_000), Reverted, ""},
 			{call(Call, echo, nil, 1000), Unknown, ""},
 			{unaffordable, Unknown, ""},

@@ -55,7 +55,7 @@ var (
 	// the square of the block's size, and one call for them all takes seconds, on one thread.
 	anvil = preset{Profile{
 		BlockTime: time.Second, Replacement: true, PendingNonce: true,
-		MaxHeadAge: 30 * time.Second, InclusionBlocks: 3, MaxInFlight: 16_384, MaxInFlightPerSigner: 2048,
+		MaxHeadAge: 5 * time.Second, InclusionBlocks: 3, MaxInFlight: 16_384, MaxInFlightPerSigner: 2048,
 		MaxBatch: providerBatch, MaxBlockReceipts: 256, MinTip: params.GWei / 1000, FeeHeadroom: 8,
 	}, gwei(200, 400)}
 	// Nothing is assumed of an unknown chain that would stop orders or misjudge them if false.

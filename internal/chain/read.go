@@ -77,7 +77,7 @@ func (c *Client) query(ctx context.Context, e *endpoint, at order.BlockRef, quer
 		read: func(k int, result *fastjson.Value, refused *refusal) error {
 			kind := queries[open[k]].Kind
 			hashRefused = hashRefused || kind == Estimate && refused != nil && refused.refusesHash()
-			return answers[k].decode(kind, result, refused)
+			return answers[k].decode(&queries[open[k]], result, refused)
 		},
 	})
 	if hashRefused && !byNumber {
@@ -109,21 +109,26 @@ func (r *request) query(q *Query, at order.BlockRef, estimateByNumber bool) {
 		r.method("eth_getBalance").hex(q.From[:]).pin(at.Hash)
 	case Tip:
 		r.method("eth_maxPriorityFeePerGas")
+	case Simulate:
+		r.series(q.Series, at)
 	default:
 		panic("chain: query of no kind")
 	}
 }
 
 // decode fills in the answer, and returns an error if it is Unknown.
-func (a *Answer) decode(kind QueryKind, result *fastjson.Value, refused *refusal) error {
+func (a *Answer) decode(q *Query, result *fastjson.Value, refused *refusal) error {
 	var d decoder
 	switch {
-	case refused != nil && (kind == Call || kind == Estimate) && refused.reverted():
-		*a = Answer{Status: Reverted, Detail: refused.reason()}
 	case refused != nil:
-		d.err = refused
-	case kind == Call:
+		*a = Answer{Detail: refused.reason()}
+		if a.Status, a.Limit = refused.meaning(q); a.Status == Unknown {
+			return refused
+		}
+	case q.Kind == Call:
 		*a = Answer{Status: Answered, Data: d.bytes(result)}
+	case q.Kind == Simulate:
+		*a = Answer{Status: Answered, Runs: d.runs(result, len(q.Series.Calls))}
 	default:
 		*a = Answer{Status: Answered, Number: d.amount(result)}
 	}

@@ -202,7 +202,7 @@ func (c *Client) explainReverts(ctx context.Context, block order.BlockRef, recei
 				return
 			}
 			answer := c.Read(ctx, block, []Query{{Kind: Call, From: tx.from, Call: tx.Call, Gas: tx.gas}})[0]
-			if answer.Status == Reverted {
+			if answer.Status == Reverted || answer.Limit == OutOfGas {
 				r.Revert = answer.Detail
 			}
 		})

@@ -448,7 +448,7 @@ func FuzzReply(f *testing.F) {
 			d.header(result)
 			d.outline(result)
 			d.receipts(result, outline{BlockRef: genesis, hashes: []common.Hash{hashOf(1)}}, ours)
-			return errors.Join(a.decode(Call, result, refused), a.decode(Estimate, result, refused))
+			return errors.Join(a.decode(&Query{Kind: Call}, result, refused), a.decode(&Query{Kind: Estimate}, result, refused))
 		}}, 0, 2)
 		if reads > 2 || err == nil && reads != 2 {
 			t.Errorf("%d of 2 calls were read, and the error is %v", reads, err)

@@ -53,6 +53,10 @@ type Head struct {
 	BaseFee  uint64
 	GasLimit uint64
 	GasUsed  uint64
+	// Time is the block's timestamp, in Unix seconds.
+	Time uint64
+	// Amsterdam means that the block is of that fork or a later one, under which new storage is dear.
+	Amsterdam bool
 }
 
 // Query is one read of a block's state.
@@ -63,6 +67,8 @@ type Query struct {
 	Call order.Call
 	// Gas limits a call if it is not zero.
 	Gas uint64
+	// Series is what Simulate runs.
+	Series *Series
 }
 
 // QueryKind is what a Query asks.
@@ -78,6 +84,8 @@ const (
 	Balance
 	// Tip is the suggested priority fee, which belongs to no block.
 	Tip
+	// Simulate is eth_simulateV1. It answers in Runs.
+	Simulate
 )
 
 // Answer is a Query's result.
@@ -89,6 +97,9 @@ type Answer struct {
 	Detail string
 	// Agreed means that two endpoints gave this answer, or the only one that can be asked.
 	Agreed bool
+	Runs   []Run
+	// Limit, if set, is the node's limit that the query may have met.
+	Limit Limit
 }
 
 // Status says what may be concluded from an Answer.
@@ -120,10 +131,12 @@ const (
 	// Cheap covers an underpriced transaction, a cap under the base fee and a full pool.
 	Cheap
 	NoFunds
-	// BadGas covers too little intrinsic gas, more than a block holds, and oversized data.
+	// BadGas covers too little intrinsic gas, and more than a block holds.
 	BadGas
 	// Delegated means that the sender has an EIP-7702 delegation and gets few transactions in flight.
 	Delegated
+	// NodeLimit covers that node's own cap on a transaction's fee or size.
+	NodeLimit
 )
 
 // Sent is the result of sending one signer's transactions.

@@ -207,7 +207,7 @@ func (c *modelChain) calm() {
 
 func (c *modelChain) seal(b *block) *block {
 	b.conditions, b.minedAt, b.market.price = c.conditions, c.w.now, c.price
-	b.BaseFee, b.GasLimit = c.baseFee, c.gasLimit
+	b.BaseFee, b.GasLimit, b.Time = c.baseFee, c.gasLimit, uint64(c.w.wall().Std().Unix())
 	binary.BigEndian.PutUint64(b.Hash[:], c.ID<<32+uint64(len(c.blocks)))
 	c.blocks[b.Hash], c.atHeight[b.Number] = b, append(c.atHeight[b.Number], b)
 	return b

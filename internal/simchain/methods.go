@@ -29,6 +29,7 @@ var methods = map[string]method{
 
 	"eth_call":                {1, 2, (*exchange).ethCall},
 	"eth_estimateGas":         {1, 2, (*exchange).estimateGas},
+	"eth_simulateV1":          {1, 2, (*exchange).simulate},
 	"eth_getBalance":          {2, 2, (*exchange).getBalance},
 	"eth_getCode":             {2, 2, (*exchange).getCode},
 	"eth_getStorageAt":        {3, 3, (*exchange).getStorageAt},
