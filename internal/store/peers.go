@@ -28,6 +28,10 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		s.replica.Accept(conn)
 		return
 	}
+	if conn.Peer.Role == pki.Backup {
+		s.serveBackup(ctx, conn)
+		return
+	}
 	p := &peer{conn}
 	s.join(p)
 	defer s.part(p)
