@@ -64,7 +64,7 @@ func Serve(ctx context.Context, address string, registry *prometheus.Registry, r
 		return err
 	}
 	server := &http.Server{
-		Handler: mux, ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
+		Handler: keptPrivate(listener, mux), ReadTimeout: readTimeout, WriteTimeout: writeTimeout, IdleTimeout: idleTimeout,
 		ConnState: NewConnections(min(maxConnections, Descriptors()/descriptorShare)).Track,
 	}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

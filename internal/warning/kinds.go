@@ -33,6 +33,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Advice: "Restart that node.",
 	},
 	wire.TokensDamaged: {
+		Urgent: true,
 		Why:    "An executor's tokens file is missing, is empty or has bad lines. Only its sound lines count.",
 		Advice: "Mend the file, or copy it from another executor.",
 	},
