@@ -118,9 +118,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true}, func(ledger.Outcome) {})
 	}
-	if missing := slices.DeleteFunc(slices.Clone(cfg.Lanes), func(id order.LaneID) bool { return l.lanes[id] != nil }); len(missing) > 0 {
-		l.propose(ledger.Op{AddLanes: missing}, func(ledger.Outcome) { l.trackLanes() })
-	}
+	l.addOwnLanes()
 	for _, o := range state.Queued() {
 		l.queue.add(o, now.Monotonic)
 	}
@@ -148,6 +146,7 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 	l.now = now
 	s := l.byPeer[peer]
 	s.heard = now.Monotonic // Under load, a heartbeat may be far back in the line.
+	m = l.screen(s, m)
 	switch executor := s.Role == pki.Executor; {
 	case m.Request != nil && executor:
 		l.request(s, m.Request)
@@ -155,6 +154,7 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		s.Send(&wire.Message{Reply: &wire.Reply{ID: m.Request.ID, Problem: wire.Denied}})
 	case m.Report != nil && s.Role != pki.Operator:
 		l.Reported(s.Identity, m.Report, now)
+		l.compareFiles()
 	case m.Journal != nil && s.Role == pki.Signer:
 		l.journal(m.Journal)
 	case m.Heartbeat != nil && executor:
@@ -214,6 +214,7 @@ func (l *Leader) tick() {
 	l.reclaimBatches()
 	l.endWaits()
 	l.forgetSilentNodes()
+	l.compareFiles()
 	l.reviewClocks()
 	l.history.roll(l.now)
 }

@@ -77,6 +77,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		out.Followed = l.observe(op.Observation)
 	case op.AddLanes != nil:
 		l.addLanes(op.AddLanes)
+	case op.Cede != nil:
+		l.cede(op.Cede)
 	case op.Grant != nil:
 		l.grant(op.Grant)
 	case op.Rulings != nil:

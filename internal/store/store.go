@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -105,6 +104,7 @@ func run(ctx context.Context, node *config.Node) error {
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.Go(func() error { defer end(); return s.replica.Run(running) })
 	tasks.Go(func() error { return s.keepSaving(life) })
+	tasks.Go(func() error { return s.keepConfigured(life) })
 	tasks.Go(func() error { s.keepReading(life); return nil })
 	tasks.Go(func() error { s.keepAsking(life); return nil })
 	tasks.Go(func() error { return ops.Serve(life, self.Ops, registry, s.ready) })
@@ -128,24 +128,13 @@ func (s *store) load() (err error) {
 		return err
 	}
 	if s.ledger, err = ledger.Open(s.disk, s.shard, s.node.Cluster.Shards); err == nil {
-		err = keysStayed(s.ledger.Lanes(), s.node.Cluster.Keys, s.shard)
+		err = s.checkPlacement()
 	}
 	if err != nil {
 		return errors.Join(err, s.disk.close())
 	}
 	s.saver.written = s.ledger.Applied()
 	s.saver.durable.Store(s.ledger.Applied())
-	return nil
-}
-
-// keysStayed refuses a configuration that gives one of this shard's keys to another, where a
-// second journal would hand out the same nonces.
-func keysStayed(lanes []*order.Lane, keys []config.Key, shard int) error {
-	for _, key := range keys {
-		if key.Shard != shard && slices.ContainsFunc(lanes, func(l *order.Lane) bool { return l.ID.Signer == key.Address }) {
-			return fmt.Errorf("the configuration puts key %s in shard %d, but its journal is in shard %d: a key cannot change shards", key.Address, key.Shard, shard)
-		}
-	}
 	return nil
 }
 
@@ -166,7 +155,7 @@ func replicaConfig(node *config.Node) (*config.Store, replica.Config, error) {
 		return nil, replica.Config{}, fmt.Errorf("the configuration has no store named %q", node.Name)
 	}
 	cfg := replica.Config{
-		Name: node.Name, Dir: filepath.Join(node.DataDir, "raft"), Cluster: cluster.ID, Shard: self.Shard, Logger: node.Log,
+		Name: node.Name, Dir: filepath.Join(node.DataDir, "raft"), Cluster: cluster.ID, Shard: self.Shard, Shards: cluster.Shards, Logger: node.Log,
 		ElectionTimeout: cluster.Tuning.ElectionTimeout, Heartbeat: cluster.Tuning.ElectionTimeout / heartbeatsPerElection,
 		Dial: func(ctx context.Context, m replica.Member) (*link.Conn, error) {
 			return link.Dial(ctx, node.TLS, m.Address, pki.Identity{Name: m.Name, Role: pki.Store})
@@ -181,7 +170,7 @@ func replicaConfig(node *config.Node) (*config.Store, replica.Config, error) {
 }
 
 func (s *store) dispatchConfig() dispatch.Config {
-	cluster := s.node.Cluster
+	cluster := s.node.Current()
 	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Log: s.node.Log, Chains: map[uint64]chain.Profile{}}
 	cfg.Cold = !s.warm.Load()
 	for _, c := range cluster.Chains {
