@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -38,8 +39,16 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
 		whole.alarmed = whole.alarmed || alarm
 		require(lane.Halt == "" || model.meddled, "a false alarm halts lane %s: %s", lane.ID, lane.Halt)
-		require(chain.Halt == "" || alarm && model.finalReorged() || !alarm && model.meddled, "a false alarm halts chain %d: %s", chain.ID, chain.Halt)
+		require(chain.Halt == "" || alarm && model.finalReorged() || !alarm && k.w.meddledIn(chain.Halt), "a false alarm halts chain %d: %s", chain.ID, chain.Halt)
 	}
+}
+
+// meddledIn reports whether a chain's halt has a cause. One that concerns the journal halts every
+// chain, and names the one that showed it.
+func (w *world) meddledIn(halt string) bool {
+	return slices.ContainsFunc(w.chains, func(c *modelChain) bool {
+		return c.meddled && (len(w.chains) == 1 || strings.Contains(halt, fmt.Sprintf("chain %d ", c.ID)))
+	})
 }
 
 func (k *checker) auditWrite(write *wire.Journal, outcome ledger.Outcome) {
@@ -187,7 +196,7 @@ func faultOfEnd(o *order.Order, final *block) string {
 	switch {
 	case !consumed(final, o):
 		return "before its slot is final"
-	case taken != (mined == nil || mined.outside):
+	case taken != (mined == nil || mined.outside && !mined.call.Equal(o.Spec.Call)):
 		return "and is wrong about who had its nonce"
 	case taken:
 	case o.Inclusion.Hash != mined.hash || o.Inclusion.Block != mined.block.BlockRef:

@@ -130,7 +130,7 @@ func (k *checker) auditEffects() {
 	for _, c := range k.w.chains {
 		for b := c.head; b != nil; b = b.parent {
 			for _, r := range b.receipts {
-				if !r.reverted && !r.outside && !r.noop() {
+				if !r.reverted && !r.noop() && len(r.call.Data) > 0 {
 					executed[string(r.call.Data)]++
 				}
 			}
