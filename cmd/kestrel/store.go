@@ -7,18 +7,20 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/replica"
 	"github.com/kestrel-perps/kestrel/internal/store"
 	"github.com/kestrel-perps/kestrel/internal/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func init() {
-	register("store", groupNodes, "Run a store node, which keeps orders and the journal; or found, replace or recover one.", &storeCmd{})
+	register("store", groupNodes, "Run a store node, which keeps orders and the journal; or found, open, replace or recover one.", &storeCmd{})
 }
 
 const (
@@ -32,6 +34,7 @@ const (
 type storeCmd struct {
 	Run          storeRunCmd       `cmd:"" default:"withargs" help:"Run the node. This is the default. An empty data directory counts as a lost disk."`
 	Bootstrap    storeBootstrapCmd `cmd:"" help:"Write a founding voter's first disk. Run it once, when the cluster is new, and never from a start script."`
+	Open         storeOpenCmd      `cmd:"" help:"After an outage, tell this running node to go on with a majority of the voters. It loses orders if one of their disks is an old copy."`
 	Replace      storeReplaceCmd   `cmd:"" help:"Swap a dead voter for a new one, which must be in the configuration and running on an empty disk."`
 	ForceRecover storeRecoverCmd   `cmd:"" help:"UNSAFE: make this stopped node its shard's only voter, after a majority is lost for good."`
 }
@@ -66,8 +69,17 @@ func (c *storeRunCmd) Run(ctx context.Context) error {
 	if runtime.NumCPU() < minStoreThreads {
 		runtime.GOMAXPROCS(minStoreThreads)
 	}
-	return c.run(storeSlackMiB, func() error { return store.Run(ctx, node) })
+	if err = c.run(storeSlackMiB, func() error { return store.Run(ctx, node) }); errors.Is(err, replica.ErrSuperseded) {
+		return supersededError{err}
+	}
+	return err
 }
+
+// supersededError has its own exit status. A supervisor that restarted the process would have it stop its twin in turn.
+type supersededError struct{ error }
+
+// ExitCode implements kong.ExitCoder.
+func (supersededError) ExitCode() int { return 3 }
 
 type storeBootstrapCmd struct{ storeFlags }
 
@@ -79,6 +91,25 @@ func (c *storeBootstrapCmd) Run() error {
 	return store.Bootstrap(node)
 }
 
+type storeOpenCmd struct{ storeFlags }
+
+func (c *storeOpenCmd) Run(ctx context.Context) error {
+	node, err := c.load(pki.Store)
+	if err != nil {
+		return err
+	}
+	absent, err := store.OpenWithMajority(ctx, node)
+	if err != nil {
+		return err
+	}
+	if len(absent) == 0 {
+		fmt.Println("Every voter has reported, so the shard opens by itself.")
+	} else {
+		fmt.Printf("The shard goes on without %s. Start them on their own disks when you can.\n", strings.Join(absent, " and "))
+	}
+	return nil
+}
+
 type storeRecoverCmd struct {
 	storeFlags
 	Unsafe bool `help:"Confirm that the shard's other voters will never run again, and that accepted orders may be lost."`
@@ -87,7 +118,7 @@ type storeRecoverCmd struct {
 func (c *storeRecoverCmd) Run() error {
 	if !c.Unsafe {
 		return errors.New("this can forget accepted orders and signed transactions, so that a repeated order runs twice. " +
-			"If a majority of the shard's disks still exists, start those nodes instead. To go on, add --unsafe")
+			"If a majority of the shard's disks still exists, start those nodes and run `kestrel store open` instead. To go on, add --unsafe")
 	}
 	node, err := c.open()
 	if err != nil {

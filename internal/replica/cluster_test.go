@@ -271,8 +271,9 @@ func (c *cluster) isolate(h *host) {
 	h.cut.Store(true)
 	h.node.with(func(*consensus.Core) {
 		for _, p := range h.node.peers {
-			h.node.detach(p.accepted)
-			h.node.detach(p.dialled)
+			for len(p.sessions) > 0 {
+				h.node.detach(p.sessions[0])
+			}
 		}
 	})
 }

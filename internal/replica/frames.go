@@ -1,9 +1,10 @@
 package replica
 
 import (
+	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"fmt"
+	"io"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -12,25 +13,50 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
 
-// The kinds of frame between store nodes. Raft's messages are protobuf, chunks and notes are bytes, and the rest is JSON.
+// The kinds of frame between store nodes. Raft's messages are a header and protobuf, chunks and notes are bytes, and the
+// rest is JSON.
 const (
 	kindHello byte = iota + 1
 	kindReady
 	kindRaft
-	kindAsk
-	kindReport
+	kindMessage
 	kindSnapshot
 	kindFile
 	kindChunk
 	kindChecksum
-	kindBackoff
 	kindNote
+	kindOpened
 )
 
-type raftFrame struct{ *pb.Message }
+type raftFrame consensus.Message
+
+// headerWords is the length of a consensus.Header on the wire, in words of 8 bytes.
+const headerWords = 13
 
 func (f raftFrame) MarshalMsg(buf []byte) ([]byte, error) {
-	return proto.MarshalOptions{}.MarshalAppend(buf, f.Message)
+	buf = binary.LittleEndian.AppendUint64(buf, f.Generation)
+	for _, i := range [...]consensus.Incarnation{f.Sender, f.Receiver} {
+		for _, word := range [...]uint64{i.ID, i.Number, i.Boot, uint64(i.Standing), i.Floor.Term, i.Floor.Index} {
+			buf = binary.LittleEndian.AppendUint64(buf, word)
+		}
+	}
+	return proto.MarshalOptions{}.MarshalAppend(buf, f.Raft)
+}
+
+func decodeRaft(payload []byte) (m consensus.Message, err error) {
+	if len(payload) < 8*headerWords {
+		return m, io.ErrUnexpectedEOF
+	}
+	word := func() uint64 {
+		w := binary.LittleEndian.Uint64(payload)
+		payload = payload[8:]
+		return w
+	}
+	m.Generation, m.Raft = word(), new(pb.Message)
+	for _, i := range [...]*consensus.Incarnation{&m.Sender, &m.Receiver} {
+		i.ID, i.Number, i.Boot, i.Standing, i.Floor.Term, i.Floor.Index = word(), word(), word(), consensus.Standing(word()), word(), word()
+	}
+	return m, proto.Unmarshal(payload, m.Raft)
 }
 
 type jsonFrame struct{ value any }
@@ -41,32 +67,21 @@ func (f jsonFrame) MarshalMsg(buf []byte) ([]byte, error) {
 }
 
 func encodeMessage(m consensus.Message) (kind byte, payload link.Payload) {
-	switch {
-	case m.Ask != nil:
-		return kindAsk, jsonFrame{m.Ask}
-	case m.Report != nil:
-		return kindReport, jsonFrame{m.Report}
-	case m.Backoff != nil:
-		return kindBackoff, jsonFrame{m.Backoff}
+	if m.Raft != nil {
+		return kindRaft, raftFrame(m)
 	}
-	return kindRaft, raftFrame{m.Raft}
+	return kindMessage, jsonFrame{m}
 }
 
 func decodeMessage(kind byte, payload []byte) (m consensus.Message, err error) {
 	switch kind {
 	case kindRaft:
-		m.Raft = new(pb.Message)
-		err = proto.Unmarshal(payload, m.Raft)
-	case kindAsk:
-		err = json.Unmarshal(payload, &m.Ask)
-	case kindReport:
-		err = json.Unmarshal(payload, &m.Report)
-	case kindBackoff:
-		err = json.Unmarshal(payload, &m.Backoff)
-	default:
-		err = unexpected(kind)
+		return decodeRaft(payload)
+	case kindMessage:
+		err = json.Unmarshal(payload, &m)
+		return m, err
 	}
-	return m, err
+	return m, unexpected(kind)
 }
 
 // expect reads one JSON frame of the given kind.
@@ -87,5 +102,3 @@ func unexpected(kind byte) error { return fmt.Errorf("unexpected frame of kind %
 func sendReady(c *link.Conn) error { return c.Send(kindReady, jsonFrame{}) }
 
 func expectReady(c *link.Conn) error { return expect(c, kindReady, new(any)) }
-
-var errSuperseded = errors.New("the peer has started again since it opened this connection")

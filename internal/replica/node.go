@@ -25,7 +25,6 @@ type Node struct {
 	cfg     Config
 	machine Machine
 	log     *wal.Log
-	boot    uint64 // tells this process from the node's earlier ones
 	metrics *metrics
 
 	ctx     context.Context // ends when the node stops
@@ -35,11 +34,10 @@ type Node struct {
 	wakeWriter, wakeApplier chan struct{}
 	receiving               sync.Mutex // held while a snapshot comes in
 
-	mu          sync.Mutex
-	core        *consensus.Core
-	view        consensus.View
-	peers       map[consensus.ID]*peer
-	connections uint64 // opened so far
+	mu    sync.Mutex
+	core  *consensus.Core
+	view  consensus.View
+	peers map[consensus.ID]*peer
 }
 
 // Open reads the log in cfg.Dir. An empty directory is a lost disk. Run must be called, and releases the directory.
@@ -49,15 +47,16 @@ func Open(cfg Config, m Machine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, machine: m, boot: rand.Uint64(), peers: map[consensus.ID]*peer{},
+		cfg: cfg, machine: m, peers: map[consensus.ID]*peer{},
 		wakeWriter: make(chan struct{}, 1), wakeApplier: make(chan struct{}, 1),
 	}
 	if n.log, err = cfg.openLog(); err != nil {
 		return nil, err
 	}
 	n.core, err = consensus.New(consensus.Config{
-		Name: cfg.Name, Seed: n.boot, CacheBytes: int(min(cacheBytes, cfg.RetainBytes/4)), HeartbeatTicks: ticksPerHeartbeat,
+		Name: cfg.Name, Seed: rand.Uint64(), CacheBytes: int(min(cacheBytes, cfg.RetainBytes/4)), HeartbeatTicks: ticksPerHeartbeat,
 		ElectionTicks: int(cfg.ElectionTimeout / cfg.tick()), StallTicks: int(cfg.stallTimeout() / cfg.tick()),
+		AbsenceTicks: int(cfg.absence / cfg.tick()),
 	}, n.log, m.Durable())
 	if err != nil {
 		return nil, errors.Join(withRemedy(err), n.log.Close())
@@ -123,8 +122,8 @@ func (n *Node) with(f func(*consensus.Core)) bool {
 	}
 	f(n.core)
 	if err := n.core.Err(); err != nil {
-		// These two name their own remedies, and after the second this disk is the one to keep.
-		if !errors.Is(err, ErrRemoved) && !errors.Is(err, consensus.ErrLostCommits) {
+		// These name their own remedies, and after the last this disk is the one to keep.
+		if !errors.Is(err, ErrRemoved) && !errors.Is(err, ErrSuperseded) && !errors.Is(err, consensus.ErrLostCommits) {
 			err = withRemedy(err)
 		}
 		n.stop(err)
@@ -250,12 +249,19 @@ func (n *Node) choreLoop() {
 		})
 		select {
 		case <-notices.C:
-			if s := n.Status(); s.Gate == GateWaiting {
-				n.cfg.Logger.Warn("waiting for a leader, or for every voter, of a shard that lists this node",
-					"members_known", len(s.Members), "not_heard_from", s.Awaited)
-			}
+			n.explainWait()
 		default:
 		}
+	}
+}
+
+func (n *Node) explainWait() {
+	switch s := n.Status(); {
+	case s.Obstacle != nil:
+		n.cfg.Logger.Error("the restart gate stays shut", "error", s.Obstacle)
+	case s.Gate == GateWaiting:
+		n.cfg.Logger.Warn("waiting for a leader, or for the voters, of a shard that lists this node",
+			"members_known", len(s.Members), "not_heard_from", s.Awaited, "empty_or_behind", s.Behind)
 	}
 }
 
@@ -264,6 +270,11 @@ func (n *Node) viewChanged(view consensus.View) {
 	n.view = view
 	if view.Gate != old.Gate {
 		log.Info("restart gate", "state", view.Gate, "term", view.Term)
+		for _, m := range n.core.Status().Members {
+			if m.Absent && old.Gate == GateWaiting {
+				log.Warn("going on without a voter, which is ignored until it has passed its own gate", "peer", m.Name)
+			}
+		}
 	}
 	if view.Resigning != "" && old.Resigning == "" {
 		log.Warn("giving up leadership", "reason", view.Resigning, "term", view.Term)

@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"cmp"
+	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/link"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
@@ -13,8 +13,16 @@ func (n *Node) SendNote(to string, note []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if p := n.peers[consensus.IDOf(to)]; p != nil {
-		if s := cmp.Or(p.dialled, p.accepted); s != nil {
+		if s := p.pick(n.core.BootOf(consensus.IDOf(to)), true); s != nil {
 			_ = s.Send(kindNote, link.Bytes(note)) // The connection's reader reports that it closed.
 		}
+	}
+}
+
+// receiveNote drops a note from a process that has been superseded.
+func (n *Node) receiveNote(s *session, note []byte) {
+	current := false
+	if n.with(func(c *consensus.Core) { current = c.BootOf(s.id) == s.Boot }); current && n.cfg.OnNote != nil {
+		n.cfg.OnNote(s.Peer.Name, slices.Clone(note))
 	}
 }

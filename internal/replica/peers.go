@@ -16,7 +16,7 @@ import (
 
 const (
 	// protocol is the version of the frames between store nodes.
-	protocol = 1
+	protocol = 2
 
 	minRedial = 10 * time.Millisecond
 	maxRedial = 250 * time.Millisecond
@@ -32,30 +32,55 @@ type hello struct {
 	Shards     int
 	Generation uint64
 	Boot       uint64
-	Snapshot   bool // the dialler will send one snapshot, and nothing else
+	Errand     errand
 }
+
+// errand is the one thing that a connection was dialled for, if it is not for messages.
+type errand string
+
+const (
+	errandSnapshot errand = "snapshot"
+	errandLook     errand = "look" // at the hello, and no more
+	errandOpen     errand = "open" // the gate, with a majority
+)
 
 // session is a connection that has been greeted.
 type session struct {
 	*link.Conn
 	hello
-	id consensus.ID
-	// order ranks sessions by when they began. The peer answered after that, so a session with an earlier process of
-	// the peer always ranks below one with a later process.
-	order uint64
+	id      consensus.ID
+	dialled bool
 }
 
 // peer is guarded by Node.mu. Each node dials every other. Requests go out on the connection that the sender dialled and
 // replies on the other, so a leader and a follower use one, and either alone is enough.
 type peer struct {
-	dialled, accepted *session
-	boot, order       uint64 // of the newest session
+	// sessions has at most one each way with each process, oldest first. The core decides which process counts.
+	sessions []*session
 
 	member     Member
 	stopDialer context.CancelFunc
 	redial     chan struct{}
 	sending    bool // a snapshot
 	warnedAt   time.Time
+}
+
+// find returns the session with a process in one direction, or nil.
+func (p *peer) find(boot uint64, dialled bool) *session {
+	for _, s := range p.sessions {
+		if s.Boot == boot && s.dialled == dialled {
+			return s
+		}
+	}
+	return nil
+}
+
+// pick prefers a process and a direction. With no session to that process, it takes the newest.
+func (p *peer) pick(boot uint64, dialled bool) *session {
+	if s := cmp.Or(p.find(boot, dialled), p.find(boot, !dialled)); s != nil || len(p.sessions) == 0 {
+		return s
+	}
+	return p.sessions[len(p.sessions)-1]
 }
 
 func (n *Node) peer(id consensus.ID) *peer {
@@ -71,11 +96,8 @@ func (n *Node) send(m consensus.Message) {
 		n.startSnapshot(m.To, p)
 		return
 	}
-	s := cmp.Or(p.dialled, p.accepted)
-	if m.Report != nil || m.Raft != nil && raft.IsResponseMsg(m.Raft.GetType()) {
-		s = cmp.Or(p.accepted, p.dialled)
-	}
-	if s != nil {
+	reply := m.Report != nil || m.Raft != nil && raft.IsResponseMsg(m.Raft.GetType())
+	if s := p.pick(m.Boot, !reply); s != nil {
 		_ = s.Send(encodeMessage(m)) // The connection's reader reports that it closed.
 	}
 }
@@ -111,7 +133,7 @@ func (n *Node) updateDialers() {
 func (n *Node) dialLoop(ctx context.Context, m Member, redial <-chan struct{}) {
 	for pause := minRedial; ctx.Err() == nil; pause = min(2*pause, maxRedial) {
 		began := time.Now()
-		err := n.dial(ctx, m, false, func(s *session) error { return n.serve(s, true) })
+		err := n.dial(ctx, m, "", n.serve)
 		if ctx.Err() == nil {
 			n.warn(m.Name, err)
 		}
@@ -136,17 +158,18 @@ func (n *Node) warn(name string, err error) {
 }
 
 // dial runs use on a new session with m.
-func (n *Node) dial(ctx context.Context, m Member, snapshot bool, use func(*session) error) error {
+func (n *Node) dial(ctx context.Context, m Member, errand errand, use func(*session) error) error {
 	c, err := n.cfg.Dial(ctx, m)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	defer context.AfterFunc(ctx, c.Close)()
-	s, err := n.greet(c, snapshot)
+	s, err := n.greet(c, errand)
 	if err != nil {
 		return err
 	}
+	s.dialled = true
 	return use(s)
 }
 
@@ -158,48 +181,65 @@ func (n *Node) Accept(c *link.Conn) {
 	}
 	defer n.workers.Done()
 	defer context.AfterFunc(n.ctx, c.Close)()
-	s, err := n.greet(c, false)
+	s, err := n.greet(c, "")
 	switch {
+	case s.Errand == errandLook:
 	case err != nil:
 		n.warn(c.Peer.Name, err)
-	case s.Snapshot:
+	case s.Errand == errandSnapshot:
 		n.noteSnapshot("received", c.Peer.Name, n.receiveSnapshot(s))
+	case s.Errand == errandOpen:
+		n.serveOpen(s)
 	default:
-		_ = n.serve(s, false) // This node's own dialer reports a peer that is gone.
+		_ = n.serve(s) // This node's own dialer reports a peer that is gone.
 	}
 }
 
-// greet exchanges hellos, and then a second frame, which proves that the peer was alive after this call began.
-func (n *Node) greet(c *link.Conn, snapshot bool) (*session, error) {
-	s := &session{Conn: c, id: consensus.IDOf(c.Peer.Name)}
-	ours := hello{Protocol: protocol, Cluster: n.cfg.Cluster, Shard: n.cfg.Shard, Shards: n.cfg.Shards, Boot: n.boot, Snapshot: snapshot}
+func (cfg Config) hello(errand errand) hello {
+	return hello{Protocol: protocol, Cluster: cfg.Cluster, Shard: cfg.Shard, Shards: cfg.Shards, Errand: errand}
+}
+
+// exchange sends this hello, and returns the peer's if it is of the same shard.
+func (ours hello) exchange(c *link.Conn) (theirs hello, err error) {
+	switch err = errors.Join(c.Send(kindHello, jsonFrame{ours}), expect(c, kindHello, &theirs)); {
+	case err != nil:
+	case theirs.Protocol != protocol:
+		err = fmt.Errorf("the peer speaks replication protocol %d, and this node %d", theirs.Protocol, protocol)
+	case theirs.Cluster != ours.Cluster || theirs.Shard != ours.Shard:
+		err = fmt.Errorf("the peer belongs to shard %d of cluster %q", theirs.Shard, theirs.Cluster)
+	case theirs.Shards != ours.Shards:
+		err = fmt.Errorf("the peer's configuration has shards = %d, and this node's has %d", theirs.Shards, ours.Shards)
+	}
+	return theirs, err
+}
+
+// greet makes a session of a connection, unless the peer does not belong here.
+func (n *Node) greet(c *link.Conn, errand errand) (s *session, err error) {
+	ours := n.cfg.hello(errand)
 	n.mu.Lock()
-	n.connections++
-	s.order, ours.Generation = n.connections, n.view.Generation
+	ours.Boot, ours.Generation = n.core.Boot(), n.view.Generation
 	n.mu.Unlock()
-	if err := errors.Join(c.Send(kindHello, jsonFrame{ours}), expect(c, kindHello, &s.hello)); err != nil {
-		return nil, err
-	}
-	var err error
-	switch {
-	case c.Peer.Name == n.cfg.Name:
-		err = errors.New("the peer has this node's own name")
-	case s.Protocol != protocol:
-		err = fmt.Errorf("the peer speaks replication protocol %d, and this node %d", s.Protocol, protocol)
-	case s.Cluster != ours.Cluster || s.Shard != ours.Shard:
-		err = fmt.Errorf("the peer belongs to shard %d of cluster %q", s.Shard, s.Cluster)
-	case s.Shards != ours.Shards:
-		err = fmt.Errorf("the peer's configuration has shards = %d, and this node's has %d", s.Shards, ours.Shards)
+	s = &session{Conn: c, id: consensus.IDOf(c.Peer.Name)}
+	switch s.hello, err = ours.exchange(c); {
+	case err != nil:
+	case (c.Peer.Name == n.cfg.Name) != (s.Errand == errandOpen):
+		err = errors.New("the peer has this node's own name, or gave a command in another's")
 	default:
-		err = checkGeneration(ours.Generation, s.Generation)
+		if err = checkGeneration(ours.Generation, s.Generation); errors.Is(err, consensus.ErrOutdated) {
+			n.with((*consensus.Core).Outdate)
+		}
 	}
-	if err != nil {
-		ctx, cancel := context.WithTimeout(n.ctx, farewell)
-		defer cancel()
-		_ = c.Drain(ctx) // With this node's hello, the peer can name the cause too.
-		return nil, err
+	if err != nil || s.Errand == errandLook {
+		n.sayFarewell(c) // With this node's hello, the peer can name the cause too.
 	}
-	return s, errors.Join(sendReady(c), expectReady(c))
+	return s, err
+}
+
+// sayFarewell lets what was sent leave before the connection closes.
+func (n *Node) sayFarewell(c *link.Conn) {
+	ctx, cancel := context.WithTimeout(n.ctx, farewell)
+	defer cancel()
+	_ = c.Drain(ctx) // The peer may be gone.
 }
 
 func checkGeneration(ours, theirs uint64) error {
@@ -207,20 +247,22 @@ func checkGeneration(ours, theirs uint64) error {
 	case ours == 0 || theirs == 0 || ours == theirs:
 		return nil
 	case ours < theirs:
-		return errors.New("the shard was force-recovered without this node: empty its data directory and add it again")
+		return consensus.ErrOutdated
 	}
-	return errors.New("the peer holds data from before the forced recovery: empty its data directory and add it again")
+	return errors.New("the peer holds data from before a restore or a forced recovery: empty its data directory and add it again")
 }
 
 // serve feeds a session's messages to the core.
-func (n *Node) serve(s *session, dialled bool) error {
-	err := errStopped
-	n.with(func(*consensus.Core) { err = n.attach(s, dialled) })
-	defer n.with(func(*consensus.Core) { n.detach(s) })
-	for err == nil {
-		err = n.receive(s)
+func (n *Node) serve(s *session) error {
+	if !n.with(func(*consensus.Core) { n.attach(s) }) {
+		return errStopped
 	}
-	return err
+	defer n.with(func(*consensus.Core) { n.detach(s) })
+	for {
+		if err := n.receive(s); err != nil {
+			return err
+		}
+	}
 }
 
 // receive handles a session's next frame.
@@ -230,73 +272,42 @@ func (n *Node) receive(s *session) error {
 		return err
 	}
 	if kind == kindNote {
-		if n.with(func(*consensus.Core) { err = n.admit(s) }) && err == nil && n.cfg.OnNote != nil {
-			n.cfg.OnNote(s.Peer.Name, slices.Clone(payload))
-		}
-		return err
+		n.receiveNote(s, payload)
+		return nil
 	}
 	m, err := decodeMessage(kind, payload)
 	if err != nil {
 		return err
 	}
-	m.From = s.id
-	n.with(func(c *consensus.Core) {
-		// A peer that said hello with an empty disk shows its generation in its reports.
-		if m.Report != nil {
-			s.Generation = cmp.Or(s.Generation, m.Report.Roster.Generation)
-		}
-		if err = n.admit(s); err == nil {
-			c.Receive(m)
-		}
-	})
-	return err
-}
-
-// admit keeps out what a peer's earlier process sent, which may promise what its present one has forgotten.
-func (n *Node) admit(s *session) error {
-	if n.peer(s.id).boot != s.Boot {
-		return errSuperseded
-	}
-	return checkGeneration(n.view.Generation, s.Generation)
-}
-
-func (n *Node) attach(s *session, dialled bool) error {
-	p := n.peer(s.id)
-	if s.Boot != p.boot {
-		if s.order < p.order {
-			return errSuperseded
-		}
-		n.detach(p.dialled)
-		n.detach(p.accepted)
-		p.boot, p.warnedAt = s.Boot, time.Time{}
-	}
-	p.order = max(p.order, s.order)
-	slot := &p.accepted
-	if dialled {
-		slot = &p.dialled
-	} else if p.dialled == nil {
-		wake(p.redial)
-	}
-	if *slot != nil {
-		(*slot).Close()
-	}
-	*slot = s
-	n.core.Connected(s.id)
+	m.From, m.Sender.ID = s.id, s.id
+	n.with(func(c *consensus.Core) { c.Receive(m) })
 	return nil
 }
 
+func (n *Node) attach(s *session) {
+	p := n.peer(s.id)
+	former := p.find(s.Boot, s.dialled)
+	if p.find(s.Boot, true) == nil && !s.dialled {
+		wake(p.redial)
+	}
+	if former != nil {
+		former.Close()
+	} else if p.find(s.Boot, !s.dialled) == nil {
+		p.warnedAt = time.Time{}
+	}
+	p.sessions = append(slices.DeleteFunc(p.sessions, func(o *session) bool { return o == former }), s)
+	n.core.Connected(s.id)
+}
+
 func (n *Node) detach(s *session) {
-	if s == nil {
+	s.Close()
+	p := n.peer(s.id)
+	i := slices.Index(p.sessions, s)
+	if i < 0 {
 		return
 	}
-	s.Close()
-	switch p := n.peer(s.id); s {
-	case p.accepted:
-		p.accepted = nil
+	p.sessions = slices.Delete(p.sessions, i, i+1)
+	if s.Boot == n.core.BootOf(s.id) && p.find(s.Boot, false) == nil {
 		n.core.Disconnected(s.id)
-	case p.dialled:
-		if p.dialled = nil; p.accepted == nil {
-			n.core.Disconnected(s.id)
-		}
 	}
 }

@@ -32,30 +32,40 @@ func (s scripted) open(h hello) *link.Conn {
 	return conn
 }
 
-// answers finishes the greeting, and reports whether the node then serves the connection.
-func answers(conn *link.Conn) bool {
-	return errors.Join(sendReady(conn), expectReady(conn)) == nil && stillAnswers(conn)
+// ask asks for a floor as an incarnation of the peer, and reports whether the node takes the question.
+func ask(conn *link.Conn, as consensus.Incarnation) bool {
+	if conn.Send(kindMessage, jsonFrame{consensus.Message{Header: consensus.Header{Sender: as}, Ask: &consensus.Ask{Nonce: 1}}}) != nil {
+		return false
+	}
+	for {
+		var m consensus.Message
+		if expect(conn, kindMessage, &m) != nil {
+			return false
+		}
+		if superseded := m.Receiver.Number > as.Number; superseded || m.Report.Nonce == 1 {
+			return !superseded
+		}
+	}
 }
 
-func stillAnswers(conn *link.Conn) bool {
-	return errors.Join(conn.Send(kindAsk, jsonFrame{consensus.Ask{}}), expect(conn, kindReport, new(consensus.Report))) == nil
-}
+func answers(conn *link.Conn) bool { return ask(conn, consensus.Incarnation{Number: 1, Boot: 1}) }
 
 func TestAPeersEarlierProcessIsShutOut(t *testing.T) {
 	s := newScripted(t)
 	boot := func(n uint64) *link.Conn { return s.open(hello{Protocol: protocol, Cluster: "test", Boot: n}) }
-	old, slow := boot(1), boot(1)
-	if !answers(old) {
+	first, second := consensus.Incarnation{Number: 1, Boot: 2}, consensus.Incarnation{Number: 2, Boot: 1}
+	old := boot(first.Boot)
+	if !ask(old, first) {
 		t.Fatal("the first process was refused")
 	}
-	fresh := boot(2)
-	if !answers(fresh) {
+	fresh := boot(second.Boot)
+	if !ask(fresh, second) {
 		t.Fatal("the second process was refused")
 	}
-	if stillAnswers(old) || answers(slow) {
+	if ask(boot(first.Boot), first) {
 		t.Error("the first process was heard after the second")
 	}
-	if !stillAnswers(fresh) {
+	if !ask(fresh, second) {
 		t.Error("the first process displaced the second")
 	}
 }
@@ -88,9 +98,9 @@ func TestBadSnapshotChangesNothing(t *testing.T) {
 	}{{fileHeader{"file", 4}, good + 1}, {fileHeader{"file", 3}, good}, {fileHeader{"file", 5}, good}, {fileHeader{"../file", 4}, good}} {
 		var conn *link.Conn
 		eventually(t, "the node takes a snapshot", func() bool {
-			conn = s.open(hello{Protocol: protocol, Cluster: "test", Boot: 1, Snapshot: true})
+			conn = s.open(hello{Protocol: protocol, Cluster: "test", Boot: 1, Errand: errandSnapshot})
 			snapshot := consensus.Snapshot{Term: 9, At: consensus.Position{Term: 9, Index: 99}, Roster: consensus.Roster{Generation: 1}}
-			return errors.Join(sendReady(conn), expectReady(conn), conn.Send(kindSnapshot, jsonFrame{manifest{snapshot, 1}}), expectReady(conn)) == nil
+			return errors.Join(conn.Send(kindSnapshot, jsonFrame{manifest{snapshot, 1}}), expectReady(conn)) == nil
 		})
 		err := errors.Join(conn.Send(kindFile, jsonFrame{bad.header}), conn.Send(kindChunk, link.Bytes(data)),
 			conn.Send(kindChecksum, jsonFrame{bad.sum}), expectReady(conn))

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -54,6 +55,8 @@ var (
 	ErrCompacted = consensus.ErrCompacted
 	// ErrRemoved is what Run returns on a node that has been replaced.
 	ErrRemoved = consensus.ErrRemoved
+	// ErrSuperseded is what Run returns once another process has passed the gate under this node's name.
+	ErrSuperseded = consensus.ErrSuperseded
 	// ErrBootstrapped means that Bootstrap found a log already.
 	ErrBootstrapped = errors.New("this store node already has a log")
 )
@@ -89,7 +92,8 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 
-	fs vfs.FS // under the log; tests make it fail
+	absence time.Duration // how long the gate waits for the last of five voters; tests shorten it
+	fs      vfs.FS        // under the log; tests make it fail
 }
 
 func (cfg Config) withDefaults() (Config, error) {
@@ -97,6 +101,7 @@ func (cfg Config) withDefaults() (Config, error) {
 	cfg.ElectionTimeout = cmp.Or(cfg.ElectionTimeout, 250*time.Millisecond)
 	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, 256<<20)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.absence = cmp.Or(cfg.absence, 30*time.Second)
 	cfg.fs = cmp.Or(cfg.fs, defaultFS)
 	switch {
 	case cfg.Name == "" || cfg.Dir == "":
@@ -183,10 +188,20 @@ func found(cfg Config, first consensus.Write) error {
 // applies before it next leads. durable is the machine's Durable index.
 //
 // It is unsafe: entries that only other nodes held are lost. Those nodes are refused until their disks are emptied and
-// Replace adds them again.
+// Replace adds them again. It refuses while one of them runs.
 func ForceRecover(cfg Config, durable uint64, data []byte) error {
 	return rewrite(cfg, func(log *wal.Log, self Member) (consensus.Write, error) {
-		return consensus.Recover(log, self, durable, generationAfter(0), data)
+		w, err := consensus.Recover(log, self, durable, generationAfter(0), data)
+		if err != nil {
+			return w, err
+		}
+		others := slices.DeleteFunc(slices.Clone(cfg.Members), func(m Member) bool { return m == self })
+		if running := cfg.running(context.Background(), others); len(running) > 0 {
+			return consensus.Write{}, fmt.Errorf("other stores of this shard are running with data: %s. "+
+				"If a majority of the voters still has its disks, start them all, and run `kestrel store open` if they wait: that loses nothing. "+
+				"Otherwise stop them, and recover from the one with the newest data", strings.Join(running, ", "))
+		}
+		return w, nil
 	})
 }
 

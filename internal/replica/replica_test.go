@@ -324,11 +324,7 @@ func TestForceRecover(t *testing.T) {
 
 	c.start(stale)
 	c.commit(5, 10)
-	eventually(t, "the stale node is refused", func() (warned bool) {
-		stale.node.mu.Lock()
-		defer stale.node.mu.Unlock()
-		return !stale.node.peer(consensus.IDOf(survivor.Name)).warnedAt.IsZero()
-	})
+	eventually(t, "the stale node is refused", func() bool { return errors.Is(stale.node.Status().Obstacle, consensus.ErrOutdated) })
 	if s := stale.node.Status(); s.Gate != GateWaiting {
 		t.Errorf("the stale node is at %+v", s)
 	}

@@ -65,7 +65,7 @@ func (n *Node) startSnapshot(id consensus.ID, p *peer) {
 	p.sending = true
 	to := p.member
 	n.workers.Go(func() {
-		err := n.dial(n.ctx, to, true, n.sendSnapshot)
+		err := n.dial(n.ctx, to, errandSnapshot, n.sendSnapshot)
 		if n.noteSnapshot("sent", to.Name, err); err != nil {
 			sleep(n, time.After(snapshotPause))
 		}
@@ -168,19 +168,14 @@ func (n *Node) receiveSnapshot(s *session) error {
 	}
 	// Until the sender closes, only pings come, and they must be read.
 	n.workers.Go(func() { _ = expectReady(s.Conn) })
-	err := errStopped
-	n.with(func(c *consensus.Core) {
-		if err = n.admit(s); err == nil {
-			c.ReceiveSnapshot(s.id, consensus.Restore{Snapshot: m.Snapshot, Dir: dir})
-		}
-	})
+	n.with(func(c *consensus.Core) { c.ReceiveSnapshot(s.id, consensus.Restore{Snapshot: m.Snapshot, Dir: dir}) })
 	if stopped := n.await(n.ctx, func(c *consensus.Core) bool { return !c.Restoring() }); stopped != nil {
 		return stopped // The machine may be using dir.
 	}
-	if err = errors.Join(err, os.RemoveAll(dir)); err != nil {
+	if err := os.RemoveAll(dir); err != nil {
 		return err
 	}
-	err = sendReady(s.Conn)
+	err := sendReady(s.Conn)
 	<-s.Closed()
 	return err
 }

@@ -105,7 +105,7 @@ func TestAVoterBelowItsFloorStillVotesAfterALongTimeout(t *testing.T) {
 	behind.side = 1
 	w.busy(10)
 	old.crash(false)
-	behind.side, behind.core.gate.floor = 0, Position{old.term, old.now.index}
+	behind.side, behind.core.log.Floor = 0, Position{old.term, old.now.index}
 	if w.until(300, func() bool { return w.leader() != nil }) < 0 {
 		t.Error("no leader")
 	}

@@ -7,13 +7,11 @@
 //	NextWrite  what to make durable, atomically; answer with Wrote
 //	NextTask   work for the state machine; answer with TaskDone
 //
-// The owner has one more duty: once it has delivered a message from a peer's new process, it never delivers one from
-// that peer's earlier process.
-//
-// Invariants, while at most f of 2f+1 disks are old or empty at once:
+// Invariants, while at most f of 2f+1 voters have an old or empty disk, or are left out of a poll, at once:
 //   - A term has at most one leader, and a committed entry is never lost or changed.
 //   - No vote or acknowledgement leaves before everything that it promises is durable.
 //   - No disk is trusted at start. A node is silent until it has a floor, and votes for no log below that floor.
+//   - A voter is one process. Once another has passed the gate under its name, no majority includes the first.
 //   - A node without a roster never founds a cluster.
 package consensus
 
@@ -43,6 +41,15 @@ var (
 	ErrCompacted = errors.New("the log no longer reaches back that far")
 	// ErrRemoved stops a node that has been replaced.
 	ErrRemoved = errors.New("this store node was replaced, and its name cannot rejoin the shard")
+	// ErrSuperseded stops a process whose name another has taken.
+	ErrSuperseded = errors.New("another process has joined the shard under this store's name, so this one has stopped; " +
+		"run each name in one place only, since starting this one again would stop the other")
+	// ErrConflict keeps out a node that holds commits which the shard has lost.
+	ErrConflict = errors.New("this store holds committed entries that the other stores have lost, so the shard halts while it runs; " +
+		"stop it, move its data directory aside and keep it, and start it on an empty one")
+	// ErrOutdated keeps out a node of an earlier generation.
+	ErrOutdated = errors.New("the shard was restored or force-recovered without this store: " +
+		"stop it, empty its data directory and add it again")
 	// ErrLostCommits stops a node whose state shows that too many disks have lost synced writes.
 	ErrLostCommits = errors.New("this store has applied entries that no voter's log holds, so the disks have lost synced writes; " +
 		"keep its data directory, and see `kestrel store force-recover`")
@@ -51,12 +58,13 @@ var (
 // Config holds a Core's settings. Times are counts of Tick calls.
 type Config struct {
 	Name string
-	// Seed must differ at every start. It tells this start's questions from an earlier one's.
+	// Seed must differ at every start. It tells this process, and its questions, from any other's.
 	Seed uint64
 
 	HeartbeatTicks int
 	ElectionTicks  int // the silence after which followers give up on a leader, before any back-off
 	StallTicks     int // how long a leader's write or task may take
+	AbsenceTicks   int // how long a gate waits for the last of five voters; 0 is for ever
 	CacheBytes     int // written entries kept in memory
 }
 
@@ -68,11 +76,22 @@ func (p Position) Less(q Position) bool {
 	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
 }
 
+func later(p, q Position) Position {
+	if p.Less(q) {
+		return q
+	}
+	return p
+}
+
 // State is everything durable besides the entries. The zero State is an empty disk.
 type State struct {
 	Term, Vote, Commit uint64
 	Base               Position // the entry before the first that is kept
 	Roster             Roster   // the newest known to be committed
+	// Floor is at or above anything that this node may have helped to commit. It is zero once the disk has reached it.
+	Floor Position `json:",omitzero"`
+	// Incarnations has, for this node itself, the last that passed the gate.
+	Incarnations Incarnations `json:",omitempty"`
 }
 
 // Write is one atomic, durable change of the disk.
@@ -92,9 +111,18 @@ type Disk interface {
 	Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error)
 }
 
+// Header is what the sender of a message takes to be true.
+type Header struct {
+	Generation       uint64
+	Sender, Receiver Incarnation
+}
+
 // Message passes between two nodes. One of its last five fields is set.
 type Message struct {
 	From, To ID
+	// Boot is for the sender's owner. If several processes of To are connected, it picks the one to send to.
+	Boot uint64
+	Header
 
 	Raft    *pb.Message
 	Ask     *Ask

@@ -28,6 +28,10 @@ type Core struct {
 
 	offered *Restore // set during ReceiveSnapshot
 
+	conflict conflict
+	obstacle error // keeps the gate shut for as long as this process runs
+
+	identity identity
 	gate     gate
 	election election
 	backoff  backoff
@@ -36,11 +40,18 @@ type Core struct {
 	machine  machine
 }
 
+// conflict is a member that has lately said that it holds commits which the shard has lost.
+type conflict struct {
+	with  ID
+	until int
+}
+
 type peer struct {
 	heardAt    int
 	answeredAt int // when it last replied to this node as its leader
 	// probe lets one empty append through. Raft finds lost messages that way.
-	probe bool
+	probe      bool
+	unanswered uint64 // the nonce of an Ask that has had no binding report
 
 	batched bool // it is not among the prompt followers
 	batch   *pb.Message
@@ -58,7 +69,8 @@ func New(cfg Config, disk Disk, applied uint64) (*Core, error) {
 	c := &Core{cfg: cfg, id: IDOf(cfg.Name), log: l, peers: map[ID]*peer{}}
 	c.rand = rand.New(rand.NewPCG(cfg.Seed, c.id)) //nolint:gosec // A simulation must be able to repeat it.
 	c.machine.applied = applied
-	c.writes.durable = l.end()
+	c.writes.durable, c.writes.saved = l.end(), l.Incarnations
+	c.identity, c.gate.roster = newIdentity(l.Incarnations.of(c.id), cfg.Seed), l.Roster
 	c.shutGate()
 	return c, nil
 }
@@ -104,7 +116,14 @@ func (c *Core) Outbox() []Message {
 
 func (c *Core) send(m Message) {
 	m.From = c.id
+	m.Header = Header{Generation: c.Roster().Generation, Sender: c.identity.self, Receiver: c.log.Incarnations.of(m.To)}
+	m.Boot = cmp.Or(m.Boot, m.Receiver.Boot)
 	c.outbox = append(c.outbox, m)
+}
+
+// reply answers the very process that sent m.
+func (c *Core) reply(m Message, r *Report) {
+	c.send(Message{To: m.From, Boot: m.Sender.Boot, Report: r})
 }
 
 // Tick advances time. The owner leaves out time spent descheduled, which says nothing about the leader.
@@ -125,14 +144,26 @@ func (c *Core) Tick() {
 
 // Receive takes a message from a peer.
 func (c *Core) Receive(m Message) {
+	admitted := c.admit(m)
+	if m.Generation == c.Roster().Generation {
+		if m.Report != nil && m.Report.Roster.removed(c.id) {
+			c.fail(ErrRemoved)
+		}
+		if m.Ask != nil && m.Ask.Conflict && !c.log.Roster.removed(m.From) {
+			c.conflict = conflict{with: m.From, until: c.now + c.timeout()}
+		}
+	}
+	if c.advance(); !admitted {
+		return
+	}
 	c.peer(m.From).heardAt = c.now
 	switch {
 	case m.Report != nil:
-		c.onReport(m.From, m.Report)
+		c.onReport(m.Sender, m.Report)
 	case len(c.log.Roster.Removed) > 0 && c.log.Roster.removed(m.From):
-		c.send(Message{To: m.From, Report: &Report{Roster: c.log.Roster}})
+		c.correct(m)
 	case m.Ask != nil:
-		c.onAsk(m.From, m.Ask)
+		c.onAsk(m)
 	case m.Backoff != nil:
 		c.backOff(m.Backoff.Doublings)
 	case m.Raft != nil && c.raft != nil && m.Raft.GetFrom() == m.From:
@@ -190,6 +221,8 @@ func (c *Core) live(id ID) bool { return c.now-c.peer(id).heardAt < c.timeout() 
 func (c *Core) Connected(id ID) {
 	if c.raft == nil {
 		c.ask(id)
+	} else {
+		c.send(Message{To: id, Report: c.report(0)})
 	}
 }
 
@@ -213,7 +246,12 @@ func (c *Core) advance() {
 		for _, m := range rd.Messages {
 			c.route(m)
 		}
+		// Members that took no part in a poll learn its incarnations from the log.
+		if c.role == raft.StateLeader && !c.reign.announced {
+			c.reign.announced = c.proposeBarrier() == nil
+		}
 	}
+	c.enforceFences()
 	if c.role == raft.StateLeader {
 		c.machine.limit = c.log.Commit
 		c.grantFloors()
@@ -232,6 +270,7 @@ func (c *Core) record(rd raft.Ready) {
 	}
 	if len(rd.Entries) > 0 {
 		c.log.append(rd.Entries)
+		c.learnFromBarriers(rd.Entries)
 		c.writes.dirty = true
 	}
 	if rd.SoftState != nil {

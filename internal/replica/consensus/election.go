@@ -16,15 +16,16 @@ const (
 // election times a follower. Raft's own timer draws from an unseeded source over a whole timeout, so followers never
 // tick Raft: they forget the leader together, and then stand in turn.
 type election struct {
-	heardAt     int // when a leader last spoke
-	lastLeader  ID
-	standAt     int
-	failures    int         // elections that this node has voted in since then
-	floorsAsked int         // times that it has gone back to the gate since then
-	postponed   bool        // it has already waited for another's pre-vote
-	yielded     bool        // it has dropped its pre-vote for a better one
-	early       *pb.Message // a pre-vote that came while the leader still seemed alive
-	retired     bool
+	heardAt      int // when a leader last spoke
+	lastLeader   ID
+	standAt      int
+	failures     int         // elections that this node has voted in since then
+	floorsAsked  int         // times that it has gone back to the gate since then
+	postponed    bool        // it has already waited for another's pre-vote
+	yielded      bool        // it has dropped its pre-vote for a better one
+	early        *pb.Message // a pre-vote that came while the leader still seemed alive
+	retired      bool
+	leaderFenced bool // a later incarnation of the leader has just become known
 }
 
 func (c *Core) heardLeader(id ID) {
@@ -124,9 +125,9 @@ func (c *Core) admitElection(m *pb.Message) bool {
 	case pb.MsgPreVoteResp:
 		return !c.election.yielded || m.GetReject()
 	case pb.MsgVote:
-		return !theirs.Less(c.gate.floor)
+		return !theirs.Less(c.log.Floor)
 	case pb.MsgPreVote:
-		if theirs.Less(c.gate.floor) {
+		if theirs.Less(c.log.Floor) {
 			return false
 		}
 		c.onPreVote(m, theirs)

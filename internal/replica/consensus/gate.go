@@ -12,9 +12,16 @@ import (
 const floorPatience = 5
 
 // Ask is a starting node's request for a floor.
-type Ask struct{ Nonce uint64 }
+type Ask struct {
+	Nonce uint64
+	// Absent are the voters that the asker would do without.
+	Absent Incarnations
+	// Commit is the last entry that the asker knows to be committed. Conflict says that the others lack it.
+	Commit   Position
+	Conflict bool
+}
 
-// Report answers an Ask.
+// Report answers an Ask. With no Nonce, it only passes on the sender's roster and incarnations.
 type Report struct {
 	Nonce  uint64
 	Term   uint64
@@ -22,49 +29,65 @@ type Report struct {
 	// Joining names the voters of rosters that the log holds but does not know to be committed.
 	Joining []string
 	// Last is the end of the sender's log, written or not. In a grant it is the barrier.
-	Last Position
+	Last  Position
+	Floor Position // the sender's own, until its disk gets there
+
+	Incarnations Incarnations
+	// Binding says that the Incarnations are durable, and that the sender will take part.
+	Binding bool
 
 	Leading bool
 	// Granted says that the sender, a leader, has committed a barrier since the Ask and without the asker.
-	Granted bool
-	Match   Position // the leader's record of what the asker has acknowledged
+	Granted  bool
+	Match    Position // the leader's record of what the asker has acknowledged
+	Conflict bool     // the leader's log lacks the Ask's Commit
 }
 
 // gate keeps a node that may have forgotten its votes and entries from acting on that ignorance.
 type gate struct {
 	nonce   uint64
-	reports map[ID]*Report
+	since   int
+	reports map[ID]report
 	roster  Roster // the newest heard of
-	// floor is at or above anything that this node may have helped to commit. It is zero once the disk has reached it.
-	floor Position
+}
+
+type report struct {
+	*Report
+	from Incarnation
 }
 
 // barrier is an entry that a leader proposed for one Ask.
 type barrier struct {
 	asker ID
-	nonce uint64
+	ask   *Ask
 	at    Position
 	owed  bool
 }
 
 func (c *Core) shutGate() {
-	c.raft = nil
+	roster := c.Roster()
+	c.raft, c.writes.held, c.writes.replies = nil, nil, nil
 	c.setRole(raft.StateFollower, raft.None)
-	c.gate = gate{nonce: c.rand.Uint64(), reports: map[ID]*Report{}, roster: c.log.Roster, floor: c.gate.floor}
+	c.gate = gate{nonce: c.rand.Uint64() | 1, since: c.now, reports: map[ID]report{}, roster: roster}
 }
 
-func (c *Core) ask(id ID) { c.send(Message{To: id, Ask: &Ask{Nonce: c.gate.nonce}}) }
-
-func (c *Core) tickGate() {
-	if c.poll(); c.raft != nil || c.now%c.cfg.HeartbeatTicks != 0 {
-		return
+func (c *Core) ask(id ID) {
+	ask := &Ask{Nonce: c.gate.nonce, Commit: c.log.committed(), Conflict: c.obstacle == ErrConflict} //nolint:errorlint // It is never wrapped.
+	for _, i := range c.log.Incarnations {
+		if i.absent() {
+			ask.Absent = append(ask.Absent, i)
+		}
 	}
+	c.send(Message{To: id, Ask: ask})
+}
+
+func (c *Core) askAll() {
 	// An empty disk names no members, so whoever has connected is asked too.
 	ids := slices.Collect(maps.Keys(c.peers))
 	for _, s := range c.gate.roster.Seats {
 		ids = append(ids, IDOf(s.Name))
 	}
-	for _, name := range c.awaited() {
+	for _, name := range c.electorate() {
 		ids = append(ids, IDOf(name))
 	}
 	slices.Sort(ids)
@@ -75,32 +98,61 @@ func (c *Core) tickGate() {
 	}
 }
 
+func (c *Core) tickGate() {
+	if c.poll(); c.raft != nil || c.now%c.cfg.HeartbeatTicks != 0 {
+		return
+	}
+	if c.cfg.AbsenceTicks > 0 && c.now-c.gate.since >= c.cfg.AbsenceTicks {
+		_, _ = c.fenceMissing(Absent) // With too few reports, the wait goes on.
+	}
+	c.askAll()
+}
+
 func (c *Core) report(nonce uint64) *Report {
 	return &Report{
-		Nonce: nonce, Term: c.log.State.Term, Roster: c.log.Roster, Joining: c.joining(), Last: c.log.end(),
-		Leading: c.role == raft.StateLeader,
+		Nonce: nonce, Term: c.log.State.Term, Roster: c.Roster(), Joining: c.joining(), Last: c.log.end(), Floor: c.log.Floor,
+		Incarnations: c.log.Incarnations, Binding: c.binding(), Leading: c.role == raft.StateLeader,
 	}
 }
 
-func (c *Core) onAsk(from ID, ask *Ask) {
-	c.send(Message{To: from, Report: c.report(ask.Nonce)})
-	if c.role != raft.StateLeader {
+func (c *Core) onAsk(m Message) {
+	r := c.report(m.Ask.Nonce)
+	if c.reply(m, r); !r.Binding {
+		c.peer(m.From).unanswered = m.Ask.Nonce
+	}
+	if c.role != raft.StateLeader || m.Ask.Conflict {
 		return
 	}
-	if _, member := c.progress(from); !member {
+	if _, member := c.progress(m.From); !member {
 		return
 	}
 	barriers := c.reign.barriers
-	if i := slices.IndexFunc(barriers, func(b barrier) bool { return b.asker == from && b.nonce == ask.Nonce }); i >= 0 {
+	if i := slices.IndexFunc(barriers, func(b barrier) bool { return b.asker == m.From && b.ask.Nonce == m.Ask.Nonce }); i >= 0 {
 		barriers[i].owed = true
 		return
 	}
-	if c.raft.Propose(nil) != nil {
-		return // It is handing over. The asker will ask the next leader.
+	if c.proposeBarrier() != nil {
+		return // The asker will ask the next leader.
 	}
 	c.advance()
-	c.reign.barriers = slices.DeleteFunc(barriers, func(b barrier) bool { return b.asker == from })
-	c.reign.barriers = append(c.reign.barriers, barrier{asker: from, nonce: ask.Nonce, at: c.log.end(), owed: true})
+	c.reign.barriers = slices.DeleteFunc(barriers, func(b barrier) bool { return b.asker == m.From })
+	c.reign.barriers = append(c.reign.barriers, barrier{asker: m.From, ask: m.Ask, at: c.log.end(), owed: true})
+}
+
+// reportAgain answers the Asks that came before their incarnations were durable. It only saves time.
+func (c *Core) reportAgain() {
+	for _, i := range c.log.Incarnations {
+		if p := c.peers[i.ID]; p != nil && p.unanswered != 0 && c.binding() {
+			c.send(Message{To: i.ID, Report: c.report(p.unanswered)})
+			p.unanswered = 0
+		}
+	}
+}
+
+func (c *Core) binding() bool {
+	return c.obstacle == nil && !slices.ContainsFunc(c.log.Incarnations, func(i Incarnation) bool {
+		return i.ID != c.id && !c.writes.saved.of(i.ID).is(i)
+	})
 }
 
 // grantFloors answers the Asks whose barriers have committed.
@@ -112,86 +164,63 @@ func (c *Core) grantFloors() {
 		}
 		b.owed = false
 		p, _ := c.progress(b.asker)
-		r := c.report(b.nonce)
+		r := c.report(b.ask.Nonce)
 		r.Granted, r.Last, r.Match = true, b.at, c.log.at(p.Match)
+		// Whatever was committed before the Ask comes before the barrier. The term of a dropped entry may be unknown.
+		theirs := b.ask.Commit
+		ours := c.log.at(theirs.Index)
+		r.Conflict = theirs.Index >= b.at.Index || ours.Term != 0 && ours != theirs
 		c.send(Message{To: b.asker, Report: r})
 	}
 }
 
-func (c *Core) onReport(from ID, r *Report) {
-	if r.Roster.removed(c.id) {
-		c.fail(ErrRemoved)
-		return
-	}
+func (c *Core) onReport(from Incarnation, r *Report) {
 	if c.raft != nil || r.Nonce != c.gate.nonce {
 		return
 	}
-	c.gate.reports[from] = r
+	if r.Binding || r.Leading {
+		c.gate.reports[from.ID] = report{r, from}
+	}
 	if r.Roster.newerThan(c.gate.roster) {
 		c.gate.roster = r.Roster
 	}
-	if !r.Granted || r.Roster.Generation != c.gate.roster.Generation {
+	switch {
+	case r.Conflict:
+		c.obstacle = ErrConflict
+	case !r.Granted:
 		c.poll()
-		return
-	}
-	term := r.Term
-	if r.Match.Index > c.log.Commit && (r.Match.Term == 0 || c.log.at(r.Match.Index) != r.Match) {
+	case !c.mayOpen():
+	case r.Match.Index > c.log.Commit && (r.Match.Term == 0 || c.log.at(r.Match.Index) != r.Match):
 		// The leader believes that this disk holds more than it does, and only an election makes it forget.
-		term++
+		c.openGate(r.Term+1, r.Last)
+	default:
+		c.openGate(r.Term, r.Last)
 	}
-	c.openGate(term, r.Last)
 }
 
-// awaited names the voters that have yet to report, as followers or from behind their own gates.
-func (c *Core) awaited() []string {
-	names := append(c.gate.roster.voters(), c.joining()...)
-	for _, r := range c.gate.reports {
-		names = append(names, r.Joining...)
-	}
-	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-		r := c.gate.reports[IDOf(name)]
-		return name == c.cfg.Name || c.gate.roster.removed(IDOf(name)) || r != nil && !r.Leading
-	})
-}
-
-// poll opens the gate without a leader. A majority would not do: the one intact copy of a commit may be on any voter.
-func (c *Core) poll() {
-	if len(c.awaited()) > 0 {
-		return
-	}
-	term, floor := c.log.State.Term, c.log.end()
-	for _, r := range c.gate.reports {
-		term = max(term, r.Term)
-		if floor.Less(r.Last) {
-			floor = r.Last
-		}
-	}
-	if c.openGate(term+1, floor); c.raft != nil {
-		c.election.standAt = c.now + 1 + c.turn()
-	}
+func (c *Core) mayOpen() bool {
+	_, member := c.gate.roster.seat(c.cfg.Name)
+	return member && c.obstacle == nil && !c.identity.superseded()
 }
 
 func (c *Core) openGate(term uint64, floor Position) {
-	if _, member := c.gate.roster.seat(c.cfg.Name); !member {
-		return
-	}
 	if term > c.log.State.Term {
 		c.log.State.Term, c.log.Vote = term, raft.None
 	}
-	c.log.Roster = c.gate.roster
+	c.log.Roster, c.log.Floor = c.gate.roster, floor
 	c.writes.dirty = true
-	c.gate = gate{floor: floor}
+	c.gate = gate{}
 	c.checkFloor()
 	c.election.heardAt = c.now
 	c.election.standAt = c.now + c.cfg.ElectionTicks + c.turn()
 	c.startRaft()
+	c.pass()
 }
 
 func (c *Core) checkFloor() {
-	if !c.writes.durable.Less(c.gate.floor) {
-		c.gate.floor = Position{}
+	if !c.writes.durable.Less(c.log.Floor) {
+		c.log.Floor = Position{}
 	}
 }
 
-func (c *Core) belowFloor() bool { return c.gate.floor != Position{} }
+func (c *Core) belowFloor() bool { return c.log.Floor != Position{} }

@@ -13,10 +13,11 @@ const leadAllowance = 10
 
 // reign is a leader's state for one term.
 type reign struct {
-	term     uint64 // zero unless this node leads
-	since    int
-	barriers []barrier
-	rosterAt uint64 // the index of the last roster proposed
+	term      uint64 // zero unless this node leads
+	since     int
+	barriers  []barrier
+	announced bool   // it has proposed its first barrier
+	rosterAt  uint64 // the index of the last roster proposed
 
 	resigning string // why it takes no more proposals
 	resignBy  int

@@ -69,6 +69,8 @@ func (l *raftLog) at(index uint64) Position {
 
 func (l *raftLog) end() Position { return l.at(l.last) }
 
+func (l *raftLog) committed() Position { return l.at(l.Commit) }
+
 func (l *raftLog) firstCached() uint64 { return l.last + 1 - uint64(len(l.cache)) }
 
 // after returns the cached entries above index.

@@ -26,7 +26,7 @@ const (
 // scenario drives a world with faults drawn from its seed.
 type scenario struct {
 	*world
-	tolerated  int     // damaged disks at once
+	waives     bool    // an operator opens gates with a bare majority
 	faultRate  float64 // per step
 	old, fresh *node   // a replacement in progress
 }
@@ -35,7 +35,7 @@ func (s *scenario) pick() *node {
 	if leader := s.leader(); leader != nil && s.chance(0.4) {
 		return leader
 	}
-	return s.nodes[s.rand.IntN(len(s.nodes))]
+	return s.node(s.nodes[s.rand.IntN(len(s.nodes))].id)
 }
 
 func (s *scenario) startAll() {
@@ -50,21 +50,70 @@ func (s *scenario) heal() {
 	}
 }
 
-// damage gives a stopped node an old or an empty disk, if that leaves no more damaged than are tolerated.
+// badDisk draws an old or an empty disk for n, if the fault model has room for it.
+func (s *scenario) badDisk(n *node) (disk storage, empty, ok bool) {
+	if empty = len(n.backups) == 0 || s.chance(0.3); !empty {
+		disk = n.backups[max(0, len(n.backups)-1-s.rand.IntN(4))]
+	}
+	return disk, empty, !n.removed && !n.twin && s.mayDamage(n, empty)
+}
+
+// damage gives a stopped node a bad disk.
 func (s *scenario) damage(n *node) {
-	others := slices.DeleteFunc(slices.Clone(s.nodes), func(o *node) bool { return o == n || !o.damaged })
-	if len(others) >= s.tolerated || n.removed {
+	if disk, empty, ok := s.badDisk(n); ok {
+		n.storage, n.damaged, n.emptied = disk, true, empty
+		s.counts["damaged disks"]++
+	}
+}
+
+// doubleUp starts n's name elsewhere. The first process may be frozen, or cut off with some of the others.
+func (s *scenario) doubleUp(n *node) {
+	disk, _, ok := s.badDisk(n)
+	if !ok || n.core == nil || !s.mayDamage(n, false) {
 		return
 	}
-	n.storage, n.damaged = storage{}, true
-	if len(n.backups) > 0 && s.chance(0.7) {
-		n.storage = n.backups[max(0, len(n.backups)-1-s.rand.IntN(4))]
+	s.startTwin(n, disk)
+	if s.chance(0.5) {
+		n.pausedUntil = s.now + s.rand.IntN(300*stepsPerTick)
 	}
-	s.counts["damaged disks"]++
+	if s.chance(0.5) {
+		n.side = 1 - n.side
+	}
+}
+
+// losePower stops every node but spared, which is only frozen or cut off, or stays away.
+func (s *scenario) losePower(spared *node) {
+	for _, n := range s.nodes {
+		if n == spared {
+			continue
+		}
+		if n.crash(false); s.chance(0.4) {
+			s.damage(n)
+		}
+	}
+	for _, n := range s.nodes {
+		if spared != nil || s.chance(0.8) {
+			n.start()
+		}
+	}
+}
+
+func (s *scenario) leaveOut(n *node) {
+	until := s.now + s.rand.IntN(200*stepsPerTick)
+	switch s.heal(); s.rand.IntN(3) {
+	case 0:
+		n.crash(false)
+		n.awayUntil = until
+	case 1:
+		n.pausedUntil = until
+	default:
+		n.side = 1
+	}
+	s.losePower(n)
 }
 
 func (s *scenario) fault() {
-	switch n := s.pick(); s.rand.IntN(12) {
+	switch n := s.pick(); s.rand.IntN(15) {
 	case 0:
 		n.crash(s.chance(0.5))
 	case 1, 2:
@@ -72,16 +121,7 @@ func (s *scenario) fault() {
 		s.damage(n)
 		n.start()
 	case 3:
-		for _, n := range s.nodes {
-			if n.crash(false); s.chance(0.4) {
-				s.damage(n)
-			}
-		}
-		for _, n := range s.nodes {
-			if s.chance(0.8) {
-				n.start()
-			}
-		}
+		s.losePower(nil)
 	case 4, 5:
 		s.oneWay = s.chance(0.3)
 		for _, n := range s.nodes {
@@ -90,11 +130,15 @@ func (s *scenario) fault() {
 	case 6:
 		n.pausedUntil = s.now + s.rand.IntN(100*stepsPerTick)
 	case 7:
-		if s.fresh == nil && !n.removed && len(s.nodes) < 8 && s.counts["replaced "+n.name] == 0 {
+		if s.fresh == nil && !n.removed && s.counts["replacements"] < 3 && s.counts["replaced "+n.name] == 0 {
 			s.old, s.fresh = n, s.addNode()
 		}
 	case 8, 9:
 		s.heal()
+	case 10:
+		s.doubleUp(n)
+	case 11:
+		s.leaveOut(n)
 	default:
 		s.startAll()
 	}
@@ -113,6 +157,9 @@ func (s *scenario) work() {
 		}
 		if n.awake() && n.term != 0 && s.chance(0.2) {
 			n.propose()
+		}
+		if n.awake() && s.waives && s.chance(0.01) {
+			n.do(func(c *Core) { _, _ = c.OpenWithMajority() })
 		}
 		if n.awake() && s.fresh != nil && s.chance(0.1) {
 			n.do(s.replace)
@@ -133,9 +180,12 @@ func (s *scenario) replace(c *Core) {
 	}
 }
 
-// recovered reports whether every member is through its gate and has applied past index.
+// recovered reports whether every member is one process, is through its gate and has applied past index.
 func (s *scenario) recovered(index uint64) bool {
 	return s.fresh == nil && !slices.ContainsFunc(s.nodes, func(n *node) bool {
+		if n.twin {
+			return n.core != nil && s.counts["replaced "+n.name] == 0
+		}
 		return s.counts["replaced "+n.name] == 0 && (n.core == nil || n.now.index <= index || n.core.View().Gate != GateOpen)
 	})
 }
@@ -154,7 +204,14 @@ func simulate(seed uint64, tamper func(*node)) (w *world, failure any) {
 	among := func(values ...float64) float64 { return values[w.rand.IntN(len(values))] }
 	w.tamper, w.loss, w.repeat, w.stall = tamper, among(0, 0, 0.02, 0.2), among(0, 0.05), among(0, 0.001, 0.01)
 	w.netDelay, w.diskDelay = int(among(1, 3, 12)), int(among(1, 4, 30))
-	s := &scenario{world: w, tolerated: voters / 2, faultRate: among(0.003, 0.01, 0.04)}
+	s := &scenario{world: w, faultRate: among(0.003, 0.01, 0.04)}
+	// A voter that a poll leaves out costs what an old disk does, and any voter may be left out at any time.
+	switch among(0, 0, 1, 1, 1, 2) {
+	case 1:
+		w.absence, w.toleratedOld = int(among(4, 40)), 1
+	case 2:
+		w.absence, w.toleratedOld, s.waives = 40, 0, true
+	}
 	s.startAll()
 	w.until(faultTicks, func() bool {
 		if s.work(); w.chance(s.faultRate) {
@@ -164,6 +221,9 @@ func simulate(seed uint64, tamper func(*node)) (w *world, failure any) {
 	})
 
 	w.loss, w.stall = 0, 0
+	for _, n := range w.nodes {
+		n.awayUntil = 0
+	}
 	s.heal()
 	s.startAll()
 	index := uint64(len(w.history)) + 10
@@ -211,7 +271,7 @@ func TestSimulation(t *testing.T) {
 			failures++
 			t.Errorf("go test ./internal/replica/consensus -run 'TestSimulation$' -seed %d -seeds 1\n%v", seed, failure)
 		}
-		for _, key := range []string{"restores", "replacements", "damaged disks"} {
+		for _, key := range []string{"restores", "replacements", "damaged disks", "twins", "twins stopped", "names taken back", "polls without a voter"} {
 			total[key] += w.counts[key]
 		}
 		total["entries"] += len(w.history)
@@ -239,13 +299,13 @@ func TestSimulationRepeats(t *testing.T) {
 // sabotage lists ways to remove one safeguard from a running core.
 var sabotage = map[string]func(*node){
 	"no gate": func(n *node) {
-		if c := n.core; c.raft == nil && len(c.gate.roster.Seats) > 0 {
+		if c := n.core; c.raft == nil && c.mayOpen() {
 			c.openGate(0, Position{})
 		}
 	},
 	"no vote filter": func(n *node) {
 		if c := n.core; c.belowFloor() {
-			n.unfiltered, c.gate.floor = c.gate.floor, Position{}
+			n.unfiltered, c.log.Floor = c.log.Floor, Position{}
 		}
 	},
 	"no election after a loss": func(n *node) {
@@ -256,13 +316,10 @@ var sabotage = map[string]func(*node){
 		}
 	},
 	"a majority's reports": func(n *node) {
-		if c := n.core; c.raft == nil && len(c.awaited()) <= len(c.gate.roster.voters())/2 {
-			for _, name := range c.awaited() {
-				if c.gate.reports[IDOf(name)] == nil {
-					c.gate.reports[IDOf(name)] = &Report{}
-				}
+		if c := n.core; c.raft == nil && c.mayOpen() {
+			if s := c.census(); len(s.missing) <= len(c.gate.roster.voters())/2 {
+				c.openGate(s.term+1, s.floor)
 			}
-			c.poll()
 		}
 	},
 	"replies before the sync": func(n *node) {

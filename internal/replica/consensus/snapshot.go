@@ -12,6 +12,8 @@ type Snapshot struct {
 	Term   uint64 // the sender's
 	At     Position
 	Roster Roster
+	// Incarnations are the sender's, and stand in for the barriers that the snapshot replaces.
+	Incarnations Incarnations
 }
 
 // Restore is a received snapshot and the directory that holds it.
@@ -45,7 +47,7 @@ func (c *Core) DescribeSnapshot(index uint64) (Snapshot, error) {
 			}
 		}
 	}
-	return Snapshot{Term: c.reign.term, At: c.log.at(index), Roster: roster}, nil
+	return Snapshot{Term: c.reign.term, At: c.log.at(index), Roster: roster, Incarnations: c.log.Incarnations}, nil
 }
 
 // SnapshotSent ends a transfer.
@@ -73,6 +75,10 @@ func (c *Core) WantsSnapshot(s Snapshot) bool {
 // pass the directory to the machine.
 func (c *Core) ReceiveSnapshot(from ID, r Restore) {
 	if !c.WantsSnapshot(r.Snapshot) {
+		return
+	}
+	c.learn(r.Incarnations...)
+	if c.advance(); c.raft == nil || !c.current(r.Incarnations.of(from)) || !r.Incarnations.of(c.id).is(c.identity.self) {
 		return
 	}
 	c.heardLeader(from)

@@ -21,12 +21,17 @@ type Status struct {
 	Term    uint64
 	Gate    string
 	Awaited []string // the voters that a waiting gate needs to hear from, unless a leader answers
+	Behind  []string // the voters that it has heard from, but whose disks are empty or below their floors
 	First   uint64   // the log's oldest index
 	Commit  uint64
 	Applied uint64
 	Members []MemberStatus
 	// Generation names the history that this node holds. It is 0 on an empty disk, until a peer has answered.
 	Generation uint64
+	// Obstacle says why the gate will not open: ErrConflict or ErrOutdated.
+	Obstacle error
+	// Conflict names a running member that holds commits which the shard has lost. The leader must halt the shard.
+	Conflict string
 }
 
 // MemberStatus describes one member. Only a leader knows Match, and a follower hears only from its leader.
@@ -35,6 +40,8 @@ type MemberStatus struct {
 	Voter bool
 	Match uint64
 	Live  bool
+	// Absent says that a gate has done without it, and that it is ignored until it has passed its own.
+	Absent bool
 }
 
 // View is the part of a node's state that seldom changes. It is cheap to take and to compare.
@@ -74,14 +81,19 @@ func (c *Core) Roster() Roster {
 func (c *Core) Status() Status {
 	s := Status{
 		Name: c.cfg.Name, Term: c.log.State.Term, Gate: c.View().Gate, Generation: c.Roster().Generation,
-		First: c.log.Base.Index + 1, Commit: c.log.Commit, Applied: c.machine.applied,
+		First: c.log.Base.Index + 1, Commit: c.log.Commit, Applied: c.machine.applied, Obstacle: c.obstacle,
 	}
 	if c.raft == nil {
-		s.Awaited = c.awaited()
+		census := c.census()
+		s.Awaited, s.Behind = census.missing, census.behind
 	}
 	for _, seat := range c.Roster().Seats {
 		id := IDOf(seat.Name)
 		m := MemberStatus{Member: seat.Member, Voter: seat.Voter, Live: id == c.id || c.peers[id] != nil && c.live(id)}
+		m.Absent = c.log.Incarnations.of(id).absent()
+		if id == c.conflict.with && c.now < c.conflict.until {
+			s.Conflict = seat.Name
+		}
 		if id == c.leader {
 			s.Leader = seat.Name
 		}

@@ -41,13 +41,15 @@ type node struct {
 	storage
 	backups []storage
 	damaged bool // its disk went back in time, and it has not reached a floor since
+	emptied bool // by that damage
 	removed bool
+	// twin is set on a process whose name now lives on another machine. It is contending while it is at its gate.
+	twin, contending bool
+	stopped          error
 	// unfiltered is a floor that a test took from the core. The disk counts as damaged until it gets there.
 	unfiltered Position
 
-	core  *Core // nil while it is down
-	boot  int
-	boots map[ID]int // the newest process heard from, by peer
+	core *Core // nil while it is down
 
 	now      point
 	term     uint64
@@ -56,15 +58,17 @@ type node struct {
 	write                          *Write
 	task                           *Task
 	writeDue, taskDue, pausedUntil int
+	awayUntil                      int // it does not start before
 	side                           int // of a partition
 	sendingSnapshotTo              []ID
 }
 
 type packet struct {
 	Message
-	due, boot int
-	snapshot  *Restore
-	closed    bool // not a message: the sender's connection ends
+	due      int
+	from, to *node
+	snapshot *Restore
+	closed   bool // not a message: the sender's connection ends
 }
 
 // world runs nodes on a simulated network, and checks every step against one history.
@@ -81,16 +85,23 @@ type world struct {
 	oneWay                         bool        // a partition lets packets through from higher sides to lower
 	tamper                         func(*node) // removes a safeguard
 
+	absence int // Config.AbsenceTicks
+	// How many names may be damaged at once, and how many of those may have an old disk rather than an empty one.
+	tolerated, toleratedOld int
+	beyondModel             bool
+
 	history []uint64          // the hash at each index
 	applied map[uint64]uint64 // by term: how many of its leader's proposals
 	leaders map[uint64]string
+	passed  map[ID]Incarnation // the latest through its gate
 	counts  map[string]int
 }
 
 func newWorld(seed uint64, voters int) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), netDelay: 1, diskDelay: 1, taskDelay: 1, history: []uint64{0},
-		applied: map[uint64]uint64{}, leaders: map[uint64]string{}, counts: map[string]int{},
+		tolerated: voters / 2, toleratedOld: voters / 2,
+		applied: map[uint64]uint64{}, leaders: map[uint64]string{}, passed: map[ID]Incarnation{}, counts: map[string]int{},
 	}
 	var members []Member
 	for range voters {
@@ -110,7 +121,33 @@ func (w *world) addNode() *node {
 }
 
 func (w *world) node(id ID) *node {
-	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.id == id })]
+	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.id == id && !n.twin })]
+}
+
+// process finds the machine that a message goes to.
+func (w *world) process(m Message) *node {
+	for _, n := range w.nodes {
+		if n.twin && n.id == m.To && n.core != nil && (n.core.Boot() == m.Boot) != w.chance(0.1) {
+			return n
+		}
+	}
+	return w.node(m.To)
+}
+
+// mayDamage reports whether the fault model has room for n to have an old or an empty disk.
+func (w *world) mayDamage(n *node, empty bool) bool {
+	damaged, old := map[ID]bool{n.id: true}, map[ID]bool{}
+	if !empty {
+		old[n.id] = true
+	}
+	for _, o := range w.nodes {
+		if o.damaged && (!o.twin || o.core != nil) {
+			if damaged[o.id] = true; !o.emptied && o != n {
+				old[o.id] = true
+			}
+		}
+	}
+	return len(damaged) <= w.tolerated && len(old) <= w.toleratedOld
 }
 
 func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
@@ -127,17 +164,18 @@ func (n *node) member() Member { return Member{Name: n.name, Address: n.name} }
 func (n *node) awake() bool { return n.core != nil && n.pausedUntil <= n.w.now }
 
 func (n *node) start() {
-	if n.core != nil || n.removed {
+	if n.core != nil || n.removed || n.twin || n.awayUntil > n.w.now {
 		return
 	}
-	core, err := New(testConfig(n.name, n.w.rand.Uint64()), &n.disk, n.state.index)
+	cfg := testConfig(n.name, n.w.rand.Uint64())
+	cfg.AbsenceTicks = n.w.absence
+	core, err := New(cfg, &n.disk, n.state.index)
 	if err != nil {
 		panic(err)
 	}
-	n.core, n.boots, n.now, n.term = core, map[ID]int{}, n.state, 0
-	n.boot++
+	n.core, n.now, n.term = core, n.state, 0
 	for _, peer := range n.w.nodes {
-		if peer != n {
+		if peer.id != n.id && n.core != nil {
 			n.do(func(c *Core) { c.Connected(peer.id) })
 		}
 	}
@@ -153,14 +191,14 @@ func (n *node) crash(closes bool) {
 	}
 	n.core, n.write, n.task, n.pausedUntil, n.sendingSnapshotTo = nil, nil, nil, 0, nil
 	for _, peer := range n.w.nodes {
-		if closes && peer != n {
+		if closes && peer.id != n.id {
 			n.post(packet{Message: Message{From: n.id, To: peer.id}, closed: true})
 		}
 	}
 }
 
 func (n *node) post(p packet) {
-	p.due, p.boot = n.w.delay(n.w.netDelay), n.boot
+	p.due, p.from, p.to = n.w.delay(n.w.netDelay), n, n.w.process(p.Message)
 	if n.w.packets = append(n.w.packets, p); len(n.w.packets) > maxPackets {
 		violate("a storm of messages")
 	}
@@ -172,19 +210,35 @@ func (n *node) do(f func(*Core)) {
 	if f(c); w.tamper != nil {
 		w.tamper(n)
 	}
-	if err := c.Err(); errors.Is(err, ErrRemoved) {
+	switch n.stopped = c.Err(); {
+	case errors.Is(n.stopped, ErrRemoved):
 		n.removed, n.damaged = true, false
 		n.crash(true)
 		return
-	} else if errors.Is(err, ErrLostCommits) {
-		violate("%s: %v", n.name, err)
-	} else if err != nil {
-		panic(err)
+	case errors.Is(n.stopped, ErrSuperseded) && n.twin:
+		w.counts["twins stopped"]++
+		n.crash(true)
+		return
+	case n.stopped != nil:
+		violate("%s: %v", n.name, n.stopped)
+	}
+	if c.obstacle != nil && !w.beyondModel {
+		violate("%s: %v", n.name, c.obstacle)
 	}
 	v := c.View()
+	if c.raft != nil {
+		w.passed[n.id] = w.passed[n.id].merge(c.identity.self)
+	}
+	if n.watchTwin(v.Gate); n.core == nil {
+		return
+	}
+	if c.raft != nil && slices.ContainsFunc(c.log.Incarnations, func(i Incarnation) bool { return i.Floor != Position{} }) {
+		w.counts["polls without a voter"] = 1
+	}
 	n.damaged = n.damaged && (v.Gate != GateOpen || c.writes.durable.Less(n.unfiltered))
+	n.emptied = n.emptied && n.damaged
 	if v.Leader == n.id {
-		if me := fmt.Sprint(n.name, "/", n.boot); w.leaders[v.Term] == "" {
+		if me := fmt.Sprint(n.name, "/", c.Boot()); w.leaders[v.Term] == "" {
 			w.leaders[v.Term] = me
 		} else if w.leaders[v.Term] != me {
 			violate("%s and %s both lead term %d", w.leaders[v.Term], me, v.Term)
@@ -219,24 +273,23 @@ func (n *node) sendMessage(m Message) {
 
 // sendSnapshots reports success at once, as a sender would whose peer crashed just after the transfer.
 func (n *node) sendSnapshots() {
-	for len(n.sendingSnapshotTo) > 0 {
+	for len(n.sendingSnapshotTo) > 0 && n.core != nil {
 		to := n.sendingSnapshotTo[0]
 		n.sendingSnapshotTo = n.sendingSnapshotTo[1:]
 		s, err := n.core.DescribeSnapshot(n.now.index)
 		if err == nil {
-			n.post(packet{Message: Message{From: n.id, To: to}, snapshot: &Restore{Snapshot: s, Dir: strconv.FormatUint(n.now.hash, 10)}})
+			n.post(packet{Message: Message{From: n.id, To: to, Boot: n.core.BootOf(to)}, snapshot: &Restore{Snapshot: s, Dir: strconv.FormatUint(n.now.hash, 10)}})
 		}
 		n.do(func(c *Core) { c.SnapshotSent(to, err == nil) })
 	}
 }
 
 func (w *world) deliver(p packet) {
-	from, to := w.node(p.From), w.node(p.To)
+	from, to := p.from, p.to
 	cut := from.side < to.side || from.side > to.side && !w.oneWay
-	if to.core == nil || cut || p.boot < to.boots[p.From] || w.chance(w.loss) {
+	if to.core == nil || cut || w.chance(w.loss) {
 		return
 	}
-	to.boots[p.From] = p.boot
 	to.do(func(c *Core) {
 		switch {
 		case p.closed:
@@ -254,7 +307,7 @@ func (w *world) step() {
 	packets := w.packets
 	w.packets = nil
 	for _, p := range packets {
-		if p.due > w.now || w.node(p.To).pausedUntil > w.now {
+		if p.due > w.now || p.to.pausedUntil > w.now {
 			w.packets = append(w.packets, p)
 		} else {
 			w.deliver(p)
@@ -318,7 +371,7 @@ func (n *node) Apply(entries []Entry) error {
 		n.now = point{e.Index, h.Sum64()}
 		if e.Index == uint64(len(w.history)) {
 			w.history = append(w.history, n.now.hash)
-			if len(e.Data) > 0 {
+			if len(e.Data) > 0 && !w.beyondModel {
 				if w.applied[e.Term]++; binary.BigEndian.Uint64(e.Data) != w.applied[e.Term] {
 					violate("proposal %d of term %d was skipped", w.applied[e.Term], e.Term)
 				}

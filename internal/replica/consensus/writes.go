@@ -18,8 +18,10 @@ type writes struct {
 	startedAt int
 	end       Position      // of the log, once the write in flight is done
 	replies   []*pb.Message // that wait for it
+	saving    Incarnations
 
 	durable Position
+	saved   Incarnations
 	took    int // ticks, of the last write that finished
 }
 
@@ -55,7 +57,10 @@ func (c *Core) NextWrite() (Write, bool) {
 	w := &c.writes
 	out := Write{State: c.log.State, Reset: w.reset, Entries: slices.Clone(c.log.after(c.log.queued))}
 	c.log.queued = c.log.last
-	*w = writes{busy: true, startedAt: c.now, end: c.log.end(), replies: w.held, durable: w.durable, took: w.took}
+	*w = writes{
+		busy: true, startedAt: c.now, end: c.log.end(), replies: w.held, saving: c.log.Incarnations,
+		durable: w.durable, saved: w.saved, took: w.took,
+	}
 	return out, true
 }
 
@@ -64,8 +69,9 @@ func (c *Core) Wrote() {
 	w := &c.writes
 	replies := w.replies
 	w.busy, w.replies, w.durable, w.took = false, nil, w.end, c.now-w.startedAt
-	c.log.written = c.log.queued
+	w.saved, c.log.written = w.saving, c.log.queued
 	c.checkFloor()
+	c.reportAgain()
 	for _, m := range replies {
 		c.deliver(m)
 	}

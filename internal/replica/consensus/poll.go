@@ -1,0 +1,149 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// With no leader, a node takes its floor from the other voters' reports. The one intact copy of a commit may be on any
+// voter, so an absent voter costs what an old disk does. Five voters can spare one, and still survive an old disk.
+
+// census sorts the voters by what a waiting gate has heard from them. It includes this node.
+type census struct {
+	missing []string // with no report that counts
+	// behind have reported, but are known to lack what they may have helped to commit.
+	behind []string
+	term   uint64   // the highest reported
+	floor  Position // the longest log
+}
+
+// electorate names the voters of every roster that may be in force.
+func (c *Core) electorate() []string {
+	names := append(c.gate.roster.voters(), c.joining()...)
+	for _, r := range c.gate.reports {
+		names = append(names, r.Joining...)
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return c.gate.roster.removed(IDOf(name)) })
+}
+
+// reportOf returns a voter's report if it counts. One from an earlier incarnation does not: the next may have forgotten it.
+func (c *Core) reportOf(name string) *Report {
+	if name == c.cfg.Name {
+		return c.report(0)
+	}
+	if r, ok := c.gate.reports[IDOf(name)]; ok && c.current(r.from) && !r.Leading {
+		return r.Report
+	}
+	return nil
+}
+
+func (c *Core) census() (s census) {
+	s.term, s.floor = c.log.State.Term, c.log.end()
+	for _, r := range c.gate.reports {
+		s.term, s.floor = max(s.term, r.Term), later(s.floor, r.Last)
+	}
+	for _, name := range c.electorate() {
+		switch r := c.reportOf(name); {
+		case r == nil:
+			s.missing = append(s.missing, name)
+		case r.Term == 0, s.floor.Less(r.Floor): // Every gate that opens raises the term.
+			s.behind = append(s.behind, name)
+		}
+	}
+	return s
+}
+
+// spares reports whether the gate can do without the missing voters. An operator may go down to a bare majority.
+func (c *Core) spares(s census, standing Standing) bool {
+	most := (len(c.gate.roster.voters()) - 1) / 2
+	if standing != Waived {
+		most--
+	}
+	return len(s.missing)+len(s.behind) <= most
+}
+
+// poll opens the gate without a leader, if enough voters have reported.
+func (c *Core) poll() {
+	s := c.census()
+	if !c.mayOpen() || len(s.missing) > 0 && !c.excused(s) {
+		return
+	}
+	for _, name := range s.missing {
+		absent := c.log.Incarnations.of(IDOf(name))
+		absent.Floor = s.floor
+		c.store(absent)
+	}
+	c.openGate(s.term+1, s.floor)
+	c.election.standAt = c.now + 1 + c.turn()
+}
+
+// excused reports whether the missing voters are few enough, and were fenced before the others reported. One that is only
+// paused could otherwise win a vote or a commit that the reports do not show.
+func (c *Core) excused(s census) bool {
+	standing := Waived
+	for _, name := range s.missing {
+		absent := c.log.Incarnations.of(IDOf(name))
+		if !absent.absent() {
+			return false
+		}
+		for _, voter := range c.electorate() {
+			if r := c.reportOf(voter); r != nil && !r.Incarnations.of(absent.ID).is(absent) {
+				return false
+			}
+		}
+		standing = min(standing, absent.Standing)
+	}
+	return c.spares(s, standing)
+}
+
+// fenceMissing declares the missing voters absent, if the gate could then open. The next Asks tell the others.
+func (c *Core) fenceMissing(standing Standing) (absent []string, err error) {
+	s := c.census()
+	for _, name := range c.electorate() {
+		id := IDOf(name)
+		switch r, reported := c.gate.reports[id]; {
+		case id == c.id:
+		case c.live(id) && reported && r.Leading:
+			return nil, fmt.Errorf("%s leads the shard", name)
+		case !c.live(id) && !slices.Contains(s.missing, name):
+			delete(c.gate.reports, id) // It could not report again.
+		}
+	}
+	if s = c.census(); !c.mayOpen() || !c.spares(s, standing) {
+		return nil, fmt.Errorf("less than a majority of the voters is running on its own data (no answer from: %s; empty or behind: %s)",
+			list(s.missing), list(s.behind))
+	}
+	for _, name := range s.missing {
+		i := c.log.Incarnations.of(IDOf(name))
+		if !i.absent() {
+			i = Incarnation{ID: i.ID, Number: i.Number + 1, Boot: noProcess}
+		}
+		i.Standing = standing
+		c.store(i)
+	}
+	// A voter that comes back, but cannot reach this node, gets as long again.
+	c.gate.since = c.now
+	return s.missing, nil
+}
+
+func list(names []string) string {
+	if len(names) == 0 {
+		return "none"
+	}
+	return strings.Join(names, ", ")
+}
+
+// OpenWithMajority is an operator's command to do without the voters that have not reported, whom it names. Commits are
+// lost if a disk that did report is an old one. A voter that returns with such commits halts the shard.
+func (c *Core) OpenWithMajority() (absent []string, err error) {
+	switch {
+	case c.obstacle != nil:
+		return nil, c.obstacle
+	case c.raft != nil:
+		return nil, errors.New("this store is not waiting at its restart gate")
+	}
+	return c.fenceMissing(Waived)
+}
