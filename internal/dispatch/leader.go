@@ -148,6 +148,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 	s.heard = now.Monotonic // Under load, a heartbeat may be far back in the line.
 	m = l.screen(s, m)
 	switch executor := s.Role == pki.Executor; {
+	case m.Request != nil && m.Request.Upgrade != nil && s.Role == pki.Operator:
+		l.upgrade(s, m.Request)
 	case m.Request != nil && executor:
 		l.request(s, m.Request)
 	case m.Request != nil:

@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"fmt"
 
+	build "github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Format is the version of log entries and of the state on disk. Older ones read as they are.
-const Format = 3
+// Format is the newest version of log entries and of the state on disk. Older ones read as they are.
+const Format = build.Newest
 
 // Encode returns a command as a log entry.
 func Encode(command *Command) []byte {
-	data, _ := command.MarshalMsg(append(make([]byte, 0, command.Msgsize()+1), Format)) // Encoding to memory cannot fail.
+	data, _ := command.MarshalMsg(append(make([]byte, 0, command.Msgsize()+1), command.oldestReader())) // Encoding to memory cannot fail.
 	return data
 }
 
@@ -22,7 +23,7 @@ func Decode(data []byte) (*Command, error) {
 		return nil, nil
 	}
 	if data[0] > Format {
-		return nil, fmt.Errorf("the log holds an entry of format %d, and this version of Kestrel reads format %d: upgrade it", data[0], Format)
+		return nil, fmt.Errorf("the log holds an entry of version %d, and this build of Kestrel reads up to version %d: upgrade it", data[0], Format)
 	}
 	command := &Command{format: data[0]}
 	if _, err := command.UnmarshalMsg(data[1:]); err != nil {
@@ -39,7 +40,7 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 		return nil, nil
 	}
 	clear(l.changes)
-	l.version, l.now, l.changes = cmp.Or(command.format, Format), command.Time, l.changes[:0]
+	l.version, l.now, l.changes = max(cmp.Or(command.format, command.oldestReader()), l.lineage.Raised), command.Time, l.changes[:0]
 	l.time = command.Margin.Around(command.Time)
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
@@ -52,6 +53,7 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	created := int(l.meta.LastOrder - before)
 	l.settle(created)
 	l.evict(created)
+	l.extendLineage()
 	return outcomes, l.changes
 }
 
@@ -87,6 +89,10 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		}
 	case op.Restarted:
 		l.restarted()
+	case op.Term != 0:
+		l.beginTerm(op.Term)
+	case op.Raise != 0:
+		l.raise(op.Raise)
 	case op.HaltAll != "":
 		for _, c := range l.chains {
 			c.Halted(op.HaltAll)

@@ -126,6 +126,9 @@ func (k *checker) apply(name string, state *ledger.Ledger, entry consensus.Entry
 
 func (k *checker) digest(state *ledger.Ledger, outcomes []ledger.Outcome, changes []ledger.Change) uint64 {
 	buf := msgp.AppendUint64(k.buf[:0], state.LastEvent())
+	if sum, summed := state.ChecksumAt(state.Applied()); summed {
+		buf = msgp.AppendUint64(buf, sum)
+	}
 	add := func(value msgp.Marshaler) { buf, _ = value.MarshalMsg(buf) }
 	for _, out := range outcomes {
 		buf = msgp.AppendInt(buf, out.Committed)

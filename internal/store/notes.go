@@ -22,6 +22,8 @@ type notes struct {
 	agreement *clock.Agreement
 	// reports holds each store's latest, and unread those that the dispatcher has yet to see.
 	reports, unread map[string]*wire.Report
+	// checksum is a recent one of this store's.
+	checksum wire.Checksum
 }
 
 func newNotes(self string) notes {
@@ -68,7 +70,13 @@ func (s *store) ask() {
 	s.keepReport(s.node.Name, report)
 }
 
-func (s *store) report() *wire.Report { return s.node.Report(s.shard) }
+func (s *store) report() *wire.Report {
+	report := s.node.Report(s.shard)
+	s.notes.mu.Lock()
+	defer s.notes.mu.Unlock()
+	report.Checksum = s.notes.checksum
+	return report
+}
 
 func (s *store) sendNote(to string, note *wire.Note) {
 	data, _ := note.MarshalMsg(nil) // Encoding to memory cannot fail.

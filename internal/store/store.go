@@ -27,6 +27,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/witness"
 )
 
 const (
@@ -49,10 +50,11 @@ type store struct {
 	// warm means that this process has applied a command of a leader that was alive.
 	warm atomic.Bool
 
-	mu     sync.Mutex
-	disk   *disk
-	ledger *ledger.Ledger
-	peers  map[*peer]struct{}
+	mu        sync.Mutex
+	disk      *disk
+	ledger    *ledger.Ledger
+	peers     map[*peer]struct{}
+	witnesses *witness.Panel
 	// leader is set while this node leads, in term. timer steps it at wakeAt.
 	leader   *dispatch.Leader
 	term     uint64
