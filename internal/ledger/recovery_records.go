@@ -9,7 +9,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -unexported -o recovery_records.gen.go
 //msgp:vartuple recoveryRecord
-//msgp:ignore recovery claim
+//msgp:ignore recovery claim chainCall
 
 // recoveryRecord is stored on disk. A field is only ever added at its end.
 type recoveryRecord struct {
@@ -30,9 +30,11 @@ type recoveryRecord struct {
 // recovery is what a ledger knows of its last rollback.
 type recovery struct {
 	recoveryRecord
-	// claims holds the submissions that were refused or replaced during the recovery, and claimBytes their size.
+	// claims holds the submissions that were refused during the recovery, and claimBytes their size.
 	claims     map[claim]*order.Spec
 	claimBytes int
+	// revisions holds the highest revision among each key's claims.
+	revisions map[string]uint64
 	// unsaved are the claims that have come or gone since the last checkpoint was taken.
 	unsaved map[claim]struct{}
 }
@@ -40,5 +42,11 @@ type recovery struct {
 // claim says that a key may have made a call.
 type claim struct {
 	key  string
-	call common.Hash
+	call chainCall
+}
+
+// chainCall names a call on one chain.
+type chainCall struct {
+	chainID uint64
+	digest  common.Hash
 }

@@ -23,8 +23,15 @@ func (l *Ledger) submit(s Submission) wire.Result {
 		return wire.Result{Status: wire.WrongShard}
 	}
 	saved := l.Order(spec.Key)
-	if saved != nil {
-		if status := compareSaved(saved, spec); status != wire.Saved {
+	switch {
+	case l.mayHaveRun(saved):
+		return l.replay(saved, spec)
+	case saved != nil && saved.Adoption != nil:
+		return l.repeatAdopted(saved, spec)
+	case saved != nil:
+		if status := compareSaved(saved, spec); status == wire.AlreadySaved {
+			return wire.Result{Status: status, Order: l.release(saved)}
+		} else if status != wire.Saved {
 			return wire.Result{Status: status, Order: saved}
 		}
 	}
@@ -96,29 +103,34 @@ func (l *Ledger) cancel(key string) wire.Result {
 	}
 	o := l.Order(key)
 	if o == nil {
-		failure := &order.Failure{Reason: order.Cancelled, Detail: "cancelled before it was submitted"}
-		o = l.create(order.Order{Spec: &order.Spec{Key: key}, State: order.Failed, Failure: failure})
+		barred := order.Order{Spec: &order.Spec{Key: key}, State: order.Failed}
+		barred.Failure = &order.Failure{Reason: order.Cancelled, Detail: "cancelled before it was submitted"}
+		if l.Recovering() {
+			barred.Failure.Detail = "cancelled during a recovery, which had no order under this key"
+			hold(&barred, order.InDoubt)
+		}
+		o = l.create(barred)
 	}
 	o = l.stop(o, &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"})
-	switch o.State {
-	case order.Failed:
+	switch {
+	case o.State == order.Failed && !l.mayHaveRun(o):
 		return wire.Result{Status: wire.NeverExecutes, Order: o}
-	case order.Confirmed:
+	case o.State == order.Confirmed:
 		return wire.Result{Status: wire.Executed, Order: o}
 	}
 	return wire.Result{Status: wire.MayExecute, Order: o}
 }
 
 // stop fails an open order that has no slot. One that has is only marked for a no-op, since its
-// signed call may still be mined.
+// signed call may still be mined. So is one in doubt, which may have been.
 func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
 	if o.Ended() || o.Failure != nil {
 		return o
 	}
 	return l.update(o, func(o *order.Order) {
 		o.Failure = why
-		if !o.HasSlot() {
-			o.State, o.Early = order.Failed, false
+		if !o.HasSlot() && !heldInDoubt(o) {
+			o.State, o.Early, o.Hold = order.Failed, false, 0
 		}
 	})
 }

@@ -1,0 +1,44 @@
+package dispatch
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// beginRecovery starts a recovery in mid-term, in a generation later than above. then is called once it has begun.
+func (l *Leader) beginRecovery(above uint64, cause string, then func()) {
+	op := ledger.BeginRecovery(cause, l.now.Wall, l.began.Wall)
+	op.Recover.Begin.Generation = max(op.Recover.Begin.Generation, above+1)
+	l.propose(op, func(ledger.Outcome) {
+		l.streamChains()
+		then()
+	})
+}
+
+func (l *Leader) streamChains() {
+	for _, c := range l.chains {
+		l.streamChain(c)
+	}
+}
+
+// stepRecovery takes an operator's step, and answers with where the recovery then stands.
+func (l *Leader) stepRecovery(s *session, r *wire.Request) {
+	step := *r.Recover
+	step.Begin, step.List, step.Lanes = nil, nil, nil
+	for _, c := range l.chains {
+		for _, ln := range c.lanes {
+			if ln.configured {
+				step.Lanes = append(step.Lanes, wire.LaneWindow{Lane: ln.id, Window: max(uint64(c.profile.MaxInFlightPerSigner), step.Window)})
+			}
+		}
+	}
+	l.proposeRequest(ledger.Op{Recover: &step}, func(out ledger.Outcome) {
+		l.streamChains()
+		view := l.ledger.Recovery(step.Lanes)
+		view.Refused, view.Resolutions, view.Released = out.Recovery.Refused, out.Recovery.Resolutions, out.Recovery.Released
+		if list := r.Recover.List; list != nil {
+			view.Suggestions, view.More = l.ledger.Suggest(list)
+		}
+		s.reply(r, &wire.Reply{Recovery: view})
+	})
+}

@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The chain does not say which key a transaction was for, and equal calls do not prove equal keys.
+// So an operator says it, by adopting the transaction for the key.
+
+func (l *Ledger) findOutside(hash common.Hash) *Outside {
+	for _, c := range l.sortedChains() {
+		if tx := l.OutsideByHash(c.ID, hash); tx != nil {
+			return tx
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) outsideCount() (count int) {
+	for _, c := range l.chains {
+		count += len(c.outside)
+	}
+	return count
+}
+
+func (l *Ledger) isFinal(tx *Outside) bool {
+	return tx.Inclusion.Block.Number <= l.chains[tx.Slot.Lane.ChainID].Final
+}
+
+const notFinal = "its block is not final yet"
+
+func (l *Ledger) dismiss(hash common.Hash) wire.Resolution {
+	tx := l.findOutside(hash)
+	switch {
+	case tx == nil:
+		return wire.Resolution{Unknown: true}
+	case !l.isFinal(tx):
+		return wire.Resolution{Refused: notFinal}
+	}
+	l.dropOutside(tx.Slot.Lane.ChainID, hash)
+	return wire.Resolution{}
+}
+
+// adopt ends a key's order as an outside transaction did. A repeat changes nothing.
+func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
+	if !l.owns(a.Key) {
+		return wire.Resolution{Unknown: true}
+	}
+	saved, tx := l.Order(a.Key), l.findOutside(a.Hash)
+	switch {
+	case saved != nil && saved.Ended() && callRan(saved) && saved.Inclusion.Hash == a.Hash:
+		return wire.Resolution{}
+	case tx == nil:
+		return wire.Resolution{Unknown: true}
+	case !l.isFinal(tx):
+		return wire.Resolution{Refused: notFinal}
+	case saved != nil && callRan(saved):
+		return wire.Resolution{Refused: "the key has already run, as transaction " + saved.Inclusion.Hash.Hex()}
+	case saved != nil && saved.HasSlot() && !saved.Ended():
+		return wire.Resolution{Refused: "the key has a signed transaction of its own, which may still run: cancel it, and adopt once it has ended"}
+	}
+	spec, known := l.specWithCall(a.Key, saved, tx)
+	if spec == nil && known && !a.OtherCall {
+		return wire.Resolution{Refused: "the transaction does not make the key's call"}
+	}
+	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: spec == nil}
+	adopted := order.Order{
+		Spec: cmp.Or(spec, &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID}), State: order.Confirmed,
+		Inclusion: new(tx.Inclusion), Adoption: adoption,
+	}
+	if tx.Inclusion.Outcome == order.CallReverted {
+		adopted.State, adopted.Failure = order.Failed, &order.Failure{Reason: order.Reverted, Detail: tx.Inclusion.Revert}
+	}
+	switch {
+	case saved == nil:
+		l.settleOCO(l.create(adopted))
+	case saved.HasSlot() && adoption.Bare:
+		// The journal rebuilds the slot's bytes from the spec.
+		return wire.Resolution{Refused: fmt.Sprintf("the key was signed with another call, at nonce %d", saved.Nonce)}
+	default:
+		adopted.ID, adopted.AcceptedAt = saved.ID, saved.AcceptedAt
+		adopted.Signer, adopted.Nonce, adopted.Attempts = saved.Signer, saved.Nonce, saved.Attempts
+		l.settleOCO(l.put(saved, &adopted))
+	}
+	l.dropOutside(tx.Slot.Lane.ChainID, a.Hash)
+	return wire.Resolution{}
+}
+
+func callRan(o *order.Order) bool {
+	return o.Inclusion != nil && (o.Inclusion.Outcome == order.CallSucceeded || o.Inclusion.Outcome == order.CallReverted)
+}
+
+// specWithCall returns the key's latest spec that makes a transaction's call, and whether it has any spec.
+func (l *Ledger) specWithCall(key string, saved *order.Order, tx *Outside) (spec *order.Spec, known bool) {
+	chainID := tx.Slot.Lane.ChainID
+	if claimed := l.recovery.claims[claim{key, chainCall{chainID, tx.Call}}]; claimed != nil {
+		spec = claimed
+	}
+	_, known = l.recovery.revisions[key]
+	if saved == nil || saved.CancelledInAdvance() {
+		return spec, known
+	}
+	if callOf(saved.Spec) == (chainCall{chainID, tx.Call}) && (spec == nil || spec.Revision <= saved.Spec.Revision) {
+		spec = saved.Spec
+	}
+	return spec, true
+}
+
+func (l *Ledger) settleOCO(o *order.Order) {
+	if o.State == order.Confirmed && o.Spec.OCO != "" {
+		l.winOCO(o)
+	}
+}
+
+// repeatAdopted answers the submission of an adopted key. Only the call is known for certain, so
+// any order that makes it is a repeat.
+func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result {
+	adoption := *saved.Adoption
+	switch {
+	case callOf(spec) != chainCall{adoption.Slot.Lane.ChainID, adoption.Call} && spec.Revision == saved.Spec.Revision:
+		return wire.Result{Status: wire.Conflict, Order: saved}
+	case callOf(spec) != chainCall{adoption.Slot.Lane.ChainID, adoption.Call}:
+		return wire.Result{Status: wire.TooLate, Order: saved}
+	case adoption.Bare:
+		adoption.Bare = false
+		saved = l.update(saved, func(o *order.Order) { o.Spec, o.Adoption = spec, &adoption })
+		l.settleOCO(saved)
+	}
+	return wire.Result{Status: wire.AlreadySaved, Order: saved}
+}

@@ -1,0 +1,108 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A lost signature may lie in any pool, or in a paused executor, and can be mined for as long as its
+// nonce is unused. But a lane never signs further than its window past its mined nonce. So once a whole
+// window of nonces after the last lost transaction is final, none is left. No-ops use them up. A lost
+// transaction that wins against its no-op is one more outside transaction, and the fence moves past it.
+
+func (l *Ledger) startFences(lanes []wire.LaneWindow) {
+	r := &l.recovery
+	for _, fence := range lanes {
+		_, ln := l.lane(fence.Lane)
+		if ln == nil {
+			continue
+		}
+		i := findWindow(r.Fences, fence.Lane)
+		if i < 0 {
+			r.Fences = append(r.Fences, fence)
+		} else if was := &r.Fences[i].Window; fence.Window > *was {
+			if ln.Fence != 0 {
+				ln.Fence += order.Nonce(fence.Window - *was)
+			}
+			*was = fence.Window
+		}
+		// The lost history may have been stopping these calls.
+		for nonce := ln.Mined; nonce < ln.Next; nonce++ {
+			if o := l.order(ln.orderAt(nonce)); o != nil {
+				l.stop(o, &order.Failure{Reason: order.Fenced, Detail: "it was signed but not mined when the store went back in time"})
+			}
+		}
+	}
+	l.extendFences()
+}
+
+func findWindow(windows []wire.LaneWindow, id order.LaneID) int {
+	return slices.IndexFunc(windows, func(w wire.LaneWindow) bool { return w.Lane == id })
+}
+
+func (l *Ledger) extendFences() {
+	for _, fence := range l.recovery.Fences {
+		_, ln := l.lane(fence.Lane)
+		window := order.Nonce(fence.Window)
+		if ln.Started && ln.Fence == 0 {
+			ln.Fence = max(ln.Next, ln.Mined) + window
+		}
+		if ln.Started {
+			ln.Fence = max(ln.Fence, ln.Outside+window)
+		}
+	}
+}
+
+// fenceProgress returns a lane's part in the recovery, and the step that it waits for.
+func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wire.LaneRecovery, wire.RecoveryStep) {
+	view := wire.LaneRecovery{Lane: ln.ID, Final: ln.Final, Fence: ln.Fence}
+	known := findWindow(configured, ln.ID)
+	if known < 0 {
+		view.Unwatched = "its key or chain is not in the configuration, so it cannot be fenced"
+		return view, wire.StepResume
+	}
+	if ln.First > 0 && !slices.Contains(l.recovery.Started, ln.ID) {
+		view.Unwatched = fmt.Sprintf("the store's state is from before the lane started, so its transactions below nonce %d are not listed", ln.First)
+	}
+	if lost := l.chains[ln.ID.ChainID].Unrecorded; lost > 0 {
+		view.Unwatched = fmt.Sprintf("its chain has had %d more outside transactions than can be listed", lost)
+	}
+	view.Window = configured[known].Window
+	i := findWindow(l.recovery.Fences, ln.ID)
+	if i < 0 || l.recovery.Fences[i].Window < view.Window {
+		return view, wire.StepFence
+	}
+	if view.Window = l.recovery.Fences[i].Window; !ln.Started || ln.Final < ln.Fence {
+		return view, wire.StepSettle
+	}
+	return view, wire.StepResume
+}
+
+// fill journals a no-op of the fence. It gets an order of its own, which has failed from the start,
+// so that its slot is sent, bumped and settled like any other.
+func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) error {
+	tx, spec := &signed.Tx, &order.Spec{ChainID: ln.ID.ChainID, Call: order.Call{To: ln.ID.Signer}}
+	switch {
+	case tx.Kind != order.Noop || tx.Nonce >= ln.Fence:
+		return ErrOrder
+	case tx.Nonce != ln.Next || !ln.nextFree():
+		return ErrNonce
+	case !signs(ln.ID, signed, spec):
+		return ErrCall
+	}
+	for try := 0; spec.Key == "" || !l.owns(spec.Key) || l.Order(spec.Key) != nil; try++ {
+		spec.Key = fmt.Sprintf("fence-%x-%d", signed.Hash[:8], try)
+	}
+	o := l.create(order.Order{
+		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: fenceNoop,
+		Attempts: []order.Attempt{{Kind: order.Noop, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now}},
+	})
+	ln.ids = append(ln.ids, o.ID)
+	ln.Next++
+	return nil
+}
+
+var fenceNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after the store went back in time"}

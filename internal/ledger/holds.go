@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// An order that was open when its store went back in time may since have run, or been cancelled.
+// The chain shows the first, and only its client knows the second.
+
+func hold(o *order.Order, why order.Hold) { o.State, o.Early, o.Hold = order.Waiting, true, why }
+
+func heldInDoubt(o *order.Order) bool { return o.Hold == order.InDoubt || o.Hold == order.Wanted }
+
+// mayHaveRun reports whether the lost history can have signed a key, whose order is o or nil. That
+// includes one that the store failed before it knew that it had gone back.
+func (l *Ledger) mayHaveRun(o *order.Order) bool {
+	if !l.Recovering() || o == nil || heldInDoubt(o) {
+		return l.Recovering()
+	}
+	since := l.recovery.Rollback.ServedSince
+	return since != 0 && o.State == order.Failed && o.EndedAt >= since && !o.HasSlot() && o.Adoption == nil
+}
+
+// replay answers the submission of a key that may have run. Every call that the key is known with
+// is kept, to suggest the key for an outside transaction that made it.
+func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
+	if saved != nil && saved.Failure == nil && compareSaved(saved, spec) == wire.AlreadySaved {
+		return wire.Result{Status: wire.AlreadySaved, Order: l.release(saved)}
+	}
+	// A revision waits too, since it is too late if the order has run.
+	l.recovery.addClaim(spec)
+	return wire.Result{Status: wire.Recovering}
+}
+
+// release lets a held order go on, once it is known not to have run.
+func (l *Ledger) release(o *order.Order) *order.Order {
+	switch o.Hold {
+	case order.InDoubt:
+		return l.update(o, func(o *order.Order) { o.Hold = order.Wanted })
+	case order.Unclaimed:
+		return l.update(o, l.unhold)
+	default:
+		return o
+	}
+}
+
+func (l *Ledger) unhold(o *order.Order) {
+	o.State, o.Early, o.Hold = startState(o.Spec), false, 0
+	if o.Spec.NotBefore > l.time.Earliest {
+		o.State, o.Early = order.Waiting, true
+	}
+}
+
+func (l *Ledger) releasePrefix(prefix string) (released int) {
+	for _, o := range l.unsigned() {
+		if o.Failure == nil && strings.HasPrefix(o.Spec.Key, prefix) && l.release(o) != o {
+			released++
+		}
+	}
+	return released
+}
+
+// endDoubt moves on an order that is now known not to have run.
+func (l *Ledger) endDoubt(o *order.Order) {
+	l.update(o, func(o *order.Order) {
+		switch {
+		case o.Failure != nil:
+			o.State, o.Early, o.Hold = order.Failed, false, 0
+		case o.Hold == order.Wanted && !l.recovery.revised(o.Spec):
+			l.unhold(o)
+		default:
+			o.Hold = order.Unclaimed
+		}
+	})
+}

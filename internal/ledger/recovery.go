@@ -1,0 +1,193 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A store that has gone back in time has lost a stretch of history: orders, cancellations and
+// signatures. Until its recovery ends, it signs no call and says of no unsigned order that it has not
+// run. The recovery ends once no lost signature can be mined any more (fence.go), and every one that
+// was mined has been given to its key or dismissed (adopt.go).
+
+const (
+	// A generation's events are numbered from its time, with room for 1,024 in each millisecond, so no
+	// cursor of a lost history points into them. eventGap keeps them apart if that clock was wrong.
+	eventsPerMillisecond = 1 << 10
+	eventGap             = 1 << 32
+)
+
+// BeginRecovery returns the operation that starts a recovery. now is the wall clock. servedSince is
+// when the store began to serve its old state, or zero if it has not.
+func BeginRecovery(cause string, now, servedSince order.Time) Op {
+	generation := uint64(max(now.Std().UnixMilli(), 0))
+	return Op{Recover: &wire.Recover{Begin: &wire.Rollback{Cause: cause, Generation: generation, ServedSince: servedSince}}}
+}
+
+// Recovering reports whether the shard has gone back in time and has not resumed.
+func (l *Ledger) Recovering() bool { return l.recovery.Active }
+
+// Generation rises with each rollback. It is zero before the first.
+func (l *Ledger) Generation() uint64 { return l.recovery.Rollback.Generation }
+
+// EventFloor returns the number that this generation's first event follows. A lower cursor is void.
+func (l *Ledger) EventFloor() uint64 { return l.recovery.EventFloor }
+
+// takeStep applies one step. The leader adds where the recovery stands.
+func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
+	out := new(wire.Recovery)
+	switch {
+	case step.Begin != nil:
+		l.beginRecovery(*step.Begin)
+	case (step.Fence || step.Resume) && !l.Recovering(): // A repeat, or another shard's trouble.
+	case step.Fence:
+		l.startFences(step.Lanes)
+	case step.Resume:
+		out.Refused = l.resume(step)
+	case step.Release != nil:
+		out.Released = l.releasePrefix(*step.Release)
+	}
+	for _, a := range step.Adopt {
+		out.Resolutions = append(out.Resolutions, l.adopt(a, step.By))
+	}
+	for _, hash := range step.Dismiss {
+		out.Resolutions = append(out.Resolutions, l.dismiss(hash))
+	}
+	return out
+}
+
+// beginRecovery starts afresh even during a recovery, which the lost history may have ended.
+func (l *Ledger) beginRecovery(rollback wire.Rollback) {
+	r := &l.recovery
+	rollback.Generation = max(rollback.Generation, l.Generation()+1)
+	if r.Active && r.Rollback.ServedSince != 0 {
+		rollback.ServedSince = r.Rollback.ServedSince
+	}
+	r.recoveryRecord = recoveryRecord{
+		Rollback: rollback, Active: true, BeganAt: l.now, KnownUntil: l.lastAcceptedBefore(rollback.ServedSince),
+		EventFloor: max(rollback.Generation*eventsPerMillisecond, l.meta.LastEvent+eventGap), Overflowed: r.Overflowed,
+	}
+	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
+	for _, ln := range l.Lanes() {
+		if ln.Fence = 0; ln.Started {
+			r.Started = append(r.Started, ln.ID)
+		}
+	}
+	for _, o := range l.unsigned() {
+		l.update(o, func(o *order.Order) { hold(o, order.InDoubt) })
+	}
+	for _, c := range l.chains {
+		c.Halted(r.halt())
+	}
+}
+
+func (r *recovery) halt() string { return r.Rollback.Cause + ": run kestrel recover" }
+
+func (l *Ledger) lastAcceptedBefore(limit order.Time) order.Time {
+	for id := l.meta.LastOrder; id > 0; id-- {
+		if at := l.order(id).AcceptedAt; limit == 0 || at < limit {
+			return at
+		}
+	}
+	return 0
+}
+
+// unsigned returns the open orders that have no slot, oldest first.
+func (l *Ledger) unsigned() (orders []*order.Order) {
+	for o := range l.orders.byID.all {
+		if o.State <= order.Queued {
+			orders = append(orders, o)
+		}
+	}
+	slices.SortFunc(orders, func(a, b *order.Order) int { return cmp.Compare(a.ID, b.ID) })
+	return orders
+}
+
+// keepRecovering ends every command. It halts chains that are new or have been resumed, and moves
+// the fences past what the chains have shown.
+func (l *Ledger) keepRecovering() {
+	if !l.Recovering() {
+		return
+	}
+	for _, c := range l.chains {
+		if c.Halt == "" {
+			c.Halted(l.recovery.halt())
+		}
+	}
+	l.extendFences()
+}
+
+// resume ends the recovery, or returns why that is not safe yet.
+func (l *Ledger) resume(step *wire.Recover) (refused string) {
+	view := l.progress(step.Lanes)
+	switch view.Next {
+	case wire.StepFence:
+		return "transactions that the lost history signed may still be mined, and the fence has not been started on every lane"
+	case wire.StepSettle:
+		return "transactions that the lost history signed may still be mined, until every lane is final up to its fence"
+	case wire.StepAdopt:
+		return fmt.Sprintf("%d outside transactions are neither adopted nor dismissed, so their keys could run again", view.Outside)
+	default:
+	}
+	for _, ln := range view.Lanes {
+		if ln.Unwatched != "" && !step.AcceptUnwatched {
+			return fmt.Sprintf("lane %s is unwatched: %s", ln.Lane, ln.Unwatched)
+		}
+	}
+	l.recovery.Active, l.recovery.Fences, l.recovery.Started = false, nil, nil
+	for _, o := range l.unsigned() {
+		l.endDoubt(o)
+	}
+	l.recovery.dropClaims()
+	for _, c := range l.chains {
+		if c.Halt == l.recovery.halt() { // Any other, such as a reorg of a final block, is news.
+			c.Halt = ""
+		}
+		c.Unrecorded, c.Changed = 0, order.Change{By: step.By, At: l.now}
+		c.SettingsVersion++
+		for _, ln := range c.lanes {
+			ln.Halt, ln.Fence = "", 0
+			ln.SettingsVersion++
+		}
+	}
+	return ""
+}
+
+// progress says where the recovery stands, but for its held orders.
+func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
+	r := &l.recovery
+	view := wire.Recovery{Active: r.Active, Outside: l.outsideCount(), Replayed: len(r.claims), Next: wire.StepNone}
+	if view.Outside > 0 {
+		view.Next = wire.StepAdopt
+	}
+	if !r.Active {
+		return view
+	}
+	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)
+	for _, ln := range l.Lanes() {
+		lane, next := l.fenceProgress(ln, configured)
+		view.Lanes, view.Next = append(view.Lanes, lane), min(view.Next, next)
+	}
+	return view
+}
+
+// Recovery says where the recovery stands. configured are the lanes that can sign.
+func (l *Ledger) Recovery(configured []wire.LaneWindow) *wire.Recovery {
+	view := l.progress(configured)
+	if l.Generation() == 0 {
+		return &view
+	}
+	for o := range l.orders.byID.all {
+		if o.Failure == nil && (o.Hold == order.InDoubt || o.Hold == order.Unclaimed) {
+			view.Held++
+		}
+	}
+	if view.Held > 0 {
+		view.Next = min(view.Next, wire.StepRelease)
+	}
+	return &view
+}
