@@ -114,13 +114,12 @@ func (c *Client) Recovery(ctx context.Context) (*Recovery, error) {
 }
 
 // Outside returns a page of the outside transactions that are neither adopted nor dismissed. from is empty for the first.
-// It needs an admin token, like the calls below.
 func (c *Client) Outside(ctx context.Context, from string) (*OutsidePage, error) {
 	return read[OutsidePage](ctx, c, request{path: "/v1/recovery/transactions?from=" + url.QueryEscape(from), patience: bulkPatience})
 }
 
 // Fence starts the no-ops after which no lost signature can be mined. A window above
-// max_in_flight_per_signer replaces that.
+// max_in_flight_per_signer replaces that. It needs an admin token, like the calls below.
 func (c *Client) Fence(ctx context.Context, window uint64) (*Recovery, error) {
 	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/fence", map[string]uint64{"window": window})
 }
