@@ -39,6 +39,8 @@ func (l *Leader) request(s *session, r *wire.Request) {
 			op.CancelRefusal = wire.DiskFull
 		}
 		l.proposeRequest(op, func(out ledger.Outcome) { s.reply(r, resultsReply(out.Results)) })
+	case r.Recover != nil:
+		l.stepRecovery(s, r)
 	case r.Configure != nil:
 		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
 	default:

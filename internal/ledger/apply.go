@@ -49,6 +49,7 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	if l.version < 3 {
 		l.clearSettingsVersions()
 	}
+	l.keepRecovering()
 	l.runTimers()
 	created := int(l.meta.LastOrder - before)
 	l.settle(created)
@@ -93,6 +94,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.beginTerm(op.Term)
 	case op.Raise != 0:
 		l.raise(op.Raise)
+	case op.Recover != nil:
+		out.Recovery = l.takeStep(op.Recover)
 	case op.HaltAll != "":
 		for _, c := range l.chains {
 			c.Halted(op.HaltAll)

@@ -101,7 +101,7 @@ func (p eventPage) read(reply *wire.Reply, limit int) bool {
 func scanEvents(view Disk, request *wire.Events, reply *wire.Reply) {
 	from := request.After + 1
 	if reply.Cursor = request.After; request.After == wire.Oldest {
-		from = 0
+		from = eventFloor(view) + 1
 	}
 	for key, value := range view.Scan(numberKey(tableEvents, from), []byte{tableEvents + 1}) {
 		if !(eventPage{lastNumber(key), value}).read(reply, PageSize(request.Limit)) {

@@ -51,6 +51,12 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error)
 	c, ln := l.lane(write.Lane)
 	for i := range write.Txs {
 		signed := &write.Txs[i]
+		if signed.Tx.Order == 0 {
+			if err := l.fill(ln, signed, write.Checked); err != nil {
+				return i, err
+			}
+			continue
+		}
 		o := l.order(signed.Tx.Order)
 		if err := l.admit(c, ln, o, signed, write.Checked); err != nil {
 			return i, err

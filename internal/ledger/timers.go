@@ -15,11 +15,11 @@ func (a timer) before(b timer) bool { return a.at < b.at || a.at == b.at && a.id
 
 func timerOf(o *order.Order) timer {
 	switch {
-	case !resident(o) || o.Failure != nil:
+	case !resident(o) || o.Failure != nil || heldInDoubt(o):
 		return timer{}
 	case lacksDeadline(o):
 		return timer{1, o.ID} // As soon as the time is agreed.
-	case o.Early:
+	case o.Early && o.Hold == 0:
 		return timer{o.Spec.NotBefore, o.ID}
 	case o.Deadline != 0:
 		return timer{o.Deadline + 1, o.ID}
