@@ -34,6 +34,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		return nil, fmt.Errorf("the store's data is from a cluster of %d shards, but the configuration has %d: the count cannot change", l.meta.Shards, shards)
 	}
 	l.events.taken = l.meta.LastEvent
+	l.recovery.load(disk)
 	l.loadChains()
 	l.loadResidentOrders(l.loadLanes())
 	return l, nil
