@@ -117,6 +117,7 @@ var cases = []benchCase{
 		},
 		prepare: standIn, goals: []goal{p99(25), keptPace},
 	})},
+	backupCase,
 }
 
 // unfailing is the mix of the cases whose audit expects every order to take effect.
