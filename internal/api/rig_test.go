@@ -142,6 +142,9 @@ func (r *rig) start() {
 func (r *rig) lead(conn *link.Conn, shard int, self wire.Member) {
 	_ = wire.Send(conn, &wire.Message{Leader: &wire.Leader{Term: 1, Members: []wire.Member{self}}})
 	wire.Receive(conn, func(m *wire.Message) {
+		if m.Request == nil {
+			return
+		}
 		go func() {
 			reply := (*r.script.Load())(shard, m.Request)
 			if reply == nil {
