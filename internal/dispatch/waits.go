@@ -38,6 +38,8 @@ func (l *Leader) get(s *session, r *wire.Request) {
 	w := &l.waits
 	o := l.ledger.Order(r.Get.Key)
 	switch {
+	case o == nil && l.ledger.Recovering():
+		s.reply(r, &wire.Reply{Problem: wire.Busy, Detail: "the store has lost its latest history, so it cannot tell whether this key has run until its recovery ends"})
 	case o == nil:
 		s.reply(r, &wire.Reply{})
 	case o.Reached(r.Get.Wait):
@@ -82,12 +84,12 @@ func (l *Leader) answer(o *order.Order, over func(*wait) bool) {
 
 func (l *Leader) events(s *session, r *wire.Request) {
 	last := l.ledger.LastEvent()
-	if r.Events.After == wire.Latest || r.Events.After == wire.Oldest && last == 0 {
+	if r.Events.After == wire.Latest || r.Events.After == wire.Oldest && last == l.ledger.EventFloor() {
 		r.Events.After = last
 	}
 	events, recent := l.ledger.RecentEvents(r.Events.After, ledger.PageSize(r.Events.Limit))
 	switch {
-	case r.Events.After > last && r.Events.After != wire.Oldest:
+	case r.Events.After > last && r.Events.After != wire.Oldest, r.Events.After < l.ledger.EventFloor():
 		s.reply(r, &wire.Reply{Problem: wire.Gone})
 	case !recent:
 		l.host.Scan(s.Peer, r)

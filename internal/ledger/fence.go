@@ -84,7 +84,7 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 // fill journals a no-op of the fence. It gets an order of its own, which has failed from the start,
 // so that its slot is sent, bumped and settled like any other.
 func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) error {
-	tx, spec := &signed.Tx, &order.Spec{ChainID: ln.ID.ChainID, Call: order.Call{To: ln.ID.Signer}}
+	tx, spec := &signed.Tx, &order.Spec{ChainID: ln.ID.ChainID}
 	switch {
 	case tx.Kind != order.Noop || tx.Nonce >= ln.Fence:
 		return ErrOrder
