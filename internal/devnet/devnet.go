@@ -82,6 +82,8 @@ type Cluster struct {
 	ports   *ports
 	keeper  *keeper
 	stop    func() error
+	// apart holds, by name, the change that SetApart gave a node.
+	apart sync.Map
 
 	mu        sync.Mutex
 	info      Info

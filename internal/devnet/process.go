@@ -147,7 +147,7 @@ func (c *Cluster) launch(names []string) error {
 		if !listed {
 			return fmt.Errorf("%s is no longer in %s", name, c.paths.Config())
 		}
-		if err := cmp.Or(c.writeRoutes(node), os.MkdirAll(node.DataDir, 0o700)); err != nil {
+		if err := cmp.Or(c.writeCopy(node), os.MkdirAll(node.DataDir, 0o700)); err != nil {
 			return err
 		}
 		if err := c.spawn(node); err != nil {

@@ -2,21 +2,37 @@ package devnet
 
 import (
 	"cmp"
+	"fmt"
 	"net/url"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
 )
 
-// configOf returns the configuration that a node runs with. A routed one has a copy of its own.
-func (c *Cluster) configOf(node Node) string {
-	if c.options.Route == nil || node.Role == RoleChain {
-		return c.paths.Config()
+// SetApart gives a node a copy of the configuration of its own, with a change that no other node has.
+// With no change, the copy is the cluster's again. The node reads it once it is restarted, and from then on,
+// or from the start in a routed cluster, reloads it.
+func (c *Cluster) SetApart(name string, change func(*config.File)) error {
+	c.apart.Store(name, change)
+	if err := c.refresh(); err != nil {
+		return err
 	}
-	return c.paths.Resolve(node.Name + ".routed.toml")
+	node, known := c.Info().Node(name)
+	if !known {
+		return fmt.Errorf("no node is named %q", name)
+	}
+	return c.writeCopy(node)
 }
 
-// writeRoutes writes a node's copy, with its own address for everything that it dials.
-func (c *Cluster) writeRoutes(node Node) error {
+// configOf returns the configuration that a node runs with.
+func (c *Cluster) configOf(node Node) string {
+	if _, apart := c.apart.Load(node.Name); !apart && (c.options.Route == nil || node.Role == RoleChain) {
+		return c.paths.Config()
+	}
+	return c.paths.Resolve(node.Name + ".own.toml")
+}
+
+// writeCopy writes a node's own configuration, if it has one.
+func (c *Cluster) writeCopy(node Node) error {
 	path := c.configOf(node)
 	if path == c.paths.Config() {
 		return nil
@@ -25,6 +41,20 @@ func (c *Cluster) writeRoutes(node Node) error {
 	if err := config.ReadTOML(c.paths.Config(), &file); err != nil {
 		return err
 	}
+	if c.options.Route != nil {
+		if err := c.route(node, &file); err != nil {
+			return err
+		}
+	}
+	stored, _ := c.apart.Load(node.Name)
+	if change, _ := stored.(func(*config.File)); change != nil {
+		change(&file)
+	}
+	return config.WriteTOML(path, &file)
+}
+
+// route gives a node its own address for everything that it dials.
+func (c *Cluster) route(node Node, file *config.File) error {
 	var peers []*config.NodeFile
 	for i := range file.Stores {
 		peers = append(peers, &file.Stores[i].NodeFile)
@@ -47,7 +77,7 @@ func (c *Cluster) writeRoutes(node Node) error {
 		}
 		peer.Listen, peer.Address = cmp.Or(peer.Listen, peer.Address), routed
 	}
-	return config.WriteTOML(path, &file)
+	return nil
 }
 
 func (c *Cluster) routeChains(from string, chains []config.ChainFile) error {
