@@ -41,7 +41,11 @@ func newPeer(t *testing.T, conn *link.Conn) *peer {
 
 func (p *peer) listen() {
 	defer close(p.heard)
-	wire.Receive(p.conn, func(m *wire.Message) { p.heard <- m })
+	wire.Receive(p.conn, func(m *wire.Message) {
+		if m.Report == nil && m.Commit == nil {
+			p.heard <- m
+		}
+	})
 }
 
 func (p *peer) send(m *wire.Message) {
