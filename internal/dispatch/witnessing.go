@@ -1,15 +1,90 @@
 package dispatch
 
-import "github.com/kestrel-perps/kestrel/internal/wire"
+import (
+	"fmt"
+
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
 
 // witnessing is a leader's dealings with the witnesses of its shard.
 type witnessing struct {
-	// judged is what the testimonies were last held against the ledger at.
-	judged struct{ changes, generation uint64 }
+	// judged is the panel's count of changes when its testimonies were last held against the ledger.
+	judged uint64
 	// accused means that a witness knows of a commit that the ledger lacks. Either the shard has gone
 	// back in time, or this leader has been deposed.
 	accused bool
-	// shown is the commit that was last shown, and to whom.
+	// shown is the commit that was last shown, and shownTo who has been shown it.
 	shown   *wire.Commit
 	shownTo map[*session]struct{}
+}
+
+// termID is never zero, which in an Op means none.
+func (l *Leader) termID() uint64 { return (l.cfg.Witnesses.Nonce + l.term) | 1<<63 }
+
+// beginWitnessing must come before the term's first entry is proposed.
+func (l *Leader) beginWitnessing() {
+	if l.cfg.Witnesses != nil {
+		l.witnessing.shownTo = map[*session]struct{}{}
+		l.propose(ledger.Op{Term: l.termID()}, func(ledger.Outcome) {})
+		l.hearWitnesses()
+	}
+}
+
+// hearWitnesses proposes a recovery if the ledger lacks a commit that a witness has seen. A deposed
+// leader lacks its successor's too, but then this proposal never commits.
+func (l *Leader) hearWitnesses() {
+	w := &l.witnessing
+	if l.cfg.Witnesses == nil || w.accused {
+		return
+	}
+	testimonies, changes := l.cfg.Witnesses.Testimonies()
+	if w.judged == changes {
+		return
+	}
+	for _, t := range testimonies {
+		if c := &t.Commit; l.lacks(c) {
+			w.accused = true
+			cause := fmt.Sprintf("the stores have gone back in time: %s saw entry %d of term %d committed, and they lack it", t.Name, c.Index, c.Term)
+			l.beginRecovery(c.Generation, cause, func() { w.accused = false })
+			return
+		}
+	}
+	w.judged = changes
+}
+
+// lacks is false for a commit of an earlier generation, whose loss a recovery has dealt with.
+func (l *Leader) lacks(c *wire.Commit) bool {
+	generation := l.ledger.Generation()
+	return c.Index != 0 && (c.Generation > generation || c.Generation == generation && l.ledger.Lacks(c.TermID, c.Index))
+}
+
+// witnessesAgree reports whether anything may be signed.
+func (l *Leader) witnessesAgree() bool {
+	panel := l.cfg.Witnesses
+	return panel == nil || !l.witnessing.accused && panel.Complete(l.now.Monotonic)
+}
+
+// showCommit tells witnesses of the newest commit. It replaces what they knew, so it waits until
+// that has been judged.
+func (l *Leader) showCommit() {
+	w, panel := &l.witnessing, l.cfg.Witnesses
+	if l.hearWitnesses(); panel == nil || w.accused {
+		return
+	}
+	termID, index := l.ledger.LastCommand()
+	if termID != l.termID() {
+		return
+	}
+	if w.shown == nil || w.shown.Index != index {
+		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index}
+		panel.Sign(w.shown)
+		clear(w.shownTo)
+	}
+	for _, s := range l.sessions {
+		if _, shown := w.shownTo[s]; !shown && panel.Heard(s.Name) {
+			w.shownTo[s] = struct{}{}
+			s.Send(&wire.Message{Commit: w.shown})
+		}
+	}
 }

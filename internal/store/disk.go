@@ -94,6 +94,9 @@ func openDisk(dataDir string, log *slog.Logger) (*disk, error) {
 	if err := os.MkdirAll(dataDir, 0o700); err != nil {
 		return nil, err
 	}
+	if err := checkNotDiverged(dataDir); err != nil {
+		return nil, err
+	}
 	state, staged := filepath.Join(dataDir, stateDir), filepath.Join(dataDir, stagedDir)
 	if _, err := os.Stat(staged); !errors.Is(err, fs.ErrNotExist) {
 		if err := os.RemoveAll(state); err != nil {

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+	"github.com/kestrel-perps/kestrel/internal/witness"
+)
+
+func notaryOf(node *config.Node, shard int) witness.Notary {
+	return witness.Notary{Credentials: node.TLS, Cluster: node.Cluster.ID, Shard: shard}
+}
+
+func newPanel(node *config.Node, shard int) *witness.Panel {
+	panel := &witness.Panel{Nonce: rand.Uint64(), Sign: notaryOf(node, shard).Sign}
+	for _, id := range node.Cluster.Identities() {
+		if id.Role == pki.Executor || id.Role == pki.Signer {
+			panel.Expected = append(panel.Expected, id.Name)
+		}
+	}
+	return panel
+}
+
+// hear takes a witness's testimony. It waits for the lock, so a leader has judged it before the
+// connection's next message is read.
+func (s *store) hear(from *peer, commit wire.Commit) {
+	if commit.Index != 0 {
+		if err := notaryOf(s.node, s.shard).Verify(&commit); err != nil {
+			s.node.Log.Warn("ignoring a commit that no store of this shard signed", "peer", from.Peer.Name, "error", err)
+			commit = wire.Commit{}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.witnesses.Hear(from.Peer.Name, commit, s.clock().Monotonic)
+	s.leadLocked(func(dispatch.Clock) {})
+}
+
+// refuseOutdated drops a peer whose build is older than the shard, and reports whether it did.
+func (s *store) refuseOutdated(ctx context.Context, conn *link.Conn) bool {
+	s.mu.Lock()
+	needed := s.ledger.Version()
+	s.mu.Unlock()
+	if conn.Version >= needed {
+		return false
+	}
+	conn.Refuse(ctx, fmt.Sprintf("shard %d has been raised to version %d, and %s runs a build of version %d: upgrade it", s.shard, needed, conn.Peer.Name, conn.Version))
+	return true
+}
