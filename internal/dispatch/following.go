@@ -1,6 +1,10 @@
 package dispatch
 
 import (
+	"fmt"
+	"slices"
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
@@ -8,10 +12,18 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// maxObservationBytes is far above what a follower puts in one operation, and keeps an entry within
+// what the log takes. An entry that it refused would end the term, and then the next leader's.
+const maxObservationBytes = 3 << 20
+
+// comparisonPatience is how long a chain may hold up the others without a warning.
+const comparisonPatience = 5 * time.Second
+
 type following struct {
-	// compared means that every lane has been held against the chain's nonces in this term.
-	// Nothing is signed before that, in case the journal has lost data since the last.
-	compared bool
+	// matched means that every lane has been held against the chain's nonces in this term, in case
+	// the journal has lost data since the last. compared means that no other chain is awaited either.
+	// Nothing is signed before that.
+	matched, compared bool
 	// toldProbes is the version of the trigger calls that the follower has.
 	toldProbes uint64
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
@@ -38,7 +50,11 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	if seen.At != (order.BlockRef{}) {
 		c.noteUnreadable(seen, l.now.Wall)
 	}
-	ops, propose := observationOps(seen), l.propose
+	ops, propose := observationOps(l.underFinality(seen)), l.propose
+	if slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
+		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1, Stopped: true})
+		return
+	}
 	if len(ops) > 1 {
 		propose = l.proposePaced
 	}
@@ -55,24 +71,62 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	}
 }
 
+// underFinality applies the cluster's strictest rule, whatever the follower's own file says.
+func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
+	ruled := *seen
+	rule, known := l.finality(seen.ChainID)
+	switch ruled.Depth = rule.Depth; {
+	case known && rule.Tag && seen.Final != nil && seen.Final.Hash != (common.Hash{}):
+	case known && !rule.Tag && seen.At != (order.BlockRef{}):
+		ruled.Final = &order.BlockRef{Number: seen.At.Number}
+	default:
+		ruled.Final = nil
+	}
+	return &ruled
+}
+
 // observationOps gives each block or part an operation of its own, so that orders can pass between them.
 func observationOps(seen *wire.Observation) (ops []ledger.Op) {
 	rest := *seen
-	rest.Unreadable = nil
+	rest.Unreadable, rest.Strangers = nil, nil
 	for len(rest.Blocks) > 1 {
-		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1], Strangers: rest.Strangers}})
-		rest.Blocks, rest.Strangers = rest.Blocks[1:], nil
+		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1]}})
+		rest.Blocks = rest.Blocks[1:]
 	}
 	return append(ops, ledger.Op{Observation: &rest})
 }
 
 func (l *Leader) observed(c *chainState, follower *session, answer ledger.Followed) {
-	c.compared = c.compared || answer.Compared
-	l.streamChain(c)
+	c.matched = c.matched || answer.Compared
+	l.reviewComparisons()
+	for _, each := range l.chains { // One chain can halt them all.
+		l.streamChain(each)
+	}
 	l.queue.reached(c.state.ID, c.state.Cursor.Number)
 	if c.holder == follower {
 		l.tellFollower(c, answer)
 	}
+}
+
+// reviewComparisons lets chains sign. After every store has restarted, any chain may hold the only
+// sign that the journal has lost data, so all wait for each that an operator has not paused.
+func (l *Leader) reviewComparisons() {
+	var awaited []wire.Warning
+	for _, c := range l.chains {
+		if l.ledger.Restarted(c.state.ID) && c.state.Mode != order.Paused && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
+			awaited = append(awaited, wire.Warning{
+				Kind: wire.ChainNotCompared, ChainID: c.state.ID,
+				Detail: fmt.Sprintf("Every store has restarted, and no chain signs until chain %d has been compared with the journal.", c.state.ID),
+			})
+		}
+	}
+	for _, c := range l.chains {
+		c.compared = c.compared || c.matched && len(awaited) == 0
+	}
+	if l.now.Monotonic-l.began.Monotonic < comparisonPatience {
+		awaited = nil
+	}
+	l.warnings.Set("comparisons", awaited...)
 }
 
 func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {
@@ -129,7 +183,15 @@ func (p lister) Send(m *wire.Message) {
 func (ln *laneState) retired() bool { return !ln.configured && ln.state.Final >= ln.state.Next }
 
 func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
-	m := &wire.ChainState{Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Compare: !c.compared}
+	wanted := l.ledger.Wanted(c.state.ID)
+	rule, _ := l.finality(c.state.ID)
+	m := &wire.ChainState{
+		Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Stopped: followed.Stopped, Compare: !c.matched,
+		Confirm: followed.Stopped && followed.Next == wanted.Confirm, AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools,
+	}
+	if wanted.Base {
+		m.Next = wanted.Confirm
+	}
 	for _, ln := range c.lanes {
 		if ln.retired() {
 			continue
@@ -137,6 +199,11 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 		m.Signers = append(m.Signers, ln.id.Signer)
 		if !ln.state.Started {
 			m.Unstarted = append(m.Unstarted, ln.id.Signer)
+		} else if wanted.Base {
+			m.Settled = append(m.Settled, order.Slot{Lane: ln.id, Nonce: ln.state.Final})
+		}
+		if slices.Contains(wanted.Doubted, ln.id.Signer) {
+			m.Doubted = append(m.Doubted, ln.id.Signer)
 		}
 	}
 	if version := l.ledger.ProbesVersion(c.state.ID); version != c.toldProbes {

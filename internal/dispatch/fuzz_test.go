@@ -102,9 +102,9 @@ func story() []*wire.Message {
 	probe := order.Probe{To: common.Address{2}}
 	observe := func(b wire.Block, nonce order.Nonce) *wire.Message {
 		return &wire.Message{Observation: &wire.Observation{
-			ChainID: 1, Epoch: 1, Blocks: []wire.Block{b}, At: b.Ref, Final: &order.BlockRef{Number: b.Ref.Number - 1}, Compared: true,
+			ChainID: 1, Epoch: 1, Blocks: []wire.Block{b}, At: b.Ref, Final: &order.BlockRef{Number: b.Ref.Number - 1, Hash: b.Parent}, Compared: true,
 			Accounts: []wire.Account{{Signer: lane.Signer, Nonce: nonce, Quiet: true}}, Readings: []wire.Reading{{Probe: probe.Digest()}},
-			Strangers: []wire.Stranger{{Hash: common.Hash{9}, Nonce: 1}},
+			Agreed: []wire.AgreedBlock{{Ref: b.Ref}}, Nonces: &wire.Nonces{At: b.Ref, Slots: []order.Slot{{Lane: lane, Nonce: nonce}}}, Base: &wire.Nonces{},
 		}}
 	}
 	signed := wire.Signed{Tx: wire.Unsigned{Order: 1, Kind: order.Original}, Hash: order.Tx{Slot: order.Slot{Lane: lane}}.Hash(&[65]byte{})}
@@ -123,7 +123,7 @@ func story() []*wire.Message {
 		ask(wire.Request{Attempts: []order.Slot{{Lane: lane, Nonce: 1}}}),
 		ask(wire.Request{Get: &wire.Get{Key: "{t}a", Wait: order.Confirmed, Timeout: time.Second}}),
 		observe(block(3, wire.Receipt{Signer: lane.Signer, Hash: signed.Hash}), 1),
-		observe(block(4, wire.Receipt{Signer: lane.Signer, Hash: common.Hash{9}}), 2),
+		observe(block(4, wire.Receipt{Signer: lane.Signer, Hash: common.Hash{9}, Tx: &wire.Transaction{Nonce: 1}}), 2),
 		ask(wire.Request{Configure: &wire.Configure{Lane: lane, Mode: order.Active}}),
 		observe(block(5), 2),
 		ask(wire.Request{Cancel: []string{"c"}}),

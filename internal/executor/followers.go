@@ -49,11 +49,27 @@ type source struct {
 	lease    context.Context
 }
 
-func (s source) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
+func (s source) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
+	return s.Client.BlocksSoFar(ctx, from, count, signers, s.journal())
+}
+
+func (s source) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
+	return s.Client.ConfirmBlocks(ctx, from, count, signers, s.journal())
+}
+
+func (s source) journal() chain.Journal {
 	if len(s.executor.store.Shards) == 1 {
-		return s.Client.Blocks(ctx, from, count, signers, nil) // One call for a block is cheaper than one for each order.
+		return nil // One call for a block is cheaper than one for each order.
 	}
-	return s.Client.Blocks(ctx, from, count, signers, s.attempts)
+	return s.attempts
+}
+
+func (s source) Go(work func(context.Context, follow.Source)) {
+	s.executor.tasks.Go(func() {
+		ctx, cancel := context.WithTimeout(s.lease, follow.AgreementTimeout)
+		defer cancel()
+		work(ctx, s)
+	})
 }
 
 func (s source) attempts(ctx context.Context, below []order.Slot) ([]common.Hash, error) {

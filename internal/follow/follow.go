@@ -2,7 +2,8 @@
 // accounts and the trigger calls. The work grows with new blocks, not with open slots or executors.
 //
 // A follower only reports. The ledger holds the cursor, links blocks by hash, undoes reorgs and
-// says which block it wants next, so a follower can be replaced at any moment.
+// says which block it wants next, so a follower can be replaced at any moment. It reports what one
+// endpoint shows at once, and waits for their agreement in the background.
 package follow
 
 import (
@@ -25,16 +26,22 @@ const (
 	accountsPeriod = 2 * time.Second
 )
 
-// Source is a chain, as chain.Client reads it.
+// Source is a chain, as chain.Client reads it. Confirm, ConfirmBlocks and Strangers give only what
+// endpoints agree on, and may wait long for that.
 type Source interface {
-	// Blocks may return fewer than count, but always one.
-	Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error)
+	// BlocksSoFar and ConfirmBlocks may return fewer than count, but always one.
+	BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, agreed int, err error)
+	ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error)
+	Strangers(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error)
 	Read(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
+	Confirm(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
 	// Try starts a Read and returns at once. Its answers come within ProbesTimeout, and need not be taken.
 	Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer
+	// Finalized returns the agreed block that has the "finalized" tag.
 	Finalized(ctx context.Context) (order.BlockRef, error)
 	Nonces(ctx context.Context, signers []common.Address) ([]chain.Nonces, error)
-	Transaction(ctx context.Context, hash common.Hash) (common.Address, wire.Stranger, error)
+	// Go runs work in the background, for at most AgreementTimeout.
+	Go(work func(context.Context, Source))
 }
 
 // Follower is one lease on following one chain. It is not safe for concurrent use.
@@ -44,14 +51,18 @@ type Follower struct {
 	// partSize is the count of receipts at which a block's part is full.
 	partSize int
 	state    *wire.ChainState
+	signers  map[common.Address]bool
 
-	probes probes
+	probes    probes
+	agreement agreement
+	// rest are the parts that did not fit in the last observation.
+	rest []wire.Block
+	// descent is the search for a base, while the ledger wants one.
+	descent *descent
 	// ahead is a final block that was above the last observation's blocks, or nil.
 	ahead *order.BlockRef
 	// finalErr is why the last observation could not read the final block.
 	finalErr error
-	// strangers are those fetched so far of the transactions that the ledger wants explained.
-	strangers map[common.Hash]wire.Stranger
 	// observedAt and accountsAt are when the last observation, and the last of all accounts, began.
 	observedAt, accountsAt time.Duration
 }
@@ -67,8 +78,12 @@ func (f *Follower) Tell(state *wire.ChainState) {
 	if state.NewProbes {
 		f.probes.replace(state.Probes)
 	}
-	if len(state.Explain) == 0 {
-		f.strangers = nil
+	if state.Stopped {
+		f.rest = nil
+	}
+	f.signers = make(map[common.Address]bool, len(state.Signers))
+	for _, signer := range state.Signers {
+		f.signers[signer] = true
 	}
 }
 
@@ -82,83 +97,113 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	if head.Number < cursor.Number {
 		return false // These endpoints are behind those of the last follower.
 	}
-	return head.BlockRef != cursor || f.state.Compare || now-f.observedAt >= idlePeriod
+	return head.BlockRef != cursor || f.state.Compare || f.state.Stopped || f.agreement.ready() || now-f.observedAt >= idlePeriod
 }
 
 // Observe reads the chain up to head, or part of the way.
 func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Duration) (*wire.Observation, error) {
 	f.observedAt = now
 	seen := &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}
+	if f.state.Settled != nil {
+		return seen, f.findBase(ctx, head, seen)
+	}
+	f.descent = nil
 	if err := f.readBlocks(ctx, head, seen); err != nil {
 		return nil, err
 	}
-	final, err := f.final(ctx, head)
-	if err != nil && f.state.Chain.Cursor.Hash == (common.Hash{}) {
-		return nil, fmt.Errorf("no final block is known (if the chain has no \"finalized\" tag, set confirmations): %w", err)
+	if err := f.readFinal(ctx, head, seen); err != nil {
+		return nil, err
 	}
-	seen.Final, f.finalErr = f.reachedFinal(final, head, seen), err
-	if n := len(seen.Blocks); n == 0 || seen.Blocks[n-1].Ref == head.BlockRef {
+	if n := len(seen.Blocks); n == 0 || seen.Blocks[n-1].Ref == head.BlockRef && !seen.Blocks[n-1].More {
 		seen.At = head.BlockRef
 		f.readAccounts(ctx, seen, now)
 		f.probes.read(ctx, f.source, seen)
 	}
-	// The ledger needs strangers together with their block, and a final block with the first of all.
-	if len(seen.Strangers) == 0 && f.state.Chain.Cursor.Hash != (common.Hash{}) {
-		seen.Blocks = inParts(seen.Blocks, f.partSize)
-	}
+	f.seekAgreement(seen, now)
 	return seen, nil
 }
 
-func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.Observation) (err error) {
-	cursor := f.state.Chain.Cursor
-	if head.BlockRef == cursor {
-		return nil
-	}
-	from := min(f.state.Next, head.Number)
-	if cursor.Hash == (common.Hash{}) {
-		from = head.Number
-	}
-	signers := make(map[common.Address]bool, len(f.state.Signers))
-	for _, signer := range f.state.Signers {
-		signers[signer] = true
-	}
-	if seen.Blocks, err = f.source.Blocks(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), signers); err != nil {
-		return err
-	}
-	return f.explain(ctx, seen)
-}
+func (f *Follower) begun() bool { return f.state.Chain.Cursor.Hash != (common.Hash{}) }
 
-// explain keeps what it has fetched even if it fails: a block may hold more strangers than one
-// observation has time for.
-func (f *Follower) explain(ctx context.Context, seen *wire.Observation) error {
-	if f.strangers == nil && len(f.state.Explain) > 0 {
-		f.strangers = map[common.Hash]wire.Stranger{}
-	}
-	for _, hash := range f.state.Explain {
-		if !slices.ContainsFunc(seen.Blocks[0].Receipts, func(r wire.Receipt) bool { return r.Hash == hash }) {
-			continue // A reorg has taken it away.
+func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.Observation) error {
+	if len(f.rest) == 0 && (head.BlockRef != f.state.Chain.Cursor || f.state.Confirm) {
+		blocks, err := f.nextBlocks(ctx, head)
+		if err != nil {
+			return err
 		}
-		if _, fetched := f.strangers[hash]; !fetched {
-			_, stranger, err := f.source.Transaction(ctx, hash)
-			if err != nil {
-				return fmt.Errorf("outside transaction %s: %w", hash, err)
+		if len(f.state.Explain) > 0 {
+			if blocks, err = f.explain(ctx, blocks); len(blocks) == 0 {
+				return err
 			}
-			f.strangers[hash] = stranger
 		}
-		seen.Strangers = append(seen.Strangers, f.strangers[hash])
+		f.rest = inParts(blocks, f.partSize)
 	}
+	seen.Blocks, f.rest = oneObservation(f.rest)
 	return nil
 }
 
-func (f *Follower) final(ctx context.Context, head chain.Head) (*order.BlockRef, error) {
-	if f.profile.FinalByDepth {
-		return &order.BlockRef{Number: head.Number - min(f.profile.Confirmations, head.Number)}, nil
+func (f *Follower) nextBlocks(ctx context.Context, head chain.Head) (blocks []wire.Block, err error) {
+	from, agreed := min(f.state.Next, head.Number), 1
+	switch {
+	case !f.begun():
+		if blocks, err = f.source.ConfirmBlocks(ctx, head.Number, 1, f.signers); err == nil {
+			blocks[0].Receipts = nil // No lane has started.
+		}
+	case f.state.Confirm:
+		if blocks, err = f.source.ConfirmBlocks(ctx, from, 1, f.signers); err != nil {
+			f.state = goingOn(f.state)
+		}
+	default:
+		blocks, agreed, err = f.source.BlocksSoFar(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), f.signers)
 	}
+	for i := range blocks {
+		blocks[i].Tentative, blocks[i].Digest = i >= agreed, digest(blocks[i].Receipts)
+	}
+	return blocks, err
+}
+
+// goingOn gives up on a block that could not be confirmed. The endpoint that led to it may be alone on its fork.
+func goingOn(state *wire.ChainState) *wire.ChainState {
+	on := *state
+	on.Next, on.Confirm, on.Explain = state.Chain.Cursor.Number+1, false, nil
+	return &on
+}
+
+// explain gives each receipt its transaction, and returns as many of the blocks as it could do that for.
+func (f *Follower) explain(ctx context.Context, blocks []wire.Block) ([]wire.Block, error) {
+	for i, b := range blocks {
+		if len(b.Receipts) == 0 {
+			continue
+		}
+		hashes := make([]common.Hash, len(b.Receipts))
+		for j := range b.Receipts {
+			hashes[j] = b.Receipts[j].Hash
+		}
+		txs, err := f.source.Strangers(ctx, b.Ref, hashes)
+		if err != nil {
+			return blocks[:i], fmt.Errorf("the transactions of block %d: %w", b.Ref.Number, err)
+		}
+		for j := range b.Receipts {
+			b.Receipts[j].Tx = txs[j].Summary(b.Receipts[j].Signer)
+		}
+	}
+	return blocks, nil
+}
+
+// readFinal reads the tag if the leader asks for it. The ledger counts depth itself.
+func (f *Follower) readFinal(ctx context.Context, head chain.Head, seen *wire.Observation) error {
+	if f.finalErr = nil; !f.state.Tag {
+		return nil
+	}
+	var newest *order.BlockRef
 	final, err := f.source.Finalized(ctx)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		newest = &final
+	} else if !f.begun() {
+		return fmt.Errorf("no final block is known (if the chain has no \"finalized\" tag, set confirmations): %w", err)
 	}
-	return &final, nil
+	seen.Final, f.finalErr = f.reachedFinal(newest, head, seen), err
+	return nil
 }
 
 // reachedFinal returns the final block to report. The ledger can use only one that it has followed,
@@ -170,9 +215,7 @@ func (f *Follower) reachedFinal(newest *order.BlockRef, head chain.Head, seen *w
 	if n := len(seen.Blocks); n > 0 {
 		last = seen.Blocks[n-1].Ref
 	}
-	reached := func(final *order.BlockRef) bool {
-		return final.Number < last.Number || *final == last || *final == order.BlockRef{Number: last.Number}
-	}
+	reached := func(final *order.BlockRef) bool { return final.Number < last.Number || *final == last }
 	kept := f.ahead
 	switch {
 	case last.Number == head.Number && last != head.BlockRef:
@@ -216,7 +259,7 @@ func (f *Follower) readAccounts(ctx context.Context, seen *wire.Observation, now
 	}
 	answers := f.source.Read(ctx, seen.At, queries)
 	var everywhere []chain.Nonces
-	if f.state.Compare || len(f.state.Unstarted) > 0 {
+	if f.state.Compare || len(f.state.Unstarted) > 0 || f.state.Pools && f.accountsAt == now {
 		everywhere, _ = f.source.Nonces(ctx, signers) // Without them, nothing is compared or started this time.
 	}
 	for i, signer := range signers {
@@ -231,5 +274,7 @@ func (f *Follower) readAccounts(ctx context.Context, seen *wire.Observation, now
 		}
 		seen.Accounts = append(seen.Accounts, account)
 	}
-	seen.Compared = f.state.Compare && everywhere != nil && len(seen.Accounts) == len(signers)
+	seen.Pools = everywhere != nil
+	seen.Compared = f.state.Compare && seen.Pools && len(seen.Accounts) == len(signers)
+	f.confirmFirstNonces(ctx, seen)
 }

@@ -36,8 +36,11 @@ type rig struct {
 	t     *testing.T
 	state wire.ChainState
 	head  uint64
-	// capacity is how many calls of one read are answered in time, and fetches how many transactions of one pass.
-	capacity, fetches int
+	// capacity is how many calls of one read are answered in time.
+	capacity int
+	// tentative blocks come from one endpoint, and errands wait for the other.
+	tentative bool
+	errands   []func(context.Context, follow.Source)
 	// held counts the passes that waited for a timeout.
 	held     int
 	finalErr error
@@ -55,7 +58,7 @@ func rival(number uint64) order.BlockRef {
 }
 
 func newRig(t *testing.T) *rig {
-	r := &rig{t: t, head: 1, capacity: 1 << 20, state: wire.ChainState{Chain: order.Chain{Cursor: ref(1)}, Next: 2}}
+	r := &rig{t: t, head: 1, capacity: 1 << 20, state: wire.ChainState{Chain: order.Chain{Cursor: ref(1)}, Next: 2, AgreedTo: 1, Tag: true}}
 	r.Follower = follow.New(chain.Profile{}, r, follow.PartSize)
 	return r
 }
@@ -92,7 +95,17 @@ func (r *rig) expect(seen *wire.Observation, read, unreadable int) {
 	}
 }
 
-func (r *rig) Blocks(_ context.Context, from uint64, count int, _ map[common.Address]bool) (blocks []wire.Block, _ error) {
+func (r *rig) Go(work func(context.Context, follow.Source)) { r.errands = append(r.errands, work) }
+
+func (r *rig) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
+	blocks, err := r.ConfirmBlocks(ctx, from, count, signers)
+	if r.tentative {
+		return blocks, 0, err
+	}
+	return blocks, len(blocks), err
+}
+
+func (r *rig) ConfirmBlocks(_ context.Context, from uint64, count int, _ map[common.Address]bool) (blocks []wire.Block, _ error) {
 	for i := range uint64(count) {
 		blocks = append(blocks, wire.Block{Ref: ref(from + i), Receipts: r.receipts})
 	}
@@ -103,11 +116,14 @@ func (r *rig) Finalized(context.Context) (order.BlockRef, error) {
 	return *cmp.Or(r.final, new(ref(r.head+2))), r.finalErr
 }
 
-func (r *rig) Transaction(_ context.Context, hash common.Hash) (common.Address, wire.Stranger, error) {
-	if r.fetches--; r.fetches < 0 {
-		return common.Address{}, wire.Stranger{}, errTimeout
+func (r *rig) Strangers(_ context.Context, _ order.BlockRef, hashes []common.Hash) (strangers []wire.Stranger, _ error) {
+	data := make([]byte, 127<<10)
+	for i, hash := range hashes {
+		if strangers = append(strangers, wire.Stranger{Hash: hash}); i < 100 {
+			strangers[i].Call.Data = data
+		}
 	}
-	return common.Address{}, wire.Stranger{Hash: hash}, nil
+	return strangers, nil
 }
 
 func (r *rig) answer(queries []chain.Query) (answers []chain.Answer) {
@@ -246,16 +262,37 @@ func TestFollowingDoesNotStartAtAHeadThatFinalityHasOvertaken(t *testing.T) {
 	}
 }
 
-func TestMoreStrangersThanOnePassCanFetchAreExplained(t *testing.T) {
+func TestABlockOfAnySizeIsReportedInBoundedParts(t *testing.T) {
 	r := newRig(t)
-	for i := range byte(10) {
-		r.receipts, r.state.Explain = append(r.receipts, wire.Receipt{Hash: common.Hash{i}}), append(r.state.Explain, common.Hash{i})
-	}
-	for range 3 {
-		r.fetches = 4
-		if seen, err := r.observe(); err == nil && len(seen.Strangers) == len(r.receipts) {
-			return
+	r.receipts, r.state.Explain = make([]wire.Receipt, 100_000), []common.Hash{{}}
+	r.Tell(&r.state)
+	for reported := 0; reported < len(r.receipts); {
+		seen := must.Get(r.Observe(t.Context(), chain.Head{BlockRef: ref(2)}, 0))
+		for _, part := range seen.Blocks {
+			if part.Skipped != reported || part.Receipts[0].Tx == nil || part.Msgsize() > 1<<20 || seen.Msgsize() > 16<<20 {
+				t.Fatalf("after %d receipts came a part of %d bytes that skips %d, in %d", reported, part.Msgsize(), part.Skipped, seen.Msgsize())
+			}
+			reported += len(part.Receipts)
+		}
+		if (seen.At == ref(2)) != (reported == len(r.receipts)) {
+			t.Fatalf("after %d receipts it is at %v", reported, seen.At)
 		}
 	}
-	t.Fatal("the block was never reported")
+}
+
+func TestBlocksDoNotWaitForAnEndpointThatHasNotAgreed(t *testing.T) {
+	r := newRig(t)
+	r.tentative, r.receipts = true, make([]wire.Receipt, 1)
+	first := r.passes(1).Blocks[0]
+	if seen := r.passes(5); !seen.Blocks[0].Tentative || len(seen.Agreed) > 0 || len(r.errands) != 1 {
+		t.Fatalf("%+v, with %d reads in the background", seen, len(r.errands))
+	}
+	r.errands[0](t.Context(), r)
+	if got := r.passes(1).Agreed; !slices.Equal(got, []wire.AgreedBlock{{Ref: first.Ref, Digest: first.Digest}}) {
+		t.Fatalf("%+v", got)
+	}
+	r.errands[1](t.Context(), r)
+	if got := r.passes(1).Agreed; len(got) != 6 || got[0].Ref != ref(3) {
+		t.Fatalf("%+v", got)
+	}
 }

@@ -1,29 +1,71 @@
 package follow
 
 import (
+	"crypto/sha256"
 	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// PartSize is how many receipts a store applies in about a millisecond. No order moves meanwhile.
-const PartSize = 256
+const (
+	// PartSize is how many receipts a store applies in about a millisecond. No order moves meanwhile.
+	PartSize = 256
+	// partStretch is how many times its size a part may grow, to keep a signer's receipts together.
+	partStretch = 4
+	// maxReceipts is the count past which an observation takes no more parts.
+	maxReceipts = 16_000
+)
 
-// inParts cuts each block that has more than size receipts into parts of whole signers.
+// inParts cuts each block that has more than size receipts into parts, between signers where it can.
 func inParts(blocks []wire.Block, size int) (parts []wire.Block) {
 	for _, b := range blocks {
-		rest := b.Receipts
-		if len(rest) > size {
-			rest = slices.SortedStableFunc(slices.Values(rest), func(a, b wire.Receipt) int { return a.Signer.Cmp(b.Signer) })
+		all := b.Receipts
+		if len(all) > size {
+			all = slices.SortedStableFunc(slices.Values(all), func(a, b wire.Receipt) int { return a.Signer.Cmp(b.Signer) })
 		}
+		start := 0
 		for b.More = true; b.More; b.Part++ {
-			end := min(size, len(rest))
-			for end < len(rest) && rest[end].Signer == rest[end-1].Signer {
+			end := min(start+size, len(all))
+			for end < min(start+size*partStretch, len(all)) && all[end].Signer == all[end-1].Signer {
 				end++
 			}
-			b.Receipts, rest, b.More = rest[:end], rest[end:], end < len(rest)
+			if start > 0 {
+				first, _ := slices.BinarySearchFunc(all, all[start].Signer, func(r wire.Receipt, signer common.Address) int { return r.Signer.Cmp(signer) })
+				b.Skipped = start - first
+			}
+			b.Receipts, b.More, start = all[start:end], end < len(all), end
 			parts = append(parts, b)
 		}
 	}
 	return parts
+}
+
+// oneObservation returns the parts that fit in one message, and the rest.
+func oneObservation(parts []wire.Block) (taken, rest []wire.Block) {
+	count := 0
+	for receipts := 0; count < len(parts) && receipts < maxReceipts; count++ {
+		receipts += len(parts[count].Receipts)
+	}
+	return parts[:count:count], parts[count:]
+}
+
+// digest names what ends orders in a block's receipts. Fees are left out, since providers differ in them.
+func digest(receipts []wire.Receipt) (sum common.Hash) {
+	if len(receipts) == 0 {
+		return sum
+	}
+	h := sha256.New()
+	for i := range receipts {
+		h.Write(receipts[i].Signer[:])
+		h.Write(receipts[i].Hash[:])
+		if receipts[i].Reverted {
+			h.Write([]byte{0})
+		} else {
+			h.Write([]byte{1})
+		}
+	}
+	h.Sum(sum[:0])
+	return sum
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -10,7 +9,7 @@ import (
 )
 
 const (
-	// finalBlocksKept is how deep into final blocks a reorg can still be followed.
+	// finalBlocksKept is how deep into final blocks a reorg is found by hash. A deeper one needs a new base.
 	finalBlocksKept = 256
 	// settlementsPerApply keeps new orders from waiting long when many blocks become final together.
 	// An order that has waited on disk takes about 10 µs.
@@ -26,6 +25,32 @@ func (c *chain) block(number uint64) *block {
 }
 
 func (c *chain) newest() *block { return &c.blocks[len(c.blocks)-1] }
+
+// unfinal returns the remembered blocks that are not final.
+func (c *chain) unfinal() []block {
+	if len(c.blocks) == 0 {
+		return nil
+	}
+	oldest := c.blocks[0].Ref.Number
+	return c.blocks[min(max(c.Final+1, oldest)-oldest, uint64(len(c.blocks))):]
+}
+
+// agreedTo returns the number of the last block up to which all are whole and agreed.
+func (c *chain) agreedTo() uint64 {
+	blocks := c.unfinal()
+	for i := range blocks {
+		if blocks[i].Tentative {
+			return blocks[i].Ref.Number - 1
+		}
+	}
+	return c.Cursor.Number
+}
+
+// changed returns a block, which the next checkpoint must save.
+func (c *chain) changed(b *block) *block {
+	c.unsavedFrom = min(c.unsavedFrom, b.Ref.Number)
+	return b
+}
 
 // push adds a block, whole or not.
 func (c *chain) push(ref order.BlockRef, whole bool) {
@@ -61,8 +86,10 @@ func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
 // rewind undoes every block from a number on.
 func (l *Ledger) rewind(c *chain, from uint64) {
 	if from <= c.Final && from <= c.newest().Ref.Number {
-		c.Halt = fmt.Sprintf("final block %d was reorganised away, so ended orders may be wrong", from)
 		c.Final = from - 1
+	}
+	if from <= c.newest().Ref.Number {
+		l.undoOutside(c, from)
 	}
 	for len(c.blocks) > 0 && c.newest().Ref.Number >= from {
 		last := len(c.blocks) - 1
@@ -107,9 +134,11 @@ func (l *Ledger) settle(created int) {
 
 func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 	for ; ln.Final < ln.Due && used < budget; used++ {
+		if ln.Final == ln.Next && l.version >= 3 {
+			ln.skipFinal()
+			break
+		}
 		if ln.Final == ln.Next {
-			// A stranger's nonces beyond the journal are skipped only now: while a reorg could free
-			// them, skipping might leave a gap that no slot fills.
 			ln.Next++
 			ln.ids = append(ln.ids, 0)
 		}
@@ -122,6 +151,16 @@ func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 		ln.Final++
 	}
 	return used
+}
+
+// skipFinal passes a stranger's nonces beyond the journal. That waits until they are final: while a
+// reorg could free them, it might leave a gap that no slot fills.
+func (ln *lane) skipFinal() {
+	if ln.Due-ln.Next > maxUnseen*2 {
+		ln.Due = ln.Next // Only format 2 believed so many. The lane takes no more orders.
+	}
+	ln.ids = append(ln.ids, make([]order.ID, ln.Due-ln.Next)...)
+	ln.Next, ln.Final = ln.Due, ln.Due
 }
 
 func (l *Ledger) end(o *order.Order) {

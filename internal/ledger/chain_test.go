@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,14 +94,28 @@ func TestReorgOfTheFirstBlock(t *testing.T) {
 	})
 }
 
+func (r *rig) resume(id order.LaneID) {
+	r.do(ledger.Op{Configure: &wire.Configure{Lane: id, Mode: order.Active}})
+}
+
+// forkFinal replaces a final block, which must halt the chain, and resumes it.
+func (r *rig) forkFinal(b wire.Block) {
+	r.Helper()
+	if r.observe(wire.Observation{Blocks: []wire.Block{b}}); !strings.HasPrefix(r.Chain(1).Halt, "final block") {
+		r.Fatalf("%+v", r.Chain(1))
+	}
+	r.resume(order.LaneID{ChainID: 1})
+	r.observe(wire.Observation{Blocks: []wire.Block{b}})
+}
+
 func TestReorgOfAFinalBlockPausesTheChain(t *testing.T) {
 	run(t, func(r *rig) {
 		receipt := r.sent(laneA, "a")
 		r.mine(receipt)
 		r.finalize()
-		r.mineAt(firstBlock + 1)
+		r.forkFinal(r.block(firstBlock + 1))
 		r.expect("a", order.Confirmed, "")
-		if r.Chain(1).Halt == "" || r.lane(laneA).Mined != 0 || r.At(order.Slot{Lane: laneA}) == nil {
+		if r.lane(laneA).Mined != 0 || r.At(order.Slot{Lane: laneA}) == nil {
 			r.Fatalf("%+v %+v", r.Chain(1), r.lane(laneA))
 		}
 		r.mine(receipt)
@@ -121,7 +136,7 @@ func TestATagWaitsAgainForAnOrderWhoseFinalBlockIsReorged(t *testing.T) {
 		a := r.sign(laneA, "{p}a", order.Original)
 		r.mine(a)
 		r.finalize()
-		r.mineAt(firstBlock+1, r.sign(laneB, "{p}b", order.Original))
+		r.forkFinal(r.block(firstBlock+1, r.sign(laneB, "{p}b", order.Original)))
 		if _, blockedBy := r.Item(r.Order("{p}c")); blockedBy == "" {
 			r.Fatal("the tag is free while an earlier order's slot is open")
 		}
@@ -132,32 +147,104 @@ func TestATagWaitsAgainForAnOrderWhoseFinalBlockIsReorged(t *testing.T) {
 	})
 }
 
-func (r *rig) mineStranger(id order.LaneID, nonce order.Nonce, call order.Call) {
-	hash := common.Hash{0xee, id.Signer[0], byte(nonce)}
+// stranger returns the explained receipt of an outside transaction.
+func stranger(id order.LaneID, nonce order.Nonce, call order.Call) wire.Receipt {
+	tx := wire.Stranger{Hash: common.Hash{0xee, id.Signer[0], byte(nonce)}, Nonce: nonce, Call: call}
+	return wire.Receipt{Signer: id.Signer, Hash: tx.Hash, Tx: tx.Summary(id.Signer)}
+}
+
+func (r *rig) mineStranger(id order.LaneID, call order.Call) {
+	hash := stranger(id, 0, call).Hash
 	seen := wire.Observation{Blocks: []wire.Block{r.block(r.Chain(1).Cursor.Number+1, wire.Receipt{Signer: id.Signer, Hash: hash})}}
 	if explain := r.observe(seen).Explain; !slices.Equal(explain, []common.Hash{hash}) {
 		r.Fatalf("asked to explain %v", explain)
 	}
-	seen.Strangers = []wire.Stranger{{Hash: hash, Nonce: nonce, Call: call}}
+	seen.Blocks[0].Receipts[0] = stranger(id, 0, call)
 	r.observe(seen)
 }
 
 func TestStrangerTakesASlotOnlyOnceFinal(t *testing.T) {
 	run(t, func(r *rig) {
 		receipt := r.sent(laneA, "a")
-		r.mineStranger(laneA, 0, order.Call{})
+		r.mineStranger(laneA, order.Call{})
 		r.expect("a", order.Sent, "")
 		r.mineAt(firstBlock+1, receipt)
 		r.sent(laneB, "b")
 		if r.lane(laneA).Halt == "" || r.Chain(1).Halt != "" {
 			r.Fatal("one stranger halts its lane and no more")
 		}
-		r.mineStranger(laneB, 0, order.Call{})
+		r.mineStranger(laneB, order.Call{})
 		r.finalize()
 		r.expect("a", order.Confirmed, "")
 		r.expect("b", order.Failed, order.NonceTaken)
-		if r.Chain(1).Halt == "" {
-			r.Fatal("strangers on two lanes must pause the chain")
+	})
+}
+
+func TestStrangersOnTwoLanesAtOnceHaltEveryChain(t *testing.T) {
+	run(t, func(r *rig) {
+		r.do(ledger.Op{AddLanes: []order.LaneID{{ChainID: 2, Signer: laneA.Signer}}})
+		r.mineStranger(laneA, order.Call{})
+		r.mineStranger(laneB, order.Call{})
+		if r.finalize(); r.Chain(1).Halt == "" || r.Chain(2).Halt == "" {
+			r.Fatalf("%+v %+v", r.Chain(1), r.Chain(2))
+		}
+	})
+}
+
+func TestALaneLeftHaltedDoesNotMakeALaterHaltTheChains(t *testing.T) {
+	run(t, func(r *rig) {
+		r.mineStranger(laneA, order.Call{})
+		r.finalize()
+		r.mineStranger(laneB, order.Call{})
+		if r.lane(laneA).Halt == "" || r.lane(laneB).Halt == "" || r.Chain(1).Halt != "" {
+			r.Fatalf("%+v", r.Chain(1))
+		}
+	})
+}
+
+func TestTheFirstStrangerWithAnOpenOrdersCallIsNamed(t *testing.T) {
+	run(t, func(r *rig) {
+		var receipts []wire.Receipt
+		for i, key := range []string{"none", "b", "a", "b"} {
+			receipts = append(receipts, stranger(laneA, order.Nonce(i), spec(key).Call))
+		}
+		r.submit(spec("a"), wire.Saved)
+		r.submit(spec("b"), wire.Saved)
+		r.observe(wire.Observation{Blocks: []wire.Block{r.block(firstBlock+1, receipts...), r.block(firstBlock + 2)}})
+		if c := r.Chain(1); c.Cursor.Number != firstBlock+2 || !strings.Contains(c.Halt, receipts[1].Hash.Hex()) {
+			r.Fatalf("%+v", c)
+		}
+	})
+}
+
+func TestAnOrderThatAWalletSpedUpEndsByThatTransaction(t *testing.T) {
+	run(t, func(r *rig) {
+		r.sent(laneA, "a")
+		r.sent(laneA, "b")
+		r.submit(spec("twin", func(s *order.Spec) { s.Call = spec("a").Call }), wire.Saved)
+		ran, reverted := stranger(laneA, 0, spec("a").Call), stranger(laneA, 1, spec("b").Call)
+		reverted.Reverted = true
+		r.mine(ran, reverted)
+		r.finalize()
+		r.expect("a", order.Confirmed, "")
+		r.expect("b", order.Failed, order.Reverted)
+		if r.Order("a").Inclusion.Hash != ran.Hash || r.lane(laneA).Halt == "" || r.Chain(1).Halt != "" || len(r.Outside(1)) > 0 {
+			r.Fatalf("%+v %+v %+v", r.Order("a").Inclusion, r.lane(laneA), r.Chain(1))
+		}
+	})
+}
+
+func TestOutsideTransactionsAreRecordedUntilAReorgUndoesThem(t *testing.T) {
+	run(t, func(r *rig) {
+		call := spec("forgotten").Call
+		r.mine(stranger(laneA, 0, call), stranger(laneA, 1, order.Call{To: laneA.Signer}))
+		r.mine(stranger(laneA, 2, call))
+		if got := r.Outside(1); len(got) != 2 || got[1].Slot.Nonce != 2 || got[1].Call != call.Digest() || got[1].Inclusion.Block != r.Chain(1).Cursor {
+			r.Fatalf("%+v", got)
+		}
+		r.mineAt(firstBlock + 2)
+		if got := r.Outside(1); len(got) != 1 || got[0].Slot.Nonce != 0 {
+			r.Fatalf("%+v", got)
 		}
 	})
 }
@@ -165,83 +252,7 @@ func TestStrangerTakesASlotOnlyOnceFinal(t *testing.T) {
 func TestStrangerWithAnOpenOrdersCallPausesTheChain(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec("a"), wire.Saved)
-		r.mineStranger(laneA, 0, spec("a").Call)
+		r.mineStranger(laneA, spec("a").Call)
 		r.journal(r.write(laneB, "a", order.Original), ledger.ErrMode)
-	})
-}
-
-func TestResumedLaneSkipsAStrangersNonceOnlyOnceFinal(t *testing.T) {
-	run(t, func(r *rig) {
-		seen := wire.Observation{At: r.Chain(1).Cursor, Accounts: []wire.Account{{Signer: laneA.Signer, Nonce: 2}}}
-		r.observe(seen)
-		r.submit(spec("a"), wire.Saved)
-		r.journal(r.write(laneA, "a", order.Original), ledger.ErrMode)
-		r.do(ledger.Op{Configure: &wire.Configure{Lane: laneA, Mode: order.Active}})
-		r.journal(r.write(laneA, "a", order.Original), ledger.ErrNonce)
-		if r.NextNonceFree(laneA) || !r.NextNonceFree(laneB) {
-			r.Fatal("a nonce that only the account shows as used must not count as free")
-		}
-		// One reading may be from a later block. The second halts nothing again.
-		r.pass(3 * time.Second)
-		r.observe(seen)
-		r.journal(r.write(laneA, "a", order.Original), ledger.ErrNonce)
-		if r.finalize(); !r.NextNonceFree(laneA) {
-			r.Fatal("the nonce after the stranger's is not free")
-		}
-		r.sign(laneA, "a", order.Original)
-		if nonce := r.Order("a").Nonce; nonce != 2 {
-			r.Fatalf("it got nonce %d", nonce)
-		}
-	})
-}
-
-func TestNonceReadFromALaterBlockTakesNoSlot(t *testing.T) {
-	run(t, func(r *rig) {
-		report := func(nonce order.Nonce) {
-			r.observe(wire.Observation{At: r.Chain(1).Cursor, Final: new(r.Chain(1).Cursor), Accounts: []wire.Account{{Signer: laneA.Signer, Nonce: nonce}}})
-		}
-		a, b := r.sent(laneA, "a"), r.sent(laneA, "b")
-		r.sent(laneA, "c")
-		report(1)
-		report(1)
-		r.pass(time.Minute)
-		r.mine(a)
-		report(2)
-		r.mine(b)
-		report(3)
-		r.expect("a", order.Confirmed, "")
-		r.expect("b", order.Confirmed, "")
-		r.expect("c", order.Sent, "")
-		if halt := r.lane(laneA).Halt; halt != "" {
-			r.Fatal(halt)
-		}
-		// A nonce that no receipt ever accounts for was a stranger's after all.
-		r.pass(time.Minute)
-		report(3)
-		r.expect("c", order.Failed, order.NonceTaken)
-	})
-}
-
-func TestPendingNonceBeyondTheJournalHaltsTheLane(t *testing.T) {
-	run(t, func(r *rig) {
-		r.sent(laneA, "a")
-		r.observe(wire.Observation{At: r.Chain(1).Cursor, Accounts: []wire.Account{{Signer: laneA.Signer, Pending: 1}, {Signer: laneB.Signer, Pending: 1}}})
-		if r.lane(laneA).Halt != "" || r.lane(laneB).Halt == "" {
-			r.Fatalf("%+v %+v", r.lane(laneA), r.lane(laneB))
-		}
-	})
-}
-
-func TestANonceFromABlockThatIsThenReorgedIsNotSkipped(t *testing.T) {
-	run(t, func(r *rig) {
-		for _, nonce := range []order.Nonce{1, 0} {
-			r.observe(wire.Observation{At: r.Chain(1).Cursor, Accounts: []wire.Account{{Signer: laneA.Signer, Nonce: nonce}}})
-			r.pass(time.Minute)
-			r.mine()
-			r.finalize()
-		}
-		if lane := r.lane(laneA); lane.Halt == "" || lane.Mined != 0 || lane.Next != 0 {
-			r.Fatalf("%+v", lane)
-		}
 	})
 }

@@ -1,95 +1,200 @@
 package ledger
 
 import (
-	"fmt"
-	"slices"
-	"time"
-
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// receiptPatience is how long a used nonce may lack a receipt before it counts as a stranger's.
-const receiptPatience = 3 * time.Second
+// One endpoint's word moves the cursor and includes orders, since that can be undone as a reorg is.
+// Whatever cannot be undone waits until the blocks under it are agreed.
+
+// Wanted is what a chain's follower must read besides new blocks. See wire.ChainState.
+type Wanted struct {
+	AgreedTo uint64
+	Doubted  []common.Address
+	Pools    bool
+	Base     bool
+	// Confirm is the number of a block that is taken only if it is agreed, or zero.
+	Confirm uint64
+}
+
+// Wanted says what a chain's follower must read besides new blocks.
+func (l *Ledger) Wanted(chainID uint64) Wanted {
+	c := l.chains[chainID]
+	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: c.needsBase()}
+	for _, ln := range c.lanes {
+		if ln.Odd || ln.Ahead != 0 || ln.Behind != "" {
+			w.Doubted = append(w.Doubted, ln.ID.Signer)
+		}
+		w.Pools = w.Pools || ln.Pending != 0
+	}
+	return w
+}
 
 // observe brings a chain up to what its follower saw. It returns nil for a fenced follower.
 func (l *Ledger) observe(seen *wire.Observation) *Followed {
+	if l.version < 3 {
+		return l.observe2(seen)
+	}
 	c := l.chains[seen.ChainID]
 	if c == nil || c.Follower == "" || c.Epoch != seen.Epoch {
 		return nil
 	}
-	if len(c.blocks) == 0 {
-		// Following starts at the head. A reorg of that is followed from the final block instead.
-		if seen.Final == nil || len(seen.Blocks) == 0 {
-			return &Followed{}
-		}
-		c.Final = min(seen.Final.Number, seen.Blocks[0].Ref.Number)
-		c.push(seen.Blocks[0].Ref, true)
+	if len(c.blocks) == 0 && !c.begin(seen) {
+		return &Followed{}
 	}
-	next, strangers := c.Cursor.Number+1, seen.Strangers
+	followed := l.believe(c, seen)
+	l.reviewHalts(c)
+	if followed.Compared && c.Restarted {
+		c.Restarted, c.WaryUntil = false, c.Cursor.Number+waryBlocks
+	}
+	return followed
+}
+
+// begin starts following at the head. A reorg of that is followed from the final block instead.
+func (c *chain) begin(seen *wire.Observation) bool {
+	if seen.Final == nil || len(seen.Blocks) == 0 || seen.Blocks[0].Tentative {
+		return false
+	}
+	first := seen.Blocks[0].Ref
+	c.Final = min(seen.Final.Number, first.Number-min(seen.Depth, first.Number))
+	c.push(first, true)
+	return true
+}
+
+func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
+	if seen.Base != nil {
+		l.rebase(c, seen.Base)
+	}
+	next := c.Cursor.Number + 1
 	for i := range seen.Blocks {
-		if stopped := l.follow(c, &seen.Blocks[i], strangers); stopped != nil {
-			stopped.Stopped = true
+		if stopped := l.follow(c, &seen.Blocks[i]); stopped != nil {
 			return stopped
 		}
-		next, strangers = seen.Blocks[i].Ref.Number+1, nil // They are all of the first block.
+		next = seen.Blocks[i].Ref.Number + 1
+	}
+	for _, agreed := range seen.Agreed {
+		if stopped := l.agree(c, agreed); stopped != nil {
+			return stopped
+		}
+	}
+	if seen.Nonces != nil {
+		l.weighNonces(c, seen.Nonces)
 	}
 	// While the next block lacks parts, some lanes are past the cursor.
 	atCursor := seen.At == c.Cursor && c.newest().Ref == c.Cursor
 	if atCursor {
 		for i := range seen.Accounts {
-			l.compare(c, &seen.Accounts[i])
+			c.compare(&seen.Accounts[i], seen.Pools)
 		}
 		l.fire(c, seen.Readings, c.Cursor.Number)
 	}
-	if final := seen.Final; final != nil {
+	if final := seen.Final; final != nil && c.Fork == 0 {
 		if b := c.block(final.Number); b != nil && (b.Ref == *final || atCursor && final.Hash == (common.Hash{})) {
-			l.finalize(c, final.Number)
+			agreed := c.agreedTo()
+			number := min(final.Number, agreed-min(seen.Depth, agreed))
+			l.proveInferred(c, number)
+			l.finalize(c, number)
 		}
 	}
-	return &Followed{Next: next, Compared: atCursor && seen.Compared}
+	return &Followed{Next: min(next, c.Cursor.Number+1), Compared: atCursor && seen.Compared}
+}
+
+func stopAt(next uint64) *Followed { return &Followed{Next: next, Stopped: true} }
+
+// confirm asks for a block again, from endpoints that agree.
+func (c *chain) confirm(number uint64) *Followed {
+	c.Confirm = number
+	return stopAt(number)
+}
+
+// agree holds a remembered block against one that is agreed. If they differ, it asks for that one.
+func (l *Ledger) agree(c *chain, agreed wire.AgreedBlock) *Followed {
+	number := agreed.Ref.Number
+	switch b := c.block(number); {
+	case b == nil:
+	case b.Ref != agreed.Ref:
+		return c.confirm(number)
+	case b.Tentative && b.Digest != agreed.Digest:
+		l.rewind(c, number)
+		return c.confirm(number)
+	default:
+		l.agreed(c, b)
+	}
+	return nil
+}
+
+// agreed takes a block, or as much of it as has come, as agreed.
+func (l *Ledger) agreed(c *chain, b *block) {
+	c.changed(b).Tentative = false
+	if b.Ref.Number >= c.Fork {
+		c.Fork = 0
+	}
+	if b.Ref.Number == c.Confirm {
+		c.Confirm = 0
+	}
+	l.prove(c, b, false)
 }
 
 // follow makes b the cursor unless it is remembered already, or is a part with more to come. If it
 // cannot, it says what it needs.
-func (l *Ledger) follow(c *chain, b *wire.Block, strangers []wire.Stranger) *Followed {
+func (l *Ledger) follow(c *chain, b *wire.Block) *Followed {
 	number := b.Ref.Number
 	if known := c.block(number); known != nil && known.Ref == b.Ref {
-		return nil
+		if b.Tentative {
+			return nil
+		}
+		return l.agree(c, wire.AgreedBlock{Ref: b.Ref, Digest: b.Digest})
 	}
 	begun := c.newest()
-	if begun.Ref != b.Ref {
+	fresh := begun.Ref != b.Ref || begun.Digest != b.Digest
+	if fresh {
 		begun = &block{}
 	}
 	if b.Part != 0 && b.Part != begun.Parts {
-		return &Followed{Next: c.Cursor.Number + 1}
+		return stopAt(c.Cursor.Number + 1)
 	}
-	if begun.Ref != b.Ref {
+	if fresh {
 		if stopped := l.link(c, b); stopped != nil || c.Cursor == b.Ref {
 			return stopped
 		}
 	}
 	begun.Parts, c.unsavedFrom = 0, min(c.unsavedFrom, number) // No later part may follow one that fails.
-	uses, unexplained := l.explain(c, b.Receipts, strangers, begun)
+	uses, unexplained := l.explain(c, b, begun)
 	if len(unexplained) > 0 {
-		return &Followed{Next: number, Explain: unexplained}
-	}
-	if begun.Ref != b.Ref {
-		c.push(b.Ref, false)
+		return &Followed{Next: number, Explain: unexplained, Stopped: true}
 	}
 	for _, u := range uses {
-		l.consume(c, u)
+		if u.nonce < u.lane.Mined && l.retract(c, u.lane, u.nonce) {
+			return stopAt(c.Cursor.Number + 1)
+		}
 	}
+	if fresh {
+		c.push(b.Ref, false)
+		c.newest().Tentative, c.newest().Digest = true, b.Digest
+	}
+	l.take(c, b, uses)
+	return nil
+}
+
+// take applies a part to the newest block.
+func (l *Ledger) take(c *chain, b *wire.Block, uses []use) {
+	var outside []*wire.Receipt
+	for _, u := range uses {
+		if l.consume(c, u) {
+			outside = append(outside, u.receipt)
+		}
+	}
+	l.suspectLostJournal(c, outside)
 	if b.More {
 		c.newest().Parts = b.Part + 1
 	} else {
 		c.Cursor = b.Ref
 	}
-	l.suspectLostJournal(c, strangers)
-	return nil
+	if !b.Tentative || !c.newest().Tentative {
+		l.agreed(c, c.newest())
+	}
 }
 
 // link makes b's parent the cursor, or b itself if it can hold nothing of ours. If it cannot, it
@@ -97,245 +202,30 @@ func (l *Ledger) follow(c *chain, b *wire.Block, strangers []wire.Stranger) *Fol
 func (l *Ledger) link(c *chain, b *wire.Block) *Followed {
 	number, oldest := b.Ref.Number, c.blocks[0].Ref.Number
 	parent := c.block(number - 1)
-	switch {
+	switch linked := parent != nil && parent.Ref.Hash == b.Parent; {
 	case number > c.Cursor.Number+1:
-		return &Followed{Next: c.Cursor.Number + 1}
-	case parent != nil && parent.Ref.Hash == b.Parent:
+		return stopAt(c.Cursor.Number + 1)
+	case linked && number > c.Final:
 		l.rewind(c, number)
-	case c.Final < oldest && number <= c.Final:
+	case !linked && number > oldest+1: // Step back twice as far.
+		return stopAt(number - min(max(c.Cursor.Number+1-number, 1), number-oldest-1))
+	case c.Final < oldest && number > c.Final:
+		return stopAt(c.Final)
+	case b.Tentative:
+		return c.confirm(number)
+	case c.Final < oldest:
 		// This block was final before any lane started.
 		l.rewind(c, oldest)
 		c.push(b.Ref, true)
-	case c.Final < oldest && number <= oldest+1:
-		return &Followed{Next: c.Final}
-	case number <= oldest+1:
-		c.Halt = fmt.Sprintf("the chain no longer descends from final block %d", oldest)
-		return &Followed{Next: oldest + 1}
-	default: // Step back twice as far.
-		return &Followed{Next: number - min(max(c.Cursor.Number+1-number, 1), number-oldest-1)}
+	case !linked:
+		c.Fork, c.Unlinked = max(oldest, 1), true
+		return c.confirm(oldest + 1)
+	default:
+		if c.Fork, c.Unlinked = number, false; !c.forkAccepted() {
+			return c.confirm(number)
+		}
+		l.rewind(c, number)
+		c.Fork = 0
 	}
 	return nil
-}
-
-// use is a mined transaction with its nonce.
-type use struct {
-	lane    *lane
-	nonce   order.Nonce
-	receipt *wire.Receipt
-	// attempt is nil for a stranger's transaction.
-	attempt *order.Attempt
-}
-
-// explain finds each receipt's nonce, from the journal or else from strangers. If strangers lacks
-// any, it asks for all of the block's: the follower's next answer holds only what it was asked for.
-// It skips the lanes that have moved in begun, since a new follower starts a block from its first part.
-func (l *Ledger) explain(c *chain, receipts []wire.Receipt, strangers []wire.Stranger, begun *block) (uses []use, unexplained []common.Hash) {
-	expected, complete := map[*lane]order.Nonce{}, true
-	nonceOf := make(map[common.Hash]order.Nonce, len(strangers))
-	for i := range strangers {
-		nonceOf[strangers[i].Hash] = strangers[i].Nonce
-	}
-	var ln *lane
-	for i := range receipts {
-		receipt := &receipts[i]
-		if i == 0 || receipt.Signer != receipts[i-1].Signer {
-			if ln = c.lane(receipt.Signer); ln != nil && (!ln.Started || begun.moveOf(ln) >= 0) {
-				ln = nil
-			}
-		}
-		if ln == nil {
-			continue
-		}
-		u := use{lane: ln, receipt: receipt}
-		u.nonce, u.attempt = l.findAttempt(ln, max(ln.Mined, expected[ln]), receipt.Hash)
-		if u.attempt == nil {
-			nonce, known := nonceOf[receipt.Hash]
-			if unexplained = append(unexplained, receipt.Hash); !known {
-				complete = false
-				continue
-			}
-			u.nonce = nonce
-		}
-		expected[ln] = u.nonce + 1
-		uses = append(uses, u)
-	}
-	if complete {
-		return uses, nil
-	}
-	return nil, unexplained
-}
-
-// findAttempt searches every attempt of every slot from a nonce on, since any of them can win.
-func (l *Ledger) findAttempt(ln *lane, from order.Nonce, hash common.Hash) (order.Nonce, *order.Attempt) {
-	for nonce := from; nonce < ln.Next; nonce++ {
-		o := l.order(ln.orderAt(nonce))
-		for i := 0; o != nil && i < len(o.Attempts); i++ {
-			if o.Attempts[i].Hash == hash {
-				return nonce, &o.Attempts[i]
-			}
-		}
-	}
-	return 0, nil
-}
-
-// consume records that the newest block used a nonce.
-func (l *Ledger) consume(c *chain, u use) {
-	ln, receipt := u.lane, u.receipt
-	if u.nonce < ln.Mined {
-		return // It is from before the lane's first nonce, and a reorg has brought it again.
-	}
-	l.consumeUnseen(c, ln, u.nonce)
-	inclusion := &order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee}
-	switch {
-	case u.attempt == nil:
-		inclusion = &order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, Outcome: order.TakenByStranger}
-		c.halt(ln, fmt.Sprintf("nonce %d was used by transaction %s, which the journal does not hold", u.nonce, receipt.Hash))
-	case u.attempt.Kind == order.Noop:
-		inclusion.Outcome = order.NoopMined
-	case receipt.Reverted:
-		inclusion.Outcome, inclusion.Revert = order.CallReverted, receipt.Revert
-	default:
-		inclusion.Outcome = order.CallSucceeded
-		ln.debit(&l.order(ln.orderAt(u.nonce)).Spec.Call.Value)
-	}
-	ln.debit(&receipt.Fee)
-	l.include(ln, u.nonce, inclusion)
-	l.advance(c, ln, u.nonce+1)
-}
-
-// debit lowers the balance until it is next read. A mined slot's reserve is freed at once, and
-// would otherwise be spent a second time.
-func (ln *lane) debit(amount *uint256.Int) {
-	if _, short := ln.Balance.SubOverflow(&ln.Balance, amount); short {
-		ln.Balance.Clear()
-	}
-}
-
-// consumeUnseen records that the nonces below end were used without a transaction from the signer,
-// as an EIP-7702 authorization does. Every block so far has been scanned in full for the lane, so
-// none of their attempts was mined.
-func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
-	if end <= ln.Mined {
-		return
-	}
-	if reported := ln.Unmined() == 0 && end <= ln.Ahead; !reported {
-		c.haltForUnseen(ln, ln.Mined)
-	}
-	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
-		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByStranger})
-	}
-	l.advance(c, ln, end)
-}
-
-func (c *chain) haltForUnseen(ln *lane, nonce order.Nonce) {
-	c.halt(ln, fmt.Sprintf("nonce %d was used without a transaction from the signer, as by an EIP-7702 delegation", nonce))
-}
-
-// include sets what the canonical chain did with a slot, or nil once a reorg undoes it.
-func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion) {
-	o := l.order(ln.orderAt(nonce))
-	if o == nil {
-		return
-	}
-	if o.Ended() {
-		// Only a reorg of a final block comes here. The order stays as it ended, but its holder
-		// must learn that the slot needs filling again.
-		l.reopenTurn(o)
-		l.changes = append(l.changes, Change{Old: o, New: o})
-		return
-	}
-	state := order.Sent
-	if inclusion != nil && inclusion.Outcome == order.TakenByStranger {
-		ln.Strayed = max(ln.Strayed, nonce+1)
-	} else if inclusion != nil {
-		state = order.Included
-	}
-	l.update(o, func(o *order.Order) { o.State, o.Inclusion = state, inclusion })
-}
-
-// compare sets a new lane's first nonce, or holds a lane against its account at the cursor.
-func (l *Ledger) compare(c *chain, account *wire.Account) {
-	ln := c.lane(account.Signer)
-	if ln == nil {
-		return
-	}
-	ln.Balance = account.Balance
-	if !ln.Started {
-		if n := account.Nonce; account.Quiet {
-			ln.Started, ln.First, ln.Base, ln.Final, ln.Due, ln.Mined, ln.Next = true, n, n, n, n, n, n
-		}
-		return
-	}
-	if account.Nonce > ln.unused() {
-		c.haltForUnseen(ln, ln.unused()) // In whichever block it was used, it was not by us.
-	}
-	l.consumeUnseen(c, ln, ln.believed(account.Nonce, l.now))
-	if account.Nonce < ln.First {
-		c.halt(ln, fmt.Sprintf("a reorg undid an outside transaction from before the lane's first nonce, %d: use nonce %d again with another wallet", ln.First, account.Nonce))
-	} else if account.Nonce < ln.Mined {
-		c.halt(ln, fmt.Sprintf("the chain's nonce is %d, below the journal's %d", account.Nonce, ln.Mined))
-	}
-	if known := ln.unused(); account.Pending > known {
-		c.halt(ln, fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", known))
-	}
-}
-
-// unused returns the first nonce that neither the journal nor the chain is known to have used.
-func (ln *lane) unused() order.Nonce { return max(ln.Next, ln.Mined, ln.Ahead) }
-
-// believed returns how much of a reported nonce to believe. Asked for one block's state, a node may
-// answer from the next, as anvil does while it mines. That would fail an order whose call has run, or
-// skip a nonce for good that a reorg of the next block frees. So a higher nonce counts only once
-// receipts have had time to account for it.
-func (ln *lane) believed(nonce order.Nonce, now order.Time) order.Nonce {
-	switch {
-	case nonce <= ln.Mined:
-		ln.Ahead = 0
-		return nonce
-	case ln.Ahead <= ln.Mined:
-		ln.Ahead, ln.AheadAt = nonce, now
-	case now >= ln.AheadAt.Add(receiptPatience):
-		return min(nonce, ln.Ahead)
-	}
-	return ln.Mined
-}
-
-// halt stops a lane. One stranger may be a person with the key; two suggest a journal that lost data.
-func (c *chain) halt(ln *lane, why string) {
-	if ln.Halt != "" {
-		return
-	}
-	if c.Halt == "" && slices.ContainsFunc(c.lanes, func(other *lane) bool { return other.Halt != "" }) {
-		c.Halt = "two lanes have nonces that the journal cannot explain, so it may have lost data"
-	}
-	ln.Halt = why
-}
-
-// suspectLostJournal pauses the chain if a stranger made the very call of an order that we may
-// still send: that is how a forgotten slot would look.
-func (l *Ledger) suspectLostJournal(c *chain, strangers []wire.Stranger) {
-	if c.Halt != "" || len(strangers) == 0 {
-		return
-	}
-	type call struct {
-		to    common.Address
-		value uint256.Int
-		data  string
-	}
-	made := make(map[call]int, len(strangers))
-	for i, s := range slices.Backward(strangers) {
-		made[call{s.Call.To, s.Call.Value, string(s.Call.Data)}] = i
-	}
-	first := len(strangers) // The first stranger is named, whatever the order of the scan.
-	for o := range l.orders.byID.all {
-		if !resident(o) || o.Spec.ChainID != c.ID {
-			continue
-		}
-		if i, ok := made[call{o.Spec.Call.To, o.Spec.Call.Value, string(o.Spec.Call.Data)}]; ok {
-			first = min(first, i)
-		}
-	}
-	if first < len(strangers) {
-		c.Halt = fmt.Sprintf("transaction %s is not in the journal but makes an open order's call, so the journal may have lost data", strangers[first].Hash)
-	}
 }

@@ -84,10 +84,25 @@ func TestNoPartFollowsOneThatFailed(t *testing.T) {
 		}
 		r.part(next, 1, false)
 		r.expectCursor(firstBlock)
-		next.Receipts = []wire.Receipt{a, outside}
-		r.observe(wire.Observation{Blocks: []wire.Block{next}, Strangers: []wire.Stranger{{Hash: outside.Hash}}})
+		outside.Tx = &wire.Transaction{}
+		r.part(next, 0, false, a, outside)
 		if r.Chain(1).Cursor != next.Ref || r.lane(laneA).Halt != "" || r.lane(laneB).Halt == "" {
 			r.Fatalf("want only the second lane halted, at the new block: %+v, %+v", r.lane(laneA), r.lane(laneB))
+		}
+	})
+}
+
+func TestNewFollowerFinishesASignersReceiptsThatWereCutInTwo(t *testing.T) {
+	run(t, func(r *rig) {
+		a, b, c, next := r.sent(laneA, "a"), r.sent(laneA, "b"), r.sent(laneA, "c"), r.block(firstBlock+1)
+		r.part(next, 0, true, a, b)
+		events := r.LastEvent()
+		r.part(next, 0, true, a)
+		next.Skipped = 1
+		r.part(next, 1, false, b, c)
+		r.expectCursor(firstBlock + 1)
+		if r.expect("c", order.Included, ""); r.LastEvent()-events != 1 {
+			r.Fatalf("finishing the block made %d events", r.LastEvent()-events)
 		}
 	})
 }

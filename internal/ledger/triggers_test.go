@@ -2,11 +2,9 @@ package ledger_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
@@ -84,22 +82,4 @@ func TestAnOrderThatKeepsFailingIsFiredLessOftenUnlessItsTriggerIsTheCause(t *te
 			}
 		})
 	}
-}
-
-func TestTheFirstStrangerWithAnOpenOrdersCallIsNamed(t *testing.T) {
-	run(t, func(r *rig) {
-		var receipts []wire.Receipt
-		var strangers []wire.Stranger
-		for i, key := range []string{"none", "b", "a", "b"} {
-			hash := common.Hash{0xf, byte(i)}
-			receipts = append(receipts, wire.Receipt{Signer: laneA.Signer, Hash: hash})
-			strangers = append(strangers, wire.Stranger{Hash: hash, Nonce: order.Nonce(i), Call: spec(key).Call})
-		}
-		r.submit(spec("a"), wire.Saved)
-		r.submit(spec("b"), wire.Saved)
-		r.observe(wire.Observation{Blocks: []wire.Block{r.block(firstBlock+1, receipts...), r.block(firstBlock + 2)}, Strangers: strangers})
-		if c := r.Chain(1); c.Cursor.Number != firstBlock+2 || !strings.Contains(c.Halt, strangers[1].Hash.Hex()) {
-			r.Fatalf("%+v", c)
-		}
-	})
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -38,6 +39,8 @@ type follower struct {
 	resume   func() (struct{}, bool)
 	yield    func(struct{}) bool
 	ended    bool
+	// owner is set in one that does work for it in the background.
+	owner *follower
 }
 
 func (e *executor) chainState(m *wire.ChainState) {
@@ -58,7 +61,7 @@ func (e *executor) chainState(m *wire.ChainState) {
 }
 
 func (f *follower) wake() {
-	if f.executor.followers[f.chain.index] == f {
+	if f.executor.followers[f.chain.index] == cmp.Or(f.owner, f) {
 		f.resume()
 	}
 }
@@ -128,17 +131,44 @@ func fetch[T any](f *follower, serve func() (T, bool)) (result T, err error) {
 	return result, err
 }
 
-func (f *follower) Blocks(_ context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
-	head := f.head
-	return fetch(f, func() ([]wire.Block, bool) { return f.chain.blocksFrom(head, from, count, signers) })
+func (f *follower) Go(work func(context.Context, follow.Source)) {
+	aside := &follower{rpcClient: f.rpcClient, executor: f.executor, owner: f}
+	var stop func()
+	aside.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
+		aside.yield = yield
+		work(context.Background(), aside)
+	})
+	f.w.coroutines = append(f.w.coroutines, stop)
+	aside.resume()
+}
+
+func (f *follower) BlocksSoFar(_ context.Context, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, agreed int, err error) {
+	blocks, err = fetch(f, func() (blocks []wire.Block, ok bool) {
+		blocks, agreed, ok = f.serveBlocksSoFar(from, count, signers)
+		return blocks, ok
+	})
+	return blocks, agreed, err
+}
+
+func (f *follower) ConfirmBlocks(_ context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
+	return fetch(f, func() ([]wire.Block, bool) { return f.serveConfirmBlocks(from, count, signers) })
 }
 
 func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	return f.read(at, queries, f.serveRead)
+}
+
+func (f *follower) Confirm(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	return f.read(at, queries, f.serveConfirm)
+}
+
+// read may answer for nonces from a later block, as anvil does.
+func (f *follower) read(at order.BlockRef, queries []chain.Query, serve func(order.BlockRef, []chain.Query) []chain.Answer) []chain.Answer {
 	answers, err := fetch(f, func() ([]chain.Answer, bool) {
 		if c := f.chain; queries[0].Kind == chain.Nonce && f.w.chance(f.w.rates.earlyNonce) && c.head.descendsFrom(c.blocks[at.Hash]) {
 			at = c.head.BlockRef
 		}
-		return f.chain.read(at, queries), true
+		return serve(at, queries), true
 	})
 	if err != nil {
 		return make([]chain.Answer, len(queries))
@@ -149,7 +179,7 @@ func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Qu
 func (f *follower) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
 	var served []chain.Answer
 	answers := make(chan []chain.Answer, 1)
-	f.call(follow.ProbesTimeout, f.w.rates.hungRead, func() { served = f.chain.read(at, queries) }, func(answered bool) {
+	f.call(follow.ProbesTimeout, f.w.rates.hungRead, func() { served = f.serveRead(at, queries) }, func(answered bool) {
 		if answered {
 			answers <- served
 		} else {
@@ -160,17 +190,13 @@ func (f *follower) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.
 }
 
 func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
-	return fetch(f, func() (order.BlockRef, bool) { return f.chain.anyNode().final.BlockRef, true })
+	return fetch(f, f.serveFinalized)
 }
 
 func (f *follower) Nonces(_ context.Context, signers []common.Address) ([]chain.Nonces, error) {
-	return fetch(f, func() ([]chain.Nonces, bool) { return f.chain.nonces(signers), true })
+	return fetch(f, func() ([]chain.Nonces, bool) { return f.serveNonces(signers) })
 }
 
-func (f *follower) Transaction(_ context.Context, hash common.Hash) (common.Address, wire.Stranger, error) {
-	tx, err := fetch(f, func() (*transaction, bool) { return f.chain.transactions[hash], true })
-	if err != nil {
-		return common.Address{}, wire.Stranger{}, err
-	}
-	return tx.from, wire.Stranger{Hash: hash, Nonce: tx.nonce, Call: tx.call}, nil
+func (f *follower) Strangers(_ context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error) {
+	return fetch(f, func() ([]wire.Stranger, bool) { return f.serveStrangers(block, hashes) })
 }

@@ -61,10 +61,11 @@ func TestAnExclusiveOrderDoesNotFailOnOneThatOvertookIt(t *testing.T) {
 	})
 }
 
-// undo reorgs an ended order's final block away, and waits for the chain to halt.
+// undo reorgs an ended order's final block away, waits for the chain to halt, and resumes it.
 func (w *world) undo(c *modelChain, spec *order.Spec, kept bool) {
 	c.fork(w.order(spec).Inclusion.Block.Number-1, kept)
 	w.await("the halt", func() bool { return w.checker.lane(order.LaneID{ChainID: c.ID}).Halt != "" })
+	w.resume(c)
 }
 
 func TestAnOCOSetGoesOnAfterAFinalBlockIsReorged(t *testing.T) {

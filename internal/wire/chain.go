@@ -11,6 +11,9 @@ import (
 
 //msgp:vartuple Transaction AgreedBlock Nonces
 
+// ChainNotCompared means that every store has restarted, and a chain that cannot be read holds up the others.
+const ChainNotCompared WarningKind = "chain_not_compared"
+
 // ChainState is what a chain's follower needs for its next Observation. It is sent with the lease
 // and in answer to each Observation. One that names another follower takes the lease away.
 type ChainState struct {

@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Endpoints that no longer show a final block may be on a fork that lost. So the chain halts, and
+// nothing is undone: the halt lifts if they come back, and an operator who resumes it accepts the fork.
+
+func (c *chain) forkHalt() string {
+	switch {
+	case c.Fork == 0:
+		return ""
+	case c.Unlinked:
+		return fmt.Sprintf("final block %d was reorganised away, and perhaps earlier ones, so ended orders may be wrong", c.Fork)
+	}
+	return fmt.Sprintf("final block %d was reorganised away, so ended orders may be wrong", c.Fork)
+}
+
+func (c *chain) forkAccepted() bool {
+	return c.Fork != 0 && c.Halt == "" && c.Doubt.Why == c.forkHalt()
+}
+
+// needsBase reports whether an accepted fork is below every remembered block.
+func (c *chain) needsBase() bool { return c.Unlinked && c.forkAccepted() }
+
+// rebase forgets every block, and starts again from one of the new chain. That need not be the
+// fork itself: it is deep enough if it has used no slot whose order is still open.
+func (l *Ledger) rebase(c *chain, base *wire.Nonces) {
+	if !c.needsBase() {
+		return
+	}
+	used := map[*lane]order.Nonce{}
+	for _, slot := range base.Slots {
+		if ln := c.lane(slot.Lane.Signer); ln != nil {
+			used[ln] = min(slot.Nonce, ln.Final)
+			if slot.Nonce > ln.Final && base.At.Number > 0 {
+				return
+			}
+		}
+	}
+	l.rewind(c, c.blocks[0].Ref.Number)
+	for _, ln := range c.lanes {
+		if nonce, listed := used[ln]; listed && ln.Started {
+			l.restartLane(ln, max(nonce, ln.First))
+		}
+	}
+	l.undoOutside(c, base.At.Number+1)
+	c.push(base.At, true)
+	c.Final, c.Fork, c.Confirm = base.At.Number, 0, 0
+}
+
+// restartLane makes a nonce the first that is unmined. Every order below it must have ended.
+func (l *Ledger) restartLane(ln *lane, nonce order.Nonce) {
+	if nonce < ln.Base {
+		ln.ids = slices.Concat(l.forgottenSlots(ln, nonce), ln.ids)
+	} else {
+		ln.ids = ln.ids[nonce-ln.Base:]
+	}
+	ln.Base = nonce
+	for reopened := nonce; reopened < ln.Mined; reopened++ {
+		l.include(ln, reopened, nil)
+	}
+	ln.Mined, ln.Due, ln.Final = nonce, nonce, nonce
+}
+
+// forgottenSlots returns the orders in a lane's slots from a nonce up to its base.
+func (l *Ledger) forgottenSlots(ln *lane, from order.Nonce) []order.ID {
+	ids := make([]order.ID, ln.Base-from)
+	for key, id := range l.disk.Scan(slotKey(order.Slot{Lane: ln.ID, Nonce: from}), slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Base})) {
+		ids[order.Nonce(lastNumber(key))-from] = decodeID(id)
+	}
+	for o := range l.orders.byID.all { // The disk lacks what no checkpoint has saved yet.
+		if o.HasSlot() && o.Slot().Lane == ln.ID && o.Nonce >= from && o.Nonce < ln.Base {
+			ids[o.Nonce-from] = o.ID
+		}
+	}
+	return ids
+}

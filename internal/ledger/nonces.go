@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A nonce can be used without a receipt, by an EIP-7702 authorization. Only the account shows that.
+// But an account's nonce may also be wrong, or come from the next block, as anvil's does while it
+// mines. So it is believed only after many agreed readings. A follower takes them at least a second
+// apart, and on different blocks where blocks keep coming, so no clock's reading decides.
+const (
+	// sightingsToHalt is more than a race with the next block can explain.
+	sightingsToHalt    = 3
+	sightingsToBelieve = 15
+	// maxUnseen is the most nonces that a lane passes at once without receipts. Each takes memory.
+	maxUnseen = 1 << 20
+)
+
+func unseenUse(nonce order.Nonce) string {
+	return fmt.Sprintf("nonce %d was used without a transaction from the signer, as by an EIP-7702 delegation", nonce)
+}
+
+// unused returns the first nonce that neither the journal nor the chain is known to have used.
+func (ln *lane) unused() order.Nonce { return max(ln.Next, ln.Mined, ln.Ahead) }
+
+func (ln *lane) canSkipTo(nonce order.Nonce) bool {
+	return nonce <= ln.Next+maxUnseen || nonce <= ln.Mined
+}
+
+// compare sets a new lane's first nonce, or notes how one endpoint's account at the cursor differs from a lane.
+func (c *chain) compare(account *wire.Account, pools bool) {
+	ln := c.lane(account.Signer)
+	if ln == nil {
+		return
+	}
+	ln.Balance = account.Balance
+	if !ln.Started {
+		if n := account.Nonce; account.Quiet {
+			ln.Started, ln.First, ln.Base, ln.Final, ln.Due, ln.Mined, ln.Next = true, n, n, n, n, n, n
+		}
+		return
+	}
+	ln.Odd = account.Nonce != ln.Mined
+	if pools {
+		ln.Pending = max(account.Pending, account.Nonce)
+	}
+}
+
+// weighNonces holds lanes against their agreed nonces, if every receipt up to that block is agreed too.
+func (l *Ledger) weighNonces(c *chain, nonces *wire.Nonces) {
+	for _, slot := range nonces.Slots {
+		if b := c.block(nonces.At.Number); b == nil || b.Ref != nonces.At || b.Ref.Number > c.agreedTo() {
+			return
+		}
+		if ln := c.lane(slot.Lane.Signer); ln != nil && ln.Started {
+			ln.Odd = false
+			l.weighLow(c, ln, slot.Nonce, c.minedAt(ln, nonces.At.Number))
+			l.weighHigh(c, ln, slot.Nonce)
+		}
+	}
+}
+
+// minedAt returns a lane's first unmined nonce as of a remembered block.
+func (c *chain) minedAt(ln *lane, number uint64) order.Nonce {
+	mined := ln.Mined
+	for i := len(c.blocks) - 1; c.blocks[i].Ref.Number > number; i-- {
+		if m := c.blocks[i].moveOf(ln); m >= 0 {
+			mined = c.blocks[i].Moves[m].From
+		}
+	}
+	return mined
+}
+
+func (l *Ledger) weighLow(c *chain, ln *lane, nonce, mined order.Nonce) {
+	switch {
+	case nonce >= mined || l.retract(c, ln, nonce):
+		ln.Behind = ""
+	case nonce < ln.First:
+		ln.Behind = fmt.Sprintf("a reorg undid an outside transaction from before the lane's first nonce, %d: use nonce %d again with another wallet", ln.First, nonce)
+	default:
+		ln.Behind = fmt.Sprintf("the chain's nonce is %d, below the journal's %d", nonce, mined)
+	}
+	if ln.Behind != "" && ln.Halt == "" {
+		ln.Doubt = doubt{} // Resuming does not mend it.
+	}
+}
+
+func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
+	switch {
+	case nonce <= ln.Mined:
+		ln.Ahead, ln.Sightings = 0, 0
+		return
+	case ln.Ahead <= ln.Mined:
+		ln.Ahead, ln.Sightings = nonce, 1
+	default:
+		ln.Ahead, ln.Sightings = min(ln.Ahead, nonce), min(ln.Sightings+1, sightingsToBelieve)
+	}
+	if ln.Sightings < sightingsToBelieve || c.newest().Ref != c.Cursor || !ln.canSkipTo(ln.Ahead) {
+		return
+	}
+	// An order must end, so its slot is given up. Past the journal, nothing is lost by waiting for an operator.
+	end := ln.Ahead
+	if ln.Halt != "" {
+		end = min(end, ln.Next)
+	}
+	if end > ln.Mined {
+		c.alarm(alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: end, Inferred: true})
+		l.consumeUnseen(c, ln, end)
+		l.proveInferred(c, c.Final)
+	}
+}
+
+// consumeUnseen records that the nonces below end were used without a transaction from the signer.
+// Every block so far has been scanned in full for the lane, so none of their attempts was mined.
+func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
+	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
+		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByStranger})
+	}
+	l.advance(c, ln, end)
+}
+
+// retract undoes the block in which readings alone made a nonce count as used, unless that is final.
+func (l *Ledger) retract(c *chain, ln *lane, nonce order.Nonce) bool {
+	for _, b := range c.unfinal() {
+		if slices.ContainsFunc(b.Alarms, func(a alarm) bool { return a.Inferred && a.Signer == ln.ID.Signer && nonce < a.End }) {
+			l.rewind(c, b.Ref.Number)
+			return true
+		}
+	}
+	return false
+}
+
+// nonceDoubt returns why a lane's account does not match its journal, or "".
+func (ln *lane) nonceDoubt() string {
+	if ln.Ahead <= ln.Mined {
+		ln.Ahead, ln.Sightings = 0, 0
+	}
+	if ln.Pending <= ln.unused() {
+		ln.Pending = 0
+	}
+	switch {
+	case ln.Ahead != 0 && !ln.canSkipTo(ln.Ahead):
+		return fmt.Sprintf("the endpoints report nonce %d, too far past the journal's %d to follow: mend them, or retire the key", ln.Ahead, ln.Next)
+	case ln.Ahead > ln.Next || ln.Sightings >= sightingsToHalt:
+		return unseenUse(ln.Mined)
+	case ln.Pending != 0:
+		return fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", ln.unused())
+	}
+	return ln.Behind
+}

@@ -1,0 +1,191 @@
+package ledger
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// use is a mined transaction with its nonce.
+type use struct {
+	lane    *lane
+	nonce   order.Nonce
+	receipt *wire.Receipt
+	// attempt is nil for a stranger's transaction.
+	attempt *order.Attempt
+	// position is how many of the lane's receipts come before it in its block.
+	position int
+}
+
+// explain finds each receipt's nonce, from the journal or else from its transaction, and returns the
+// hashes of those that have neither. It skips what begun has taken, since a block that was
+// interrupted is sent again from its first part.
+func (l *Ledger) explain(c *chain, b *wire.Block, begun *block) (uses []use, unexplained []common.Hash) {
+	type progress struct {
+		expected        order.Nonce
+		position, taken int
+	}
+	var ln *lane
+	var p *progress
+	lanes := map[*lane]*progress{}
+	for i := range b.Receipts {
+		receipt := &b.Receipts[i]
+		if i == 0 || receipt.Signer != b.Receipts[i-1].Signer {
+			if ln = c.lane(receipt.Signer); ln != nil && lanes[ln] == nil {
+				lanes[ln] = &progress{expected: ln.Mined, taken: begun.taken(ln)}
+			}
+			if p = lanes[ln]; p != nil && i == 0 {
+				p.position = b.Skipped
+			}
+		}
+		if ln == nil || !ln.Started {
+			continue
+		}
+		u := use{lane: ln, receipt: receipt, position: p.position}
+		if p.position++; u.position < p.taken {
+			continue
+		}
+		from := p.expected
+		if receipt.Tx != nil {
+			from = max(from, receipt.Tx.Nonce)
+		}
+		if u.nonce, u.attempt = l.findAttempt(ln, from, receipt.Hash); u.attempt == nil {
+			if receipt.Tx == nil {
+				return nil, []common.Hash{receipt.Hash}
+			}
+			u.nonce = receipt.Tx.Nonce
+		}
+		p.expected, uses = max(p.expected, u.nonce+1), append(uses, u)
+	}
+	return uses, nil
+}
+
+// taken returns how many of a lane's receipts have been applied from a block that lacks parts.
+func (b *block) taken(ln *lane) int {
+	if b.moveOf(ln) < 0 {
+		return 0
+	}
+	return ln.Receipts
+}
+
+// findAttempt searches every attempt of every slot from a nonce on, since any of them can win.
+func (l *Ledger) findAttempt(ln *lane, from order.Nonce, hash common.Hash) (order.Nonce, *order.Attempt) {
+	for nonce := from; nonce < ln.Next; nonce++ {
+		o := l.order(ln.orderAt(nonce))
+		for i := 0; o != nil && i < len(o.Attempts); i++ {
+			if o.Attempts[i].Hash == hash {
+				return nonce, &o.Attempts[i]
+			}
+		}
+	}
+	return 0, nil
+}
+
+// consume records that the newest block used a nonce. It reports whether that was by a call that no order's slot explains.
+func (l *Ledger) consume(c *chain, u use) (outside bool) {
+	ln, receipt := u.lane, u.receipt
+	switch {
+	case u.nonce < ln.Mined:
+		return false // It is from before the lane's first nonce, and a reorg has brought it again.
+	case !ln.canSkipTo(u.nonce):
+		c.alarm(alarm{Signer: ln.ID.Signer, Why: outsideUse(u)})
+		return false
+	case u.nonce > ln.Mined:
+		c.alarm(alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: u.nonce})
+		l.consumeUnseen(c, ln, u.nonce)
+	}
+	inclusion := order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee, Outcome: order.CallSucceeded}
+	if receipt.Reverted {
+		inclusion.Outcome, inclusion.Revert = order.CallReverted, receipt.Revert
+	}
+	o := l.order(ln.orderAt(u.nonce))
+	switch tx := receipt.Tx; {
+	case u.attempt != nil && u.attempt.Kind == order.Noop:
+		inclusion.Outcome, inclusion.Revert = order.NoopMined, ""
+	case u.attempt == nil && (o == nil || o.Spec.Call.Digest() != tx.Call):
+		if outside = !tx.Noop; outside {
+			c.recordOutside(&Outside{Slot: order.Slot{Lane: ln.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call})
+		}
+		inclusion = order.Inclusion{Block: inclusion.Block, Hash: receipt.Hash, Outcome: order.TakenByStranger}
+	case !receipt.Reverted: // The order's own call has run, even if a wallet signed it again.
+		ln.debit(&o.Spec.Call.Value)
+	}
+	if u.attempt == nil {
+		raised := alarm{Signer: ln.ID.Signer, Why: outsideUse(u), End: u.nonce + 1}
+		if receipt.Tx.Size > 0 && inclusion.Block.Number <= c.WaryUntil {
+			raised.Shard = c.lostInRestart()
+		}
+		c.alarm(raised)
+	}
+	ln.debit(&receipt.Fee)
+	l.include(ln, u.nonce, &inclusion)
+	l.advance(c, ln, u.nonce+1)
+	ln.Receipts = u.position + 1
+	return outside
+}
+
+func outsideUse(u use) string {
+	return fmt.Sprintf("nonce %d was used by transaction %s, which the journal does not hold", u.nonce, u.receipt.Hash)
+}
+
+// debit lowers the balance until it is next read. A mined slot's reserve is freed at once, and
+// would otherwise be spent a second time.
+func (ln *lane) debit(amount *uint256.Int) {
+	if _, short := ln.Balance.SubOverflow(&ln.Balance, amount); short {
+		ln.Balance.Clear()
+	}
+}
+
+// include sets what the canonical chain did with a slot, or nil once a reorg undoes it.
+func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion) {
+	o := l.order(ln.orderAt(nonce))
+	if o == nil {
+		return
+	}
+	if o.Ended() {
+		// Only a reorg of a final block comes here. The order stays as it ended, but its holder
+		// must learn that the slot needs filling again.
+		l.reopenTurn(o)
+		l.changes = append(l.changes, Change{Old: o, New: o})
+		return
+	}
+	state := order.Sent
+	if inclusion != nil && inclusion.Outcome == order.TakenByStranger {
+		ln.Strayed = max(ln.Strayed, nonce+1)
+	} else if inclusion != nil {
+		state = order.Included
+	}
+	l.update(o, func(o *order.Order) { o.State, o.Inclusion = state, inclusion })
+}
+
+// suspectLostJournal looks for an outside transaction of the newest block that made the very call
+// of an order that we may still send: that is how a forgotten slot would look.
+func (l *Ledger) suspectLostJournal(c *chain, outside []*wire.Receipt) {
+	if len(outside) == 0 || c.Halt != "" && !c.Doubt.Lifts {
+		return
+	}
+	// A million orders may be open, so a checksum rules out nearly all before any digest is made.
+	checksums, made := make(map[uint32]bool, len(outside)), make(map[common.Hash]int, len(outside))
+	for i, receipt := range slices.Backward(outside) {
+		checksums[receipt.Tx.Checksum], made[receipt.Tx.Call] = true, i
+	}
+	first := len(outside) // The first is named, whatever the order of the scan.
+	for o := range l.orders.byID.all {
+		if !resident(o) || o.Spec.ChainID != c.ID || !checksums[crc32.ChecksumIEEE(o.Spec.Call.Data)] {
+			continue
+		}
+		if i, ok := made[o.Spec.Call.Digest()]; ok {
+			first = min(first, i)
+		}
+	}
+	if first < len(outside) {
+		c.alarm(alarm{Signer: outside[first].Signer, Shard: fmt.Sprintf(
+			"transaction %s on chain %d is not in the journal but makes an open order's call, so the journal may have lost data", outside[first].Hash, c.ID)})
+	}
+}
