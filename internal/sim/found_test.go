@@ -117,8 +117,9 @@ func TestAGapBelowALanesFirstNonceIsExplained(t *testing.T) {
 		c.reorg(finalityBlocks, false)
 		w.await("the halt", func() bool { return w.lane().Halt != "" })
 		require(strings.Contains(w.lane().Halt, "another wallet"), "the halt does not say what to do: %s", w.lane().Halt)
-		w.settle()
+		c.meddle(0, order.Call{})
 		w.confirms(w.send(c))
+		w.settle()
 	})
 	if failure != "" {
 		t.Error(failure)
