@@ -93,6 +93,7 @@ var faults = []fault{
 	})},
 	{"outside transaction", 1, onChain(func(w *world, c *modelChain) { c.meddle(w.rand.IntN(w.keys), w.call(trade, 0, anyPrice)) })},
 	{"delegation", 1, onChain(func(w *world, c *modelChain) { c.delegating[w.rand.IntN(w.keys)], c.meddled = true, true })},
+	{"sped-up transaction", 1, onChain((*world).speedUp)},
 }
 
 func onChain(strike func(*world, *modelChain)) func(*world) {
