@@ -72,7 +72,9 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 		}
 		return nil
 	})
-	if slices.ContainsFunc(entries, func(e *entry) bool { return mustWait(e.code()) }) {
+	if slices.ContainsFunc(entries, func(e *entry) bool {
+		return mustWait(e.code()) || e.refusal != nil && e.refusal.Code == client.CodeRecovering
+	}) {
 		x.askToRetry()
 	}
 	sendList(x, "results", entries, appendEntry, "")
@@ -146,6 +148,8 @@ func answerTo(result wire.Result, unsure bool) answer {
 		return answer{status: http.StatusOK, saved: saved}
 	case wire.Conflict, wire.StaleRevision, wire.TooLate, wire.Executed:
 		return answer{refusal: conflict(result.Status, saved), saved: saved}
+	case wire.Recovering:
+		return answer{refusal: recovering()}
 	}
 	// What follows says that nothing was saved, but speaks only for the last try.
 	if unsure {
