@@ -115,6 +115,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
 	l.trackLanes()
+	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true}, func(ledger.Outcome) {})
 	}
@@ -192,6 +193,7 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 // on the monotonic clock that it returns.
 func (l *Leader) Step(now Clock) time.Duration {
 	l.now = now
+	l.hearWitnesses()
 	if now.Monotonic >= l.lastTick+tickPeriod {
 		l.tick()
 	}
@@ -218,6 +220,7 @@ func (l *Leader) tick() {
 	l.forgetSilentNodes()
 	l.compareFiles()
 	l.reviewClocks()
+	l.showCommit()
 	l.history.roll(l.now)
 }
 

@@ -199,6 +199,7 @@ func newLeaderLink(p *process, listen func(*wire.Message)) *leaderLink {
 		p.maintain(s.host, func(e *end) {
 			e.receive = func(packet any) { l.receive(e, packet.(*frame).message()) }
 			e.lost = func() { l.announce(e, &wire.Leader{}) }
+			e.Send(&wire.Message{Commit: &p.witnessed})
 		})
 	}
 	return l
@@ -211,6 +212,8 @@ func (l *leaderLink) receive(from *end, m *wire.Message) {
 		delete(l.waiting, m.Reply.ID)
 	case m.Leader != nil:
 		l.announce(from, m.Leader)
+	case from == l.leader && m.Commit != nil:
+		from.owner.witnessed = *m.Commit
 	case from == l.leader:
 		l.listen(m)
 	}

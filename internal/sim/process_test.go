@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // wallOrigin is the true wall clock when a run begins.
@@ -73,6 +74,8 @@ type host struct {
 	pki.Identity
 	w    *world
 	skew time.Duration
+	// witnessed is the last commit that a leader showed. Only a signer keeps it across a restart.
+	witnessed wire.Commit
 	// cutFrom holds the hosts that nothing from this one reaches.
 	cutFrom map[*host]bool
 	// process is nil while the host is down. boot begins a new one's work.
@@ -90,6 +93,9 @@ func (h *host) start() {
 	if h.process == nil {
 		h.w.logf("%s starts", h.Name)
 		h.process = &process{host: h, began: h.w.now - time.Second}
+		if h.Role != pki.Signer {
+			h.witnessed = wire.Commit{}
+		}
 		h.boot(h.process)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/wire"
+	"github.com/kestrel-perps/kestrel/internal/witness"
 )
 
 const raftTick = 10 * time.Millisecond
@@ -66,10 +67,11 @@ type store struct {
 	waiters []func()
 	saving  bool
 
-	peers  []*end
-	leader *dispatch.Leader
-	term   uint64
-	alarm  alarm
+	peers     []*end
+	leader    *dispatch.Leader
+	term      uint64
+	alarm     alarm
+	witnesses *witness.Panel
 	notes
 }
 
@@ -78,6 +80,7 @@ func (h *storeHost) bootStore(p *process) {
 	s := &store{process: p, machine: h, voters: map[consensus.ID]*end{}, sending: map[consensus.ID]bool{}}
 	s.alarm = alarm{owner: p, ring: func() { s.lead(func(dispatch.Clock) {}) }}
 	h.running, p.accept, p.died = s, s.join, s.crash
+	s.witnesses = w.newPanel()
 	s.load()
 	var err error
 	s.core, err = consensus.New(consensus.Config{
@@ -254,6 +257,10 @@ func (s *store) welcome(e *end) {
 }
 
 func (s *store) receive(from *end, m *wire.Message) {
+	if m.Commit != nil {
+		s.hear(from, m.Commit, s.witnesses)
+		return
+	}
 	handle := func() {
 		if m.Journal != nil {
 			s.w.checker.arrived(m.Journal)
@@ -302,7 +309,7 @@ func (s *store) Lead(term uint64) {
 	w := s.w
 	w.logf("%s leads term %d", s.Name, term)
 	w.counts["terms"]++
-	cfg := dispatch.Config{Name: s.Name, Cold: !s.warm, Shards: 1, Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
+	cfg := dispatch.Config{Name: s.Name, Cold: !s.warm, Witnesses: s.witnesses, Shards: 1, Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
 	for _, c := range w.chains {
 		cfg.Chains[c.ID] = c.Profile
 	}

@@ -28,6 +28,9 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		s.replica.Accept(conn)
 		return
 	}
+	if s.refuseOutdated(ctx, conn) {
+		return
+	}
 	if conn.Peer.Role == pki.Backup {
 		s.serveBackup(ctx, conn)
 		return
@@ -40,9 +43,12 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	wire.Receive(conn, func(m *wire.Message) {
-		if m.Request != nil && m.Request.Replace != nil && conn.Peer.Role == pki.Operator {
+		switch {
+		case m.Request != nil && m.Request.Replace != nil && conn.Peer.Role == pki.Operator:
 			replacing.Go(func() { s.replace(ctx, p, m.Request) })
-		} else {
+		case m.Commit != nil:
+			s.hear(p, *m.Commit)
+		default:
 			s.receive(ctx, letter{p, m})
 		}
 	})

@@ -107,6 +107,7 @@ func run(ctx context.Context, node *config.Node) error {
 	tasks.Go(func() error { defer end(); return s.replica.Run(running) })
 	tasks.Go(func() error { return s.keepSaving(life) })
 	tasks.Go(func() error { return s.keepConfigured(life) })
+	tasks.Go(func() error { return s.keepComparing(life) })
 	tasks.Go(func() error { s.keepReading(life); return nil })
 	tasks.Go(func() error { s.keepAsking(life); return nil })
 	tasks.Go(func() error { return ops.Serve(life, self.Ops, registry, s.ready) })
@@ -119,6 +120,7 @@ func run(ctx context.Context, node *config.Node) error {
 
 func open(node *config.Node, shard int) (s *store, err error) {
 	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox(), notes: newNotes(node.Name)}
+	s.witnesses = newPanel(node, shard)
 	s.saver.scans = make(chan scan, maxScans)
 	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })
 	return s, s.load()
@@ -174,7 +176,7 @@ func replicaConfig(node *config.Node) (*config.Store, replica.Config, error) {
 func (s *store) dispatchConfig() dispatch.Config {
 	cluster := s.node.Current()
 	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Log: s.node.Log, Chains: map[uint64]chain.Profile{}}
-	cfg.Cold = !s.warm.Load()
+	cfg.Cold, cfg.Witnesses = !s.warm.Load(), s.witnesses
 	for _, c := range cluster.Chains {
 		cfg.Chains[c.ID] = c.Profile
 		for _, key := range cluster.Keys {
