@@ -56,7 +56,8 @@ func (l *Leader) compareFiles() {
 	if !f.takeReports(l.reports) && f.settled {
 		return
 	}
-	f.settled = f.settled || l.heardMostVoters()
+	quorate := l.heardMostVoters()
+	f.settled = f.settled || quorate
 	placement := l.ledger.Placement()
 	for _, node := range f.byName {
 		node.misplaced = node.Contradiction(node.Placement.Shard, &placement)
@@ -76,7 +77,7 @@ func (l *Leader) compareFiles() {
 		node.odd = differences(node.Parts, standing.Parts)
 	}
 	l.warnings.Set("files", slices.Concat(f.warnings(), oddTokens(voting))...)
-	if f.settled {
+	if quorate {
 		l.serve(voting, placement)
 	}
 	for _, s := range l.sessions {

@@ -26,7 +26,7 @@ func (s *service) serves(chainID uint64) bool {
 	return served || s.chains == nil
 }
 
-// majority is what most nodes of one role have.
+// majority is what most nodes of one role have. Half are enough for a chain, since leaving one out refuses its orders.
 type majority struct {
 	chains map[uint64]wire.ChainRules
 	keys   map[common.Address]int
@@ -38,7 +38,7 @@ func majorityOf(nodes []*file, role pki.Role) majority {
 	chains, keys := map[uint64]int{}, map[wire.KeyPlace]int{}
 	for _, node := range nodes {
 		for _, rules := range node.Chains {
-			if chains[rules.ID]++; chains[rules.ID] > len(nodes)/2 {
+			if chains[rules.ID]++; 2*chains[rules.ID] >= len(nodes) {
 				most.chains[rules.ID] = rules
 			}
 		}
@@ -77,18 +77,22 @@ func (l *Leader) serve(nodes []*file, recorded wire.Placement) {
 	}
 }
 
+// openLanes has the chain's follower begin anew if a lane opens or closes. The follower leaves a retired
+// key's transactions out of its blocks, and the lane may have a write on its way, or get one now.
 func (l *Leader) openLanes(c *chainState) {
-	returned := false
+	listed := func(ln *laneState) bool { return slices.Contains(l.cfg.Lanes, ln.id) }
+	if !slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured != listed(ln) }) {
+		return
+	}
+	if c.granting {
+		l.files.stale = true
+		return
+	}
 	for _, ln := range c.lanes {
-		wasRetired := ln.retired()
-		ln.configured = slices.Contains(l.cfg.Lanes, ln.id)
-		returned = returned || wasRetired && ln.configured
+		ln.configured = listed(ln)
 	}
-	// The follower leaves a retired key's transactions out of the block that it is reading, so it must begin anew.
-	if returned && c.holder != nil && !c.granting {
-		c.compared = false
-		l.grant(&c.lease, nil)
-	}
+	c.compared = false
+	l.grant(&c.lease, nil)
 }
 
 func (l *Leader) missingLanes() []order.LaneID {
