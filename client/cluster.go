@@ -136,10 +136,12 @@ type Status struct {
 type Shard struct {
 	Shard int `json:"shard"`
 	// Leader is empty, and Problem says why, if the shard did not answer.
-	Leader  string  `json:"leader"`
-	Problem string  `json:"problem,omitzero"`
-	Term    uint64  `json:"term"`
-	Applied uint64  `json:"applied"`
+	Leader  string `json:"leader"`
+	Problem string `json:"problem,omitzero"`
+	Term    uint64 `json:"term"`
+	Applied uint64 `json:"applied"`
+	// Version is the one at which the shard runs.
+	Version uint8   `json:"version,omitzero"`
 	Stores  []Store `json:"stores"`
 	Counts  Counts  `json:"counts"`
 }
@@ -148,6 +150,8 @@ type Shard struct {
 type Node struct {
 	Name    string `json:"name"`
 	Healthy bool   `json:"healthy"`
+	// Version is the newest that its build knows, if a leader has heard from it.
+	Version uint8 `json:"version,omitzero"`
 }
 
 // Store is one voter. Without a leader, none is known to be healthy.

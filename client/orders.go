@@ -109,6 +109,10 @@ type Order struct {
 	Failure *Failure `json:"failure,omitzero"`
 	// Stopping is why an open order's call is being replaced by a no-op. The call may still win.
 	Stopping *Failure `json:"stopping,omitzero"`
+	// Held means that the order was open when its store went back in time, and waits to be submitted again or released.
+	Held bool `json:"held,omitzero"`
+	// AdoptedBy is the token that recorded an outside transaction as this order's.
+	AdoptedBy string `json:"adopted_by,omitzero"`
 	// LastCheck is the check that last sent a triggered order back to rest, or why a queued one is Delayed.
 	LastCheck  *LastCheck `json:"last_check,omitzero"`
 	AcceptedAt time.Time  `json:"accepted_at,omitzero"`

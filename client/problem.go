@@ -96,6 +96,7 @@ var statusOf = map[string]int{
 	CodeOverloaded:       http.StatusTooManyRequests,
 	CodeUnavailable:      http.StatusServiceUnavailable,
 	CodeDiskFull:         http.StatusServiceUnavailable,
+	CodeRecovering:       http.StatusGatewayTimeout,
 	CodeOutcomeUnknown:   http.StatusGatewayTimeout,
 }
 

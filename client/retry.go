@@ -196,7 +196,7 @@ func (c *call) note(t *Try, end *outcome) {
 		c.config.OnTry(t)
 	}
 	switch {
-	case !settles(t.Status):
+	case !settles(t.Status) && !t.problem.recovering():
 		end.unsure = end.unsure || t.Unknown()
 	case end.answer == nil:
 		end.answer = t

@@ -97,7 +97,7 @@ func verdict(cause error, unsure bool) error {
 	kind := ErrNotSaved
 	if problem, ok := cause.(*Problem); ok && problem.Status == http.StatusConflict { //nolint:errorlint // A wrapped problem is an earlier try's.
 		kind = ErrConflict
-	} else if unsure {
+	} else if unsure || ok && problem.recovering() {
 		kind = ErrUnknown
 	}
 	return fmt.Errorf("%w: %w", kind, cause)
@@ -189,7 +189,7 @@ func (it *item) settle(result Result) bool {
 		result.Err = verdict(result.Problem, it.unsure)
 	}
 	*it.result = result
-	return settles(result.Status)
+	return settles(result.Status) || result.Problem.recovering()
 }
 
 // CancelPrefix cancels every open order whose key starts with prefix, which must not be empty.

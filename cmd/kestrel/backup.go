@@ -110,8 +110,11 @@ func printReached(shard int, reached *backup.Reached) {
 	for _, damage := range reached.Damage {
 		fmt.Printf("DAMAGED: %s\n", tables.Escape(damage))
 	}
-	fmt.Printf("The backup of shard %d reaches %s (series %d, log index %d).\n",
-		shard, reached.Written.UTC().Format(time.RFC3339), reached.Series, reached.At.Index)
+	when := "an unknown time"
+	if reached.Time != 0 {
+		when = reached.Time.Std().UTC().Format(time.RFC3339)
+	}
+	fmt.Printf("The backup of shard %d reaches %s (series %d, log index %d).\n", shard, when, reached.Series, reached.At.Index)
 }
 
 type backupVerifyCmd struct {

@@ -82,13 +82,21 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.time("at", check.At)
 		o.close()
 	}
-	if saved.HasSlot() {
-		o.slot(saved)
+	if saved.Failure == nil && (saved.Hold == order.InDoubt || saved.Hold == order.Unclaimed) {
+		o.raw("held", "true")
+	}
+	if adoption := saved.Adoption; adoption != nil {
+		o.text("adopted_by", adoption.By)
+		o.slot(saved, adoption.Slot)
+	} else if saved.HasSlot() {
+		o.slot(saved, saved.Slot())
 	}
 	o.time("accepted_at", saved.AcceptedAt)
 	o.time("deadline", saved.Deadline)
 	o.time("ended_at", saved.EndedAt)
-	if !saved.CancelledInAdvance() {
+	if saved.Adoption != nil && saved.Adoption.Bare {
+		o.number("chain_id", saved.Spec.ChainID)
+	} else if !saved.CancelledInAdvance() {
 		o.spec(saved.Spec)
 	}
 	o.raw("attempts", "[")
@@ -106,9 +114,9 @@ func (o *object) failure(name string, f *order.Failure) {
 	o.text("detail", f.Detail)
 }
 
-func (o *object) slot(saved *order.Order) {
-	o.hex("signer", saved.Signer[:])
-	o.number("nonce", uint64(saved.Nonce))
+func (o *object) slot(saved *order.Order, slot order.Slot) {
+	o.hex("signer", slot.Lane.Signer[:])
+	o.number("nonce", uint64(slot.Nonce))
 	mined := saved.Inclusion
 	if mined == nil || mined.Outcome == order.TakenByStranger || mined.Hash == (common.Hash{}) {
 		o.hex("tx_hash", saved.Newest().Hash[:])

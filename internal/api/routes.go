@@ -46,6 +46,13 @@ func (s *server) routes() []route {
 		{"GET /v1/lanes/{chain_id}/{signer}", s.lane, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/chains/{chain_id}", s.chain, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/status", s.status, tokens.Read, &l.admin, 0, nil},
+		{"GET /v1/recovery", s.recovery, tokens.Read, &l.admin, 0, nil},
+		{"GET /v1/recovery/transactions", s.outside, tokens.Read, &l.admin, 0, []string{"from"}},
+		{"POST /v1/recovery/fence", s.fence, tokens.Admin, &l.admin, freeBody, nil},
+		{"POST /v1/recovery/adopt", s.adopt, tokens.Admin, &l.admin, maxOrderBody, nil},
+		{"POST /v1/recovery/dismiss", s.dismiss, tokens.Admin, &l.admin, maxOrderBody, nil},
+		{"POST /v1/recovery/resume", s.resume, tokens.Admin, &l.admin, freeBody, nil},
+		{"POST /v1/recovery/release", s.release, tokens.Admin, &l.admin, freeBody, nil},
 		{"PATCH /v1/lanes/{chain_id}/{signer}", s.setLane, tokens.Admin, &l.admin, freeBody, nil},
 		{"PATCH /v1/chains/{chain_id}", s.setChain, tokens.Admin, &l.admin, freeBody, nil},
 	}

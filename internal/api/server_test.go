@@ -43,6 +43,9 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 			}
 		}
 		needed := map[string]tokens.Scope{"GET": tokens.Read, "POST": tokens.Submit, "PATCH": tokens.Admin}[strings.Fields(route.pattern)[0]]
+		if strings.HasPrefix(route.pattern, "POST /v1/recovery/") {
+			needed = tokens.Admin
+		}
 		for scope, secret := range r.secrets {
 			if got := status("bearer  " + secret); got == http.StatusUnauthorized || (got == http.StatusForbidden) != (scope < needed) {
 				t.Errorf("%s: got %d with scope %s", route.pattern, got, scope)

@@ -154,6 +154,8 @@ func (s *server) judge(change wire.Configure, seen *uint64, overview *wire.Overv
 	switch {
 	case !found:
 		return change, problem(client.CodeNotFound, "shard %d has no such lane or chain", overview.Shard)
+	case overview.Recovering && change.Resumes() && current.Halt != "":
+		return change, problem(client.CodeConflict, "shard %d has gone back in time, and only its recovery can clear the halt: run kestrel recover", overview.Shard)
 	case change.InForce(current):
 	case *change.Version != current.Version:
 		return change, problem(client.CodeStaleSettings, "the settings have changed, or a halt has begun, since that version was read; read them again")

@@ -59,6 +59,11 @@ func (s *server) status(x *exchange) *client.Problem {
 			status.Chains = append(status.Chains, chainOf(chain.ID, overviews))
 		}
 	}
+	for _, nodes := range []roster{executors, signers} {
+		for i := range nodes {
+			nodes[i].Version = buildOf(nodes[i].Name, answered...)
+		}
+	}
 	status.Executors, status.Signers, status.History = executors, signers, historyOf(answered)
 	status.Warnings = warningsOf(answered)
 	status.Health = healthOf(&status, answered)
@@ -111,13 +116,25 @@ func (s *server) silentShard(number int, why *client.Problem) client.Shard {
 }
 
 func shardOf(overview *wire.Overview) client.Shard {
-	shard := client.Shard{Shard: overview.Shard, Leader: overview.Leader, Term: overview.Term, Applied: overview.Applied}
+	shard := client.Shard{Shard: overview.Shard, Leader: overview.Leader, Term: overview.Term, Applied: overview.Applied, Version: overview.Versions.Cluster}
 	addCounts(&shard.Counts, overview.Counts)
 	for _, store := range overview.Stores {
-		node := client.Node{Name: store.Member.Name, Healthy: store.Healthy}
+		node := client.Node{Name: store.Member.Name, Healthy: store.Healthy, Version: buildOf(store.Member.Name, overview)}
 		shard.Stores = append(shard.Stores, client.Store{Node: node, Address: store.Member.Address, Match: store.Match})
 	}
 	return shard
+}
+
+// buildOf returns the newest version of a node's build, or 0 if no leader has heard from it.
+func buildOf(name string, overviews ...*wire.Overview) uint8 {
+	for _, overview := range overviews {
+		for _, node := range overview.Versions.Nodes {
+			if node.Name == name {
+				return node.Newest
+			}
+		}
+	}
+	return 0
 }
 
 func addCounts(total *client.Counts, byState []uint64) {

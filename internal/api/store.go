@@ -23,7 +23,7 @@ func ask(ctx context.Context, shard *storeclient.Shard, patience time.Duration, 
 	case reply.Problem == wire.NotFound:
 		refusal = problem(client.CodeNotFound, "%s", cmp.Or(reply.Detail, "there is no such lane or chain"))
 	case reply.Problem == wire.Gone:
-		refusal = problem(client.CodeCursorGone, "the events after this cursor have been deleted; start again from now and read the orders that you follow")
+		refusal = problem(client.CodeCursorGone, "the events after this cursor have been deleted, or were lost in a restore; start again from now and read the orders that you follow")
 	case reply.Problem != 0:
 		refusal = problem(client.CodeUnavailable, "shard %d: %s", shard.Number, cmp.Or(reply.Detail, "the leader is busy"))
 	}

@@ -14,6 +14,8 @@ import (
 
 	"filippo.io/age"
 
+	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/replica"
 )
 
@@ -47,8 +49,8 @@ type Reached struct {
 	// Base is the index of the base that was read, and At the last entry. Its term is 0 if the log adds nothing to the base.
 	Base uint64
 	At   replica.Position
-	// Written is when the target stored the last object that was read, on its own clock.
-	Written time.Time
+	// Time is that of the last command that was read. It is zero if the series has none up to At.
+	Time order.Time
 	// Damage names each object that is missing or unreadable, and Foreign those that no backup wrote.
 	Damage, Foreign []string
 }
@@ -74,6 +76,7 @@ func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
 	if err := r.readLogs(ctx, chosen, sink, reached); err != nil {
 		return nil, err
 	}
+	reached.Time = r.timeAt(ctx, chosen, reached.At.Index)
 	if newest := found.newest(); r.Series == 0 && newest != chosen {
 		reached.Damage = append(reached.Damage, fmt.Sprintf("series %d is newer, but its base is missing or was never finished", newest.number))
 	} else if reached.At.Index == chosen.end() {
@@ -115,7 +118,7 @@ func (r Reading) readBase(ctx context.Context, s *series, sink Sink, reached *Re
 			return err
 		}
 		if damage == nil {
-			reached.Base, reached.At.Index, reached.Written = base.last, base.last, base.Modified
+			reached.Base, reached.At.Index = base.last, base.last
 			return nil
 		}
 		opened = opened || !errors.Is(damage, errWrongKey)
@@ -153,11 +156,24 @@ func (r Reading) readLogs(ctx context.Context, s *series, sink Sink, reached *Re
 				if err := sink.Apply(reached.Base, log.entries[next-log.first:]); err != nil {
 					return err
 				}
-				reached.At, reached.Written = replica.Position{Term: log.entries[len(log.entries)-1].Term, Index: log.last}, log.Modified
+				reached.At = replica.Position{Term: log.entries[len(log.entries)-1].Term, Index: log.last}
 			}
 		}
 	}
 	return nil
+}
+
+// timeAt returns the time of the last readable command up to an index. The target's own times would not survive a copy.
+func (r Reading) timeAt(ctx context.Context, s *series, index uint64) order.Time {
+	logs := slices.DeleteFunc(slices.Clone(s.logs), func(o object) bool { return o.last > index })
+	for _, log := range slices.Backward(r.fetch(ctx, logs[max(0, len(logs)-readAhead):])) {
+		for _, entry := range slices.Backward(log.entries) {
+			if command, _ := ledger.Decode(entry.Data); command != nil && log.damage == nil && log.err == nil { // Any other entry tells no time.
+				return command.Time
+			}
+		}
+	}
+	return 0
 }
 
 func (r Reading) fetch(ctx context.Context, logs []object) []fetched {

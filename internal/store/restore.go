@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +45,9 @@ func Restore(ctx context.Context, node *config.Node, from backup.Reading, partia
 			return nil, fmt.Errorf("%s is not empty, and may be newer than the backup. To restore anyway, stop the store and move that directory away", home)
 		}
 	}
+	if err := noneRunning(ctx, cfg); err != nil {
+		return nil, err
+	}
 	work := filepath.Join(home, restoringDir)
 	if err := os.RemoveAll(work); err != nil {
 		return nil, err
@@ -54,8 +58,15 @@ func Restore(ctx context.Context, node *config.Node, from backup.Reading, partia
 	if err != nil {
 		return restored, err
 	}
+	if err := noneRunning(ctx, cfg); err != nil {
+		return nil, err
+	}
+	begin := ledger.Encode(&ledger.Command{
+		Time: restored.Time, Margin: order.Margin{Disputed: true},
+		Ops: []ledger.Op{ledger.BeginRecovery("the store was restored from a backup", order.TimeOf(time.Now()), 0)},
+	})
 	cfg.Dir, restored.At.Term = filepath.Join(work, filepath.Base(logDir)), max(restored.At.Term, 1)
-	if restored.NewGeneration, err = replica.Restore(cfg, restored.At, restored.Generation, r.firstEntry()); err != nil {
+	if restored.NewGeneration, err = replica.Restore(cfg, restored.At, restored.Generation, begin); err != nil {
 		return nil, err
 	}
 	// A crash between these leaves a log without its state, on which a store refuses to start.
@@ -63,6 +74,15 @@ func Restore(ctx context.Context, node *config.Node, from backup.Reading, partia
 		return nil, err
 	}
 	return restored, renameDurably(filepath.Join(work, stateDir), filepath.Join(home, stateDir))
+}
+
+// noneRunning keeps a restore from taking the place of stores that still have the data.
+func noneRunning(ctx context.Context, cfg replica.Config) error {
+	if running := replica.Running(ctx, cfg); len(running) > 0 {
+		return fmt.Errorf("these stores of the shard are running, and have data: %s. An empty store rejoins them by itself; "+
+			"if they are too few to serve, `kestrel store force-recover` loses less than a restore. To restore anyway, stop them", strings.Join(running, ", "))
+	}
+	return nil
 }
 
 // rebuilder is a backup.Sink that builds a store's state.
@@ -87,13 +107,6 @@ func (r *rebuilder) rebuild(ctx context.Context, from backup.Reading, partial bo
 		return nil, err
 	}
 	return &Restored{Reached: reached, Keys: uint64(r.store.ledger.Keys())}, r.store.saveDurably()
-}
-
-func (r *rebuilder) firstEntry() []byte {
-	return ledger.Encode(&ledger.Command{
-		Time: order.TimeOf(time.Now()), Margin: order.Margin{Disputed: true},
-		Ops: []ledger.Op{{HaltAll: "the store was restored from a backup"}},
-	})
 }
 
 func (r *rebuilder) Base(state io.Reader) error {
@@ -129,8 +142,15 @@ func (r *rebuilder) Apply(base uint64, entries []replica.Entry) error {
 			return fmt.Errorf("the base of index %d holds the state of index %d", base, s.ledger.Applied())
 		}
 	}
-	if err := r.store.Apply(entries); err != nil || r.store.ledger.Unsaved() < maxUnsaved {
-		return err
+	for _, entry := range entries {
+		command, err := ledger.Decode(entry.Data)
+		if err != nil {
+			return err
+		}
+		r.store.ledger.Apply(entry.Index, command)
+	}
+	if r.store.ledger.Unsaved() < maxUnsaved {
+		return nil
 	}
 	return r.store.saveDurably()
 }

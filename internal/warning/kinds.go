@@ -37,6 +37,20 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "An executor's tokens file is missing, is empty or has bad lines. Only its sound lines count.",
 		Advice: "Mend the file, or copy it from another executor.",
 	},
+	wire.StateDiffers: {
+		Urgent: true,
+		Why:    "The same log has given a store another state than the others. A store that differs from the majority stops itself.",
+		Advice: "Move its data directory aside, start it on an empty one, and report the bug. In an upgrade, go back to the old build.",
+	},
+	wire.WitnessUnsaved: {
+		Why:    "A signer cannot write its file, so after a restart it would not notice stores that have gone back in time.",
+		Advice: "Give it a writable directory with --data-dir.",
+	},
+	wire.ChainNotCompared: {
+		Urgent: true,
+		Why:    "Every store has restarted, and no chain signs until this one has been compared with the journal, which may have lost data.",
+		Advice: "Mend the chain's endpoints. If it will stay down, and no store was restored from an old disk, pause it so that the others go on.",
+	},
 	wire.BackupLate: {
 		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
 		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",

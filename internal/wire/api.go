@@ -179,6 +179,8 @@ type Overview struct {
 	// Warnings are the leader's own, and those that nodes report to it.
 	Warnings []Warning
 	Versions Versions
+	// Recovering means that the shard has gone back in time and has not resumed.
+	Recovering bool
 }
 
 // StoreView is one voter.

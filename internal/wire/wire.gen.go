@@ -4509,8 +4509,8 @@ func (z *Observation) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendString(o, z.Leader)
 	o = msgp.AppendUint64(o, z.Term)
@@ -4583,6 +4583,7 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Versions.Nodes[za0009].Role)
 		o = msgp.AppendUint8(o, z.Versions.Nodes[za0009].Newest)
 	}
+	o = msgp.AppendBool(o, z.Recovering)
 	return
 }
 
@@ -4920,6 +4921,14 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Recovering, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Recovering")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4966,6 +4975,7 @@ func (z *Overview) Msgsize() (s int) {
 	for za0009 := range z.Versions.Nodes {
 		s += 1 + msgp.StringPrefixSize + len(z.Versions.Nodes[za0009].Name) + msgp.StringPrefixSize + len(z.Versions.Nodes[za0009].Role) + msgp.Uint8Size
 	}
+	s += msgp.BoolSize
 	return
 }
 

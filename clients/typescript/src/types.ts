@@ -85,6 +85,10 @@ export interface Order extends Partial<NewOrder> {
   failure?: Failure;
   /** Why an open order's call is being replaced by a no-op. The call may still win. */
   stopping?: Failure;
+  /** The order was open when its store went back in time, and waits to be submitted again or released. */
+  held?: boolean;
+  /** The token that recorded an outside transaction as this order's. */
+  adoptedBy?: string;
   /** The check that last sent a triggered order back to rest. */
   lastCheck?: Failure & { blockNumber: bigint; at: Date };
   acceptedAt?: Date;

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
 	"math/big"
 	"slices"
 	"strings"
@@ -118,24 +119,26 @@ func Status(w io.Writer, s *client.Status) error {
 		t.row("cluster", s.Health)
 		t.warnings(s.Warnings)
 		t.row()
-		t.header("SHARD LEADER TERM APPLIED STORES")
+		t.header("SHARD LEADER TERM APPLIED VERSION STORES")
 		var answered int
+		nodes := slices.Concat(s.Executors, s.Signers)
 		for _, shard := range s.Shards {
 			if shard.Leader == "" {
-				t.row(shard.Shard, "none", "", "", shard.Problem)
+				t.row(shard.Shard, "none", "", "", "", shard.Problem)
 				continue
 			}
 			stores := make([]client.Node, len(shard.Stores))
 			for i, store := range shard.Stores {
 				stores[i] = store.Node
 			}
-			t.row(shard.Shard, shard.Leader, shard.Term, shard.Applied, census(stores))
+			t.row(shard.Shard, shard.Leader, shard.Term, shard.Applied, shard.Version, census(stores))
+			nodes = append(nodes, stores...)
 			answered++
 		}
 		if answered < len(s.Shards) {
 			t.row()
 			t.row("no leader", "Such a shard accepts and signs nothing. What it accepted is safe.")
-			t.row("  to do", "Start all of its stores, as a restarted one waits to hear from every other.")
+			t.row("  to do", "Start all of its stores. The log of a restarted one says whom it waits for.")
 			t.row("  to do", "Check the network between them, and from this executor to them.")
 		}
 		if answered == 0 {
@@ -144,6 +147,7 @@ func Status(w io.Writer, s *client.Status) error {
 		t.row()
 		t.row("executors", census(s.Executors))
 		t.row("signers", census(s.Signers))
+		t.field("builds", builds(nodes))
 		n := s.Counts
 		t.row("orders", fmt.Sprintf("%d waiting, %d queued, %d sent, %d included, %d confirmed, %d failed",
 			n.Waiting, n.Queued, n.Sent, n.Included, n.Confirmed, n.Failed))
@@ -171,6 +175,24 @@ func (t table) warnings(warnings []client.Warning) {
 		causes.add(cmp.Or(strings.Join(where, ", "), "cluster"), client.Diagnosis{Health: w.Kind, Why: w.Why, Advice: w.Advice, Detail: w.Detail}, nil)
 	}
 	causes.print(t)
+}
+
+// builds names nodes only while their versions differ.
+func builds(nodes []client.Node) string {
+	names := map[uint8][]string{}
+	for _, node := range nodes {
+		if node.Version != 0 {
+			names[node.Version] = append(names[node.Version], node.Name)
+		}
+	}
+	var parts []string
+	for _, version := range slices.Sorted(maps.Keys(names)) {
+		if len(names) == 1 {
+			return fmt.Sprint("all version ", version)
+		}
+		parts = append(parts, fmt.Sprintf("version %d: %s", version, strings.Join(names[version], ", ")))
+	}
+	return strings.Join(parts, "; ")
 }
 
 func census(nodes []client.Node) string {

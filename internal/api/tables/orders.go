@@ -21,6 +21,10 @@ func Order(w io.Writer, o *client.Order) error {
 		t.field("outcome", o.Outcome)
 		t.field("failure", o.Failure)
 		t.field("stopping", o.Stopping)
+		if o.Held {
+			t.field("held", heldNote)
+		}
+		t.field("adopted by", o.AdoptedBy)
 		t.field("revert reason", o.RevertReason)
 		if check := o.LastCheck; check != nil {
 			t.field("last check", fmt.Sprintf("block %d: %s", check.BlockNumber, text(&check.Failure)))
@@ -90,6 +94,8 @@ func note(o *client.Order) string {
 		return text(o.Failure)
 	case o.Stopping != nil:
 		return "stopping, " + text(o.Stopping)
+	case o.Held:
+		return "held " + heldNote
 	case o.LastCheck != nil && o.Nonce == nil:
 		return "last check, " + text(&o.LastCheck.Failure)
 	case o.State == client.Included:
