@@ -45,8 +45,8 @@ type follower struct {
 type source struct {
 	*chain.Client
 	executor *executor
-	shard    int
-	lease    context.Context
+	followerID
+	lease context.Context
 }
 
 func (s source) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
@@ -62,6 +62,11 @@ func (s source) journal() chain.Journal {
 		return nil // One call for a block is cheaper than one for each order.
 	}
 	return s.attempts
+}
+
+func (s source) Sole() bool {
+	configured := s.executor.node.Current().Chain(s.chainID)
+	return configured != nil && len(configured.RPC) == 1
 }
 
 func (s source) Go(work func(context.Context, follow.Source)) {
@@ -141,7 +146,7 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 }
 
 func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
-	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id.shard, ctx}, follow.PartSize)
+	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id, ctx}, follow.PartSize)
 	last := &wire.ChainState{}
 	unreadable := e.unreadable.WithLabelValues(strconv.FormatUint(id.chainID, 10), strconv.Itoa(id.shard))
 	defer unreadable.Set(0)

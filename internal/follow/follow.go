@@ -40,6 +40,8 @@ type Source interface {
 	// Finalized returns the agreed block that has the "finalized" tag.
 	Finalized(ctx context.Context) (order.BlockRef, error)
 	Nonces(ctx context.Context, signers []common.Address) ([]chain.Nonces, error)
+	// Sole reports whether the chain has only one endpoint.
+	Sole() bool
 	// Go runs work in the background, for at most AgreementTimeout.
 	Go(work func(context.Context, Source))
 }
@@ -157,7 +159,7 @@ func (f *Follower) nextBlocks(ctx context.Context, head chain.Head) (blocks []wi
 		blocks, agreed, err = f.source.BlocksSoFar(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), f.signers)
 	}
 	for i := range blocks {
-		blocks[i].Tentative, blocks[i].Digest = i >= agreed, digest(blocks[i].Receipts)
+		blocks[i].Tentative, blocks[i].Digest, blocks[i].Sole = i >= agreed, digest(blocks[i].Receipts), f.source.Sole()
 	}
 	return blocks, err
 }

@@ -95,6 +95,8 @@ func (r *rig) expect(seen *wire.Observation, read, unreadable int) {
 	}
 }
 
+func (r *rig) Sole() bool { return false }
+
 func (r *rig) Go(work func(context.Context, follow.Source)) { r.errands = append(r.errands, work) }
 
 func (r *rig) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {

@@ -112,6 +112,23 @@ func TestAForkThatLostToAFinalBlockUndoesNothing(t *testing.T) {
 	})
 }
 
+func TestASoleEndpointComesBackFromAForkOnWhichNoOrderEnded(t *testing.T) {
+	run(t, func(r *rig) {
+		a := r.sent(laneA, "a")
+		r.mine()
+		r.finalize()
+		truth := r.block(firstBlock+1, a)
+		truth.Sole = true
+		r.show(truth)
+		r.finalize()
+		r.expect("a", order.Confirmed, "")
+		r.expectHalt(r.Chain(1).Halt, false)
+		other := r.block(firstBlock + 1)
+		other.Sole = true
+		r.forkFinal(other)
+	})
+}
+
 func TestResumingFromAnotherHaltDoesNotAcceptAFork(t *testing.T) {
 	run(t, func(r *rig) {
 		r.mine()

@@ -25,6 +25,18 @@ func (c *chain) forkAccepted() bool {
 	return c.Fork != 0 && c.Halt == "" && c.Doubt.Why == c.forkHalt()
 }
 
+// settledSince reports whether a final block from a number on has used a nonce of ours. If none has,
+// a sole endpoint may replace them without a halt. It has shown two forks as final, so it may only
+// be back from one that lost, and no order's end depends on which.
+func (c *chain) settledSince(number uint64) bool {
+	for ; number <= c.Final; number++ {
+		if len(c.block(number).Moves) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // needsBase reports whether an accepted fork is below every remembered block.
 func (c *chain) needsBase() bool { return c.Unlinked && c.forkAccepted() }
 

@@ -221,7 +221,7 @@ func (l *Ledger) link(c *chain, b *wire.Block) *Followed {
 		c.Fork, c.Unlinked = max(oldest, 1), true
 		return c.confirm(oldest + 1)
 	default:
-		if c.Fork, c.Unlinked = number, false; !c.forkAccepted() {
+		if c.Fork, c.Unlinked = number, false; !c.forkAccepted() && (!b.Sole || c.settledSince(number)) {
 			return c.confirm(number)
 		}
 		l.rewind(c, number)

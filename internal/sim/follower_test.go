@@ -131,6 +131,8 @@ func fetch[T any](f *follower, serve func() (T, bool)) (result T, err error) {
 	return result, err
 }
 
+func (f *follower) Sole() bool { return len(f.chain.nodes) == 1 }
+
 func (f *follower) Go(work func(context.Context, follow.Source)) {
 	aside := &follower{rpcClient: f.rpcClient, executor: f.executor, owner: f}
 	var stop func()

@@ -103,6 +103,8 @@ type Block struct {
 	// Tentative means that only one endpoint has shown it. Digest names the receipts of all its parts.
 	Tentative bool
 	Digest    common.Hash
+	// Sole means that the chain has no other endpoint, so the block counts as agreed.
+	Sole bool
 }
 
 // Receipt is the result of one mined transaction.

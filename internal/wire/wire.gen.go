@@ -239,8 +239,8 @@ func (z *AgreedBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -268,6 +268,7 @@ func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Digest")
 		return
 	}
+	o = msgp.AppendBool(o, z.Sole)
 	return
 }
 
@@ -361,6 +362,14 @@ func (z *Block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sole, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -379,7 +388,7 @@ func (z *Block) Msgsize() (s int) {
 	for za0001 := range z.Receipts {
 		s += z.Receipts[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize()
+	s += msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize() + msgp.BoolSize
 	return
 }
 
