@@ -78,6 +78,7 @@ type world struct {
 
 	clients clients
 	checker *checker
+	files   files
 	counts  map[string]int
 	healed  bool
 	// timeError is the most by which a majority of the stores' clocks may have been wrong.
