@@ -170,6 +170,7 @@ var sendErrors = []struct {
 		"intrinsic gas", "intrinsicgas", "exceeds block gas limit", "gas limit too high", "gas limit is too high",
 		"gas limit reached", "floor data gas", "gas limit too low", "transaction gas limit",
 	}},
+	{NodeLimit, []string{"oversized data", "transaction too large", "exceeds the configured cap", "transaction fee cap exceeded"}},
 }
 
 // class translates the refusal of a send.

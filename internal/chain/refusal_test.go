@@ -46,6 +46,9 @@ func TestEveryClientsSendErrors(t *testing.T) {
 			"Transaction gas limit exceeds block gas limit", "intrinsic gas too high -- tx.gas_limit > env.block.gas_limit",
 			"Gas limit too low", "Exceeds transaction gas limit", "Transaction gas limit cap exceeded", "exceeds max transaction gas limit",
 		},
+		NodeLimit: {
+			"oversized data", "transaction too large", "tx fee (2.10 ether) exceeds the configured cap (1.00 ether)", "Transaction fee cap exceeded",
+		},
 		Delegated:  {"in-flight transaction limit reached for delegated accounts"},
 		Unanswered: {"", "sequencer temporarily not available", "request timed out", "unknown transaction type", "sender is over rate limit"},
 	} {

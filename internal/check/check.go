@@ -1,7 +1,7 @@
 // Package check turns orders into reads of one block, and the answers into verdicts.
 //
-// Only a false condition or a revert counts against an order. Anything else is unknown, and one
-// order's trouble never changes another's verdict.
+// Only a false condition or a revert can count against an order, and Doubt says when it does. Anything
+// else is unknown, and one order's trouble never changes another's verdict.
 package check
 
 import (
@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // Plan collects the reads of one batch. Equal reads of probes and nonces are made once.
@@ -99,7 +100,8 @@ type Result struct {
 	// Failure says why the order did not pass. It has no reason if the cause is unknown.
 	Failure order.Failure
 	// Wick means that the failure is the trigger's own.
-	Wick bool
+	Wick    bool
+	Support wire.Support
 }
 
 func unknown(format string, args ...any) Result {
@@ -120,7 +122,9 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	result := Result{Passed: true, Gas: c.gas}
 	for i, at := range c.reads[len(c.after):] {
 		if verdict := c.condition(i, &answers[at]); verdict.Failure.Reason != "" {
-			verdict.Wick = i == len(c.spec.Preconditions)
+			if verdict.Wick = i == len(c.spec.Preconditions); answers[at].Agreed {
+				verdict.Support = wire.Confirmed
+			}
 			return verdict
 		} else if !verdict.Passed {
 			result = verdict
@@ -133,6 +137,8 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	case run.Status == chain.Reverted && c.spec.SkipSimulate:
 		return failed(order.SimulationReverted, "%s (gas cannot be estimated for a call that reverts; give gas_limit)", run.Detail)
 	case run.Status == chain.Reverted:
+		return failed(order.SimulationReverted, "%s", run.Detail)
+	case run.Limit == chain.OutOfGas && c.gas != 0:
 		return failed(order.SimulationReverted, "%s", run.Detail)
 	case run.Status != chain.Answered:
 		return unknown("the call could not be simulated: %s", run.Detail)
@@ -150,7 +156,7 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 	}
 	word, long := condition.Probe.Read(answer.Data)
 	switch {
-	case answer.Status == chain.Reverted:
+	case answer.Status == chain.Reverted && answer.Limit == 0:
 		return failed(order.PreconditionFailed, "%s: its call reverted: %s", name(), answer.Detail)
 	case answer.Status != chain.Answered:
 		return unknown("%s could not be read: %s", name(), answer.Detail)

@@ -1,8 +1,11 @@
 package dispatch
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/check"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -29,6 +32,8 @@ type demand struct {
 	health wire.Health
 	detail string
 	batch  *batch
+	// tied are orders that only this lane may send.
+	tied map[*ticket]struct{}
 }
 
 type batch struct {
@@ -75,6 +80,10 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln == nil || ln.holder != s || ln.state.Epoch != r.Epoch {
 		return
 	}
+	if len(r.Findings) > 0 {
+		l.heard(ln, r.Findings)
+		return
+	}
 	ln.health, ln.detail = r.Health, r.Detail
 	if ln.batch != nil && ln.batch.id != r.Batch {
 		return // It crossed a batch on its way, and another will follow that.
@@ -92,27 +101,39 @@ func (l *Leader) handOut(c *chainState) time.Duration {
 	if now >= line.slowAt && l.queue.wakeSlow(line) {
 		line.slowAt = now + slowSpacing*l.cfg.Tuning.MaxCheckAge
 	}
-	ready := line.ready
-	for c.compared && ready.Len() > 0 && c.out < c.window {
-		if now < c.nextAt && ready.Len() < fullBatch {
+	// Each free lane in turn may find that the oldest order is for another.
+	for declined := 0; c.compared && c.out < c.window && declined < len(c.lanes); {
+		waiting := line.ready.Len()
+		tied := slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return len(ln.tied) > 0 && l.free(ln) })
+		if waiting == 0 && !tied {
+			break
+		}
+		if now < c.nextAt && waiting < fullBatch {
 			return c.nextAt
 		}
-		ln, working, room := l.nextLane(c)
+		ln, working, room := l.nextLane(c, tied)
 		if ln == nil || room <= 0 {
 			break
 		}
+		l.wakeTied(ln)
 		if l.fill(ln, min(room, ln.room)) {
 			// When batches are slow, as with a remote key store, spacing them evenly keeps a lane
 			// coming free all the time instead of all at once.
-			c.nextAt = now + max(l.cfg.Tuning.BatchInterval, c.cycle/time.Duration(working))
+			c.nextAt, declined = now+max(l.cfg.Tuning.BatchInterval, c.cycle/time.Duration(working)), 0
+		} else if !tied && line.ready.Len() == waiting {
+			declined++
 		}
 	}
 	return never
 }
 
-// nextLane returns the next free lane in turn, how many lanes are working, and how many more
-// transactions the chain has room for.
-func (l *Leader) nextLane(c *chainState) (free *laneState, working, room int) {
+func (l *Leader) free(ln *laneState) bool {
+	return ln.batch == nil && ln.room > 0 && ln.open() && l.ledger.NextNonceFree(ln.id)
+}
+
+// nextLane returns the next free lane in turn, of those with tied orders if tied is set. It also returns
+// how many lanes are working, and how many more transactions the chain has room for.
+func (l *Leader) nextLane(c *chainState, tied bool) (free *laneState, working, room int) {
 	room = max(c.profile.MaxInFlight/l.cfg.Shards, 1) - c.out
 	first := c.lastLane + 1
 	for i := range c.lanes {
@@ -123,7 +144,7 @@ func (l *Leader) nextLane(c *chainState) (free *laneState, working, room int) {
 		case ln.batch != nil:
 			working++
 		case ln.room > 0 && ln.open():
-			if working++; free == nil && l.ledger.NextNonceFree(ln.id) {
+			if working++; free == nil && l.free(ln) && (!tied || len(ln.tied) > 0) {
 				free, c.lastLane = ln, at
 			}
 		}
@@ -163,6 +184,16 @@ func (l *Leader) fill(ln *laneState, limit int) bool {
 			q.passTurn(spec, blockedBy)
 			continue
 		}
+		if only := l.tiedTo(&item); only != nil && only != ln {
+			l.tie(t, only)
+			continue
+		} else if only == nil && l.betterElsewhere(ln, t) {
+			q.makeReady(t)
+			break
+		}
+		if item.OwnGas = t.gas != 0; spec.GasLimit == 0 {
+			item.Gas = cmp.Or(t.gas, q.of(ln.id.ChainID).functions.gas(spec))
+		}
 		for _, group := range ledger.Groups(spec) {
 			q.turn(group).out = true
 		}
@@ -196,6 +227,7 @@ func (l *Leader) item(t *ticket) (item wire.Item, blockedBy string) {
 
 // reclaimBatches takes back the batches whose stamps are too old for a journal write.
 func (l *Leader) reclaimBatches() {
+	l.warnOfRights()
 	for _, c := range l.chains {
 		for _, ln := range c.lanes {
 			if ln.batch != nil && l.now.Monotonic-ln.batch.handedAt > l.cfg.Tuning.MaxCheckAge {
@@ -231,13 +263,17 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 		}
 		switch {
 		case t.void:
+		case verdict != nil && verdict.Gas != 0:
+			t.gas, t.doubt = verdict.Gas, check.Doubt{}
+			l.queue.makeReady(t)
 		case t.unsaved(): // No ruling can name it yet.
+			l.noteRevert(ln, t, verdict)
 			l.queue.makeReady(t)
 		case late && (verdict == nil || verdict.Failure.Reason == ""):
 			l.ranOutOfTime(ln.chain, t, len(b.tickets), &ruled)
 		case verdict != nil:
 			t.company = 0
-			l.judge(ln.chain, b, i, verdict, &ruled)
+			l.judge(ln, t, &b.items[i], verdict, b.handedAt, &ruled)
 		default:
 			l.queue.makeReady(t)
 		}
@@ -246,5 +282,5 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 		}
 		l.queue.passTurn(t.order.Spec, "")
 	}
-	l.proposeRulings(ruled)
+	l.proposeRulings(ln, ruled)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/kestrel-perps/kestrel/internal/check"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -26,7 +27,11 @@ type ticket struct {
 	wakeBlock uint64
 	// naps counts the checks that ended without a verdict.
 	naps  int
-	doubt *doubt
+	doubt check.Doubt
+	// reverts holds the latest from each address that its simulation has failed from.
+	reverts []revert
+	// gas, unless zero, is the limit that its next check should try.
+	gas uint64
 	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
 	company int
 	// slow counts its checks in a row that ran out of time although it was alone.
@@ -66,8 +71,9 @@ type chainQueue struct {
 	tickets  int
 	// slow have run out of time even alone, and each try costs a lane that long. So they wait in
 	// line, the least often slow first, and the next is readied at slowAt.
-	slow   []*ticket
-	slowAt time.Duration
+	slow      []*ticket
+	slowAt    time.Duration
+	functions functions
 }
 
 // turn is the line for one of the ledger's groups.
@@ -215,6 +221,7 @@ func (l *Leader) requeue(change ledger.Change) {
 		}
 		l.queue.remove(t)
 		if change.New.HasSlot() {
+			l.queue.of(old.Spec.ChainID).functions.signed(change.New, t.reverts, l.now.Monotonic)
 			l.history.waited(l.now.Monotonic - t.due)
 			l.host.Waited(l.now.Monotonic - t.due)
 		}

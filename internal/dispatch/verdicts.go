@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/check"
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -21,52 +22,104 @@ const (
 // prices, which would otherwise make a log entry of every check.
 const shownFor = 10 * time.Second
 
-// doubt is an order's first failed check, which may not yet count against it.
-type doubt struct {
-	block uint64
-	at    time.Duration
-}
-
+// rulings are what one message of a lane leads to.
 type rulings struct {
 	list    []ledger.Ruling
 	tickets []*ticket
+	// hearing lists the orders whose failures the lane is to confirm.
+	hearing wire.Work
 }
 
-// judge decides what a lane's verdict on the ith order of a batch means.
-func (l *Leader) judge(c *chainState, b *batch, i int, verdict *wire.Verdict, ruled *rulings) {
-	t, now := b.tickets[i], l.now.Monotonic
-	nap := func() {
-		l.queue.sleep(t, now+firstNap<<min(t.naps, maxDoubling), 0)
-		t.naps++
-	}
+func (r *rulings) add(t *ticket, verdict *wire.Verdict, failure order.Failure) {
+	r.list = append(r.list, ledger.Ruling{
+		Order: t.order.ID, Revision: t.order.Spec.Revision, Block: verdict.Block, Failure: failure, Wick: verdict.Wick,
+	})
+}
+
+// judge decides what a lane's verdict on an item means. Its check began no earlier than began.
+func (l *Leader) judge(ln *laneState, t *ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, ruled *rulings) {
 	switch verdict.Failure.Reason {
 	case "":
-		if t.naps < napsUntilShown || !l.worthShowing(t.order, verdict.Failure) {
-			nap()
+		if t.doubt = (check.Doubt{}); t.naps < napsUntilShown || !l.worthShowing(t.order, verdict.Failure) {
+			l.nap(t)
 			return
 		}
 	case order.PreconditionFailed, order.SimulationReverted:
-		if t.doubt == nil {
-			t.doubt = &doubt{block: verdict.Block, at: now}
-		}
-		// The client may have seen a newer block than the one checked, unless it said which it saw.
-		// A later head, or the same one a block interval later, cannot be older than the client's.
-		stayedAt := t.doubt.at + c.profile.BlockTime
-		if t.order.MinBlock == 0 && verdict.Block <= t.doubt.block && b.handedAt < stayedAt {
-			l.queue.sleep(t, stayedAt, t.doubt.block+1)
-			return
-		}
-		// A reorg could still undo the earlier exclusive order that made the check fail. That may be
-		// one that took its turn since the first doubt, so every check answers for itself.
-		if len(b.items[i].After) > 0 {
-			nap()
+		if !l.counts(ln, t, item, verdict, began, ruled) {
 			return
 		}
 	}
+	t.moveTo(nil)
 	ruled.tickets = append(ruled.tickets, t)
-	ruled.list = append(ruled.list, ledger.Ruling{
-		Order: t.order.ID, Revision: t.order.Spec.Revision, Block: verdict.Block, Failure: verdict.Failure, Wick: verdict.Wick,
-	})
+	ruled.add(t, verdict, verdict.Failure)
+}
+
+func (l *Leader) nap(t *ticket) {
+	l.queue.sleep(t, l.now.Monotonic+firstNap<<min(t.naps, maxDoubling), 0)
+	t.naps++
+}
+
+// counts reports whether a failed check is to be ruled on. If not, it arranges what the check still lacks.
+func (l *Leader) counts(ln *laneState, t *ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, ruled *rulings) bool {
+	spec, now := t.order.Spec, l.now.Monotonic
+	evidence := check.Evidence{Support: verdict.Support, Block: verdict.Block, Made: verdict.Made, At: began}
+	standing := t.doubt.Weigh(evidence, check.DueAt(spec, t.due, now, l.now.Interval()), &ln.chain.profile, now)
+	retry := l.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == check.Senders)
+	switch {
+	case retry && standing != check.Own && len(item.After) == 0 && l.betterElsewhere(ln, t):
+		l.queue.makeReady(t)
+		return false
+	case spec.Trigger != nil && len(item.After) == 0: // It only goes back to rest.
+		return true
+	case len(item.After) > 0 && standing != check.Lone:
+		// A reorg could still undo the earlier exclusive order that made the check fail.
+		l.nap(t)
+		return false
+	case standing == check.Own:
+		return true
+	case standing >= check.Unconfirmed && verdict.Support == wire.OneView:
+		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, Witness: l.queue.of(spec.ChainID).functions.witness(spec, ln, t.doubt.Since())}
+		ruled.hearing.MinBlock, ruled.hearing.Items = verdict.Block, append(ruled.hearing.Items, item)
+	}
+	if delay := (order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}); now-t.doubt.Since() > shownFor && l.worthShowing(t.order, delay) {
+		ruled.add(t, verdict, delay)
+	}
+	l.queue.sleep(t, t.doubt.RetryAt, t.doubt.RetryBlock)
+	return false
+}
+
+// unproven tells clients why a failed check has not ended their order.
+var unproven = map[check.Standing]string{
+	check.Lone:        "its check failed, and has yet to be repeated: ",
+	check.Old:         "its check fails on a block that may be older than the order: ",
+	check.Unconfirmed: "its check fails, but no second endpoint confirms that: ",
+	check.Senders:     "only an address that is not taking orders can send it: ",
+}
+
+// noteRevert remembers a verdict that is a revert, and reports whether it is one.
+func (l *Leader) noteRevert(ln *laneState, t *ticket, verdict *wire.Verdict) bool {
+	if verdict == nil || verdict.Failure.Reason != order.SimulationReverted {
+		return false
+	}
+	t.reverts = slices.DeleteFunc(t.reverts, func(r revert) bool { return r.from == ln.id.Signer })
+	t.reverts = append(t.reverts, revert{from: ln.id.Signer, block: verdict.Block, at: l.now.Monotonic})
+	return true
+}
+
+// heard takes the findings of a lane's hearing. One for an order that has moved on meanwhile is dropped.
+func (l *Leader) heard(ln *laneState, findings []wire.Verdict) {
+	var ruled rulings
+	for i := range findings {
+		finding, t := &findings[i], l.queue.tickets[findings[i].Order]
+		if t == nil || t.in == nil || t.doubt.Standing < check.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+			continue
+		}
+		if item, blockedBy := l.item(t); blockedBy == "" && item.Turn == finding.Turn {
+			l.judge(ln, t, &item, finding, l.now.Monotonic, &ruled)
+			l.queue.passTurn(t.order.Spec, "")
+		}
+	}
+	l.proposeRulings(ln, ruled)
 }
 
 // worthShowing reports whether the cause of a delay should become an order's last check.
@@ -102,7 +155,11 @@ func (l *Leader) provedPrompt(t *ticket) {
 	l.queue.wakeSlow(line)
 }
 
-func (l *Leader) proposeRulings(ruled rulings) {
+func (l *Leader) proposeRulings(ln *laneState, ruled rulings) {
+	if work := ruled.hearing; len(work.Items) > 0 {
+		work.Lane, work.Epoch, work.Hearing = ln.id, ln.state.Epoch, true
+		ln.holder.Send(&wire.Message{Work: &work})
+	}
 	if len(ruled.list) == 0 {
 		return
 	}

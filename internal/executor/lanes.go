@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/lane"
@@ -12,8 +14,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// sendTimeout ends a send that hangs. The lane has repeated it long before.
-const sendTimeout = 3 * time.Second
+const (
+	// sendTimeout ends a send that hangs. The lane has repeated it long before.
+	sendTimeout = 3 * time.Second
+	// confirmTimeout outlasts the time for which a second endpoint that has fallen silent is waited for.
+	confirmTimeout = 15 * time.Second
+)
 
 // heldLane runs one lane's core, and is its world. Whoever has news takes the lock and steps it.
 type heldLane struct {
@@ -65,7 +71,7 @@ func (e *executor) takeLane(shard int, m *wire.LaneState) {
 	}
 	e.node.Log.Info("holding lane", "lane", id, "epoch", m.Lane.Epoch, "unmined", m.Lane.Unmined())
 	held := &heldLane{executor: e, id: id, epoch: m.Lane.Epoch, shard: shard, chain: link}
-	held.core = lane.New(lane.Config{Profile: link.config.Profile, Policy: &link.config.Policy, MaxCheckAge: e.node.Cluster.Tuning.MaxCheckAge}, held)
+	held.core = lane.New(lane.Config{Profile: link.config.Profile, Policy: &e.node.Current().Chain(id.ChainID).Policy, MaxCheckAge: e.node.Cluster.Tuning.MaxCheckAge}, held)
 	held.timer = time.AfterFunc(time.Hour, func() { held.do(func(time.Duration) {}) })
 	e.lanes[id] = held
 	held.do(func(time.Duration) { held.core.State(m) })
@@ -108,9 +114,20 @@ func (h *heldLane) Ready(ready *wire.Ready) {
 	h.executor.store.Shards[h.shard].Send(&wire.Message{Ready: ready})
 }
 
-func (h *heldLane) Sign(request *wire.Sign, again bool) {
+func (h *heldLane) Sign(request *wire.Sign, again bool, except []string) bool {
 	failpoint.Reach(failpoint.AfterCheck)
-	h.executor.signers.sign(h.shard, request, again)
+	return h.executor.signers.sign(h.shard, request, again, except)
+}
+
+func (h *heldLane) Signers() int { return len(h.executor.node.Current().Signers) }
+
+func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current().Addresses() }
+
+func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
+	h.call(confirmTimeout, func(ctx context.Context) {
+		answers := h.chain.Confirm(ctx, at, queries)
+		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
+	})
 }
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {

@@ -17,7 +17,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// avoidFor is how long a signer that was slow is used only if the others have been slow since.
+// avoidFor is how long a signer that was slow, or refused a transaction, is used only if the others have done so since.
 const avoidFor = 10 * time.Second
 
 // signers keeps a connection to every signer, and chooses among them.
@@ -64,13 +64,22 @@ func (s *signers) run(ctx context.Context) {
 					if m.Reach != nil {
 						s.set(peer, conn, m.Reach.Shards)
 					} else if m.Refusal != nil {
-						s.refused(m.Refusal)
+						s.refusedBy(peer, m.Refusal)
 					}
 				})
 				s.set(peer, nil, nil)
 			})
 		})
 	}
+}
+
+func (s *signers) refusedBy(peer *signer, refusal *wire.Refusal) {
+	if refusal.Signer = peer.Name; refusal.Order != 0 {
+		s.mu.Lock()
+		peer.slowAt = time.Now()
+		s.mu.Unlock()
+	}
+	s.refused(refusal)
 }
 
 func (s *signers) set(peer *signer, conn *link.Conn, shards []int) {
@@ -84,13 +93,13 @@ func (s *signers) set(peer *signer, conn *link.Conn, shards []int) {
 func (s *signers) reach(shard int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.best(shard) != nil
+	return s.best(shard, nil) != nil
 }
 
-func (s *signers) best(shard int) (best *signer) {
+func (s *signers) best(shard int, except []string) (best *signer) {
 	for _, peer := range s.all {
 		switch {
-		case !slices.Contains(peer.shards, shard):
+		case !slices.Contains(peer.shards, shard) || slices.Contains(except, peer.Name):
 		case time.Since(peer.slowAt) > avoidFor:
 			return peer
 		case best == nil || peer.slowAt.Before(best.slowAt):
@@ -100,17 +109,17 @@ func (s *signers) best(shard int) (best *signer) {
 	return best
 }
 
-// sign sends a request if it can. If it cannot, the lane asks again.
-func (s *signers) sign(shard int, request *wire.Sign, again bool) {
+// sign sends a request, and reports whether it had a signer to send it to.
+func (s *signers) sign(shard int, request *wire.Sign, again bool, except []string) bool {
 	s.mu.Lock()
 	if slow := s.asked[request.Lane]; again && slow != nil {
 		slow.slowAt = time.Now()
 		s.hedges.Inc()
 	}
-	peer := s.best(shard)
+	peer := s.best(shard, except)
 	if s.asked[request.Lane] = peer; peer == nil {
 		s.mu.Unlock()
-		return
+		return false
 	}
 	conn := peer.conn
 	s.mu.Unlock()
@@ -118,4 +127,5 @@ func (s *signers) sign(shard int, request *wire.Sign, again bool) {
 		_ = conn.Drain(context.Background()) // The step is reached once the request has left.
 		failpoint.Reach(failpoint.AtSigner)
 	}
+	return true
 }

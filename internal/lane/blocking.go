@@ -67,7 +67,7 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 		l.repair.hurry(l.now)
 	}
 	s := l.slots[l.state.Mined]
-	if s == nil || b.since == 0 || b.nonce != l.state.Mined {
+	if s == nil || l.held(s) || b.since == 0 || b.nonce != l.state.Mined {
 		if l.state.Mined != b.nonce+1 {
 			b.climbed = 0
 		}
@@ -129,6 +129,7 @@ var complaints = map[chain.Class]string{
 	chain.Cheap:     "the node says that it is underpriced or that the pool is full",
 	chain.NoFunds:   "the node says that the balance is too low",
 	chain.BadGas:    "the node refuses its gas limit",
+	chain.NodeLimit: "the node's own cap on a transaction's fee or size refuses it",
 	chain.Delegated: "the signer has an EIP-7702 delegation, so nodes take few of its transactions",
 }
 

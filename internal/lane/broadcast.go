@@ -35,6 +35,8 @@ type broadcast struct {
 	// sends are the latest without a reply. The last is waited for, unless overdue.
 	sends   []*send
 	overdue bool
+	// elsewhere means that the last send met a limit that another node may not have.
+	elsewhere bool
 	// firstDue is at or below the first slot that is due.
 	firstDue order.Nonce
 	window   int
@@ -49,6 +51,8 @@ type broadcast struct {
 	probed  bool
 	pending order.Nonce
 	probeAt time.Duration
+	// reached is the first nonce that no node is known ever to have had.
+	reached order.Nonce
 	// pooled is the first nonce not known to be in a pool, which it has been since pooledAt.
 	pooled   order.Nonce
 	pooledAt time.Duration
@@ -106,8 +110,8 @@ func (l *Lane) stepBroadcast() {
 		return
 	}
 	next.id, next.patience = l.nextID(), b.resendDelay(len(raws))
-	again := b.overdue
-	b.sends, b.overdue = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false
+	again := b.overdue || b.elsewhere
+	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
 	l.world.Send(next.id, raws, again)
 }
 
@@ -128,6 +132,9 @@ func (l *Lane) dueSlots() (slots []*slot, raws [][]byte) {
 			continue
 		}
 		b.offer(s.order.Nonce)
+		if l.held(s) {
+			break
+		}
 		if !l.sendable(s) {
 			l.repair.hurry(l.now)
 			break
@@ -178,9 +185,10 @@ func (l *Lane) noteClasses(sent *send, classes []chain.Class) (refused bool) {
 		switch s.complaint = classes[i]; s.complaint {
 		case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
 			s.due, s.takenAt = false, l.now
-		case chain.Cheap, chain.BadGas:
+			l.broadcast.reached = max(l.broadcast.reached, s.order.Nonce+1)
+		case chain.Cheap, chain.BadGas, chain.NodeLimit:
 			l.repair.hurry(l.now)
-			refused = true
+			refused, l.broadcast.elsewhere = true, l.broadcast.elsewhere || s.complaint != chain.Cheap
 		default:
 			refused = refused || s.due
 		}
@@ -193,6 +201,7 @@ func (l *Lane) noteClasses(sent *send, classes []chain.Class) (refused bool) {
 func (l *Lane) notePending(pending order.Nonce, askedAt time.Duration) (gap bool) {
 	b := &l.broadcast
 	b.probed, b.pending, b.probeAt = true, pending, l.now+probePeriod
+	b.reached = max(b.reached, min(pending, l.state.Next))
 	if !l.cfg.Profile.PendingNonce || pending < l.state.Mined {
 		return false
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -17,9 +18,6 @@ const (
 	plainGas = params.TxGas
 	// delegatedNoopGas is for a signer with code whose no-op cannot be estimated because it reverts.
 	delegatedNoopGas = 100_000
-	// storageMargin covers two storage slots that are empty when the call runs but were not when
-	// it was estimated.
-	storageMargin = 2 * params.SstoreSetGas
 	// nodeFeeCap is the most wei that nodes let one transaction offer for gas.
 	nodeFeeCap = params.Ether
 	// tipLifetime ends a suggestion when no block does: a chain may make none while its tip is too high for us.
@@ -186,16 +184,13 @@ func lastCallCap(o *order.Order) (feeCap uint64) {
 	return feeCap
 }
 
-// withMargin turns an estimate into a gas limit.
+func (l *Lane) gas(head *chain.Head) check.Gas {
+	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas}
+}
+
+// withMargin turns a no-op's estimate into a gas limit.
 func (l *Lane) withMargin(estimate uint64, call order.Call) uint64 {
-	if estimate == plainGas {
-		return estimate
-	}
-	limit := add(estimate, estimate/4)
-	if len(call.Data) > 0 {
-		limit = add(limit, storageMargin)
-	}
-	return max(estimate, min(limit, l.cfg.Policy.MaxGas, l.head.GasLimit))
+	return l.gas(&l.head).Margin(estimate, call.Data)
 }
 
 // cost is the balance to set aside for a slot: enough for its transaction, or for a no-op at the

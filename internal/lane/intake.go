@@ -22,6 +22,8 @@ const (
 	headPatience = 50 * time.Millisecond
 	// missesShown is how many stale writes in a row show in the lane's health.
 	missesShown = 3
+	// simulateRetry is how long endpoints that cannot simulate coming blocks are not asked to.
+	simulateRetry = time.Minute
 )
 
 type intake struct {
@@ -30,14 +32,23 @@ type intake struct {
 	arrived time.Duration
 	job     *job
 	checks  []check.Check
+	// sizing chooses gas limits. places holds each item's place in it, or -1.
+	sizing check.Sizing
+	places []int
 	// done is the last batch finished, with its verdicts. told is the last that the leader heard.
 	done     uint64
 	verdicts []wire.Verdict
 	told     wire.Ready
 }
 
-// Work takes a batch of due orders.
+// Work takes a batch of due orders, or some whose failed checks are to be confirmed.
 func (l *Lane) Work(work *wire.Work, now time.Duration) {
+	if work.Hearing {
+		for _, item := range work.Items {
+			l.hearings.ask(hearingCase{item: item, failedAt: work.MinBlock})
+		}
+		return
+	}
 	l.floor = work.MinBlock
 	l.intake = intake{work: work, arrived: now, told: l.intake.told}
 }
@@ -119,7 +130,9 @@ func (l *Lane) check(work *wire.Work) {
 	})
 	j.refused = func(refusal *wire.Refusal) {
 		failure := order.Failure{Reason: order.Policy, Detail: refusal.Detail}
-		if refusal.Fees {
+		if !j.unanimous {
+			failure = order.Failure{Detail: fmt.Sprintf("%s refuses it, and not every signer can be asked: %s", refusal.Signer, refusal.Detail)}
+		} else if j.price {
 			failure.Reason = ""
 		}
 		if in.work == work {
@@ -127,8 +140,12 @@ func (l *Lane) check(work *wire.Work) {
 		}
 	}
 	in.job, in.checks = j, make([]check.Check, len(work.Items))
+	in.sizing, in.places = check.Sizing{Gas: l.gas(&j.head)}, make([]int, len(work.Items))
 	for i, item := range work.Items {
-		in.checks[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After)
+		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
+		if item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
+			in.places[i] = in.sizing.Add(&j.plan, l.state.ID.Signer, item.Spec.Call, item.Gas, l.cfg.Profile.NextTime(j.head.Time))
+		}
 	}
 	l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
 }
@@ -138,15 +155,26 @@ func (l *Lane) check(work *wire.Work) {
 func (l *Lane) checked(j *job, answers []chain.Answer) {
 	in := &l.intake
 	l.noteMarket(j, answers)
+	if in.sizing.Unsupported(answers) {
+		l.simulateAt = l.now + simulateRetry
+	}
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
 		item, result := &in.work.Items[i], in.checks[i].Result(answers)
+		if result.Passed && item.Spec.GasLimit == 0 {
+			var sized bool
+			if result.Gas, sized = in.gasLimit(i, result.Gas, answers); !sized {
+				in.verdicts = append(in.verdicts, wire.Verdict{Order: item.Order, Block: j.head.Number, Gas: result.Gas})
+				continue
+			}
+		}
 		fees, failure := order.Fees{}, &result.Failure
 		if result.Passed {
 			fees, failure = l.priceOriginal(item.Spec, result.Gas, &budget)
 		}
 		if failure != nil {
-			in.verdicts = append(in.verdicts, wire.Verdict{Order: item.Order, Failure: *failure, Block: j.head.Number, Wick: result.Wick})
+			result.Failure = *failure
+			in.verdicts = append(in.verdicts, verdictOn(item, &result, &j.head))
 			continue
 		}
 		txs = append(txs, wire.Unsigned{
@@ -157,14 +185,19 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	l.sign(j, txs)
 }
 
-// priceOriginal returns an order's first fees, or why it cannot be signed now.
+// gasLimit returns the ith item's gas limit, and whether it has been tried enough to be signed.
+func (in *intake) gasLimit(i int, estimate uint64, answers []chain.Answer) (uint64, bool) {
+	item := &in.work.Items[i]
+	trial := check.Trial{Data: item.Spec.Call.Data, Estimate: estimate, Thrifty: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
+	if in.places[i] >= 0 {
+		in.sizing.Fill(&trial, in.places[i], answers)
+	}
+	return in.sizing.Limit(trial)
+}
+
+// priceOriginal returns an order's first fees, or why it cannot be signed now. Whether policy allows
+// its gas is for the signers to say, since this executor's file may be the odd one.
 func (l *Lane) priceOriginal(spec *order.Spec, gas uint64, budget *uint256.Int) (order.Fees, *order.Failure) {
-	if spec.GasLimit == 0 {
-		gas = l.withMargin(gas, spec.Call)
-	}
-	if err := l.cfg.Policy.Gas(gas); err != nil {
-		return order.Fees{}, &order.Failure{Reason: order.Policy, Detail: err.Error()}
-	}
 	if gas > l.head.GasLimit {
 		return order.Fees{}, &order.Failure{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, l.head.GasLimit)}
 	}

@@ -5,8 +5,8 @@
 // ever sees. It judges progress by the chain's nonce, never by the reply to a send. It never frees
 // a nonce or ends an order; the ledger does that when a block is final.
 //
-// Three activities run side by side, each with at most one request in flight: intake (new orders),
-// repair (rechecks, fee bumps and no-ops) and broadcast.
+// Four activities run side by side, each with at most one request in flight: intake (new orders),
+// repair (rechecks, fee bumps and no-ops), hearings (which confirm failed checks) and broadcast.
 //
 // A Lane has no goroutines, sockets or clocks, and is not safe for concurrent use. Every time is a
 // reading of the caller's monotonic clock, and is above zero.
@@ -15,9 +15,11 @@ package lane
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -46,8 +48,15 @@ type World interface {
 	Ready(*wire.Ready)
 	// Read is answered through Lane.Answered, within Config.MaxCheckAge.
 	Read(id uint64, at order.BlockRef, queries []chain.Query)
-	// Sign sends a request to a signer; to another than the last, if again is set.
-	Sign(request *wire.Sign, again bool)
+	// Confirm is Read from two endpoints that agree, and may take much longer.
+	Confirm(id uint64, at order.BlockRef, queries []chain.Query)
+	// Addresses returns the cluster's signer addresses, in a slice of the caller's own.
+	Addresses() []common.Address
+	// Signers returns how many signer processes are configured.
+	Signers() int
+	// Sign sends a request to a signer that except does not name, and reports whether it reaches one.
+	// If again is set, the last was slow.
+	Sign(request *wire.Sign, again bool, except []string) bool
 	// Send is answered through Lane.Sent, unless it hangs. again means that an earlier one does.
 	Send(id uint64, raws [][]byte, again bool)
 }
@@ -71,6 +80,8 @@ type Lane struct {
 	reserved uint256.Int
 	// batchLimit is the most orders to check at once.
 	batchLimit int
+	// simulateAt is when to ask again of endpoints that could not simulate coming blocks.
+	simulateAt time.Duration
 
 	market    market
 	signing   signing
@@ -78,6 +89,7 @@ type Lane struct {
 	repair    repair
 	broadcast broadcast
 	blocking  blocking
+	hearings  hearings
 	fence     fence
 }
 
@@ -97,6 +109,13 @@ type slot struct {
 	learntAt  time.Duration
 	// complaint is what a node last said against attempt.
 	complaint chain.Class
+	// doubt follows its failed rechecks, and reverted means that the last simulation was among them.
+	doubt    check.Doubt
+	reverted bool
+	// restUntil puts off its next recheck.
+	restUntil time.Duration
+	// hinderedAt is since when it has had a hindrance, or zero.
+	hinderedAt time.Duration
 	// doom is why this holder wants a no-op, if the ledger does not know of a reason.
 	doom *order.Failure
 }
@@ -105,7 +124,7 @@ type slot struct {
 func New(cfg Config, world World) *Lane {
 	return &Lane{
 		cfg: cfg, world: world, slots: map[order.Nonce]*slot{}, batchLimit: maxBatch,
-		market: market{noopGas: plainGas}, broadcast: broadcast{window: maxWindow},
+		market: market{noopGas: plainGas}, broadcast: broadcast{window: maxWindow}, hearings: hearings{listed: map[order.ID]bool{}},
 	}
 }
 
@@ -125,6 +144,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.stepRepair()
 	l.fence.step(l)
 	l.stepIntake()
+	l.stepHearings()
 	switch {
 	case l.intake.work != nil || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
 		return busyPeriod
@@ -200,7 +220,7 @@ func (l *Lane) unmined(from order.Nonce) func(yield func(*slot) bool) {
 	}
 }
 
-// Answered takes the answers to a Read.
+// Answered takes the answers to a Read or a Confirm.
 func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	l.now = now
 	if j := l.intake.job; j != nil && j.id == id {
@@ -209,6 +229,8 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 		l.rechecked(j, answers)
 	} else if j := l.fence.job; j != nil && j.id == id {
 		l.fence.priced(l, answers)
+	} else if l.hearings.id == id {
+		l.heard(answers)
 	}
 }
 

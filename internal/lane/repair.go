@@ -19,6 +19,8 @@ const (
 	reviewPeriod = 250 * time.Millisecond
 	// minReviewGap keeps a slot that cannot be repaired from being read in a tight loop.
 	minReviewGap = 20 * time.Millisecond
+	// restPeriod is how long a slot goes unread after a recheck that nothing could be done about.
+	restPeriod = time.Second
 	// maxPrecautions bounds the bumps of a call that is not yet underpriced.
 	maxPrecautions = 2
 	// reissueAfter is how long a no-op that cannot be outbid may block before it is signed anew.
@@ -43,6 +45,8 @@ type repairCase struct {
 	slot *slot
 	// check is nil if the slot is to get a no-op whatever the chain's state.
 	check *check.Check
+	// resizing means that check estimates the call's gas, and does not use the limit that was signed.
+	resizing bool
 }
 
 func (r *repair) hurry(now time.Duration) { r.nextAt = min(r.nextAt, max(now, r.lastAt+minReviewGap)) }
@@ -63,23 +67,27 @@ func (l *Lane) stepRepair() {
 		}
 		r.job, r.cases = nil, nil
 	})
-	j.refused = l.bumpRefused
+	j.refused = func(refusal *wire.Refusal) { l.repairRefused(j, refusal) }
 	from := l.state.Mined
 	if r.consumedAt > l.chain.Cursor.Number {
 		from = max(from, r.consumed)
 	}
+	lastUnheld := l.lastUnheld()
 	for s := range l.unmined(from) {
-		l.condemn(s, stamp.Wall)
+		l.condemn(s, stamp.Wall, l.hindrance(s, lastUnheld))
 		switch {
+		case l.now < s.restUntil:
 		case l.wantsNoop(s):
 			r.cases = append(r.cases, repairCase{slot: s})
 		case !s.order.Ended() && !s.order.InTime(stamp.Interval()):
 			// It may have expired, and waits until the stores know.
 		case l.head.Number < s.attempt.Checked.Number:
 			// An earlier holder saw further. This head may be from before the order's reason to act.
-		case l.wantsBump(s) || s.due && !l.sendable(s) && !s.stopping():
-			recheck := j.plan.Order(s.order.Spec, l.state.ID.Signer, s.attempt.Fees.Gas, nil)
-			r.cases = append(r.cases, repairCase{slot: s, check: &recheck})
+		case s.attempt.Kind == order.Noop || s.stopping() || l.held(s) || s.doubt.Waits(l.head.Number, l.now):
+		case l.missized(s):
+			r.cases = append(r.cases, repairCase{slot: s, check: new(j.plan.Order(s.order.Spec, l.state.ID.Signer, 0, nil)), resizing: true})
+		case l.wantsBump(s) || s.due && !l.sendable(s):
+			r.cases = append(r.cases, repairCase{slot: s, check: new(j.plan.Order(s.order.Spec, l.state.ID.Signer, s.attempt.Fees.Gas, nil))})
 		}
 		if len(r.cases) == l.batchLimit {
 			break
@@ -106,13 +114,18 @@ func (s *slot) stopping() bool {
 }
 
 // condemn looks for a reason to replace a slot's call with a no-op.
-func (l *Lane) condemn(s *slot, now order.Time) {
+func (l *Lane) condemn(s *slot, now order.Time, hindrance string) {
+	if hindrance != "" {
+		s.hinderedAt = cmp.Or(s.hinderedAt, l.now)
+	} else if s.complaint != chain.Unanswered || !s.due {
+		s.hinderedAt = 0
+	}
 	switch {
 	case s.attempt.Kind == order.Noop || s.stopping():
 	case !s.order.Ended() && s.order.ExpiredAt(now):
 		s.doom = s.order.Expiry()
-	case s.complaint == chain.BadGas || s.attempt.Fees.Gas > l.head.GasLimit:
-		s.doom = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the chain does not take a gas limit of %d", s.attempt.Fees.Gas)}
+	case hindrance != "" && (l.now-s.hinderedAt >= noopAfter || l.givenUp(s)):
+		s.doom = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("it blocked its lane for %s (%s)", noopAfter, hindrance)}
 	case l.givenUp(s):
 		s.doom = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("it blocked its lane for %s (%s)", noopAfter, l.whyStuck())}
 	}
@@ -160,10 +173,11 @@ func (l *Lane) wantsNoop(s *slot) bool {
 	return (again || s.stopping()) && l.replaceable(s)
 }
 
-func (l *Lane) wantsBump(s *slot) bool {
-	return s.attempt.Kind != order.Noop && !s.stopping() && !s.order.Ended() &&
-		l.state.ModeOn(&l.chain) != order.Paused && (l.outbid(s) || l.slipping(s)) && l.replaceable(s)
+func (l *Lane) mayBump(s *slot) bool {
+	return s.attempt.Kind != order.Noop && !s.stopping() && !s.order.Ended() && l.state.ModeOn(&l.chain) != order.Paused && l.replaceable(s)
 }
+
+func (l *Lane) wantsBump(s *slot) bool { return l.mayBump(s) && (l.outbid(s) || l.slipping(s)) }
 
 func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 	r := &l.repair
@@ -201,16 +215,8 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint
 	}
 	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts)}
 	if c.check != nil {
-		switch result := c.check.Result(answers); {
-		case result.Passed:
-			s.checkedAt = j.began
-		case result.Failure.Reason != "":
-			s.doom = &result.Failure
-		default:
-			return tx, false
-		}
-		if l.wantsBump(s) {
-			if tx.Fees, ok = l.priceBump(s, budget); ok {
+		if gas, passed := l.judgeRecheck(j, c, c.check.Result(answers)); passed && (gas != s.attempt.Fees.Gas || l.wantsBump(s)) {
+			if tx.Fees, ok = l.priceBump(s, gas, budget); ok {
 				tx.Kind, tx.Call = order.FeeBump, o.Spec.Call
 				return tx, true
 			}
@@ -230,6 +236,29 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint
 	return tx, ok
 }
 
+// judgeRecheck reports whether a slot's call may go on, and with which gas limit. A limit that we
+// chose and that no longer suits the call is replaced in a fee bump.
+func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (gas uint64, passed bool) {
+	s, spec := c.slot, c.slot.order.Spec
+	switch gas = s.attempt.Fees.Gas; {
+	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
+		s.reverted, s.checkedAt = true, 0
+		l.repair.hurry(l.now)
+	case result.Failure.Reason != "":
+		l.weigh(s, &result, &j.head, j.began)
+	case !result.Passed:
+	case !c.resizing || result.Gas <= gas && gas <= j.head.GasLimit:
+		s.checkedAt, s.reverted, s.doubt = j.began, false, check.Doubt{}
+		return gas, true
+	case result.Gas > min(j.head.GasLimit, l.cfg.Policy.MaxGas) || !l.mayBump(s):
+		s.doubt, s.restUntil = check.Doubt{}, l.now+restPeriod
+	default:
+		s.doubt = check.Doubt{}
+		return l.gas(&j.head).Blind(result.Gas, spec.Call.Data, !spec.MaxFee.IsZero()), true
+	}
+	return gas, false
+}
+
 // reissue prices a no-op that has other bytes than the last, and need not outbid it. A node may drop
 // a transaction and call it "already known" for ever, and one at its ceiling has no other successor.
 func (l *Lane) reissue(s *slot, gas uint64) (order.Fees, bool) {
@@ -244,13 +273,13 @@ func (l *Lane) reissue(s *slot, gas uint64) (order.Fees, bool) {
 
 // priceBump returns a call's next fees. If a ceiling forbids them, the slot gets a no-op instead.
 // If only the balance does, it waits: a top-up revives the attempt that it has.
-func (l *Lane) priceBump(s *slot, budget *uint256.Int) (order.Fees, bool) {
+func (l *Lane) priceBump(s *slot, gas uint64, budget *uint256.Int) (order.Fees, bool) {
 	last, spec := s.attempt.Fees, s.order.Spec
-	ceiling := l.callCeiling(spec, last.Gas)
+	ceiling := l.callCeiling(spec, gas)
 	var own uint256.Int
 	own.Add(budget, &s.cost)
 	fees, allowed, funded := l.priceWithin(&own, spec.Call, l.pricesFor(s), func(p prices) (order.Fees, bool) {
-		return p.replace(last, last.Gas, ceiling, l.escalating(s))
+		return p.replace(last, gas, ceiling, l.escalating(s))
 	})
 	if !allowed || len(s.order.Attempts) >= ledger.MaxCallAttempts {
 		s.doom = &order.Failure{Reason: order.FeeLimit, Detail: fmt.Sprintf("it was not mined at a cap of %d wei a gas, and its limit is %d", last.Cap, ceiling)}
@@ -262,14 +291,18 @@ func (l *Lane) priceBump(s *slot, budget *uint256.Int) (order.Fees, bool) {
 	return fees, funded
 }
 
-// bumpRefused turns a bump that the signer's policy forbids into a no-op.
-func (l *Lane) bumpRefused(refusal *wire.Refusal) {
+// repairRefused turns a bump that every signer forbids into a no-op. If some could not be asked, the
+// slot rests, so that those behind it get their turn.
+func (l *Lane) repairRefused(j *job, refusal *wire.Refusal) {
 	for _, c := range l.repair.cases {
-		if c.slot.order.ID == refusal.Order && c.slot.doom == nil {
-			c.slot.doom = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
-			if refusal.Fees {
-				c.slot.doom.Reason = order.FeeLimit
-			}
+		switch s := c.slot; {
+		case s.order.ID != refusal.Order:
+		case !j.unanimous:
+			s.restUntil = l.now + restPeriod
+		case s.doom == nil && j.price:
+			s.doom = &order.Failure{Reason: order.FeeLimit, Detail: refusal.Detail}
+		case s.doom == nil:
+			s.doom = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
 		}
 	}
 }

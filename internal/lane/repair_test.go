@@ -18,8 +18,11 @@ type repairWorld struct {
 	signed  *wire.Sign
 }
 
-func (*repairWorld) Stamp() (wire.Stamp, bool)         { return wire.Stamp{}, true }
-func (w *repairWorld) Sign(request *wire.Sign, _ bool) { w.signed = request }
+func (*repairWorld) Stamp() (wire.Stamp, bool) { return wire.Stamp{}, true }
+func (w *repairWorld) Sign(request *wire.Sign, _ bool, _ []string) bool {
+	w.signed = request
+	return true
+}
 
 func (w *repairWorld) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	w.read, w.queries = id, queries

@@ -35,8 +35,13 @@ type job struct {
 	// askedAt is when request was first sent, and hedgeAt when it is next.
 	askedAt, hedgeAt time.Duration
 	hedges           int
-	refused          func(*wire.Refusal)
-	finish           func()
+	// refusers are the signers whose policy forbids the first transaction. price means that one
+	// forbade only its fees, and unanimous that they are all that are configured.
+	refusers         []string
+	price, unanimous bool
+	// refused is called once no other signer can be asked for the first transaction.
+	refused func(*wire.Refusal)
+	finish  func()
 }
 
 type signing struct {
@@ -71,7 +76,7 @@ func (l *Lane) sign(j *job, txs []wire.Unsigned) {
 	j.request = &wire.Sign{Lane: l.state.ID, Epoch: l.state.Epoch, Write: j.id, Stamp: j.stamp, Checked: j.head.BlockRef, Txs: txs}
 	j.askedAt, j.hedgeAt = l.now, l.now+l.hedgeDelay(j)
 	l.signing.jobs = append(l.signing.jobs, j)
-	l.world.Sign(j.request, false)
+	l.world.Sign(j.request, false, nil)
 }
 
 func (l *Lane) hedgeDelay(j *job) time.Duration {
@@ -89,7 +94,7 @@ func (l *Lane) stepSigning() {
 		case l.now >= j.hedgeAt && j.hedges < maxHedges:
 			j.hedges++
 			j.hedgeAt = l.now + l.hedgeDelay(j)
-			l.world.Sign(j.request, true)
+			l.world.Sign(j.request, true, j.refusers)
 		}
 	}
 }
@@ -116,7 +121,8 @@ func (l *Lane) written(id uint64, stale bool) {
 	j.finish()
 }
 
-// Refused takes a signer's refusal.
+// Refused takes a signer's refusal. One signer's policy may be out of date, so the others are asked.
+// A transaction that was not the first is left to the next write, where it will be.
 func (l *Lane) Refused(refusal *wire.Refusal) {
 	i := l.signing.find(refusal.Write)
 	if i < 0 {
@@ -127,10 +133,16 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 		j.hedgeAt = 0
 		return
 	}
-	j.refused(refusal)
-	if j.request.Txs[0].Order == refusal.Order {
-		l.written(j.id, false) // Nothing was handed to the journal.
+	if j.request.Txs[0].Order != refusal.Order || slices.Contains(j.refusers, refusal.Signer) {
+		return
 	}
+	j.refusers, j.price = append(j.refusers, refusal.Signer), j.price || refusal.Fees
+	if j.unanimous = len(j.refusers) >= l.world.Signers(); !j.unanimous && l.world.Sign(j.request, false, j.refusers) {
+		j.hedgeAt = l.now + l.hedgeDelay(j)
+		return
+	}
+	j.refused(refusal)
+	l.written(j.id, false) // Nothing was handed to the journal.
 }
 
 // checkedAt returns when this holder began the check behind a new attempt, or zero if it did not.

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	sendTimeout = 3 * time.Second
-	avoidSigner = 10 * time.Second
+	sendTimeout    = 3 * time.Second
+	confirmTimeout = 15 * time.Second
+	avoidSigner    = 10 * time.Second
 )
 
 type executorHost struct {
@@ -38,6 +39,7 @@ type executor struct {
 }
 
 type signerLink struct {
+	name   string
 	conn   *end
 	usable bool
 	slowAt time.Duration
@@ -58,7 +60,7 @@ func (h *executorHost) bootExecutor(p *process) {
 }
 
 func (e *executor) connectSigner(to *host) {
-	link := &signerLink{slowAt: -avoidSigner}
+	link := &signerLink{name: to.Name, slowAt: -avoidSigner}
 	e.signers = append(e.signers, link)
 	e.maintain(to, func(conn *end) {
 		link.conn = conn
@@ -68,16 +70,19 @@ func (e *executor) connectSigner(to *host) {
 				link.usable = len(m.Reach.Shards) > 0
 				e.beat()
 			} else if held := e.lane(m.Refusal.Lane, m.Refusal.Epoch); held != nil {
+				if m.Refusal.Signer = link.name; m.Refusal.Order != 0 {
+					link.slowAt = e.w.now
+				}
 				held.step(func(time.Duration) { held.core.Refused(m.Refusal) })
 			}
 		}
 	})
 }
 
-func (e *executor) bestSigner() (best *signerLink) {
+func (e *executor) bestSigner(except ...string) (best *signerLink) {
 	for _, link := range e.signers {
 		switch {
-		case !link.usable:
+		case !link.usable || slices.Contains(except, link.name):
 		case e.w.now-link.slowAt >= avoidSigner:
 			return link
 		case best == nil || link.slowAt < best.slowAt:
@@ -203,7 +208,7 @@ func (h *heldLane) Ready(ready *wire.Ready) {
 	h.executor.store.send(&wire.Message{Ready: ready})
 }
 
-func (h *heldLane) Sign(request *wire.Sign, again bool) {
+func (h *heldLane) Sign(request *wire.Sign, again bool, except []string) bool {
 	f := newFrame(&wire.Message{Sign: request})
 	for i := range request.Txs {
 		f.checks = append(f.checks, h.w.checker.checkOf(&request.Txs[i], request.Checked, h))
@@ -212,15 +217,35 @@ func (h *heldLane) Sign(request *wire.Sign, again bool) {
 		if again && h.asked != nil {
 			h.asked.slowAt = h.w.now
 		}
-		if h.asked = h.executor.bestSigner(); h.asked != nil {
+		if h.asked = h.executor.bestSigner(except...); h.asked != nil {
 			h.asked.conn.post(f)
 		}
+	})
+	return h.executor.bestSigner(except...) != nil
+}
+
+func (h *heldLane) Signers() int { return len(h.w.signers) }
+
+func (h *heldLane) Addresses() (addresses []common.Address) {
+	for key := range h.w.keys {
+		addresses = append(addresses, keyAddress(key))
+	}
+	return addresses
+}
+
+func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
+	answers := make([]chain.Answer, len(queries))
+	h.call(confirmTimeout, h.w.rates.hungRead, func() { answers = h.serveCalls(h.serveConfirm, at, queries) }, func(answered bool) {
+		if !answered {
+			answers = make([]chain.Answer, len(queries))
+		}
+		h.step(func(now time.Duration) { h.core.Answered(id, answers, now) })
 	})
 }
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	began, answers := h.w.now, make([]chain.Answer, len(queries))
-	h.call(h.w.tuning.MaxCheckAge, h.w.rates.hungRead, func() { answers = h.chain.read(at, queries) }, func(answered bool) {
+	h.call(h.w.tuning.MaxCheckAge, h.w.rates.hungRead, func() { answers = h.serveCalls(h.serveRead, at, queries) }, func(answered bool) {
 		if !answered {
 			answers = make([]chain.Answer, len(queries))
 		}

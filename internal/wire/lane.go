@@ -31,7 +31,22 @@ type Ready struct {
 	Room     int
 	Health   Health
 	Detail   string
+	// Findings answer a hearing. A Ready that has any says nothing else of the lane.
+	Findings []Verdict
 }
+
+// Support is what stands behind a failed check.
+type Support uint8
+
+// The kinds of support.
+const (
+	// OneView is one endpoint's word, for one address.
+	OneView Support = iota
+	// Confirmed means that two endpoints agree, or the only one, and that no other address fares better.
+	Confirmed
+	// Refuted means that the call reverts from the lane's address, and runs from another.
+	Refuted
+)
 
 // Verdict is why an order of a batch was not signed.
 type Verdict struct {
@@ -42,6 +57,13 @@ type Verdict struct {
 	Block uint64
 	// Wick means that the failure is the trigger's own.
 	Wick bool
+	// Made is Block's timestamp, in Unix seconds.
+	Made    uint64
+	Support Support
+	// Gas, unless zero, means that the order passed, and is to be checked again with this gas limit.
+	Gas uint64
+	// Revision and Turn are the item's, in a finding.
+	Revision, Turn uint64
 }
 
 // Work is a batch of due orders for one lane.
@@ -53,6 +75,8 @@ type Work struct {
 	// MinBlock is the newest block that the store has seen. No older one may be checked.
 	MinBlock uint64
 	Items    []Item
+	// Hearing means that this is no batch: its items' checks have failed, and are to be confirmed.
+	Hearing bool
 }
 
 // Item is one due order.
@@ -64,6 +88,12 @@ type Item struct {
 	After []order.Slot
 	// Turn is how many exclusive orders with this tag have had a slot.
 	Turn uint64
+	// Gas is a limit to try for an order that has none. OwnGas means that a verdict on this order asked
+	// for it. Otherwise it is the last that was signed for the same function.
+	Gas    uint64
+	OwnGas bool
+	// Witness, in a hearing, is another address that can call the order's function. If it is zero, every other is tried.
+	Witness common.Address
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.
@@ -105,6 +135,8 @@ type Refusal struct {
 	Detail string
 	// Fees means that only the price was forbidden, not the call.
 	Fees bool
+	// Signer is filled in by the executor, which knows who sent it.
+	Signer string
 }
 
 // Journal is a signer's write. The ledger commits its longest valid prefix.

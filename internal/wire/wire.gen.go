@@ -1797,8 +1797,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -1822,6 +1822,13 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Turn)
+	o = msgp.AppendUint64(o, z.Gas)
+	o = msgp.AppendBool(o, z.OwnGas)
+	o, err = (*packedAddress)(&z.Witness).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Witness")
+		return
+	}
 	return
 }
 
@@ -1894,6 +1901,30 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OwnGas, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnGas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.Witness).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Witness")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1918,7 +1949,7 @@ func (z *Item) Msgsize() (s int) {
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.Witness).Msgsize()
 	return
 }
 
@@ -5324,8 +5355,8 @@ func (z *Reading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -5348,6 +5379,14 @@ func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Room)
 	o = msgp.AppendString(o, string(z.Health))
 	o = msgp.AppendString(o, z.Detail)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Findings)))
+	for za0002 := range z.Findings {
+		o, err = z.Findings[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -5437,6 +5476,31 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Findings")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Findings) >= int(zb0004) {
+			z.Findings = (z.Findings)[:zb0004]
+		} else {
+			z.Findings = make([]Verdict, zb0004)
+		}
+		for za0002 := range z.Findings {
+			bts, err = z.Findings[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Findings", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5455,7 +5519,10 @@ func (z *Ready) Msgsize() (s int) {
 	for za0001 := range z.Verdicts {
 		s += z.Verdicts[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.StringPrefixSize + len(string(z.Health)) + msgp.StringPrefixSize + len(z.Detail)
+	s += msgp.IntSize + msgp.StringPrefixSize + len(string(z.Health)) + msgp.StringPrefixSize + len(z.Detail) + msgp.ArrayHeaderSize
+	for za0002 := range z.Findings {
+		s += z.Findings[za0002].Msgsize()
+	}
 	return
 }
 
@@ -6328,8 +6395,8 @@ func (z RecoveryStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -6348,6 +6415,7 @@ func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Detail)
 	o = msgp.AppendBool(o, z.Fees)
+	o = msgp.AppendString(o, z.Signer)
 	return
 }
 
@@ -6408,6 +6476,14 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Signer, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6422,7 +6498,7 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Refusal) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Order.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize
+	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Order.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize + msgp.StringPrefixSize + len(z.Signer)
 	return
 }
 
@@ -8797,6 +8873,34 @@ func (z *Suggestion) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Support) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Support) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Support(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Support) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -9170,8 +9274,8 @@ func (z Upgrade) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -9184,6 +9288,11 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendBool(o, z.Wick)
+	o = msgp.AppendUint64(o, z.Made)
+	o = msgp.AppendUint8(o, uint8(z.Support))
+	o = msgp.AppendUint64(o, z.Gas)
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendUint64(o, z.Turn)
 	return
 }
 
@@ -9228,6 +9337,50 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Made, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Made")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Support")
+				return
+			}
+			z.Support = Support(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Turn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Turn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9242,7 +9395,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -9466,8 +9619,8 @@ func (z WarningKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -9493,6 +9646,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Hearing)
 	return
 }
 
@@ -9570,6 +9724,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Hearing, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hearing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9588,6 +9750,7 @@ func (z *Work) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -1,0 +1,72 @@
+package check
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Hearing is a check that looks for any cause of failure but the order. Its plan must be read from
+// two endpoints that agree.
+type Hearing struct {
+	check Check
+	// estimate is the index of an estimate beside a simulation with a gas limit, or -1.
+	estimate  int
+	witnesses []witness
+}
+
+// witness is the same call from another address.
+type witness struct {
+	run, balance int
+}
+
+// Hearing adds the reads that check an order as sent by signer, and as sent by each of others.
+func (p *Plan) Hearing(spec *order.Spec, signer common.Address, others []common.Address) Hearing {
+	h := Hearing{check: p.Order(spec, signer, spec.GasLimit, nil), estimate: -1}
+	if h.check.run < 0 {
+		return h
+	}
+	if spec.GasLimit != 0 {
+		h.estimate = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call})
+	}
+	for _, other := range others {
+		query := p.Queries[h.check.run]
+		query.From = other
+		h.witnesses = append(h.witnesses, witness{run: p.Add(query), balance: -1})
+		if !spec.Call.Value.IsZero() {
+			h.witnesses[len(h.witnesses)-1].balance = p.share(sharedRead{kind: chain.Balance, address: other}, chain.Query{Kind: chain.Balance, From: other})
+		}
+	}
+	return h
+}
+
+// Result reads the hearing's part of the plan's answers. A failure is Confirmed or Refuted.
+func (h *Hearing) Result(answers []chain.Answer) Result {
+	result := h.check.Result(answers)
+	if result.Failure.Reason != order.SimulationReverted {
+		result.Support = wire.Confirmed
+		return result
+	}
+	// A node may have given the call less gas than its limit. An estimate says how much it tried.
+	if run := &answers[h.check.run]; run.Status != chain.Reverted {
+		estimate := &answers[h.estimate]
+		if estimate.Status == chain.Unknown || estimate.Status == chain.Answered && estimate.Number.CmpUint64(h.check.gas) <= 0 {
+			return unknown("the call ran out of gas, perhaps at a node's own limit")
+		}
+	}
+	result.Support = wire.Confirmed
+	for _, w := range h.witnesses {
+		switch run := &answers[w.run]; {
+		case run.Status == chain.Answered:
+			result.Support = wire.Refuted
+			return result
+		case run.Status == chain.Reverted || run.Limit == chain.OutOfGas:
+		case w.balance >= 0 && answers[w.balance].Status == chain.Answered && answers[w.balance].Number.Lt(&h.check.spec.Call.Value):
+		default:
+			return unknown("the call could not be simulated from another address: %s", run.Detail)
+		}
+	}
+	return result
+}

@@ -1,0 +1,156 @@
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxFunctions bounds what is remembered of a chain, since policy may allow any selector.
+	maxFunctions = 1024
+	// An address lacks rights once calls have reverted from it at proofBlocks blocks, or at the very block
+	// where they passed from another.
+	proofBlocks = 3
+	// shunFor is how long such an address is passed over before it is tried again, and warnFor how long it is named.
+	shunFor, warnFor = 10 * time.Second, 10 * time.Minute
+)
+
+// functionID names a contract's function.
+type functionID struct {
+	to       common.Address
+	selector [4]byte
+}
+
+func functionOf(spec *order.Spec) (id functionID) {
+	id.to = spec.Call.To
+	copy(id.selector[:], spec.Call.Data)
+	return id
+}
+
+// functions is what this term's signatures have shown of the functions that a chain's orders call.
+type functions struct {
+	known map[functionID]*function
+	// suspects holds the addresses from which a function has reverted while it passed from others.
+	suspects map[caller]*suspicion
+}
+
+type function struct {
+	// gas is the last limit that was chosen for it.
+	gas uint64
+	// signedAt is when each address last passed a check of it.
+	signedAt map[common.Address]time.Duration
+}
+
+type caller struct {
+	functionID
+	from common.Address
+}
+
+type suspicion struct {
+	// blocks counts those with such a revert. last is the latest.
+	blocks int
+	last   revert
+}
+
+// revert is an order's simulation that failed from one address.
+type revert struct {
+	from  common.Address
+	block uint64
+	at    time.Duration
+}
+
+// signed learns from an order's first signature, and from the reverts that came before it.
+func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) {
+	id, attempt := functionOf(o.Spec), &o.Attempts[0]
+	known := f.known[id]
+	if known == nil {
+		if f.known == nil || len(f.known) == maxFunctions {
+			*f = functions{known: map[functionID]*function{}, suspects: map[caller]*suspicion{}}
+		}
+		known = &function{signedAt: map[common.Address]time.Duration{}}
+		f.known[id] = known
+	}
+	if o.Spec.GasLimit == 0 {
+		known.gas = attempt.Fees.Gas
+	} else if o.Spec.SkipSimulate {
+		return // It shows nothing of rights.
+	}
+	known.signedAt[o.Signer] = now
+	delete(f.suspects, caller{id, o.Signer})
+	for _, r := range reverts {
+		if known.signedAt[r.from] < r.at {
+			f.suspect(id, r, r.block == attempt.Checked.Number)
+		}
+	}
+}
+
+func (f *functions) suspect(id functionID, r revert, proven bool) {
+	s := f.suspects[caller{id, r.from}]
+	if s == nil {
+		s = new(suspicion)
+		f.suspects[caller{id, r.from}] = s
+	}
+	if proven {
+		s.blocks = proofBlocks
+	} else if r.block > s.last.block {
+		s.blocks++
+	}
+	if r.at > s.last.at {
+		s.last = r
+	}
+}
+
+func (f *functions) shuns(spec *order.Spec, from common.Address, now time.Duration) bool {
+	if len(f.suspects) == 0 {
+		return false
+	}
+	s := f.suspects[caller{functionOf(spec), from}]
+	return s != nil && s.blocks >= proofBlocks && now-s.last.at < shunFor
+}
+
+func (f *functions) gas(spec *order.Spec) uint64 {
+	if known := f.known[functionOf(spec)]; known != nil {
+		return known.gas
+	}
+	return 0
+}
+
+// witness returns an address other than the lane's that has passed a check of an order's function since a time, or zero.
+func (f *functions) witness(spec *order.Spec, ln *laneState, since time.Duration) common.Address {
+	if known := f.known[functionOf(spec)]; known != nil {
+		for _, other := range ln.chain.lanes {
+			if other != ln && known.signedAt[other.id.Signer] > since {
+				return other.id.Signer
+			}
+		}
+	}
+	return common.Address{}
+}
+
+// warnOfRights names the addresses that lack rights.
+func (l *Leader) warnOfRights() {
+	var warnings []wire.Warning
+	for _, c := range l.chains {
+		suspects := l.queue.of(c.state.ID).functions.suspects
+		maps.DeleteFunc(suspects, func(_ caller, s *suspicion) bool { return l.now.Monotonic-s.last.at > warnFor })
+		for who, s := range suspects {
+			if s.blocks >= proofBlocks {
+				warnings = append(warnings, wire.Warning{Kind: wire.AddressLacksRights, ChainID: c.state.ID, Detail: fmt.Sprintf(
+					"calls of %s on %s revert from %s, and run from other addresses", hexutil.Encode(who.selector[:]), who.to, who.from)})
+			}
+		}
+	}
+	slices.SortFunc(warnings, func(a, b wire.Warning) int {
+		return cmp.Or(cmp.Compare(a.ChainID, b.ChainID), cmp.Compare(a.Detail, b.Detail))
+	})
+	l.warnings.Set("rights", warnings...)
+}
