@@ -28,7 +28,9 @@ const (
 	// minStoreThreads leaves it to the kernel to share a small machine. Go's own scheduler would let a
 	// checkpoint, a compaction or the collector keep each message waiting for 10 ms.
 	minStoreThreads = 4
-	replacePause    = 100 * time.Millisecond
+	// exitSuperseded tells a supervisor not to restart the process, which would stop its twin in turn.
+	exitSuperseded = 3
+	replacePause   = 100 * time.Millisecond
 )
 
 type storeCmd struct {
@@ -70,16 +72,11 @@ func (c *storeRunCmd) Run(ctx context.Context) error {
 		runtime.GOMAXPROCS(minStoreThreads)
 	}
 	if err = c.run(storeSlackMiB, func() error { return store.Run(ctx, node) }); errors.Is(err, replica.ErrSuperseded) {
-		return supersededError{err}
+		fmt.Fprintln(os.Stderr, "kestrel:", err)
+		os.Exit(exitSuperseded)
 	}
 	return err
 }
-
-// supersededError has its own exit status. A supervisor that restarted the process would have it stop its twin in turn.
-type supersededError struct{ error }
-
-// ExitCode implements kong.ExitCoder.
-func (supersededError) ExitCode() int { return 3 }
 
 type storeBootstrapCmd struct{ storeFlags }
 

@@ -115,19 +115,23 @@ func (c *Core) admit(m Message) bool {
 	if m.Generation > c.Roster().Generation && !c.adoptGeneration(m) {
 		return false
 	}
-	switch m.Generation {
-	case c.Roster().Generation:
-		c.learn(m.Sender, m.Receiver)
+	if m.Generation != 0 && m.Generation != c.Roster().Generation {
+		c.correct(m)
+		return false
+	}
+	switch c.learn(m.Sender); {
+	case m.Generation != c.Roster().Generation:
+	case c.current(m.Sender):
+		c.learn(m.Receiver)
 		if m.Ask != nil {
 			c.learn(m.Ask.Absent...)
 		} else if m.Report != nil {
 			c.learn(m.Report.Incarnations...)
 		}
-	case 0:
-		c.learn(m.Sender)
-	default:
-		c.correct(m)
-		return false
+	case m.Receiver.Standing != Passed:
+		// Two nodes that ignore each other must both find out. But a fenced one stops no process: it may come from a
+		// history that the others have lost.
+		c.learn(m.Receiver)
 	}
 	if !c.current(m.Sender) || m.Ask == nil && (!m.Receiver.is(c.identity.self) || c.identity.superseded()) {
 		c.correct(m)

@@ -10,6 +10,10 @@ import (
 // With no leader, a node takes its floor from the other voters' reports. The one intact copy of a commit may be on any
 // voter, so an absent voter costs what an old disk does. Five voters can spare one, and still survive an old disk.
 
+// absenceLead puts an absent voter's stand-in above any Number that it may have reached in a history which the others have
+// lost. It then meets the stand-in's Floor when it returns, and finds the loss.
+const absenceLead = 1 << 20
+
 // census sorts the voters by what a waiting gate has heard from them. It includes this node.
 type census struct {
 	missing []string // with no report that counts
@@ -119,7 +123,7 @@ func (c *Core) fenceMissing(standing Standing) (absent []string, err error) {
 	for _, name := range s.missing {
 		i := c.log.Incarnations.of(IDOf(name))
 		if !i.absent() {
-			i = Incarnation{ID: i.ID, Number: i.Number + 1, Boot: noProcess}
+			i = Incarnation{ID: i.ID, Number: i.Number + absenceLead, Boot: noProcess}
 		}
 		i.Standing = standing
 		c.store(i)
