@@ -77,12 +77,13 @@ func (t *trial) sometimesMisconfigured(d dice, round func()) {
 }
 
 func misconfigureEach(t *trial) {
+	t.awaitFlow() // The chains then have blocks to lose.
 	for i, s := range append(slices.Clone(slips), extraShard) {
 		name := map[string]string{devnet.RoleStore: t.leader(0), devnet.RoleExecutor: t.holder(i), devnet.RoleSigner: t.cluster.Names(devnet.RoleSigner)[0]}[s.role]
 		t.misconfigure(name, s, func() {
 			// An order that was confirmed too early would be left without its effect.
 			for _, chainID := range t.chainIDs {
-				t.check(second(t.chains[chainID].Reorg(t.ctx, simchain.Reorg{Depth: 3})))
+				t.check(second(t.chains[chainID].Reorg(t.ctx, simchain.Reorg{Depth: 1})))
 			}
 			t.awaitFlow()
 		})

@@ -31,7 +31,7 @@ func (l *Leader) screen(s *session, m *wire.Message) *wire.Message {
 		m.Heartbeat.Chains = slices.DeleteFunc(m.Heartbeat.Chains, func(id uint64) bool { return node.oddOn(id) && l.hasUsualExecutor(id) })
 	case m.Request != nil:
 		for i := range m.Request.Submit {
-			if submission := &m.Request.Submit[i]; submission.Spec != nil && !l.files.serves(submission.Spec.ChainID) {
+			if submission := &m.Request.Submit[i]; submission.Spec != nil && !l.mayWork(submission.Spec.ChainID) {
 				submission.Refused = true // Nobody would work it.
 			}
 		}

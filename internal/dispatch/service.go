@@ -21,29 +21,43 @@ type service struct {
 	placing bool
 }
 
-func (s *service) serves(chainID uint64) bool {
-	_, served := s.chains[chainID]
-	return served || s.chains == nil
+// mayWork reports whether a new order for a chain can expect to be worked. One that has lanes may be out of
+// service only for a moment, while the voters that report are split.
+func (l *Leader) mayWork(chainID uint64) bool {
+	if _, served := l.files.chains[chainID]; served || l.files.chains == nil {
+		return true
+	}
+	return l.chain(chainID) != nil && slices.ContainsFunc(l.files.live, func(node *file) bool {
+		return node.Role == pki.Store && wire.Digest(node.Parts, wire.PartProfile, chainID) != 0
+	})
 }
 
-// majority is what most nodes of one role have. Half are enough for a chain, since leaving one out refuses its orders.
+// majority is what most nodes of one role have.
 type majority struct {
 	chains map[uint64]wire.ChainRules
 	keys   map[common.Address]int
 }
 
+// majorityOf counts signers that have yet to report, or an odd one would prevail by coming first. Most voters
+// have reported by now.
 func majorityOf(nodes []*file, role pki.Role) majority {
 	nodes = slices.DeleteFunc(slices.Clone(nodes), func(node *file) bool { return node.Role != role })
 	most := majority{map[uint64]wire.ChainRules{}, map[common.Address]int{}}
 	chains, keys := map[uint64]int{}, map[wire.KeyPlace]int{}
+	all := len(nodes)
+	for _, node := range nodes {
+		if role == pki.Signer {
+			all = max(all, node.Signers)
+		}
+	}
 	for _, node := range nodes {
 		for _, rules := range node.Chains {
-			if chains[rules.ID]++; 2*chains[rules.ID] >= len(nodes) {
+			if chains[rules.ID]++; chains[rules.ID] > all/2 {
 				most.chains[rules.ID] = rules
 			}
 		}
 		for _, key := range node.Placement.Keys {
-			if keys[key]++; keys[key] > len(nodes)/2 {
+			if keys[key]++; keys[key] > all/2 {
 				most.keys[key.Address] = key.Shard
 			}
 		}
@@ -130,11 +144,23 @@ func (l *Leader) sortKeys(nodes []*file, voters, signers majority, recorded map[
 		case byVoters && votersShard != shard:
 		case shard == l.cfg.Shard && (settled || l.cfg.Shards == 1 || slices.ContainsFunc(nodes, leftToUs)):
 			own = append(own, address)
-		case shard != l.cfg.Shard && !settled && bySigners:
+		case shard != l.cfg.Shard && !settled && (bySigners || signersConcur(nodes, address, shard)):
 			ceded = append(ceded, wire.KeyPlace{Address: address, Shard: shard})
 		}
 	}
 	return own, ceded
+}
+
+// signersConcur reports whether some signer puts a key in a shard, and none puts it elsewhere.
+func signersConcur(nodes []*file, address common.Address, shard int) (concur bool) {
+	for _, node := range nodes {
+		if placed, listed := node.Placement.ShardOf()[address]; listed && node.Role == pki.Signer {
+			if concur = placed == shard; !concur {
+				break
+			}
+		}
+	}
+	return concur
 }
 
 // place proposes one change of placement at a time, so that no key is both taken and ceded.
@@ -150,9 +176,9 @@ func (l *Leader) place(op ledger.Op) {
 	})
 }
 
-// addOwnLanes adds the lanes of the leader's own file at once, where there is no other shard to ask.
+// addOwnLanes starts a new cluster on the leader's own file, where there is no other shard to ask.
 func (l *Leader) addOwnLanes() {
-	if missing := l.missingLanes(); l.cfg.Shards == 1 && len(missing) > 0 {
-		l.place(ledger.Op{AddLanes: missing})
+	if l.cfg.Shards == 1 && len(l.lanes) == 0 && len(l.cfg.Lanes) > 0 {
+		l.place(ledger.Op{AddLanes: l.missingLanes()})
 	}
 }

@@ -20,6 +20,8 @@ type Configuration struct {
 	EventRetention time.Duration
 	// Tokens is the digest of an executor's tokens.
 	Tokens uint64
+	// Signers counts those that it lists.
+	Signers int
 }
 
 // Part is the digest of one part of a configuration.

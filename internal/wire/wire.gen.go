@@ -1137,8 +1137,8 @@ func (z *Commit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Placement.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Placement")
@@ -1170,6 +1170,7 @@ func (z *Configuration) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.EventRetention)
 	o = msgp.AppendUint64(o, z.Tokens)
+	o = msgp.AppendInt(o, z.Signers)
 	return
 }
 
@@ -1315,6 +1316,14 @@ func (z *Configuration) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Signers, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1341,7 +1350,7 @@ func (z *Configuration) Msgsize() (s int) {
 	for za0003 := range z.Ceded {
 		s += (*packedAddress)(&z.Ceded[za0003]).Msgsize()
 	}
-	s += msgp.DurationSize + msgp.Uint64Size
+	s += msgp.DurationSize + msgp.Uint64Size + msgp.IntSize
 	return
 }
 
