@@ -21,7 +21,7 @@ I had put this off, because a half-applied block looked like a new state for eve
 - **The cursor waits.** Finality, triggers, the comparison of nonces, lanes and the API all go by the cursor, so they see nothing until the block is whole.
 
 The ledger counts the parts that came in a row, and takes the last only after all the others. Without that, a part that stopped at an outside transaction
-would be skipped, and its orders would fail as `nonce_taken`. The follower sorts and cuts, off the leader's lock. One key's receipts stay in one part, however many.
+would be skipped, and its orders would fail as `nonce_taken`. The follower sorts and cuts, off the leader's lock. One key's receipts stayed in one part, however many, until [parts were bounded](believing-a-chain.md#bounds).
 
 An entry takes about one part, and more in proportion to its other operations. Waiting for each part to commit would have let the follower fall behind
 whenever commits are slow.
