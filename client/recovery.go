@@ -118,8 +118,14 @@ func (c *Client) Outside(ctx context.Context, from string) (*OutsidePage, error)
 	return read[OutsidePage](ctx, c, request{path: "/v1/recovery/transactions?from=" + url.QueryEscape(from), patience: bulkPatience})
 }
 
+// BeginRecovery declares that the stores have lost data, which a restore does by itself. It needs an
+// admin token, like the calls below.
+func (c *Client) BeginRecovery(ctx context.Context) (*Recovery, error) {
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/begin", struct{}{})
+}
+
 // Fence starts the no-ops after which no lost signature can be mined. A window above
-// max_in_flight_per_signer replaces that. It needs an admin token, like the calls below.
+// max_in_flight_per_signer replaces that.
 func (c *Client) Fence(ctx context.Context, window uint64) (*Recovery, error) {
 	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/fence", map[string]uint64{"window": window})
 }

@@ -20,6 +20,7 @@ func init() {
 
 type recoverCommand struct {
 	Status  recoverStatusCommand  `cmd:"" default:"withargs" help:"Say what is lacking and what to do next. This is the default."`
+	Begin   recoverBeginCommand   `cmd:"" help:"Halt every shard for a recovery, after stores lost data without noticing. A restore does this by itself."`
 	Fence   recoverFenceCommand   `cmd:"" help:"Send no-ops until no lost signature can be mined."`
 	List    recoverListCommand    `cmd:"" help:"List outside transactions, with the keys whose call they made."`
 	Adopt   recoverAdoptCommand   `cmd:"" help:"Record outside transactions as their keys' own, for ever."`
@@ -33,6 +34,17 @@ type recoverStatusCommand struct{ apiFlags }
 func (c *recoverStatusCommand) Run(ctx context.Context) error {
 	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
 		return api.Recovery(ctx)
+	})
+}
+
+type recoverBeginCommand struct {
+	Yes bool `required:"" help:"Confirm it. There is no way back: every shard stays halted until its recovery ends."`
+	apiFlags
+}
+
+func (c *recoverBeginCommand) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
+		return api.BeginRecovery(ctx)
 	})
 }
 

@@ -44,6 +44,9 @@ var steps = map[wire.RecoveryStep]struct {
 	wire.StepNone:    {client.StepNone, "There is nothing to recover."},
 }
 
+const strangersAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
+	"Before you resume a halted lane or chain, use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` for the others."
+
 func recovering() *client.Problem {
 	return problem(client.CodeRecovering, "the store has lost its latest history, in which this key may have run; never use a new key for this order, "+
 		"replay your cancellations, and send the same request again once the operator has ended the recovery")
@@ -90,6 +93,9 @@ func (x *exchange) sendRecovery(views []*wire.Recovery, refusal *client.Problem)
 		}
 	}
 	all.Next, all.Advice = steps[next].name, steps[next].advice
+	if next == wire.StepAdopt && len(all.Shards) == 0 {
+		all.Advice = strangersAdvice
+	}
 	x.sendValue(all)
 	return nil
 }
@@ -109,6 +115,10 @@ func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
 
 func (s *server) recovery(x *exchange) *client.Problem {
 	return x.sendRecovery(s.stepShards(x, wire.Recover{}))
+}
+
+func (s *server) begin(x *exchange) *client.Problem {
+	return x.sendRecovery(s.changeShards(x, wire.Recover{Begin: &wire.Rollback{}}))
 }
 
 func (s *server) fence(x *exchange) *client.Problem {

@@ -5,6 +5,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// windowsFenced is how many times max_in_flight_per_signer a fence is long. The lost journal signed up
+// to one past what it had seen mined, and a reorg may since have undone as many again: all that one block holds.
+const windowsFenced = 2
+
 // beginRecovery starts a recovery in mid-term, in a generation later than above. then is called once it has begun.
 func (l *Leader) beginRecovery(above uint64, cause string, then func()) {
 	op := ledger.BeginRecovery(cause, l.now.Wall, l.began.Wall)
@@ -25,10 +29,13 @@ func (l *Leader) streamChains() {
 func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	step := *r.Recover
 	step.Begin, step.List, step.Lanes = nil, nil, nil
+	if r.Recover.Begin != nil && !l.ledger.Recovering() {
+		step.Begin = ledger.BeginRecovery("an operator found that the store has lost data", l.now.Wall, l.began.Wall).Recover.Begin
+	}
 	for _, c := range l.chains {
 		for _, ln := range c.lanes {
 			if ln.configured {
-				step.Lanes = append(step.Lanes, wire.LaneWindow{Lane: ln.id, Window: max(uint64(c.profile.MaxInFlightPerSigner), step.Window)})
+				step.Lanes = append(step.Lanes, wire.LaneWindow{Lane: ln.id, Window: windowsFenced * max(uint64(c.profile.MaxInFlightPerSigner), step.Window)})
 			}
 		}
 	}

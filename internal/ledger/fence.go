@@ -9,7 +9,7 @@ import (
 )
 
 // A lost signature may lie in any pool, or in a paused executor, and can be mined for as long as its
-// nonce is unused. But a lane never signs further than its window past its mined nonce. So once a whole
+// nonce is unused. But a lane never signs further than its window past the chain's nonce. So once a whole
 // window of nonces after the last lost transaction is final, none is left. No-ops use them up. A lost
 // transaction that wins against its no-op is one more outside transaction, and the fence moves past it.
 

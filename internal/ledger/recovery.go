@@ -14,12 +14,16 @@ import (
 // run. The recovery ends once no lost signature can be mined any more (fence.go), and every one that
 // was mined has been given to its key or dismissed (adopt.go).
 
-const (
-	// A generation's events are numbered from its time, with room for 1,024 in each millisecond, so no
-	// cursor of a lost history points into them. eventGap keeps them apart if that clock was wrong.
-	eventsPerMillisecond = 1 << 10
-	eventGap             = 1 << 32
-)
+// firstEventAfter numbers a generation's events from its time, with room for 1,024 in each millisecond,
+// so that no cursor of a lost history points into them.
+func firstEventAfter(last, milliseconds uint64) uint64 {
+	const perMillisecond, gap = 1 << 10, 1 << 40
+	floor := milliseconds * perMillisecond
+	if floor <= last { // This clock is behind, or an earlier one was ahead.
+		return last + gap + floor%gap
+	}
+	return floor
+}
 
 // BeginRecovery returns the operation that starts a recovery. now is the wall clock. servedSince is
 // when the store began to serve its old state, or zero if it has not.
@@ -63,13 +67,14 @@ func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 // beginRecovery starts afresh even during a recovery, which the lost history may have ended.
 func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	r := &l.recovery
+	floor := firstEventAfter(l.meta.LastEvent, rollback.Generation)
 	rollback.Generation = max(rollback.Generation, l.Generation()+1)
 	if r.Active && r.Rollback.ServedSince != 0 {
 		rollback.ServedSince = r.Rollback.ServedSince
 	}
 	r.recoveryRecord = recoveryRecord{
 		Rollback: rollback, Active: true, BeganAt: l.now, KnownUntil: l.lastAcceptedBefore(rollback.ServedSince),
-		EventFloor: max(rollback.Generation*eventsPerMillisecond, l.meta.LastEvent+eventGap), Overflowed: r.Overflowed,
+		EventFloor: floor, Overflowed: r.Overflowed,
 	}
 	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
 	for _, ln := range l.Lanes() {

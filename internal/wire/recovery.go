@@ -10,7 +10,7 @@ import (
 
 // Recover is one step of a recovery. It is stored in the Raft log. With no step set, it only reads.
 type Recover struct {
-	// Begin starts a recovery. Only a store may ask.
+	// Begin starts a recovery. In a request, the leader fills it in, unless one is under way.
 	Begin *Rollback
 	// Fence has no-ops use up every nonce for which the lost journal may hold a signature.
 	Fence bool
@@ -40,7 +40,7 @@ type Rollback struct {
 	ServedSince order.Time
 }
 
-// LaneWindow is how many unmined slots a lane can have had at once.
+// LaneWindow is how far past the chain's nonce a lane can have signed.
 type LaneWindow struct {
 	Lane   order.LaneID
 	Window uint64
