@@ -106,3 +106,22 @@ groups:
         annotations:
           summary: Store {{ $labels.instance }} has {{ $value | humanize1024 }}B of disk left.
           runbook: docs/operations.md#kestreldisklow
+
+      - alert: KestrelUrgentWarning
+        expr: max by (kind, node, chain) (kestrel_warning{severity="page"}) == 1
+        for: 15s
+        keep_firing_for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: '{{ $labels.kind }}{{ with $labels.node }} on {{ . }}{{ end }}{{ with $labels.chain }}, chain {{ . }}{{ end }}. `kestrel status` says what to do.'
+          runbook: docs/operations.md#kestrelurgentwarning
+
+      - alert: KestrelWarning
+        # A minute lets a new cluster.toml reach every host.
+        expr: max by (kind, node, chain) (kestrel_warning{severity="warn"}) == 1
+        for: 1m
+        keep_firing_for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: '{{ $labels.kind }}{{ with $labels.node }} on {{ . }}{{ end }}{{ with $labels.chain }}, chain {{ . }}{{ end }}. `kestrel status` says what to do.'
+          runbook: docs/operations.md#kestrelwarning

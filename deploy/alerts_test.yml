@@ -199,3 +199,29 @@ tests:
             exp_annotations:
               summary: Store s1 has 5GiB of disk left.
               runbook: docs/operations.md#kestreldisklow
+
+  - name: a warning names its kind and its place, outlasts an election, and ends with its cause
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_warning{kind="clock_wrong",severity="warn",node="store-2",chain="",instance="s1"}', values: '1x5 stale'}
+      - {series: 'kestrel_warning{kind="clock_wrong",severity="warn",node="store-2",chain="",instance="s2"}', values: '_x7 1 1 stale'}
+      - {series: 'kestrel_warning{kind="backup_late",severity="warn",node="",chain="",instance="s1"}', values: '0x20'}
+      - {series: 'kestrel_warning{kind="chain_not_compared",severity="page",node="",chain="9001",instance="s1"}', values: '1 1 1 stale'}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: KestrelWarning}
+      - eval_time: 30s
+        alertname: KestrelUrgentWarning
+        exp_alerts:
+          - exp_labels: {severity: page, kind: chain_not_compared, chain: "9001"}
+            exp_annotations:
+              summary: chain_not_compared, chain 9001. `kestrel status` says what to do.
+              runbook: docs/operations.md#kestrelurgentwarning
+      - eval_time: 90s
+        alertname: KestrelWarning
+        exp_alerts:
+          - exp_labels: {severity: warn, kind: clock_wrong, node: store-2}
+            exp_annotations:
+              summary: clock_wrong on store-2. `kestrel status` says what to do.
+              runbook: docs/operations.md#kestrelwarning
+      - {eval_time: 4m, alertname: KestrelWarning}
+      - {eval_time: 4m, alertname: KestrelUrgentWarning}

@@ -29,13 +29,12 @@ func (b *backedUp) command(args ...string) *exec.Cmd {
 }
 
 // expect runs a command, which must end as ok says and print want.
-func (b *backedUp) expect(ok bool, want string, args ...string) string {
+func (b *backedUp) expect(ok bool, want string, args ...string) {
 	b.t.Helper()
 	output, err := b.command(args...).CombinedOutput()
 	if (err == nil) != ok || !strings.Contains(string(output), want) {
 		b.t.Fatalf("%q: want %q, got %v\n%s", args, want, err, output)
 	}
-	return string(output)
 }
 
 func (b *backedUp) restartBackup() {

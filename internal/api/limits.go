@@ -1,9 +1,6 @@
 package api
 
 import (
-	"net"
-	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -91,31 +88,3 @@ func (q *quota) takeLeaving(n int, reserve int64) *client.Problem {
 }
 
 func (q *quota) give(n int) { q.used.Add(-int64(n)) }
-
-// connections enforces the limit on connections, and knows those that have sent no request yet.
-type connections struct {
-	open   *quota
-	unused sync.Map
-}
-
-func (c *connections) track(conn net.Conn, state http.ConnState) {
-	switch state {
-	case http.StateNew:
-		c.unused.Store(conn, nil)
-		if c.open.used.Add(1) > c.open.max {
-			_ = conn.Close() // The server sees the failure on its first read.
-		}
-	case http.StateActive:
-		c.unused.Delete(conn)
-	case http.StateClosed:
-		c.unused.Delete(conn)
-		c.open.give(1)
-	}
-}
-
-// closeUnused spares a shutdown from waiting on connections that clients dialed in reserve.
-func (c *connections) closeUnused() {
-	for conn := range c.unused.Range {
-		_ = conn.(net.Conn).Close() // It may have closed by itself.
-	}
-}

@@ -106,7 +106,7 @@ func (r *rebuilder) rebuild(ctx context.Context, from backup.Reading, partial bo
 	if err := r.Apply(reached.Base, nil); err != nil {
 		return nil, err
 	}
-	return &Restored{Reached: reached, Keys: uint64(r.store.ledger.Keys())}, r.store.saveDurably()
+	return &Restored{Reached: reached, Keys: r.store.ledger.Keys()}, r.store.saveDurably()
 }
 
 func (r *rebuilder) Base(state io.Reader) error {
@@ -116,7 +116,7 @@ func (r *rebuilder) Base(state io.Reader) error {
 	}
 	for files := tar.NewReader(state); ; {
 		header, err := files.Next()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return wal.SyncDir(vfs.Default, dir)
 		} else if err != nil {
 			return err

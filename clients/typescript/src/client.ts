@@ -1,14 +1,15 @@
 import { type BatchResult, type Item, split, submitPart } from "./batch.ts";
-import { KestrelError, NotSavedError, UnknownOutcomeError, writeError } from "./errors.ts";
+import type { Chain, Lane, Operated, Settings, Status } from "./cluster.ts";
+import { ConflictError, KestrelError, NotSavedError, UnknownOutcomeError, writeError } from "./errors.ts";
 import { follow } from "./events.ts";
 import { type Ending, Executors, type Request } from "./executors.ts";
 import { encode } from "./json.ts";
 import { Deadline } from "./time.ts";
-import type { CancelSummary, NewOrder, Order, OrderEvent, State } from "./types.ts";
+import type { Address, CancelSummary, NewOrder, Order, OrderEvent, State } from "./types.ts";
 
 /** How long one executor holds a wait, and so the most that its hanging can cost. */
 const pollMs = 2000;
-/** How long a cancellation by prefix is left with one executor. */
+/** How long a cancellation by prefix, or a call about the whole cluster, is left with one executor. */
 const bulkPatienceMs = 3000;
 const progress: State[] = ["waiting", "queued", "sent", "included", "confirmed", "failed"];
 
@@ -101,6 +102,53 @@ export class Kestrel {
    */
   events({ cursor = "", signal }: CallOptions & { cursor?: string } = {}): AsyncGenerator<OrderEvent> {
     return follow(this.#executors, cursor, signal);
+  }
+
+  /** Returns the state of the cluster, even while a shard has no leader. */
+  status(options?: CallOptions): Promise<Status> {
+    return this.#look("/v1/status", options);
+  }
+
+  lane(chainId: number, signer: Address, options?: CallOptions): Promise<Lane> {
+    return this.#look(`/v1/lanes/${chainId}/${signer}`, options);
+  }
+
+  chain(chainId: number, options?: CallOptions): Promise<Chain> {
+    return this.#look(`/v1/chains/${chainId}`, options);
+  }
+
+  /** Needs an admin token. Without `settingsVersion`, it reads the present one first, and will not clear a halt. */
+  setLane(chainId: number, signer: Address, settings: Settings, options?: CallOptions): Promise<Lane> {
+    return this.#set(`/v1/lanes/${chainId}/${signer}`, settings, options);
+  }
+
+  /** `setLane` for a whole chain. */
+  setChain(chainId: number, settings: Settings, options?: CallOptions): Promise<Chain> {
+    return this.#set(`/v1/chains/${chainId}`, settings, options);
+  }
+
+  async #look<T>(path: string, options?: CallOptions): Promise<T> {
+    return replyOf(await this.#send<T>({ method: "GET", path, patienceMs: bulkPatienceMs }, options));
+  }
+
+  /** Always sends a version, so that a try that is delayed cannot undo a later change. */
+  async #set<T>(path: string, settings: Settings, options?: CallOptions): Promise<T> {
+    let { settingsVersion } = settings;
+    if (!settingsVersion) {
+      const present = await this.#look<Operated>(path, options).catch((cause: KestrelError) => {
+        throw new NotSavedError({ cause, problem: cause.problem });
+      });
+      if (present.halt && (settings.mode === "active" || settings.mode === "draining")) {
+        const detail = `clearing a halt needs its settings version, which is ${present.settingsVersion}; the halt is: ${present.halt}`;
+        throw new ConflictError({ problem: { status: 409, code: "version_required", detail } });
+      }
+      settingsVersion = present.settingsVersion;
+    }
+    const body = encode({ ...settings, settingsVersion });
+    return replyOf(
+      await this.#send<T>({ method: "PATCH", path, body, patienceMs: bulkPatienceMs }, options),
+      writeError,
+    );
   }
 
   async #writeOrder(key: string, request: Request, options?: CallOptions): Promise<Order> {

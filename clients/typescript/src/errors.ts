@@ -23,7 +23,7 @@ export class UnknownOutcomeError extends KestrelError {
   override name = "UnknownOutcomeError";
 }
 
-/** The saved order, in `problem.order`, stands in the way. */
+/** The saved order, in `problem.order`, stands in the way. For a change of settings, their version does. */
 export class ConflictError extends KestrelError {
   override name = "ConflictError";
 }

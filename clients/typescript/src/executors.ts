@@ -14,7 +14,7 @@ const firstPauseMs = 20;
 const maxPauseMs = 250;
 
 export interface Request {
-  method: "GET" | "POST";
+  method: "GET" | "POST" | "PATCH";
   path: string;
   body?: string;
   /** How long a healthy executor may hold the request. */

@@ -8,6 +8,8 @@ const bigints = new Set([
   "gasUsed",
   "maxFee",
   "feePaid",
+  "feeCeiling",
+  "noopFeeCeiling",
   "maxFeePerGas",
   "maxPriorityFeePerGas",
   "minBlock",

@@ -149,3 +149,13 @@ for (const target of dev.chains) {
     assert.equal((await rpc.getContractEvents({ address, abi, fromBlock: deployed.blockNumber })).length, 1);
   });
 }
+
+test("a change of settings carries a version, and an old one is a conflict", async () => {
+  const before = await kestrel.chain(9003);
+  const paused = await kestrel.setChain(9003, { mode: "paused", feeCeiling: 50_000_000_000n });
+  assert.deepEqual([paused.mode, paused.feeCeiling], ["paused", 50_000_000_000n]);
+  assert.equal((await kestrel.status()).health, "degraded");
+  const resume = { mode: "active", feeCeiling: 0n } as const;
+  await assert.rejects(kestrel.setChain(9003, { ...resume, settingsVersion: before.settingsVersion }), ConflictError);
+  assert.equal((await kestrel.setChain(9003, { ...resume, settingsVersion: paused.settingsVersion })).mode, "active");
+});

@@ -1,66 +1,8 @@
 // The parts of the API that the page reads.
 import { decode } from "../../../clients/typescript/src/json.ts";
-import type { Problem, State } from "../../../clients/typescript/src/types.ts";
+import type { Problem } from "../../../clients/typescript/src/types.ts";
 
-export interface Diagnosis {
-  health: string;
-  why?: string;
-  advice?: string;
-  detail?: string;
-}
-
-export interface Lane extends Diagnosis {
-  chainId: number;
-  signer: string;
-  holder: string;
-  epoch: number;
-  mode: string;
-  minedNonce: number;
-  nextNonce: number;
-  balance: bigint;
-  blocking?: { nonce: number; key: string; forMs: number };
-}
-
-export interface Chain extends Diagnosis {
-  chainId: number;
-  mode: string;
-  headBlock: number;
-  finalBlock: number;
-  queued: number;
-}
-
-export interface Node {
-  name: string;
-  healthy: boolean;
-}
-
-export interface Shard {
-  shard: number;
-  leader: string;
-  problem?: string;
-  term: number;
-  stores: Node[];
-}
-
-export interface Second {
-  at: Date;
-  accepted: number;
-  sent: number;
-  confirmed: number;
-  failed: number;
-  waitP50Ms: number;
-  waitP99Ms: number;
-}
-
-export interface Status {
-  node: string;
-  shards: Shard[];
-  executors: Node[];
-  signers: Node[];
-  chains: Chain[];
-  counts: Record<State, number>;
-  history: Second[];
-}
+export type * from "../../../clients/typescript/src/cluster.ts";
 
 const timeoutMs = 5000;
 

@@ -105,7 +105,11 @@ export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: stri
       ["Executors", nodes(status.executors, known)],
     ]),
   );
-  show("chains", table(chainColumns, status.chains));
+  const chains = status.chains.map((chain) => {
+    const warned = chain.health === "healthy" && status.warnings.some(({ chainId }) => chainId === chain.chainId);
+    return warned ? { ...chain, health: "degraded" } : chain;
+  });
+  show("chains", table(chainColumns, chains));
   drawLanes(lanes);
   byId("lanes").classList.toggle("stale", lanesProblem !== undefined);
   return found.length;

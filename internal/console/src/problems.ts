@@ -10,9 +10,10 @@ export interface Problem {
 
 const recentSeconds = 5;
 const slowWaitMs = 1000;
+const maxDetails = 3;
 
 /** Causes that an operator chose, or that pass unaided. Any other, even one that this page predates, is bad. */
-const mild = new Set(["starting", "reconciling", "draining", "paused"]);
+const mild = new Set(["starting", "reconciling", "draining", "paused", "degraded"]);
 
 export const toneOf = (health: string) => (health === "healthy" ? "good" : mild.has(health) ? "warn" : "bad");
 export const bySeverity = (a: string, b: string) =>
@@ -40,7 +41,7 @@ function down(role: string, nodes: Node[], consequence: string): Problem[] {
 function nodeProblems({ shards, executors, signers }: Status): Problem[] {
   const stores = shards.flatMap(({ shard, leader, problem, stores }): Problem[] => {
     if (!leader) {
-      const text = `It accepts and signs nothing. Start all of its stores, as a restarted one waits to hear from every other, and check the network between them. (${problem})`;
+      const text = `It accepts and signs nothing. Start all of its stores, and check the network between them. (${problem})`;
       return [{ tone: "bad", title: `Shard ${shard} has no leader`, text }];
     }
     const spare = stores.filter((store) => store.healthy).length - (Math.floor(stores.length / 2) + 1);
@@ -59,6 +60,20 @@ function nodeProblems({ shards, executors, signers }: Status): Problem[] {
   ];
 }
 
+function warned({ warnings }: Status): Problem[] {
+  const kinds = new Map(warnings.map((warning) => [warning.kind, warning]));
+  return [...kinds.values()].map(({ kind, urgent, why, advice }) => {
+    const found = warnings.filter((warning) => warning.kind === kind);
+    const places = new Set(found.flatMap(({ node, chainId }) => [node, chainId && `chain ${chainId}`]).filter(Boolean));
+    const details = [...new Set(found.map(({ detail }) => detail))].slice(0, maxDetails);
+    return {
+      tone: urgent ? "bad" : "warn",
+      title: `${[...places].join(", ") || "Cluster"}: ${words(kind)}`,
+      text: `${why} ${advice} (${details.join("; ")})`,
+    };
+  });
+}
+
 function slowness({ history }: Status): Problem[] {
   const worst = Math.max(...history.slice(-recentSeconds).map((second) => second.waitP99Ms));
   if (worst < slowWaitMs) return [];
@@ -75,6 +90,7 @@ export function problems(status: Status, lanes: Lane[]): Problem[] {
   const causes = new Map(sick.map((lane) => [lane.health, lane]));
   return [
     ...nodeProblems(status),
+    ...warned(status),
     ...slowness(status),
     ...chains.map((chain) => diagnosed(`Chain ${chain.chainId}`, chain)),
     ...[...causes].map(([health, lane]) =>

@@ -126,6 +126,19 @@ test("a paused chain is one problem, and the orders that it delayed are another"
   await sees(page, "#problems", "Orders are waiting");
 });
 
+test("a warning is a problem, with its advice, and its text stays text", async (t) => {
+  const page = await open(t);
+  await page.route("**/v1/status", async (route) => {
+    const warning = { kind: "new_kind", urgent: true, node: "store-2", chain_id: 9001, detail: "<hr>" };
+    const warnings = [{ ...warning, why: "It is odd.", advice: "Mend it." }];
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), health: "degraded", warnings } });
+  });
+  await sees(page, "#problems .bad", /store-2, chain 9001: new kind.*It is odd. Mend it. \(<hr>\)/);
+  await sees(page, "#chains", "degraded");
+  assert.doesNotMatch(await page.locator("#problems").innerText(), /healthy/i);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("of 480 lanes, the unhealthy one is first and a filter finds any other", async (t) => {
   const page = await open(t);
   await page.route("**/v1/lanes", async (route) => {
