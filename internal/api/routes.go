@@ -48,6 +48,7 @@ func (s *server) routes() []route {
 		{"GET /v1/status", s.status, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/recovery", s.recovery, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/recovery/transactions", s.outside, tokens.Read, &l.admin, 0, []string{"from"}},
+		{"POST /v1/recovery/begin", s.begin, tokens.Admin, &l.admin, 0, nil},
 		{"POST /v1/recovery/fence", s.fence, tokens.Admin, &l.admin, freeBody, nil},
 		{"POST /v1/recovery/adopt", s.adopt, tokens.Admin, &l.admin, maxOrderBody, nil},
 		{"POST /v1/recovery/dismiss", s.dismiss, tokens.Admin, &l.admin, maxOrderBody, nil},
