@@ -41,6 +41,7 @@ type checker struct {
 	slotOf map[string]order.Slot
 	// turns holds the orders with slots of each exclusive tag and oco set, oldest first.
 	turns map[string][]*record
+	pasts
 }
 
 type logged struct {
@@ -70,6 +71,9 @@ type record struct {
 	versions []*order.Order
 	// ruledAt is the number of the block of the last ruling against it.
 	ruledAt uint64
+	// abandoned were refused in a history that is lost. eventsFrom is the first version of this generation.
+	abandoned  []*order.Spec
+	eventsFrom int
 }
 
 func (r *record) order() *order.Order {
@@ -160,17 +164,19 @@ func (k *checker) released(data []byte, m *wire.Message, to string) {
 func (k *checker) broadcast(c *modelChain, signed *signature) {
 	tx := signed.tx
 	require(signed.committed, "chain %d gets a transaction that the journal has not committed", c.ID)
-	if tx.noop() {
+	if tx.outside = k.lost[signed]; tx.noop() {
 		return
 	}
 	slot, call := order.Slot{Lane: order.LaneID{ChainID: c.ID, Signer: tx.from}, Nonce: tx.nonce}, string(tx.call.Data)
 	if former, used := k.calls[slot]; used {
 		require(former == call, "slot %v carries two calls", slot)
 	}
-	if former, used := k.slotOf[call]; used {
+	if former, used := k.slotOf[call]; used && !tx.outside {
 		require(former == slot, "one call has slots %v and %v", former, slot)
 	}
-	k.calls[slot], k.slotOf[call] = call, slot
+	if k.calls[slot] = call; !tx.outside {
+		k.slotOf[call] = slot
+	}
 }
 
 // checkOf returns the check behind a transaction. An order that is not saved yet is known only from
@@ -178,7 +184,12 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) madeCheck {
 	spec := h.given[tx.Order]
 	if r := k.byID[tx.Order]; r != nil {
-		spec = r.versions[slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.Spec.Revision == tx.Revision })].Spec
+		if i := slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.Spec.Revision == tx.Revision }); i >= 0 {
+			spec = r.versions[i].Spec
+		}
+	}
+	if spec == nil { // It is a no-op of a fence, or an order of a history that is lost.
+		return madeCheck{began: unchecked}
 	}
 	began := k.w.now
 	needs := func(data []byte) {
@@ -227,6 +238,9 @@ func (k *checker) submitting(spec *order.Spec) {
 func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 	r := k.record(spec.Key)
 	k.w.logf("%s revision %d is answered %d", spec.Key, spec.Revision, result.Status)
+	if k.answeredByRecovery(spec, result) {
+		return
+	}
 	switch result.Status {
 	case wire.Saved, wire.AlreadySaved:
 		r.saved = append(r.saved, spec)
@@ -244,7 +258,7 @@ func (k *checker) cancelled(key string, result wire.Result) {
 	r := k.record(key)
 	r.cancelAnswers = append(r.cancelAnswers, result.Status)
 	o := r.order()
-	require(o != nil && (o.Ended() || o.HasSlot() && o.Failure != nil), "the cancellation of %s is answered but not saved", key)
+	require(o != nil && (o.Ended() || (o.HasSlot() || o.Hold != 0) && o.Failure != nil), "the cancellation of %s is answered but not saved", key)
 }
 
 // got holds a read against the versions that the order has had since it was asked for.

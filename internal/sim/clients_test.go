@@ -23,13 +23,21 @@ type clients struct {
 	specs      []*order.Spec
 	labels     int
 	events     []order.Event
+	// cursor is where the subscriber stands.
+	cursor uint64
 }
 
 // try sends a request to any executor, once. A reply may come after a retry's, or never.
 func (w *world) try(request wire.Request, answer func(*wire.Reply)) {
 	if e := pick(w, w.executors...); e.process != nil {
-		running := e.running
-		running.after(w.latency(), func() { running.store.ask(request, answer) })
+		running, rollbacks := e.running, w.checker.rollbacks
+		running.after(w.latency(), func() {
+			running.store.ask(request, func(reply *wire.Reply) {
+				if rollbacks == w.checker.rollbacks { // The checker cannot judge a reply from a history that it has forgotten.
+					answer(reply)
+				}
+			})
+		})
 	}
 }
 
@@ -71,7 +79,9 @@ func (w *world) submit(specs ...*order.Spec) {
 		for i, result := range reply.Results {
 			w.checker.submitted(specs[i], result)
 		}
-		return !slices.ContainsFunc(reply.Results, func(r wire.Result) bool { return r.Status == wire.Overloaded || r.Status == wire.DiskFull })
+		return !slices.ContainsFunc(reply.Results, func(r wire.Result) bool {
+			return r.Status == wire.Overloaded || r.Status == wire.DiskFull || r.Status == wire.Recovering
+		})
 	})
 }
 
@@ -87,8 +97,11 @@ func (w *world) cancel(key string) {
 }
 
 func (w *world) get(key string, wait order.State) {
-	since := len(w.checker.record(key).versions)
+	since, rollbacks := len(w.checker.record(key).versions), w.checker.rollbacks
 	w.ask(wire.Request{Get: &wire.Get{Key: key, Wait: wait, Timeout: time.Second}}, func(reply *wire.Reply) bool {
+		if rollbacks != w.checker.rollbacks {
+			since = 0
+		}
 		w.checker.got(key, since, reply.Orders)
 		return true
 	})
@@ -105,18 +118,22 @@ func (w *world) subscribe() {
 	rounds := 0
 	next = func() {
 		rounds++
-		round, after := rounds, uint64(len(w.clients.events))
+		round, after := rounds, w.clients.cursor
 		again := func() {
 			if rounds == round {
 				next()
 			}
 		}
 		w.after(clientTimeout, again)
-		w.try(wire.Request{Events: &wire.Events{After: after, Limit: 1 + w.rand.IntN(2*max(w.checker.events-int(after), 50)), Timeout: time.Second}}, func(reply *wire.Reply) {
-			require(reply.Problem != wire.Gone, "the events after %d are gone", after)
-			if rounds == round && reply.Problem == 0 {
-				require(reply.Cursor == after+uint64(len(reply.Events)), "%d events after %d end at %d", len(reply.Events), after, reply.Cursor)
-				w.clients.events = append(w.clients.events, reply.Events...)
+		w.try(wire.Request{Events: &wire.Events{After: after, Limit: 1 + w.rand.IntN(2*max(w.checker.events-len(w.clients.events), 50)), Timeout: time.Second}}, func(reply *wire.Reply) {
+			if reply.Problem == wire.Gone {
+				require(after < w.checker.eventFloor || w.checker.unaware || after == wire.Oldest && w.checker.rollbacks > 0, "the events after %d are gone", after)
+			}
+			if rounds == round && reply.Problem == wire.Gone {
+				w.clients.events, w.clients.cursor = nil, wire.Oldest
+			} else if rounds == round && reply.Problem == 0 {
+				require(after == wire.Oldest || reply.Cursor == after+uint64(len(reply.Events)), "%d events after %d end at %d", len(reply.Events), after, reply.Cursor)
+				w.clients.events, w.clients.cursor = append(w.clients.events, reply.Events...), reply.Cursor
 			}
 			w.after(2*retryDelay, again)
 		})

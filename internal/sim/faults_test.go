@@ -29,6 +29,7 @@ var faults = []fault{
 		w.crash(s.host)
 		w.damage(s)
 	}},
+	{"restore", 2, func(w *world) { w.loseHistory(true) }},
 	{"stalled disk", 2, func(w *world) { pick(w, w.stores...).stalledUntil = w.now + w.upTo(2*time.Second) }},
 	{"full disk", 1, func(w *world) {
 		s := pick(w, w.stores...)
@@ -54,7 +55,7 @@ var faults = []fault{
 	})},
 	{"reorg of a final block", 1, onChain(func(w *world, c *modelChain) {
 		// The ledger cannot follow a reorg below the first block that it saw.
-		if first := w.checker.lane(order.LaneID{ChainID: c.ID}).firstFollowed; first != 0 && c.final.Number > first+3 && w.chance(0.3) {
+		if first := w.checker.lane(order.LaneID{ChainID: c.ID}).firstFollowed; first != 0 && c.final.Number > first+3 && w.checker.rollbacks == 0 && w.chance(0.3) {
 			w.counts["final blocks reorged"]++
 			c.fork(c.final.Number-1-w.rand.Uint64N(3), w.chance(0.5))
 		}

@@ -13,6 +13,7 @@ import (
 
 // audit holds one committed command to the rules.
 func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome, changes []ledger.Change) {
+	k.auditRecovery(state, command, outcomes)
 	for i, op := range command.Ops {
 		switch {
 		case op.Grant != nil:
@@ -38,6 +39,9 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
 		whole.alarmed = whole.alarmed || alarm
+		if k.doubting() {
+			continue
+		}
 		require(lane.Halt == "" || model.meddled, "a false alarm halts lane %s: %s", lane.ID, lane.Halt)
 		require(chain.Halt == "" || alarm && model.finalReorged() || !alarm && k.w.meddledIn(chain.Halt), "a false alarm halts chain %d: %s", chain.ID, chain.Halt)
 	}
@@ -86,6 +90,9 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.events++
 	}
 	require(o.ID == old.ID, "%s is saved twice", r.key)
+	if k.auditRecovered(r, old) {
+		return
+	}
 	require(slices.ContainsFunc(r.sent, o.Spec.Equal) || o.CancelledInAdvance() && r.cancelling, "%s is saved as no client sent it", r.key)
 	if !o.Spec.Equal(old.Spec) {
 		k.w.counts["revisions"]++

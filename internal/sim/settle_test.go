@@ -88,7 +88,7 @@ func (w *world) operate() {
 
 func (w *world) recovered() bool {
 	k := w.checker
-	return k.open == 0 && w.clients.unanswered == 0 && len(w.clients.events) >= k.events &&
+	return k.open == 0 && w.clients.unanswered == 0 && len(w.clients.events) >= k.events && (k.rollbacks == 0 || w.clients.cursor == k.eventFloor+uint64(k.events)) &&
 		!slices.ContainsFunc(w.lanes, func(id order.LaneID) bool {
 			lane := k.lane(id)
 			return !lane.Started || w.chain(id.ChainID).head.nonces[keyOf(id.Signer)] < lane.Next
@@ -199,8 +199,8 @@ func (k *checker) auditEvents() {
 	for _, r := range k.records {
 		var old *order.Order
 		events := seen[r.key]
-		for _, o := range r.versions {
-			if isEvent(old, o) {
+		for i, o := range r.versions {
+			if isEvent(old, o) && i >= r.eventsFrom {
 				require(len(events) > 0 && events[0].State == o.State && events[0].Revision == o.Spec.Revision, "the events miss that %s became %s", r.key, o.State)
 				events = events[1:]
 			}
