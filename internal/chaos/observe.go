@@ -16,6 +16,10 @@ import (
 // ask makes one request to a node's ops address.
 func (t *trial) ask(ctx context.Context, method, name, path string) error {
 	node, _ := t.cluster.Info().Node(name)
+	return askAt(ctx, method, node, path)
+}
+
+func askAt(ctx context.Context, method string, node devnet.Node, path string) error {
 	request, err := http.NewRequestWithContext(ctx, method, node.Ops+path, nil)
 	if err != nil {
 		return err
@@ -26,7 +30,7 @@ func (t *trial) ask(ctx context.Context, method, name, path string) error {
 		return err
 	}
 	_ = response.Body.Close() // The status says all.
-	return unless(response.StatusCode == http.StatusOK, "%s answers %s with %s", name, path, response.Status)
+	return unless(response.StatusCode == http.StatusOK, "%s answers %s with %s", node.Name, path, response.Status)
 }
 
 // disarm is the command that undoes arm.

@@ -174,7 +174,7 @@ func (t *trial) failed() (failed bool) {
 func (t *trial) exited(name string, err error) {
 	var allowed bool
 	if t.locked(func() { allowed, t.lastWords[name] = t.mayExit[name], err.Error() }); allowed {
-		t.logf("%s refused its disk", name)
+		t.logf("%s stopped, as it may", name)
 	} else {
 		t.check(err)
 	}

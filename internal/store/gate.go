@@ -2,10 +2,14 @@ package store
 
 import (
 	"context"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/replica"
 )
+
+const conflictPeriod = 100 * time.Millisecond
 
 // OpenWithMajority tells this node's running process to stop waiting for the voters that have not reported, and names them.
 func OpenWithMajority(ctx context.Context, node *config.Node) (absent []string, err error) {
@@ -14,4 +18,19 @@ func OpenWithMajority(ctx context.Context, node *config.Node) (absent []string, 
 		return nil, err
 	}
 	return replica.OpenWithMajority(ctx, cfg)
+}
+
+// watchConflicts tells the dispatcher of a voter that the restart gate keeps out because its commits are not the shard's.
+func (s *store) watchConflicts(ctx context.Context) {
+	ticker := time.NewTicker(conflictPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			name := s.replica.Status().Conflict
+			s.lead(func(now dispatch.Clock) { s.leader.Conflict(name, now) })
+		case <-ctx.Done():
+			return
+		}
+	}
 }
