@@ -82,6 +82,8 @@ func playMixed(t *trial) {
 		if d.coin() {
 			// Slots that the round left open meet the restart.
 			t.restartMany(d)
+		} else if d.coin() {
+			t.harmVoter(d)
 		}
 		if t.awaitRecovery(); d.IntN(4) == 0 && !t.failed() {
 			t.stealNonce(pick(d, t.chainIDs...), pick(d, t.info.Addresses...), d.coin())

@@ -35,9 +35,9 @@ type Scenario struct {
 	// stillHolds marks a scenario that goes beyond the fault model, and lists the audit's rules that
 	// must hold even there.
 	stillHolds []string
-	// keys, rate and chainID replace the defaults.
-	keys, rate int
-	chainID    uint64
+	// stores, keys, rate and chainID replace the defaults.
+	stores, keys, rate int
+	chainID            uint64
 }
 
 // Scenarios lists them all.
@@ -56,6 +56,8 @@ var Scenarios = []Scenario{
 	{Name: "damaged-disks", About: "the disks of the leader and a follower are emptied, rolled back and corrupted", play: damageEachWay},
 	{Name: "stalled-disk", About: "the log's writes hang on the leader, on a follower and on every store", play: stallDisks, failpoints: true},
 	{Name: "full-disk", About: "the log's disk fills on the leader and on a majority, which restart with their data", play: fillDisks, failpoints: true},
+	{Name: "woken-twin", About: "a frozen store wakes after its name was started elsewhere, and stops", play: wakeTwins},
+	{Name: "absent-voter", About: "after an outage four voters of five go on, and three on an operator's command", play: leaveVotersOut, stores: 5},
 	{Name: "store-replace", About: "a dead voter is replaced, and the new one is then needed for a quorum", play: replaceStore},
 	{Name: "force-recover", About: "a shard is rebuilt from one voter, and its chains stay paused until resumed", play: forceRecover},
 	{

@@ -30,6 +30,8 @@ var faults = []fault{
 		w.damage(s)
 	}},
 	{"restore", 2, func(w *world) { w.loseHistory(true) }},
+	{"woken twin", 2, (*world).wakeTwin},
+	{"voter that stays away", 1, (*world).leaveOut},
 	{"stalled disk", 2, func(w *world) { pick(w, w.stores...).stalledUntil = w.now + w.upTo(2*time.Second) }},
 	{"full disk", 1, func(w *world) {
 		s := pick(w, w.stores...)
@@ -169,7 +171,7 @@ func (w *world) losePower() {
 // damage gives a stopped store an old or an empty disk, unless as many are damaged as the design tolerates.
 func (w *world) damage(s *storeHost) {
 	damaged := slices.DeleteFunc(slices.Clone(w.stores), func(other *storeHost) bool { return other == s || other.damagedUntil == 0 })
-	if len(damaged) >= len(w.stores)/2 {
+	if len(damaged) >= w.toleratedDamage() {
 		return
 	}
 	w.logf("%s loses data", s.Name)

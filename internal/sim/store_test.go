@@ -85,6 +85,7 @@ func (h *storeHost) bootStore(p *process) {
 	var err error
 	s.core, err = consensus.New(consensus.Config{
 		Name: h.Name, Seed: w.rand.Uint64(), HeartbeatTicks: 4, ElectionTicks: 20, StallTicks: 62, CacheBytes: 4000,
+		AbsenceTicks: w.absenceTicks(),
 	}, &h.log, s.Durable())
 	must.Succeed(err)
 	for _, other := range w.stores[slices.Index(w.stores, h)+1:] {
@@ -118,7 +119,9 @@ func (s *store) with(call func(*consensus.Core)) {
 	if s.dead {
 		return
 	}
-	call(s.core)
+	if call(s.core); s.superseded() {
+		return
+	}
 	must.Succeed(s.core.Err())
 	for _, m := range s.core.Outbox() {
 		if m.NeedsSnapshot {
