@@ -25,8 +25,9 @@ func (c *Command) oldestReader() uint8 {
 func (l *Ledger) raise(to uint8) { l.lineage.Raised = max(l.lineage.Raised, to) }
 
 func (l *Ledger) beginTerm(id uint64) {
-	terms := l.lineage.Terms
-	l.lineage.Terms = append(terms[max(len(terms)+1-termsKept, 0):], term{ID: id})
+	if l.lineage.Terms = append(l.lineage.Terms, term{ID: id}); len(l.lineage.Terms) > termsKept {
+		l.lineage.Terms = l.lineage.Terms[1:]
+	}
 }
 
 // extendLineage ends a command.

@@ -105,11 +105,19 @@ func (s *store) keepComparing(ctx context.Context) error {
 		}
 		warnings, err := s.compare(others)
 		if err != nil {
-			why := fmt.Errorf("%w. That is a bug or bad hardware: move its data directory aside for study, and start it on an empty one", err)
-			return errors.Join(why, os.WriteFile(filepath.Join(s.node.DataDir, divergedFile), []byte(why.Error()), 0o600))
+			return s.withdraw(err)
 		}
 		s.node.Warnings.Set("checksums", warnings...)
 	}
+}
+
+// withdraw bars the state from further use. It leaves time for a last report, by which the others name this store.
+func (s *store) withdraw(cause error) error {
+	why := fmt.Errorf("%w. That is a bug or bad hardware: move its data directory aside for study, and start it on an empty one", cause)
+	s.replica.Yield("its state differs from the majority's")
+	s.ask()
+	defer time.Sleep(comparePeriod)
+	return errors.Join(why, os.WriteFile(filepath.Join(s.node.DataDir, divergedFile), []byte(why.Error()), 0o600))
 }
 
 func (s *store) compare(others comparison) ([]wire.Warning, error) {
