@@ -66,18 +66,20 @@ func playMixed(t *trial) {
 	for round := uint64(1); time.Now().Before(end) && !t.failed(); round++ {
 		t.logf("round %d", round)
 		diceOf := func(i int) dice { return newDice(t.Seed, round<<16+uint64(i)) }
-		var playing sync.WaitGroup
-		for i, play := range tracks {
-			if d := diceOf(i); d.Float64() < trackChance {
-				playing.Go(func() {
-					for n := 0; n < faultsPerRound && time.Now().Before(end); n++ {
-						t.sleep(time.Duration(d.Int64N(int64(longestRest))))
-						play(d)
-					}
-				})
+		t.sometimesMisconfigured(diceOf(len(tracks)+1), func() {
+			var playing sync.WaitGroup
+			for i, play := range tracks {
+				if d := diceOf(i); d.Float64() < trackChance {
+					playing.Go(func() {
+						for n := 0; n < faultsPerRound && time.Now().Before(end); n++ {
+							t.sleep(time.Duration(d.Int64N(int64(longestRest))))
+							play(d)
+						}
+					})
+				}
 			}
-		}
-		playing.Wait()
+			playing.Wait()
+		})
 		d := diceOf(len(tracks))
 		if d.coin() {
 			// Slots that the round left open meet the restart.

@@ -45,6 +45,7 @@ var faults = []fault{
 	}},
 	{"clock jump", 2, (*world).jumpClock},
 	{"clock wrong by hours", 2, (*world).breakClock},
+	{"odd configuration", 1, (*world).misconfigure},
 	{"mode", 1, func(w *world) {
 		id := pick(w, w.lanes...)
 		w.configure(wire.Configure{Lane: pick(w, id, order.LaneID{ChainID: id.ChainID}), Mode: pick(w, order.Active, order.Draining, order.Paused)})

@@ -189,12 +189,15 @@ type leaderLink struct {
 	leader  *end
 	term    uint64
 	listen  func(*wire.Message)
+	report  func()
 	lastID  uint64
 	waiting map[uint64]func(*wire.Reply)
 }
 
 func newLeaderLink(p *process, listen func(*wire.Message)) *leaderLink {
 	l := &leaderLink{listen: listen, waiting: map[uint64]func(*wire.Reply){}}
+	l.report = func() { l.send(&wire.Message{Report: p.report()}) }
+	p.every(wire.ReportPeriod, l.report)
 	for _, s := range p.w.stores {
 		p.maintain(s.host, func(e *end) {
 			e.receive = func(packet any) { l.receive(e, packet.(*frame).message()) }
@@ -230,6 +233,7 @@ func (l *leaderLink) announce(from *end, claim *wire.Leader) {
 		return
 	}
 	l.leader, l.term = from, claim.Term
+	l.report()
 	l.listen(&wire.Message{Leader: claim})
 }
 

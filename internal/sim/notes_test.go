@@ -22,7 +22,7 @@ type notes struct {
 func (h *host) wall() order.Time { return h.w.wall().Add(h.skew) }
 
 // report is what a process says of itself.
-func (p *process) report() *wire.Report { return &wire.Report{Wall: p.wall()} }
+func (p *process) report() *wire.Report { return &wire.Report{Wall: p.wall(), Config: &p.file().told} }
 
 func (s *store) clock() dispatch.Clock {
 	now := dispatch.Clock{Monotonic: s.monotonic()}

@@ -316,6 +316,7 @@ func (s *store) Lead(term uint64) {
 	for _, c := range w.chains {
 		cfg.Chains[c.ID] = c.Profile
 	}
+	s.configure(&cfg)
 	s.leader, s.term = dispatch.New(cfg, s.ledger, s, term, s.clock()), term
 	s.lead(func(now dispatch.Clock) {
 		s.readReports(now)
@@ -361,6 +362,8 @@ func (s *store) Scan(peer dispatch.Peer, request *wire.Request) {
 	s.after(0, func() { s.save(func() { peer.Send(&wire.Message{Reply: ledger.Scan(s.disk, request)}) }) })
 }
 
-func (s *store) Stores() []wire.StoreView { return nil }
-func (s *store) DiskFull() bool           { return s.machine.full }
-func (s *store) Waited(time.Duration)     {}
+func (s *store) Stores() []wire.StoreView {
+	return make([]wire.StoreView, len(s.core.Status().Members))
+}
+func (s *store) DiskFull() bool       { return s.machine.full }
+func (s *store) Waited(time.Duration) {}
