@@ -95,6 +95,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, fmt.Errorf("%s is not empty", options.Dir)
 	}
 	options.Rate = cmp.Or(options.Rate, scenario.rateFor(options.Short))
+	options.Layout.Stores = cmp.Or(scenario.stores, options.Layout.Stores)
 	options.Layout.Keys = cmp.Or(scenario.keys, options.Layout.Keys)
 
 	t := newTrial(ctx, options)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/replica/consensus"
 )
 
@@ -76,6 +77,15 @@ func (w *world) wakeTwin() {
 	if s := w.stores[i]; s.process != nil && w.damagedStores() < w.toleratedDamage() && s.damagedUntil == 0 {
 		first := w.startTwin(i, pick(w, 0, w.outage()))
 		first.after(8*time.Second, first.kill)
+	}
+}
+
+// endTwins cuts the power to every process whose name has been started on another machine.
+func (w *world) endTwins() {
+	for _, e := range w.ends {
+		if !slices.Contains(w.hosts, e.owner.host) && e.owner.Role == pki.Store {
+			e.owner.powerOff()
+		}
 	}
 }
 
