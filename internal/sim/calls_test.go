@@ -3,7 +3,18 @@ package sim
 import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 )
+
+// callFaults make a sound call fail, or seem to, in one place only.
+type callFaults struct {
+	// gasCapped nodes give a call too little gas, and feeCapped refuses every send for its own cap.
+	gasCapped bool
+	feeCapped *node
+	// oddSigner has oddPolicy in its file.
+	oddSigner *host
+	oddPolicy policy.Rules
+}
 
 // serveCalls completes the answers that serve gives a lane with what only lanes ask.
 func (h *heldLane) serveCalls(serve func(order.BlockRef, []chain.Query) []chain.Answer, at order.BlockRef, queries []chain.Query) []chain.Answer {
