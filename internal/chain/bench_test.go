@@ -105,7 +105,7 @@ func BenchmarkReceipts(b *testing.B) {
 	})
 	b.Run("kestrel", func(b *testing.B) {
 		for b.Loop() {
-			must.Get(c.scan(b.Context(), o, ours, nil, false))
+			must.Get(scanner{Client: c.Client, e: c.endpoints[0], signers: ours}.scan(b.Context(), o, false))
 		}
 	})
 	b.Run("go-ethereum", func(b *testing.B) {

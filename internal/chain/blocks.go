@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -24,12 +26,13 @@ const (
 // outline is a block with only the hashes of its transactions.
 type outline struct {
 	order.BlockRef
-	parent common.Hash
-	hashes []common.Hash
+	parent  common.Hash
+	gasUsed uint64
+	hashes  []common.Hash
 }
 
 func (d *decoder) outline(block *fastjson.Value) outline {
-	o := outline{BlockRef: d.ref(block), parent: d.hash(block.Get("parentHash"))}
+	o := outline{BlockRef: d.ref(block), parent: d.hash(block.Get("parentHash")), gasUsed: d.uint64(block.Get("gasUsed"))}
 	list := block.Get("transactions")
 	d.require(list != nil && list.Type() == fastjson.TypeArray) // A missing list is not an empty block.
 	o.hashes = make([]common.Hash, len(list.GetArray()))
@@ -39,58 +42,113 @@ func (d *decoder) outline(block *fastjson.Value) outline {
 	return o
 }
 
-// Blocks returns up to count consecutive canonical blocks, and at least one, each with all of its
-// receipts from signers. It returns ErrNotFound if from is past the head. A journal may be given
-// where most of a large block is likely to be others'.
-func (c *Client) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, error) {
+// BlocksSoFar returns up to count consecutive canonical blocks, and at least one, each with all of its
+// receipts from signers, and how many of them are agreed. The others rest on one endpoint, because no
+// second was prompt. It returns ErrNotFound if from is past the head. A journal may be given where
+// most of a large block is likely to be others'.
+func (c *Client) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, int, error) {
+	return c.blocks(ctx, from, count, signers, journal, false)
+}
+
+// ConfirmBlocks is BlocksSoFar, but returns only agreed blocks. It waits for a slow endpoint until ctx ends.
+func (c *Client) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, error) {
+	blocks, _, err := c.blocks(ctx, from, count, signers, journal, true)
+	return blocks, err
+}
+
+func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal, strict bool) ([]wire.Block, int, error) {
 	// A halted chain's head is too old for checks, but its blocks must still be followed.
 	head := c.current.Load()
 	if head == nil {
-		return nil, errNoEndpoint
+		return nil, 0, errNoEndpoint
 	}
 	if from > head.Number {
-		return nil, fmt.Errorf("block %d: %w", from, ErrNotFound)
+		return nil, 0, fmt.Errorf("block %d: %w", from, ErrNotFound)
 	}
-	count = int(min(uint64(max(count, 1)), MaxBlocks, head.Number-from+1))
-	j := job{work: blockWork, units: count, suits: func(e *endpoint) bool { return e.has(head.BlockRef) }}
-	outlines, err := first(ctx, c, j, func(ctx context.Context, e *endpoint) ([]outline, error) {
-		return c.outlines(ctx, e, from, count)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("block %d: %w", from, err)
-	}
+	last := from + min(uint64(max(count, 1)), MaxBlocks, head.Number-from+1) - 1
 
+	var lists []agree.Vote[[]wire.Block]
+	var flaws [][]string
+	var counted []wire.Block
+	var agreed int
+	// An endpoint that is behind may be left on an orphan, so only a caller that can wait consults it.
+	q := c.inquire(agree.Blocks, func(e *endpoint) bool { return e.highest.Number >= last || strict && e.highest.Number >= from })
+	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
+		s := scanner{c, e, signers, journal}
+		list, itsFlaws, err := s.blocks(ctx, from, int(last-from+1))
+		if err != nil {
+			return nil, err
+		}
+		return func() {
+			lists, flaws = append(lists, agree.Vote[[]wire.Block]{By: &e.record, Value: list}), append(flaws, itsFlaws)
+		}, nil
+	}
+	q.judge = func(now time.Time) progress {
+		switch counted, agreed = CountBlocks(c.panel, lists, flaws, now); {
+		case agreed > 0 && (strict || agreed == len(counted)):
+			counted = counted[:agreed]
+			return settled
+		case len(counted) > 0 && !strict:
+			return usable
+		case slices.ContainsFunc(lists, func(list agree.Vote[[]wire.Block]) bool { return !list.By.Wrong() }):
+			counted = nil
+			return short
+		}
+		return empty
+	}
+	err := q.await(ctx)
+	blocks, sure := counted, agreed
+	c.mu.Unlock()
+	if len(blocks) == 0 {
+		return nil, 0, fmt.Errorf("block %d: %w", from, err)
+	}
+	c.explainReverts(ctx, blocks)
+	return blocks, sure, nil
+}
+
+// scanner reads blocks from one endpoint. journal may be nil.
+type scanner struct {
+	*Client
+	e       *endpoint
+	signers map[common.Address]bool
+	journal Journal
+}
+
+// blocks returns as many of the blocks as it can, and at least one, with how each contradicts itself.
+func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]wire.Block, []string, error) {
+	outlines, err := s.outlines(ctx, s.e, from, count)
+	if err != nil {
+		return nil, nil, err
+	}
 	scanned := 0
 	if last := slices.IndexFunc(outlines, func(o outline) bool { scanned += len(o.hashes); return scanned >= maxScanned }); last >= 0 {
 		outlines = outlines[:last+1]
 	}
-	blocks, errs := make([]wire.Block, len(outlines)), make([]error, len(outlines))
+	found, errs := make([]scan, len(outlines)), make([]error, len(outlines))
 	var scans errgroup.Group
 	scans.SetLimit(maxParallel / 4) // Receipts are large.
 	for i, o := range outlines {
 		scans.Go(func() error {
-			blocks[i], errs[i] = c.scan(ctx, o, signers, journal, c.readsByHash(o))
+			found[i], errs[i] = s.scan(ctx, o, s.readsByHash(o))
 			return errs[i]
 		})
 		// Scans by hash take turns and stop at a failure, since only one that failed is remembered.
-		if c.readsByHash(o) && scans.Wait() != nil {
+		if s.readsByHash(o) && scans.Wait() != nil {
 			break
 		}
 	}
 	_ = scans.Wait() // Failures are in errs.
-	if errs[0] != nil && !c.readsByHash(outlines[0]) && c.cannotReadWhole(outlines[0], errs[0]) {
-		blocks[0], errs[0] = c.scan(ctx, outlines[0], signers, nil, true)
+	if errs[0] != nil && !s.readsByHash(outlines[0]) && s.e.cannotReadWhole(outlines[0], errs[0]) {
+		s.journal = nil
+		found[0], errs[0] = s.scan(ctx, outlines[0], true)
 	}
-	if errs[0] != nil {
-		return nil, errs[0]
+	var blocks []wire.Block
+	var flaws []string
+	for i := 0; i < len(outlines) && errs[i] == nil; i++ {
+		blocks = append(blocks, wire.Block{Ref: outlines[i].BlockRef, Parent: outlines[i].parent, Receipts: found[i].receipts})
+		flaws = append(flaws, found[i].flaw)
 	}
-	for i, err := range errs {
-		if err != nil {
-			blocks = blocks[:i]
-			break
-		}
-	}
-	return blocks, nil
+	return blocks, flaws, errs[0]
 }
 
 // outlines returns as many of the blocks as came whole and form a chain. A reorg may fall between two.
@@ -115,63 +173,17 @@ func (c *Client) outlines(ctx context.Context, e *endpoint, from uint64, count i
 	return outlines[:linked], nil
 }
 
-// Finalized returns the newest final block, by the "finalized" tag or by depth, as the profile says.
-func (c *Client) Finalized(ctx context.Context) (order.BlockRef, error) {
-	head, profile := c.current.Load(), c.profile()
-	if head == nil {
-		return order.BlockRef{}, errNoEndpoint
-	}
-	return fetch(ctx, c, job{work: blockWork, units: 1, suits: func(e *endpoint) bool { return e.has(head.BlockRef) }},
-		func(r *request) {
-			if r.method("eth_getBlockByNumber"); profile.FinalByDepth {
-				r.quantity(head.Number - min(profile.Confirmations, head.Number)).text(",false")
-			} else {
-				r.text(`"finalized",false`)
-			}
-		},
-		(*decoder).ref)
-}
-
-// Transaction returns a transaction and its sender, or ErrNotFound. A contract creation's To is zero.
-func (c *Client) Transaction(ctx context.Context, hash common.Hash) (from common.Address, tx wire.Stranger, err error) {
-	t, err := c.transaction(ctx, hash)
-	return t.from, t.Stranger, err
-}
-
-type transaction struct {
-	wire.Stranger
-	from common.Address
-	gas  uint64
-}
-
-func (c *Client) transaction(ctx context.Context, hash common.Hash) (transaction, error) {
-	return fetch(ctx, c, job{work: stateWork, units: 1, suits: anyEndpoint},
-		func(r *request) { r.method("eth_getTransactionByHash").hex(hash[:]) },
-		func(d *decoder, v *fastjson.Value) transaction {
-			t := transaction{from: d.address(v.Get("from")), gas: d.uint64(v.Get("gas"))}
-			t.Hash, t.Nonce = d.hash(v.Get("hash")), order.Nonce(d.uint64(v.Get("nonce")))
-			t.Call = order.Call{Value: d.amount(v.Get("value")), Data: d.bytes(v.Get("input"))}
-			if to := v.Get("to"); !isNull(to) {
-				t.Call.To = d.address(to)
-			}
-			d.require(t.Hash == hash)
-			return t
-		})
-}
-
-// fetch makes one call, hedged.
-func fetch[T any](ctx context.Context, c *Client, j job, write func(*request), read func(*decoder, *fastjson.Value) T) (T, error) {
-	return first(ctx, c, j, func(ctx context.Context, e *endpoint) (T, error) {
-		var value, none T
-		err := c.exchange(ctx, e, batch{
-			size:  1,
-			bulky: j.work == receiptWork,
-			write: func(r *request, _ int) { write(r) },
-			read:  decoding(func(d *decoder, _ int, result *fastjson.Value) { value = read(d, result) }),
-		})
-		if err != nil {
-			return none, err
-		}
-		return value, nil
+// fetchFrom makes one call. bulky means that its reply may be very large.
+func fetchFrom[T any](ctx context.Context, c *Client, e *endpoint, bulky bool, write func(*request), read func(*decoder, *fastjson.Value) T) (T, error) {
+	var value, none T
+	err := c.exchange(ctx, e, batch{
+		size:  1,
+		bulky: bulky,
+		write: func(r *request, _ int) { write(r) },
+		read:  decoding(func(d *decoder, _ int, result *fastjson.Value) { value = read(d, result) }),
 	})
+	if err != nil {
+		return none, err
+	}
+	return value, nil
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -11,7 +12,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/warning"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
@@ -30,9 +33,6 @@ type Client struct {
 	onHead   func()
 	current  atomic.Pointer[currentHead]
 	board    atomic.Pointer[warning.Board]
-	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
-	unfinished atomic.Pointer[partialScan]
-	failing    atomic.Pointer[failingBlock]
 	// headChanged wakes Run, which alone calls onHead.
 	headChanged chan struct{}
 
@@ -42,6 +42,9 @@ type Client struct {
 	// watch starts watching an endpoint. It is nil unless Run is running.
 	watch func(*endpoint)
 	heads heads
+	panel agree.Panel
+	// sampledAt is when a whole batch was last compared, and finalityAlike when the endpoints last finalized alike.
+	sampledAt, finalityAlike time.Time
 	// changed is closed and replaced whenever an endpoint's head or health changes.
 	changed chan struct{}
 	// firstAnswer is when any endpoint first gave a head.
@@ -61,15 +64,31 @@ type endpoint struct {
 	metrics endpointMetrics
 	// nudges asks for a poll now.
 	nudges chan struct{}
+	// doubts asks for a test now.
+	doubts chan struct{}
+	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
+	unfinished atomic.Pointer[partialScan]
+	failing    atomic.Pointer[failingBlock]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
 
 	view
 	health
-	// stop ends its watchers, if it has any.
-	stop func()
+	// spawn runs a task until the endpoint is retired or Run ends, which stop brings about. Both are nil before Run.
+	spawn func(task func(context.Context))
+	stop  func()
+	paces [agree.Subjects]pace
+	claim claim
+	// unfinal is how far its final block last trailed its head.
+	unfinal uint64
+	// named is set once it has been asked for its software's name.
+	named bool
 	feed
-	// well means reachable, neither ill nor far behind.
+	// stopped is set once Run has ended.
+	stopped bool
+	// excluded means that review has seen it to be wrong.
+	excluded bool
+	// well means reachable, and neither wrong, ill nor far behind.
 	well bool
 	// polled is set once the first poll has ended, and trouble is why the last one failed.
 	polled        bool
@@ -121,11 +140,14 @@ func (c *Client) announce(ctx context.Context) {
 	var wasStale bool
 	for {
 		wait := time.Second
+		var warnings []wire.Warning
 		c.update(func(now time.Time) {
+			warnings = c.warnings(now)
 			if left := c.gatheringFor(now); left > 0 {
 				wait = left
 			}
 		})
+		c.board.Load().Set(fmt.Sprint("endpoints of chain ", c.profile().ID), warnings...)
 		head, ok := c.Current()
 		newest := c.current.Load()
 		if ok && newest != nil {
@@ -133,7 +155,8 @@ func (c *Client) announce(ctx context.Context) {
 		}
 		stale := newest != nil && time.Now().After(newest.expires)
 		if stale && !wasStale {
-			c.log.Warn("newest block is too old: the chain has halted, every endpoint is behind, or this machine's clock is ahead",
+			c.log.Warn("newest block is too old: the chain has halted, every endpoint is behind, or this machine's clock is ahead. "+
+				"If the chain makes no blocks while it is idle, set empty_blocks = false",
 				"block", newest.Number)
 		}
 		if head != announced && c.onHead != nil {
@@ -163,7 +186,12 @@ func (c *Client) update(change func(now time.Time)) {
 	defer c.mu.Unlock()
 	now := time.Now()
 	change(now)
+	c.review(now)
+}
 
+// review needs the lock.
+func (c *Client) review(now time.Time) {
+	c.heads.noteForks(now)
 	head, expires, ok := c.heads.newest(now)
 	var next *currentHead
 	if ok && c.gatheringFor(now) <= 0 {
@@ -175,7 +203,15 @@ func (c *Client) update(change func(now time.Time)) {
 	// Endpoints hear of a block at slightly different times.
 	lag := uint64(1 + 500*time.Millisecond/max(c.profile().BlockTime, time.Millisecond))
 	for _, e := range c.endpoints {
-		e.well = e.reachable && !e.ill && e.highest.Number+lag >= head.Number
+		if e.excluded != e.record.Wrong() {
+			e.excluded = e.record.Wrong()
+			signal(e.doubts)
+			signal(c.headChanged)
+		}
+		if c.heads.needsProof(&e.view) {
+			signal(e.doubts)
+		}
+		e.well = e.reachable && !e.excluded && !e.ill && e.highest.Number+lag >= head.Number
 		setFlag(e.metrics.up, e.reachable)
 		setFlag(e.metrics.well, e.well)
 		e.metrics.head.Set(float64(e.last.Number))
@@ -188,7 +224,7 @@ func (c *Client) update(change func(now time.Time)) {
 func (c *Client) best(suits func(*endpoint) bool) (best *endpoint) {
 	now := time.Now()
 	for _, e := range c.endpoints {
-		if !e.reachable || e.backingOff(now) || !suits(e) {
+		if !e.reachable || e.record.Wrong() || e.backingOff(now) || !suits(e) {
 			continue
 		}
 		if best == nil || e.well && !best.well || e.well == best.well && e.roundTrip < best.roundTrip {

@@ -127,16 +127,9 @@ func (d *decoder) ref(block *fastjson.Value) order.BlockRef {
 	return order.BlockRef{Number: d.uint64(block.Get("number")), Hash: d.hash(block.Get("hash"))}
 }
 
-// header is a Head with its timestamp in Unix seconds.
-type header struct {
-	Head
-	timestamp uint64
-}
-
-func (d *decoder) header(block *fastjson.Value) header {
-	h := header{timestamp: d.uint64(block.Get("timestamp"))}
+func (d *decoder) header(block *fastjson.Value) (h Head) {
 	h.BlockRef = d.ref(block)
-	h.Time, h.Amsterdam = h.timestamp, !isNull(block.Get("blockAccessListHash"))
+	h.Time, h.Amsterdam = d.uint64(block.Get("timestamp")), !isNull(block.Get("blockAccessListHash"))
 	h.Parent = d.hash(block.Get("parentHash"))
 	h.GasLimit, h.GasUsed = d.uint64(block.Get("gasLimit")), d.uint64(block.Get("gasUsed"))
 	if field := block.Get("baseFeePerGas"); !isNull(field) {

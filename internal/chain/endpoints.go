@@ -8,7 +8,7 @@ import (
 )
 
 // Reconfigure changes the profile, which must be of the same chain, and the endpoints. An endpoint
-// whose URL keeps its place in the list keeps its connections and all that is known of it. Requests
+// whose URL keeps its place in the list keeps its connections and all that is known of it. Sends
 // in flight to the others run to their end.
 func (c *Client) Reconfigure(profile Profile, urls []string) {
 	c.update(func(time.Time) {
@@ -19,7 +19,7 @@ func (c *Client) Reconfigure(profile Profile, urls []string) {
 				c.retire(e)
 			}
 		}
-		c.endpoints, c.heads.views, c.heads.profile = nil, nil, profile
+		c.endpoints, c.panel, c.heads.views, c.heads.profile = nil, nil, nil, profile
 		for place, url := range urls {
 			var e *endpoint
 			if i := slices.IndexFunc(former, func(e *endpoint) bool { return e.place == place && e.url == url }); i >= 0 {
@@ -27,14 +27,14 @@ func (c *Client) Reconfigure(profile Profile, urls []string) {
 			} else if e = c.enlist(place, url); e == nil {
 				continue
 			}
-			c.endpoints, c.heads.views = append(c.endpoints, e), append(c.heads.views, &e.view)
+			c.endpoints, c.panel, c.heads.views = append(c.endpoints, e), append(c.panel, &e.record), append(c.heads.views, &e.view)
 		}
 	})
 }
 
 // enlist returns a new endpoint, or nil if its URL is of no use. It needs the lock.
 func (c *Client) enlist(place int, url string) *endpoint {
-	e := &endpoint{url: url, place: place, log: c.log.With("endpoint", place), nudges: make(chan struct{}, 1)}
+	e := &endpoint{url: url, place: place, log: c.log.With("endpoint", place), nudges: make(chan struct{}, 1), doubts: make(chan struct{}, 1)}
 	var err error
 	if e.transport, err = newTransport(url); err != nil {
 		e.log.Error("RPC endpoint will not be used", "error", err)
@@ -69,10 +69,12 @@ func (c *Client) Run(ctx context.Context) {
 		c.watch = func(e *endpoint) {
 			var life context.Context
 			life, e.stop = context.WithCancel(ctx)
-			watchers.Go(func() { c.keepSubscribed(life, e) })
-			watchers.Go(func() {
+			e.spawn = func(task func(context.Context)) { watchers.Go(func() { task(life) }) }
+			e.spawn(func(ctx context.Context) { c.keepSubscribed(ctx, e) })
+			e.spawn(func(ctx context.Context) { c.keepExamining(ctx, e) })
+			e.spawn(func(ctx context.Context) {
 				defer e.closeIdle()
-				c.keepPolling(life, e)
+				c.keepPolling(ctx, e)
 			})
 		}
 		for _, e := range c.endpoints {
@@ -80,6 +82,11 @@ func (c *Client) Run(ctx context.Context) {
 		}
 	})
 	c.announce(ctx)
-	c.update(func(time.Time) { c.watch = nil })
+	c.update(func(time.Time) {
+		c.watch = nil
+		for _, e := range c.endpoints {
+			e.reachable, e.stopped = false, true // So nothing more is spawned.
+		}
+	})
 	watchers.Wait()
 }

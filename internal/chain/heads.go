@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -15,13 +16,15 @@ const (
 	rememberedHeads = 64
 	// absurdLead is a lead in blocks that no stalled head can have over a live chain.
 	absurdLead = 10_000
-	// maxSilence is how long a head lasts unconfirmed on a chain that makes no empty blocks.
+	// unprovedLead is the most blocks by which a head may lead all others before its endpoint has served one so high.
+	unprovedLead = 64
+	// maxSilence is how long a head lasts unconfirmed on a chain that may make no empty blocks.
 	maxSilence = 5 * time.Second
 )
 
 // sighting is a block and when we first saw it, on any endpoint.
 type sighting struct {
-	header
+	Head
 	seen time.Time
 	// born is seen, or earlier if the block's timestamp shows that it was already old. A process
 	// that has just started or woken sees old blocks for the first time.
@@ -35,6 +38,21 @@ type view struct {
 	highest, last sighting
 	// heard is when it last showed highest. A node that was reset answers, but confirms nothing.
 	heard time.Time
+	// shown are its latest heads and their parents, since the last reorg that it showed.
+	shown []order.BlockRef
+	// served is the highest block that it has served when no other endpoint had reached it.
+	served uint64
+	// forkedSince is zero unless it is on another fork than some endpoint.
+	forkedSince   time.Time
+	minesOnDemand bool
+	record        agree.Record
+}
+
+func (v *view) counts() bool { return v.reachable && !v.record.Wrong() }
+
+// contradicts reports whether v has shown another block at a block's height.
+func (v *view) contradicts(block order.BlockRef) bool {
+	return slices.ContainsFunc(v.shown, func(own order.BlockRef) bool { return own.Number == block.Number && own != block })
 }
 
 func (v *view) has(block order.BlockRef) bool {
@@ -46,26 +64,34 @@ type heads struct {
 	profile Profile
 	views   []*view
 	recent  []sighting
+	// sawEmpty is set once a block has used no gas, which shows that the chain does not wait for transactions.
+	sawEmpty bool
 }
 
 // report records an endpoint's head, and returns whether the endpoint had not just shown it.
-func (h *heads) report(v *view, block header, now, wall time.Time) bool {
+func (h *heads) report(v *view, block Head, now, wall time.Time) bool {
 	s := h.sight(block, now, wall)
 	news := s.Hash != v.last.Hash
-	v.last = s
+	v.last, h.sawEmpty = s, h.sawEmpty || s.GasUsed == 0 && s.Number > 0
+	if parent := (order.BlockRef{Number: s.Number - 1, Hash: s.Parent}); news {
+		if v.contradicts(s.BlockRef) || v.contradicts(parent) {
+			v.shown = nil
+		}
+		v.shown = append(v.shown[max(len(v.shown)-rememberedHeads, 0):], parent, s.BlockRef)
+	}
 	if s.Number >= v.highest.Number {
 		v.highest, v.heard = s, now
 	}
 	return news
 }
 
-func (h *heads) sight(block header, now, wall time.Time) sighting {
-	if i := slices.IndexFunc(h.recent, func(s sighting) bool { return s.header == block }); i >= 0 {
+func (h *heads) sight(block Head, now, wall time.Time) sighting {
+	if i := slices.IndexFunc(h.recent, func(s sighting) bool { return s.Head == block }); i >= 0 {
 		return h.recent[i]
 	}
 	// Timestamps are rounded down to a second. Those of test nodes may run ahead.
-	age := wall.Sub(time.Unix(int64(min(block.timestamp, math.MaxUint32))+1, 0))
-	s := sighting{header: block, seen: now, born: now.Add(-max(age, 0))}
+	age := wall.Sub(time.Unix(int64(min(block.Time, math.MaxUint32))+1, 0))
+	s := sighting{Head: block, seen: now, born: now.Add(-max(age, 0))}
 	if len(h.recent) == rememberedHeads {
 		h.recent = slices.Delete(h.recent, 0, 1)
 	}
@@ -79,10 +105,10 @@ func (h *heads) newest(now time.Time) (head Head, expires time.Time, ok bool) {
 	var best *view
 	var highest uint64
 	for _, v := range h.views {
-		if h.refuted(v, now) {
+		if v.record.Wrong() || h.refuted(v, now) {
 			v.highest = v.last
 		}
-		if v.highest.Hash == (common.Hash{}) || h.refuted(v, now) {
+		if v.record.Wrong() || v.highest.Hash == (common.Hash{}) || h.refuted(v, now) {
 			continue
 		}
 		highest = max(highest, v.highest.Number)
@@ -90,13 +116,84 @@ func (h *heads) newest(now time.Time) (head Head, expires time.Time, ok bool) {
 			best = v
 		}
 	}
-	if best == nil || best.highest.Number < highest {
+	if best == nil || best.highest.Number < highest || h.unproved(best, unprovedLead) {
 		return Head{}, time.Time{}, false
 	}
-	if h.profile.EmptyBlocks {
-		return best.highest.Head, best.highest.born.Add(h.profile.MaxHeadAge), true
+	aged, unconfirmed := best.highest.born.Add(h.profile.MaxHeadAge), best.heard.Add(maxSilence)
+	if !h.profile.EmptyBlocks && (unconfirmed.Before(aged) || h.mayBeIdle(best)) {
+		return best.highest.Head, unconfirmed, true
 	}
-	return best.highest.Head, best.heard.Add(maxSilence), true
+	return best.highest.Head, aged, true
+}
+
+// mayBeIdle reports whether v's head, however old, shows an idle chain rather than a stalled node. On a
+// chain of which nothing is known, that takes the agreement of two endpoints, and no empty block ever seen.
+func (h *heads) mayBeIdle(v *view) bool {
+	if h.profile.Idling == Idles || v.minesOnDemand {
+		return true
+	}
+	if h.profile.Idling == NeverIdles || h.sawEmpty || len(h.views) == 1 {
+		return false
+	}
+	others := slices.DeleteFunc(slices.Clone(h.views), func(w *view) bool { return w == v || w.record.Standing(agree.Heads) != agree.Sound })
+	return len(others) == 0 || slices.ContainsFunc(others, func(w *view) bool { return w.highest.BlockRef == v.highest.BlockRef })
+}
+
+// highestBut returns the highest number that another endpoint than v shows, if any does.
+func (h *heads) highestBut(v *view) (number uint64, found bool) {
+	for _, w := range h.views {
+		if w != v && w.counts() && w.highest.Hash != (common.Hash{}) {
+			number, found = max(number, w.highest.Number), true
+		}
+	}
+	return number, found
+}
+
+// unproved reports whether v's head is over lead blocks above any that another shows, or that v has served.
+func (h *heads) unproved(v *view, lead uint64) bool {
+	rival, found := h.highestBut(v)
+	known := max(rival, v.served)
+	return found && v.highest.Number > known && v.highest.Number-known > lead
+}
+
+// needsProof reports whether v should be asked for its head now, in good time before that stops counting.
+func (h *heads) needsProof(v *view) bool { return h.unproved(v, unprovedLead/4) }
+
+// leftBehind reports whether v's head is too old to be current, while another endpoint has a higher one.
+func (h *heads) leftBehind(v *view, now time.Time) bool {
+	rival, _ := h.highestBut(v)
+	return rival > v.highest.Number && now.Sub(v.highest.born) > h.profile.MaxHeadAge
+}
+
+// noteForks enters in the records the endpoints that stay on different forks for longer than a reorg
+// takes to reach them all. One that is at odds with two others, which are not with each other, is wrong.
+func (h *heads) noteForks(now time.Time) {
+	reorgTime := time.Second + 2*h.profile.BlockTime
+	// An endpoint that has stopped on an orphan is only behind.
+	below := func(low, high *view) bool {
+		moving := low.last.Number == high.last.Number || now.Sub(low.last.seen) < reorgTime
+		return moving && high.contradicts(low.last.BlockRef)
+	}
+	atOdds := func(v, w *view) bool { return v != w && v.reachable && w.reachable && (below(v, w) || below(w, v)) }
+	for _, v := range h.views {
+		var rivals []*view
+		for _, w := range h.views {
+			if w.counts() && atOdds(v, w) {
+				rivals = append(rivals, w)
+			}
+		}
+		switch {
+		case len(rivals) == 0:
+			v.forkedSince = time.Time{}
+		case v.forkedSince.IsZero():
+			v.forkedSince = now
+		case now.Sub(v.forkedSince) < reorgTime:
+		case len(rivals) >= 2 && !atOdds(rivals[0], rivals[1]):
+			v.record.Refute("it is on another fork than the other endpoints", now)
+		default:
+			v.record.Dispute(agree.Heads, now)
+		}
+	}
 }
 
 // supersedes prefers, at one height, the block that appeared later: it is the one that reorged
@@ -120,11 +217,11 @@ func (h *heads) refuted(v *view, now time.Time) bool {
 		return false
 	}
 	return slices.ContainsFunc(h.views, func(w *view) bool {
-		if !w.reachable || w.last.Number >= claim.Number {
+		if !w.counts() || w.last.Number >= claim.Number {
 			return false
 		}
 		// Where blocks need transactions a true head stands still too, so only its source can retract it.
 		absurd := claim.Number-w.last.Number > absurdLead && (h.profile.EmptyBlocks || w == v)
-		return absurd || w.last.timestamp > claim.timestamp
+		return absurd || w.last.Time > claim.Time
 	})
 }

@@ -17,32 +17,32 @@ type scene struct {
 
 func newScene(t *testing.T, emptyBlocks bool) *scene {
 	s := &scene{T: t, a: &view{reachable: true}, b: &view{reachable: true}, now: time.Unix(1_800_000_000, 0)}
-	s.heads = heads{profile: Profile{BlockTime: time.Second, MaxHeadAge: 5 * time.Second, EmptyBlocks: emptyBlocks}, views: []*view{s.a, s.b}}
+	s.heads = heads{profile: Profile{BlockTime: time.Second, MaxHeadAge: 5 * time.Second, EmptyBlocks: emptyBlocks, Idling: Idles}, views: []*view{s.a, s.b}}
 	return s
 }
 
 func (s *scene) pass(seconds int) { s.now = s.now.Add(time.Duration(seconds) * time.Second) }
 
 // block returns a block whose timestamp is some seconds old.
-func (s *scene) block(number uint64, age int64) header {
-	h := header{timestamp: uint64(s.now.Unix() - age)}
-	h.Number, h.Hash = number, common.Hash{1, byte(number), byte(h.timestamp)}
+func (s *scene) block(number uint64, age int64) Head {
+	h := Head{Time: uint64(s.now.Unix() - age)}
+	h.Number, h.Hash = number, common.Hash{1, byte(number), byte(h.Time)}
 	return h
 }
 
-func (s *scene) show(v *view, block header) header {
+func (s *scene) show(v *view, block Head) Head {
 	s.report(v, block, s.now, s.now)
 	return block
 }
 
 // expect checks the current head. The zero header means none.
-func (s *scene) expect(want header) {
+func (s *scene) expect(want Head) {
 	s.Helper()
 	head, expires, ok := s.newest(s.now)
 	if !ok || !s.now.Before(expires) {
 		head = Head{}
 	}
-	if head != want.Head {
+	if head != want {
 		s.Fatalf("current head is %d %x, want %d %x", head.Number, head.Hash[:3], want.Number, want.Hash[:3])
 	}
 }
@@ -53,10 +53,10 @@ func TestLaggingEndpointNeverBecomesCurrent(t *testing.T) {
 		s.show(s.b, s.block(97, 3))
 		s.expect(s.show(s.a, s.block(100, 0)))
 		s.a.reachable = false
-		s.expect(header{})
+		s.expect(Head{})
 		s.pass(60)
 		s.show(s.b, s.block(99, 61))
-		s.expect(header{})
+		s.expect(Head{})
 		s.expect(s.show(s.b, s.block(160, 0)))
 	}
 }
@@ -76,19 +76,19 @@ func TestHeadExpiresEvenIfRepeated(t *testing.T) {
 	s.pass(2)
 	s.show(s.a, ahead)
 	s.show(s.b, ahead)
-	s.expect(header{})
+	s.expect(Head{})
 }
 
 func TestOldHeadIsNotTrustedAtStartOrAfterAPause(t *testing.T) {
 	s := newScene(t, true)
 	s.show(s.a, s.block(100, 30))
-	s.expect(header{})
+	s.expect(Head{})
 	s.expect(s.show(s.a, s.block(130, 0)))
 	s.pass(30)
-	s.expect(header{})
+	s.expect(Head{})
 	for n := range 20 {
 		s.show(s.a, s.block(131+uint64(n), 29-int64(n)))
-		s.expect(header{})
+		s.expect(Head{})
 	}
 	s.expect(s.show(s.a, s.block(160, 0)))
 }
@@ -97,9 +97,11 @@ func TestIdleChainStaysCurrentWhileItAnswers(t *testing.T) {
 	s := newScene(t, false)
 	head := s.show(s.a, s.block(50_000, 86_400))
 	s.show(s.b, s.block(3, 999_999)) // Still syncing.
+	s.expect(Head{})
+	s.a.served = head.Number
 	s.expect(head)
 	s.pass(30)
-	s.expect(header{})
+	s.expect(Head{})
 	s.expect(s.show(s.a, head))
 }
 

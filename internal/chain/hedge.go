@@ -14,25 +14,14 @@ const (
 	smallJob = 16
 )
 
-// work is a kind of job whose time grows with its size at a pace of its own.
-type work int
-
-const (
-	stateWork work = iota
-	blockWork
-	receiptWork
-	workKinds
-)
-
 // hedging is what a client has learnt of how long jobs take, and how many hedges it may send.
 type hedging struct {
-	perUnit [workKinds]time.Duration
+	perUnit time.Duration
 	budget  budget
 }
 
 // job is a read that any suitable endpoint can serve.
 type job struct {
-	work  work
 	units int
 	// suits is called with the client's lock held.
 	suits func(*endpoint) bool
@@ -44,7 +33,7 @@ func (c *Client) promptness() time.Duration { return max(minHedgeDelay, 3*c.best
 func (c *Client) hedgeDelay(j job) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.promptness() + 2*time.Duration(j.units)*c.hedging.perUnit[j.work]
+	return c.promptness() + 2*time.Duration(j.units)*c.hedging.perUnit
 }
 
 // attempt is a job's run on one endpoint.
@@ -167,12 +156,12 @@ func (c *Client) won(r *race, winner *attempt) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	took := time.Since(winner.began)
-	if r.work == stateWork && r.units <= smallJob {
+	if r.units <= smallJob {
 		winner.roundTrip = smooth(winner.roundTrip, took)
 		return
 	}
 	// An average that began near zero would take long to grow.
 	const minPerUnit = time.Microsecond
-	pace := &c.hedging.perUnit[r.work]
+	pace := &c.hedging.perUnit
 	*pace = smooth(*pace, max((took-winner.roundTrip)/time.Duration(r.units), minPerUnit))
 }

@@ -2,14 +2,19 @@ package chain
 
 import (
 	"bytes"
+	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/kestrel-perps/kestrel/internal/warning"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 var (
@@ -23,6 +28,7 @@ type running struct {
 	registry *prometheus.Registry
 	logged   lockedBuffer
 	onHeads  atomic.Int64
+	raised   *warning.Board
 }
 
 type lockedBuffer struct {
@@ -43,9 +49,10 @@ func (b *lockedBuffer) String() string {
 }
 
 func start(t testing.TB, profile Profile, urls ...string) *running {
-	r := &running{registry: prometheus.NewRegistry()}
+	r := &running{registry: prometheus.NewRegistry(), raised: warning.NewBoard(nil)}
 	log := slog.New(slog.NewTextHandler(&r.logged, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	r.Client = New(profile, urls, log, r.registry, func() { r.onHeads.Add(1) })
+	r.WarnOn(r.raised)
 	var done sync.WaitGroup
 	done.Go(func() { r.Run(t.Context()) })
 	t.Cleanup(done.Wait)
@@ -54,6 +61,9 @@ func start(t testing.TB, profile Profile, urls ...string) *running {
 
 func profileOf(chainID uint64) Profile {
 	profile, _, _ := DefaultProfile(chainID)
+	if chainID == scriptedID {
+		profile.Idling = Idles
+	}
 	return profile
 }
 
@@ -74,6 +84,12 @@ func (r *running) headAt(t testing.TB, number uint64) (head Head) {
 		return ok && head.Number == number
 	})
 	return head
+}
+
+// Blocks takes agreed and tentative blocks alike.
+func (r *running) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, error) {
+	blocks, _, err := r.BlocksSoFar(ctx, from, count, signers, journal)
+	return blocks, err
 }
 
 // holds evaluates a condition on endpoint i under the client's lock.

@@ -19,6 +19,7 @@ import (
 	"github.com/ethereum/go-ethereum/rpc"
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/chain/gethtest"
 	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -224,13 +225,17 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 		if block := must.Get(c.Blocks(ctx, 2, 1, nil, nil))[0]; len(block.Receipts) != 0 {
 			t.Errorf("receipts of strangers: %+v", block)
 		}
-		if from, tx, err := c.Transaction(ctx, crypto.Keccak256Hash(raws[0])); err != nil || from != testSigner || !tx.Call.Equal(order.Call{To: echo, Data: []byte{7}}) {
-			t.Errorf("transaction %v %+v %v", from, tx, err)
+		hashes := []common.Hash{crypto.Keccak256Hash(raws[1]), crypto.Keccak256Hash(raws[0])}
+		txs := must.Get(c.Strangers(ctx, head.BlockRef, hashes))
+		if txs[0].Nonce != 1 || !txs[1].Call.Equal(order.Call{To: echo, Data: []byte{7}}) {
+			t.Errorf("transactions %+v", txs)
 		}
-		eventually(t, "an unknown transaction is not found", func() bool {
-			_, _, err := c.Transaction(ctx, common.Hash{1})
-			return errors.Is(err, ErrNotFound)
-		})
+		if byIndex, err := c.strangersByIndex(ctx, c.endpoints[0], head.BlockRef, hashes); err != nil || compareStrangers(txs, byIndex) != agree.Same {
+			t.Errorf("by index: %+v, %v", byIndex, err)
+		}
+		if _, err := c.Strangers(ctx, head.BlockRef, []common.Hash{{1}}); err == nil {
+			t.Error("a transaction that is not in the block was found")
+		}
 		if _, err := c.Blocks(ctx, 3, 1, ours, nil); !errors.Is(err, ErrNotFound) {
 			t.Errorf("a block past the head: %v", err)
 		}

@@ -2,83 +2,78 @@ package chain
 
 import (
 	"context"
-	"math"
-	"sync"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Nonces are the extremes of a signer's latest and pending nonces over the reachable endpoints.
+// Nonces are the extremes of a signer's latest and pending nonces.
 type Nonces struct{ Lowest, Highest order.Nonce }
 
-// Nonces asks every reachable endpoint for each signer's nonces. Once one has answered, the others
-// get a hedge delay more.
+// Nonces returns each signer's extremes over the endpoints that answer promptly. One endpoint can move them.
 func (c *Client) Nonces(ctx context.Context, signers []common.Address) ([]Nonces, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	extremes := make([]Nonces, len(signers))
-	for i := range extremes {
-		extremes[i].Lowest = math.MaxUint64
+	var votes []agree.Vote[[]Nonces]
+	var result []Nonces
+	q := c.inquire(agree.State, anyEndpoint)
+	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
+		nonces, err := c.noncesOn(ctx, e, signers)
+		if err != nil {
+			return nil, err
+		}
+		return func() { votes = append(votes, agree.Vote[[]Nonces]{By: &e.record, Value: nonces}) }, nil
 	}
-	var (
-		asked   sync.WaitGroup
-		mu      sync.Mutex
-		grace   *time.Timer
-		failure = errNoEndpoint
-	)
-	for _, e := range c.list() {
-		asked.Go(func() {
-			if !c.awaitReachable(ctx, e) {
-				return
-			}
-			nonces, err := c.noncesOn(ctx, e, signers)
-			c.record(ctx, e, err)
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				failure = err
-				return
-			}
-			for i, nonce := range nonces {
-				x := &extremes[i/2]
-				x.Lowest, x.Highest = min(x.Lowest, nonce), max(x.Highest, nonce)
-			}
-			if grace == nil {
-				grace = time.AfterFunc(c.hedgeDelay(job{work: stateWork, units: len(nonces)}), cancel)
-			}
-		})
+	q.judge = func(time.Time) progress {
+		if result = Extremes(votes); result == nil {
+			return empty
+		}
+		return usable
 	}
-	asked.Wait()
-	if grace == nil {
-		return nil, failure
+	err := q.await(ctx)
+	defer c.mu.Unlock()
+	if result == nil {
+		return nil, err
 	}
-	grace.Stop()
-	return extremes, nil
+	return result, nil
 }
 
-// awaitReachable waits for an endpoint's first poll, so that a fresh process overlooks no pool.
-func (c *Client) awaitReachable(ctx context.Context, e *endpoint) bool {
-	for {
-		c.mu.Lock()
-		polled, reachable, changed := e.polled, e.reachable && !e.backingOff(time.Now()), c.changed
-		c.mu.Unlock()
-		if polled || !sleep(ctx, dialTimeout, changed) {
-			return reachable
+// Extremes combines the lists of the endpoints that are not wrong. It returns nil if there is none.
+func Extremes(lists []agree.Vote[[]Nonces]) (extremes []Nonces) {
+	for _, list := range lists {
+		if list.By.Wrong() {
+			continue
+		}
+		if extremes == nil {
+			extremes = slices.Clone(list.Value)
+		}
+		for i, own := range list.Value {
+			extremes[i] = Nonces{min(extremes[i].Lowest, own.Lowest), max(extremes[i].Highest, own.Highest)}
 		}
 	}
+	return extremes
 }
 
-// noncesOn returns each signer's latest and pending nonce, in turn.
-func (c *Client) noncesOn(ctx context.Context, e *endpoint, signers []common.Address) ([]order.Nonce, error) {
-	nonces := make([]order.Nonce, 2*len(signers))
+// noncesOn reads each signer's latest and pending nonce, and those of an address that can have none.
+func (c *Client) noncesOn(ctx context.Context, e *endpoint, signers []common.Address) ([]Nonces, error) {
+	accounts := append([]common.Address{keyless}, signers...)
+	read := make([]order.Nonce, 2*len(accounts))
 	err := c.exchange(ctx, e, batch{
-		size:  len(nonces),
-		write: func(r *request, i int) { r.nonce(signers[i/2], [...]string{"latest", "pending"}[i%2]) },
-		read:  decoding(func(d *decoder, i int, result *fastjson.Value) { nonces[i] = order.Nonce(d.uint64(result)) }),
+		size:  len(read),
+		write: func(r *request, i int) { r.nonce(accounts[i/2], [...]string{"latest", "pending"}[i%2]) },
+		read:  decoding(func(d *decoder, i int, result *fastjson.Value) { read[i] = order.Nonce(d.uint64(result)) }),
 	})
+	if read[0] != 0 || read[1] != 0 {
+		c.update(func(now time.Time) { e.record.Refute(keylessNonce, now) })
+		return nil, errFailedCanary
+	}
+	nonces := make([]Nonces, len(signers))
+	for i := range nonces {
+		latest, pending := read[2*i+2], read[2*i+3]
+		nonces[i] = Nonces{min(latest, pending), max(latest, pending)}
+	}
 	return nonces, err
 }

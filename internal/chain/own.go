@@ -11,7 +11,6 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
@@ -28,52 +27,55 @@ var errUnaccounted = errors.New("the journal's attempts do not account for the n
 
 // ownReceipts reads only the receipts of the journal's attempts, so that shards do not each read all
 // the others'. The signers' nonces before and after the block prove that none is missing.
-func (c *Client) ownReceipts(ctx context.Context, o outline, signers map[common.Address]bool, journal Journal) ([]wire.Receipt, error) {
+func (s scanner) ownReceipts(ctx context.Context, o outline) (scan, error) {
 	ctx, cancel := context.WithTimeout(ctx, ownPatience)
 	defer cancel()
-	next, used, err := c.usedNonces(ctx, o, slices.Collect(maps.Keys(signers)))
+	next, used, err := s.usedNonces(ctx, o)
 	if err != nil {
-		return nil, err
+		return scan{}, err
 	}
-	attempts, err := journal(ctx, next)
+	attempts, err := s.journal(ctx, next)
 	if err != nil {
-		return nil, err
+		return scan{}, err
 	}
 	ours := make(map[common.Hash]bool, len(attempts))
 	for _, hash := range attempts {
 		ours[hash] = true
 	}
 	hashes := slices.DeleteFunc(slices.Clone(o.hashes), func(hash common.Hash) bool { return !ours[hash] })
-	scan := c.newScan(o.Hash, hashes)
-	if err := c.complete(ctx, scan); err != nil {
-		return nil, err
+	own, err := s.complete(ctx, s.newScan(o.Hash, hashes))
+	if err != nil {
+		return scan{}, err
 	}
-	receipts := slices.Concat(scan.parts...)
 	found := map[common.Address]order.Nonce{}
-	for i := range receipts {
-		found[receipts[i].Signer]++
+	for i := range own.receipts {
+		found[own.receipts[i].Signer]++
 	}
 	if !maps.Equal(found, used) {
-		return nil, errUnaccounted
+		return scan{}, errUnaccounted
 	}
-	return receipts, nil
+	return own, nil
 }
 
 // usedNonces returns each signer's first slot after a block, and how many nonces the block used of each
 // that has any. Asked for the parent's state, a node that is still adding the block may answer from it.
 // That would hide our receipts, and orders whose calls have run would fail as nonce_taken. So only an
 // endpoint that has the block is asked, and the parent's nonces do not narrow the slots.
-func (c *Client) usedNonces(ctx context.Context, o outline, signers []common.Address) (next []order.Slot, used map[common.Address]order.Nonce, err error) {
-	j := job{work: stateWork, units: 2 * len(signers), suits: func(e *endpoint) bool { return e.has(o.BlockRef) }}
-	nonces, err := first(ctx, c, j, func(ctx context.Context, e *endpoint) ([]order.Nonce, error) {
-		nonces := make([]order.Nonce, j.units)
-		return nonces, c.exchange(ctx, e, batch{
-			size: len(nonces),
-			write: func(r *request, i int) {
-				r.query(&Query{Kind: Nonce, From: signers[i/2]}, [...]order.BlockRef{o.BlockRef, {Hash: o.parent}}[i%2], false)
-			},
-			read: decoding(func(d *decoder, i int, result *fastjson.Value) { nonces[i] = order.Nonce(d.uint64(result)) }),
-		})
+func (s scanner) usedNonces(ctx context.Context, o outline) (next []order.Slot, used map[common.Address]order.Nonce, err error) {
+	s.mu.Lock()
+	has := s.e.has(o.BlockRef)
+	s.mu.Unlock()
+	if !has {
+		return nil, nil, ErrNotFound
+	}
+	signers := slices.Collect(maps.Keys(s.signers))
+	nonces := make([]order.Nonce, 2*len(signers))
+	err = s.exchange(ctx, s.e, batch{
+		size: len(nonces),
+		write: func(r *request, i int) {
+			r.query(&Query{Kind: Nonce, From: signers[i/2]}, [...]order.BlockRef{o.BlockRef, {Hash: o.parent}}[i%2], false)
+		},
+		read: decoding(func(d *decoder, i int, result *fastjson.Value) { nonces[i] = order.Nonce(d.uint64(result)) }),
 	})
 	if err != nil {
 		return nil, nil, err
@@ -81,7 +83,7 @@ func (c *Client) usedNonces(ctx context.Context, o outline, signers []common.Add
 	used = map[common.Address]order.Nonce{}
 	for i, signer := range signers {
 		after, before := nonces[2*i], nonces[2*i+1]
-		next = append(next, order.Slot{Lane: order.LaneID{ChainID: c.profile().ID, Signer: signer}, Nonce: after})
+		next = append(next, order.Slot{Lane: order.LaneID{ChainID: s.profile().ID, Signer: signer}, Nonce: after})
 		if after != before {
 			used[signer] = after - before
 		}

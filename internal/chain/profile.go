@@ -35,9 +35,9 @@ var (
 		MaxHeadAge: 10 * time.Second, InclusionBlocks: 2, MaxInFlight: 2048, MaxInFlightPerSigner: 64,
 		MaxBatch: providerBatch, MinTip: params.GWei / 1000, FeeHeadroom: 50, L1FeeReserve: params.Ether / 10_000,
 	}, gwei(20, 50)}
-	// There is no pool, only the sequencer's queue of 1,024, and no block without a transaction.
+	// There is no pool, only the sequencer's queue of 1,024, and no block without a transaction. Yet it is never idle.
 	arbitrum = preset{Profile{
-		BlockTime: 250 * time.Millisecond, MaxHeadAge: 10 * time.Second, InclusionBlocks: 4,
+		BlockTime: 250 * time.Millisecond, Idling: NeverIdles, MaxHeadAge: 10 * time.Second, InclusionBlocks: 4,
 		MaxInFlight: 900, MaxInFlightPerSigner: 64, MaxBatch: providerBatch, FeeHeadroom: 100,
 	}, gwei(20, 50)}
 	polygon = preset{Profile{
@@ -54,7 +54,7 @@ var (
 	// anvil's pool has no limit, and it may mine only on demand. Its time for a block's receipts grows with
 	// the square of the block's size, and one call for them all takes seconds, on one thread.
 	anvil = preset{Profile{
-		BlockTime: time.Second, Replacement: true, PendingNonce: true,
+		BlockTime: time.Second, Idling: Idles, Replacement: true, PendingNonce: true,
 		MaxHeadAge: 5 * time.Second, InclusionBlocks: 3, MaxInFlight: 16_384, MaxInFlightPerSigner: 2048,
 		MaxBatch: providerBatch, MaxBlockReceipts: 256, MinTip: params.GWei / 1000, FeeHeadroom: 8,
 	}, gwei(200, 400)}
@@ -72,11 +72,17 @@ var (
 		137: polygon, 80002: polygon,
 		56: bsc, 97: bsc,
 		31337: anvil,
+		1337:  idling(generic), // The development chain of go-ethereum.
 		9001:  simulated(250*time.Millisecond, true, 2, 5000),
 		9002:  simulated(250*time.Millisecond, false, 2, 5000),
 		9003:  simulated(time.Second, true, 4, 19_500),
 	}
 )
+
+func idling(p preset) preset {
+	p.Idling = Idles
+	return p
+}
 
 func simulated(blockTime time.Duration, replacement bool, inclusionBlocks uint64, inFlight int) preset {
 	return preset{Profile{

@@ -4,136 +4,266 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"sync"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // maxParallel bounds the requests that one call has in flight.
 const maxParallel = 16
 
-// Read answers queries from the state of one block, which must be canonical.
+// Read answers queries from the state of one block, which must be canonical. Each answer is from an
+// endpoint that passed a canary in the same batch. Probes and nonces are compared with the other
+// endpoints' if those are prompt, and so is a sample of the rest. During a dispute every answer needs two.
 func (c *Client) Read(ctx context.Context, at order.BlockRef, queries []Query) []Answer {
+	return c.inParts(queries, func(queries []Query, answers []Answer) { c.readPart(ctx, at, queries, answers) })
+}
+
+// Confirm is Read for what cannot be undone: an answer is Unknown unless it is agreed. It waits for a
+// slow endpoint until ctx ends.
+func (c *Client) Confirm(ctx context.Context, at order.BlockRef, queries []Query) []Answer {
+	return c.inParts(queries, func(queries []Query, answers []Answer) {
+		r := c.newReading(at, queries, true)
+		r.conclude(r.await(ctx), answers)
+	})
+}
+
+// inParts divides queries into batches, leaving room for canaries.
+func (c *Client) inParts(queries []Query, read func([]Query, []Answer)) []Answer {
 	answers := make([]Answer, len(queries))
-	size := max(c.profile().MaxBatch, 1)
+	size := max(c.profile().MaxBatch-int(canaryKinds), 1)
 	var parts errgroup.Group
 	parts.SetLimit(maxParallel)
 	for from := size; from < len(queries); from += size {
 		end := min(from+size, len(queries))
 		parts.Go(func() error {
-			c.readPart(ctx, at, queries[from:end], answers[from:end])
+			read(queries[from:end], answers[from:end])
 			return nil
 		})
 	}
 	if end := min(size, len(queries)); end > 0 {
-		c.readPart(ctx, at, queries[:end], answers[:end])
+		read(queries[:end], answers[:end])
 	}
 	_ = parts.Wait() // Failures are in the answers.
 	return answers
 }
 
-// readPart keeps what each endpoint answers, and asks the next only for the rest.
+// readPart asks the best endpoint everything, and the next whatever that leaves open. Meanwhile the
+// others are asked what is to be compared.
 func (c *Client) readPart(ctx context.Context, at order.BlockRef, queries []Query, answers []Answer) {
-	var mu sync.Mutex
-	j := job{work: stateWork, units: len(queries), suits: func(e *endpoint) bool { return e.has(at) }}
-	_, err := first(ctx, c, j, func(ctx context.Context, e *endpoint) (struct{}, error) {
-		open := make([]int, 0, len(queries))
-		mu.Lock()
-		for i := range answers {
-			if answers[i].Status == Unknown {
-				open = append(open, i)
-			}
+	r := c.newReading(at, queries, false)
+	_, err := first(ctx, c, job{units: len(queries), suits: r.suits}, func(ctx context.Context, e *endpoint) (struct{}, error) {
+		c.mu.Lock()
+		open := r.unanswered()
+		if len(r.compared) > 0 {
+			r.recruit(ctx, e, false, time.Now())
 		}
-		mu.Unlock()
+		c.mu.Unlock()
 
-		got, err := c.query(ctx, e, at, queries, open)
-		mu.Lock()
-		defer mu.Unlock()
-		for k, i := range open {
-			if answers[i].Status == Unknown {
-				answers[i] = got[k]
-			}
+		got, err := c.query(ctx, e, at, r.pick(open), r.canaries(open))
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		r.enter(e, open, got, true)
+		if _, asked := r.ended[e]; !asked && ctx.Err() == nil && (err != nil || len(open) == len(queries)) {
+			r.ended[e] = true
 		}
 		return struct{}{}, err
 	})
-	for i := range answers {
-		if err != nil && answers[i].Status == Unknown {
-			answers[i].Detail = cmp.Or(answers[i].Detail, err.Error())
+	if len(r.compared) > 0 {
+		err = cmp.Or(err, r.await(ctx))
+	} else {
+		c.mu.Lock()
+	}
+	r.conclude(cmp.Or(err, errNotAgreed), answers)
+}
+
+// reading is one batch of queries, and what each endpoint has said to them. It needs the client's lock.
+type reading struct {
+	*inquiry
+	queries []Query
+	strict  bool
+	// compared indexes the queries that the inquiry puts to every endpoint.
+	compared []int
+	opinions []opinion
+}
+
+// opinion is an endpoint's answers, by query. Tested ones came with a canary.
+type opinion struct {
+	by      *agree.Record
+	answers []Answer
+	tested  []bool
+}
+
+func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *reading {
+	r := &reading{inquiry: c.inquire(agree.State, func(e *endpoint) bool { return e.has(at) }), queries: queries, strict: strict}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	sampled := now.Sub(c.sampledAt) >= samplePeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.simulates() })
+	if sampled {
+		c.sampledAt = now
+	}
+	whole := sampled || c.panel.InDispute(now)
+	for i := range queries {
+		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && (whole || q.Kind == Nonce || q.Kind == Call && !q.simulates()) {
+			r.compared = append(r.compared, i)
+		}
+	}
+	if len(r.compared) > 0 {
+		r.queries = slices.Clone(queries) // Late replies are judged after the caller has gone on.
+	}
+	r.judge = r.progress
+	r.ask = func(ctx context.Context, e *endpoint) (func(), error) {
+		var canaries []canary
+		if strict {
+			canaries = r.canaries(r.compared)
+		}
+		got, err := c.query(ctx, e, at, r.pick(r.compared), canaries)
+		if !slices.ContainsFunc(got, func(a Answer) bool { return a.Status != Unknown || a.Limit != 0 }) {
+			return nil, err
+		}
+		return func() { r.enter(e, r.compared, got, strict) }, err
+	}
+	return r
+}
+
+// simulates reports whether the query runs an order's own call, which makes it one of many.
+func (q *Query) simulates() bool {
+	return q.Kind == Estimate || q.Kind == Simulate || q.Kind == Call && q.From != (common.Address{})
+}
+
+func (r *reading) pick(indexes []int) []*Query {
+	picked := make([]*Query, len(indexes))
+	for k, i := range indexes {
+		picked[k] = &r.queries[i]
+	}
+	return picked
+}
+
+func (r *reading) canaries(indexes []int) (canaries []canary) {
+	for _, i := range indexes {
+		if k, needed := canaryFor(r.queries[i].Kind); needed && !slices.Contains(canaries, k) {
+			if canaries = append(canaries, k); k == failingCanary && r.strict {
+				canaries = append(canaries, passingCanary)
+			}
+		}
+	}
+	return canaries
+}
+
+// unanswered indexes the queries to which there is no tested answer.
+func (r *reading) unanswered() (open []int) {
+	for i := range r.queries {
+		if !slices.ContainsFunc(r.opinions, func(o opinion) bool { return o.tested[i] && o.answers[i].Status != Unknown }) {
+			open = append(open, i)
+		}
+	}
+	return open
+}
+
+func (r *reading) enter(e *endpoint, indexes []int, answers []Answer, tested bool) {
+	at := slices.IndexFunc(r.opinions, func(o opinion) bool { return o.by == &e.record })
+	if at < 0 {
+		at, r.opinions = len(r.opinions), append(r.opinions, opinion{&e.record, make([]Answer, len(r.queries)), make([]bool, len(r.queries))})
+	}
+	o := r.opinions[at]
+	for k, i := range indexes {
+		if o.answers[i].Status == Unknown || tested && answers[k].Status != Unknown {
+			o.answers[i], o.tested[i] = answers[k], tested
 		}
 	}
 }
 
-// query asks one endpoint the queries that open indexes. It returns an error if any answer is Unknown.
-func (c *Client) query(ctx context.Context, e *endpoint, at order.BlockRef, queries []Query, open []int) ([]Answer, error) {
-	answers := make([]Answer, len(open))
+func (r *reading) count(i int, now time.Time) (Answer, agree.Outcome) {
+	var room [4]agree.Vote[*Answer]
+	votes := room[:0]
+	for _, o := range r.opinions {
+		votes = append(votes, agree.Vote[*Answer]{By: o.by, Value: &o.answers[i], Untested: !o.tested[i]})
+	}
+	return CountAnswers(r.panel, &r.queries[i], votes, now)
+}
+
+func (r *reading) progress(now time.Time) progress {
+	state, answered := settled, false
+	for _, i := range r.compared {
+		_, outcome := r.count(i, now)
+		answered = answered || outcome != agree.Unanswered
+		switch {
+		case outcome == agree.Doubtful, outcome == agree.Tentative && r.strict:
+			state = short
+		case outcome != agree.Agreed:
+			state = min(state, usable)
+		}
+	}
+	if !answered && r.strict {
+		return empty
+	}
+	return state
+}
+
+// conclude writes the answers, and releases the lock. An Unknown one that has no detail is put down to err.
+func (r *reading) conclude(err error, answers []Answer) {
+	defer r.mu.Unlock()
+	now := time.Now()
+	for i := range answers {
+		a, outcome := r.count(i, now)
+		switch {
+		case outcome == agree.Tentative && r.strict, outcome == agree.Disputed, outcome == agree.Doubtful:
+			a = Answer{Detail: errNotAgreed.Error()}
+		case a.Status == Unknown:
+			a.Detail = cmp.Or(a.Detail, err.Error())
+		case a.Status == Reverted && r.queries[i].Kind == Estimate && !r.strict:
+			a.Agreed = false // Only Confirm shows that the endpoint can estimate anything.
+		}
+		answers[i] = a
+	}
+	r.noteDoubts(now)
+}
+
+// query asks one endpoint, and returns an error if any answer is Unknown. All of them are unless it passes the canaries.
+func (c *Client) query(ctx context.Context, e *endpoint, at order.BlockRef, queries []*Query, canaries []canary) ([]Answer, error) {
+	answers := make([]Answer, len(queries))
+	asked := make([]*Query, 0, len(canaries)+len(queries))
+	for _, k := range canaries {
+		asked = append(asked, k.query(at))
+	}
+	asked = append(asked, queries...)
 	byNumber := e.estimatesByNumber.Load()
-	hashRefused := false
+	var hashRefused bool
+	var passed [canaryKinds]bool
+	var evidence string
 	err := c.exchange(ctx, e, batch{
-		size:  len(open),
-		write: func(r *request, k int) { r.query(&queries[open[k]], at, byNumber) },
-		read: func(k int, result *fastjson.Value, refused *refusal) error {
-			kind := queries[open[k]].Kind
-			hashRefused = hashRefused || kind == Estimate && refused != nil && refused.refusesHash()
-			return answers[k].decode(&queries[open[k]], result, refused)
+		size:  len(asked),
+		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
+		read: func(i int, result *fastjson.Value, refused *refusal) error {
+			hashRefused = hashRefused || asked[i].Kind == Estimate && refused != nil && refused.refusesHash()
+			if i >= len(canaries) {
+				return answers[i-len(canaries)].decode(asked[i], result, refused)
+			}
+			found, err := canaries[i].judge(at, result, refused)
+			evidence, passed[canaries[i]] = cmp.Or(evidence, found), err == nil
+			return err
 		},
 	})
-	if hashRefused && !byNumber {
+	switch {
+	case evidence != "":
+		c.update(func(now time.Time) { e.record.Refute(evidence, now) })
+		return make([]Answer, len(queries)), errFailedCanary
+	case hashRefused && !byNumber:
 		e.estimatesByNumber.Store(true)
-		return c.query(ctx, e, at, queries, open)
-	}
-	if byNumber && slices.ContainsFunc(open, func(i int) bool { return queries[i].Kind == Estimate }) {
+		return c.query(ctx, e, at, queries, canaries)
+	case slices.ContainsFunc(canaries, func(k canary) bool { return !passed[k] }):
+		return make([]Answer, len(queries)), err
+	case byNumber && slices.ContainsFunc(queries, func(q *Query) bool { return q.Kind == Estimate }):
 		// A number names whichever block is canonical, so prove that this one still is.
-		if _, err := c.query(ctx, e, at, []Query{{Kind: Nonce}}, []int{0}); err != nil {
-			return make([]Answer, len(open)), err
+		if _, err := c.query(ctx, e, at, nil, []canary{nonceCanary}); err != nil {
+			return make([]Answer, len(queries)), err
 		}
 	}
 	return answers, err
-}
-
-func (r *request) query(q *Query, at order.BlockRef, estimateByNumber bool) {
-	switch q.Kind {
-	case Call:
-		r.method("eth_call").call(q).pin(at.Hash)
-	case Estimate:
-		if r.method("eth_estimateGas").call(q); estimateByNumber {
-			r.text(",").quantity(at.Number)
-		} else {
-			r.pin(at.Hash)
-		}
-	case Nonce:
-		r.method("eth_getTransactionCount").hex(q.From[:]).pin(at.Hash)
-	case Balance:
-		r.method("eth_getBalance").hex(q.From[:]).pin(at.Hash)
-	case Tip:
-		r.method("eth_maxPriorityFeePerGas")
-	case Simulate:
-		r.series(q.Series, at)
-	default:
-		panic("chain: query of no kind")
-	}
-}
-
-// decode fills in the answer, and returns an error if it is Unknown.
-func (a *Answer) decode(q *Query, result *fastjson.Value, refused *refusal) error {
-	var d decoder
-	switch {
-	case refused != nil:
-		*a = Answer{Detail: refused.reason()}
-		if a.Status, a.Limit = refused.meaning(q); a.Status == Unknown {
-			return refused
-		}
-	case q.Kind == Call:
-		*a = Answer{Status: Answered, Data: d.bytes(result)}
-	case q.Kind == Simulate:
-		*a = Answer{Status: Answered, Runs: d.runs(result, len(q.Series.Calls))}
-	default:
-		*a = Answer{Status: Answered, Number: d.amount(result)}
-	}
-	if d.err != nil {
-		*a = Answer{Detail: d.err.Error()}
-	}
-	return d.err
 }

@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,30 +30,40 @@ const (
 	wholePatience = 3 * time.Second
 )
 
-// scan completes a block with its receipts from signers. journal may be nil.
-func (c *Client) scan(ctx context.Context, o outline, signers map[common.Address]bool, journal Journal, byHash bool) (wire.Block, error) {
-	block := wire.Block{Ref: o.BlockRef, Parent: o.parent}
+// How an endpoint's receipts may contradict themselves.
+const (
+	gasUnaccounted = "its receipts do not add up to the gas that their block used"
+	loggedFailure  = "it gave a failed receipt that has its contract's logs"
+)
+
+// scan is a block's receipts from signers, and their flaw, if they have one.
+type scan struct {
+	receipts []wire.Receipt
+	flaw     string
+}
+
+func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, err error) {
 	if len(o.hashes) == 0 {
-		return block, nil
+		if o.gasUsed > 0 {
+			found.flaw = gasUnaccounted
+		}
+		return found, nil
 	}
-	// Any endpoint will do, since what it returns is checked against the outline.
-	read := c.receiptsOfBlock
+	read := s.receiptsOfBlock
 	if byHash {
-		read = c.receiptsByHash
+		read = s.receiptsByHash
 	}
-	var err error
-	shared := journal != nil && len(o.hashes) >= minShared
+	shared := s.journal != nil && len(o.hashes) >= minShared
 	if shared {
-		block.Receipts, err = c.ownReceipts(ctx, o, signers, journal)
+		found, err = s.ownReceipts(ctx, o)
 	}
 	if !shared || err != nil {
-		block.Receipts, err = read(ctx, o, signers)
+		found, err = read(ctx, o)
 	}
 	if err != nil {
-		return wire.Block{}, fmt.Errorf("receipts of block %d: %w", o.Number, err)
+		return scan{}, fmt.Errorf("receipts of block %d: %w", o.Number, err)
 	}
-	c.explainReverts(ctx, o.BlockRef, block.Receipts)
-	return block, nil
+	return found, nil
 }
 
 func (c *Client) readsByHash(o outline) bool {
@@ -66,19 +78,19 @@ type failingBlock struct {
 
 // cannotReadWhole reports whether to try a block's receipts by hash, after err. Anyone can fill a
 // block with logs, and no later one is followed until it is. Providers word their limits in many ways.
-func (c *Client) cannotReadWhole(o outline, err error) bool {
-	failing := c.failing.Load()
+func (e *endpoint) cannotReadWhole(o outline, err error) bool {
+	failing := e.failing.Load()
 	if failing == nil || failing.hash != o.Hash {
 		failing = &failingBlock{o.Hash, time.Now()}
-		c.failing.Store(failing)
+		e.failing.Store(failing)
 	}
 	return errors.Is(err, errTooLarge) || time.Since(failing.since) >= wholePatience && !errors.Is(err, errRateLimited)
 }
 
-func (c *Client) receiptsOfBlock(ctx context.Context, o outline, signers map[common.Address]bool) ([]wire.Receipt, error) {
-	return fetch(ctx, c, job{work: receiptWork, units: len(o.hashes), suits: anyEndpoint},
+func (s scanner) receiptsOfBlock(ctx context.Context, o outline) (scan, error) {
+	return fetchFrom(ctx, s.Client, s.e, true,
 		func(r *request) { r.method("eth_getBlockReceipts").hex(o.Hash[:]) },
-		func(d *decoder, result *fastjson.Value) []wire.Receipt { return d.receipts(result, o, signers) })
+		func(d *decoder, result *fastjson.Value) scan { return d.receipts(result, o, s.signers) })
 }
 
 // partialScan is some of a block's transactions and their receipts, by request. Those of a request that
@@ -86,7 +98,7 @@ func (c *Client) receiptsOfBlock(ctx context.Context, o outline, signers map[com
 type partialScan struct {
 	block  common.Hash
 	hashes [][]common.Hash
-	parts  [][]wire.Receipt
+	parts  []scan
 	// parallel is how many requests may be in flight.
 	parallel int
 }
@@ -97,71 +109,91 @@ func (c *Client) newScan(block common.Hash, hashes []common.Hash) *partialScan {
 		size, parallel = min(max(c.profile().MaxBatch, 1), maxReceiptsPerRequest), parallelLargeReceipts
 	}
 	chunks := slices.Collect(slices.Chunk(hashes, size))
-	return &partialScan{block, chunks, make([][]wire.Receipt, len(chunks)), parallel}
+	return &partialScan{block, chunks, make([]scan, len(chunks)), parallel}
 }
 
 // complete fails unless every receipt comes and names the block, since a reorg may fall between two.
-func (c *Client) complete(ctx context.Context, scan *partialScan) error {
+func (s scanner) complete(ctx context.Context, partial *partialScan) (whole scan, err error) {
 	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(scan.parallel)
-	for i := range scan.parts {
-		if scan.parts[i] == nil {
+	requests.SetLimit(partial.parallel)
+	for i := range partial.parts {
+		if partial.parts[i].receipts == nil {
 			requests.Go(func() (err error) {
-				scan.parts[i], err = c.someReceipts(ctx, scan.block, scan.hashes[i])
+				partial.parts[i], err = s.someReceipts(ctx, partial.block, partial.hashes[i])
 				return err
 			})
 		}
 	}
-	return requests.Wait()
+	if err := requests.Wait(); err != nil {
+		return scan{}, err
+	}
+	for _, part := range partial.parts {
+		whole = scan{append(whole.receipts, part.receipts...), cmp.Or(whole.flaw, part.flaw)}
+	}
+	return whole, nil
 }
 
 // receiptsByHash goes on where the last call failed, so a block that takes longer than any one try is still followed.
-func (c *Client) receiptsByHash(ctx context.Context, o outline, signers map[common.Address]bool) ([]wire.Receipt, error) {
-	scan := c.newScan(o.Hash, o.hashes)
-	if last := c.unfinished.Swap(nil); last != nil && last.block == o.Hash && slices.EqualFunc(last.hashes, scan.hashes, slices.Equal) {
-		scan = last
+func (s scanner) receiptsByHash(ctx context.Context, o outline) (scan, error) {
+	partial := s.newScan(o.Hash, o.hashes)
+	if last := s.e.unfinished.Swap(nil); last != nil && last.block == o.Hash && slices.EqualFunc(last.hashes, partial.hashes, slices.Equal) {
+		partial = last
 	}
-	if err := c.complete(ctx, scan); err != nil {
-		c.unfinished.Store(scan)
-		return nil, err
+	found, err := s.complete(ctx, partial)
+	if err != nil {
+		s.e.unfinished.Store(partial)
 	}
-	return slices.DeleteFunc(slices.Concat(scan.parts...), func(r wire.Receipt) bool { return !signers[r.Signer] }), nil
+	found.receipts = slices.DeleteFunc(found.receipts, func(r wire.Receipt) bool { return !s.signers[r.Signer] })
+	return found, err
 }
 
 // someReceipts returns all of them or none.
-func (c *Client) someReceipts(ctx context.Context, block common.Hash, hashes []common.Hash) ([]wire.Receipt, error) {
+func (s scanner) someReceipts(ctx context.Context, block common.Hash, hashes []common.Hash) (scan, error) {
 	if err := ctx.Err(); err != nil {
-		return nil, err
+		return scan{}, err
 	}
-	j := job{work: receiptWork, units: len(hashes), suits: anyEndpoint}
-	return first(ctx, c, j, func(ctx context.Context, e *endpoint) ([]wire.Receipt, error) {
-		receipts := make([]wire.Receipt, len(hashes))
-		err := c.exchange(ctx, e, batch{
-			size:  len(hashes),
-			bulky: true,
-			write: func(r *request, i int) { r.method("eth_getTransactionReceipt").hex(hashes[i][:]) },
-			read: decoding(func(d *decoder, i int, result *fastjson.Value) {
-				receipts[i] = d.receipt(result, d.sender(result, block, hashes[i]), hashes[i])
-			}),
-		})
-		if err != nil {
-			return nil, err
-		}
-		return receipts, nil
+	found := scan{receipts: make([]wire.Receipt, len(hashes))}
+	err := s.exchange(ctx, s.e, batch{
+		size:  len(hashes),
+		bulky: true,
+		write: func(r *request, i int) { r.method("eth_getTransactionReceipt").hex(hashes[i][:]) },
+		read: decoding(func(d *decoder, i int, result *fastjson.Value) {
+			found.receipts[i] = d.receipt(result, d.sender(result, block, hashes[i]), hashes[i])
+			found.noteLogs(&found.receipts[i], result)
+		}),
 	})
+	if err != nil {
+		return scan{}, err
+	}
+	return found, nil
 }
 
 // receipts requires one receipt for each of the block's transactions, in order. A scan that missed
 // one would let an order that was mined be failed as nonce_taken.
-func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common.Address]bool) (ours []wire.Receipt) {
+func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common.Address]bool) (found scan) {
 	list := result.GetArray()
 	d.require(len(list) == len(o.hashes))
+	var gas uint64
 	for i := 0; i < len(list) && d.err == nil; i++ {
+		gas += new(decoder).uint64(list[i].Get("gasUsed"))
 		if from := d.sender(list[i], o.Hash, o.hashes[i]); signers[from] {
-			ours = append(slices.Grow(ours, len(list)-i), d.receipt(list[i], from, o.hashes[i]))
+			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(list[i], from, o.hashes[i]))
+			found.noteLogs(&found.receipts[len(found.receipts)-1], list[i])
 		}
 	}
-	return ours
+	if found.flaw == "" && gas != o.gasUsed {
+		found.flaw = gasUnaccounted
+	}
+	return found
+}
+
+// noteLogs looks only at the called contract's logs, since some chains log the fee of a failed transaction.
+func (s *scan) noteLogs(r *wire.Receipt, v *fastjson.Value) {
+	if r.Reverted && slices.ContainsFunc(v.GetArray("logs"), func(log *fastjson.Value) bool {
+		return bytes.EqualFold(log.GetStringBytes("address"), v.GetStringBytes("to"))
+	}) {
+		s.flaw = loggedFailure
+	}
 }
 
 // sender requires the receipt of one transaction in one block.
@@ -185,26 +217,32 @@ func (d *decoder) receipt(v *fastjson.Value, from common.Address, hash common.Ha
 
 // explainReverts replays reverted transactions, since receipts hold no reason. It uses the state
 // after their block: a call that passed its check was most likely undone by an earlier one in it.
-func (c *Client) explainReverts(ctx context.Context, block order.BlockRef, receipts []wire.Receipt) {
+func (c *Client) explainReverts(ctx context.Context, blocks []wire.Block) {
 	ctx, cancel := context.WithTimeout(ctx, 3*c.hedgeDelay(job{}))
 	defer cancel()
 	var replays sync.WaitGroup
 	defer replays.Wait()
-	for i, started := 0, 0; i < len(receipts) && started < maxReplays; i++ {
-		r := &receipts[i]
-		if !r.Reverted {
-			continue
+	for i := range blocks {
+		block := &blocks[i]
+		block.Receipts = slices.Clone(block.Receipts) // A late reply may yet be compared with the originals.
+		for k, started := 0, 0; k < len(block.Receipts) && started < maxReplays; k++ {
+			if r := &block.Receipts[k]; r.Reverted {
+				started++
+				replays.Go(func() { r.Revert = c.replay(ctx, block.Ref, r.Hash) })
+			}
 		}
-		started++
-		replays.Go(func() {
-			tx, err := c.transaction(ctx, r.Hash)
-			if err != nil {
-				return
-			}
-			answer := c.Read(ctx, block, []Query{{Kind: Call, From: tx.from, Call: tx.Call, Gas: tx.gas}})[0]
-			if answer.Status == Reverted || answer.Limit == OutOfGas {
-				r.Revert = answer.Detail
-			}
-		})
 	}
+}
+
+// replay returns why a transaction reverts after a block, or "".
+func (c *Client) replay(ctx context.Context, block order.BlockRef, hash common.Hash) string {
+	tx, err := c.transaction(ctx, hash)
+	if err != nil {
+		return ""
+	}
+	answer := c.Read(ctx, block, []Query{{Kind: Call, From: tx.from, Call: tx.Call, Gas: tx.gas}})[0]
+	if answer.Status == Reverted || answer.Limit == OutOfGas {
+		return answer.Detail
+	}
+	return ""
 }

@@ -129,10 +129,11 @@ func TestRealNodeReceiptsAreTheSameByHash(t *testing.T) {
 		node.mine()
 		c.headAt(t, 2)
 		o := must.Get(c.outlines(t.Context(), c.endpoints[0], 2, 1))[0]
-		whole := must.Get(c.receiptsOfBlock(t.Context(), o, ours))
+		s := scanner{Client: c.Client, e: c.endpoints[0], signers: ours}
+		whole := must.Get(s.receiptsOfBlock(t.Context(), o))
 		eventually(t, "the receipts by hash are the block's", func() bool {
-			byHash, _ := c.receiptsByHash(t.Context(), o, ours) // geth refuses until it has indexed them.
-			return len(whole) == len(raws) && reflect.DeepEqual(byHash, whole)
+			byHash, _ := s.receiptsByHash(t.Context(), o) // geth refuses until it has indexed them.
+			return len(whole.receipts) == len(raws) && whole.flaw == "" && reflect.DeepEqual(byHash, whole)
 		})
 	})
 }

@@ -3,6 +3,7 @@ package chain
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/gorilla/websocket"
 	"github.com/valyala/fastjson"
 
@@ -32,7 +34,29 @@ type scriptedCall struct {
 	Params []json.RawMessage
 }
 
-// script is an endpoint that serves its chain ID and head, and leaves every other call to a test.
+// canary returns the right reply to a canary, or "" if the call is none.
+func (call scriptedCall) canary() string {
+	var message struct {
+		To   common.Address
+		Data hexutil.Bytes
+	}
+	var account common.Address
+	switch {
+	case len(call.Params) == 0:
+	case json.Unmarshal(call.Params[0], &account) == nil && account == keyless:
+		return `"result":"0x0"`
+	case json.Unmarshal(call.Params[0], &message) != nil:
+	case message.To == ecAddPrecompile:
+		return `"error":{"code":-32000,"message":"point is not on curve"}`
+	case message.To == sha256Precompile && call.Method == "eth_call":
+		return fmt.Sprintf(`"result":"%#x"`, sha256.Sum256(message.Data))
+	case message.To == sha256Precompile:
+		return `"result":"0x5600"`
+	}
+	return ""
+}
+
+// script is an endpoint that serves its chain ID, head and canaries, and leaves every other call to a test.
 type script struct {
 	chainID uint64
 	head    atomic.Uint64
@@ -40,6 +64,8 @@ type script struct {
 	reply func(call scriptedCall) string
 	// intercept may answer a request that is not a poll, and says whether it did.
 	intercept func(w http.ResponseWriter, r *http.Request, calls []scriptedCall) bool
+	// answersCanaries leaves those to reply too.
+	answersCanaries bool
 	// sockets counts subscriptions, all of them silent. With none allowed, there is only HTTP.
 	allowSockets bool
 	sockets      atomic.Int64
@@ -69,7 +95,7 @@ func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "no such page: "+r.URL.String(), http.StatusNotFound)
 		return
 	}
-	if calls[0].Method != "eth_chainId" {
+	if calls[0].Method != "eth_chainId" && slices.ContainsFunc(calls, func(call scriptedCall) bool { return call.canary() == "" }) {
 		s.requests.Add(1)
 		if s.intercept != nil && s.intercept(w, r, calls) {
 			return
@@ -91,6 +117,8 @@ func (s *script) member(call scriptedCall) string {
 		return fmt.Sprintf(`"result":"%#x"`, cmp.Or(s.chainID, scriptedID))
 	case len(call.Params) > 0 && string(call.Params[0]) == `"latest"`:
 		return `"result":` + blockJSON(s.head.Load(), "[]")
+	case call.canary() != "" && !s.answersCanaries:
+		return call.canary()
 	case s.reply != nil:
 		return s.reply(call)
 	case call.Method == "eth_sendRawTransaction":
@@ -239,7 +267,7 @@ func TestBatchLimitsAreLearntAndOrderKept(t *testing.T) {
 
 func TestOneHugeResultSparesItsBatch(t *testing.T) {
 	c := startScripted(t, &script{intercept: func(w http.ResponseWriter, _ *http.Request, calls []scriptedCall) bool {
-		if !slices.ContainsFunc(calls, func(call scriptedCall) bool { return call.Method == "eth_call" }) {
+		if !slices.ContainsFunc(calls, func(call scriptedCall) bool { return call.Method == "eth_call" && call.canary() == "" }) {
 			return false
 		}
 		for chunk, err := make([]byte, 1<<20), error(nil); err == nil; {
@@ -272,7 +300,7 @@ func TestRetryAfterIsObeyed(t *testing.T) {
 
 func TestEstimatesByNumberStayPinned(t *testing.T) {
 	var orphaned atomic.Bool
-	c := startScripted(t, &script{reply: func(call scriptedCall) string {
+	c := startScripted(t, &script{answersCanaries: true, reply: func(call scriptedCall) string {
 		byHash := strings.Contains(string(call.Params[1]), "blockHash")
 		switch {
 		case call.Method == "eth_estimateGas" && byHash:
@@ -280,7 +308,7 @@ func TestEstimatesByNumberStayPinned(t *testing.T) {
 		case byHash && orphaned.Load():
 			return `"error":{"code":-32000,"message":"hash is not currently canonical"}`
 		}
-		return `"result":"0x5208"`
+		return cmp.Or(call.canary(), `"result":"0x5208"`)
 	}})
 	requireAnswered(t, c.Read(t.Context(), genesis, []Query{{Kind: Estimate}}))
 	orphaned.Store(true)

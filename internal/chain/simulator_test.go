@@ -14,15 +14,22 @@ import (
 )
 
 func startSimulator(t testing.TB, chainID uint64) (*running, *simchain.Control) {
+	return startEndpoints(t, chainID, 2)
+}
+
+func startEndpoints(t testing.TB, chainID uint64, count int) (*running, *simchain.Control) {
 	config := simchain.Default(chainID)
+	config.Endpoints = slices.Repeat(config.Endpoints[:1], count)
 	config.Fund = []common.Address{testSigner}
 	sim := must.Get(simchain.Start(config, t.TempDir()))
 	t.Cleanup(func() { _ = sim.Close() })
 	c := start(t, profileOf(chainID), sim.URLs()...)
-	eventually(t, "both endpoints are well", func() bool {
-		head, _ := c.Current()
-		return head.Number > 4 && c.holds(0, isWell)() && c.holds(1, isWell)()
-	})
+	for i := range count {
+		eventually(t, "each endpoint is well", func() bool {
+			head, _ := c.Current()
+			return head.Number > 4 && c.holds(i, isWell)()
+		})
+	}
 	return c, sim.Control()
 }
 
@@ -43,6 +50,15 @@ var endpointFaults = []struct {
 	{"rate-limited", simchain.EndpointFaults{RateLimit: 0.1}},
 	{"behind", simchain.EndpointFaults{Lag: 1000}},
 	{"partial", simchain.EndpointFaults{PartialBatches: 1, ShuffleBatches: true}},
+}
+
+func endpointFault(name string) simchain.EndpointFaults {
+	for _, fault := range endpointFaults {
+		if fault.name == name {
+			return fault.faults
+		}
+	}
+	panic(name)
 }
 
 func TestOneBadEndpointIsAvoidedUntilWell(t *testing.T) {

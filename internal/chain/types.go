@@ -18,11 +18,13 @@ type Profile struct {
 	BlockTime time.Duration
 	// EmptyBlocks means that blocks are made even when no transaction waits.
 	EmptyBlocks bool
+	// Idling says, unless EmptyBlocks is set, whether the chain can go without a block for MaxHeadAge.
+	Idling Idling
 	// Replacement means that a higher fee replaces a pooled transaction.
 	Replacement bool
 	// PendingNonce means that an endpoint's pending nonce counts what waits for a block.
 	PendingNonce bool
-	// MaxHeadAge is how long a head stays current on a chain that makes empty blocks.
+	// MaxHeadAge is how long a head stays current, unless the chain is idle.
 	MaxHeadAge time.Duration
 	// FinalByDepth makes a block final once Confirmations blocks stand on it. Otherwise the
 	// "finalized" tag decides.
@@ -45,6 +47,17 @@ type Profile struct {
 	// L1FeeReserve is the wei set aside for each transaction's L1 fee, on rollups that add one.
 	L1FeeReserve uint64
 }
+
+// Idling tells an idle chain from a stalled node, both of which show an old head.
+type Idling uint8
+
+// The kinds of idling.
+const (
+	// MayIdle leaves it to what the endpoints show.
+	MayIdle Idling = iota
+	Idles
+	NeverIdles
+)
 
 // Head is a block header.
 type Head struct {

@@ -10,6 +10,7 @@ import (
 	"github.com/gorilla/websocket"
 	"github.com/valyala/fastjson"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/failpoint"
 )
 
@@ -85,7 +86,7 @@ func (c *Client) nextPoll(e *endpoint, nudged bool) time.Time {
 // whether an ill one is well again.
 func (c *Client) poll(ctx context.Context, e *endpoint) {
 	c.mu.Lock()
-	prompt, timeout := 2*c.promptness(), dialTimeout
+	prompt, timeout := 2*c.promptness(), agree.SilenceLimit
 	if e.reachable {
 		timeout = max(time.Second, 8*e.roundTrip)
 	}
@@ -127,8 +128,18 @@ func (c *Client) poll(ctx context.Context, e *endpoint) {
 	}
 }
 
-func (c *Client) pollAnswered(e *endpoint, head header, began, now time.Time, wasPrompt bool) {
-	e.reachable, e.trouble, e.answered = true, nil, now
+func (c *Client) pollAnswered(e *endpoint, head Head, began, now time.Time, wasPrompt bool) {
+	if !e.reachable {
+		signal(e.doubts)
+	}
+	e.reachable, e.trouble, e.answered = !e.stopped, nil, now
+	defer func() {
+		if c.heads.leftBehind(&e.view, now) {
+			e.record.Missed(agree.Heads, began, now)
+		} else {
+			e.record.Heard(agree.Heads, now)
+		}
+	}()
 	e.roundTrip = smooth(e.roundTrip, now.Sub(began))
 	c.firstAnswer = cmp.Or(c.firstAnswer, now)
 	if wasPrompt {
@@ -148,6 +159,13 @@ func (c *Client) pollAnswered(e *endpoint, head header, began, now time.Time, wa
 
 func (e *endpoint) pollFailed(err error, began, now time.Time) {
 	e.fail(err, now)
+	defer func(asked time.Time) {
+		if errors.Is(err, errRateLimited) {
+			e.record.Heard(agree.Heads, now)
+		} else if !e.reachable {
+			e.record.Missed(agree.Heads, asked, now)
+		}
+	}(began)
 	// An endpoint that answers other requests is busy or rationed, not gone.
 	if errors.Is(err, errRateLimited) || errors.Is(err, errMalformed) || responded(err) {
 		began = began.Add(-maxBackoff)
@@ -157,7 +175,7 @@ func (e *endpoint) pollFailed(err error, began, now time.Time) {
 	}
 }
 
-func (c *Client) askHead(ctx context.Context, e *endpoint) (head header, err error) {
+func (c *Client) askHead(ctx context.Context, e *endpoint) (head Head, err error) {
 	var id uint64
 	err = c.exchange(ctx, e, batch{
 		size: 2,

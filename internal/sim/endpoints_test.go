@@ -44,10 +44,6 @@ func (r *rpcClient) serveNonces(signers []common.Address) ([]chain.Nonces, bool)
 	return r.chain.nonces(signers), true
 }
 
-func (r *rpcClient) serveConfirmNonces(signers []common.Address) ([]chain.Nonces, bool) {
-	return r.chain.nonces(signers), true
-}
-
 func (r *rpcClient) serveStrangers(_ order.BlockRef, hashes []common.Hash) (strangers []wire.Stranger, ok bool) {
 	for _, hash := range hashes {
 		tx := r.chain.transactions[hash]

@@ -1,0 +1,116 @@
+package chain
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// Clients pad estimates differently. Two that are over a quarter apart are suspect, so that all are read
+	// twice and the higher is taken. Two of which one is over estimateSpread times the other contradict each other.
+	suspectEstimate = 1.25
+	estimateSpread  = 3
+)
+
+// CountAnswers decides one query from the endpoints' answers, which may include Unknown ones. An endpoint
+// that met a limit of its own is not expected to answer, and its word counts only if no other has one.
+func CountAnswers(panel agree.Panel, q *Query, votes []agree.Vote[*Answer], now time.Time) (Answer, agree.Outcome) {
+	var room [4]agree.Vote[*Answer]
+	var limited []agree.Vote[*Answer]
+	var unknown Answer
+	full, able := room[:0], panel
+	for _, v := range votes {
+		switch {
+		case v.Value.Limit != 0:
+			limited = append(limited, v)
+			able = slices.DeleteFunc(slices.Clone(able), func(r *agree.Record) bool { return r == v.By })
+		case v.Value.Status != Unknown:
+			full = append(full, v)
+		case v.Value.Detail != "":
+			unknown.Detail = v.Value.Detail
+		}
+	}
+	winner, outcome := agree.Count(able, agree.State, full, q.compare, now)
+	if outcome == agree.Unanswered {
+		winner, outcome = agree.Count(panel, agree.State, limited, func(_, _ *Answer) agree.Relation { return agree.Same }, now)
+	}
+	if winner == nil {
+		return unknown, outcome
+	}
+	answer := *winner
+	answer.Agreed = outcome == agree.Agreed
+	if q.Kind == Estimate && answer.Status == Answered {
+		answer.Number = highestEstimate(full, now).Number
+	}
+	return answer, outcome
+}
+
+// highestEstimate is given votes of which those that count are all estimates, and agree.
+func highestEstimate(votes []agree.Vote[*Answer], now time.Time) *Answer {
+	votes = slices.DeleteFunc(votes, func(v agree.Vote[*Answer]) bool { return v.By.Wrong() })
+	highest := slices.MaxFunc(votes, func(a, b agree.Vote[*Answer]) int { return a.Value.Number.Cmp(&b.Value.Number) })
+	for _, v := range votes {
+		if highest.Value.Number.Float64() > suspectEstimate*v.Value.Number.Float64() {
+			v.By.Dispute(agree.State, now)
+			highest.By.Dispute(agree.State, now)
+		}
+	}
+	return highest.Value
+}
+
+// compare looks only at what a verdict rests on. Clients word reverts differently.
+func (q *Query) compare(a, b *Answer) agree.Relation {
+	same := a.Status == b.Status
+	switch x, y := a.Number.Float64(), b.Number.Float64(); {
+	case !same || a.Status == Reverted || q.Kind == Tip:
+	case q.Kind == Estimate:
+		same = max(x, y) <= estimateSpread*min(x, y)
+	case !q.simulates():
+		same = a.Number == b.Number && bytes.Equal(a.Data, b.Data)
+	}
+	if same {
+		return agree.Same
+	}
+	return agree.Contradictory
+}
+
+// CountBlocks decides consecutive blocks from the endpoints' lists, which begin at one number and may
+// differ in length. It returns the blocks on which something may rest, and how many of those are agreed.
+// flaws may be nil, or give the agree.Vote.Flaw of each block in each list.
+func CountBlocks(panel agree.Panel, lists []agree.Vote[[]wire.Block], flaws [][]string, now time.Time) (blocks []wire.Block, agreed int) {
+	for i := 0; ; i++ {
+		var votes []agree.Vote[*wire.Block]
+		for k, list := range lists {
+			if i >= len(list.Value) {
+				continue
+			}
+			if votes = append(votes, agree.Vote[*wire.Block]{By: list.By, Value: &list.Value[i]}); flaws != nil {
+				votes[len(votes)-1].Flaw = flaws[k][i]
+			}
+		}
+		block, outcome := agree.Count(panel, agree.Blocks, votes, compareBlocks, now)
+		if block == nil || i > 0 && block.Parent != blocks[i-1].Ref.Hash {
+			return blocks, agreed
+		}
+		if blocks = append(blocks, *block); outcome == agree.Agreed && agreed == i {
+			agreed++
+		}
+	}
+}
+
+// compareBlocks leaves out fees, which clients report differently and on which no verdict rests.
+func compareBlocks(a, b *wire.Block) agree.Relation {
+	switch {
+	case a.Ref != b.Ref:
+		return agree.Apart
+	case a.Parent == b.Parent && slices.EqualFunc(a.Receipts, b.Receipts, func(x, y wire.Receipt) bool {
+		return x.Hash == y.Hash && x.Signer == y.Signer && x.Reverted == y.Reverted && x.GasUsed == y.GasUsed
+	}):
+		return agree.Same
+	}
+	return agree.Contradictory
+}

@@ -1,0 +1,11 @@
+package wire
+
+// The warnings about a chain's RPC endpoints.
+const (
+	// EndpointWrong means that an endpoint has been proved wrong, and is not used.
+	EndpointWrong WarningKind = "endpoint_wrong"
+	// EndpointsDisagree means that endpoints contradict each other, and nothing shows which is wrong.
+	EndpointsDisagree WarningKind = "endpoints_disagree"
+	// Degraded means that an endpoint gives no answers to compare the others' with.
+	Degraded WarningKind = "degraded"
+)
