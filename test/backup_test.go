@@ -1,6 +1,7 @@
 package test_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -111,6 +112,8 @@ func TestEveryStoreIsDestroyedAndRestored(t *testing.T) {
 	b.awaitBackup()
 	b.killBackup()
 	lost := b.submit(b.stops("lost", 1)...)[0]
+	b.confirm(b.trades("ran-and-lost", 10)...)
+	must.Get(b.api.Cancel(b.ctx(), stops[2]))
 
 	shards := b.leaders()
 	former := shards[0].Stores[2].Name
@@ -151,6 +154,23 @@ func TestEveryStoreIsDestroyedAndRestored(t *testing.T) {
 	eventually(t, "the former store says what to do", func() bool { return b.logged(former, "empty its data directory") })
 	if listed := b.openKeys(); b.get(former, "/readyz") != "" || slices.Contains(listed, lost) || len(listed) != len(stops)-1 {
 		t.Errorf("the former store serves, or the open orders are wrong: %q", listed)
+	}
+
+	// Clients replay their cancellations and then their keys, and the operator takes the recovery's steps.
+	must.Get(b.api.Cancel(b.ctx(), stops[2]))
+	replayed := slices.Concat(b.trades("in-the-log", 20), b.trades("ran-and-lost", 10), b.trades("never-sent", 5))
+	if _, err := b.api.SubmitBatch(b.ctx(), replayed); !errors.Is(err, client.ErrUnknown) {
+		t.Fatalf("unknown keys were answered with %v", err)
+	}
+	must.Get(b.api.Fence(b.ctx(), 0))
+	eventually(t, "the lost transactions are final", func() bool { return must.Get(b.api.Recovery(b.ctx())).Next == client.StepAdopt })
+	for _, step := range [][]string{{"adopt", "--unique"}, {"resume"}} {
+		if output, err := exec.Command(b.info.Nodes[0].Argv[0], slices.Concat([]string{"recover"}, step, []string{"--dir", b.Dir()})...).CombinedOutput(); err != nil {
+			t.Fatalf("%q: %v\n%s", step, err, output)
+		}
+	}
+	if b.confirm(replayed...); b.fills() != 20+len(replayed) {
+		t.Errorf("%d orders made %d trades", 20+len(replayed), b.fills())
 	}
 
 	b.restartBackup()

@@ -13,6 +13,9 @@ import (
 const (
 	// minBaseRate, in bytes a second, is the slowest upload of a base that is waited for.
 	minBaseRate = 256 << 10
+	// restFactor is how many times as long as a failed read of a base a store is left alone. The
+	// failure may last, as a full disk does, and each read is of the whole state.
+	restFactor = 4
 	// deleteTimeout bounds one deletion.
 	deleteTimeout = 30 * time.Second
 )
@@ -68,8 +71,13 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, written uint64, sour
 		if i < 0 {
 			return nil // The log's goroutine says why.
 		}
+		began := time.Now()
 		if err := u.spool(ctx, sources[i].name, to.seriesID, written); err != nil {
 			u.dropBase()
+			select {
+			case <-time.After(restFactor * time.Since(began)):
+			case <-ctx.Done():
+			}
 			return fmt.Errorf("reading a base from %s: %w", sources[i].name, err)
 		}
 	}
