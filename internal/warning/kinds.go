@@ -51,6 +51,15 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Every store has restarted, and no chain signs until this one has been compared with the journal, which may have lost data.",
 		Advice: "Mend the chain's endpoints. If it will stay down, and no store was restored from an old disk, pause it so that the others go on.",
 	},
+	wire.LostCommits: {
+		Urgent: true,
+		Why:    "A store came back after an outage with commits that the others have lost, so the shard is halted.",
+		Advice: "Stop that store, move its data directory aside and keep it, and start it on an empty one. Then run `kestrel recover`.",
+	},
+	wire.AddressLacksRights: {
+		Why:    "Calls revert from one signer address, and run from others. Their orders go to the others.",
+		Advice: "Grant that address its rights on the contract, or drain its lane.",
+	},
 	wire.BackupLate: {
 		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
 		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",
