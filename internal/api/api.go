@@ -132,16 +132,20 @@ func (s *server) tokensRead(digest uint64, damage error) {
 	s.Node.Warnings.Set("tokens", warnings...)
 }
 
-// guard refuses the whole API while the executor's shards or keys are not the cluster's. It also asks
-// for a token of those who scrape metrics from a public address.
+// guard refuses the whole API while the executor may not read its tokens, or its shards or keys are not
+// the cluster's. It also asks for a token of those who scrape metrics from a public address.
 func (s *server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var refusal *client.Problem
 		x := exchange{writer: w, request: r}
-		if err := s.Node.Misplaced(); err != nil && strings.HasPrefix(r.URL.Path, "/v1/") {
-			refusal = cmp.Or(s.authorize(&x, tokens.Read), problem(client.CodeUnavailable, "%s serves nothing, because %v", s.Node.Name, err))
-		} else if ops.PublicScrape(r) {
+		switch misplaced := s.Node.Misplaced(); {
+		case ops.PublicScrape(r):
 			refusal = s.authorize(&x, tokens.Read)
+		case !strings.HasPrefix(r.URL.Path, "/v1/"):
+		case s.tokens.Denied():
+			refusal = problem(client.CodeUnavailable, "%s may not read its token file", s.Node.Name)
+		case misplaced != nil:
+			refusal = cmp.Or(s.authorize(&x, tokens.Read), problem(client.CodeUnavailable, "%s serves nothing, because %v", s.Node.Name, misplaced))
 		}
 		if refusal != nil {
 			x.refuse(refusal, nil)

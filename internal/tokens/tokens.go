@@ -10,6 +10,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync/atomic"
@@ -61,6 +63,7 @@ type Set struct {
 	// outlives a copy in progress.
 	last   map[hash]Token
 	byHash atomic.Pointer[map[hash]Token]
+	denied atomic.Bool
 }
 
 // Open reads the file at path. It fails if the file is damaged and gives no token at all.
@@ -77,6 +80,10 @@ func (s *Set) Lookup(secret string) (Token, bool) {
 	token, ok := (*s.byHash.Load())[sha256.Sum256([]byte(secret))]
 	return token, ok
 }
+
+// Denied reports whether the file may not be read, as after a copy that has yet to be given its owner.
+// Nothing is then known of any token.
+func (s *Set) Denied() bool { return s.denied.Load() }
 
 // Run follows the file until ctx ends. Only its sound lines count, so a file that is missing or empty
 // admits nobody until it is back. After each read, tell is given the tokens' digest and what is wrong
@@ -108,6 +115,7 @@ func (s *Set) read() error {
 	maps.Copy(admitted, s.last)
 	maps.Copy(admitted, found)
 	s.last = found
+	s.denied.Store(errors.Is(err, fs.ErrPermission))
 	s.byHash.Store(&admitted)
 	return err
 }
