@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type job struct {
 	// forbade only its fees, and unanimous that they are all that are configured.
 	refusers         []string
 	price, unanimous bool
+	// ruling is the last refusal that was no abstention.
+	ruling *wire.Refusal
 	// refused is called once no other signer can be asked for the first transaction.
 	refused func(*wire.Refusal)
 	finish  func()
@@ -137,11 +140,15 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 		return
 	}
 	j.refusers, j.price = append(j.refusers, refusal.Signer), j.price || refusal.Fees
+	if !refusal.Abstains {
+		j.ruling = refusal
+	}
 	if j.unanimous = len(j.refusers) >= l.world.Signers(); !j.unanimous && l.world.Sign(j.request, false, j.refusers) {
 		j.hedgeAt = l.now + l.hedgeDelay(j)
 		return
 	}
-	j.refused(refusal)
+	j.unanimous = j.unanimous && j.ruling != nil
+	j.refused(cmp.Or(j.ruling, refusal))
 	l.written(j.id, false) // Nothing was handed to the journal.
 }
 

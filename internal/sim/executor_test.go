@@ -155,7 +155,7 @@ func (e *executor) laneState(m *wire.LaneState) {
 			return
 		}
 		held = &heldLane{rpcClient: e.chains[w.chain(id.ChainID).index], executor: e, index: index, epoch: m.Lane.Epoch, reads: map[read]time.Duration{}, given: map[order.ID]*order.Spec{}}
-		held.core = lane.New(lane.Config{Profile: held.chain.Profile, Policy: &w.policy, MaxCheckAge: w.tuning.MaxCheckAge}, held)
+		held.core = lane.New(lane.Config{Profile: held.chain.Profile, Policy: e.rules(id.ChainID, &w.policy), MaxCheckAge: w.tuning.MaxCheckAge}, held)
 		held.alarm = alarm{owner: e.process, ring: func() { held.step(func(time.Duration) {}) }}
 		e.lanes[index] = held
 	}

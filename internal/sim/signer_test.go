@@ -91,7 +91,7 @@ func (s *signerProcess) tellReach(e *end) {
 
 func (s *signerProcess) sign(from *end, f *frame) {
 	w, request := s.w, f.message().Sign
-	journal, refusal := signer.Decide(context.Background(), request, fakeKey{w, request.Lane.Signer, f.checks}, &w.signerPolicy)
+	journal, refusal := signer.Decide(context.Background(), request, fakeKey{w, request.Lane.Signer, f.checks}, s.rules(request.Lane.ChainID, &w.signerPolicy))
 	s.after(w.upTo(w.rates.signLatency), func() {
 		s.reach(afterSign, func() {
 			if journal != nil && !s.store.send(&wire.Message{Journal: journal}) {

@@ -137,6 +137,8 @@ type Refusal struct {
 	Fees bool
 	// Signer is filled in by the executor, which knows who sent it.
 	Signer string
+	// Abstains means that the signer's configuration lacks the key or the chain. Order is the request's first.
+	Abstains bool
 }
 
 // Journal is a signer's write. The ledger commits its longest valid prefix.

@@ -6404,8 +6404,8 @@ func (z RecoveryStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -6425,6 +6425,7 @@ func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Detail)
 	o = msgp.AppendBool(o, z.Fees)
 	o = msgp.AppendString(o, z.Signer)
+	o = msgp.AppendBool(o, z.Abstains)
 	return
 }
 
@@ -6493,6 +6494,14 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Abstains, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Abstains")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6507,7 +6516,7 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Refusal) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Order.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize + msgp.StringPrefixSize + len(z.Signer)
+	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Order.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize + msgp.StringPrefixSize + len(z.Signer) + msgp.BoolSize
 	return
 }
 
