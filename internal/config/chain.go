@@ -60,6 +60,9 @@ func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
 	c.duration(place, "block_time", &p.BlockTime, f.BlockTime, time.Millisecond)
 	c.duration(place, "max_head_age", &p.MaxHeadAge, f.MaxHeadAge, time.Millisecond)
 	set(&p.EmptyBlocks, f.EmptyBlocks)
+	if f.EmptyBlocks != nil && !*f.EmptyBlocks {
+		p.Idling = chain.Idles
+	}
 	set(&p.Replacement, f.Replacement)
 	set(&p.PendingNonce, f.PendingNonce)
 	set(&p.Confirmations, f.Confirmations)
