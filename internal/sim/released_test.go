@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -23,8 +24,8 @@ import (
 )
 
 // After an upgrade, some replicas replay entries that others applied with the old build. So each
-// release's simulation leaves logs here, with all that each entry did, and they are never made again.
-// At a release, this writes its file:
+// release's simulation leaves logs here, with all that each entry did and the state that it saved, and they are never made again.
+// At a release, this writes its files:
 //
 //	go test ./internal/sim -run TestRecordReleasedLogs -record-released-logs -seeds 1500
 var recordReleasedLogs = flag.Bool("record-released-logs", false, "write this format's logs to testdata")
@@ -44,8 +45,8 @@ type effect struct {
 func encoded(value msgp.Marshaler) []byte { return must.Get(value.MarshalMsg(nil)) }
 
 // replay applies a log, and with reopenEvery set, goes through the disk after every so many entries.
-func replay(entries [][]byte, reopenEvery int) (effects []effect) {
-	disk := new(memdisk.Disk)
+func replay(entries [][]byte, reopenEvery int) (effects []effect, disk *memdisk.Disk) {
+	disk = new(memdisk.Disk)
 	state := must.Get(ledger.Open(disk, 0, 1))
 	for i, data := range entries {
 		before := state.LastEvent()
@@ -62,7 +63,47 @@ func replay(entries [][]byte, reopenEvery int) (effects []effect) {
 			state = must.Get(ledger.Open(disk, 0, 1))
 		}
 	}
-	return effects
+	state.Checkpoint().Write(disk)
+	return effects, disk
+}
+
+// records lists a disk's keys and values in turn. It leaves out events, whose pages end wherever checkpoints fell.
+func records(disk *memdisk.Disk) (all [][]byte) {
+	for key, value := range disk.Scan(nil, []byte{0xff}) {
+		if key[0] != 'e' {
+			all = append(all, key, value)
+		}
+	}
+	return all
+}
+
+func unpack(file string, into any) {
+	must.Succeed(gob.NewDecoder(bytes.NewReader(must.Get(zstd.DecodeTo(nil, must.Get(os.ReadFile(file)))))).Decode(into))
+}
+
+func pack(kind string, value any) {
+	var plain bytes.Buffer
+	must.Succeed(gob.NewEncoder(&plain).Encode(value))
+	packed := must.Get(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))).EncodeAll(plain.Bytes(), nil)
+	must.Succeed(os.WriteFile(fmt.Sprintf("testdata/%s-format-%d.gob.zst", kind, ledger.Format), packed, 0o644))
+}
+
+// rewritten is false for blocks, groups and orders, which keep their old encoding until they change.
+func rewritten(key []byte) bool { return !bytes.ContainsAny(key[:1], "bgo") }
+
+// diskDifference returns a key under which two disks differ, once both hold this build's own records.
+func diskDifference(released [][]byte, replayed *memdisk.Disk) []byte {
+	saved := new(memdisk.Disk)
+	for record := range slices.Chunk(released, 2) {
+		saved.Set(record[0], append([]byte{}, record[1]...))
+	}
+	must.Get(ledger.Open(saved, 0, 1)).Checkpoint().Write(saved)
+	for record := range slices.Chunk(append(records(saved), records(replayed)...), 2) {
+		if key := record[0]; !rewritten(key) && (saved.Get(key) == nil) != (replayed.Get(key) == nil) || rewritten(key) && !bytes.Equal(saved.Get(key), replayed.Get(key)) {
+			return key
+		}
+	}
+	return nil
 }
 
 func effectOf(outcomes []ledger.Outcome, changes []ledger.Change) (e effect) {
@@ -121,14 +162,20 @@ func TestReleasedLogsKeepTheirEffect(t *testing.T) {
 	}
 	for _, file := range files {
 		var logs []releasedLog
-		must.Do(t, gob.NewDecoder(bytes.NewReader(must.Get(zstd.DecodeTo(nil, must.Get(os.ReadFile(file)))))).Decode(&logs))
-		for _, log := range logs {
+		var states [][][]byte
+		unpack(file, &logs)
+		unpack(strings.Replace(file, "logs-", "states-", 1), &states)
+		for n, log := range logs {
 			for _, reopenEvery := range []int{0, 7} {
-				for i, e := range replay(log.Entries, reopenEvery) {
+				effects, disk := replay(log.Entries, reopenEvery)
+				for i, e := range effects {
 					if difference := e.difference(log.Effects[i]); difference != "" {
 						t.Fatalf("%s, seed %d, reopening every %d: entry %d has another effect than it had. Let new behaviour depend on a new field or on the version.\n%s\nentry %.3000s",
 							file, log.Seed, reopenEvery, i+1, difference, must.Get(json.Marshal(must.Get(ledger.Decode(log.Entries[i])))))
 					}
+				}
+				if key := diskDifference(states[n], disk); key != nil {
+					t.Fatalf("%s, seed %d: a replica that replays the log differs, under key %q, from one that saved it with the old build", file, log.Seed, key)
 				}
 			}
 		}
@@ -184,7 +231,7 @@ func TestRecordReleasedLogs(t *testing.T) {
 		for _, entry := range w.checker.log[1:] {
 			log.Entries = append(log.Entries, entry.Data)
 		}
-		if log.Effects = replay(log.Entries, 0); len(log.Entries) > 700 || w.counts["orders"] > 150 {
+		if log.Effects, _ = replay(log.Entries, 0); len(log.Entries) > 700 || w.counts["orders"] > 150 {
 			continue
 		}
 		features, rare := featuresOf(log), false
@@ -201,9 +248,12 @@ func TestRecordReleasedLogs(t *testing.T) {
 			}
 		}
 	}
-	var plain bytes.Buffer
-	must.Do(t, gob.NewEncoder(&plain).Encode(logs))
-	packed := must.Get(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBestCompression))).EncodeAll(plain.Bytes(), nil)
-	must.Do(t, os.WriteFile(fmt.Sprintf("testdata/logs-format-%d.gob.zst", ledger.Format), packed, 0o644))
-	t.Logf("%d logs show %d kinds of thing, in %d bytes", len(logs), len(shown), len(packed))
+	var states [][][]byte
+	for _, log := range logs {
+		_, disk := replay(log.Entries, 0)
+		states = append(states, records(disk))
+	}
+	pack("logs", logs)
+	pack("states", states)
+	t.Logf("%d logs show %d kinds of thing", len(logs), len(shown))
 }

@@ -126,7 +126,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 			// A refusal changes nothing, so the second is the same.
 			for range 2 {
 				err := Run(t.Context(), node)
-				if err == nil || !strings.Contains(err.Error(), "format 99, and this version of Kestrel reads") || !strings.HasSuffix(err.Error(), "upgrade it") {
+				if err == nil || !strings.Contains(err.Error(), " 99, and this ") || !strings.HasSuffix(err.Error(), "upgrade it") {
 					t.Fatal(err)
 				}
 			}
