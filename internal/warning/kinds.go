@@ -58,7 +58,20 @@ var Meanings = map[wire.WarningKind]Meaning{
 	},
 	wire.AddressLacksRights: {
 		Why:    "Calls revert from one signer address, and run from others. Their orders go to the others.",
-		Advice: "Grant that address its rights on the contract, or drain its lane.",
+		Advice: "Give that address its rights on the contract, or drain its lane. The warning ends with its next order.",
+	},
+	wire.EndpointWrong: {
+		Why:    "An RPC endpoint has been proved wrong, and is not used until 5 s after it mends. The chain may have no second opinion meanwhile.",
+		Advice: "Repair or replace that URL. The detail gives its place in the chain's rpc list, from 0.",
+	},
+	wire.EndpointsDisagree: {
+		Urgent: true,
+		Why:    "Two RPC endpoints contradict each other, and nothing shows which is wrong. What they differ on waits, which may be the whole chain.",
+		Advice: "Compare them with a block explorer. Then remove the wrong one from the chain's rpc list, or add a third. No restart is needed.",
+	},
+	wire.Degraded: {
+		Why:    "For 10 s an RPC endpoint has been silent, so another is believed alone; or it has been rate-limited, so finality waits.",
+		Advice: "Restore or replace that endpoint.",
 	},
 	wire.BackupLate: {
 		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
