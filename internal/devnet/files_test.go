@@ -271,11 +271,25 @@ func TestAnOddPolicyGivesNoFinalAnswer(t *testing.T) {
 	}
 }
 
-func TestOneNodesLowCeilingStopsNoOrder(t *testing.T) {
+func lowCeiling(f *config.File) {
+	f.Chains[0].FeeCeiling, f.Chains[0].MinTip = config.Wei(2), config.Wei(1)
+}
+
+func TestOneSignersLowCeilingStopsNoOrder(t *testing.T) {
+	t.Parallel()
+	o := operate(t, devnet.Layout{Executors: 1})
+	o.restartWith(lowCeiling, "signer-1") // The executor asks this one first.
+	node, _ := o.Info().Node("signer-1")
+	eventually(t, "the signer is ready", func() bool { return ready(node) })
+	o.roll(devnet.RoleExecutor)
+	o.warns("config_differs", "signer-1", "ceilings")
+	o.confirmMany("k", 60)
+}
+
+func TestAnExecutorWithALowCeilingHoldsNoLane(t *testing.T) {
 	t.Parallel()
 	o := operate(t, devnet.Layout{})
-	o.restartWith(func(f *config.File) { f.Chains[0].FeeCeiling, f.Chains[0].MinTip = config.Wei(2), config.Wei(1) }, "signer-1", "executor-1")
-	o.warns("config_differs", "signer-1", "ceilings")
+	o.restartWith(lowCeiling, "executor-1")
 	o.warns("config_differs", "executor-1", "ceilings")
 	o.confirmMany("k", 60)
 	eventually(t, "the odd executor holds no lane", func() bool {

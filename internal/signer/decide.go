@@ -20,10 +20,10 @@ import (
 func Decide(ctx context.Context, request *wire.Sign, key keys.Key, rules *policy.Rules) (*wire.Journal, *wire.Refusal) {
 	// Neither is a verdict on an order: a signer with a newer configuration may serve it.
 	if key == nil {
-		return nil, decline(request, "this signer has no key for "+request.Lane.Signer.Hex())
+		return nil, abstain(request, "this signer has no key for "+request.Lane.Signer.Hex())
 	}
 	if rules == nil {
-		return nil, decline(request, "this signer has no policy for the chain")
+		return nil, abstain(request, "this signer has no policy for the chain")
 	}
 	permitted, refusal := permit(request, rules)
 	if len(permitted) == 0 {
@@ -65,4 +65,11 @@ func permit(request *wire.Sign, rules *policy.Rules) ([]wire.Unsigned, *wire.Ref
 // decline returns a refusal that blames no order.
 func decline(request *wire.Sign, detail string) *wire.Refusal {
 	return &wire.Refusal{Lane: request.Lane, Epoch: request.Epoch, Write: request.Write, Detail: detail}
+}
+
+// abstain leaves the first transaction to the other signers, since asking this one again would not help.
+func abstain(request *wire.Sign, detail string) *wire.Refusal {
+	refusal := decline(request, detail)
+	refusal.Order, refusal.Abstains = request.Txs[0].Order, true
+	return refusal
 }

@@ -108,7 +108,7 @@ func TestASignerThatCannotServeBlamesNoOrder(t *testing.T) {
 		key   keys.Key
 		rules *policy.Rules
 	}{"unknown key": {nil, rules}, "unknown chain": {keys.Local(private), nil}, "failed key store": {brokenKey{}, rules}} {
-		if journal, refusal := Decide(t.Context(), sign, c.key, c.rules); journal != nil || refusal == nil || refusal.Order != 0 {
+		if journal, refusal := Decide(t.Context(), sign, c.key, c.rules); journal != nil || refusal == nil || (refusal.Order != 0) != refusal.Abstains {
 			t.Errorf("%s: got %+v and %+v", name, journal, refusal)
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/dispatch"
@@ -126,4 +127,39 @@ func (w *world) restartWith(h *host, s slip) {
 		}
 	}
 	w.files.oddHost, w.files.odd = h, w.writeFile(s.make)
+}
+
+func (w *world) awaitWarning(kind wire.WarningKind, about *host) {
+	w.await("a warning about "+about.Name, func() bool {
+		leader := w.leader()
+		return leader != nil && slices.ContainsFunc(leader.running.leader.Warnings(), func(warning wire.Warning) bool {
+			return warning.Kind == kind && warning.Node == about.Name
+		})
+	})
+}
+
+func TestOneOddFile(t *testing.T) {
+	for _, s := range slips {
+		for _, role := range s.roles {
+			variant(t, string(role)+" with "+s.name, func(w *world, c *modelChain) {
+				odd := map[pki.Role]*host{pki.Store: w.stores[0].host, pki.Signer: w.signers[0], pki.Executor: w.holder()}[role]
+				w.restartWith(odd, s)
+				for w.await("a leader", func() bool { return w.leader() != nil }); role == pki.Store && w.leader().host != odd; {
+					w.crash(w.leader().host)
+					w.await("every store and a leader", func() bool {
+						return w.leader() != nil && !slices.ContainsFunc(w.stores, func(s *storeHost) bool { return s.process == nil })
+					})
+				}
+				if w.files.odd.Shards > 1 {
+					w.awaitWarning(wire.ConfigMisplaced, odd)
+				} else {
+					w.awaitWarning(wire.ConfigDiffers, odd)
+				}
+				specs := w.submitPlain(c, 20)
+				w.awaitState(order.Included, specs...)
+				c.reorg(finalityBlocks, false)
+				w.confirms(specs...)
+			})
+		}
+	}
 }
