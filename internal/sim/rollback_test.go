@@ -58,6 +58,7 @@ func (w *world) goBack(m *moment, announced bool) {
 	for _, s := range w.stores {
 		pick(w, s.kill, s.powerOff)()
 	}
+	w.endTwins()
 	k.rewind(m)
 	k.unaware = !announced
 	for i, s := range w.stores {
