@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -92,13 +93,13 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 
 func (r *recovery) halt() string { return r.Rollback.Cause + ": run kestrel recover" }
 
+// lastAcceptedBefore returns when the newest order from before a time was accepted. Zero means any time.
 func (l *Ledger) lastAcceptedBefore(limit order.Time) order.Time {
-	for id := l.meta.LastOrder; id > 0; id-- {
-		if at := l.order(id).AcceptedAt; limit == 0 || at < limit {
-			return at
-		}
+	before := sort.Search(int(l.meta.LastOrder), func(i int) bool { return limit != 0 && l.order(order.ID(i+1)).AcceptedAt >= limit })
+	if before == 0 {
+		return 0
 	}
-	return 0
+	return l.order(order.ID(before)).AcceptedAt
 }
 
 // unsigned returns the open orders that have no slot, oldest first.

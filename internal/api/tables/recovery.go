@@ -1,7 +1,6 @@
 package tables
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -16,7 +15,10 @@ func Recovery(w io.Writer, r *client.Recovery) error {
 	return write(w, func(t table) {
 		for _, shard := range r.Shards {
 			t.row(fmt.Sprintf("Shard %d is halted: %s.", shard.Shard, shard.Cause))
-			t.row("Orders and cancellations after " + cmp.Or(text(shard.KnownUntil), "its first start") + " are lost, until clients send them again.")
+			t.row("Orders and cancellations newer than the state that it went back to are lost, until clients send them again.")
+			if !shard.KnownUntil.IsZero() {
+				t.row("The newest order of that state was accepted at " + text(shard.KnownUntil) + ".")
+			}
 			t.row()
 			t.header("CHAIN SIGNER WINDOW FINAL FENCE UNWATCHED")
 			for _, ln := range shard.Lanes {
