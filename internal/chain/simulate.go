@@ -3,6 +3,9 @@ package chain
 import (
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -43,9 +46,21 @@ func (r *request) series(s *Series, at order.BlockRef) {
 		if i > 0 {
 			r.text(",")
 		}
-		r.text(`{"blockOverrides":{"time":`).quantity(s.Start + uint64(i)).text(`},"calls":[`).call(&s.Calls[i]).text("]}")
+		// Unless it is told the number, anvil runs the first in the block that it starts from.
+		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + uint64(i)).text(`,"time":`).quantity(s.Start + uint64(i))
+		r.text(`},"calls":[`).call(&s.Calls[i]).text("]}")
 	}
 	r.text("]}").pin(at.Hash)
+}
+
+// slotPricer is creation code that returns what filling an empty storage slot cost it, apart from the first access.
+var slotPricer = program.New().Push(0).Op(vm.SLOAD, vm.POP).
+	Push(8).Op(vm.GAS).Sstore(0, 1).Op(vm.GAS, vm.SWAP1, vm.SUB, vm.SUB). // 8 is the cost of the measuring.
+	Push(0).Op(vm.MSTORE).Return(0, common.HashLength).Bytes()
+
+func (r *request) slotPrice(at order.BlockRef) {
+	const gas = 1_000_000
+	r.method("eth_call").text(`{"data":`).hex(slotPricer).text(`,"gas":`).quantity(gas).text("}").pin(at.Hash)
 }
 
 func (d *decoder) runs(blocks *fastjson.Value, count int) []Run {

@@ -1,8 +1,6 @@
 package check
 
 import (
-	"slices"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -13,12 +11,14 @@ import (
 const (
 	// spareSlots is how many storage slots may be empty when a call runs, though they were not when it was checked.
 	spareSlots = 2
-	// amsterdamSlot is what a new storage slot costs from that fork on.
-	amsterdamSlot = params.StorageCreationSize * params.CostPerStateByte
+	// maxSlotPrice bounds what an endpoint can make us believe of a slot. Under Amsterdam one costs about half of it.
+	maxSlotPrice = 200_000
 	// blindMargin is the least that is added for a call whose next block could not be simulated.
 	blindMargin = 200_000
 	// maxSlack is how many times the limit that it needs a call may be given, to save it a second check.
 	maxSlack = 2
+	// climb is how many times a limit is raised when the call does something else with it than with all the gas.
+	climb = 4
 	// seriesLength bounds a simulation, whose calls share a node's cap on gas and lie a second apart.
 	seriesLength = 16
 )
@@ -28,6 +28,8 @@ type Gas struct {
 	Head *chain.Head
 	// Most is the highest limit that policy allows.
 	Most uint64
+	// SlotPrice is what the chain charges for filling an empty storage slot, or zero if that is not known.
+	SlotPrice uint64
 }
 
 func (g Gas) ample() uint64 { return min(g.Most, g.Head.GasLimit) }
@@ -37,10 +39,7 @@ func (g Gas) Margin(need uint64, data []byte) uint64 {
 	if need == params.TxGas {
 		return need
 	}
-	bounded, slot := min(need, g.ample()), params.SstoreSetGas
-	if g.Head.Amsterdam {
-		slot = amsterdamSlot
-	}
+	bounded, slot := min(need, g.ample()), min(max(g.SlotPrice, params.SstoreSetGas), maxSlotPrice)
 	limit := bounded + bounded/4
 	if len(data) > 0 {
 		limit += spareSlots * slot
@@ -70,8 +69,6 @@ type Trial struct {
 	// Ample and Limited are the call's runs in a coming block, with all the gas there is and with Tried.
 	// Either is nil if it is unknown.
 	Ample, Limited *chain.Run
-	// Disturbed means that an earlier call of its series ran differently in the two, so the state differed.
-	Disturbed bool
 }
 
 // Limit returns a call's gas limit, and whether it may be signed. If not, the limit is the one to try next.
@@ -85,15 +82,15 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 	switch {
 	case limit >= g.ample() || need == params.TxGas:
 		return limit, true
+	case t.Own && t.Tried == g.ample():
+		return t.Tried, true
 	case t.Tried == 0:
 		return limit, false
-	case *t.Limited != *t.Ample && !t.Disturbed && t.Own:
-		return max(limit, min(2*t.Tried, g.ample())), false
-	case *t.Limited != *t.Ample:
-		return max(limit, g.ownTried(t)), false
-	case t.Tried < limit-(limit-need)/4: // It may have less than the whole margin, or it would chase small changes.
-		return limit, false
-	case !t.Own && (t.Tried > maxSlack*limit || t.Thrifty && t.Tried > limit):
+	case *t.Limited != *t.Ample && t.Own:
+		return max(limit, min(climb*t.Tried, g.ample())), false
+	case *t.Limited != *t.Ample,
+		t.Tried < limit-(limit-need)/4, // It may have less than the whole margin, or it would chase small changes.
+		!t.Own && (t.Tried > maxSlack*limit || t.Thrifty && t.Tried > limit):
 		return limit, false
 	}
 	return t.Tried, true
@@ -145,8 +142,8 @@ func (s *Sizing) Fill(t *Trial, place int, answers []chain.Answer) {
 	if ample != nil {
 		t.Ample = &ample[at]
 	}
-	if ample != nil && limited != nil {
-		t.Limited, t.Disturbed = &limited[at], !slices.Equal(ample[:at], limited[:at])
+	if limited != nil {
+		t.Limited = &limited[at]
 	}
 	t.Tried = min(t.Tried, s.ample())
 }

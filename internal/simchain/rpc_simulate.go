@@ -42,8 +42,8 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 	results, seconds, gasLeft := make([]simulatedBlock, len(blocks)), ref.Seconds, uint64(callGasCap)
 	for i, block := range blocks {
 		next := cmp.Or(uint64(block.Time), seconds+simulatedSlot)
-		if next <= seconds {
-			return nil, errors.New("block timestamps must be in order")
+		if next <= seconds || block.Number != 0 && uint64(block.Number) != ref.Number+1+uint64(i) {
+			return nil, errors.New("blocks must be consecutive, and their timestamps in order")
 		}
 		seconds = next
 		machine.Advance(seconds)

@@ -9,12 +9,12 @@ import (
 
 // SimulatedBlock is one block of an eth_simulateV1.
 type SimulatedBlock struct {
-	// Time is zero unless it is overridden.
-	Time  hexutil.Uint64
-	Calls []*Message
+	// Number and Time are zero unless they are overridden.
+	Number, Time hexutil.Uint64
+	Calls        []*Message
 }
 
-// Simulation reads the options of eth_simulateV1. It refuses every override but that of a block's time.
+// Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number and time.
 func (p *Params) Simulation(i int, chainID uint64) (blocks []SimulatedBlock) {
 	for _, v := range p.at(i).GetArray("blockStateCalls") {
 		var block SimulatedBlock
@@ -22,10 +22,14 @@ func (p *Params) Simulation(i int, chainID uint64) (blocks []SimulatedBlock) {
 			p.note(i, errors.New("state overrides are not supported"))
 		}
 		v.GetObject("blockOverrides").Visit(func(name []byte, value *fastjson.Value) {
-			if string(name) != "time" {
-				p.note(i, errors.New("only a block's time can be overridden"))
+			switch string(name) {
+			case "number":
+				p.note(i, text(value, &block.Number))
+			case "time":
+				p.note(i, text(value, &block.Time))
+			default:
+				p.note(i, errors.New("only a block's number and time can be overridden"))
 			}
-			p.note(i, text(value, &block.Time))
 		})
 		calls := Params{values: v.GetArray("calls")}
 		for k := range calls.values {
