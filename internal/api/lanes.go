@@ -141,7 +141,7 @@ func (s *server) lane(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	overviews, refusals := overviewsOf(x.request.Context(), []*storeclient.Shard{shard})
+	overviews, refusals := awaitOverviews(x.request.Context(), []*storeclient.Shard{shard})
 	if refusals[0] != nil {
 		return refusals[0]
 	}

@@ -107,7 +107,7 @@ func (s *server) configure(x *exchange, shards []*storeclient.Shard, change sett
 	} else if len(change.seen) != len(shards) {
 		return nil, fieldProblem(client.CodeInvalidField, "settings_version", "is not a version of these settings")
 	}
-	overviews, refusals := overviewsOf(x.request.Context(), shards)
+	overviews, refusals := awaitOverviews(x.request.Context(), shards)
 	writes := make([]wire.Configure, len(shards))
 	for i, overview := range overviews {
 		if overview == nil {

@@ -21,6 +21,11 @@ const overviewTimeout = time.Second
 func overviewsOf(ctx context.Context, shards []*storeclient.Shard) ([]*wire.Overview, []*client.Problem) {
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
+	return awaitOverviews(ctx, shards)
+}
+
+// awaitOverviews waits as long as a write would, so that settings can be changed on a slow store.
+func awaitOverviews(ctx context.Context, shards []*storeclient.Shard) ([]*wire.Overview, []*client.Problem) {
 	overviews := make([]*wire.Overview, len(shards))
 	refusals := onEach(shards, func(shard *storeclient.Shard) *client.Problem {
 		reply, refusal := read(ctx, shard, wire.Request{Overview: true})
@@ -77,7 +82,7 @@ func (s *server) chain(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	overviews, refusals := overviewsOf(x.request.Context(), s.Store.Shards)
+	overviews, refusals := awaitOverviews(x.request.Context(), s.Store.Shards)
 	if !slices.Contains(refusals, nil) {
 		return refusals[0]
 	}
