@@ -36,6 +36,8 @@ A registry in shard 0 would need the same relay, and would have to learn the key
   own file only in an empty ledger, and signers that have not reported count against a majority.
 - A signer that lacked the chain declined each request, so one forbidden order held its lane for good: 2 of 2,000 seeds. Such a signer
   now abstains.
+- A leader that lacked a chain took its preset for it, and so waited for ever for a block on a chain that makes no empty ones: 1 of
+  1,000 seeds. Reports now carry the whole profile, and the leader takes most nodes'.
 
 ## Reloading
 

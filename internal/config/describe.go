@@ -26,7 +26,8 @@ func (c *Cluster) Describe() wire.Configuration {
 	}
 	for i := range c.Chains {
 		chain := &c.Chains[i]
-		told.Chains = append(told.Chains, wire.ChainRules{ID: chain.ID, Finality: chain.Finality(), BlockTime: chain.BlockTime, MaxInFlight: chain.MaxInFlight})
+		whole, _ := json.Marshal(chain.Profile) // Plain values always encode.
+		told.Chains = append(told.Chains, wire.ChainRules{ID: chain.ID, Finality: chain.Finality(), Profile: whole})
 		profile := chain.Profile
 		profile.FinalByDepth, profile.Confirmations, profile.MaxBatch = false, 0, 0
 		told.Parts = append(told.Parts,

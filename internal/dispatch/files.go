@@ -44,8 +44,8 @@ type file struct {
 func (l *Leader) finality(chainID uint64) (rule wire.Finality, known bool) {
 	l.compareFiles()
 	rule, known = l.files.finality[chainID]
-	if profile, own := l.cfg.Chains[chainID]; own {
-		rule, known = rule.Stricter(profile.Finality()), true
+	if profile, own := l.cfg.Chains[chainID]; own && !known {
+		rule, known = profile.Finality(), true
 	}
 	return rule, known && l.files.settled
 }

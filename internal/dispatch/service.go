@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 
@@ -73,7 +74,7 @@ func (l *Leader) serve(nodes []*file, recorded wire.Placement) {
 	voters, signers := majorityOf(nodes, pki.Store), majorityOf(nodes, pki.Signer)
 	l.files.chains = maps.Clone(signers.chains)
 	maps.Copy(l.files.chains, voters.chains)
-	l.learnChains()
+	l.learnProfiles(nodes)
 	own, ceded := l.sortKeys(nodes, voters, signers, recorded.ShardOf())
 	l.cfg.Lanes = nil
 	for _, chainID := range slices.Sorted(maps.Keys(l.files.chains)) {
@@ -113,15 +114,20 @@ func (l *Leader) missingLanes() []order.LaneID {
 	return slices.DeleteFunc(slices.Clone(l.cfg.Lanes), func(id order.LaneID) bool { return l.lanes[id] != nil })
 }
 
-// learnChains gives the leader a profile for each chain in service that its own file lacks.
-func (l *Leader) learnChains() {
+// learnProfiles has the leader go by most nodes' profile of each chain in service. Its own file may lack
+// the chain, or say of it what would make a failed check count too soon.
+func (l *Leader) learnProfiles(nodes []*file) {
 	for id, rules := range l.files.chains {
-		if _, known := l.cfg.Chains[id]; known {
+		for _, node := range nodes {
+			at := slices.IndexFunc(node.Chains, func(r wire.ChainRules) bool { return r.ID == id })
+			if at >= 0 && wire.Digest(node.Parts, wire.PartProfile, id) == wire.Digest(l.files.standing.Parts, wire.PartProfile, id) {
+				rules = node.Chains[at]
+			}
+		}
+		var profile chain.Profile
+		if json.Unmarshal(rules.Profile, &profile) != nil {
 			continue
 		}
-		profile, _, _ := chain.DefaultProfile(id)
-		profile.BlockTime, profile.MaxInFlight = rules.BlockTime, rules.MaxInFlight
-		profile.FinalByDepth, profile.Confirmations = !rules.Finality.Tag, rules.Finality.Depth
 		l.cfg.Chains[id] = profile
 		if c := l.chain(id); c != nil {
 			c.profile = profile

@@ -44,10 +44,10 @@ func Digest(parts []Part, name string, chainID uint64) uint64 {
 
 // ChainRules is what a leader must know of a chain, even if its own file lacks it.
 type ChainRules struct {
-	ID          uint64
-	Finality    Finality
-	BlockTime   time.Duration
-	MaxInFlight int
+	ID       uint64
+	Finality Finality
+	// Profile is a chain.Profile as JSON.
+	Profile []byte
 }
 
 // Finality says when a block is final: once Depth blocks stand on it and, with Tag, the chain's

@@ -395,15 +395,14 @@ func (z *Block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainRules) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.ID)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendBool(o, z.Finality.Tag)
 	o = msgp.AppendUint64(o, z.Finality.Depth)
-	o = msgp.AppendDuration(o, z.BlockTime)
-	o = msgp.AppendInt(o, z.MaxInFlight)
+	o = msgp.AppendBytes(o, z.Profile)
 	return
 }
 
@@ -458,19 +457,27 @@ func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.BlockTime, bts, err = msgp.ReadDurationBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadBytesHeader(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "BlockTime")
+			err = msgp.WrapError(err, "Profile")
 			return
 		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.MaxInFlight, bts, err = msgp.ReadIntBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "MaxInFlight")
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
 			return
 		}
+		if z.Profile == nil || uint32(cap(z.Profile)) < zb0003 {
+			z.Profile = make([]byte, zb0003)
+		} else {
+			z.Profile = z.Profile[:zb0003]
+		}
+		if uint32(len(bts)) < zb0003 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Profile, bts[:zb0003])
+		bts = bts[zb0003:]
 		if zb0001--; zb0001 == 0 {
 			break
 		}
@@ -488,7 +495,7 @@ func (z *ChainRules) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChainRules) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.DurationSize + msgp.IntSize
+	s = 1 + msgp.Uint64Size + 1 + msgp.BoolSize + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Profile)
 	return
 }
 
