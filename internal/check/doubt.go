@@ -3,7 +3,6 @@ package check
 import (
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -32,15 +31,6 @@ const (
 	Own
 )
 
-// Evidence is one failed check.
-type Evidence struct {
-	wire.Support
-	// Block was checked, and has the timestamp Made, in Unix seconds.
-	Block, Made uint64
-	// At is no later than the start of the check.
-	At time.Duration
-}
-
 // Due is when an order fell due. No block that its client had seen is from after then.
 type Due struct {
 	At time.Duration
@@ -61,9 +51,9 @@ func DueAt(spec *order.Spec, at, now time.Duration, wall order.Interval) Due {
 
 // precedes reports whether a check's block is known to be no older than any that the client had seen.
 // Without empty blocks no timestamp need ever show it, but a head stays current only for MaxHeadAge.
-func (d Due) precedes(e Evidence, profile *chain.Profile) bool {
-	stamped := d.Latest != 0 && e.Made > uint64(d.Latest.Add(chainClockError).Std().Unix())
-	return d.Named || stamped || e.At >= d.At+profile.MaxHeadAge+chainClockError
+func (d Due) precedes(v *wire.Verdict, began time.Duration) bool {
+	stamped := d.Latest != 0 && v.Made > uint64(d.Latest.Add(chainClockError).Std().Unix())
+	return d.Named || stamped || began >= d.At+v.MaxHeadAge+chainClockError
 }
 
 // Doubt follows one order's failed checks until one counts. The zero Doubt has seen none.
@@ -73,39 +63,38 @@ type Doubt struct {
 	// The order should be checked again at RetryAt, or when the chain reaches RetryBlock if that is set.
 	RetryAt    time.Duration
 	RetryBlock uint64
-	first      Evidence
+	// Since is when the first failed check began, and block what it checked.
+	Since time.Duration
+	block uint64
 }
-
-// Since returns when the first failed check began.
-func (d *Doubt) Since() time.Duration { return d.first.At }
 
 // Weigh is the one rule for when a failed check counts: it has repeated on a later block, that block
 // was made after the order fell due, and a hearing has confirmed it. Where no block comes, the same one
-// a block time later is a later one.
-func (d *Doubt) Weigh(e Evidence, due Due, profile *chain.Profile, now time.Duration) Standing {
+// a block time later is a later one. began is no later than the start of the check.
+func (d *Doubt) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Standing {
 	if d.Standing == 0 {
-		d.first = e
+		d.Since, d.block = began, v.Block
 	}
 	switch {
-	case e.Block <= d.first.Block && e.At < d.first.At+profile.BlockTime:
+	case v.Block <= d.block && began < d.Since+v.BlockTime:
 		d.Standing = Lone
-	case !due.precedes(e, profile):
+	case !due.precedes(v, began):
 		d.Standing = Old
-	case e.Support == wire.Refuted:
+	case v.Support == wire.Refuted:
 		d.Standing = Senders
-	case e.Support == wire.Confirmed:
+	case v.Support == wire.Confirmed:
 		d.Standing = Own
 	case d.Standing != Senders: // Only another hearing can end that.
 		d.Standing = Unconfirmed
 	}
 	// Checks thin out as the doubt ages, since nearly every one now fails in the end.
-	wait := min(now-d.first.At, maxRetry)
+	wait := min(now-d.Since, maxRetry)
 	if d.Standing >= Unconfirmed {
 		wait = maxRetry
 	}
-	d.RetryAt, d.RetryBlock = now+max(wait, profile.BlockTime), 0
-	if wait <= profile.BlockTime {
-		d.RetryBlock = e.Block + 1
+	d.RetryAt, d.RetryBlock = now+max(wait, v.BlockTime), 0
+	if wait <= v.BlockTime {
+		d.RetryBlock = v.Block + 1
 	}
 	return d.Standing
 }

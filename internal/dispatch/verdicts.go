@@ -62,8 +62,7 @@ func (l *Leader) nap(t *ticket) {
 // counts reports whether a failed check is to be ruled on. If not, it arranges what the check still lacks.
 func (l *Leader) counts(ln *laneState, t *ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, ruled *rulings) bool {
 	spec, now := t.order.Spec, l.now.Monotonic
-	evidence := check.Evidence{Support: verdict.Support, Block: verdict.Block, Made: verdict.Made, At: began}
-	standing := t.doubt.Weigh(evidence, check.DueAt(spec, t.due, now, l.now.Interval()), &ln.chain.profile, now)
+	standing := t.doubt.Weigh(verdict, check.DueAt(spec, t.due, now, l.now.Interval()), began, now)
 	retry := l.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == check.Senders)
 	switch {
 	case retry && standing != check.Own && len(item.After) == 0 && l.betterElsewhere(ln, t):
@@ -78,10 +77,10 @@ func (l *Leader) counts(ln *laneState, t *ticket, item *wire.Item, verdict *wire
 	case standing == check.Own:
 		return true
 	case standing >= check.Unconfirmed && verdict.Support == wire.OneView:
-		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, Witness: l.queue.of(spec.ChainID).functions.witness(spec, ln, t.doubt.Since())}
+		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, Witness: l.queue.of(spec.ChainID).functions.witness(spec, ln, t.doubt.Since)}
 		ruled.hearing.MinBlock, ruled.hearing.Items = verdict.Block, append(ruled.hearing.Items, item)
 	}
-	if delay := (order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}); now-t.doubt.Since() > shownFor && l.worthShowing(t.order, delay) {
+	if delay := (order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}); now-t.doubt.Since > shownFor && l.worthShowing(t.order, delay) {
 		ruled.add(t, verdict, delay)
 	}
 	l.queue.sleep(t, t.doubt.RetryAt, t.doubt.RetryBlock)

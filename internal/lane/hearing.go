@@ -82,7 +82,7 @@ func (l *Lane) heard(answers []chain.Answer) {
 		switch result := c.hearing.Result(answers); {
 		case result.Failure.Reason == "":
 		case c.slot == nil:
-			findings = append(findings, verdictOn(&c.item, &result, &h.head))
+			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 		case c.slot.doubt.Standing < check.Unconfirmed: // It has passed a check since.
 		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.order.Nonce:
 			l.weigh(c.slot, &result, &h.head, l.now)
@@ -93,10 +93,11 @@ func (l *Lane) heard(answers []chain.Answer) {
 	}
 }
 
-func verdictOn(item *wire.Item, result *check.Result, head *chain.Head) wire.Verdict {
+func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head) wire.Verdict {
 	return wire.Verdict{
 		Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Block: head.Number, Made: head.Time,
 		Failure: result.Failure, Wick: result.Wick, Support: result.Support,
+		BlockTime: l.cfg.Profile.BlockTime, MaxHeadAge: l.cfg.Profile.MaxHeadAge,
 	}
 }
 
@@ -106,12 +107,12 @@ func (l *Lane) weigh(s *slot, result *check.Result, head *chain.Head, began time
 	if stamp, fresh := l.world.Stamp(); fresh {
 		wall = stamp.Interval()
 	}
-	evidence := check.Evidence{Support: result.Support, Block: head.Number, Made: head.Time, At: began}
+	item := wire.Item{Order: s.order.ID, Spec: s.order.Spec}
 	s.checkedAt = 0
-	switch standing := s.doubt.Weigh(evidence, check.DueAt(s.order.Spec, s.learntAt, l.now, wall), &l.cfg.Profile, l.now); {
+	switch standing := s.doubt.Weigh(new(l.verdictOn(&item, result, head)), check.DueAt(item.Spec, s.learntAt, l.now, wall), began, l.now); {
 	case standing == check.Own:
 		s.doom, l.repair.nextAt = &result.Failure, 0
 	case standing >= check.Unconfirmed && result.Support == wire.OneView:
-		l.hearings.ask(hearingCase{item: wire.Item{Order: s.order.ID, Spec: s.order.Spec}, slot: s, failedAt: head.Number})
+		l.hearings.ask(hearingCase{item: item, slot: s, failedAt: head.Number})
 	}
 }

@@ -174,7 +174,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		}
 		if failure != nil {
 			result.Failure = *failure
-			in.verdicts = append(in.verdicts, verdictOn(item, &result, &j.head))
+			in.verdicts = append(in.verdicts, l.verdictOn(item, &result, &j.head))
 			continue
 		}
 		txs = append(txs, wire.Unsigned{

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -64,6 +66,8 @@ type Verdict struct {
 	Gas uint64
 	// Revision and Turn are the item's, in a finding.
 	Revision, Turn uint64
+	// BlockTime and MaxHeadAge are from the holder's configuration, by which it took Block for the head.
+	BlockTime, MaxHeadAge time.Duration
 }
 
 // Work is a batch of due orders for one lane.
