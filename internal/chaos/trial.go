@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/audit"
 	"github.com/kestrel-perps/kestrel/internal/cut"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/drill"
 	"github.com/kestrel-perps/kestrel/internal/load"
 	"github.com/kestrel-perps/kestrel/internal/perps"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
@@ -43,6 +44,7 @@ type trial struct {
 	api, separate *client.Client
 	probes        *load.Exchange
 	collected     bool
+	drilled       *drill.Result
 	// doomed holds the keys, and tolerated the reasons, of the failures that the scenario causes.
 	doomed, tolerated []string
 
