@@ -1,0 +1,190 @@
+package test_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
+)
+
+// startToRollBack has short fences, and a lane in each shard.
+func startToRollBack(t *testing.T, shards int) *cluster {
+	c := startCluster(t, devnet.Options{
+		Layout:    devnet.Layout{Shards: shards, Keys: shards},
+		Configure: func(f *config.File) { f.Chains[0].MaxInFlightPerSigner = new(16) },
+	})
+	c.confirm(c.trades("before", 10)...)
+	return c
+}
+
+// snapshot copies every store's disk, and returns what restarts the stores on the copies.
+func (c *cluster) snapshot() (rollBack func()) {
+	putBack := c.snapshotStores()
+	return func() {
+		c.awaitWitnesses()
+		must.Do(c.t, c.Kill(c.Names(devnet.RoleStore)...))
+		putBack()
+		must.Do(c.t, c.Restart(c.Names(devnet.RoleStore)...))
+	}
+}
+
+// tryRecover runs kestrel recover.
+func (c *cluster) tryRecover(args ...string) (string, error) {
+	args = append(append([]string{"recover"}, args...), "--dir", c.Dir(), "--timeout", patience.String())
+	output, err := exec.CommandContext(c.ctx(), c.info.Nodes[0].Argv[0], args...).CombinedOutput()
+	return string(output), err
+}
+
+// step runs kestrel recover, which must end as ok says and print want.
+func (c *cluster) step(ok bool, want string, args ...string) {
+	c.t.Helper()
+	output, err := c.tryRecover(args...)
+	if c.t.Logf("kestrel recover %s\n%s", strings.Join(args, " "), output); (err == nil) != ok || !strings.Contains(output, want) {
+		c.t.Fatalf("want %q, got %v", want, err)
+	}
+}
+
+func (c *cluster) awaitAdvice(words string) {
+	c.t.Helper()
+	eventually(c.t, "kestrel recover says "+words, func() bool {
+		output, err := c.tryRecover()
+		return err == nil && strings.Contains(output, words)
+	})
+}
+
+func (c *cluster) stopAtZero(key string) client.Request {
+	stop := c.trade(key)
+	stop.Trigger = &client.Condition{To: perps.Address, Data: perps.Price(1), Op: client.Lt, Value: "2"}
+	return stop
+}
+
+func (c *cluster) crashPrice() {
+	must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(1, 1)}))
+}
+
+func TestAKeyThatRanAfterASnapshotDoesNotRunAgain(t *testing.T) {
+	t.Parallel()
+	c := startToRollBack(t, 2)
+	rollBack := c.snapshot()
+	lost, twins := c.trades("lost", 20), c.trades("twin", 4)
+	records := "\ufeffkey,hash\r\n"
+	for i := range twins {
+		twins[i].Data = twins[0].Data
+	}
+	c.confirm(append(twins, lost...)...)
+	hashes := map[string]string{}
+	for _, key := range c.keys {
+		hashes[key] = c.order(key).TxHash.Hex()
+	}
+	for _, twin := range twins {
+		records += fmt.Sprintf("%s,%s\r\n", twin.Key, hashes[twin.Key])
+	}
+	cursor := must.Get(c.api.Cursor(c.ctx()))
+	rollBack()
+
+	c.awaitAdvice("Shard 1 is halted")
+	c.refused(lost[0], http.StatusGatewayTimeout, client.CodeRecovering)
+	results, _ := c.api.SubmitBatch(c.ctx(), append(twins, lost...))
+	for _, result := range results {
+		if !errors.Is(result.Err, client.ErrUnknown) {
+			t.Fatalf("a key that ran is answered %+v", result)
+		}
+	}
+	seen := must.Get(c.api.Chain(c.ctx(), simulatedID))
+	if _, err := c.api.SetChain(c.ctx(), simulatedID, client.Settings{Mode: client.Active, Version: seen.Version}); !errors.Is(err, client.ErrConflict) {
+		t.Fatalf("resuming the chain gives %v", err)
+	}
+	c.step(true, "are lost")
+	c.step(false, "fence has not been started", "resume")
+	c.step(true, "Wait until", "fence")
+	c.awaitAdvice("adopt --unique")
+	c.step(true, "ambiguous", "list")
+	c.step(true, "20 done", "adopt", "--unique")
+	c.step(true, "0 done", "dismiss", "--unmatched")
+	c.step(false, "no such outside transaction", "adopt", "typo", hashes[c.keys[0]])
+	file := filepath.Join(t.TempDir(), "records.csv")
+	must.Do(t, os.WriteFile(file, []byte(records), 0o600))
+	c.step(true, "4 done", "adopt", "--file", file)
+	c.step(true, "nothing to recover", "resume")
+
+	results, err := c.api.SubmitBatch(c.ctx(), append(twins, lost...))
+	must.Do(t, err)
+	for _, result := range results {
+		if result.Status != http.StatusOK || result.Order.State != client.Confirmed || result.Order.TxHash.Hex() != hashes[result.Key] {
+			t.Errorf("a repeat gets %d %+v", result.Status, result.Order)
+		}
+	}
+	for _, err := range c.api.Events(c.ctx(), cursor) {
+		if problem, ok := errors.AsType[*client.Problem](err); !ok || problem.Code != client.CodeCursorGone {
+			t.Errorf("a cursor of the lost history gives %v", err)
+		}
+		break
+	}
+	c.confirm(c.trade("after"))
+	c.finish()
+}
+
+func TestAStopThatWasCancelledAfterASnapshotDoesNotTrade(t *testing.T) {
+	t.Parallel()
+	c := startToRollBack(t, 1)
+	for _, key := range []string{"replayed", "forgotten"} {
+		must.Get(c.api.Submit(c.ctx(), new(c.stopAtZero(key))))
+	}
+	c.submit(c.stopAtZero("wanted"), c.stopAtZero("released"))
+	rollBack := c.snapshot()
+	for _, key := range []string{"replayed", "forgotten"} {
+		must.Get(c.api.Cancel(c.ctx(), key))
+	}
+	rollBack()
+	c.crashPrice()
+
+	c.awaitAdvice("is halted")
+	if result := must.Get(c.api.Cancel(c.ctx(), "replayed")); result.Status != http.StatusAccepted {
+		t.Errorf("a cancellation of what may have run is answered %d", result.Status)
+	}
+	must.Get(c.api.Submit(c.ctx(), new(c.stopAtZero("wanted"))))
+	c.step(true, "Wait until", "fence")
+	c.awaitAdvice("recover resume")
+	c.step(true, "recover release", "resume")
+	c.step(true, "Released", "release", "--prefix", "rel")
+	c.finish()
+	c.fails("replayed", "cancelled")
+	if o := c.order("forgotten"); !o.Held || o.State != client.Waiting {
+		t.Errorf("a stop that nobody asked for again is %+v", o)
+	}
+}
+
+func TestAnOperatorAdoptsAnOutsideTransactionAndBeginsARecovery(t *testing.T) {
+	t.Parallel()
+	c := startToRollBack(t, 1)
+	stop := c.stopAtZero("by-hand")
+	c.submit(stop)
+	hash := must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{From: c.info.Addresses[0], To: stop.To, Data: stop.Data}))
+	c.awaitAdvice("who used the keys")
+	eventually(t, "the transaction is final, and adopted", func() bool {
+		_, err := c.tryRecover("adopt", stop.Key, hash.Hex())
+		return err == nil
+	})
+	if o := c.order(stop.Key); o.State != client.Confirmed || o.TxHash != hash || o.AdoptedBy == "" {
+		t.Errorf("adopted as %+v", o)
+	}
+	c.step(false, "--yes", "begin")
+	c.step(true, "is halted", "begin", "--yes")
+	c.step(true, "Wait until", "fence")
+	c.awaitAdvice("recover resume")
+	c.step(true, "nothing to recover", "resume")
+	c.crashPrice()
+	c.confirm(c.trade("after"))
+	c.finish()
+}
