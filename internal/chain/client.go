@@ -142,6 +142,12 @@ func (c *Client) announce(ctx context.Context) {
 		wait := time.Second
 		var warnings []wire.Warning
 		c.update(func(now time.Time) {
+			for _, e := range c.endpoints {
+				// A poll may hang for as long as silence takes.
+				if !e.polled || !e.reachable && e.record.Owes(agree.Heads) {
+					e.record.Missed(agree.Heads, now, now)
+				}
+			}
 			warnings = c.warnings(now)
 			if left := c.gatheringFor(now); left > 0 {
 				wait = left

@@ -93,7 +93,9 @@ func TestNoLieIsAgreedAndTheLiarIsNamed(t *testing.T) {
 		// stops means that nothing shows which of two endpoints is wrong, so reads wait.
 		stops bool
 	}
-	wrong := func(evidence string) verdict { return verdict{kind: wire.EndpointWrong, words: "endpoint 0 is not used, because it" + evidence} }
+	wrong := func(evidence string) verdict {
+		return verdict{kind: wire.EndpointWrong, words: "endpoint 0 is not used, because it" + evidence}
+	}
 	unsettled := verdict{wire.EndpointsDisagree, "endpoints [0 1] disagree", true}
 	for lie, want := range map[simchain.Lie]verdict{
 		simchain.LieZero: wrong(" gave a wrong answer"), simchain.LieDouble: wrong(" gave a wrong answer"), simchain.LieRevert: wrong(" gave a wrong"),

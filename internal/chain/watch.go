@@ -137,7 +137,7 @@ func (c *Client) pollAnswered(e *endpoint, head Head, began, now time.Time, wasP
 		if c.heads.leftBehind(&e.view, now) {
 			e.record.Missed(agree.Heads, began, now)
 		} else {
-			e.record.Heard(agree.Heads, now)
+			c.panel.Answered(&e.record, now)
 		}
 	}()
 	e.roundTrip = smooth(e.roundTrip, now.Sub(began))

@@ -47,6 +47,8 @@ type conditions struct {
 	price             int64
 	baseFee, gasLimit uint64
 	funds             [maxKeys]uint64
+	// denied keys have no rights on the exchange.
+	denied [maxKeys]bool
 }
 
 type transaction struct {
@@ -121,7 +123,9 @@ func (b *block) tip(tx *transaction) uint64 { return min(tx.fees.Tip, tx.fees.Ca
 
 func (b *block) include(tx *transaction) {
 	r, key := &receipt{transaction: tx, block: b, gas: plainGas}, keyOf(tx.from)
-	if _, ok := b.market.execute(tx.call, tx.fees.Gas, true); !ok {
+	if b.conditions.denied[key] && tx.call.To == exchange {
+		r.reverted = true
+	} else if _, ok := b.market.execute(tx.call, tx.fees.Gas, true); !ok {
 		r.reverted, r.gas = true, tx.fees.Gas
 	} else if tx.call.To == exchange {
 		r.gas = tradeGas
@@ -139,6 +143,7 @@ type modelChain struct {
 	chain.Profile
 	flavour
 	conditions
+	callFaults
 	index int
 
 	head, final  *block
@@ -159,6 +164,10 @@ type modelChain struct {
 	favoured func([]*transaction) *transaction
 	// delegating keys lose a nonce in the next block, and delegated ones get one transaction in flight.
 	delegating, delegated [maxKeys]bool
+	// lateness is the chance that a node is too slow for a caller who has another's answer.
+	lateness float64
+	// misled means that a node has reported nonces that the journal cannot explain.
+	misled bool
 	// meddled means that something besides Kestrel has used its keys.
 	meddled bool
 	// onceFinal is empty inside the fault model. It holds the blocks that passed for final around each reorg of one.
@@ -198,7 +207,9 @@ func (c *modelChain) calm() {
 	c.suggestedTip = max(c.tipFloor, usualTip)
 	for _, n := range c.nodes {
 		n.lag = 0
+		n.tell("")
 	}
+	c.lateness = 0
 	for _, r := range c.clients {
 		r.hidden = nil
 	}

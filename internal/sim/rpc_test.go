@@ -2,7 +2,6 @@ package sim
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -31,6 +31,7 @@ type node struct {
 	pool          [maxKeys]map[order.Nonce]*transaction
 	// ghosts were dropped, and are "already known" for ever.
 	ghosts map[*transaction]bool
+	lie    lie
 }
 
 func (c *modelChain) addNode() {
@@ -54,6 +55,9 @@ func (c *modelChain) publish() {
 }
 
 func (n *node) importBlock(head, final *block) {
+	if n.lie == losingFork {
+		head, final = n.ownFork(head.Number)
+	}
 	if n.final = final; n.head == head {
 		return
 	}
@@ -81,9 +85,9 @@ func (n *node) pending(key int) order.Nonce {
 
 func (n *node) reportedPending(key int) order.Nonce {
 	if n.chain.PendingNonce {
-		return n.pending(key)
+		return n.falseNonce(n.pending(key))
 	}
-	return n.head.nonces[key]
+	return n.falseNonce(n.head.nonces[key])
 }
 
 func (n *node) send(signer common.Address, raws [][]byte) chain.Sent {
@@ -148,30 +152,6 @@ func (n *node) accept(tx *transaction) chain.Class {
 	return chain.Acknowledged
 }
 
-// nodeWith returns a node on whose chain b is canonical, or nil.
-func (c *modelChain) nodeWith(b *block) *node {
-	first := c.w.rand.IntN(len(c.nodes))
-	for i := range c.nodes {
-		if n := c.nodes[(first+i)%len(c.nodes)]; n.head.descendsFrom(b) {
-			return n
-		}
-	}
-	return nil
-}
-
-func (c *modelChain) read(at order.BlockRef, queries []chain.Query) []chain.Answer {
-	answers, b := make([]chain.Answer, len(queries)), c.blocks[at.Hash]
-	if c.nodeWith(b) == nil {
-		return answers
-	}
-	for i := range queries {
-		if !c.w.chance(c.w.rates.failedRead) {
-			answers[i] = c.answer(b, &queries[i])
-		}
-	}
-	return answers
-}
-
 func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 	number := uint64(plainGas)
 	switch q.Kind {
@@ -199,16 +179,8 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 	return chain.Answer{Status: chain.Answered, Number: uint256.Int{number}}
 }
 
-// blocksFrom answers from a node that is at least as high as head, though it may be on another fork.
-func (c *modelChain) blocksFrom(head *block, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, found bool) {
-	n := c.anyNode()
-	if n.head.Number < head.Number {
-		n = c.nodeWith(head)
-	}
-	if n == nil || from > head.Number || c.w.chance(c.w.rates.failedBlocks) {
-		return nil, false
-	}
-	last := min(from+uint64(count)-1, head.Number)
+// blocks returns those that the node has from one number to another.
+func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (blocks []wire.Block) {
 	for b := n.head.ancestor(last); b != nil && b.Number >= from; b = b.parent {
 		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent}
 		for _, r := range b.receipts {
@@ -216,21 +188,11 @@ func (c *modelChain) blocksFrom(head *block, from uint64, count int, signers map
 				out.Receipts = append(out.Receipts, wire.Receipt{Signer: r.from, Hash: r.hash, Reverted: r.reverted, GasUsed: r.gas, Fee: uint256.Int{r.fee}})
 			}
 		}
+		out.Receipts = n.falseReceipts(out.Receipts)
 		blocks = append(blocks, out)
 	}
 	slices.Reverse(blocks)
-	return blocks, true
-}
-
-func (c *modelChain) nonces(signers []common.Address) (all []chain.Nonces) {
-	for _, signer := range signers {
-		extremes, key := chain.Nonces{Lowest: math.MaxUint64}, keyOf(signer)
-		for _, n := range c.nodes {
-			extremes = chain.Nonces{Lowest: min(extremes.Lowest, n.head.nonces[key]), Highest: max(extremes.Highest, n.reportedPending(key))}
-		}
-		all = append(all, extremes)
-	}
-	return all
+	return blocks
 }
 
 // rpcClient stands in for chain.Client in one executor.
@@ -243,7 +205,8 @@ type rpcClient struct {
 	// hidden is a node whose heads this client misses.
 	hidden *node
 	// homes are the nodes that each key's transactions go to.
-	homes [maxKeys]*node
+	homes   [maxKeys]*node
+	records agree.Panel
 }
 
 func newRPCClient(p *process, c *modelChain, changed func(flipped bool)) *rpcClient {
@@ -257,9 +220,10 @@ func newRPCClient(p *process, c *modelChain, changed func(flipped bool)) *rpcCli
 // poll takes the highest head of any node, and at one height the newest.
 func (r *rpcClient) poll() {
 	head, current := r.head, r.current
-	if r.current = r.reaches(r.chain.host); r.current {
-		for _, n := range r.chain.nodes {
-			if n == r.hidden {
+	r.current = r.reaches(r.chain.host)
+	if r.examine(r.current); r.current {
+		for i, n := range r.chain.nodes {
+			if n == r.hidden || n.lie == silence || r.records[i].Wrong() {
 				continue
 			}
 			if r.head == nil || n.head.Number > r.head.Number || n.head.Number == r.head.Number && n.head.minedAt > r.head.minedAt {
@@ -274,7 +238,7 @@ func (r *rpcClient) poll() {
 }
 
 func (r *rpcClient) Head() (chain.Head, bool) {
-	if !r.current || r.chain.EmptyBlocks && r.w.now-r.head.minedAt > r.chain.MaxHeadAge {
+	if !r.current || r.head == nil || r.chain.EmptyBlocks && r.w.now-r.head.minedAt > r.chain.MaxHeadAge {
 		return chain.Head{}, false
 	}
 	return r.head.Head, true

@@ -7,6 +7,7 @@
 package agree
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -65,26 +66,31 @@ type Record struct {
 	final  order.BlockRef
 }
 
-// silence is the span over which questions have gone unanswered, if since is set.
-type silence struct{ heard, since, until time.Time }
+// silence is for how long questions have gone unanswered, as of until.
+type silence struct {
+	owing  bool
+	length time.Duration
+	until  time.Time
+}
 
 // Heard notes an answer, or a request to ask less often.
-func (r *Record) Heard(subject Subject, now time.Time) { r.silences[subject] = silence{heard: now} }
+func (r *Record) Heard(subject Subject, now time.Time) { r.silences[subject] = silence{until: now} }
 
-// Missed notes a question that got no usable answer. Time in which none was asked is not silence.
+// Missed notes a question that has got no usable answer. Time in which none was asked is not silence. No
+// one miss makes an endpoint silent, since it may be this process that stood still.
 func (r *Record) Missed(subject Subject, asked, now time.Time) {
 	s := &r.silences[subject]
-	if asked.Before(s.heard) {
-		asked = s.heard
+	if asked.Sub(s.until) > SilenceLimit {
+		s.owing, s.length = false, 0
 	}
-	if s.since.IsZero() || asked.Sub(s.until) > SilenceLimit {
-		s.since = asked
+	if s.owing || asked.Before(s.until) {
+		asked = s.until
 	}
-	s.until = now
+	s.owing, s.length, s.until = true, s.length+min(now.Sub(asked), SilenceLimit/2), now
 }
 
 // Owes reports whether the last question on a subject went unanswered.
-func (r *Record) Owes(subject Subject) bool { return !r.silences[subject].since.IsZero() }
+func (r *Record) Owes(subject Subject) bool { return r.silences[subject].owing }
 
 // Refute notes proof that the endpoint is wrong. The evidence completes a sentence about it.
 func (r *Record) Refute(evidence string, now time.Time) {
@@ -116,7 +122,7 @@ func (r *Record) Standing(subject Subject) Standing {
 	return Sound
 }
 
-func (s *silence) long() bool { return s.until.Sub(s.since) >= SilenceLimit }
+func (s *silence) long() bool { return s.length >= SilenceLimit }
 
 // Dispute notes that the endpoint contradicts another, and nothing shows which is wrong.
 func (r *Record) Dispute(subject Subject, now time.Time) {
@@ -130,6 +136,17 @@ func (r *Record) Disputed(now time.Time) (Subject, bool) {
 
 // Panel is the records of all a chain's endpoints.
 type Panel []*Record
+
+// Answered notes that r has shown a recent head. If all were silent, it may be this process that was cut
+// off, so the others' silence starts afresh.
+func (p Panel) Answered(r *Record, now time.Time) {
+	if r.silences[Heads].long() && !slices.ContainsFunc(p, func(other *Record) bool { return !other.Owes(Heads) }) {
+		for _, other := range p {
+			other.silences = [Subjects]silence{}
+		}
+	}
+	r.Heard(Heads, now)
+}
 
 // InDispute reports whether two endpoints that still count have lately contradicted each other.
 // One of them is wrong, so nothing may rest on one alone.

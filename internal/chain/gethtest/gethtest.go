@@ -34,6 +34,8 @@ type Options struct {
 	Contracts types.GenesisAlloc
 	// BlockTime is how often a block is mined. If it is zero, only Mine makes one.
 	BlockTime time.Duration
+	// Amsterdam runs the fork after mainnet's, under which storage costs several times the gas.
+	Amsterdam bool
 }
 
 // Node is a running node. Its "finalized" block is the last multiple of 32, and its timestamps
@@ -85,7 +87,9 @@ func Start(t testing.TB, options Options) *Node {
 func genesis(options Options) *core.Genesis {
 	// The development chain runs a fork ahead of mainnet, under which storage costs thrice the gas.
 	rules := *params.AllDevChainProtocolChanges
-	rules.BogotaTime = nil
+	if !options.Amsterdam {
+		rules.BogotaTime = nil
+	}
 	accounts := core.SystemContractAllocs()
 	for _, address := range options.Funded {
 		accounts[address] = types.Account{Balance: new(big.Int).Mul(big.NewInt(1000), big.NewInt(params.Ether))}
