@@ -49,7 +49,7 @@ func canaryFor(kind QueryKind) (canary, bool) {
 		return failingCanary, true
 	case Nonce:
 		return nonceCanary, true
-	case Balance, Tip:
+	case Balance, Tip, SlotPrice:
 	}
 	return 0, false
 }

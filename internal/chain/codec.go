@@ -129,7 +129,7 @@ func (d *decoder) ref(block *fastjson.Value) order.BlockRef {
 
 func (d *decoder) header(block *fastjson.Value) (h Head) {
 	h.BlockRef = d.ref(block)
-	h.Time, h.Amsterdam = d.uint64(block.Get("timestamp")), !isNull(block.Get("blockAccessListHash"))
+	h.Time = d.uint64(block.Get("timestamp"))
 	h.Parent = d.hash(block.Get("parentHash"))
 	h.GasLimit, h.GasUsed = d.uint64(block.Get("gasLimit")), d.uint64(block.Get("gasUsed"))
 	if field := block.Get("baseFeePerGas"); !isNull(field) {

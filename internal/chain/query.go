@@ -24,6 +24,8 @@ func (r *request) query(q *Query, at order.BlockRef, estimateByNumber bool) {
 		r.method("eth_maxPriorityFeePerGas")
 	case Simulate:
 		r.series(q.Series, at)
+	case SlotPrice:
+		r.slotPrice(at)
 	default:
 		panic("chain: query of no kind")
 	}

@@ -68,8 +68,6 @@ type Head struct {
 	GasUsed  uint64
 	// Time is the block's timestamp, in Unix seconds.
 	Time uint64
-	// Amsterdam means that the block is of that fork or a later one, under which new storage is dear.
-	Amsterdam bool
 }
 
 // Query is one read of a block's state.
@@ -99,6 +97,8 @@ const (
 	Tip
 	// Simulate is eth_simulateV1. It answers in Runs.
 	Simulate
+	// SlotPrice is the gas that filling an empty storage slot costs. It answers in Number.
+	SlotPrice
 )
 
 // Answer is a Query's result.
