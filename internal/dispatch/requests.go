@@ -43,6 +43,8 @@ func (l *Leader) request(s *session, r *wire.Request) {
 		l.stepRecovery(s, r)
 	case r.Configure != nil:
 		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
+	case r.Overview: // A pause reads one first, and must not wait behind a flood of orders.
+		l.propose(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
 	default:
 		l.proposeRequest(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
 	}
