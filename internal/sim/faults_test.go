@@ -68,6 +68,8 @@ var faults = []fault{
 			change(w, &pick(w, c.clients...).hidden, c.anyNode(), nil)
 		}
 	})},
+	{"wrong endpoint", 3, onChain(wrongEndpoint)},
+	{"slow endpoints", 2, onChain(slowEndpoints)},
 	{"emptied pools", 2, onChain(func(_ *world, c *modelChain) { c.emptyPools() })},
 	{"halted chain", 1, onChain(func(w *world, c *modelChain) { change(w, &c.halted, true, false) })},
 	{"lagging node", 2, onChain(func(w *world, c *modelChain) { change(w, &c.anyNode().lag, w.upTo(4*c.BlockTime), 0) })},

@@ -39,7 +39,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
 		whole.alarmed = whole.alarmed || alarm
-		if k.doubting() {
+		if k.doubting() || k.w.misled() && !alarm {
 			continue
 		}
 		require(lane.Halt == "" || model.meddled, "a false alarm halts lane %s: %s", lane.ID, lane.Halt)
