@@ -1,7 +1,7 @@
 // Package signer is the process that holds the keys. It signs what policy permits, and hands the
 // result to the journal and nowhere else: an executor is only ever told what was left out.
 //
-// It keeps no state, so any replica serves any lane, and a request may be repeated on another.
+// It keeps nothing of lanes or orders, so any replica serves any lane, and a request may be repeated on another.
 package signer
 
 import (
