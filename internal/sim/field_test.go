@@ -50,9 +50,9 @@ func TestField03ALostReplyGetsNoFreshNonce(t *testing.T) {
 		spec := w.send(c)
 		w.await("a block with it", func() bool { return c.head.nonces[0] == 1 })
 		sends := w.counts["sends"]
+		w.await("a retry after that, whose nonce is too low", func() bool { return w.counts["sends"] > sends })
 		w.rates.hungSend = 0
 		w.confirms(spec)
-		require(w.counts["sends"] > sends, "no retry was answered with nonce too low")
 		require(w.lane().Next == 1, "the order took a second nonce")
 	})
 }
