@@ -56,7 +56,7 @@ func (l *Ledger) match(outside []*Outside) (matches map[chainCall]*match, calls 
 	}
 	for o := range l.orders.byID.all {
 		// In a recovery, a key with a slot had the same one in the history that was lost.
-		if resident(o) && !(o.HasSlot() && l.Recovering()) {
+		if resident(o) && (!o.HasSlot() || !l.Recovering()) {
 			if m := matches[callOf(o.Spec)]; m != nil {
 				m.keys = append(m.keys, o.Spec.Key)
 			}
