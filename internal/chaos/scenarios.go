@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/audit"
 	"github.com/kestrel-perps/kestrel/internal/cut"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/failpoint"
@@ -60,11 +59,9 @@ var Scenarios = []Scenario{
 	{Name: "woken-twin", About: "a frozen store wakes after its name was started elsewhere, and stops", play: wakeTwins},
 	{Name: "absent-voter", About: "after an outage four voters of five go on, and three on an operator's command", play: leaveVotersOut, stores: 5},
 	{Name: "store-replace", About: "a dead voter is replaced, and the new one is then needed for a quorum", play: replaceStore},
-	{Name: "force-recover", About: "a shard is rebuilt from one voter, and its chains stay paused until resumed", play: forceRecover},
-	{
-		Name: "lost-journal", About: "beyond the fault model, every disk is rolled back: chains pause once two lanes show it",
-		play: rollBackEveryDisk, stillHolds: []string{audit.DoubleEffect, audit.TwoCalls},
-	},
+	{Name: "force-recover", About: "a shard is rebuilt from one voter that is behind, and clients replay", play: recoverFromOneVoter, stillHolds: throughRecovery},
+	{Name: "restore", About: "every store is destroyed and restored from a backup, and clients replay", play: restoreFromBackup, stillHolds: throughRecovery},
+	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, stillHolds: throughRecovery},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},
 	{Name: "outside-tx-twice", About: "strangers use two keys, which pauses the chain until it is resumed", play: haltTwoLanes, chainID: 9001},
 	{Name: "deep-reorg", About: "a final block is orphaned, which pauses the chain until it is resumed", play: orphanFinalBlock, chainID: 9001},

@@ -211,7 +211,7 @@ func ForceRecover(node *config.Node) error {
 	}
 	halt := ledger.Encode(&ledger.Command{
 		Time: order.TimeOf(time.Now()), Margin: order.Margin{Disputed: true},
-		Ops: []ledger.Op{{HaltAll: "the store was force-recovered, so the journal may have lost data"}},
+		Ops: []ledger.Op{ledger.BeginRecovery("the store was force-recovered, so the journal may have lost data", order.TimeOf(time.Now()), 0)},
 	})
 	return errors.Join(replica.ForceRecover(cfg, s.Durable(), halt), s.disk.close())
 }
