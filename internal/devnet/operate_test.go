@@ -1,7 +1,6 @@
 package devnet_test
 
 import (
-	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -18,6 +16,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/drill"
 	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
@@ -176,6 +175,7 @@ func TestALostDiskAndThenADeadStoreAreReplaced(t *testing.T) {
 func TestForceRecoverPausesEveryChain(t *testing.T) {
 	t.Parallel()
 	o := operate(t, devnet.Layout{})
+	o.edit(func(f *config.File) { f.Chains[0].MaxInFlightPerSigner = new(16) }) // The fence is twice as long.
 	confirm(t, o.api, trade("before"))
 	survivor := must.Get(o.api.Status(patient(t))).Shards[0].Leader
 	must.Do(t, o.Kill(o.Names(devnet.RoleStore)...))
@@ -186,14 +186,11 @@ func TestForceRecoverPausesEveryChain(t *testing.T) {
 
 	o.addStore("store-4")
 	o.run("store", "replace", "--new", "store-4")
-	must.Get(o.api.Submit(patient(t), trade("after")))
-	briefly, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	if order, err := o.api.Wait(briefly, "after", client.Sent); err == nil {
-		t.Fatalf("an order was signed before anyone resumed the chain: %+v", order)
+	if result, _ := o.api.Submit(patient(t), trade("after")); result.Problem == nil || result.Problem.Code != client.CodeRecovering {
+		t.Fatalf("a new key was answered before the recovery ended: %+v", result)
 	}
-	must.Get(o.api.SetChain(patient(t), chainID, client.Settings{Mode: client.Active}))
-	confirmed(t, o.api, "after")
+	must.Do(t, drill.Operate(patient(t), o.api, t.Logf))
+	confirm(t, o.api, trade("after"))
 }
 
 // TestInitMakesAClusterThatRuns runs the commands that init prints, and serves the API over TLS.
