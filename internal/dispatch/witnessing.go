@@ -2,6 +2,8 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -16,7 +18,10 @@ type witnessing struct {
 	accused bool
 	// shown is the commit that was last shown, and shownTo who has been shown it.
 	shown   *wire.Commit
+	shownAt time.Duration
 	shownTo map[*session]struct{}
+	// waiting are the requests that came before the witnesses had been heard.
+	waiting []func()
 }
 
 // termID is never zero, which in an Op means none.
@@ -65,6 +70,35 @@ func (l *Leader) witnessesAgree() bool {
 	return panel == nil || !l.witnessing.accused && panel.Complete(l.now.Monotonic)
 }
 
+// requestOnceHeard holds a request back until the witnesses have been heard. Before that, its answer
+// might be from a state that has gone back, and what it wrote would have no witness.
+func (l *Leader) requestOnceHeard(s *session, r *wire.Request) {
+	if w := &l.witnessing; len(w.waiting) > 0 || !l.witnessesAgree() {
+		w.waiting = append(w.waiting, func() { l.request(s, r) })
+	} else {
+		l.request(s, r)
+	}
+}
+
+// stepWitnessing must come before a step proposes anything.
+func (l *Leader) stepWitnessing() {
+	l.hearWitnesses()
+	if w := &l.witnessing; len(w.waiting) > 0 && l.witnessesAgree() {
+		for _, request := range w.waiting {
+			request()
+		}
+		w.waiting = nil
+	}
+}
+
+// showBeforeReplies shows an entry before anyone is told of it, if it cancels or comes after a lull.
+// Others wait for the next tick, since each showing takes a signature.
+func (l *Leader) showBeforeReplies(applied []proposal) {
+	if l.now.Monotonic-l.witnessing.shownAt >= tickPeriod || slices.ContainsFunc(applied, func(p proposal) bool { return p.op.Cancel != nil }) {
+		l.showCommit()
+	}
+}
+
 // showCommit tells witnesses of the newest commit. It replaces what they knew, so it waits until
 // that has been judged.
 func (l *Leader) showCommit() {
@@ -78,6 +112,7 @@ func (l *Leader) showCommit() {
 	}
 	if w.shown == nil || w.shown.Index != index {
 		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index}
+		w.shownAt = l.now.Monotonic
 		panel.Sign(w.shown)
 		clear(w.shownTo)
 	}
