@@ -152,7 +152,7 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 	case m.Request != nil && m.Request.Upgrade != nil && s.Role == pki.Operator:
 		l.upgrade(s, m.Request)
 	case m.Request != nil && executor:
-		l.request(s, m.Request)
+		l.requestOnceHeard(s, m.Request)
 	case m.Request != nil:
 		s.Send(&wire.Message{Reply: &wire.Reply{ID: m.Request.ID, Problem: wire.Denied}})
 	case m.Report != nil && s.Role != pki.Operator:
@@ -173,6 +173,7 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now Clock) {
 	l.now = now
 	applied := l.proposals.finish(now.Monotonic)
+	l.showBeforeReplies(applied)
 	for i := range applied {
 		l.confirmEarly(applied[i].early, outcomes[i].Results)
 	}
@@ -193,7 +194,7 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 // on the monotonic clock that it returns.
 func (l *Leader) Step(now Clock) time.Duration {
 	l.now = now
-	l.hearWitnesses()
+	l.stepWitnessing()
 	if now.Monotonic >= l.lastTick+tickPeriod {
 		l.tick()
 	}
