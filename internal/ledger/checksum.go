@@ -33,7 +33,7 @@ func (l *Ledger) ChecksumAt(index uint64) (sum uint64, known bool) {
 
 func (l *Ledger) sumChanges() {
 	s, m := &l.sums, &l.meta
-	b := summand(s.buf[:0]).numbers(l.lineage.Checksum, m.Applied, uint64(m.LastOrder), m.LastEvent).numbers(m.Counts[:]...)
+	b := summand(s.buf[:0]).numbers(l.lineage.Checksum, m.Applied, m.LastEvent)
 	for _, change := range l.changes {
 		b = b[:0].numbers(xxhash.Sum64(b)).order(change.New)
 	}

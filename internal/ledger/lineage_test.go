@@ -85,3 +85,24 @@ func TestAnOlderBuildStopsAtTheEntryThatRaisesTheVersion(t *testing.T) {
 		t.Errorf("at version %d, opening the state gave %v", r.Version(), err)
 	}
 }
+
+func TestReplicasThatAdoptAPastAtDifferentEntriesAgree(t *testing.T) {
+	var sums [2]uint64
+	for i := range sums {
+		r := &rig{T: t, disk: new(memdisk.Disk), restarts: true}
+		r.reopen()
+		for entry := range 3 {
+			if r.do(ledger.Op{}); entry == i {
+				past := ledger.NewPreload(0, 1)
+				past.Orders(1, 1, func(id order.ID) *order.Order { return &order.Order{ID: id, Spec: spec("past"), State: order.Failed} }, r.disk, nil)
+				must.Do(t, past.Adopt(r.disk, r.disk))
+				r.reopen()
+			}
+		}
+		r.Apply(4, &ledger.Command{Ops: []ledger.Op{{Cancel: []string{"new"}}}})
+		sums[i] = r.Checksum().Sum
+	}
+	if sums[0] != sums[1] {
+		t.Errorf("the replicas' sums are %x", sums)
+	}
+}
