@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -124,7 +125,7 @@ func (c *Core) admit(m Message) bool {
 	case c.current(m.Sender):
 		c.learn(m.Receiver)
 		if m.Ask != nil {
-			c.learn(m.Ask.Absent...)
+			c.learn(m.Ask.Incarnations...)
 		} else if m.Report != nil {
 			c.learn(m.Report.Incarnations...)
 		}
@@ -167,7 +168,7 @@ func (c *Core) adoptGeneration(m Message) bool {
 
 // Outdate says that a peer belongs to a later generation. This process then serves no more.
 func (c *Core) Outdate() {
-	if c.obstacle != ErrOutdated { //nolint:errorlint // It is never wrapped.
+	if !errors.Is(c.obstacle, ErrOutdated) {
 		c.obstacle = ErrOutdated
 		c.shutGate()
 	}

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -13,9 +14,8 @@ const floorPatience = 5
 
 // Ask is a starting node's request for a floor.
 type Ask struct {
-	Nonce uint64
-	// Absent are the voters that the asker would do without.
-	Absent Incarnations
+	Nonce        uint64
+	Incarnations Incarnations
 	// Commit is the last entry that the asker knows to be committed. Conflict says that the others lack it.
 	Commit   Position
 	Conflict bool
@@ -72,12 +72,7 @@ func (c *Core) shutGate() {
 }
 
 func (c *Core) ask(id ID) {
-	ask := &Ask{Nonce: c.gate.nonce, Commit: c.log.committed(), Conflict: c.obstacle == ErrConflict} //nolint:errorlint // It is never wrapped.
-	for _, i := range c.log.Incarnations {
-		if i.absent() {
-			ask.Absent = append(ask.Absent, i)
-		}
-	}
+	ask := &Ask{Nonce: c.gate.nonce, Incarnations: c.log.Incarnations, Commit: c.log.committed(), Conflict: errors.Is(c.obstacle, ErrConflict)}
 	c.send(Message{To: id, Ask: ask})
 }
 

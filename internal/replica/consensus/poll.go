@@ -33,15 +33,18 @@ func (c *Core) electorate() []string {
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return c.gate.roster.removed(IDOf(name)) })
 }
 
-// reportOf returns a voter's report if it counts. One from an earlier incarnation does not: the next may have forgotten it.
+// reportOf returns a voter's report if it counts: the voter has not restarted since, and had fenced every process that
+// this node knows to be over. Such a process may have led, and gone on to commit with the voter after the report.
 func (c *Core) reportOf(name string) *Report {
 	if name == c.cfg.Name {
 		return c.report(0)
 	}
-	if r, ok := c.gate.reports[IDOf(name)]; ok && c.current(r.from) && !r.Leading {
-		return r.Report
+	r, ok := c.gate.reports[IDOf(name)]
+	unfenced := func(i Incarnation) bool { return i.ID != c.id && i.ID != r.from.ID && !r.Incarnations.of(i.ID).is(i) }
+	if !ok || r.Leading || !c.current(r.from) || slices.ContainsFunc(c.log.Incarnations, unfenced) {
+		return nil
 	}
-	return nil
+	return r.Report
 }
 
 func (c *Core) census() (s census) {
@@ -84,19 +87,14 @@ func (c *Core) poll() {
 	c.election.standAt = c.now + 1 + c.turn()
 }
 
-// excused reports whether the missing voters are few enough, and were fenced before the others reported. One that is only
-// paused could otherwise win a vote or a commit that the reports do not show.
+// excused reports whether the missing voters are few enough, and fenced. One that is only paused could otherwise win a vote
+// or a commit that the reports do not show.
 func (c *Core) excused(s census) bool {
 	standing := Waived
 	for _, name := range s.missing {
 		absent := c.log.Incarnations.of(IDOf(name))
 		if !absent.absent() {
 			return false
-		}
-		for _, voter := range c.electorate() {
-			if r := c.reportOf(voter); r != nil && !r.Incarnations.of(absent.ID).is(absent) {
-				return false
-			}
 		}
 		standing = min(standing, absent.Standing)
 	}
@@ -105,18 +103,18 @@ func (c *Core) excused(s census) bool {
 
 // fenceMissing declares the missing voters absent, if the gate could then open. The next Asks tell the others.
 func (c *Core) fenceMissing(standing Standing) (absent []string, err error) {
-	s := c.census()
 	for _, name := range c.electorate() {
 		id := IDOf(name)
 		switch r, reported := c.gate.reports[id]; {
 		case id == c.id:
 		case c.live(id) && reported && r.Leading:
 			return nil, fmt.Errorf("%s leads the shard", name)
-		case !c.live(id) && !slices.Contains(s.missing, name):
+		case !c.live(id):
 			delete(c.gate.reports, id) // It could not report again.
 		}
 	}
-	if s = c.census(); !c.mayOpen() || !c.spares(s, standing) {
+	s := c.census()
+	if !c.mayOpen() || !c.spares(s, standing) {
 		return nil, fmt.Errorf("less than a majority of the voters is running on its own data (no answer from: %s; empty or behind: %s)",
 			list(s.missing), list(s.behind))
 	}

@@ -145,3 +145,34 @@ func TestAVoterThatReturnsWithLostCommitsIsReported(t *testing.T) {
 		}
 	}
 }
+
+// The leader commits with an acknowledgement that the asker has forgotten, after the others have reported. Then it forgets too.
+func TestReportsFromBeforeALeadersRestartDoNotCount(t *testing.T) {
+	w, leader := calm(t, 1)
+	w.idle(5)
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == leader })
+	asker, holder, disks := others[0], others[1], []storage{leader.storage, others[0].storage}
+	for _, n := range others[1:] {
+		n.side = 1
+	}
+	leader.propose()
+	index := leader.core.log.last
+	w.idle(3)
+	asker.crash(false)
+	asker.storage, asker.side = disks[1], 1
+	asker.start()
+	w.idle(3)
+	holder.side = 0
+	if w.until(15, func() bool { return leader.now.index >= index }) < 0 {
+		t.Fatal("the entry did not commit")
+	}
+	leader.crash(false)
+	leader.storage, leader.side = disks[0], 1
+	if leader.start(); w.leadsAfter() >= 0 {
+		t.Fatal("a leader was elected without the entry")
+	}
+	holder.side = 1
+	if w.leadsAfter() < 0 {
+		t.Fatal("no leader with all five")
+	}
+}
