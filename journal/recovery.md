@@ -1,0 +1,62 @@
+# Recovering a store that has gone back in time
+
+Stores that were restored from a disk snapshot used to carry on. A retried key ran twice, 100 of 100 cancelled stops traded, and old event
+cursors skipped events without a word. A backup that trails the log has the same gap, so restore, `force-recover` and a noticed rollback now
+share one recovery. [docs/recovery.md](../docs/recovery.md) describes it.
+
+## Signatures that the journal has lost
+
+They can be mined for as long as their nonces are unused, and a pending nonce shows neither those behind a gap nor those in another pool.
+
+| Option | Verdict |
+|---|---|
+| One no-op at the gap | It makes the next lost signature minable. Not built. |
+| No-ops from the top down | Pools keep few transactions behind a gap, and sequencers none. Nor does the order decide which transaction wins in another pool. Not built. |
+| Retire the keys | What is already pending can be mined at any later time, so nobody ever learns that a key did not run. It also needs new rights on every contract. Not built. |
+| Signers record the highest nonce on disk | It gives the shortest fence. But it needs every signer's file, and a snapshot of all machines makes them silently too low. Not built. |
+| The ledger limits `Next` to a distance from the final nonce | It would hold through any reorg. At 64 slots a block and 600 blocks to finality, that is 38,400 no-ops a lane. Not built. |
+| Use up one `max_in_flight_per_signer` of nonces | Built, in "Recover a store that has gone back in time". It failed 1 of 3,000 seeds. |
+| **Use up two** | Chosen. |
+
+The fence does not try to beat lost transactions. It only needs every nonce that one could have to be used, in a final block. Whichever won is
+then on the chain to be adopted, and the fence moves past it. It needs nothing but the chain and one setting.
+
+In the seed that failed, the lost journal had seen a window mined and had signed another. A reorg then took the first away for good, so the chain's nonce
+no longer showed how far the journal had gone, and a new order met a lost signature in its slot. One block holds at most one window of a lane, so a
+second window covers any reorg of one block, and deeper ones unless the lane was full. `TestTheFenceReachesPastAReorg` fails with one window and
+passes with two. No finite fence covers every reorg, and the simulation draws a restore only within the stated limit.
+
+Each no-op is an order that has failed from the start. Sending, bumping and settling therefore needed no new code. The price is that no-ops appear in
+events and in the count of failed orders.
+
+## Which key a transaction was for
+
+Suggestions come from open orders, and from the submissions that clients replay and the store refuses. These are kept in the ledger. As the leader's soft
+state, an election would forget one of two keys with equal calls, and the other would look unique. They are kept whether or not a transaction matches yet, for the
+same reason: the follower may not have reached its block.
+
+Matching is a read in the leader, and only the pairs that an operator adopts enter the log. So the rule can change without a new format.
+
+## What clients are told
+
+The first plan was 503 for an unknown key. The released clients read that as "nothing was saved, and nothing can be", which invites a new key for an
+order that may have run. 504 already means "unknown; send the same order again". The Go client returns this one at once: retrying the first thousand orders of a
+replay would have kept the rest from ever being heard.
+
+A cancellation of a key that may have run gets 202, and its order stays open until the recovery ends. Nothing in doubt expires either. Both would otherwise
+end an order that ran as one that did not.
+
+## Cursors
+
+A generation's events are numbered from its time in milliseconds, times 1,024. The cursor's format is unchanged, so those of a cluster that was never restored
+keep working. The first version also kept a gap of 2³² after the last event. That made two restores of one backup overlap if it was taken soon after an
+earlier recovery, and 3 of 1,500 seeds lost events.
+
+## Figures
+
+One run each, on a machine that was shared and overloaded.
+
+| Case | Result |
+|---|---|
+| `kestrel chaos --scenario restore --rate 3000 --seed 2`: 12 lanes, each with a fence of 10,000 | 13,432 keys and 933 cancellations were lost, and 11,841 transactions adopted. The replay of 47,426 keys took 8.5 s, the fence 17.4 s and adoption 0.9 s. |
+| A ledger with 1,000,000 resting stops | The entry that begins a recovery takes 1.6 s, resuming 0.6 s, releasing all 1.8 s, and a page of suggestions 0.25 s. |
