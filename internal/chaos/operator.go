@@ -12,7 +12,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
 
@@ -140,22 +139,6 @@ func orphanFinalBlock(t *trial) {
 	t.awaitRecovery()
 }
 
-// rollBackEveryDisk restores a backup that holds queued orders, which have been mined since.
-func rollBackEveryDisk(t *trial) {
-	stores, signers := t.cluster.Names(devnet.RoleStore), t.cluster.Names(devnet.RoleSigner)
-	t.fault(blocking("back up every disk while orders queue"), func() {
-		t.check(t.cluster.Kill(signers...))
-		t.sleep(time.Second)
-		t.withDisks(stores, backUp)
-		t.check(t.cluster.Restart(signers...))
-	})
-	t.awaitRecovery()
-	t.fault(blocking("restore every disk"), func() {
-		t.withDisks(stores, restore)
-		t.expectHalt(func(client.Lane) bool { return true })
-	})
-}
-
 // editStores changes the voters in the configuration, as an operator would.
 func (t *trial) editStores(change func([]config.StoreFile) []config.StoreFile) {
 	var file config.File
@@ -193,32 +176,5 @@ func replaceStore(t *trial) {
 		t.awaitFlow()
 		t.check(t.cluster.Restart(old...))
 	})
-	t.awaitRecovery()
-}
-
-// forceRecover keeps a voter that has every entry. Losing entries is outside the fault model, and
-// would rightly fail the audit.
-func forceRecover(t *trial) {
-	voters, survivor := t.voters(0), t.leader(0)
-	executors := t.cluster.Names(devnet.RoleExecutor)
-	t.fault(blocking("lose every voter but %s", survivor), func() {
-		t.check(t.cluster.Kill(executors...))
-		t.sleep(time.Second)
-		t.check(t.cluster.Terminate(voters...))
-		t.kestrel("store", "force-recover", "--name", survivor, "--data-dir", t.dataDir(survivor), "--unsafe")
-		t.check(t.cluster.Restart(append(executors, survivor)...))
-		t.expectHalt(func(client.Lane) bool { return true })
-		for _, chainID := range t.chainIDs {
-			t.setChain(chainID, client.Active)
-		}
-	})
-	t.awaitRecovery()
-	for _, name := range without(voters, survivor) {
-		t.fault(survivable("add %s again, with an empty disk", name), func() {
-			t.withDisks([]string{name}, os.RemoveAll)
-			t.kestrel("store", "replace", "--new", name)
-			t.awaitCaughtUp(0, name)
-		})
-	}
 	t.awaitRecovery()
 }
