@@ -76,7 +76,7 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 			refused = append(refused, wire.Result{Status: out[i].Refusal})
 		}
 	}
-	if len(refused) < len(in) {
+	if len(refused) < len(in) || l.ledger.Recovering() { // A recovery has to hear every key that is replayed.
 		return out, nil
 	}
 	return nil, refused
