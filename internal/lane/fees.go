@@ -31,6 +31,9 @@ type market struct {
 	block   order.BlockRef
 	askedAt time.Duration
 	noopGas uint64
+	// slotPrice is the gas for filling a storage slot, which is next read at slotPriceAt.
+	slotPrice   uint64
+	slotPriceAt time.Duration
 	// proven is a tip that miners took when they would not take the suggestion. It holds for the
 	// nonces below provenBelow, which were open then.
 	proven      uint64
@@ -94,6 +97,13 @@ func (m *market) see(head chain.Head) {
 func (m *market) note(answer *chain.Answer, at order.BlockRef, now time.Duration) {
 	if m.block, m.askedAt = at, now; answer.Status == chain.Answered {
 		m.tip = answer.Number.Uint64()
+	}
+}
+
+// noteSlotPrice asks again soon after a failure, but not in every batch: a chain may forbid creating contracts.
+func (m *market) noteSlotPrice(answer *chain.Answer, now time.Duration) {
+	if m.slotPriceAt = now + relearnAfter/10; answer.Status == chain.Answered {
+		m.slotPrice, m.slotPriceAt = answer.Number.Uint64(), now+relearnAfter
 	}
 }
 
@@ -185,7 +195,7 @@ func lastCallCap(o *order.Order) (feeCap uint64) {
 }
 
 func (l *Lane) gas(head *chain.Head) check.Gas {
-	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas}
+	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas, SlotPrice: l.market.slotPrice}
 }
 
 // withMargin turns a no-op's estimate into a gas limit.

@@ -29,14 +29,15 @@ func (l *Lane) lastUnheld() (nonce order.Nonce) {
 // pass, so the call gets the time of any that blocks its lane. A line of such calls waits that time together.
 func (l *Lane) hindrance(s *slot, lastUnheld order.Nonce) string {
 	switch {
+	case l.held(s) && s.order.Nonce < lastUnheld:
+		return "it was held by a pause, and later nonces were waiting"
+	case l.held(s):
 	case s.doubt.Standing == check.Senders:
 		return fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)
 	case s.attempt.Fees.Gas > l.head.GasLimit:
 		return fmt.Sprintf("its gas limit is %d, and a block holds %d", s.attempt.Fees.Gas, l.head.GasLimit)
 	case s.due && (s.complaint == chain.BadGas || s.complaint == chain.NodeLimit):
 		return complaints[s.complaint]
-	case l.held(s) && s.order.Nonce < lastUnheld:
-		return "it was held by a pause, and later nonces were waiting"
 	}
 	return ""
 }

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,8 +23,8 @@ const (
 	headPatience = 50 * time.Millisecond
 	// missesShown is how many stale writes in a row show in the lane's health.
 	missesShown = 3
-	// simulateRetry is how long endpoints that cannot simulate coming blocks are not asked to.
-	simulateRetry = time.Minute
+	// relearnAfter is how long the price of storage is believed, and that the endpoints cannot simulate coming blocks.
+	relearnAfter = time.Minute
 )
 
 type intake struct {
@@ -35,6 +36,8 @@ type intake struct {
 	// sizing chooses gas limits. places holds each item's place in it, or -1.
 	sizing check.Sizing
 	places []int
+	// slotPrice is the index of that answer, or -1.
+	slotPrice int
 	// done is the last batch finished, with its verdicts. told is the last that the leader heard.
 	done     uint64
 	verdicts []wire.Verdict
@@ -141,6 +144,9 @@ func (l *Lane) check(work *wire.Work) {
 	}
 	in.job, in.checks = j, make([]check.Check, len(work.Items))
 	in.sizing, in.places = check.Sizing{Gas: l.gas(&j.head)}, make([]int, len(work.Items))
+	if in.slotPrice = -1; l.now >= l.market.slotPriceAt && slices.ContainsFunc(work.Items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
+		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
+	}
 	for i, item := range work.Items {
 		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
 		if item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
@@ -155,8 +161,12 @@ func (l *Lane) check(work *wire.Work) {
 func (l *Lane) checked(j *job, answers []chain.Answer) {
 	in := &l.intake
 	l.noteMarket(j, answers)
+	if in.slotPrice >= 0 {
+		l.market.noteSlotPrice(&answers[in.slotPrice], l.now)
+		in.sizing.SlotPrice = l.market.slotPrice
+	}
 	if in.sizing.Unsupported(answers) {
-		l.simulateAt = l.now + simulateRetry
+		l.simulateAt = l.now + relearnAfter
 	}
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {

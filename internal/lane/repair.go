@@ -117,7 +117,7 @@ func (s *slot) stopping() bool {
 func (l *Lane) condemn(s *slot, now order.Time, hindrance string) {
 	if hindrance != "" {
 		s.hinderedAt = cmp.Or(s.hinderedAt, l.now)
-	} else if s.complaint != chain.Unanswered || !s.due {
+	} else if lostReply := s.due && s.complaint == chain.Unanswered && !l.held(s); !lostReply {
 		s.hinderedAt = 0
 	}
 	switch {
