@@ -143,6 +143,19 @@ func TestResumingFromAnotherHaltDoesNotAcceptAFork(t *testing.T) {
 	})
 }
 
+func TestAForkIsShownAndAcceptedDuringARecovery(t *testing.T) {
+	run(t, func(r *rig) {
+		r.mine()
+		r.finalize()
+		r.restore()
+		fork := r.block(firstBlock + 1)
+		if r.forkFinal(fork); r.Chain(1).Cursor != fork.Ref {
+			r.Fatalf("%+v", r.Chain(1))
+		}
+		r.says(r.Chain(1).Halt, "kestrel recover")
+	})
+}
+
 func TestAForkBelowEveryRememberedBlockIsFollowedFromANewBase(t *testing.T) {
 	run(t, func(r *rig) {
 		long := func(number uint64, fork byte, receipts ...wire.Receipt) wire.Block {

@@ -21,9 +21,14 @@ func (c *chain) forkHalt() string {
 	return fmt.Sprintf("final block %d was reorganised away, so ended orders may be wrong", c.Fork)
 }
 
-func (c *chain) forkAccepted() bool {
-	return c.Fork != 0 && c.Halt == "" && c.Doubt.Why == c.forkHalt()
+// forkAccepted reports whether an operator has resumed the chain from its fork's halt.
+func (l *Ledger) forkAccepted(c *chain) bool {
+	return c.Fork != 0 && c.Doubt.Why == c.forkHalt() && (c.Halt == "" || l.onlyRecovering(c))
 }
+
+// onlyRecovering reports whether a chain is halted for no other reason than a recovery. That cannot
+// end without final blocks, so a fork must be shown and accepted meanwhile.
+func (l *Ledger) onlyRecovering(c *chain) bool { return l.Recovering() && c.Halt == l.recovery.halt() }
 
 // settledSince reports whether a final block from a number on has used a nonce of ours. If none has,
 // a sole endpoint may replace them without a halt. It has shown two forks as final, so it may only
@@ -38,12 +43,12 @@ func (c *chain) settledSince(number uint64) bool {
 }
 
 // needsBase reports whether an accepted fork is below every remembered block.
-func (c *chain) needsBase() bool { return c.Unlinked && c.forkAccepted() }
+func (l *Ledger) needsBase(c *chain) bool { return c.Unlinked && l.forkAccepted(c) }
 
 // rebase forgets every block, and starts again from one of the new chain. That need not be the
 // fork itself: it is deep enough if it has used no slot whose order is still open.
 func (l *Ledger) rebase(c *chain, base *wire.Nonces) {
-	if !c.needsBase() {
+	if !l.needsBase(c) {
 		return
 	}
 	used := map[*lane]order.Nonce{}

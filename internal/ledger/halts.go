@@ -142,9 +142,15 @@ func (l *Ledger) reviewHalts(c *chain) {
 		suspicion = cmp.Or(each.Suspicion, suspicion)
 	}
 	for _, each := range chains {
+		if each.Fork != 0 && each.Doubt.Why != each.forkHalt() && l.onlyRecovering(each) {
+			each.Halt = ""
+		}
 		// Resuming from another halt must not accept a fork that nobody was shown.
 		if h := each.haltable(); !h.held() || each.Fork == 0 {
 			h.suspect(cmp.Or(each.forkHalt(), suspicion))
+		}
+		if each.Halt == "" && l.Recovering() {
+			each.Halted(l.recovery.halt())
 		}
 	}
 }

@@ -22,7 +22,7 @@ type Wanted struct {
 // Wanted says what a chain's follower must read besides new blocks.
 func (l *Ledger) Wanted(chainID uint64) Wanted {
 	c := l.chains[chainID]
-	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: c.needsBase()}
+	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: l.needsBase(c)}
 	for _, ln := range c.lanes {
 		if ln.Odd || ln.Ahead != 0 || ln.Behind != "" {
 			w.Doubted = append(w.Doubted, ln.ID.Signer)
@@ -221,7 +221,7 @@ func (l *Ledger) link(c *chain, b *wire.Block) *Followed {
 		c.Fork, c.Unlinked = max(oldest, 1), true
 		return c.confirm(oldest + 1)
 	default:
-		if c.Fork, c.Unlinked = number, false; !c.forkAccepted() && (!b.Sole || c.settledSince(number)) {
+		if c.Fork, c.Unlinked = number, false; !l.forkAccepted(c) && (!b.Sole || c.settledSince(number)) {
 			return c.confirm(number)
 		}
 		l.rewind(c, number)
