@@ -18,8 +18,10 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/audit"
+	"github.com/kestrel-perps/kestrel/internal/config"
 	"github.com/kestrel-perps/kestrel/internal/cut"
 	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/drill"
 )
 
 const (
@@ -61,6 +63,8 @@ type Result struct {
 	Faults   int      `json:"faults"`
 	// BeyondModel means that the scenario breaks promises on purpose, and only its findings count.
 	BeyondModel bool `json:"beyond_model,omitempty"`
+	// Drill is how such a scenario's clients fared.
+	Drill *drill.Result `json:"drill,omitempty"`
 }
 
 // OK reports whether the run passed.
@@ -70,8 +74,8 @@ func (r *Result) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%-20s%d\n", "faults", r.Faults)
 	switch {
-	case r.Audit != nil && r.BeyondModel:
-		fmt.Fprintf(&b, "%-20s%v\n", "broken on purpose", r.Audit.ByRule)
+	case r.Drill != nil:
+		b.WriteString(r.Drill.String())
 	case r.Audit != nil:
 		b.WriteString(r.Audit.String())
 	}
@@ -101,10 +105,14 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	t := newTrial(ctx, options)
 	t.network = cut.New()
 	defer t.network.Close()
+	var configure func(*config.File)
+	if scenario.stillHolds != nil && options.Short {
+		configure = shortenFences
+	}
 	var err error
 	t.cluster, err = devnet.Start(ctx, devnet.Options{
 		Dir: options.Dir, Binary: options.Binary, Layout: options.Layout, Chains: scenario.chainConfigs(options),
-		Route: t.network.Route, OnExit: t.exited,
+		Route: t.network.Route, OnExit: t.exited, Configure: configure,
 	})
 	if err != nil {
 		return nil, err
@@ -144,15 +152,14 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 	}
 	defer t.api.Close()
 	defer t.separate.Close()
-	// Beyond the fault model, cursors break and orders need not end.
-	stopFollowing, patience := func() error { return nil }, time.Duration(0)
+	// A scenario that loses history breaks cursors, and has a drill for its load.
+	stopFollowing, stopLoad, patience := func() error { return nil }, func() {}, time.Duration(0)
 	if scenario.stillHolds == nil {
 		if stopFollowing, err = t.record.Follow(t.ctx, t.apiConfig); err != nil {
 			return err
 		}
-		patience = endLimit
+		stopLoad, patience = t.startLoad(scenario), endLimit
 	}
-	stopLoad := t.startLoad(scenario)
 	t.sleep(time.Second)
 	scenario.play(t)
 	t.logf("waiting for orders to end")
@@ -167,7 +174,7 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 }
 
 func (t *trial) judge(scenario Scenario) (*Result, error) {
-	result := &Result{Faults: t.faults, BeyondModel: scenario.stillHolds != nil}
+	result := &Result{Faults: t.faults, BeyondModel: scenario.stillHolds != nil, Drill: t.drilled}
 	if t.collected {
 		var err error
 		if result.Audit, err = audit.Check(t.record); err != nil {
