@@ -30,7 +30,7 @@ func (w *world) loseHistory(announced bool) {
 	}
 	m := w.mark()
 	w.after(w.upTo(pick(w, 300*time.Millisecond, 3*time.Second)), func() {
-		if covered() && w.checker.rollbacks == m.checker.rollbacks {
+		if covered() && w.checker.rollbacks == m.checker.rollbacks && (announced || w.witnessedSince(m)) {
 			w.goBack(m, announced)
 		}
 	})

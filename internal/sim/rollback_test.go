@@ -136,7 +136,7 @@ func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, o
 			require(tx.Tx.Kind == order.Noop || !k.recovering || !state.Recovering(), "a call is signed during a recovery")
 		}
 	}
-	if floor := state.EventFloor(); floor != k.eventFloor {
+	if floor := state.EventFloor(); floor > k.eventFloor || floor < k.eventFloor && !k.unaware {
 		require(k.rollbacks > 0 && floor > k.eventFloor, "a recovery begins, though the stores have lost nothing")
 		k.eventFloor, k.unaware, k.events = floor, false, 0
 		for _, r := range k.records {
