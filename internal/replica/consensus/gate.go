@@ -176,7 +176,8 @@ func (c *Core) onReport(from Incarnation, r *Report) {
 	if r.Binding || r.Leading {
 		c.gate.reports[from.ID] = report{r, from}
 	}
-	if r.Roster.newerThan(c.gate.roster) {
+	// A disk that has never passed a gate may have been founded by mistake, and with other members.
+	if r.Roster.newerThan(c.gate.roster) || c.log.State.Term == 0 && r.Term > 0 && !c.gate.roster.newerThan(r.Roster) {
 		c.gate.roster = r.Roster
 	}
 	switch {

@@ -176,3 +176,44 @@ func TestReportsFromBeforeALeadersRestartDoNotCount(t *testing.T) {
 		t.Fatal("no leader with all five")
 	}
 }
+
+func TestAPausedVoterThatWasLeftOutPassesTheGateAgain(t *testing.T) {
+	w, leader := calm(t, 1)
+	w.absence, leader.side = testAbsence, 1
+	leader.pausedUntil = w.now + 1000*testAbsence
+	others := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == leader })
+	for range 2 { // The second outage shows that the fence is durable.
+		for _, n := range others {
+			n.crash(false)
+		}
+		start(others...)
+		w.leadsAfter()
+		w.busy(10)
+	}
+	before := leader.core.identity.self
+	for _, n := range others {
+		if n.core.current(before) {
+			t.Fatalf("%s would still hear it", n.name)
+		}
+	}
+	leader.side, leader.pausedUntil = 0, 0
+	index := uint64(len(w.history))
+	if w.busy(100); leader.now.index <= index || leader.core.identity.self.is(before) {
+		t.Errorf("it is at %+v, as %+v", leader.core.Status(), leader.core.identity.self)
+	}
+}
+
+// It would count majorities among other voters than the rest do.
+func TestANewcomerThatWasFoundedByMistakeStaysOut(t *testing.T) {
+	w, nodes := outage(t, 1)
+	stranger := w.addNode()
+	members := []Member{stranger.member()}
+	for _, n := range nodes[1:] {
+		members = append(members, n.member())
+	}
+	stranger.disk.Write(Found(members))
+	start(w.nodes...)
+	if w.leadsAfter() < 0 || stranger.core.View().Gate != GateWaiting {
+		t.Errorf("it is at %+v", stranger.core.Status())
+	}
+}

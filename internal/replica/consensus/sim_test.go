@@ -322,6 +322,14 @@ var sabotage = map[string]func(*node){
 			}
 		}
 	},
+	"no fence": func(n *node) { n.unfenced = true },
+	"empty disks among the four": func(n *node) {
+		for _, m := range n.core.outbox {
+			if m.Report != nil {
+				m.Report.Term, m.Report.Floor = max(m.Report.Term, 1), Position{}
+			}
+		}
+	},
 	"replies before the sync": func(n *node) {
 		w := &n.core.writes
 		replies := slices.Concat(w.replies, w.held)

@@ -48,6 +48,7 @@ type node struct {
 	stopped          error
 	// unfiltered is a floor that a test took from the core. The disk counts as damaged until it gets there.
 	unfiltered Position
+	unfenced   bool // a test lets Raft's messages in from any process
 
 	core *Core // nil while it is down
 
@@ -296,6 +297,9 @@ func (w *world) deliver(p packet) {
 			c.Disconnected(p.From)
 		case p.snapshot != nil:
 			c.ReceiveSnapshot(p.From, *p.snapshot)
+		case to.unfenced && p.Raft != nil:
+			p.Sender, p.Receiver = c.log.Incarnations.of(p.From), c.identity.self
+			c.Receive(p.Message)
 		default:
 			c.Receive(p.Message)
 		}
