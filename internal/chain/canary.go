@@ -43,13 +43,13 @@ var (
 // canaryFor returns the canary that must go with a kind of query, if any.
 func canaryFor(kind QueryKind) (canary, bool) {
 	switch kind {
-	case Call, Simulate:
+	case Call, Simulate, SlotPrice:
 		return hashCanary, true
 	case Estimate:
 		return failingCanary, true
 	case Nonce:
 		return nonceCanary, true
-	case Balance, Tip, SlotPrice:
+	case Balance, Tip:
 	}
 	return 0, false
 }

@@ -118,6 +118,10 @@ func (t *trial) standingFaults(d dice, chainID uint64, span time.Duration) {
 
 func (t *trial) harmEndpoints(d dice, chainID uint64) {
 	endpoint, span := pick(d, 0, 1, simchain.AllEndpoints), d.span()
+	if d.IntN(3) == 0 {
+		t.lieAWhile(d, chainID, span)
+		return
+	}
 	faults := pick(d,
 		simchain.EndpointFaults{Down: true}, simchain.EndpointFaults{Paused: true},
 		simchain.EndpointFaults{Delay: simchain.Duration(pick(d, 20*time.Millisecond, 300*time.Millisecond, time.Second))},

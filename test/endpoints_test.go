@@ -1,0 +1,159 @@
+package test_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
+)
+
+func (c *cluster) lie(endpoint int, lie simchain.Lie) {
+	c.t.Helper()
+	must.Do(c.t, c.control().SetEndpointFaults(c.ctx(), endpoint, simchain.EndpointFaults{Lie: lie}))
+}
+
+// awaitEndpointWarning waits for a warning of a kind about endpoint 0. With no kind, it waits until there is none.
+func (c *cluster) awaitEndpointWarning(kind string) {
+	c.t.Helper()
+	eventually(c.t, "status warns of "+kind, func() bool {
+		status, err := c.api.Status(c.ctx())
+		if err != nil {
+			return false
+		}
+		about := slices.DeleteFunc(status.Warnings, func(w client.Warning) bool { return !strings.HasPrefix(w.Detail, "RPC endpoint") })
+		for _, w := range about {
+			if strings.Contains(w.Detail, strings.TrimPrefix(c.info.Chains[0].RPC[0], "http://")) {
+				c.t.Fatal("a warning shows a URL:", w.Detail)
+			}
+		}
+		return kind == "" && len(about) == 0 || slices.ContainsFunc(about, func(w client.Warning) bool {
+			return w.Kind == kind && (strings.Contains(w.Detail, "endpoint 0") || strings.Contains(w.Detail, "[0 1]"))
+		})
+	})
+}
+
+// stops rest until the price halves.
+func (c *cluster) stops(count int) (keys []string) {
+	stops := c.trades("stop", count)
+	for i := range stops {
+		stops[i].Preconditions = nil
+		stops[i].Trigger = &client.Condition{To: perps.Address, Data: perps.Price(0), Op: client.Lt, Value: client.Int(int64(perps.InitialPrice(0) / 2))}
+	}
+	return c.submit(stops...)
+}
+
+func (c *cluster) stillRest(keys []string) {
+	c.t.Helper()
+	for _, key := range keys {
+		if o := c.order(key); o.State != client.Waiting {
+			c.t.Fatalf("%s fired on a price that has not moved: %+v", key, o)
+		}
+	}
+}
+
+// The wrong endpoint is the nearer one, which gets the reads.
+func startWithFarEndpoint(t *testing.T) *cluster {
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Keys: 2}})
+	must.Do(t, c.control().SetEndpointFaults(c.ctx(), 1, simchain.EndpointFaults{Delay: simchain.Duration(10 * time.Millisecond)}))
+	c.confirm(c.trades("before", 10)...)
+	return c
+}
+
+func TestOrdersGoOnPastAnEndpointThatIsProvedWrong(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []simchain.Lie{
+		simchain.LieZero, simchain.LieRevert, simchain.LieEstimate, simchain.LieNextNonce, simchain.LieHugeNonce,
+		simchain.LieStatus, simchain.LieOmit, simchain.LieAhead,
+	} {
+		t.Run(string(lie), func(t *testing.T) {
+			t.Parallel()
+			c := startWithFarEndpoint(t)
+			stops := c.stops(20)
+			c.lie(0, lie)
+			c.confirm(c.trades("during", 50)...)
+			c.stillRest(stops)
+			round := 0
+			eventually(t, "the endpoint is named", func() bool { // Wrong receipts show only while there are any.
+				round++
+				c.confirm(c.trade(fmt.Sprint("more-", round)))
+				return c.logged("executor-1", "RPC endpoint 0 is not used")
+			})
+			c.lanesSay("healthy")
+
+			c.lie(0, "")
+			c.awaitEndpointWarning("")
+			must.Do(t, c.control().SetEndpointFaults(c.ctx(), 1, simchain.EndpointFaults{Down: true}))
+			must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(0, 1)}))
+			c.reach(client.Included, stops...)
+		})
+	}
+}
+
+func TestOrdersWaitWhileNothingShowsWhichEndpointIsWrong(t *testing.T) {
+	t.Parallel()
+	for _, lie := range []simchain.Lie{simchain.LieContracts, simchain.LieUsedNonce, simchain.LieFork} {
+		t.Run(string(lie), func(t *testing.T) {
+			t.Parallel()
+			c := startWithFarEndpoint(t)
+			c.lie(0, lie)
+			during := c.submit(c.trades("during", 50)...)
+			c.awaitEndpointWarning("endpoints_disagree")
+			stops := c.stops(20)
+			head := must.Get(c.control().Status(c.ctx())).Head
+			eventually(t, "6 s of blocks are made", func() bool { return must.Get(c.control().Status(c.ctx())).Head > head+24 })
+			c.lie(0, "")
+			c.reach(client.Confirmed, during...)
+			c.confirm(c.trades("after", 10)...)
+			c.stillRest(stops)
+			c.lanesSay("healthy")
+		})
+	}
+}
+
+func TestOneEndpointCannotMakeABlockFinal(t *testing.T) {
+	t.Parallel()
+	c := startWithFarEndpoint(t)
+	c.lie(0, simchain.LieFinal)
+	c.awaitEndpointWarning("endpoints_disagree")
+	for round := range 5 {
+		keys := c.submit(c.trades(fmt.Sprint("round", round), 20)...)
+		c.reach(client.Included, keys...)
+		for _, key := range keys {
+			o := c.order(key)
+			if final := must.Get(c.control().Status(c.ctx())).Finalized; o.State == client.Confirmed && o.BlockNumber > final {
+				t.Fatalf("%s is confirmed in block %d, but only %d is final", key, o.BlockNumber, final)
+			}
+		}
+		must.Get(c.control().Reorg(c.ctx(), simchain.Reorg{Depth: 3, Orphans: simchain.OrphansForgotten}))
+	}
+	c.reach(client.Confirmed, c.keys...)
+	c.lanesSay("healthy")
+}
+
+func TestOrdersEndOnOneEndpointOnceTheOtherIsSilent(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string]simchain.EndpointFaults{
+		"paused": {Paused: true}, "frozen": {Lie: simchain.LieFrozen}, "without receipts": {NullReceipts: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startWithFarEndpoint(t)
+			must.Do(t, c.control().SetEndpointFaults(c.ctx(), 0, faults))
+			untrue := c.trade("untrue")
+			untrue.Preconditions[0].Op = client.Lt
+			c.submit(untrue)
+			c.confirm(c.trades("during", 20)...)
+			c.fails("untrue", "precondition_failed")
+			if !c.logged("executor-1", "RPC endpoint 0 has given no") {
+				c.awaitEndpointWarning("degraded")
+			}
+		})
+	}
+}
