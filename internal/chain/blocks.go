@@ -74,14 +74,22 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 	// An endpoint that is behind may be left on an orphan, so only a caller that can wait consults it.
 	q := c.inquire(agree.Blocks, func(e *endpoint) bool { return e.highest.Number >= last || strict && e.highest.Number >= from })
 	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
-		s := scanner{c, e, signers, journal}
-		list, itsFlaws, err := s.blocks(ctx, from, int(last-from+1))
-		if err != nil {
+		list, itsFlaws, err := scanner{c, e, signers, journal}.blocks(ctx, from, int(last-from+1))
+		if len(list) == 0 {
 			return nil, err
 		}
 		return func() {
 			lists, flaws = append(lists, agree.Vote[[]wire.Block]{By: &e.record, Value: list}), append(flaws, itsFlaws)
-		}, nil
+		}, err
+	}
+	q.note = func(e *endpoint, _ bool, err error, began, now time.Time) {
+		// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer.
+		own := slices.IndexFunc(lists, func(list agree.Vote[[]wire.Block]) bool { return list.By == &e.record })
+		proved := own >= 0 && slices.ContainsFunc(lists[own].Value, func(b wire.Block) bool { return len(b.Receipts) > 0 })
+		silent := e.record.Standing(agree.Blocks) == agree.Silent
+		if strict && !silent || silent && (err != nil || proved) {
+			q.noteReply(e, err == nil || proved, err, began, now)
+		}
 	}
 	q.judge = func(now time.Time) progress {
 		switch counted, agreed = CountBlocks(c.panel, lists, flaws, now); {
@@ -114,7 +122,8 @@ type scanner struct {
 	journal Journal
 }
 
-// blocks returns as many of the blocks as it can, and at least one, with how each contradicts itself.
+// blocks returns as many of the blocks as it can, with how each contradicts itself, and why
+// the next one failed, if one did.
 func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]wire.Block, []string, error) {
 	outlines, err := s.outlines(ctx, s.e, from, count)
 	if err != nil {
@@ -144,11 +153,14 @@ func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]wire.Blo
 	}
 	var blocks []wire.Block
 	var flaws []string
-	for i := 0; i < len(outlines) && errs[i] == nil; i++ {
+	for i := range outlines {
+		if errs[i] != nil {
+			return blocks, flaws, errs[i]
+		}
 		blocks = append(blocks, wire.Block{Ref: outlines[i].BlockRef, Parent: outlines[i].parent, Receipts: found[i].receipts})
 		flaws = append(flaws, found[i].flaw)
 	}
-	return blocks, flaws, errs[0]
+	return blocks, flaws, nil
 }
 
 // outlines returns as many of the blocks as came whole and form a chain. A reorg may fall between two.

@@ -143,6 +143,7 @@ func (c *Client) announce(ctx context.Context) {
 		var warnings []wire.Warning
 		c.update(func(now time.Time) {
 			for _, e := range c.endpoints {
+				e.record.Lapse(now)
 				// A poll may hang for as long as silence takes.
 				if !e.polled || !e.reachable && e.record.Owes(agree.Heads) {
 					e.record.Missed(agree.Heads, now, now)

@@ -53,6 +53,8 @@ type inquiry struct {
 	ask func(context.Context, *endpoint) (enter func(), err error)
 	// judge counts the replies that have been entered.
 	judge func(now time.Time) progress
+	// note keeps track of an endpoint's silence, once its request has ended.
+	note func(e *endpoint, answered bool, err error, began, now time.Time)
 
 	// ended has an entry for each endpoint that has been asked, and cancels ends their requests.
 	ended    map[*endpoint]bool
@@ -64,7 +66,9 @@ type inquiry struct {
 }
 
 func (c *Client) inquire(subject agree.Subject, suits func(*endpoint) bool) *inquiry {
-	return &inquiry{Client: c, subject: subject, suits: suits, ended: map[*endpoint]bool{}, replied: make(chan struct{}, 1)}
+	q := &inquiry{Client: c, subject: subject, suits: suits, ended: map[*endpoint]bool{}, replied: make(chan struct{}, 1)}
+	q.note = q.noteReply
+	return q
 }
 
 // await returns, with the lock held, when the replies are as good as they will get in good time. Its
@@ -170,12 +174,14 @@ func (q *inquiry) start(ctx context.Context, e *endpoint, sample bool, began tim
 		now, pace := time.Now(), &e.paces[q.subject]
 		q.ended[e], q.running, pace.sampling = true, q.running-1, pace.sampling && !sample
 		q.failure = cmp.Or(err, q.failure)
-		e.noteReply(q.subject, enter != nil, err, began, now)
+		if enter != nil {
+			enter()
+		}
+		q.note(e, enter != nil, err, began, now)
 		if enter != nil {
 			if prompt := q.usableAt.IsZero() || now.Sub(q.usableAt) <= patience; prompt && now.Sub(pace.lateSince) >= lateFor {
 				pace.lateSince = time.Time{}
 			}
-			enter()
 			q.judge(now)
 			q.noteDoubts(now)
 		}
@@ -183,14 +189,13 @@ func (q *inquiry) start(ctx context.Context, e *endpoint, sample bool, began tim
 	})
 }
 
-// noteReply keeps track of an endpoint's silence. It needs the lock.
-func (e *endpoint) noteReply(subject agree.Subject, answered bool, err error, began, now time.Time) {
+func (q *inquiry) noteReply(e *endpoint, answered bool, err error, began, now time.Time) {
 	if answered || errors.Is(err, errRateLimited) {
-		e.record.Heard(subject, now)
+		e.record.Heard(q.subject, now)
 		return
 	}
-	e.record.Missed(subject, began, now)
-	if subject == agree.State {
+	e.record.Missed(q.subject, began, now)
+	if q.subject == agree.State {
 		signal(e.doubts) // It may only lack that block. A test at its own head will show.
 	}
 }

@@ -14,8 +14,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// maxParallel bounds the requests that one call has in flight.
-const maxParallel = 16
+const (
+	// maxParallel bounds the requests that one call has in flight.
+	maxParallel = 16
+	// wholePeriod is how often a batch's simulations are compared too.
+	wholePeriod = 2 * time.Second
+)
 
 // Read answers queries from the state of one block, which must be canonical. Each answer is from an
 // endpoint that passed a canary in the same batch. Probes and nonces are compared with the other
@@ -104,7 +108,7 @@ func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *re
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	sampled := now.Sub(c.sampledAt) >= samplePeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.simulates() })
+	sampled := now.Sub(c.sampledAt) >= wholePeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.simulates() })
 	if sampled {
 		c.sampledAt = now
 	}

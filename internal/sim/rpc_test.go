@@ -226,7 +226,7 @@ func (r *rpcClient) poll() {
 			if n == r.hidden || n.lie == silence || r.records[i].Wrong() {
 				continue
 			}
-			if r.head == nil || n.head.Number > r.head.Number || n.head.Number == r.head.Number && n.head.minedAt > r.head.minedAt {
+			if r.head == nil || n.head.Number > r.head.Number || n.head.Number == r.head.Number && (n.head.minedAt > r.head.minedAt || !r.chain.shows(r.head)) {
 				r.head = n.head
 			}
 		}
@@ -235,6 +235,10 @@ func (r *rpcClient) poll() {
 	if r.head != head || r.current != current {
 		r.changed(r.current != current)
 	}
+}
+
+func (c *modelChain) shows(head *block) bool {
+	return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.head == head })
 }
 
 func (r *rpcClient) Head() (chain.Head, bool) {

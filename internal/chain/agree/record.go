@@ -89,6 +89,15 @@ func (r *Record) Missed(subject Subject, asked, now time.Time) {
 	s.owing, s.length, s.until = true, s.length+min(now.Sub(asked), SilenceLimit/2), now
 }
 
+// Lapse forgets silences that no question has tested for long.
+func (r *Record) Lapse(now time.Time) {
+	for i := range r.silences {
+		if s := &r.silences[i]; s.owing && now.Sub(s.until) > 2*SilenceLimit {
+			*s = silence{until: now}
+		}
+	}
+}
+
 // Owes reports whether the last question on a subject went unanswered.
 func (r *Record) Owes(subject Subject) bool { return r.silences[subject].owing }
 
