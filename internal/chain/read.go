@@ -112,7 +112,7 @@ func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *re
 	if sampled {
 		c.sampledAt = now
 	}
-	whole := sampled || c.panel.InDispute(now)
+	whole := true
 	for i := range queries {
 		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && (whole || q.Kind == Nonce || q.Kind == Call && !q.simulates()) {
 			r.compared = append(r.compared, i)
