@@ -112,9 +112,9 @@ func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *re
 	if sampled {
 		c.sampledAt = now
 	}
-	whole := true
+	whole := sampled || c.panel.InDispute(now)
 	for i := range queries {
-		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && (whole || q.Kind == Nonce || q.Kind == Call && !q.simulates()) {
+		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && whole {
 			r.compared = append(r.compared, i)
 		}
 	}
