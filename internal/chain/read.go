@@ -114,7 +114,7 @@ func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *re
 	}
 	whole := sampled || c.panel.InDispute(now)
 	for i := range queries {
-		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && whole {
+		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && (whole || q.Kind == Nonce || q.Kind == Call && !q.simulates()) {
 			r.compared = append(r.compared, i)
 		}
 	}
