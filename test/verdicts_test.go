@@ -1,0 +1,241 @@
+package test_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/simchain"
+)
+
+func TestEndpointsThatAllLagFailNoSoundOrder(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{})
+	chain := c.control()
+	must.Do(t, chain.SetEndpointFaults(c.ctx(), simchain.AllEndpoints, simchain.EndpointFaults{Lag: 3}))
+	c.confirm(c.trade("first"))
+	atLeast := func(key string, price uint64) client.Request {
+		o := c.trade(key)
+		o.Preconditions = []client.Condition{{To: perps.Address, Data: perps.Price(1), Op: client.Gte, Value: client.Int(int64(price))}}
+		return o
+	}
+	for step := range uint64(3) {
+		price := perps.InitialPrice(1) + step + 1
+		must.Get(chain.MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(1, price)}))
+		c.reach(client.Sent, c.submit(atLeast(fmt.Sprint("sound-", step), price))...)
+	}
+	c.finish()
+	c.fails(c.submit(atLeast("untrue", 2*perps.InitialPrice(1)))[0], "precondition_failed")
+}
+
+func TestAddressesWithoutRightsFailNoOrder(t *testing.T) {
+	t.Parallel()
+	n := startGeth(t)
+	d := startAwkward(n, n.url, func(addresses []common.Address) []byte { return guarded(addresses[:2]...) }, "--keys", "4")
+	n.keepMining()
+	named := func(address common.Address) bool {
+		return slices.ContainsFunc(must.Get(d.api.Status(d.ctx())).Warnings, func(w client.Warning) bool {
+			return w.Kind == "address_lacks_rights" && strings.Contains(w.Detail, address.Hex())
+		})
+	}
+	eventually(t, "status names both addresses", func() bool {
+		d.reach(client.Sent, d.submit(d.awkwardCalls(fmt.Sprint(len(d.keys)), 5)...)...)
+		return named(d.info.Addresses[0]) && named(d.info.Addresses[1])
+	})
+	if d.reach(client.Confirmed, d.keys...); named(d.info.Addresses[2]) || named(d.info.Addresses[3]) {
+		t.Error("status names an address that has its rights")
+	}
+}
+
+func TestOneSignersFileDecidesNoOrder(t *testing.T) {
+	t.Parallel()
+	otherList := func(f *config.File) { f.Chains[0].Allow[0].To = config.Address(payee) }
+	lowCeiling := func(f *config.File) { f.Chains[0].FeeCeiling = &config.Amount{Wei: uint256.Int{params.GWei / 100}} }
+	for name, differ := range map[string]func(*config.File){"older list": otherList, "lower ceiling": lowCeiling} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, devnet.Options{Layout: devnet.Layout{Signers: 2}})
+			odd, other := c.Names(devnet.RoleSigner)[0], c.Names(devnet.RoleSigner)[1]
+			must.Do(t, c.Terminate(other))
+			c.restartApart(odd, differ)
+			first := c.submit(c.trades("trade", 20)...)[0]
+			eventually(t, "an order shows the refusal", func() bool { o := c.order(first); return o.LastCheck != nil || o.State.Ended() })
+			c.unsigned(c.keys...)
+			must.Do(t, c.Restart(other))
+			c.finish()
+		})
+	}
+}
+
+func (c *cluster) restartApart(name string, differ func(*config.File)) {
+	must.Do(c.t, c.SetApart(name, differ))
+	must.Do(c.t, c.Terminate(name))
+	must.Do(c.t, c.Restart(name))
+	c.awaitReady(name)
+}
+
+// refusing is an endpoint in front of a node that answers some methods with an error of its own.
+type refusing struct {
+	*httptest.Server
+	// errors maps methods to their error objects.
+	errors  atomic.Pointer[map[string]string]
+	refused atomic.Int64
+}
+
+func (n *node) refusing(errors map[string]string) *refusing {
+	e := new(refusing)
+	e.errors.Store(&errors)
+	answer := func(call json.RawMessage) json.RawMessage {
+		var head struct {
+			ID     json.RawMessage
+			Method string
+		}
+		_ = json.Unmarshal(call, &head) // The node judges what is malformed.
+		if refusal := (*e.errors.Load())[head.Method]; refusal != "" {
+			e.refused.Add(1)
+			return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"error":%s}`, head.ID, refusal)
+		}
+		reply, err := http.Post(n.url, "application/json", bytes.NewReader(call))
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer func() { _ = reply.Body.Close() }()
+		body, _ := io.ReadAll(reply.Body) // A short reply is one more fault of this endpoint.
+		return body
+	}
+	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, err := io.ReadAll(r.Body)
+		var calls []json.RawMessage
+		switch {
+		case err != nil || r.Method != http.MethodPost:
+			w.WriteHeader(http.StatusMethodNotAllowed)
+		case json.Unmarshal(body, &calls) != nil:
+			_, _ = w.Write(answer(body)) // The caller may have gone.
+		default:
+			for i := range calls {
+				calls[i] = answer(calls[i])
+			}
+			_ = json.NewEncoder(w).Encode(calls) // The caller may have gone.
+		}
+	}))
+	n.t.Cleanup(e.Close)
+	return e
+}
+
+func TestANodesOwnLimitFailsNoOrder(t *testing.T) {
+	t.Parallel()
+	for name, limit := range map[string]map[string]string{
+		"cap on gas":     {"eth_estimateGas": `{"code":-32000,"message":"gas required exceeds allowance (30000)"}`},
+		"internal error": {"eth_estimateGas": `{"code":-32603,"message":"Revm error: database is locked"}`},
+		"cap on fees":    {"eth_sendRawTransaction": `{"code":-32000,"message":"tx fee (0.02 ether) exceeds the configured cap (0.01 ether)"}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startGeth(t)
+			endpoints := []*refusing{n.refusing(nil), n.refusing(nil)}
+			d := startFunded(n, endpoints[0].URL+","+endpoints[1].URL, "--confirmations", "1")
+			n.keepMining()
+			// Both have the limit for a few blocks. Then each keeps it in turn, so the one that is preferred does.
+			for round, mended := range endpoints {
+				for _, e := range endpoints {
+					e.errors.Store(&limit)
+				}
+				before := mended.refused.Load()
+				keys := d.submit(d.trades(fmt.Sprint("round-", round), 5)...)
+				eventually(t, "a request has met the limit", func() bool { return mended.refused.Load() > before })
+				d.awaitBlock(n.head().Number.Uint64() + 3)
+				mended.errors.Store(new(map[string]string))
+				d.reach(client.Confirmed, keys...)
+			}
+			d.audit()
+		})
+	}
+}
+
+func TestTheSignedGasLimitFitsTheComingBlock(t *testing.T) {
+	t.Parallel()
+	for kind, start := range map[string]func(*testing.T) *node{"geth": startGeth, "anvil": nodes["anvil"], "simulator": startSimulated} {
+		for name, code := range map[string][]byte{"upkeep": upkeep(), "gated": gated()} {
+			t.Run(kind+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				n := start(t)
+				d := startAwkward(n, n.url, func([]common.Address) []byte { return code })
+				// Each round is checked on the block that holds the last, and mined in the next.
+				for round := range 4 {
+					d.delivered("", d.submit(d.awkwardCalls(fmt.Sprint(round), 3)...)...)
+					n.mine()
+					d.reach(client.Included, d.keys...)
+				}
+				n.keepMining()
+				for _, key := range d.keys {
+					if d.reach(client.Confirmed, key); !n.tookEffect(key) {
+						t.Errorf("%s confirmed and did nothing", key)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestTheMarginCoversNewStorageUnderAmsterdam(t *testing.T) {
+	t.Parallel()
+	n := startAmsterdam(t)
+	d := startAwkward(n, n.url, func([]common.Address) []byte { return toggle() })
+	flip := types.DynamicFeeTx{To: &awkward, Gas: 1_000_000}
+	n.send(1, flip)
+	n.mine()
+	// Both slots are full when the order is checked, and empty when it runs.
+	d.awaitBlock(n.head().Number.Uint64())
+	keys := d.submit(d.awkwardCalls("toggle", 1)...)
+	d.delivered("", keys...)
+	n.send(500, flip)
+	n.keepMining()
+	if o := d.reach(client.Confirmed, keys...); o.GasUsed < 2*params.StorageCreationSize*params.CostPerStateByte {
+		t.Fatalf("it filled no slot: %+v", o)
+	}
+}
+
+// awaitBlock waits until the stores have followed a block.
+func (u *user) awaitBlock(block uint64) {
+	eventually(u.t, fmt.Sprint("block ", block, " is followed"), func() bool { return must.Get(u.api.Status(u.ctx())).Chains[0].HeadBlock >= block })
+}
+
+func TestAPausedChainSendsNoCallForTheFirstTime(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{})
+	chain := c.control()
+	must.Do(t, chain.SetFaults(c.ctx(), simchain.Faults{Send: simchain.SendFaults{ErrorLost: 1}}))
+	held := c.submit(c.trade("held"))[0]
+	c.reach(client.Sent, held)
+	c.setMode(client.Paused)
+	executor := c.Names(devnet.RoleExecutor)[0]
+	must.Do(t, c.Kill(executor))
+	must.Do(t, chain.Heal(c.ctx()))
+	sends := func() uint64 { return must.Get(chain.Status(c.ctx())).Calls["eth_sendRawTransaction"] }
+	before := sends()
+	must.Do(t, c.Restart(executor))
+	c.awaitReady(executor)
+	c.awaitBlock(must.Get(chain.Status(c.ctx())).Head + 12)
+	if o := c.order(held); o.State != client.Sent || c.fills() != 0 {
+		t.Fatalf("during the pause there were %d sends, and the order is %+v", sends()-before, o)
+	}
+	c.setMode(client.Active)
+	c.finish()
+}
