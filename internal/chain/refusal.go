@@ -97,7 +97,7 @@ func (r *refusal) reverted() bool {
 }
 
 func (r *refusal) outOfGas() bool {
-	return r.says("out of gas", "outofgas", "gas required exceeds", "intrinsic gas too low", "floor data gas")
+	return r.says("out of gas", "outofgas", "memoryoog", "gas required exceeds", "intrinsic gas too low", "floor data gas")
 }
 
 var allowancePattern = regexp.MustCompile(`gas required exceeds\D*(\d+)`)

@@ -78,7 +78,7 @@ func TestOnlyTheEVMReverts(t *testing.T) {
 		"header for hash not found", "hash is not currently canonical", "historical state ab is not available", "missing trie node",
 		"transaction indexing is in progress", "execution aborted (timeout = 5s)", "err: intrinsic gas too low", "internal error",
 		"insufficient funds for transfer", "cannot revert to snapshot", "VM execution error", "", "Revm error: database is locked",
-		"out of gas", "EVM error OutOfGas", "gas required exceeds allowance (100000)",
+		"out of gas", "EVM error OutOfGas", "EVM error MemoryOOG", "gas required exceeds allowance (100000)",
 	} {
 		if refusalOf(-32000, message, "").reverted() {
 			t.Errorf("%q counts as a revert", message)

@@ -263,7 +263,7 @@ func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
 	signer := h.w.lanes[h.index].Signer
 	send := func() {
 		node := h.route(signer, again)
-		h.call(sendTimeout, h.w.rates.hungSend, func() { sent = node.send(signer, raws) }, func(answered bool) {
+		h.call(sendTimeout, h.w.rates.hungSend, func() { sent = h.chain.sendTo(node, h.w.lanes[h.index], raws) }, func(answered bool) {
 			if !answered {
 				sent = chain.Sent{Classes: make([]chain.Class, len(raws))}
 			}
