@@ -41,7 +41,7 @@ one writer, whose batches would otherwise lose races to a ghost.
 ## What it leaves out
 
 The model is written by hand, so it checks the design and not the Go code. The store is one linearizable machine: Raft, the restart
-gate and old disks are absent. So are fees, batches, several lanes, exclusive orders, triggers, reverts and outside transactions.
+gate and old disks have [a model of their own](gate-model-check.md). Absent are fees, batches, several lanes, exclusive orders, triggers, reverts and outside transactions.
 
 The stamp's check and the commit are one step. In the real store the leader checks the stamp and then proposes, so a pause of the
 leader between the two, if no election replaces it, can commit an older check than `max_check_age`. The stamp also bounds only signing:

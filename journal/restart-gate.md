@@ -13,7 +13,7 @@ transaction, and so a second effect for one order.
 | No votes until caught up | After a total restart nobody can vote. |
 | Gate every start, and filter votes by a floor | Chosen. [docs/replication.md](../docs/replication.md) describes it. |
 
-Only the last was built. Its cost is availability: a total restart waits for every voter.
+Only the last was built. Its cost is availability: a total restart waited for every voter, until [four of five](four-of-five.md) became enough.
 
 ## Evidence
 
@@ -46,6 +46,7 @@ This is evidence and not proof. Forced recovery and the connection rule below ar
   an empty disk learns the members.
 - **Random boot numbers have no order.** A late hello from a dead process must not displace the live one. A connection
   takes a local rank first, and counts only once the peer has answered after that. So an earlier process always ranks lower.
+  That failed for a process that was only frozen, and [incarnations](one-process-a-voter.md) replaced it.
 - **A forced recovery starts a new generation.** Nodes of two generations refuse each other, since their committed entries differ.
 
 ## A livelock that the simulation missed
