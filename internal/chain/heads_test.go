@@ -140,3 +140,55 @@ func TestAbsurdHeightIsForgotten(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOldHeadIsCurrentOnlyOnAChainThatIsIdle(t *testing.T) {
+	for name, tc := range map[string]struct {
+		chainID uint64
+		change  func(s *scene, head *Head)
+		current bool
+	}{
+		"Arbitrum":                  {42161, func(*scene, *Head) {}, false},
+		"anvil's fork of Arbitrum":  {42161, func(s *scene, _ *Head) { s.a.minesOnDemand, s.views = true, s.views[:1] }, true},
+		"anvil":                     {31337, func(s *scene, _ *Head) { s.views = s.views[:1] }, true},
+		"no preset, one endpoint":   {43114, func(s *scene, _ *Head) { s.views = s.views[:1] }, false},
+		"no preset, an empty block": {43114, func(_ *scene, head *Head) { head.GasUsed = 0 }, false},
+		"no preset, two agree":      {43114, func(*scene, *Head) {}, true},
+		"no preset, said to idle":   {43114, func(s *scene, _ *Head) { s.profile.Idling, s.views = Idles, s.views[:1] }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, false)
+			s.profile = profileOf(tc.chainID)
+			head := s.block(100, 0)
+			head.GasUsed = 21_000
+			tc.change(s, &head)
+			s.expect(s.show(s.a, head))
+			s.pass(6 * 3600)
+			s.show(s.b, head)
+			if s.show(s.a, head); !tc.current {
+				head = Head{}
+			}
+			s.expect(head)
+		})
+	}
+}
+
+func TestAForkIsADisputeOnlyWhileItGrows(t *testing.T) {
+	for grows, disputed := range map[uint64]bool{0: false, 1: true} {
+		s := newScene(t, true)
+		var own [2]Head
+		for n := range uint64(8) {
+			for i, v := range s.views {
+				if number := 100 + n*[]uint64{1, grows}[i]; number != own[i].Number {
+					block := s.block(number, 0)
+					block.Hash[9], block.Parent = byte(i), own[i].Hash
+					own[i] = s.show(v, block)
+				}
+			}
+			s.noteForks(s.now)
+			s.pass(1)
+		}
+		if _, got := s.a.record.Disputed(s.now); got != disputed {
+			t.Errorf("a fork that grows by %d is disputed: %t", grows, got)
+		}
+	}
+}

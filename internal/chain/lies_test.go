@@ -173,3 +173,26 @@ func TestASilentEndpointIsGivenUpOnButNotASlowOne(t *testing.T) {
 		})
 	}
 }
+
+func TestRealNodesPassEveryCanary(t *testing.T) {
+	onRealNodes(t, func(t *testing.T, node realNode, c *running) {
+		_, err := c.query(t.Context(), c.endpoints[0], c.headAt(t, 1).BlockRef, nil, everyCanary)
+		must.Do(t, err)
+		c.askName(t.Context(), c.endpoints[0])
+		if got := c.holds(0, func(e *endpoint) bool { return e.minesOnDemand })(); got != (node.chainID == 31337) {
+			t.Errorf("it is taken for a development node: %t", got)
+		}
+	})
+}
+
+func TestAWrongEndpointCanBeReplacedWhileTheClientRuns(t *testing.T) {
+	t.Parallel()
+	c, control := startEndpoints(t, 9001, 3)
+	urls := []string{c.endpoints[0].url, c.endpoints[1].url, c.endpoints[2].url}
+	c.Reconfigure(profileOf(9001), urls[:2])
+	must.Do(t, control.SetEndpointFaults(t.Context(), 0, simchain.EndpointFaults{Lie: simchain.LieContracts}))
+	trader := &trader{T: t, running: c, control: control}
+	eventually(t, "they disagree", func() bool { return !trader.step() && c.warns(wire.EndpointsDisagree, "") })
+	c.Reconfigure(profileOf(9001), []string{urls[2], urls[1]})
+	eventually(t, "all is agreed", func() bool { return trader.step() && len(c.raised.List()) == 0 })
+}
