@@ -257,14 +257,17 @@ func (s *story) deadline() int64 {
 	return s.replies[0].Start + int64(defaultLife)
 }
 
-// objectToCheck looks for a block at which the failed check was really false, and which Kestrel
-// could take for the head at some time between the submit and the verdict.
+// objectToCheck looks for a block at which the failed check was really false, and which was the head at
+// some time between the submit and the verdict. With min_block, one that Kestrel could take for the head will do.
 func (j *judge) objectToCheck(s *story, decided int64) string {
 	if s.spec.Trigger != nil && !s.signed() {
 		return "an order with a trigger should rest again"
 	}
 	due := max(s.sentAt, s.spec.NotBefore-j.slack(s.spec.NotBefore))
-	first, last := s.chain.headAt(due-j.staleLimit(s.chain)), s.chain.headAt(decided)
+	first, last := s.chain.headAt(due-j.slack(due)), s.chain.headAt(decided)
+	if s.spec.MinBlock != 0 {
+		first = s.chain.headAt(due - j.staleLimit(s.chain))
+	}
 	for at := last; at >= first; at-- {
 		// After the order's own effect, a false check says nothing about the order.
 		if s.chain.blocks[at].number < s.spec.MinBlock || s.signed() && s.chain.nonceAt(s.last.Signer, at) > s.last.Nonce {

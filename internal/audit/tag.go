@@ -56,6 +56,10 @@ func forPairs(signed []*story, visit func(before, after *story)) {
 
 func (j *judge) checkExclusive(before, after *story) {
 	if before.chain != after.chain {
+		// A stranger may have used a nonce before the order was given it. The order's turn then came later.
+		if _, _, own := before.mined(); !own && before.last.Attempts[0].SignedAt >= after.firstUsed()-int64(j.Setup.ClockError) {
+			return
+		}
 		if after.arrived() < before.firstUsed()-int64(j.Setup.ClockError) {
 			j.violate(exclusiveOverlap, after.key, "it was sent at %s, and %s was first mined at %s",
 				clock(after.arrived()), before.key, clock(before.firstUsed()))

@@ -46,7 +46,7 @@ func (t *trial) sendLimits(going context.Context, chainID uint64) {
 		if price := perps.InitialPrice(market) + n; n%4 == 0 && t.mine(going, chainID, perps.SetPrice(market, price)) == nil {
 			if status, err := t.chains[chainID].Status(going); err == nil {
 				fresh := orderNamed("fresh", "fresh")
-				fresh.MinBlock = status.Head + d.Uint64N(2)
+				fresh.MinBlock = pick(d, 0, 0, status.Head, status.Head+1)
 				fresh.Preconditions = []client.Condition{{To: perps.Address, Data: perps.Price(market), Op: client.Gte, Value: client.Int(int64(price))}}
 				orders = append(orders, fresh)
 			}
