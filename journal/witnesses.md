@@ -1,0 +1,43 @@
+# Witnesses
+
+With every store's disk put back to a snapshot, the restart gate sees voters that agree. If no transaction was sent since, the chain shows nothing
+either. In `TestCancelledStopsDoNotTradeAfterARollback`, the released build traded all 100 cancelled stops. Something outside the stores has to remember.
+
+## Naming a commit
+
+Term and index are not enough. After a rollback the same term is elected again, and its log soon grows past the old index. So each leader begins with
+an entry that holds a random ID, and the ledger keeps the last 256 IDs with the index of each one's last command. The start of the next term would
+not do as the bound: Raft's own empty entry lies between, and can take the index of a lost cancellation.
+
+## No forgery
+
+| Option | Against |
+|---|---|
+| Believe any witness | One faulty executor halts the shard |
+| Need two witnesses | A small cluster has one signer, and executors forget |
+| An HMAC with a secret in the ledger | A rollback to before the secret, such as to a snapshot from before the upgrade, takes it away |
+| A signature with the store's certificate | A signature for each showing |
+
+The last was chosen. A leader shows at most one commit in each 20 ms tick, and each that cancels.
+
+## Deposed, or rolled back
+
+A deposed leader also lacks what a witness has seen. It needs no test of its own: the leader proposes the recovery in either case, and a deposed
+one cannot commit it. A witness of a later generation starts a recovery above that generation. Refusing such a leader would leave a rollback to
+before an earlier recovery with no way out.
+
+## When witnesses are heard
+
+Asking at the start of each term would make every failover wait for a paused signer. But stores go back only by starting again, which breaks their
+connections. So a witness testifies once, in the first frame of each connection, and followers keep that too. A failover waits for nothing. Only a store that
+heard its first witness under a second ago waits for the others.
+
+The first version showed commits only on the tick, and held back only signatures. Two runs that restarted the stores, cancelled, and rolled back
+within milliseconds went unnoticed. Now requests wait for the witnesses too, and a cancellation is shown before its reply. Waiting for a signer's disk
+before each reply would close the last moment, and would make accepting orders depend on signers.
+
+## The signer's file
+
+It is overwritten in place at each showing, and synced once a second, off the signing path. Replacing it by a rename needs a sync each time, on a disk that a
+store may share. A torn write spoils the signature and leaves an empty witness. A signer that cannot write still signs and is named, since
+a unit file from the last release gives it no writable directory.
