@@ -37,6 +37,10 @@ same reason: the follower may not have reached its block.
 
 Matching is a read in the leader, and only the pairs that an operator adopts enter the log. So the rule can change without a new format.
 
+The simulation found one more way to miss a transaction, in 1 of 10,000 seeds. A leader whose file lacked the chain took its lanes for retired, and
+walked the lost blocks without them. The nonces were later put down to a delegation, and a key ran twice. A recovery now follows retired lanes too, and any nonce that
+is used without a receipt makes its lane unwatched.
+
 ## What clients are told
 
 The first plan was 503 for an unknown key. The released clients read that as "nothing was saved, and nothing can be", which invites a new key for an

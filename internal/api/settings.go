@@ -154,7 +154,7 @@ func (s *server) judge(change wire.Configure, seen *uint64, overview *wire.Overv
 	switch {
 	case !found:
 		return change, problem(client.CodeNotFound, "shard %d has no such lane or chain", overview.Shard)
-	case overview.Recovering && change.Resumes() && current.Halt != "":
+	case overview.Recovering && change.Resumes() && strings.HasSuffix(current.Halt, wire.RecoveryHint):
 		return change, problem(client.CodeConflict, "shard %d has gone back in time, and only its recovery can clear the halt: run kestrel recover", overview.Shard)
 	case change.InForce(current):
 	case *change.Version != current.Version:

@@ -193,7 +193,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 		m.Next = wanted.Confirm
 	}
 	for _, ln := range c.lanes {
-		if ln.retired() {
+		if ln.retired() && !l.ledger.Recovering() { // The lost history may have used it, or this leader's file may be wrong.
 			continue
 		}
 		m.Signers = append(m.Signers, ln.id.Signer)

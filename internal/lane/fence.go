@@ -67,3 +67,8 @@ func (l *Lane) noteNoopGas(estimate *chain.Answer) {
 	default:
 	}
 }
+
+// bumpedFence reports whether a slot is a no-op of the fence whose fees have been raised.
+func (s *slot) bumpedFence() bool {
+	return len(s.order.Attempts) > 1 && s.order.Attempts[0].Kind == order.Noop
+}

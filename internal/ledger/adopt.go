@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -65,13 +66,13 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	case saved != nil && saved.HasSlot() && !saved.Ended():
 		return wire.Resolution{Refused: "the key has a signed transaction of its own, which may still run: cancel it, and adopt once it has ended"}
 	}
-	spec, known := l.specWithCall(a.Key, saved, tx)
-	if spec == nil && known && !a.OtherCall {
+	specs, known := l.specsWithCall(a.Key, saved, tx)
+	if specs == nil && known && !a.OtherCall {
 		return wire.Resolution{Refused: "the transaction does not make the key's call"}
 	}
-	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: spec == nil}
+	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil}
 	adopted := order.Order{
-		Spec: cmp.Or(spec, &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID}), State: order.Confirmed,
+		Spec: cmp.Or(cmp.Or(specs...), &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID}), State: order.Confirmed,
 		Inclusion: new(tx.Inclusion), Adoption: adoption,
 	}
 	if tx.Inclusion.Outcome == order.CallReverted {
@@ -79,15 +80,16 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	}
 	switch {
 	case saved == nil:
-		l.settleOCO(l.create(adopted))
+		l.create(adopted)
 	case saved.HasSlot() && adoption.Bare:
 		// The journal rebuilds the slot's bytes from the spec.
 		return wire.Resolution{Refused: fmt.Sprintf("the key was signed with another call, at nonce %d", saved.Nonce)}
 	default:
 		adopted.ID, adopted.AcceptedAt = saved.ID, saved.AcceptedAt
 		adopted.Signer, adopted.Nonce, adopted.Attempts = saved.Signer, saved.Nonce, saved.Attempts
-		l.settleOCO(l.put(saved, &adopted))
+		l.put(saved, &adopted)
 	}
+	l.settleOCO(adopted.State, specs...)
 	l.dropOutside(tx.Slot.Lane.ChainID, a.Hash)
 	return wire.Resolution{}
 }
@@ -96,25 +98,27 @@ func callRan(o *order.Order) bool {
 	return o.Inclusion != nil && (o.Inclusion.Outcome == order.CallSucceeded || o.Inclusion.Outcome == order.CallReverted)
 }
 
-// specWithCall returns the key's latest spec that makes a transaction's call, and whether it has any spec.
-func (l *Ledger) specWithCall(key string, saved *order.Order, tx *Outside) (spec *order.Spec, known bool) {
-	chainID := tx.Slot.Lane.ChainID
-	if claimed := l.recovery.claims[claim{key, chainCall{chainID, tx.Call}}]; claimed != nil {
-		spec = claimed
+// specsWithCall returns the key's specs that make a transaction's call, the latest first, and whether it has any spec.
+func (l *Ledger) specsWithCall(key string, saved *order.Order, tx *Outside) (specs []*order.Spec, known bool) {
+	claims := l.recovery.claims[key]
+	if saved != nil && !saved.CancelledInAdvance() {
+		claims = append([]claim{{saved.Spec, callOf(saved.Spec)}}, claims...)
 	}
-	_, known = l.recovery.revisions[key]
-	if saved == nil || saved.CancelledInAdvance() {
-		return spec, known
+	for _, c := range claims {
+		if c.call == (chainCall{tx.Slot.Lane.ChainID, tx.Call}) {
+			specs = append(specs, c.Spec)
+		}
 	}
-	if callOf(saved.Spec) == (chainCall{chainID, tx.Call}) && (spec == nil || spec.Revision <= saved.Spec.Revision) {
-		spec = saved.Spec
-	}
-	return spec, true
+	slices.SortStableFunc(specs, func(a, b *order.Spec) int { return cmp.Compare(b.Revision, a.Revision) })
+	return specs, len(claims) > 0
 }
 
-func (l *Ledger) settleOCO(o *order.Order) {
-	if o.State == order.Confirmed && o.Spec.OCO != "" {
-		l.winOCO(o)
+// settleOCO lets an adopted order win the set of each of its specs, since any of them may be the one that ran.
+func (l *Ledger) settleOCO(state order.State, specs ...*order.Spec) {
+	for _, spec := range specs {
+		if state == order.Confirmed && spec.OCO != "" {
+			l.winOCO(&order.Order{Spec: spec})
+		}
 	}
 }
 
@@ -130,7 +134,7 @@ func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result
 	case adoption.Bare:
 		adoption.Bare = false
 		saved = l.update(saved, func(o *order.Order) { o.Spec, o.Adoption = spec, &adoption })
-		l.settleOCO(saved)
+		l.settleOCO(saved.State, spec)
 	}
 	return wire.Result{Status: wire.AlreadySaved, Order: saved}
 }

@@ -1,62 +1,50 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // maxClaimBytes bounds the memory of claims.
 const maxClaimBytes = 512 << 20
 
-// tableRecovery holds the recovery's record under recoveryKey, and then: chain, call, key → order.Spec.
+// tableRecovery holds the recovery's record under recoveryKey, and then: key → its claims' specs, one after another.
 const tableRecovery = 'r'
 
 var recoveryKey = []byte{tableRecovery}
 
-func (c claim) diskKey() []byte {
-	return append(append(numberKey(tableRecovery, c.call.chainID), c.call.digest[:]...), c.key...)
-}
-
 func callOf(spec *order.Spec) chainCall { return chainCall{spec.ChainID, spec.Call.Digest()} }
 
-func claimOf(spec *order.Spec) claim { return claim{spec.Key, callOf(spec)} }
-
-// addClaim keeps the highest revision of each key and call.
+// addClaim keeps a key's highest revision for each call and oco set.
 func (r *recovery) addClaim(spec *order.Spec) {
-	id := claimOf(spec)
-	switch old := r.claims[id]; {
-	case old != nil && old.Revision >= spec.Revision:
+	fresh, claims := claim{spec, callOf(spec)}, r.claims[spec.Key]
+	i := slices.IndexFunc(claims, func(c claim) bool { return c.call == fresh.call && c.OCO == spec.OCO })
+	switch {
+	case i >= 0 && claims[i].Revision >= spec.Revision:
+		return
 	case r.claimBytes > maxClaimBytes:
 		r.Overflowed = true
-	default:
-		r.setClaim(id, spec)
-	}
-}
-
-// setClaim drops the claim if spec is nil.
-func (r *recovery) setClaim(id claim, spec *order.Spec) {
-	if r.claims == nil {
-		r.claims, r.revisions, r.unsaved = map[claim]*order.Spec{}, map[string]uint64{}, map[claim]struct{}{}
-	}
-	if old := r.claims[id]; old != nil {
-		r.claimBytes -= specSize(old)
-	}
-	r.unsaved[id] = struct{}{}
-	if spec == nil {
-		delete(r.claims, id)
 		return
+	case i >= 0:
+		r.claimBytes -= specSize(claims[i].Spec)
+		claims = slices.Delete(claims, i, i+1)
 	}
-	r.claims[id], r.claimBytes, r.revisions[id.key] = spec, r.claimBytes+specSize(spec), max(r.revisions[id.key], spec.Revision)
+	r.claims[spec.Key], r.unsaved[spec.Key] = append(claims, fresh), struct{}{}
+	r.claimBytes += specSize(spec)
 }
 
 // revised reports whether a client has a later revision of a spec.
-func (r *recovery) revised(spec *order.Spec) bool { return r.revisions[spec.Key] > spec.Revision }
+func (r *recovery) revised(spec *order.Spec) bool {
+	return slices.ContainsFunc(r.claims[spec.Key], func(c claim) bool { return c.Revision > spec.Revision })
+}
 
 func (r *recovery) dropClaims() {
-	for id := range r.claims {
-		r.setClaim(id, nil)
+	for key := range r.claims {
+		r.unsaved[key] = struct{}{}
 	}
-	clear(r.revisions)
-	r.Overflowed = false
+	clear(r.claims)
+	r.claimBytes, r.Overflowed = 0, false
 }
 
 func (cp *Checkpoint) takeRecovery(r *recovery) {
@@ -64,27 +52,29 @@ func (cp *Checkpoint) takeRecovery(r *recovery) {
 		return
 	}
 	cp.set(recoveryKey, encode(nil, &r.recoveryRecord))
-	for id := range r.unsaved {
+	for key := range r.unsaved {
 		var value []byte
-		if spec := r.claims[id]; spec != nil {
-			value = encode(nil, spec)
+		for _, c := range r.claims[key] {
+			value = encode(value, c.Spec)
 		}
-		cp.set(id.diskKey(), value)
+		cp.set(append([]byte{tableRecovery, 0}, key...), value)
 	}
 	clear(r.unsaved)
 }
 
 func (r *recovery) load(disk Disk) {
+	r.claims, r.unsaved = map[string][]claim{}, map[string]struct{}{}
 	for key, value := range scanTable(disk, tableRecovery) {
 		if len(key) == len(recoveryKey) {
 			mustDecode(value, &r.recoveryRecord)
 			continue
 		}
-		spec := new(order.Spec)
-		mustDecode(value, spec)
-		r.setClaim(claimOf(spec), spec)
+		for len(value) > 0 {
+			spec := new(order.Spec)
+			value = mustDecode(value, spec)
+			r.claims[spec.Key], r.claimBytes = append(r.claims[spec.Key], claim{spec, callOf(spec)}), r.claimBytes+specSize(spec)
+		}
 	}
-	clear(r.unsaved)
 }
 
 // eventFloor reads Ledger.EventFloor from a view of the disk.

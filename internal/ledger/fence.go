@@ -56,6 +56,12 @@ func (l *Ledger) extendFences() {
 	}
 }
 
+func (r *recovery) noteUnseen(id order.LaneID) {
+	if r.Active && !slices.Contains(r.Unseen, id) {
+		r.Unseen = append(r.Unseen, id)
+	}
+}
+
 // fenceProgress returns a lane's part in the recovery, and the step that it waits for.
 func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wire.LaneRecovery, wire.RecoveryStep) {
 	view := wire.LaneRecovery{Lane: ln.ID, Final: ln.Final, Fence: ln.Fence}
@@ -66,6 +72,9 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 	}
 	if ln.First > 0 && !slices.Contains(l.recovery.Started, ln.ID) {
 		view.Unwatched = fmt.Sprintf("the store's state is from before the lane started, so its transactions below nonce %d are not listed", ln.First)
+	}
+	if slices.Contains(l.recovery.Unseen, ln.ID) {
+		view.Unwatched = "a nonce was used without a transaction that the follower saw, as by an EIP-7702 delegation"
 	}
 	if lost := l.chains[ln.ID.ChainID].Unrecorded; lost > 0 {
 		view.Unwatched = fmt.Sprintf("its chain has had %d more outside transactions than can be listed", lost)

@@ -15,13 +15,12 @@ func hold(o *order.Order, why order.Hold) { o.State, o.Early, o.Hold = order.Wai
 func heldInDoubt(o *order.Order) bool { return o.Hold == order.InDoubt || o.Hold == order.Wanted }
 
 // mayHaveRun reports whether the lost history can have signed a key, whose order is o or nil. That
-// includes one that the store failed before it knew that it had gone back.
+// includes a failed one if the store has served its old state, since it cannot tell for how long.
 func (l *Ledger) mayHaveRun(o *order.Order) bool {
 	if !l.Recovering() || o == nil || heldInDoubt(o) {
 		return l.Recovering()
 	}
-	since := l.recovery.Rollback.ServedSince
-	return since != 0 && o.State == order.Failed && o.EndedAt >= since && !o.HasSlot() && o.Adoption == nil
+	return l.recovery.Rollback.ServedSince != 0 && o.State == order.Failed && !o.HasSlot() && o.Adoption == nil
 }
 
 // replay answers the submission of a key that may have run. Every call that the key is known with

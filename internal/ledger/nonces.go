@@ -103,8 +103,9 @@ func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
 		return
 	}
 	// An order must end, so its slot is given up. Past the journal, nothing is lost by waiting for an operator.
+	// A recovery has to get past it, and asks the operator when it ends.
 	end := ln.Ahead
-	if ln.Halt != "" {
+	if ln.Halt != "" && !l.Recovering() {
 		end = min(end, ln.Next)
 	}
 	if end > ln.Mined {
@@ -117,6 +118,7 @@ func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
 // consumeUnseen records that the nonces below end were used without a transaction from the signer.
 // Every block so far has been scanned in full for the lane, so none of their attempts was mined.
 func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
+	l.recovery.noteUnseen(ln.ID)
 	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
 		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByStranger})
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -74,8 +73,11 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 		rollback.ServedSince = r.Rollback.ServedSince
 	}
 	r.recoveryRecord = recoveryRecord{
-		Rollback: rollback, Active: true, BeganAt: l.now, KnownUntil: l.lastAcceptedBefore(rollback.ServedSince),
-		EventFloor: floor, Overflowed: r.Overflowed,
+		Rollback: rollback, Active: true, BeganAt: l.now,
+		EventFloor: floor, Overflowed: r.Overflowed, Unseen: r.Unseen,
+	}
+	if newest := l.order(l.meta.LastOrder); newest != nil && rollback.ServedSince == 0 {
+		r.KnownUntil = newest.AcceptedAt
 	}
 	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
 	for _, ln := range l.Lanes() {
@@ -91,16 +93,7 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	}
 }
 
-func (r *recovery) halt() string { return r.Rollback.Cause + ": run kestrel recover" }
-
-// lastAcceptedBefore returns when the newest order from before a time was accepted. Zero means any time.
-func (l *Ledger) lastAcceptedBefore(limit order.Time) order.Time {
-	before := sort.Search(int(l.meta.LastOrder), func(i int) bool { return limit != 0 && l.order(order.ID(i+1)).AcceptedAt >= limit })
-	if before == 0 {
-		return 0
-	}
-	return l.order(order.ID(before)).AcceptedAt
-}
+func (r *recovery) halt() string { return r.Rollback.Cause + wire.RecoveryHint }
 
 // unsigned returns the open orders that have no slot, oldest first.
 func (l *Ledger) unsigned() (orders []*order.Order) {
@@ -144,7 +137,7 @@ func (l *Ledger) resume(step *wire.Recover) (refused string) {
 			return fmt.Sprintf("lane %s is unwatched: %s", ln.Lane, ln.Unwatched)
 		}
 	}
-	l.recovery.Active, l.recovery.Fences, l.recovery.Started = false, nil, nil
+	l.recovery.Active, l.recovery.Fences, l.recovery.Started, l.recovery.Unseen = false, nil, nil, nil
 	for _, o := range l.unsigned() {
 		l.endDoubt(o)
 	}

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -47,6 +47,14 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Overflowed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unseen)))
+	for za0003 := range z.Unseen {
+		o, err = z.Unseen[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unseen", za0003)
+			return
+		}
+	}
 	return
 }
 
@@ -149,6 +157,27 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unseen")
+			return
+		}
+		if cap(z.Unseen) >= int(zb0004) {
+			z.Unseen = (z.Unseen)[:zb0004]
+		} else {
+			z.Unseen = make([]order.LaneID, zb0004)
+		}
+		for za0003 := range z.Unseen {
+			bts, err = z.Unseen[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unseen", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -171,6 +200,9 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0002 := range z.Fences {
 		s += z.Fences[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0003 := range z.Unseen {
+		s += z.Unseen[za0003].Msgsize()
+	}
 	return
 }

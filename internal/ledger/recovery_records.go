@@ -25,23 +25,23 @@ type recoveryRecord struct {
 	Fences []wire.LaneWindow
 	// Overflowed means that some claims were not kept.
 	Overflowed bool
+	// Unseen are the lanes that have had a nonce used without a receipt.
+	Unseen []order.LaneID
 }
 
 // recovery is what a ledger knows of its last rollback.
 type recovery struct {
 	recoveryRecord
-	// claims holds the submissions that were refused during the recovery, and claimBytes their size.
-	claims     map[claim]*order.Spec
+	// claims holds, by key, the submissions that were refused during the recovery, and claimBytes their size.
+	claims     map[string][]claim
 	claimBytes int
-	// revisions holds the highest revision among each key's claims.
-	revisions map[string]uint64
-	// unsaved are the claims that have come or gone since the last checkpoint was taken.
-	unsaved map[claim]struct{}
+	// unsaved are the keys whose claims have changed since the last checkpoint was taken.
+	unsaved map[string]struct{}
 }
 
-// claim says that a key may have made a call.
+// claim is an order that may have run.
 type claim struct {
-	key  string
+	*order.Spec
 	call chainCall
 }
 

@@ -255,6 +255,32 @@ func TestAKeyFromTheExchangesRecordsTakesItsOrderFromARepeat(t *testing.T) {
 	})
 }
 
+func TestAnAdoptedKeyWinsTheSetOfEachRevisionThatMayHaveRun(t *testing.T) {
+	run(t, func(r *rig) {
+		oco := func(s *order.Spec) { s.OCO = "exit" }
+		r.submit(spec("{a}profit", oco), wire.Saved)
+		r.restore()
+		hash := r.ranOutside(spec("{a}stop"))
+		r.submit(spec("{a}stop", oco), wire.Recovering)
+		r.submit(spec("{a}stop", atRevision(1)), wire.Recovering)
+		r.fence()
+		r.suggests(hash, true, "{a}stop")
+		r.adopt("{a}stop", hash, "")
+		r.endRecovery("")
+		r.expect("{a}profit", order.Failed, order.Superseded)
+	})
+}
+
+func TestNoncesThatWereUsedUnseenMakeALaneUnwatched(t *testing.T) {
+	run(t, func(r *rig) {
+		r.restore()
+		r.mine(stranger(laneA, 2, spec("lost").Call))
+		r.fence()
+		r.step(wire.Recover{Dismiss: []common.Hash{stranger(laneA, 2, order.Call{}).Hash}})
+		r.endRecovery("unwatched")
+	})
+}
+
 func TestAdoptionWithoutARestoreRecordsWhatHappened(t *testing.T) {
 	run(t, func(r *rig) {
 		byHand, signed := spec("by-hand"), spec("signed")

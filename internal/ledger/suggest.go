@@ -62,9 +62,11 @@ func (l *Ledger) match(outside []*Outside) (matches map[chainCall]*match, calls 
 			}
 		}
 	}
-	for id := range l.recovery.claims {
-		if m := matches[id.call]; m != nil && l.mayHaveRun(l.Order(id.key)) {
-			m.keys = append(m.keys, id.key)
+	for key, claims := range l.recovery.claims {
+		for _, c := range claims {
+			if m := matches[c.call]; m != nil && l.mayHaveRun(l.Order(key)) {
+				m.keys = append(m.keys, key)
+			}
 		}
 	}
 	for _, m := range matches {

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -29,8 +27,12 @@ func (w *world) loseHistory(announced bool) {
 		return
 	}
 	m := w.mark()
+	// A commit of another generation says nothing about this one's disks.
+	witnessed := func() bool {
+		return w.witnessedSince(m) && !slices.ContainsFunc(w.signers, func(h *host) bool { return h.witnessed.Generation != m.checker.generation })
+	}
 	w.after(w.upTo(pick(w, 300*time.Millisecond, 3*time.Second)), func() {
-		if covered() && w.checker.rollbacks == m.checker.rollbacks && (announced || w.witnessedSince(m)) {
+		if covered() && w.checker.rollbacks == m.checker.rollbacks && (announced || witnessed()) {
 			w.goBack(m, announced)
 		}
 	})
@@ -113,28 +115,33 @@ func (k *checker) replayed() (specs []*order.Spec) {
 
 // nextStep returns the operator's answer to where a recovery stands, or nil once it has ended.
 func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
+	w.logf("the recovery waits for step %d: %s %v", view.Next, view.Refused, view.Lanes)
+	delegated := w.counts["fault: delegation"] > 0 && w.files.oddHost == nil
 	switch {
 	case !view.Active:
 		return nil
 	case view.Next == wire.StepFence && w.chance(0.7):
 		return &wire.Recover{Fence: true}
 	case view.Next != wire.StepAdopt:
-		return &wire.Recover{Resume: true} // It must be refused until it is safe.
+		return &wire.Recover{Resume: true, AcceptUnwatched: delegated} // It must be refused until it is safe.
 	}
 	var step wire.Recover
 	for _, tx := range view.Suggestions {
 		if tx.Unique {
 			step.Adopt = append(step.Adopt, wire.Adopt{Key: tx.Keys[0], Hash: tx.Hash})
 		} else {
-			require(!w.checker.signedByKestrel(tx.Hash), "no single key is suggested for a lost transaction: %+v", tx)
+			require(!w.checker.madeAnOrdersCall(tx), "no single key is suggested for a lost transaction: %+v", tx)
 			step.Dismiss = append(step.Dismiss, tx.Hash)
 		}
 	}
 	return &step
 }
 
-func (k *checker) signedByKestrel(hash common.Hash) bool {
-	return slices.ContainsFunc(k.w.signatures, func(s *signature) bool { return s.tx != nil && s.tx.hash == hash })
+func (k *checker) madeAnOrdersCall(tx wire.Suggestion) bool {
+	call := k.w.chain(tx.Slot.Lane.ChainID).transactions[tx.Hash].call
+	return slices.ContainsFunc(k.records, func(r *record) bool {
+		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return spec.Call.Equal(call) })
+	})
 }
 
 func smallWindow(w *world) { w.inFlight = maxFence }
@@ -221,5 +228,26 @@ func TestTheFenceReachesPastAReorg(t *testing.T) {
 		w.awaitResumed()
 		c.favoured = firstAttempt
 		w.confirms(append(undone, kept...)...)
+	}, smallWindow)
+}
+
+func TestALeaderWithoutTheKeyMissesNoLostTransaction(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		lost := w.submitPlain(c, 5)
+		w.confirms(lost...)
+		w.files.usual = w.writeFile(missingKey.make)
+		w.goBack(m, true)
+		w.await("the lost blocks", func() bool {
+			leader := w.leader()
+			return leader != nil && leader.running.ledger.Recovering() && leader.running.ledger.Chain(c.ID).Cursor.Number >= c.head.Number
+		})
+		w.files.usual = nil
+		for _, h := range w.hosts {
+			h.kill()
+		}
+		w.startAll()
+		w.awaitResumed()
+		require(w.counts["ended: adopted"] == len(lost), "%d were adopted", w.counts["ended: adopted"])
 	}, smallWindow)
 }

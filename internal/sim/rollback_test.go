@@ -2,6 +2,7 @@ package sim
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
@@ -22,6 +23,8 @@ type pasts struct {
 	lost    map[*signature]bool
 	// eventFloor is the number that this generation's first event follows.
 	eventFloor uint64
+	// generation is the ledger's, or the greatest number from a rollback until its recovery begins.
+	generation uint64
 }
 
 // moment is a point in the stores' history to which they can go back.
@@ -109,7 +112,7 @@ func (k *checker) rewind(m *moment) {
 	maps.DeleteFunc(k.slotOf, func(_ string, slot order.Slot) bool { return then.slots[slot] == nil })
 	k.log, k.commits, k.open, k.events = slices.Clip(then.log), slices.Clip(then.commits), then.open, then.events
 	k.byID, k.slots, k.turns, k.lanes = then.byID, then.slots, then.turns, then.lanes
-	k.rollbacks++
+	k.rollbacks, k.generation = k.rollbacks+1, math.MaxUint64
 	for _, r := range k.records {
 		was := m.records[r]
 		r.versions, r.saved, r.ruledAt, r.eventsFrom = slices.Clip(was.versions), slices.Clip(was.saved), was.ruledAt, was.eventsFrom
@@ -138,7 +141,7 @@ func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, o
 	}
 	if floor := state.EventFloor(); floor > k.eventFloor || floor < k.eventFloor && !k.unaware {
 		require(k.rollbacks > 0 && floor > k.eventFloor, "a recovery begins, though the stores have lost nothing")
-		k.eventFloor, k.unaware, k.events = floor, false, 0
+		k.eventFloor, k.generation, k.unaware, k.events = floor, state.Generation(), false, 0
 		for _, r := range k.records {
 			r.eventsFrom = len(r.versions)
 		}
@@ -162,8 +165,10 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		if !old.Ended() {
 			k.open--
 		}
-		if o.Spec.OCO != "" {
-			k.turns[setOf(o.Spec)] = append(k.turns[setOf(o.Spec)], r)
+		for _, spec := range r.sent { // The chain does not show which of these ran.
+			if spec.OCO != "" && spec.Call.Equal(o.Spec.Call) {
+				k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
+			}
 		}
 	case o.HasSlot() && o.Attempts[0].Kind == order.Noop:
 		require(k.rollbacks > 0 && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is not a no-op of a fence", r.key)
@@ -188,4 +193,14 @@ func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool 
 	}
 	require(result.Status != wire.Recovering || k.rollbacks > 0, "%s is refused for a recovery, though the stores have lost nothing", spec.Key)
 	return result.Status == wire.Recovering
+}
+
+// ranAs returns the spec that an order's call was signed for. An adopted order may show another revision with the same call.
+func (k *checker) ranAs(o *order.Order) *order.Spec {
+	for i := 0; o.Adoption != nil && i < len(k.w.signatures); i++ {
+		if s := k.w.signatures[i]; s.tx != nil && s.tx.call.Equal(o.Spec.Call) && s.tx.nonce == o.Adoption.Slot.Nonce && s.check.spec != nil {
+			return s.check.spec
+		}
+	}
+	return o.Spec
 }

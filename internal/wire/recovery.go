@@ -8,6 +8,9 @@ import (
 
 //msgp:vartuple Recover Rollback LaneWindow Adopt ListOutside Recovery LaneRecovery Suggestion Resolution
 
+// RecoveryHint ends the halt that only a recovery can clear.
+const RecoveryHint = ": run kestrel recover"
+
 // Recover is one step of a recovery. It is stored in the Raft log. With no step set, it only reads.
 type Recover struct {
 	// Begin starts a recovery. In a request, the leader fills it in, unless one is under way.
@@ -36,7 +39,7 @@ type Rollback struct {
 	Cause string
 	// Generation is the time of the discovery, in Unix milliseconds, so that two restores of one backup differ.
 	Generation uint64
-	// ServedSince, unless zero, is when the store began to serve its old state, unaware.
+	// ServedSince is not zero if the store has served its old state, unaware. It has done so since this time at the latest.
 	ServedSince order.Time
 }
 
@@ -62,7 +65,7 @@ type ListOutside struct {
 
 // Recovery answers a Recover.
 type Recovery struct {
-	// Active means that the shard is recovering, since BeganAt. KnownUntil is the last moment of the history that it kept.
+	// Active means that the shard is recovering, since BeganAt. KnownUntil, if known, is when its newest kept order was accepted.
 	Active     bool
 	Cause      string
 	BeganAt    order.Time
