@@ -142,7 +142,7 @@ func (k *checker) auditEffects() {
 		// Revisions may share a call, which then counts as that of the one last saved.
 		specs := r.sent
 		if o := r.order(); o != nil {
-			specs = append([]*order.Spec{o.Spec}, specs...)
+			specs = append([]*order.Spec{k.ranAs(o)}, specs...)
 		}
 		for _, spec := range specs {
 			for ; executed[string(spec.Call.Data)] > 0; executed[string(spec.Call.Data)]-- {
