@@ -63,6 +63,7 @@ var Scenarios = []Scenario{
 	{Name: "restore", About: "every store is destroyed and restored from a backup, and clients replay", play: restoreFromBackup, stillHolds: throughRecovery},
 	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, stillHolds: throughRecovery},
 	{Name: "wrong-endpoint", About: "one endpoint of two lies in each way, is named, and no order fails", play: tellEachLie, chainID: 9001},
+	{Name: mixedRollback, About: "every disk is rolled back after random faults, and the executors or the signers forget", play: rollBackAmidFaults, stillHolds: throughRecovery},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},
 	{Name: "outside-tx-twice", About: "strangers use two keys, which pauses the chain until it is resumed", play: haltTwoLanes, chainID: 9001},
 	{Name: "deep-reorg", About: "a final block is orphaned, which pauses the chain until it is resumed", play: orphanFinalBlock, chainID: 9001},
