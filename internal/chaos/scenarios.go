@@ -53,6 +53,7 @@ var Scenarios = []Scenario{
 	{Name: "cut-off", About: "the leader, a holder and a signer are each cut off, both ways and one way", play: cutOffEach},
 	{Name: "wrong-clock", About: "the leader's clock, then an executor's, is wrong by hours and by days", play: skewEachClock, everything: true, failpoints: true},
 	{Name: "odd-config", About: "the leader, a holder and a signer each restart on a file with a slip, and no order fails", play: misconfigureEach},
+	{Name: "lagging-view", About: "every endpoint is three blocks behind the block that clients have seen", play: lagEveryEndpoint, everything: true},
 	{Name: "damaged-disks", About: "the disks of the leader and a follower are emptied, rolled back and corrupted", play: damageEachWay},
 	{Name: "stalled-disk", About: "the log's writes hang on the leader, on a follower and on every store", play: stallDisks, failpoints: true},
 	{Name: "full-disk", About: "the log's disk fills on the leader and on a majority, which restart with their data", play: fillDisks, failpoints: true},

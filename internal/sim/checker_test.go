@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"time"
@@ -71,6 +72,8 @@ type record struct {
 	versions []*order.Order
 	// ruledAt is the number of the block of the last ruling against it.
 	ruledAt uint64
+	// firstSent is when a client first sent it.
+	firstSent time.Duration
 	// abandoned were refused in a history that is lost. eventsFrom is the first version of this generation.
 	abandoned  []*order.Spec
 	eventsFrom int
@@ -232,6 +235,7 @@ func (k *checker) proposed(command *ledger.Command) {
 
 func (k *checker) submitting(spec *order.Spec) {
 	r := k.record(spec.Key)
+	r.firstSent = cmp.Or(r.firstSent, k.w.now)
 	r.sent = append(r.sent, spec)
 }
 

@@ -15,7 +15,7 @@ type fault struct {
 	strike func(*world)
 }
 
-var faults = []fault{
+var faults = append([]fault{
 	{"crash", 4, func(w *world) { w.crash(w.anyHost()) }},
 	{"pause", 4, func(w *world) { w.anyHost().pause(w.outage()) }},
 	{"ambush", 6, func(w *world) {
@@ -100,7 +100,7 @@ var faults = []fault{
 	{"outside transaction", 1, onChain(func(w *world, c *modelChain) { c.meddle(w.rand.IntN(w.keys), w.call(trade, 0, anyPrice)) })},
 	{"delegation", 1, onChain(func(w *world, c *modelChain) { c.delegating[w.rand.IntN(w.keys)], c.meddled = true, true })},
 	{"sped-up transaction", 1, onChain((*world).speedUp)},
-}
+}, verdictFaults...)
 
 func onChain(strike func(*world, *modelChain)) func(*world) {
 	return func(w *world) { strike(w, pick(w, w.chains...)) }

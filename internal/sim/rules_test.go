@@ -180,7 +180,7 @@ func (k *checker) auditEnd(r *record) {
 		k.w.counts["ended: confirmed"]++
 	} else {
 		k.w.counts["ended: "+string(o.Failure.Reason)]++
-		require(k.justified(r), "%s fails without cause: %v", r.key, *o.Failure)
+		require(k.justified(r) && k.ownFailure(r, r.firstSent), "%s fails without cause: %v", r.key, *o.Failure)
 	}
 	if !o.HasSlot() {
 		require(o.State == order.Failed, "%s confirms without a slot", r.key)
