@@ -86,7 +86,7 @@ func (r *rig) suggests(hash common.Hash, unique bool, keys ...string) {
 
 func calling(s *order.Spec) func(*order.Spec) { return func(t *order.Spec) { t.Call = s.Call } }
 
-func atRevision(n uint64) func(*order.Spec) { return func(s *order.Spec) { s.Revision = n } }
+func revisedOnce(s *order.Spec) { s.Revision = 1 }
 
 func TestARecoveryEndsOnlyWhenNoKeyCanRunTwice(t *testing.T) {
 	run(t, func(r *rig) {
@@ -147,7 +147,7 @@ func TestOpenOrdersAreHeldUntilSubmittedAgainOrReleased(t *testing.T) {
 		r.restore()
 		r.submit(spec("again"), wire.AlreadySaved)
 		r.submit(spec("revised"), wire.AlreadySaved)
-		r.submit(spec("revised", atRevision(1)), wire.Recovering)
+		r.submit(spec("revised", revisedOnce), wire.Recovering)
 		r.cancel("cancelled", wire.MayExecute)
 		r.submit(spec("cancelled"), wire.Recovering)
 		r.expect("again", order.Waiting, "")
@@ -160,7 +160,7 @@ func TestOpenOrdersAreHeldUntilSubmittedAgainOrReleased(t *testing.T) {
 			r.Fatalf("stands at %+v", view)
 		}
 		r.submit(spec("late"), wire.AlreadySaved)
-		r.submit(spec("revised", atRevision(1)), wire.Saved)
+		r.submit(spec("revised", revisedOnce), wire.Saved)
 		r.step(wire.Recover{Release: new("rel")})
 		for _, key := range []string{"late", "revised", "released"} {
 			r.expect(key, order.Queued, "")
@@ -214,7 +214,7 @@ func TestAnOrderThatExpiredBeforeTheRollbackWasNoticedCanBeAdopted(t *testing.T)
 
 func TestEqualCallsDoNotProveEqualKeys(t *testing.T) {
 	run(t, func(r *rig) {
-		slice, twice, revised := spec("slice-1"), spec("twice"), spec("revised", atRevision(1), calling(spec("other")))
+		slice, twice, revised := spec("slice-1"), spec("twice"), spec("revised", revisedOnce, calling(spec("other")))
 		r.submit(slice, wire.Saved)
 		r.submit(spec("revised"), wire.Saved)
 		r.restore()
@@ -262,7 +262,7 @@ func TestAnAdoptedKeyWinsTheSetOfEachRevisionThatMayHaveRun(t *testing.T) {
 		r.restore()
 		hash := r.ranOutside(spec("{a}stop"))
 		r.submit(spec("{a}stop", oco), wire.Recovering)
-		r.submit(spec("{a}stop", atRevision(1)), wire.Recovering)
+		r.submit(spec("{a}stop", revisedOnce), wire.Recovering)
 		r.fence()
 		r.suggests(hash, true, "{a}stop")
 		r.adopt("{a}stop", hash, "")

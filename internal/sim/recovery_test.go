@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -116,7 +117,10 @@ func (k *checker) replayed() (specs []*order.Spec) {
 // nextStep returns the operator's answer to where a recovery stands, or nil once it has ended.
 func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 	w.logf("the recovery waits for step %d: %s %v", view.Next, view.Refused, view.Lanes)
-	delegated := w.counts["fault: delegation"] > 0 && w.files.oddHost == nil
+	// The operator accepts only a nonce that is known to have gone to a delegation.
+	delegated := w.counts["fault: delegation"] > 0 && view.Next == wire.StepResume && !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool {
+		return ln.Unwatched != "" && !strings.Contains(ln.Unwatched, "delegation")
+	})
 	switch {
 	case !view.Active:
 		return nil
