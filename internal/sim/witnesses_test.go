@@ -78,7 +78,7 @@ func TestOneWitnessKeepsCancelledStopsFromFiringAfterARollback(t *testing.T) {
 			for _, s := range w.stores {
 				w.cut(w.signers[1], s.host)
 			}
-			w.after(700*time.Millisecond, w.mendNetwork)
+			w.after(4*time.Second, w.mendNetwork)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

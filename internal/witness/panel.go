@@ -13,9 +13,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// patience is how long after its first witness a store waits for the others. One that is running
-// dials at least four times in it.
-const patience = time.Second
+const (
+	// patience is how long a store waits for the other witnesses, once one has named a commit. One that
+	// knows its connection has ended dials at least four times in it.
+	patience = time.Second
+	// blindPatience is how long it waits while none has. After a power cut, a witness first has to give
+	// up its silent connection, which takes five seconds.
+	blindPatience = 6 * time.Second
+)
 
 // Testimony is the newest commit that a witness has named. Its index is zero if it has named none.
 type Testimony struct {
@@ -33,15 +38,19 @@ type Panel struct {
 	// Sign makes a commit one that stores will believe.
 	Sign func(*wire.Commit)
 
-	heard   []Testimony
-	firstAt time.Duration
-	changes uint64
+	heard []Testimony
+	// deadline is when the wait for the others ends, once any has been heard.
+	deadline time.Duration
+	changes  uint64
 }
 
 // Hear takes a commit whose signature has been checked, or an empty one.
 func (p *Panel) Hear(name string, commit wire.Commit, now time.Duration) {
 	if p.changes++; len(p.heard) == 0 {
-		p.firstAt = now
+		p.deadline = now + blindPatience
+	}
+	if commit.Index != 0 {
+		p.deadline = min(p.deadline, now+patience)
 	}
 	i := p.find(name)
 	if i < 0 {
@@ -66,5 +75,5 @@ func (p *Panel) Testimonies() (all []Testimony, changes uint64) { return p.heard
 
 // Complete reports whether every witness has been heard, or has had the time to be.
 func (p *Panel) Complete(now time.Duration) bool {
-	return len(p.heard) > 0 && now-p.firstAt >= patience || !slices.ContainsFunc(p.Expected, func(name string) bool { return !p.Heard(name) })
+	return len(p.heard) > 0 && now >= p.deadline || !slices.ContainsFunc(p.Expected, func(name string) bool { return !p.Heard(name) })
 }

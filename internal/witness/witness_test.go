@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/pki"
@@ -48,16 +49,18 @@ func TestOnlyAStoreOfTheShardCanMakeACommit(t *testing.T) {
 }
 
 func TestAPanelWaitsForItsWitnessesButNotForEver(t *testing.T) {
-	for _, secondComes := range []bool{true, false} {
+	for wait, heard := range map[time.Duration]map[string]uint64{
+		0: {"executor-1": 0, "signer-1": 0}, patience: {"executor-1": 7}, blindPatience: {"executor-1": 0},
+	} {
 		p := Panel{Expected: []string{"executor-1", "signer-1"}}
-		if p.Complete(10 * patience) {
+		if p.Complete(time.Hour) {
 			t.Error("it is complete without any witness")
 		}
-		if p.Hear("executor-1", wire.Commit{}, 10*patience); secondComes {
-			p.Hear("signer-1", wire.Commit{}, 10*patience)
+		for name, index := range heard {
+			p.Hear(name, wire.Commit{Index: index}, time.Hour)
 		}
-		if p.Complete(11*patience-1) != secondComes || !p.Complete(11*patience) {
-			t.Errorf("with the second witness heard: %v, it is complete at the wrong time", secondComes)
+		if !p.Complete(time.Hour+wait) || wait > 0 && p.Complete(time.Hour+wait-1) {
+			t.Errorf("having heard %v, it does not wait %s", heard, wait)
 		}
 	}
 }
