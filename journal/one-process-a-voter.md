@@ -40,4 +40,6 @@ A Raft message grows by 104 bytes, and each election adds one entry. Each record
 it is padded. A poll waits for one more sync on each voter. `BenchmarkCommit/1KiB`, twice each on an overloaded machine, gave 3.1 and
 3.2 ms of CPU an entry before, and 3.4 and 2.9 after: no difference that could be seen there.
 
-With the check removed from Raft's messages, 76 of 600 seeds of the core's simulation fail.
+Seeds 1 to 10,000 of the core's simulation pass, with 28,892 twins, of which 8,588 stopped by themselves and 3,776 took their name back.
+They also had 176,346 damaged disks, 109,727 snapshots and 18,306 replacements, and 3,641 of them left a voter out.
+With the check removed from Raft's messages, 76 of 600 seeds fail.

@@ -122,7 +122,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	return t.judge(scenario)
+	result, err := t.judge(scenario)
+	if err == nil && scenario.Name == "mixed" {
+		err = sometimesRollBack(ctx, options, result)
+	}
+	return result, err
 }
 
 // Attach runs the mixed load against a cluster that is already up, for options.Duration, while
