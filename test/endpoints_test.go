@@ -14,9 +14,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
 
-func (c *cluster) lie(endpoint int, lie simchain.Lie) {
+// lie makes endpoint 0 lie, or with "" stop.
+func (c *cluster) lie(lie simchain.Lie) {
 	c.t.Helper()
-	must.Do(c.t, c.control().SetEndpointFaults(c.ctx(), endpoint, simchain.EndpointFaults{Lie: lie}))
+	faults := simchain.EndpointFaults{Lie: lie}
+	if lie == simchain.LieFork { // Of two blocks at one height, the later is taken for the head.
+		faults.Delay = simchain.Duration(40 * time.Millisecond)
+	}
+	must.Do(c.t, c.control().SetEndpointFaults(c.ctx(), 0, faults))
 }
 
 // awaitEndpointWarning waits for a warning of a kind about endpoint 0. With no kind, it waits until there is none.
@@ -70,13 +75,13 @@ func TestOrdersGoOnPastAnEndpointThatIsProvedWrong(t *testing.T) {
 	t.Parallel()
 	for _, lie := range []simchain.Lie{
 		simchain.LieZero, simchain.LieRevert, simchain.LieEstimate, simchain.LieNextNonce, simchain.LieHugeNonce,
-		simchain.LieStatus, simchain.LieOmit, simchain.LieAhead,
+		simchain.LieStatus, simchain.LieOmit, simchain.LieAhead, simchain.LieBaseFee, simchain.LieFork,
 	} {
 		t.Run(string(lie), func(t *testing.T) {
 			t.Parallel()
 			c := startWithFarEndpoint(t)
 			stops := c.stops(20)
-			c.lie(0, lie)
+			c.lie(lie)
 			c.confirm(c.trades("during", 50)...)
 			c.stillRest(stops)
 			round := 0
@@ -87,7 +92,7 @@ func TestOrdersGoOnPastAnEndpointThatIsProvedWrong(t *testing.T) {
 			})
 			c.lanesSay("healthy")
 
-			c.lie(0, "")
+			c.lie("")
 			c.awaitEndpointWarning("")
 			must.Do(t, c.control().SetEndpointFaults(c.ctx(), 1, simchain.EndpointFaults{Down: true}))
 			must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(0, 1)}))
@@ -98,17 +103,17 @@ func TestOrdersGoOnPastAnEndpointThatIsProvedWrong(t *testing.T) {
 
 func TestOrdersWaitWhileNothingShowsWhichEndpointIsWrong(t *testing.T) {
 	t.Parallel()
-	for _, lie := range []simchain.Lie{simchain.LieContracts, simchain.LieUsedNonce, simchain.LieFork} {
+	for _, lie := range []simchain.Lie{simchain.LieContracts, simchain.LieUsedNonce} {
 		t.Run(string(lie), func(t *testing.T) {
 			t.Parallel()
 			c := startWithFarEndpoint(t)
-			c.lie(0, lie)
+			c.lie(lie)
 			during := c.submit(c.trades("during", 50)...)
 			c.awaitEndpointWarning("endpoints_disagree")
 			stops := c.stops(20)
 			head := must.Get(c.control().Status(c.ctx())).Head
 			eventually(t, "6 s of blocks are made", func() bool { return must.Get(c.control().Status(c.ctx())).Head > head+24 })
-			c.lie(0, "")
+			c.lie("")
 			c.reach(client.Confirmed, during...)
 			c.confirm(c.trades("after", 10)...)
 			c.stillRest(stops)
@@ -120,7 +125,7 @@ func TestOrdersWaitWhileNothingShowsWhichEndpointIsWrong(t *testing.T) {
 func TestOneEndpointCannotMakeABlockFinal(t *testing.T) {
 	t.Parallel()
 	c := startWithFarEndpoint(t)
-	c.lie(0, simchain.LieFinal)
+	c.lie(simchain.LieFinal)
 	c.awaitEndpointWarning("endpoints_disagree")
 	for round := range 5 {
 		keys := c.submit(c.trades(fmt.Sprint("round", round), 20)...)

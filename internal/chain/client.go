@@ -198,6 +198,7 @@ func (c *Client) update(change func(now time.Time)) {
 
 // review needs the lock.
 func (c *Client) review(now time.Time) {
+	c.heads.noteHeaders(c.panel, now)
 	c.heads.noteForks(now)
 	head, expires, ok := c.heads.newest(now)
 	var next *currentHead

@@ -22,6 +22,8 @@ const (
 	maxSilence = 5 * time.Second
 )
 
+const garbledHeader = "it gave a header that does not match its hash"
+
 // sighting is a block and when we first saw it, on any endpoint.
 type sighting struct {
 	Head
@@ -38,6 +40,8 @@ type view struct {
 	highest, last sighting
 	// heard is when it last showed highest. A node that was reset answers, but confirms nothing.
 	heard time.Time
+	// intact means that the fields of last give its hash, and wasIntact that those of some head have.
+	intact, wasIntact bool
 	// shown are its latest heads and their parents, since the last reorg that it showed.
 	shown []order.BlockRef
 	// served is the highest block that it has served when no other endpoint had reached it.
@@ -72,6 +76,7 @@ type heads struct {
 func (h *heads) report(v *view, block Head, now, wall time.Time) bool {
 	s := h.sight(block, now, wall)
 	news := s.Hash != v.last.Hash
+	v.wasIntact = v.wasIntact || v.intact
 	v.last, h.sawEmpty = s, h.sawEmpty || s.GasUsed == 0 && s.Number > 0
 	if parent := (order.BlockRef{Number: s.Number - 1, Hash: s.Parent}); news {
 		if v.contradicts(s.BlockRef) || v.contradicts(parent) {
@@ -105,10 +110,11 @@ func (h *heads) newest(now time.Time) (head Head, expires time.Time, ok bool) {
 	var best *view
 	var highest uint64
 	for _, v := range h.views {
-		if v.record.Wrong() || h.refuted(v, now) {
+		doubted := v.record.Wrong() || h.garbled(v)
+		if doubted || h.refuted(v, now) {
 			v.highest = v.last
 		}
-		if v.record.Wrong() || v.highest.Hash == (common.Hash{}) || h.refuted(v, now) {
+		if doubted || v.highest.Hash == (common.Hash{}) || h.refuted(v, now) {
 			continue
 		}
 		highest = max(highest, v.highest.Number)
@@ -124,6 +130,14 @@ func (h *heads) newest(now time.Time) (head Head, expires time.Time, ok bool) {
 		return best.highest.Head, unconfirmed, true
 	}
 	return best.highest.Head, aged, true
+}
+
+// garbled reports whether v's headers have stopped giving their hashes, while another endpoint's still do.
+// A hard fork that adds a field looks like that until the others have its first block.
+func (h *heads) garbled(v *view) bool {
+	return v.wasIntact && !v.intact && slices.ContainsFunc(h.views, func(w *view) bool {
+		return w.intact && w.reachable && w.record.Standing(agree.Heads) == agree.Sound
+	})
 }
 
 // mayBeIdle reports whether v's head, however old, shows an idle chain rather than a stalled node. On a
@@ -165,6 +179,29 @@ func (h *heads) leftBehind(v *view, now time.Time) bool {
 	return rival > v.highest.Number && now.Sub(v.highest.born) > h.profile.MaxHeadAge
 }
 
+// noteHeaders enters in the records the endpoints that give one block different fields.
+func (h *heads) noteHeaders(panel agree.Panel, now time.Time) {
+	var votes []agree.Vote[Head]
+	for _, v := range h.views {
+		vote := agree.Vote[Head]{By: &v.record, Value: v.last.Head}
+		if !v.intact {
+			vote.Flaw = garbledHeader
+		}
+		if v.reachable {
+			votes = append(votes, vote)
+		}
+	}
+	agree.Count(panel, agree.Heads, votes, func(a, b Head) agree.Relation {
+		switch {
+		case a == b:
+			return agree.Same
+		case a.Hash == b.Hash:
+			return agree.Contradictory
+		}
+		return agree.Apart
+	}, now)
+}
+
 // noteForks enters in the records the endpoints that stay on different forks for longer than a reorg
 // takes to reach them all. One that is at odds with two others, which are not with each other, is wrong.
 func (h *heads) noteForks(now time.Time) {
@@ -182,9 +219,11 @@ func (h *heads) noteForks(now time.Time) {
 				rivals = append(rivals, w)
 			}
 		}
-		switch {
+		switch v.record.Forked = len(rivals) > 0; {
 		case len(rivals) == 0:
 			v.forkedSince = time.Time{}
+		case h.garbled(v):
+			v.record.Refute(garbledHeader, now)
 		case v.forkedSince.IsZero():
 			v.forkedSince = now
 		case now.Sub(v.forkedSince) < reorgTime:
@@ -204,6 +243,8 @@ func (v *view) supersedes(w *view) bool {
 		return v.highest.Number > w.highest.Number
 	case v.highest.Hash != w.highest.Hash:
 		return v.highest.seen.After(w.highest.seen)
+	case v.highest.BaseFee != w.highest.BaseFee:
+		return v.highest.BaseFee < w.highest.BaseFee // One is false. Too low a fee costs a bump, and too high a one can cost the order.
 	}
 	return v.heard.After(w.heard)
 }

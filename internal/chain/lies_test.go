@@ -101,7 +101,8 @@ func TestNoLieIsAgreedAndTheLiarIsNamed(t *testing.T) {
 		simchain.LieZero: wrong(" gave a wrong answer"), simchain.LieDouble: wrong(" gave a wrong answer"), simchain.LieRevert: wrong(" gave a wrong"),
 		simchain.LieEstimate: wrong(" estimated gas"), simchain.LieNextNonce: wrong(" gave a nonce"), simchain.LieHugeNonce: wrong(" gave a nonce"),
 		simchain.LieAhead: wrong(" reports a head"), simchain.LieStatus: wrong(" gave a failed receipt"), simchain.LieOmit: wrong("s receipts do not add up"),
-		simchain.LieContracts: unsettled, simchain.LieUsedNonce: unsettled, simchain.LieFork: unsettled,
+		simchain.LieBaseFee: wrong(" gave a header"), simchain.LieFork: wrong(" gave a header"),
+		simchain.LieContracts: unsettled, simchain.LieUsedNonce: unsettled,
 		simchain.LieFinal:  {kind: wire.EndpointsDisagree, words: "endpoint 0 calls blocks final sooner"},
 		simchain.LieFrozen: {kind: wire.Degraded, words: "endpoint 0 has given no recent head"},
 	} {
@@ -125,6 +126,38 @@ func TestNoLieIsAgreedAndTheLiarIsNamed(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Two simulators with one chain ID are forks from the start, with nothing to show which is the chain.
+func TestEndpointsOnTwoForksDecideNothingUntilAThirdComes(t *testing.T) {
+	t.Parallel()
+	var urls []string
+	for range 2 {
+		config := simchain.Default(9001)
+		config.NoEmptyBlocks = true
+		sim := must.Get(simchain.Start(config, t.TempDir()))
+		t.Cleanup(func() { _ = sim.Close() })
+		must.Get(sim.Control().Mine(t.Context(), 20))
+		urls = append(urls, sim.URLs()...)
+	}
+	profile := profileOf(9001)
+	profile.EmptyBlocks, profile.Idling = false, Idles
+	c := start(t, profile, urls[0], urls[2])
+	eventually(t, "the fork is named", func() bool { return c.warns(wire.EndpointsDisagree, "[0 1] disagree") })
+	decided := func() []bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, finalErr := c.Finalized(ctx)
+		_, blocksErr := c.Blocks(ctx, 15, 1, ours, nil)
+		return []bool{finalErr == nil, blocksErr == nil, c.Read(ctx, c.headAt(t, 20).BlockRef, []Query{priceQuery})[0].Status != Unknown}
+	}
+	if got := decided(); slices.Contains(got, true) {
+		t.Errorf("finality, blocks and a price were decided: %v", got)
+	}
+	c.Reconfigure(profile, []string{urls[0], urls[2], urls[3]})
+	eventually(t, "the odd one is outvoted", func() bool {
+		return !slices.Contains(decided(), false) && c.warns(wire.EndpointWrong, "endpoint 0 is not used")
+	})
 }
 
 func TestASoleEndpointMustPassItsCanary(t *testing.T) {
@@ -178,6 +211,9 @@ func TestRealNodesPassEveryCanary(t *testing.T) {
 	onRealNodes(t, func(t *testing.T, node realNode, c *running) {
 		_, err := c.query(t.Context(), c.endpoints[0], c.headAt(t, 1).BlockRef, nil, everyCanary)
 		must.Do(t, err)
+		if !c.holds(0, func(e *endpoint) bool { return e.intact })() {
+			t.Error("its header does not give its hash")
+		}
 		c.askName(t.Context(), c.endpoints[0])
 		if got := c.holds(0, func(e *endpoint) bool { return e.minesOnDemand })(); got != (node.chainID == 31337) {
 			t.Errorf("it is taken for a development node: %t", got)

@@ -17,7 +17,7 @@ import (
 const (
 	// maxParallel bounds the requests that one call has in flight.
 	maxParallel = 16
-	// wholePeriod is how often a batch's simulations are compared too.
+	// wholePeriod is how often a batch's simulations or balances are compared too.
 	wholePeriod = 2 * time.Second
 )
 
@@ -108,7 +108,7 @@ func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *re
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	sampled := now.Sub(c.sampledAt) >= wholePeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.simulates() })
+	sampled := now.Sub(c.sampledAt) >= wholePeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.simulates() || q.Kind == Balance })
 	if sampled {
 		c.sampledAt = now
 	}

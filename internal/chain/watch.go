@@ -101,7 +101,7 @@ func (c *Client) poll(ctx context.Context, e *endpoint) {
 		})
 	})
 	limited, cancel := context.WithTimeout(ctx, timeout)
-	head, err := c.askHead(limited, e)
+	head, intact, err := c.askHead(limited, e)
 	cancel()
 	wasPrompt := overdue.Stop()
 	if ctx.Err() != nil {
@@ -112,7 +112,7 @@ func (c *Client) poll(ctx context.Context, e *endpoint) {
 	c.update(func(now time.Time) {
 		before = e.trouble
 		if err == nil {
-			c.pollAnswered(e, head, began, now, wasPrompt)
+			c.pollAnswered(e, head, intact, began, now, wasPrompt)
 		} else {
 			e.pollFailed(err, began, now)
 		}
@@ -128,7 +128,7 @@ func (c *Client) poll(ctx context.Context, e *endpoint) {
 	}
 }
 
-func (c *Client) pollAnswered(e *endpoint, head Head, began, now time.Time, wasPrompt bool) {
+func (c *Client) pollAnswered(e *endpoint, head Head, intact bool, began, now time.Time, wasPrompt bool) {
 	if !e.reachable {
 		signal(e.doubts)
 	}
@@ -150,7 +150,7 @@ func (c *Client) pollAnswered(e *endpoint, head Head, began, now time.Time, wasP
 	if e.pushed.After(began) && head.Number <= e.last.Number {
 		return // The subscription's news is newer.
 	}
-	if c.heads.report(&e.view, head, now, failpoint.Wall()) && e.unsubscribe != nil {
+	if e.intact = intact; c.heads.report(&e.view, head, now, failpoint.Wall()) && e.unsubscribe != nil {
 		if e.missed++; e.missed >= maxMissedHeads {
 			e.unsubscribe()
 		}
@@ -175,7 +175,7 @@ func (e *endpoint) pollFailed(err error, began, now time.Time) {
 	}
 }
 
-func (c *Client) askHead(ctx context.Context, e *endpoint) (head Head, err error) {
+func (c *Client) askHead(ctx context.Context, e *endpoint) (head Head, intact bool, err error) {
 	var id uint64
 	err = c.exchange(ctx, e, batch{
 		size: 2,
@@ -190,14 +190,14 @@ func (c *Client) askHead(ctx context.Context, e *endpoint) (head Head, err error
 			if i == 0 {
 				id = d.uint64(result)
 			} else {
-				head = d.header(result)
+				head, intact = d.header(result), hashesRight(result)
 			}
 		}),
 	})
 	if err == nil && id != c.profile().ID {
 		err = fmt.Errorf("%w: its chain ID is %d, not %d", errWrongChain, id, c.profile().ID)
 	}
-	return head, err
+	return head, intact, err
 }
 
 func (c *Client) keepSubscribed(ctx context.Context, e *endpoint) {
@@ -252,12 +252,13 @@ func (c *Client) subscribe(ctx context.Context, e *endpoint) error {
 			return err
 		}
 		var d decoder
-		head := d.header(message.Get("params", "result"))
+		header := message.Get("params", "result")
+		head, intact := d.header(header), hashesRight(header)
 		if d.err != nil {
 			return d.err
 		}
 		c.update(func(now time.Time) {
-			e.pushed, e.missed = now, 0
+			e.pushed, e.missed, e.intact = now, 0, intact
 			c.heads.report(&e.view, head, now, failpoint.Wall())
 		})
 	}

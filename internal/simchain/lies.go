@@ -33,6 +33,7 @@ const (
 	LieHugeNonce Lie = "huge-nonce" // every nonce is 2^40
 	LieFork      Lie = "fork"       // it is on a fork of empty blocks, as high as the chain
 	LieAhead     Lie = "ahead"      // it reports a head 1,000 blocks ahead, which it does not have
+	LieBaseFee   Lie = "base-fee"   // every header has a base fee of 1,000 gwei
 	LieFrozen    Lie = "frozen"     // it gets no more blocks
 	LieStatus    Lie = "status"     // every receipt has the opposite status
 	LieOmit      Lie = "omit"       // each block and its receipts lack the last transaction
@@ -42,12 +43,13 @@ const (
 // Lies lists them all.
 var Lies = []Lie{
 	LieZero, LieDouble, LieRevert, LieContracts, LieEstimate, LieFinal, LieNextNonce, LieUsedNonce, LieHugeNonce,
-	LieFork, LieAhead, LieFrozen, LieStatus, LieOmit, LieUnindexed,
+	LieFork, LieAhead, LieBaseFee, LieFrozen, LieStatus, LieOmit, LieUnindexed,
 }
 
 const (
-	hugeNonce = 1 << 40
-	falseLead = 1000
+	hugeNonce    = 1 << 40
+	falseLead    = 1000
+	falseBaseFee = 1000 * params.GWei
 )
 
 var errFalseRevert = &ethjson.Error{Code: ethjson.CodeReverted, Message: "execution reverted", Data: "0x"}
@@ -173,6 +175,8 @@ func (c *condition) falsifyBlock(block map[string]any, asHead bool) {
 	switch {
 	case c.Lie == LieOmit:
 		transactions = transactions[:max(len(transactions)-1, 0)]
+	case c.Lie == LieBaseFee:
+		block["baseFeePerGas"] = hexutil.Uint64(falseBaseFee)
 	case c.Lie == LieAhead && asHead:
 		block["number"] = hexutil.Uint64(number + falseLead)
 		disguise("hash")

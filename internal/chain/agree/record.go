@@ -54,6 +54,8 @@ const (
 
 // Record is what one endpoint has shown of itself. The zero value is sound.
 type Record struct {
+	// Forked means that its head and another endpoint's are on different forks just now.
+	Forked   bool
 	silences [Subjects]silence
 	// evidence is why it is wrong, or empty.
 	evidence     string
@@ -157,12 +159,12 @@ func (p Panel) Answered(r *Record, now time.Time) {
 	r.Heard(Heads, now)
 }
 
-// InDispute reports whether two endpoints that still count have lately contradicted each other.
-// One of them is wrong, so nothing may rest on one alone.
+// InDispute reports whether two endpoints that still count are on different forks, or have lately
+// contradicted each other. One of them is wrong, so nothing may rest on one alone.
 func (p Panel) InDispute(now time.Time) bool {
 	parties := 0
 	for _, r := range p {
-		if _, disputed := r.Disputed(now); disputed {
+		if _, disputed := r.Disputed(now); disputed || r.Forked && !r.Wrong() {
 			parties++
 		}
 	}
