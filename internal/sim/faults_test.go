@@ -29,6 +29,7 @@ var faults = append([]fault{
 		w.crash(s.host)
 		w.damage(s)
 	}},
+	{"whole-cluster rollback", 2, func(w *world) { w.loseHistory(false) }},
 	{"restore", 2, func(w *world) { w.loseHistory(true) }},
 	{"woken twin", 2, (*world).wakeTwin},
 	{"voter that stays away", 1, (*world).leaveOut},
