@@ -139,9 +139,10 @@ func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, o
 			require(tx.Tx.Kind == order.Noop || !k.recovering || !state.Recovering(), "a call is signed during a recovery")
 		}
 	}
-	if floor := state.EventFloor(); floor > k.eventFloor || floor < k.eventFloor && !k.unaware {
-		require(k.rollbacks > 0 && floor > k.eventFloor, "a recovery begins, though the stores have lost nothing")
-		k.eventFloor, k.generation, k.unaware, k.events = floor, state.Generation(), false, 0
+	if slices.ContainsFunc(command.Ops, func(op ledger.Op) bool { return op.Recover != nil && op.Recover.Begin != nil }) {
+		require(k.rollbacks > 0, "a recovery begins, though the stores have lost nothing")
+		require(state.EventFloor() != k.eventFloor, "two generations number their events alike")
+		k.eventFloor, k.generation, k.unaware, k.events = state.EventFloor(), state.Generation(), false, 0
 		for _, r := range k.records {
 			r.eventsFrom = len(r.versions)
 		}
@@ -203,4 +204,9 @@ func (k *checker) ranAs(o *order.Order) *order.Spec {
 		}
 	}
 	return o.Spec
+}
+
+// void reports whether a cursor may be of another generation. After a wrong clock, that may have had higher numbers.
+func (k *checker) void(cursor uint64) bool {
+	return k.rollbacks > 0 && (k.unaware || cursor < k.eventFloor || cursor > k.eventFloor+uint64(k.events))
 }
