@@ -127,7 +127,7 @@ func (w *world) subscribe() {
 		w.after(clientTimeout, again)
 		w.try(wire.Request{Events: &wire.Events{After: after, Limit: 1 + w.rand.IntN(2*max(w.checker.events-len(w.clients.events), 50)), Timeout: time.Second}}, func(reply *wire.Reply) {
 			if reply.Problem == wire.Gone {
-				require(after < w.checker.eventFloor || w.checker.unaware || after == wire.Oldest && w.checker.rollbacks > 0, "the events after %d are gone", after)
+				require(w.checker.void(after), "the events after %d are gone", after)
 			}
 			if rounds == round && reply.Problem == wire.Gone {
 				w.clients.events, w.clients.cursor = nil, wire.Oldest
