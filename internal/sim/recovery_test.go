@@ -117,9 +117,9 @@ func (k *checker) replayed() (specs []*order.Spec) {
 // nextStep returns the operator's answer to where a recovery stands, or nil once it has ended.
 func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 	w.logf("the recovery waits for step %d: %s %v", view.Next, view.Refused, view.Lanes)
-	// The operator accepts only a nonce that is known to have gone to a delegation.
-	delegated := w.counts["fault: delegation"] > 0 && view.Next == wire.StepResume && !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool {
-		return ln.Unwatched != "" && !strings.Contains(ln.Unwatched, "delegation")
+	// The operator accepts an unseen nonce only on a chain where others are known to use the keys.
+	explained := view.Next == wire.StepResume && !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool {
+		return ln.Unwatched != "" && (!strings.Contains(ln.Unwatched, "delegation") || !w.chain(ln.Lane.ChainID).meddled)
 	})
 	switch {
 	case !view.Active:
@@ -127,7 +127,7 @@ func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 	case view.Next == wire.StepFence && w.chance(0.7):
 		return &wire.Recover{Fence: true}
 	case view.Next != wire.StepAdopt:
-		return &wire.Recover{Resume: true, AcceptUnwatched: delegated} // It must be refused until it is safe.
+		return &wire.Recover{Resume: true, AcceptUnwatched: explained} // It must be refused until it is safe.
 	}
 	var step wire.Recover
 	for _, tx := range view.Suggestions {
