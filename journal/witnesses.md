@@ -42,3 +42,15 @@ before each reply would close the last moment, and would make accepting orders d
 It is overwritten in place at each showing, and synced once a second, off the signing path. Replacing it by a rename needs a sync each time, on a disk that a
 store may share. A torn write spoils the signature and leaves an empty witness. A signer that cannot write still signs and is named, since
 a unit file from the last release gives it no writable directory.
+
+## What a check from outside found
+
+After a rollback, an order that had run was shown as `failed`, `expired`, and later as `confirmed`. The wait for witnesses held back requests and
+signatures, but not the ledger's timers, and the order's expiry had passed since the snapshot. The simulation had missed it because its checker forgets
+what the lost history did to an order.
+
+The kind of fault is "something is decided before the past is trusted". Until the witnesses agree, entries now carry a disputed time, which stills every
+timer, and no order is handed out for a check. The same reading showed that six seconds was no bound at all: a signer takes 13 s to decrypt 16 keys on two
+cores, and executors that restarted with the stores remember nothing. A cancellation of a key that had run would have been answered "never executes". So the
+countdown now starts only with a signer, or with a witness that names a commit. The price is that after a restart of everything, orders are refused, not
+queued, until one signer is up.

@@ -200,7 +200,9 @@ func (l *Leader) Step(now Clock) time.Duration {
 	}
 	next := min(l.lastTick+tickPeriod, l.queue.wake(now.Monotonic))
 	for _, c := range l.chains {
-		next = min(next, l.handOut(c))
+		if l.witnessesAgree() {
+			next = min(next, l.handOut(c))
+		}
 	}
 	return min(next, l.sendProposal())
 }
@@ -221,6 +223,7 @@ func (l *Leader) tick() {
 	l.forgetSilentNodes()
 	l.compareFiles()
 	l.reviewClocks()
+	l.reviewWitnesses()
 	l.showCommit()
 	l.history.roll(l.now)
 }

@@ -101,7 +101,7 @@ func (l *Leader) sendProposal() time.Duration {
 	}
 	// An entry in flight may do what is due.
 	idle := p.pendingBytes == 0 && len(p.paced) == 0
-	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledger.Due(l.now.Interval().Earliest)) {
+	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledger.Due(l.timerMargin().Around(l.now.Wall).Earliest)) {
 		return never
 	}
 	if at := p.lastSent + proposalInterval; l.now.Monotonic < at {
@@ -117,7 +117,7 @@ func (l *Leader) sendCommand() {
 	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxRequestBytes)
 	sent.take(&p.paced, pacedBytes+size/pacedShare)
 	p.standing = p.standing && len(p.requests) > 0
-	command := &ledger.Command{Time: l.now.Wall, Margin: l.now.Margin, Ops: make([]ledger.Op, len(sent.proposals))}
+	command := &ledger.Command{Time: l.now.Wall, Margin: l.timerMargin(), Ops: make([]ledger.Op, len(sent.proposals))}
 	for i, next := range sent.proposals {
 		if write := next.op.Journal; write == nil || !l.refuseLate(l.lanes[write.Lane], write) {
 			command.Ops[i] = next.op

@@ -6,8 +6,12 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+// requestPatience is how long a request waits for the witnesses before it is refused.
+const requestPatience = 2 * time.Second
 
 // witnessing is a leader's dealings with the witnesses of its shard.
 type witnessing struct {
@@ -21,7 +25,13 @@ type witnessing struct {
 	shownAt time.Duration
 	shownTo map[*session]struct{}
 	// waiting are the requests that came before the witnesses had been heard.
-	waiting []func()
+	waiting []waitingRequest
+}
+
+type waitingRequest struct {
+	from *session
+	*wire.Request
+	at time.Duration
 }
 
 // termID is never zero, which in an Op means none.
@@ -64,7 +74,8 @@ func (l *Leader) lacks(c *wire.Commit) bool {
 	return c.Index != 0 && (c.Generation > generation || c.Generation == generation && l.ledger.Lacks(c.TermID, c.Index))
 }
 
-// witnessesAgree reports whether anything may be signed.
+// witnessesAgree reports whether the ledger is known not to have gone back in time. Until then no
+// order is answered for, checked, signed or ended, since it may have run in a history that is lost.
 func (l *Leader) witnessesAgree() bool {
 	panel := l.cfg.Witnesses
 	return panel == nil || !l.witnessing.accused && panel.Complete(l.now.Monotonic)
@@ -73,8 +84,8 @@ func (l *Leader) witnessesAgree() bool {
 // requestOnceHeard holds a request back until the witnesses have been heard. Before that, its answer
 // might be from a state that has gone back, and what it wrote would have no witness.
 func (l *Leader) requestOnceHeard(s *session, r *wire.Request) {
-	if w := &l.witnessing; len(w.waiting) > 0 || !l.witnessesAgree() {
-		w.waiting = append(w.waiting, func() { l.request(s, r) })
+	if w := &l.witnessing; !r.Overview && (len(w.waiting) > 0 || !l.witnessesAgree()) {
+		w.waiting = append(w.waiting, waitingRequest{s, r, l.now.Monotonic})
 	} else {
 		l.request(s, r)
 	}
@@ -83,12 +94,34 @@ func (l *Leader) requestOnceHeard(s *session, r *wire.Request) {
 // stepWitnessing must come before a step proposes anything.
 func (l *Leader) stepWitnessing() {
 	l.hearWitnesses()
-	if w := &l.witnessing; len(w.waiting) > 0 && l.witnessesAgree() {
-		for _, request := range w.waiting {
-			request()
+	for w := &l.witnessing; len(w.waiting) > 0; w.waiting = w.waiting[1:] {
+		switch first := w.waiting[0]; {
+		case l.witnessesAgree():
+			l.request(first.from, first.Request)
+		case l.now.Monotonic-first.at >= requestPatience:
+			first.from.reply(first.Request, &wire.Reply{Problem: wire.NotLeader})
+		default:
+			return
 		}
-		w.waiting = nil
+		w.waiting[0] = waitingRequest{}
 	}
+}
+
+// timerMargin is the margin of an entry's time. It keeps the ledger's timers still until the witnesses agree.
+func (l *Leader) timerMargin() order.Margin {
+	if !l.witnessesAgree() {
+		return order.Margin{Disputed: true}
+	}
+	return l.now.Margin
+}
+
+func (l *Leader) reviewWitnesses() {
+	var warnings []wire.Warning
+	if !l.witnessesAgree() && l.now.Monotonic-l.began.Monotonic >= requestPatience {
+		warnings = []wire.Warning{{Kind: wire.AwaitingWitness, Detail: fmt.Sprintf(
+			"shard %d has restarted, and serves nothing until a signer confirms that it has not gone back in time", l.cfg.Shard)}}
+	}
+	l.warnings.Set("witnesses", warnings...)
 }
 
 // showBeforeReplies shows an entry before anyone is told of it, if it cancels or comes after a lull.
@@ -103,7 +136,7 @@ func (l *Leader) showBeforeReplies(applied []proposal) {
 // that has been judged.
 func (l *Leader) showCommit() {
 	w, panel := &l.witnessing, l.cfg.Witnesses
-	if l.hearWitnesses(); panel == nil || w.accused {
+	if l.hearWitnesses(); panel == nil || !l.witnessesAgree() {
 		return
 	}
 	termID, index := l.ledger.LastCommand()

@@ -24,7 +24,7 @@ func (w *world) newPanel() *witness.Panel {
 }
 
 func (s *store) hear(from *end, commit *wire.Commit, panel *witness.Panel) {
-	panel.Hear(from.other.owner.Name, *commit, s.monotonic())
+	panel.Hear(from.other.owner.Identity, *commit, s.monotonic())
 	s.lead(func(dispatch.Clock) {})
 }
 
@@ -96,6 +96,30 @@ func TestOneWitnessKeepsCancelledStopsFromFiringAfterARollback(t *testing.T) {
 	}
 }
 
+// The signers take long to start, as they do when they decrypt many keys.
+func TestNothingEndsOrIsAnsweredUntilAWitnessWithAMemoryIsHeard(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		slice := w.submitTimed(c, time.Second, 3*time.Second)
+		w.awaitState(order.Waiting, slice)
+		w.run(w.savePeriod / 2)
+		m := w.mark()
+		w.confirms(slice)
+		w.rollBack(m)
+		for _, h := range w.hosts {
+			if h.powerOff(); h.Role != pki.Signer {
+				h.start()
+			}
+		}
+		w.cancel(slice.Key)
+		w.run(20 * time.Second)
+		require(!w.order(slice).Ended(), "an order that ran ends %v", w.order(slice).Failure)
+		require(w.warned(wire.AwaitingWitness, ""), "no warning says what the shard waits for")
+		w.startAll()
+		w.awaitResumed()
+		w.confirms(slice)
+	}, smallWindow)
+}
+
 // The second history reuses the first one's term, and grows longer than it was.
 func TestALateWitnessStillRaisesTheAlarm(t *testing.T) {
 	scenario(t, publicPool, func(w *world, _ *modelChain) {
@@ -140,7 +164,7 @@ func TestADeposedLeaderThatHearsOfLaterCommitsRaisesNoAlarm(t *testing.T) {
 		w.await("a later commit", func() bool { return signer.witnessed.Term > old.running.term })
 		w.confirms(w.submitPlain(c, 1)...)
 		// It wakes to this testimony before it hears of the new term.
-		old.running.witnesses.Hear(signer.Name, signer.witnessed, old.running.monotonic())
+		old.running.witnesses.Hear(signer.Identity, signer.witnessed, old.running.monotonic())
 		require(old.running.leader == deposed && old.running.ledger.Lacks(signer.witnessed.TermID, signer.witnessed.Index), "the old leader knows better")
 		old.running.lead(func(dispatch.Clock) {})
 		w.run(4 * time.Second)

@@ -38,7 +38,7 @@ func (s *store) hear(from *peer, commit wire.Commit) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.witnesses.Hear(from.Peer.Name, commit, s.clock().Monotonic)
+	s.witnesses.Hear(from.Peer, commit, s.clock().Monotonic)
 	s.leadLocked(func(dispatch.Clock) {})
 }
 

@@ -46,6 +46,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A signer cannot write its file, so after a restart it would not notice stores that have gone back in time.",
 		Advice: "Give it a writable directory with --data-dir.",
 	},
+	wire.AwaitingWitness: {
+		Urgent: true,
+		Why:    "The stores and executors have restarted, and only a signer can tell whether the stores went back in time. The shard serves nothing.",
+		Advice: "Start a signer, and check that it reaches the stores.",
+	},
 	wire.ChainNotCompared: {
 		Urgent: true,
 		Why:    "Every store has restarted, and no chain signs until this one has been compared with the journal, which may have lost data.",

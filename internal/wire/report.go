@@ -44,6 +44,9 @@ const (
 	ClocksDisagree WarningKind = "clocks_disagree"
 )
 
+// AwaitingWitness means that a shard has restarted, and has heard no witness that could remember its past.
+const AwaitingWitness WarningKind = "awaiting_witness"
+
 // Note is what the stores of a shard tell each other outside the log.
 type Note struct {
 	Report *Report

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/pki"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -17,7 +18,7 @@ const (
 	// patience is how long a store waits for the other witnesses, once one has named a commit. One that
 	// knows its connection has ended dials at least four times in it.
 	patience = time.Second
-	// blindPatience is how long it waits while none has. After a power cut, a witness first has to give
+	// blindPatience is how long it waits after a signer that remembers none. After a power cut, a witness first has to give
 	// up its silent connection, which takes five seconds.
 	blindPatience = 6 * time.Second
 )
@@ -39,19 +40,21 @@ type Panel struct {
 	Sign func(*wire.Commit)
 
 	heard []Testimony
-	// deadline is when the wait for the others ends, once any has been heard.
+	// deadline is when the wait for the others ends, or zero while it has no end. An executor that
+	// names no commit may only have restarted with the stores, so it starts no countdown.
 	deadline time.Duration
 	changes  uint64
 }
 
 // Hear takes a commit whose signature has been checked, or an empty one.
-func (p *Panel) Hear(name string, commit wire.Commit, now time.Duration) {
-	if p.changes++; len(p.heard) == 0 {
-		p.deadline = now + blindPatience
+func (p *Panel) Hear(who pki.Identity, commit wire.Commit, now time.Duration) {
+	switch p.changes++; {
+	case commit.Index != 0:
+		p.deadline = min(cmp.Or(p.deadline, now+patience), now+patience)
+	case who.Role == pki.Signer:
+		p.deadline = cmp.Or(p.deadline, now+blindPatience)
 	}
-	if commit.Index != 0 {
-		p.deadline = min(p.deadline, now+patience)
-	}
+	name := who.Name
 	i := p.find(name)
 	if i < 0 {
 		p.heard = append(p.heard, Testimony{name, commit})
@@ -75,5 +78,5 @@ func (p *Panel) Testimonies() (all []Testimony, changes uint64) { return p.heard
 
 // Complete reports whether every witness has been heard, or has had the time to be.
 func (p *Panel) Complete(now time.Duration) bool {
-	return len(p.heard) > 0 && now >= p.deadline || !slices.ContainsFunc(p.Expected, func(name string) bool { return !p.Heard(name) })
+	return p.deadline != 0 && now >= p.deadline || !slices.ContainsFunc(p.Expected, func(name string) bool { return !p.Heard(name) })
 }

@@ -48,27 +48,33 @@ func TestOnlyAStoreOfTheShardCanMakeACommit(t *testing.T) {
 	}
 }
 
-func TestAPanelWaitsForItsWitnessesButNotForEver(t *testing.T) {
-	for wait, heard := range map[time.Duration]map[string]uint64{
-		0: {"executor-1": 0, "signer-1": 0}, patience: {"executor-1": 7}, blindPatience: {"executor-1": 0},
+var executor, signer = pki.Identity{Name: "executor-1", Role: pki.Executor}, pki.Identity{Name: "signer-1", Role: pki.Signer}
+
+func TestAPanelWaitsOnlyBrieflyOnceAWitnessCouldRemember(t *testing.T) {
+	for wait, heard := range map[time.Duration]map[pki.Identity]uint64{
+		0: {executor: 0, signer: 0}, patience: {executor: 7}, blindPatience: {signer: 0},
 	} {
-		p := Panel{Expected: []string{"executor-1", "signer-1"}}
+		p := Panel{Expected: []string{executor.Name, signer.Name}}
 		if p.Complete(time.Hour) {
 			t.Error("it is complete without any witness")
 		}
-		for name, index := range heard {
-			p.Hear(name, wire.Commit{Index: index}, time.Hour)
+		for who, index := range heard {
+			p.Hear(who, wire.Commit{Index: index}, time.Hour)
 		}
 		if !p.Complete(time.Hour+wait) || wait > 0 && p.Complete(time.Hour+wait-1) {
 			t.Errorf("having heard %v, it does not wait %s", heard, wait)
 		}
+	}
+	p := Panel{Expected: []string{executor.Name, signer.Name}}
+	if p.Hear(executor, wire.Commit{}, time.Second); p.Complete(time.Hour) {
+		t.Error("an executor that remembers nothing is enough")
 	}
 }
 
 func TestAWitnessThatForgetsDoesNotWithdrawItsTestimony(t *testing.T) {
 	var p Panel
 	for _, commit := range []wire.Commit{{Index: 9}, {Generation: 1, Index: 5}, {Index: 20}, {}} {
-		p.Hear("executor-1", commit, 0)
+		p.Hear(executor, commit, 0)
 	}
 	if all, _ := p.Testimonies(); len(all) != 1 || all[0].Commit.Index != 5 {
 		t.Errorf("the panel holds %+v", all)
