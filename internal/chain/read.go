@@ -17,12 +17,12 @@ import (
 const (
 	// maxParallel bounds the requests that one call has in flight.
 	maxParallel = 16
-	// wholePeriod is how often a batch's simulations or balances are compared too.
-	wholePeriod = 2 * time.Second
+	// Of the batches that simulate, and of those that read accounts, one is compared whole in each period.
+	simulationPeriod, accountPeriod = 2 * time.Second, 20 * time.Second
 )
 
 // Read answers queries from the state of one block, which must be canonical. Each answer is from an
-// endpoint that passed a canary in the same batch. Probes and nonces are compared with the other
+// endpoint that passed a canary in the same batch. Probes and checks' nonces are compared with the other
 // endpoints' if those are prompt, and so is a sample of the rest. During a dispute every answer needs two.
 func (c *Client) Read(ctx context.Context, at order.BlockRef, queries []Query) []Answer {
 	return c.inParts(queries, func(queries []Query, answers []Answer) { c.readPart(ctx, at, queries, answers) })
@@ -108,13 +108,16 @@ func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *re
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	sampled := now.Sub(c.sampledAt) >= wholePeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.simulates() || q.Kind == Balance })
+	// Nothing rests on an account until it is confirmed, but an exclusive order's check rests on a nonce.
+	accounts := slices.ContainsFunc(queries, func(q Query) bool { return q.Kind == Balance })
+	sampled := accounts && now.Sub(c.sampledAt) >= accountPeriod ||
+		now.Sub(c.sampledAt) >= simulationPeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.simulates() })
 	if sampled {
 		c.sampledAt = now
 	}
 	whole := sampled || c.panel.InDispute(now)
 	for i := range queries {
-		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && (whole || q.Kind == Nonce || q.Kind == Call && !q.simulates()) {
+		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && (whole || q.Kind == Nonce && !accounts || q.Kind == Call && !q.simulates()) {
 			r.compared = append(r.compared, i)
 		}
 	}
