@@ -33,10 +33,13 @@ checks follow the start of a lie, and the honest endpoint is 10 ms further away.
 
 Sampling every 250 ms still let 75 to 125 checks through. It also cost 6.26 calls an order, because each of 24 executors makes only a few batches a second.
 
-We chose the last. A wrong price makes a wrong trade, and a sample finds it only after hundreds. A wrong simulation only sends a call that
+We chose the last. A wrong price makes a wrong trade, and a sample finds it only after hundreds. A wrong simulation mostly only sends a call that
 then reverts. Conditions are also the reads that can be merged into one call for a batch, after which reading them twice costs little.
 A simulation needs its own sender and cannot, so reading everything twice would never get under two calls an order. Until
 then the price is 2.5 calls an order more, and a check as slow as the slower endpoint, up to 200 ms.
+
+That "mostly" was a wrong guess at first. A false pass destroys a stop that should have rested, and a low estimate runs a sound order out of gas. So the simulation
+of an order with a trigger, and whatever chooses a gas limit, are now compared like conditions. Only orders that would fail either way are left to the sample.
 
 `BenchmarkFailover`, at a load average near 100, gave a slowest read of 68 to 303 ms over the six faults, with none unanswered. It was 2 to 30 ms
 when nothing was compared.
@@ -63,6 +66,7 @@ some chains never satisfy them. We did not check receipts against their root: ro
 - One poll that timed out across a pause of the executor would have made an endpoint silent, and the first to answer the only one. We saw that in
   reading, not in a run. No single miss now counts for over 5 s, and silence starts afresh when all were silent.
 - Comparing every read of the signers' accounts took idle use from 118 calls a second to 259. They are now sampled, since a surprising nonce is confirmed anyway.
+  That leaves 207, as blocks and finality are read twice.
 
 ## An old head
 

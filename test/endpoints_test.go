@@ -122,6 +122,24 @@ func TestOrdersWaitWhileNothingShowsWhichEndpointIsWrong(t *testing.T) {
 	}
 }
 
+func TestOneEndpointCannotGetAStopSignedWhoseCallReverts(t *testing.T) {
+	t.Parallel()
+	c := startWithFarEndpoint(t)
+	c.lie(simchain.LieSucceeds)
+	sound := c.submit(c.trade("sound")) // Its estimates show the dispute, so the rest does not depend on speed.
+	c.awaitEndpointWarning("endpoints_disagree")
+	stop := c.trade("stop")
+	stop.Trigger, stop.Preconditions, stop.GasLimit = &stop.Preconditions[0], nil, perps.OrderGas
+	stop.Data = perps.Execute(perps.KeyHash(stop.Key), trader, 0, 0, 0)
+	c.submit(stop)
+	eventually(t, "the stop has been checked", func() bool { o := c.order("stop"); return o.LastCheck != nil || len(o.Attempts) > 0 })
+	c.lie("")
+	c.reach(client.Confirmed, sound...)
+	if o := c.order("stop"); o.State.Ended() || len(o.Attempts) > 0 {
+		t.Fatalf("the stop does not rest: %+v", o)
+	}
+}
+
 func TestOneEndpointCannotMakeABlockFinal(t *testing.T) {
 	t.Parallel()
 	c := startWithFarEndpoint(t)

@@ -46,7 +46,24 @@ func CountAnswers(panel agree.Panel, q *Query, votes []agree.Vote[*Answer], now 
 	if q.Kind == Estimate && answer.Status == Answered {
 		answer.Number = highestEstimate(full, now).Number
 	}
+	if q.Kind == Simulate && answer.Status == Answered {
+		answer.Runs = worstRuns(answer.Runs, full)
+	}
 	return answer, outcome
+}
+
+// worstRuns has each call fail if it does on any endpoint, and use the most gas that it does on any. Clients
+// imagine a coming block differently, so runs that differ are no contradiction.
+func worstRuns(runs []Run, votes []agree.Vote[*Answer]) []Run {
+	runs = slices.Clone(runs)
+	for _, v := range votes {
+		for i, run := range v.Value.Runs {
+			if !v.By.Wrong() {
+				runs[i] = Run{Succeeded: runs[i].Succeeded && run.Succeeded, GasUsed: max(runs[i].GasUsed, run.GasUsed)}
+			}
+		}
+	}
+	return runs
 }
 
 // highestEstimate is given votes of which those that count are all estimates, and agree.

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/perps"
@@ -158,6 +160,22 @@ func TestEndpointsOnTwoForksDecideNothingUntilAThirdComes(t *testing.T) {
 	eventually(t, "the odd one is outvoted", func() bool {
 		return !slices.Contains(decided(), false) && c.warns(wire.EndpointWrong, "endpoint 0 is not used")
 	})
+}
+
+func TestWhatDecidesAnOrdersFateIsAlwaysCompared(t *testing.T) {
+	c := New(profileOf(9001), []string{"http://127.0.0.1", "http://127.0.0.2"}, slog.New(slog.DiscardHandler), nil, nil) // Never run.
+	c.sampledAt = time.Now().Add(time.Hour)
+	queries := []Query{priceQuery, tradeQuery, {Kind: Simulate}, {Kind: Nonce}, {Kind: Call, From: testSigner, Decisive: true}, {Kind: Call, From: testSigner}, {Kind: Tip}}
+	if got := c.newReading(genesis, queries, false).compared; !slices.Equal(got, []int{0, 1, 2, 3, 4}) {
+		t.Errorf("queries %v are compared", got)
+	}
+	worst, _ := CountAnswers(c.panel, &queries[2], []agree.Vote[*Answer]{
+		{By: c.panel[0], Value: &Answer{Status: Answered, Runs: []Run{{true, 30}, {true, 50}}}},
+		{By: c.panel[1], Value: &Answer{Status: Answered, Runs: []Run{{true, 70}, {false, 40}}}},
+	}, time.Now())
+	if !slices.Equal(worst.Runs, []Run{{true, 70}, {false, 50}}) {
+		t.Errorf("runs %v", worst.Runs)
+	}
 }
 
 func TestASoleEndpointMustPassItsCanary(t *testing.T) {

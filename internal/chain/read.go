@@ -22,8 +22,8 @@ const (
 )
 
 // Read answers queries from the state of one block, which must be canonical. Each answer is from an
-// endpoint that passed a canary in the same batch. Probes and checks' nonces are compared with the other
-// endpoints' if those are prompt, and so is a sample of the rest. During a dispute every answer needs two.
+// endpoint that passed a canary in the same batch. Those that decide an order's fate are compared with the
+// other endpoints' if those are prompt, and so is a sample of the rest. During a dispute every answer needs two.
 func (c *Client) Read(ctx context.Context, at order.BlockRef, queries []Query) []Answer {
 	return c.inParts(queries, func(queries []Query, answers []Answer) { c.readPart(ctx, at, queries, answers) })
 }
@@ -108,16 +108,15 @@ func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *re
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	// Nothing rests on an account until it is confirmed, but an exclusive order's check rests on a nonce.
 	accounts := slices.ContainsFunc(queries, func(q Query) bool { return q.Kind == Balance })
 	sampled := accounts && now.Sub(c.sampledAt) >= accountPeriod ||
-		now.Sub(c.sampledAt) >= simulationPeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.simulates() })
+		now.Sub(c.sampledAt) >= simulationPeriod && slices.ContainsFunc(queries, func(q Query) bool { return q.Kind == Call && !q.decides(accounts) })
 	if sampled {
 		c.sampledAt = now
 	}
 	whole := sampled || c.panel.InDispute(now)
 	for i := range queries {
-		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && (whole || q.Kind == Nonce && !accounts || q.Kind == Call && !q.simulates()) {
+		if q := &queries[i]; strict || len(c.endpoints) > 1 && q.Kind != Tip && (whole || q.decides(accounts)) {
 			r.compared = append(r.compared, i)
 		}
 	}
@@ -139,7 +138,22 @@ func (c *Client) newReading(at order.BlockRef, queries []Query, strict bool) *re
 	return r
 }
 
-// simulates reports whether the query runs an order's own call, which makes it one of many.
+// decides reports whether a wrong answer could change an order's fate before anything confirms it. That
+// leaves out the reading of accounts, and the simulation of an order that would fail either way.
+func (q *Query) decides(amongAccounts bool) bool {
+	switch q.Kind {
+	case Call:
+		return q.Decisive || !q.simulates()
+	case Nonce:
+		return !amongAccounts
+	case Estimate, Simulate, SlotPrice:
+		return true
+	case Balance, Tip:
+	}
+	return false
+}
+
+// simulates reports whether the query runs an order's own call.
 func (q *Query) simulates() bool {
 	return q.Kind == Estimate || q.Kind == Simulate || q.Kind == Call && q.From != (common.Address{})
 }

@@ -78,6 +78,8 @@ type Query struct {
 	Call order.Call
 	// Gas limits a call if it is not zero.
 	Gas uint64
+	// Decisive means that a wrong pass of this Call would change an order's fate, so Read compares it as it does a probe.
+	Decisive bool
 	// Series is what Simulate runs.
 	Series *Series
 }

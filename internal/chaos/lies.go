@@ -15,7 +15,7 @@ import (
 const liar = 1
 
 // unprovable lists the lies in which nothing shows which of two endpoints is wrong, so that orders wait.
-var unprovable = []simchain.Lie{simchain.LieContracts, simchain.LieUsedNonce}
+var unprovable = []simchain.Lie{simchain.LieContracts, simchain.LieSucceeds, simchain.LieUsedNonce}
 
 // tellLie has an endpoint lie while during runs.
 func (t *trial) tellLie(chainID uint64, lie simchain.Lie, during func()) {
@@ -29,7 +29,9 @@ func (t *trial) tellLie(chainID uint64, lie simchain.Lie, during func()) {
 // lieAWhile leaves out the lies that can pass both a check and a canary. Other tracks cut off the honest
 // endpoint, and a passing check may then rest on the liar.
 func (t *trial) lieAWhile(d dice, chainID uint64, span time.Duration) {
-	lies := slices.DeleteFunc(slices.Clone(simchain.Lies), func(lie simchain.Lie) bool { return lie == simchain.LieContracts || lie == simchain.LieFork })
+	lies := slices.DeleteFunc(slices.Clone(simchain.Lies), func(lie simchain.Lie) bool {
+		return lie == simchain.LieContracts || lie == simchain.LieSucceeds || lie == simchain.LieFork
+	})
 	t.tellLie(chainID, pick(d, lies...), func() { t.sleep(span) })
 }
 

@@ -30,9 +30,13 @@ func (r *rpcClient) examine(reached bool) {
 	panel, now := r.panel(), r.clock()
 	for i, n := range r.chain.nodes {
 		if !reached || n.lie == silence {
+			panel[i].Forked = false
 			panel[i].Missed(agree.Heads, now, now)
 			continue
 		}
+		panel[i].Forked = slices.ContainsFunc(r.chain.nodes, func(other *node) bool {
+			return other.lie != silence && !other.head.descendsFrom(n.head) && !n.head.descendsFrom(other.head)
+		})
 		if panel.Answered(panel[i], now); n.failsCanary() && r.w.chance(0.2) {
 			panel[i].Refute("it failed a canary", now)
 		} else if !n.failsCanary() {
@@ -88,7 +92,7 @@ func (r *rpcClient) serveQueries(at order.BlockRef, queries []chain.Query, stric
 		if c.w.chance(c.w.rates.failedRead) {
 			continue
 		}
-		truth, compared := c.answer(b, q), whole || q.Kind == chain.Nonce || q.Kind == chain.Call && q.From == common.Address{}
+		truth, compared := c.answer(b, q), whole || q.Kind == chain.Nonce || q.Kind == chain.Estimate || q.Decisive || q.Kind == chain.Call && q.From == common.Address{}
 		var votes []agree.Vote[*chain.Answer]
 		for _, o := range opinions {
 			if compared || !o.Untested {

@@ -25,6 +25,7 @@ const (
 	// Only another node shows these.
 	wrongPrice      lie = "a wrong price"
 	contractReverts lie = "a revert for the contract's calls"
+	successes       lie = "success for calls that revert"
 	nextNonce       lie = "the keys' nonces one too high"
 	hugeNonce       lie = "the keys' nonces at 2^40"
 	earlyFinality   lie = "the head as final"
@@ -36,7 +37,7 @@ const (
 
 var (
 	plainLies = []lie{zeros, reverts, everyNonce}
-	allLies   = append([]lie{wrongPrice, contractReverts, nextNonce, hugeNonce, earlyFinality, losingFork, wrongStatus, lostReceipts, silence}, plainLies...)
+	allLies   = append([]lie{wrongPrice, contractReverts, successes, nextNonce, hugeNonce, earlyFinality, losingFork, wrongStatus, lostReceipts, silence}, plainLies...)
 )
 
 // wrongEndpoint always strikes a chain's last node: one that has just been wrong is not yet believed
@@ -108,6 +109,8 @@ func (n *node) falsify(q *chain.Query, a chain.Answer, bold bool) *chain.Answer 
 	case a.Status == chain.Unknown:
 	case runs && (n.lie == reverts || n.lie == contractReverts):
 		a = chain.Answer{Status: chain.Reverted, Detail: "reverted"}
+	case runs && n.lie == successes && bold && a.Status == chain.Reverted && q.From != common.Address{}:
+		a = chain.Answer{Status: chain.Answered, Number: uint256.Int{plainGas}}
 	case q.Kind == chain.Call && n.lie == zeros:
 		a = chain.Answer{Status: chain.Answered, Data: make([]byte, common.HashLength)}
 	case q.Kind == chain.Call && q.From == common.Address{} && n.lie == wrongPrice && bold:

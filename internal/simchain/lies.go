@@ -2,6 +2,7 @@ package simchain
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/big"
 	"slices"
@@ -26,6 +27,7 @@ const (
 	LieDouble    Lie = "double"     // every eth_call returns twice its first word, plus one
 	LieRevert    Lie = "revert"     // every eth_call and estimate reverts
 	LieContracts Lie = "contracts"  // only calls to deployed contracts return zeros, so no test with a known answer shows it
+	LieSucceeds  Lie = "succeeds"   // calls to deployed contracts never revert, and their estimates are 30,000
 	LieEstimate  Lie = "estimate"   // every estimate is 21,000, even of a call that reverts
 	LieFinal     Lie = "final"      // the finalized block is the latest
 	LieNextNonce Lie = "next-nonce" // every nonce is one too high
@@ -42,14 +44,15 @@ const (
 
 // Lies lists them all.
 var Lies = []Lie{
-	LieZero, LieDouble, LieRevert, LieContracts, LieEstimate, LieFinal, LieNextNonce, LieUsedNonce, LieHugeNonce,
+	LieZero, LieDouble, LieRevert, LieContracts, LieSucceeds, LieEstimate, LieFinal, LieNextNonce, LieUsedNonce, LieHugeNonce,
 	LieFork, LieAhead, LieBaseFee, LieFrozen, LieStatus, LieOmit, LieUnindexed,
 }
 
 const (
-	hugeNonce    = 1 << 40
-	falseLead    = 1000
-	falseBaseFee = 1000 * params.GWei
+	hugeNonce     = 1 << 40
+	falseEstimate = 30_000
+	falseLead     = 1000
+	falseBaseFee  = 1000 * params.GWei
 )
 
 var errFalseRevert = &ethjson.Error{Code: ethjson.CodeReverted, Message: "execution reverted", Data: "0x"}
@@ -100,10 +103,15 @@ func (x *exchange) lie(name string, m method, p *ethjson.Params, out []byte) ([]
 		return nil, errFalseRevert
 	case lie == LieEstimate && name == "eth_estimateGas":
 		return ethjson.AppendQuantity(out, params.TxGas), nil
+	case lie == LieSucceeds && name == "eth_estimateGas" && x.callsContract(p):
+		return ethjson.AppendQuantity(out, falseEstimate), nil
 	case lie == LieUnindexed && (name == "eth_getTransactionByHash" || name == "eth_getTransactionReceipt"):
 		return ethjson.AppendNull(out), nil
 	}
 	truth, err := m.run(x, p, nil)
+	if refusal, is := errors.AsType[*ethjson.Error](err); is && refusal.Code == ethjson.CodeReverted && lie == LieSucceeds && name == "eth_call" {
+		return ethjson.AppendData(out, nil), nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -126,11 +134,16 @@ func (x *exchange) lie(name string, m method, p *ethjson.Params, out []byte) ([]
 	return ethjson.AppendJSON(out, result)
 }
 
+func (x *exchange) callsContract(p *ethjson.Params) bool {
+	to := p.Message(0, x.cfg.ChainID).To
+	return to != nil && len(x.blocks.Head(0).State().Code(*to)) > 0
+}
+
 func (x *exchange) falseReturn(p *ethjson.Params, data []byte) hexutil.Bytes {
-	switch to := p.Message(0, x.cfg.ChainID).To; {
+	switch {
 	case x.fault.Lie == LieZero:
 		return make([]byte, max(len(data), common.HashLength))
-	case x.fault.Lie == LieContracts && to != nil && len(x.blocks.Head(0).State().Code(*to)) > 0:
+	case x.fault.Lie == LieContracts && x.callsContract(p):
 		clear(data)
 	case x.fault.Lie == LieDouble && len(data) >= common.HashLength:
 		word := new(big.Int).SetBytes(data[:common.HashLength])
