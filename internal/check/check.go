@@ -87,7 +87,7 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	case gas == 0: // An estimate simulates the call too.
 		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call})
 	case !spec.SkipSimulate:
-		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Gas: gas})
+		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Gas: gas, Decisive: spec.Trigger != nil || spec.GasLimit == 0})
 	}
 	return c
 }
