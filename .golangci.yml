@@ -28,20 +28,20 @@ linters:
         product:
           files: ["!$test"]
           deny:
-            - { pkg: github.com/kestrel-perps/kestrel/internal/must, desc: it is for tests }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/lab/testutil/must, desc: it is for tests }
         client:
           files: ["**/client/*.go", "!$test"]
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the public client stands alone }
         judges:
-          files: ["**/internal/simchain/**", "**/internal/audit/**", "!$test"]
+          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "!$test"]
           list-mode: lax
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the simulator and the audit share no logic with what they judge }
           allow:
-            - github.com/kestrel-perps/kestrel/internal/ops
-            - github.com/kestrel-perps/kestrel/internal/perps
-            - github.com/kestrel-perps/kestrel/internal/simchain
+            - github.com/kestrel-perps/kestrel/internal/node/ops
+            - github.com/kestrel-perps/kestrel/internal/lab/perps
+            - github.com/kestrel-perps/kestrel/internal/lab/simchain
     gocognit:
       min-complexity: 30
     misspell:

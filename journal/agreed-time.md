@@ -52,4 +52,4 @@ second. The majority is of the configured voters, not of those heard, or two wro
 
 ## Cost
 
-One reading takes 213 ns with five voters (`go test ./internal/clock -bench .`, on a busy machine). The leader takes a few for each message.
+One reading takes 213 ns with five voters (`go test ./internal/store/clock -bench .`, on a busy machine). The leader takes a few for each message.

@@ -9,7 +9,7 @@ most would go unchecked.
 ## Decision
 
 Compare three accounts that Kestrel cannot make agree by mistake: every HTTP try of the clients, the journal as the API
-serves it, and the simulated chains' logs of what they received and mined. `internal/audit` imports nothing from the
+serves it, and the simulated chains' logs of what they received and mined. `internal/lab/audit` imports nothing from the
 store or the executor. Its rules are listed in `rules.go`, under the promise that implies each.
 
 | Question | Chosen | Why not the other way |
@@ -24,7 +24,7 @@ Only the chosen way was built in each row.
 
 ## Measured
 
-`go test -run xxx -bench Check -benchtime 200000x ./internal/audit`, on 32 cores shared with other work. The orders are
+`go test -run xxx -bench Check -benchtime 200000x ./internal/lab/audit`, on 32 cores shared with other work. The orders are
 made up, with one precondition and four events each, all on one lane, so real records are larger.
 
 | Orders | Check | Record |

@@ -11,7 +11,7 @@ in a minute and cannot repeat any.
 These were weighed by argument; only the chosen ones were built.
 
 - **One goroutine and an event queue**, not the real shells under `testing/synctest`, whose
-  scheduling no seed controls. The price is that `internal/sim` has stand-ins for the shells. The
+  scheduling no seed controls. The price is that `internal/lab/dst` has stand-ins for the shells. The
   follower's blocking reads run as a coroutine, so the chain moves between them. Raft needed no
   pinning: the consensus core draws its election times from its own seed.
 - **Signatures are serial numbers with a mark.** The checker searches the bytes of every message to
@@ -77,7 +77,7 @@ The default 300 seeds and all scenarios take 12 s on two cores, and 77 s with th
 
 ## Removing safeguards
 
-`internal/sim/sabotage.sh` removes each through a build overlay. At commit ea17439, a test noticed all 24:
+`internal/lab/dst/sabotage.sh` removes each through a build overlay. At commit ea17439, a test noticed all 24:
 
 | Removed | Scenarios that fail | Of 300 seeds | What the first seed shows |
 |---|---|---|---|

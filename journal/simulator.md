@@ -22,7 +22,7 @@ One design was built. The alternatives named here were rejected by reasoning, no
 
 ## Measurements
 
-`go test ./internal/simchain -run '^$' -bench 'Steady/10000|Burst' -benchtime 6x`, one run each, on a shared 32-core AMD EPYC with a
+`go test ./internal/lab/simchain -run '^$' -bench 'Steady/10000|Burst' -benchtime 6x`, one run each, on a shared 32-core AMD EPYC with a
 load average near 3. The second and third rows are one-line changes that were not committed.
 
 | Variant | CPU per order at 10,000/s | p99 of a batch | Burst of 4,000 |

@@ -27,7 +27,7 @@ it has to be installed. etcd fails over well but cannot reach ten times the peak
 an invariant across an order, a lane and a tag in one write without a round trip to read first.
 
 Owning the state machine turned out to matter more than the rate. The rules that keep an order
-exactly-once are ordinary Go in `internal/ledger`, in one place, and no client of the store can get
+exactly-once are ordinary Go in `internal/store/ledger`, in one place, and no client of the store can get
 around them.
 
 The price is that snapshots, membership and recovery from old disks are ours to get right:

@@ -13,9 +13,9 @@ import (
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
-	"github.com/kestrel-perps/kestrel/internal/must"
-	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 // backedUp is a cluster with a backup to a directory.

@@ -14,9 +14,9 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
-	"github.com/kestrel-perps/kestrel/internal/must"
-	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 // scenarios run on every kind of node. What each returns is then audited against the chain.

@@ -13,9 +13,9 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/chain/gethtest"
-	"github.com/kestrel-perps/kestrel/internal/must"
-	"github.com/kestrel-perps/kestrel/internal/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/gethtest"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 // These contracts make a check's work hard. A call's data is a selector and a word, and its effect is to

@@ -19,9 +19,9 @@ import (
 	"github.com/ethereum/go-ethereum/ethclient"
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/kestrel-perps/kestrel/internal/chain/gethtest"
-	"github.com/kestrel-perps/kestrel/internal/must"
-	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/gethtest"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 const blockTime = 200 * time.Millisecond

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 // proxy is an RPC endpoint in front of a node. It serves plain HTTP, and no WebSocket.

@@ -18,11 +18,11 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
-	"github.com/kestrel-perps/kestrel/internal/must"
-	"github.com/kestrel-perps/kestrel/internal/perps"
-	"github.com/kestrel-perps/kestrel/internal/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 func TestEndpointsThatAllLagFailNoSoundOrder(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
-	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 // votersByRole returns the stores once all are ready, with the leader first.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kestrel-perps/kestrel/internal/audit"
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 )
 
 func init() {

@@ -13,9 +13,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/kestrel-perps/kestrel/internal/api/tables"
 	"github.com/kestrel-perps/kestrel/internal/backup"
-	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 func init() {

@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/kestrel-perps/kestrel/internal/bench"
+	"github.com/kestrel-perps/kestrel/internal/lab/bench"
 )
 
 func init() {

@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"github.com/kestrel-perps/kestrel/internal/config/setup"
+	"github.com/kestrel-perps/kestrel/internal/cli/setup"
 )
 
 func init() {

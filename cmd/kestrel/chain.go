@@ -5,8 +5,8 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 func init() {

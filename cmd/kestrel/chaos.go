@@ -10,9 +10,9 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chaos"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
-	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/lab/chaos"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 )
 
 func init() {

@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/api/tables"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
-	"github.com/kestrel-perps/kestrel/internal/textfile"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
 const (

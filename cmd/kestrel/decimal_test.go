@@ -8,7 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/kestrel-perps/kestrel/internal/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 )
 
 func TestLeadingZerosChangeNoNumber(t *testing.T) {

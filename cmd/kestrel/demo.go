@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kestrel-perps/kestrel/internal/bench"
+	"github.com/kestrel-perps/kestrel/internal/lab/bench"
 )
 
 func init() {

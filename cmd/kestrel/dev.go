@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/kestrel-perps/kestrel/internal/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 )
 
 func init() {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-perps/kestrel/internal/executor"
-	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 )
 
 func init() {

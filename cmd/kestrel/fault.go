@@ -10,10 +10,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
-	"github.com/kestrel-perps/kestrel/internal/perps"
-	"github.com/kestrel-perps/kestrel/internal/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 func init() {

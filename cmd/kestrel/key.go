@@ -7,10 +7,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/config/setup"
+	"github.com/kestrel-perps/kestrel/internal/cli/setup"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
-	"github.com/kestrel-perps/kestrel/internal/textfile"
 )
 
 func init() {

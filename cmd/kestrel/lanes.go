@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/api/tables"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
 func init() {

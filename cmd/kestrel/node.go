@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"syscall"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/devnet"
-	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 )
 
 // configFlag finds a cluster's configuration, and with it the credentials beside it.

@@ -10,7 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/api/tables"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
 func init() {

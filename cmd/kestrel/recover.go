@@ -9,9 +9,9 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/api/adoptfile"
-	"github.com/kestrel-perps/kestrel/internal/api/tables"
-	"github.com/kestrel-perps/kestrel/internal/textfile"
+	"github.com/kestrel-perps/kestrel/internal/cli/adoptfile"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
 func init() {

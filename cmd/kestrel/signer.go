@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/signer"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/api/tables"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
 func init() {

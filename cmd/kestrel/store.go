@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/pki"
-	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/store"
-	"github.com/kestrel-perps/kestrel/internal/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/api/orderfile"
-	"github.com/kestrel-perps/kestrel/internal/api/tables"
+	"github.com/kestrel-perps/kestrel/internal/cli/orderfile"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
 func init() {

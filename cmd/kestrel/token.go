@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/tokens"
+	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 func init() {

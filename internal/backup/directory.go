@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
-	"github.com/kestrel-perps/kestrel/internal/replica/wal"
+	"github.com/kestrel-perps/kestrel/internal/store/replica/wal"
 )
 
 // directory is a Target on a file system. It must exist, so that nothing is written beneath a volume that failed to mount.

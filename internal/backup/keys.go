@@ -13,8 +13,8 @@ import (
 	"filippo.io/age"
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/textfile"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
 // RecipientsFile holds the public keys to which objects are encrypted. Whoever has one could forge an object,

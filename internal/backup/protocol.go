@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/node/link"
 )
 
 // Each request has a connection to itself:

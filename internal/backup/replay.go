@@ -14,9 +14,9 @@ import (
 
 	"filippo.io/age"
 
-	"github.com/kestrel-perps/kestrel/internal/ledger"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
 // readAhead is how many objects of the log are fetched at once.

@@ -17,8 +17,8 @@ import (
 
 	"filippo.io/age"
 
-	"github.com/kestrel-perps/kestrel/internal/must"
-	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
 // shard stands in for three stores. Its state is the text of its entries, so a restore can be compared with it.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 // Target holds objects under names with slashes.

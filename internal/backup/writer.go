@@ -13,7 +13,7 @@ import (
 
 	"filippo.io/age"
 
-	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
 const (

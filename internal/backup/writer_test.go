@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 func TestTheLogGoesOnAcrossRestartsElectionsAndOutages(t *testing.T) {

@@ -17,9 +17,9 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
-	"github.com/kestrel-perps/kestrel/internal/load"
-	"github.com/kestrel-perps/kestrel/internal/must"
-	"github.com/kestrel-perps/kestrel/internal/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 // These benchmarks measure anvil alone, to show what any sender can reach on it. Run them with -benchtime 1x.

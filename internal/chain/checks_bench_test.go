@@ -10,10 +10,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/perps"
-	"github.com/kestrel-perps/kestrel/internal/simchain"
 )
 
 // BenchmarkWrongChecks makes 500 checks a second, each of a price, a position and a simulation. After a

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/agree"
-	"github.com/kestrel-perps/kestrel/internal/warning"
+	"github.com/kestrel-perps/kestrel/internal/node/warning"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 

@@ -12,10 +12,10 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/agree"
-	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/perps"
-	"github.com/kestrel-perps/kestrel/internal/simchain"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 

@@ -20,8 +20,8 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/agree"
-	"github.com/kestrel-perps/kestrel/internal/chain/gethtest"
-	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/gethtest"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 

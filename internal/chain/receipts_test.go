@@ -12,7 +12,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/must"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 // largeBlocks starts a client that reads receipts by hash, on a chain whose blocks 0 and 1 each hold size

@@ -8,7 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
-	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 

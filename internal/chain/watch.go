@@ -11,7 +11,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/agree"
-	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/failpoint"
-	"github.com/kestrel-perps/kestrel/internal/lane"
+	"github.com/kestrel-perps/kestrel/internal/executor/lane"
+	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/config"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 // reconfigure passes a reloaded configuration on to the chains' clients and to the lanes in hand.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 

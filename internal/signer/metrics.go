@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/kestrel-perps/kestrel/internal/ops"
+	"github.com/kestrel-perps/kestrel/internal/node/ops"
 )
 
 // Why a request was refused.

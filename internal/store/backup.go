@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/backup"
-	"github.com/kestrel-perps/kestrel/internal/link"
-	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/dispatch"
-	"github.com/kestrel-perps/kestrel/internal/ledger"
-	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 

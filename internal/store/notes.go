@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/clock"
-	"github.com/kestrel-perps/kestrel/internal/dispatch"
-	"github.com/kestrel-perps/kestrel/internal/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/pki"
+	"github.com/kestrel-perps/kestrel/internal/store/clock"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 

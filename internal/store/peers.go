@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync"
 
-	"github.com/kestrel-perps/kestrel/internal/dispatch"
-	"github.com/kestrel-perps/kestrel/internal/link"
-	"github.com/kestrel-perps/kestrel/internal/pki"
-	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 

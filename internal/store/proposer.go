@@ -1,9 +1,9 @@
 package store
 
 import (
-	"github.com/kestrel-perps/kestrel/internal/dispatch"
-	"github.com/kestrel-perps/kestrel/internal/ledger"
-	"github.com/kestrel-perps/kestrel/internal/replica"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
 // proposer does, outside the store's lock, what one term's commands need before they are applied: it

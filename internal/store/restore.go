@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-perps/kestrel/internal/backup"
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/ledger"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/replica"
-	"github.com/kestrel-perps/kestrel/internal/replica/wal"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
+	"github.com/kestrel-perps/kestrel/internal/store/replica/wal"
 )
 
 // restoringDir holds a store's disk until it is whole.

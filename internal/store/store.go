@@ -19,15 +19,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/config"
-	"github.com/kestrel-perps/kestrel/internal/dispatch"
-	"github.com/kestrel-perps/kestrel/internal/ledger"
-	"github.com/kestrel-perps/kestrel/internal/link"
-	"github.com/kestrel-perps/kestrel/internal/ops"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/node/ops"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/pki"
-	"github.com/kestrel-perps/kestrel/internal/replica"
-	"github.com/kestrel-perps/kestrel/internal/witness"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
 const (

@@ -3,7 +3,7 @@ package wire
 import (
 	"fmt"
 
-	"github.com/kestrel-perps/kestrel/internal/link"
+	"github.com/kestrel-perps/kestrel/internal/node/link"
 )
 
 // frameKind marks a frame that holds a Message.

@@ -11,7 +11,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 import { type Address, createPublicClient, encodeFunctionData, http, keccak256, parseAbi, stringToHex } from "viem";
-import { get, type Status } from "../../../internal/console/src/api.ts";
+import { get, type Status } from "../../../internal/executor/console/src/api.ts";
 import type { NewOrder } from "../src/index.ts";
 
 export const root = fileURLToPath(new URL("../../..", import.meta.url));

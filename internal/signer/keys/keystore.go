@@ -16,7 +16,7 @@ import (
 	"github.com/google/uuid"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/kestrel-perps/kestrel/internal/textfile"
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
 // maxParallel bounds the key derivations at a time. A standard one takes 256 MiB.

@@ -1,0 +1,153 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"hash/crc32"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
+	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	keepAlive = time.Second
+	// maxOutage is how long a stream outlives its executor's contact with a shard. It then ends, so
+	// that the client can try an executor that is not cut off.
+	maxOutage  = 3 * time.Second
+	retryPause = 50 * time.Millisecond
+)
+
+// cursor holds the number of the last event seen from each shard.
+type cursor []uint64
+
+// encode ends with a checksum that covers the cluster's ID, so that a cursor that was mangled, or
+// is another cluster's, cannot silently skip events.
+func (c cursor) encode(cluster string) string {
+	var b []byte
+	for _, position := range c {
+		b = binary.AppendUvarint(b, position)
+	}
+	sum := crc32.Update(crc32.ChecksumIEEE([]byte(cluster)), crc32.IEEETable, b)
+	return hex.EncodeToString(binary.BigEndian.AppendUint32(b, sum))
+}
+
+func parseCursor(text, cluster string, shards int) (cursor, bool) {
+	switch text {
+	case client.FromNow:
+		return slices.Repeat(cursor{wire.Latest}, shards), true
+	case client.FromOldest:
+		return slices.Repeat(cursor{wire.Oldest}, shards), true
+	}
+	b, _ := hex.DecodeString(text) // Whatever is wrong with it shows when it is encoded again.
+	c := make(cursor, shards)
+	for i := range c {
+		position, n := binary.Uvarint(b)
+		c[i], b = position, b[max(n, 0):]
+	}
+	return c, c.encode(cluster) == text
+}
+
+// eventPage is a run of one shard's events.
+type eventPage struct {
+	shard int
+	*wire.Reply
+}
+
+func (s *server) events(x *exchange) *client.Problem {
+	// A browser reconnects to its first URL, with the newer cursor in this header.
+	text := cmp.Or(x.request.Header.Get("Last-Event-ID"), x.query.Get("cursor"))
+	at, valid := parseCursor(text, s.Node.Cluster.ID, len(s.Store.Shards))
+	if !valid {
+		return fieldProblem(client.CodeInvalidField, "cursor", "must be a cursor from this cluster, or %q", client.FromOldest)
+	}
+	var followers sync.WaitGroup
+	defer followers.Wait()
+	ctx, done := s.whileServing(x)
+	defer done()
+
+	// Positions are fixed before the reply starts, so whatever the client does next is in the stream.
+	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		reply, refusal := read(ctx, shard, wire.Request{Events: &wire.Events{After: at[shard.Number], Limit: 1}})
+		if refusal == nil {
+			at[shard.Number] = reply.Cursor - uint64(len(reply.Events))
+		}
+		return refusal
+	})
+	if refusal := cmp.Or(refusals...); refusal != nil {
+		return refusal
+	}
+	pages := make(chan eventPage)
+	for _, shard := range s.Store.Shards {
+		after := at[shard.Number]
+		followers.Go(func() {
+			defer done()
+			follow(ctx, shard, after, pages)
+		})
+	}
+	x.writer.Header().Set("X-Accel-Buffering", "no")
+	x.begin(http.StatusOK, streamType)
+	s.stream(ctx, x, at, pages)
+	return nil
+}
+
+// follow sends a shard's events to pages until they cannot be had. Their numbers are replicated,
+// so a new leader goes on where the old one stopped.
+func follow(ctx context.Context, shard *storeclient.Shard, after uint64, pages chan<- eventPage) {
+	for heard := time.Now(); ctx.Err() == nil && time.Since(heard) < maxOutage; {
+		reply, _, refusal := ask(ctx, shard, keepAlive, wire.Request{Events: &wire.Events{After: after, Limit: maxPage, Timeout: keepAlive}})
+		switch {
+		case refusal != nil && !mustWait(refusal.Status):
+			return
+		case refusal != nil:
+			time.Sleep(retryPause)
+			continue
+		case len(reply.Events) > 0:
+			after = reply.Cursor
+			select {
+			case pages <- eventPage{shard.Number, reply}:
+			case <-ctx.Done():
+			}
+		}
+		heard = time.Now()
+	}
+}
+
+func (s *server) stream(ctx context.Context, x *exchange, at cursor, pages <-chan eventPage) {
+	cluster := s.Node.Cluster.ID
+	ticks := time.NewTicker(keepAlive)
+	defer ticks.Stop()
+	// An ID without data is no event, but lets a client that is cut off at once resume from here.
+	b := []byte("id: " + at.encode(cluster) + "\n\n")
+	for {
+		x.extendDeadline()
+		x.write(b)
+		if http.NewResponseController(x.writer).Flush() != nil {
+			return
+		}
+		b = b[:0]
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks.C:
+			if s.authorize(x, tokens.Read) != nil { // A revoked token ends its streams.
+				return
+			}
+			b = append(b, ": keep-alive\n\n"...)
+		case page := <-pages:
+			for i := range page.Events {
+				at[page.shard] = page.Cursor - uint64(len(page.Events)-1-i)
+				id := at.encode(cluster)
+				b = append(append(append(b, "id: "...), id...), "\ndata: "...)
+				b = append(appendEvent(b, &page.Events[i], id), "\n\n"...)
+			}
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/node/warning"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// diagnoses explains each cause once, for the API, the command line and the web page alike.
+var diagnoses = map[wire.Health]struct{ why, advice string }{
+	wire.NoHolder: {
+		"No live executor can take the lease.",
+		"Start an executor, and check that it reaches the stores, a signer and the chain's RPC endpoints.",
+	},
+	wire.Starting: {
+		"The first nonce is not set, because the latest and pending nonces do not agree on every RPC endpoint yet.",
+		"Wait for the key's pending transactions to be mined, and make sure that nothing else uses the key.",
+	},
+	wire.Reconciling: {
+		"The journal is being compared with the chain after a takeover or a restart.",
+		"This passes within seconds. If it lasts, check the chain's RPC endpoints.",
+	},
+	wire.ChainUnreachable: {
+		"No RPC endpoint answers with a current head.",
+		"Check the chain's RPC endpoints, and whether the chain has stopped making blocks.",
+	},
+	wire.NoSigner: {
+		"No signer that reaches the store's leader answers.",
+		"Start a signer, and check that it holds this key and reaches the stores.",
+	},
+	wire.Unfunded: {
+		"The balance does not cover another transaction and its no-op.",
+		"Send the chain's native coin to the signer's address. Work resumes by itself.",
+	},
+	wire.Stuck: {
+		"The first unmined nonce is not being mined. It is being resent, bumped and, if that fails, replaced by a no-op.",
+		"If it lasts a minute, compare the fee ceilings with the chain's fees, and check the balance and the RPC endpoints.",
+	},
+	wire.SlowChecks: {
+		"Checks keep growing older than max_check_age before their signatures reach the journal.",
+		"Look for a slow RPC endpoint or signer, or raise max_check_age.",
+	},
+	wire.FeesTooHigh: {
+		"The chain's base fee and suggested tip together are above the fee ceiling.",
+		"Raise the ceiling, or let orders wait until fees fall or they expire.",
+	},
+	wire.Halted: {
+		"The chain and the journal disagree, so only no-ops are signed.",
+		"Find out what else used the key, or whether the store lost data. Then set the mode to active, with the settings version, on the chain too if it is halted.",
+	},
+	wire.Paused: {
+		"An operator paused the lane or its chain, so only no-ops are signed.",
+		"Set the mode to active to resume.",
+	},
+	wire.Draining: {
+		"An operator is draining the lane or its chain, so it takes no new orders.",
+		"A key can be retired once its final nonce reaches its next nonce. Set the mode to active to resume.",
+	},
+}
+
+func diagnose(health wire.Health, detail string) client.Diagnosis {
+	known := diagnoses[health]
+	return client.Diagnosis{Health: string(health), Why: known.why, Advice: known.advice, Detail: detail}
+}
+
+// warningsOf lists once what several shards report.
+func warningsOf(overviews []*wire.Overview) (warnings []client.Warning) {
+	var all []wire.Warning
+	for _, overview := range overviews {
+		all = append(all, overview.Warnings...)
+	}
+	for _, w := range warning.Sorted(all) {
+		meaning := warning.MeaningOf(w.Kind)
+		warnings = append(warnings, client.Warning{
+			Kind: string(w.Kind), Urgent: meaning.Urgent, Node: w.Node, ChainID: w.ChainID,
+			Detail: w.Detail, Why: meaning.Why, Advice: meaning.Advice,
+		})
+	}
+	return warnings
+}
+
+// healthOf calls a cluster healthy only if there is nothing at all to mend.
+func healthOf(status *client.Status, overviews []*wire.Overview) string {
+	well := len(overviews) == len(status.Shards) && len(status.Warnings) == 0 &&
+		!slices.ContainsFunc(slices.Concat(status.Executors, status.Signers), func(n client.Node) bool { return !n.Healthy }) &&
+		!slices.ContainsFunc(status.Chains, func(c client.Chain) bool { return c.Health != client.Healthy })
+	for _, overview := range overviews {
+		well = well && !slices.ContainsFunc(overview.Stores, func(s wire.StoreView) bool { return !s.Healthy }) &&
+			!slices.ContainsFunc(overview.Lanes, func(l wire.LaneView) bool { return l.Health != wire.Healthy })
+	}
+	if well {
+		return client.Healthy
+	}
+	return client.Degraded
+}

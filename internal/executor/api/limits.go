@@ -1,0 +1,90 @@
+package api
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/node/ops"
+)
+
+// Limits on what one request holds. docs/api.md and openapi.json state them.
+const (
+	maxKey = 256
+	// maxCalldata leaves room for the rest of a transaction in the 128 KiB that nodes accept.
+	maxCalldata      = 127 << 10
+	maxProbeData     = 16 << 10
+	maxPreconditions = 64
+	maxWord          = 1<<16 - 1
+	maxBatch         = client.MaxBatch
+	maxPage          = 1000
+	defaultPage      = 100
+
+	maxHeaderBytes = 16 << 10
+	maxOrderBody   = 1 << 20
+	maxBatchBody   = 16 << 20
+	// maxStoreRequest keeps a batch's part well inside one entry of the store's log.
+	maxStoreRequest = 2 << 20
+	// freeBody is how much of a body is not charged to limits.bodyBytes, so that large uploads
+	// cannot crowd out ordinary orders.
+	freeBody = 16 << 10
+)
+
+// Limits on time.
+const (
+	headerTimeout = 5 * time.Second
+	readTimeout   = 20 * time.Second
+	writeTimeout  = 20 * time.Second
+	idleTimeout   = 2 * time.Minute
+	storeTimeout  = 2 * time.Second
+	shutdownGrace = storeTimeout + time.Second
+	defaultWait   = "10s"
+	maxWait       = 5 * time.Minute
+	// retryAfter is in seconds, the header's smallest unit.
+	retryAfter = "1"
+)
+
+// limits bounds what an executor serves at once. Each kind of request has its own quota, so a
+// flood of one kind leaves room for the others, cancellations above all.
+type limits struct {
+	connections, bodyBytes quota
+	// pauses bounds how long a change of settings may have waited to be read.
+	pauses                                                         pauses
+	submits, batches, cancels, reads, pages, waits, streams, admin quota
+}
+
+func newLimits() *limits {
+	return &limits{
+		// A quarter of the descriptors is kept for the stores, the signers and the chains.
+		connections: quota{max: int64(min(32_768, ops.Descriptors()/4*3))},
+		bodyBytes:   quota{max: 256 << 20, of: "bytes of request bodies"},
+		submits:     quota{max: 8192, of: "submissions"},
+		batches:     quota{max: 512, of: "batches"},
+		cancels:     quota{max: 4096, of: "cancellations"},
+		reads:       quota{max: 4096, of: "reads"},
+		pages:       quota{max: 128, of: "listings"},
+		waits:       quota{max: 10_000, of: "waits"},
+		streams:     quota{max: 256, of: "event streams"},
+		admin:       quota{max: 256, of: "operators' requests"},
+	}
+}
+
+// quota is a counter with a limit. Nothing ever waits for one.
+type quota struct {
+	used atomic.Int64
+	max  int64
+	of   string
+}
+
+func (q *quota) take(n int) *client.Problem { return q.takeLeaving(n, 0) }
+
+// takeLeaving is take for a user who may not have the last of the quota.
+func (q *quota) takeLeaving(n int, reserve int64) *client.Problem {
+	if q.used.Add(int64(n)) > q.max-reserve {
+		q.give(n)
+		return problem(client.CodeOverloaded, "this executor is at its limit of %d %s at once", q.max-reserve, q.of)
+	}
+	return nil
+}
+
+func (q *quota) give(n int) { q.used.Add(-int64(n)) }

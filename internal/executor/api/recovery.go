@@ -1,0 +1,270 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// outsidePage is large because the leader matches every outside transaction for each page.
+	outsidePage = 5000
+	// maxWindow keeps a slip of the hand from spending the signers' funds on no-ops.
+	maxWindow = 100_000
+)
+
+var (
+	fenceShape    = shape{names: []string{"window"}}
+	adoptShape    = shape{required: 1, names: []string{"adoptions"}}
+	adoptionShape = shape{required: 2, names: []string{"key", "tx_hash", "other_call"}}
+	dismissShape  = shape{required: 1, names: []string{"tx_hashes"}}
+	resumeShape   = shape{names: []string{"accept_unwatched"}}
+	releaseShape  = shape{names: []string{"prefix", "all"}}
+)
+
+var steps = map[wire.RecoveryStep]struct {
+	name   client.Step
+	advice string
+}{
+	wire.StepFence: {client.StepFence, "Make sure that no store of the lost history still runs. Have clients replay their cancellations, and then submit all their keys again. " +
+		"Run `kestrel recover fence`: it sends no-ops until no lost signature can be mined."},
+	wire.StepSettle: {client.StepSettle, "Wait until every lane is final up to its fence. If one does not advance, check its balance and fee ceilings in `kestrel lanes`. " +
+		"Meanwhile, have clients replay their cancellations, and then submit all their keys again."},
+	wire.StepAdopt: {client.StepAdopt, "Give each outside transaction to its key; `kestrel recover list` shows them. Use `kestrel recover adopt --file` with your own records, or " +
+		"`kestrel recover adopt --unique` once clients have submitted all their keys again. Use `kestrel recover dismiss` only for one that was no order's."},
+	wire.StepResume:  {client.StepResume, "No key can run twice now. Once clients have replayed their cancellations, run `kestrel recover resume`."},
+	wire.StepRelease: {client.StepRelease, "Orders that were open are held, since their cancellation may have been lost. Have clients submit or cancel each again, or run `kestrel recover release`."},
+	wire.StepNone:    {client.StepNone, "There is nothing to recover."},
+}
+
+const strangersAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
+	"Before you resume a halted lane or chain, use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` for the others."
+
+func recovering() *client.Problem {
+	return problem(client.CodeRecovering, "the store has lost its latest history, in which this key may have run; never use a new key for this order, "+
+		"replay your cancellations, and send the same request again once the operator has ended the recovery")
+}
+
+// stepShards takes a step on every shard. It fails if any does, since a part would pass for the whole.
+func (s *server) stepShards(x *exchange, step wire.Recover) ([]*wire.Recovery, *client.Problem) {
+	step.By = x.token.Name
+	views := make([]*wire.Recovery, len(s.Store.Shards))
+	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		reply, refusal := read(x.request.Context(), shard, wire.Request{Recover: &step})
+		if refusal == nil {
+			views[shard.Number] = reply.Recovery
+		}
+		return refusal
+	})...)
+	return views, refusal
+}
+
+// changeShards is stepShards for a step that changes something.
+func (s *server) changeShards(x *exchange, step wire.Recover) ([]*wire.Recovery, *client.Problem) {
+	s.Node.Log.Info("recovery step", "by", x.token.Name, "path", x.request.URL.Path, "body", excerpt(x.body))
+	views, refusal := s.stepShards(x, step)
+	if refusal != nil {
+		return nil, problem(client.CodeOutcomeUnknown, "%s; the step may have been taken on some shards, so send the same request again", refusal.Detail)
+	}
+	return views, nil
+}
+
+func (x *exchange) sendRecovery(views []*wire.Recovery, refusal *client.Problem) *client.Problem {
+	if refusal != nil {
+		return refusal
+	}
+	var all client.Recovery
+	next := wire.StepNone
+	for shard, view := range views {
+		if view.Refused != "" {
+			return problem(client.CodeConflict, "shard %d cannot resume: %s", shard, view.Refused)
+		}
+		next = min(next, view.Next)
+		all.Outside, all.Held, all.Replayed, all.Released = all.Outside+view.Outside, all.Held+view.Held, all.Replayed+view.Replayed, all.Released+view.Released
+		if view.Active {
+			all.Shards = append(all.Shards, shardRecoveryOf(shard, view))
+		}
+	}
+	all.Next, all.Advice = steps[next].name, steps[next].advice
+	if next == wire.StepAdopt && len(all.Shards) == 0 {
+		all.Advice = strangersAdvice
+	}
+	x.sendValue(all)
+	return nil
+}
+
+func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
+	r := client.ShardRecovery{Shard: shard, Cause: view.Cause}
+	if view.KnownUntil != 0 {
+		r.KnownUntil = view.KnownUntil.Std()
+	}
+	for _, ln := range view.Lanes {
+		r.Lanes = append(r.Lanes, client.LaneRecovery{
+			ChainID: ln.Lane.ChainID, Signer: ln.Lane.Signer, Window: ln.Window, FinalNonce: uint64(ln.Final), FenceNonce: uint64(ln.Fence), Unwatched: ln.Unwatched,
+		})
+	}
+	return r
+}
+
+func (s *server) recovery(x *exchange) *client.Problem {
+	return x.sendRecovery(s.stepShards(x, wire.Recover{}))
+}
+
+func (s *server) begin(x *exchange) *client.Problem {
+	return x.sendRecovery(s.changeShards(x, wire.Recover{Begin: &wire.Rollback{}}))
+}
+
+func (s *server) fence(x *exchange) *client.Problem {
+	step := wire.Recover{Fence: true}
+	if refusal := decode(x.body, func(d *decoder) { d.object(&fenceShape, func(string) { step.Window = d.count(0, maxWindow) }) }); refusal != nil {
+		return refusal
+	}
+	return x.sendRecovery(s.changeShards(x, step))
+}
+
+func (s *server) resume(x *exchange) *client.Problem {
+	step := wire.Recover{Resume: true}
+	if refusal := decode(x.body, func(d *decoder) { d.object(&resumeShape, func(string) { step.AcceptUnwatched = d.boolean() }) }); refusal != nil {
+		return refusal
+	}
+	return x.sendRecovery(s.changeShards(x, step))
+}
+
+func (s *server) release(x *exchange) *client.Problem {
+	var prefix string
+	var all bool
+	refusal := decode(x.body, func(d *decoder) {
+		d.object(&releaseShape, func(name string) {
+			if name == "all" {
+				all = d.boolean()
+			} else {
+				prefix = d.name(nameFault)
+			}
+		})
+	})
+	switch {
+	case refusal != nil:
+		return refusal
+	case all == (prefix != ""):
+		return problem(client.CodeMissingField, "give either a prefix or all")
+	}
+	return x.sendRecovery(s.changeShards(x, wire.Recover{Release: &prefix}))
+}
+
+func (d *decoder) hash() (hash common.Hash) {
+	if !parseFixed(hash[:], d.text()) {
+		d.invalid("must be 0x and 64 hex digits")
+	}
+	return hash
+}
+
+func (d *decoder) adoption(index int) (a wire.Adopt) {
+	d.at = place{parent: "adoptions", listed: true, index: index}
+	d.object(&adoptionShape, func(name string) {
+		switch name {
+		case "key":
+			a.Key = d.name(keyFault)
+		case "tx_hash":
+			a.Hash = d.hash()
+		default:
+			a.OtherCall = d.boolean()
+		}
+	})
+	return a
+}
+
+func (s *server) adopt(x *exchange) *client.Problem {
+	var step wire.Recover
+	refusal := decode(x.body, func(d *decoder) {
+		d.object(&adoptShape, func(string) { d.array(maxBatch, func(i int) { step.Adopt = append(step.Adopt, d.adoption(i)) }) })
+	})
+	if refusal != nil {
+		return refusal
+	}
+	return s.resolve(x, step, "the key's shard has no such outside transaction", func(i int) client.Unresolved {
+		return client.Unresolved{Key: step.Adopt[i].Key, TxHash: step.Adopt[i].Hash}
+	})
+}
+
+func (s *server) dismiss(x *exchange) *client.Problem {
+	var step wire.Recover
+	refusal := decode(x.body, func(d *decoder) {
+		d.object(&dismissShape, func(string) { d.array(maxBatch, func(int) { step.Dismiss = append(step.Dismiss, d.hash()) }) })
+	})
+	if refusal != nil {
+		return refusal
+	}
+	return s.resolve(x, step, "there is no such outside transaction; it may have been dealt with already", func(i int) client.Unresolved {
+		return client.Unresolved{TxHash: step.Dismiss[i]}
+	})
+}
+
+// resolve reports for each transaction what the shard that knows it did.
+func (s *server) resolve(x *exchange, step wire.Recover, unknown string, item func(int) client.Unresolved) *client.Problem {
+	views, refusal := s.changeShards(x, step)
+	if refusal != nil {
+		return refusal
+	}
+	var reply client.Resolutions
+	for i := range len(step.Adopt) + len(step.Dismiss) {
+		left := item(i)
+		left.Why = unknown
+		if shard := slices.IndexFunc(views, func(view *wire.Recovery) bool { return !view.Resolutions[i].Unknown }); shard >= 0 {
+			left.Why = views[shard].Resolutions[i].Refused
+		}
+		if left.Why == "" {
+			reply.Done++
+		} else {
+			reply.Refused = append(reply.Refused, left)
+		}
+	}
+	x.sendValue(reply)
+	return nil
+}
+
+// A page of outside transactions starts at a slot, written as chain, signer and nonce.
+const slotLayout = "%d-%x-%d"
+
+func (s *server) outside(x *exchange) *client.Problem {
+	list := wire.ListOutside{Limit: outsidePage}
+	if from := x.query.Get("from"); from != "" {
+		var signer []byte
+		if _, err := fmt.Sscanf(from, slotLayout, &list.From.Lane.ChainID, &signer, &list.From.Nonce); err != nil {
+			return fieldProblem(client.CodeInvalidField, "from", "must be the next of an earlier page")
+		}
+		list.From.Lane.Signer = common.BytesToAddress(signer)
+	}
+	views, refusal := s.stepShards(x, wire.Recover{List: &list})
+	if refusal != nil {
+		return refusal
+	}
+	var all []wire.Suggestion
+	more := false
+	for _, view := range views {
+		all, more = append(all, view.Suggestions...), more || view.More
+	}
+	slices.SortFunc(all, func(a, b wire.Suggestion) int {
+		return cmp.Or(a.Slot.Lane.Compare(b.Slot.Lane), cmp.Compare(a.Slot.Nonce, b.Slot.Nonce))
+	})
+	var page client.OutsidePage
+	var last order.Slot
+	for _, tx := range all[:min(len(all), outsidePage)] {
+		last = tx.Slot
+		page.Transactions = append(page.Transactions, client.Outside{
+			TxHash: tx.Hash, ChainID: last.Lane.ChainID, Signer: last.Lane.Signer, Nonce: uint64(last.Nonce), To: tx.To,
+			BlockNumber: tx.Block, Final: tx.Final, Reverted: tx.Reverted, Keys: tx.Keys, Unique: tx.Unique,
+		})
+	}
+	if more || len(all) > outsidePage {
+		page.Next = new(fmt.Sprintf(slotLayout, last.Lane.ChainID, last.Lane.Signer[:], last.Nonce+1))
+	}
+	x.sendValue(page)
+	return nil
+}

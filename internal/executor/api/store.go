@@ -1,0 +1,66 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// ask sends a request that the leader may hold for patience. unsure means that a write may have
+// been applied, whatever the reply or the problem says.
+func ask(ctx context.Context, shard *storeclient.Shard, patience time.Duration, request wire.Request) (reply *wire.Reply, unsure bool, refusal *client.Problem) {
+	ctx, cancel := context.WithTimeout(ctx, patience+storeTimeout)
+	defer cancel()
+	reply, unsure, err := shard.Do(ctx, request)
+	switch {
+	case err != nil:
+		refusal = leaderless(shard)
+	case reply.Problem == wire.NotFound:
+		refusal = problem(client.CodeNotFound, "%s", cmp.Or(reply.Detail, "there is no such lane or chain"))
+	case reply.Problem == wire.Gone:
+		refusal = problem(client.CodeCursorGone, "the events after this cursor have been deleted, or were lost in a restore; start again from now and read the orders that you follow")
+	case reply.Problem != 0:
+		refusal = problem(client.CodeUnavailable, "shard %d: %s", shard.Number, cmp.Or(reply.Detail, "the leader is busy"))
+	}
+	return reply, unsure, refusal
+}
+
+func leaderless(shard *storeclient.Shard) *client.Problem {
+	return problem(client.CodeUnavailable, "shard %d has no leader that answers this executor", shard.Number)
+}
+
+func outcomeUnknown() *client.Problem {
+	return problem(client.CodeOutcomeUnknown, "the store did not confirm this in time, and it may or may not have been saved; send the same request again, to any executor")
+}
+
+// read asks for something that changes nothing.
+func read(ctx context.Context, shard *storeclient.Shard, request wire.Request) (*wire.Reply, *client.Problem) {
+	reply, _, refusal := ask(ctx, shard, 0, request)
+	return reply, refusal
+}
+
+// write asks for a change. It goes on if the client leaves, since it may be applied either way.
+func write(shard *storeclient.Shard, request wire.Request) (reply *wire.Reply, unsure bool, refusal *client.Problem) {
+	reply, unsure, refusal = ask(context.Background(), shard, 0, request)
+	if refusal != nil && unsure || refusal == nil && len(reply.Results) != len(request.Submit)+len(request.Cancel) {
+		refusal = outcomeUnknown()
+	}
+	return reply, unsure, refusal
+}
+
+// onEach visits shards concurrently, and returns each one's problem, or nil, in the same order.
+func onEach(shards []*storeclient.Shard, visit func(*storeclient.Shard) *client.Problem) []*client.Problem {
+	refusals := make([]*client.Problem, len(shards))
+	var visits sync.WaitGroup
+	for i := 1; i < len(shards); i++ {
+		visits.Go(func() { refusals[i] = visit(shards[i]) })
+	}
+	refusals[0] = visit(shards[0])
+	visits.Wait()
+	return refusals
+}

@@ -1,0 +1,184 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// answer is what a client is told about one order: a status or a refusal.
+type answer struct {
+	status  int
+	refusal *client.Problem
+	saved   *order.Order
+}
+
+func (a *answer) code() int {
+	if a.refusal != nil {
+		return a.refusal.Status
+	}
+	return a.status
+}
+
+func (x *exchange) sendAnswer(a answer) {
+	if a.refusal != nil {
+		x.refuse(a.refusal, a.saved)
+	} else {
+		x.sendOrder(a.status, a.saved)
+	}
+}
+
+// entry is one order of a request.
+type entry struct {
+	spec *order.Spec
+	answer
+}
+
+func (s *server) submit(x *exchange) *client.Problem {
+	spec, refusal := parseOrder(x.body)
+	if refusal != nil {
+		return refusal
+	}
+	e := entry{spec: spec}
+	s.save(s.Store.Owner(spec.Key), []*entry{&e})
+	x.sendAnswer(e.answer)
+	return nil
+}
+
+func (s *server) submitBatch(x *exchange) *client.Problem {
+	entries, refusal := parseBatch(x.body)
+	if refusal != nil {
+		return refusal
+	}
+	owned := make([][]*entry, len(s.Store.Shards))
+	for _, e := range entries {
+		if e.refusal == nil {
+			shard := s.Store.Owner(e.spec.Key).Number
+			owned[shard] = append(owned[shard], e)
+		}
+	}
+	onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		for rest := owned[shard.Number]; len(rest) > 0; {
+			n := fitting(rest)
+			s.save(shard, rest[:n])
+			rest = rest[n:]
+		}
+		return nil
+	})
+	if slices.ContainsFunc(entries, func(e *entry) bool {
+		return mustWait(e.code()) || e.refusal != nil && e.refusal.Code == client.CodeRecovering
+	}) {
+		x.askToRetry()
+	}
+	sendList(x, "results", entries, appendEntry, "")
+	return nil
+}
+
+// fitting returns how many of entries one store request carries.
+func fitting(entries []*entry) int {
+	size := 0
+	for i, e := range entries {
+		if size += e.spec.Msgsize(); i > 0 && size > maxStoreRequest {
+			return i
+		}
+	}
+	return len(entries)
+}
+
+// save answers entries, which all belong to shard.
+func (s *server) save(shard *storeclient.Shard, entries []*entry) {
+	cluster := s.Node.Current()
+	submissions := make([]wire.Submission, len(entries))
+	for i, e := range entries {
+		e.refusal = forbids(cluster, e.spec)
+		submissions[i] = wire.Submission{Spec: e.spec, Refused: e.refusal != nil}
+	}
+	reply, unsure, refusal := write(shard, wire.Request{Submit: submissions})
+	for i, e := range entries {
+		switch {
+		case refusal != nil:
+			e.refusal = refusal
+		case reply.Results[i].Status != wire.Forbidden:
+			e.answer = answerTo(reply.Results[i], unsure)
+		case e.refusal != nil && s.Node.Current() == cluster && s.Node.SharesPolicy(shard.Number, e.spec.ChainID): // The refusal stands.
+		case unsure:
+			e.refusal = outcomeUnknown()
+		default:
+			e.refusal = problem(client.CodeUnavailable, "the configuration of %s differs from most nodes' for chain %d, so it cannot judge this order; try another executor", s.Node.Name, e.spec.ChainID)
+		}
+		s.metrics.submissions.WithLabelValues(strconv.Itoa(e.code())).Inc()
+	}
+}
+
+// forbids returns the rule of a configuration that stands against an order.
+func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
+	chain := cluster.Chain(spec.ChainID)
+	if chain == nil {
+		return fieldProblem(client.CodeUnknownChain, "chain_id", "chain %d is not configured", spec.ChainID)
+	}
+	err := chain.Policy.Call(spec.Call)
+	if err == nil {
+		err = chain.Policy.Gas(spec.GasLimit)
+	}
+	if err == nil {
+		return nil
+	}
+	field, rule, _ := strings.Cut(err.Error(), ": ")
+	return fieldProblem(client.CodePolicy, field, "%s", rule)
+}
+
+// answerTo translates the store's verdict on a submission or a cancellation.
+func answerTo(result wire.Result, unsure bool) answer {
+	// The lost try may be what saved the order, and these two would deny that this request did.
+	if unsure && (result.Status == wire.AlreadySaved || result.Status == wire.StaleRevision) {
+		return answer{refusal: outcomeUnknown()}
+	}
+	saved := result.Order
+	switch result.Status {
+	case wire.Saved, wire.MayExecute:
+		return answer{status: http.StatusAccepted, saved: saved}
+	case wire.AlreadySaved, wire.NeverExecutes:
+		return answer{status: http.StatusOK, saved: saved}
+	case wire.Conflict, wire.StaleRevision, wire.TooLate, wire.Executed:
+		return answer{refusal: conflict(result.Status, saved), saved: saved}
+	case wire.Recovering:
+		return answer{refusal: recovering()}
+	}
+	// What follows says that nothing was saved, but speaks only for the last try.
+	if unsure {
+		return answer{refusal: outcomeUnknown()}
+	}
+	switch result.Status {
+	case wire.AlreadyExpired:
+		return answer{refusal: fieldProblem(client.CodeExpired, "expires_at", "has already passed")}
+	case wire.Overloaded:
+		return answer{refusal: problem(client.CodeOverloaded, "the store holds as many open orders, or distinct trigger calls, as it may")}
+	case wire.DiskFull:
+		return answer{refusal: problem(client.CodeDiskFull, "the store's disk is nearly full, so it only settles the orders that it has")}
+	case wire.WrongShard:
+		return answer{refusal: problem(client.CodeUnavailable, "this executor's configuration disagrees with the store's about which shard owns the key")}
+	}
+	return answer{refusal: outcomeUnknown()}
+}
+
+// conflict may lack the saved order, which the store leaves out of a reply that grows too large.
+func conflict(status wire.Status, saved *order.Order) *client.Problem {
+	switch {
+	case status == wire.Executed:
+		return problem(client.CodeAlreadyConfirmed, "the order has confirmed, and cannot be cancelled")
+	case saved != nil && saved.CancelledInAdvance():
+		return problem(client.CodeCancelled, "the key was cancelled before any order was saved under it")
+	case status == wire.StaleRevision:
+		return fieldProblem(client.CodeStaleRevision, "revision", "the key is already saved at a higher revision")
+	case status == wire.TooLate:
+		return problem(client.CodeTooLate, "the order is signed or has ended, and can no longer be replaced")
+	}
+	return problem(client.CodeConflict, "the key is already saved with other content; use a new key for a new order, or a higher revision to replace this one")
+}

@@ -1,0 +1,99 @@
+// Finds one order and draws its history.
+import type { Attempt, Condition, Failure, Order } from "../../../../clients/typescript/src/types.ts";
+import { ApiError } from "./api.ts";
+import { type Child, type Column, chip, code, facts, h, table } from "./dom.ts";
+import { coins, count, gwei, instant } from "./format.ts";
+import { words } from "./problems.ts";
+
+/** A key can look like a hash or have a space at its edge, so the text as typed is tried first. */
+export async function findOrder(query: string, read: (path: string) => Promise<Order>): Promise<Order> {
+  const keys = [...new Set([query, query.trim()])].filter((key) => !/^\.{0,2}$/.test(key));
+  const paths = keys.map((key) => `orders/${encodeURIComponent(key)}`);
+  const hash = /^(?:0x)?([\da-f]{64})$/i.exec(query.trim())?.[1];
+  if (hash) paths.push(`transactions/0x${hash}`);
+  let why = "";
+  for (const path of paths) {
+    try {
+      return await read(path);
+    } catch (error) {
+      if (!(error instanceof ApiError && [400, 404].includes(error.status))) throw error;
+      if (hash) why = ` As a hash: ${error.message}.`;
+    }
+  }
+  throw new ApiError(404, `No order has the key “${query.trim()}”.${why}`);
+}
+
+const tones = {
+  waiting: "muted",
+  queued: "info",
+  sent: "info",
+  included: "info",
+  confirmed: "good",
+  failed: "bad",
+} as const;
+const operators = { eq: "=", ne: "≠", lt: "<", lte: "≤", gt: ">", gte: "≥" };
+
+const failure = (f?: Failure) => f && [words(f.reason), f.detail].filter(Boolean).join(": ");
+const condition = (c: Condition) =>
+  h(
+    "div",
+    {},
+    `word ${c.word ?? 0} ${operators[c.op]} ${c.value} from `,
+    code(c.to),
+    h("div", { class: "muted" }, code(c.data)),
+  );
+
+function attemptColumns(order: Order): Column<Attempt>[] {
+  const mined = (attempt: Attempt) => order.blockHash !== undefined && attempt.txHash === order.txHash;
+  return [
+    [
+      "Signed",
+      (a) => [instant(a.at), h("div", { class: "muted" }, `epoch ${a.epoch}, checked block ${count(a.checkedBlock)}`)],
+    ],
+    ["Kind", (a) => [`${words(a.kind)} `, mined(a) && chip("good", "mined")]],
+    ["Cap / tip, gwei", (a) => `${gwei(a.maxFeePerGas)} / ${gwei(a.maxPriorityFeePerGas)}`, "number"],
+    ["Transaction", (a) => code(a.txHash), "prose"],
+  ];
+}
+
+export function drawOrder(order: Order): Child[] {
+  const { lastCheck, preconditions = [], feePaid } = order;
+  const summary = facts([
+    ["Key", code(order.key)],
+    ["State", chip(tones[order.state], order.state)],
+    ["Failure", failure(order.failure)],
+    ["Stopping", failure(order.stopping)],
+    ["Outcome", [order.outcome, order.revertReason].filter(Boolean).join(": ")],
+    [
+      "Last check",
+      lastCheck && `${failure(lastCheck)} (block ${count(lastCheck.blockNumber)}, ${instant(lastCheck.at)})`,
+    ],
+    ["Accepted", instant(order.acceptedAt)],
+    ["Not before", instant(order.notBefore)],
+    ["Expires", !order.endedAt && instant(order.deadline)],
+    ["Ended", instant(order.endedAt)],
+    ["Chain", order.chainId?.toString()],
+    ["Slot", order.nonce !== undefined && h("span", {}, `nonce ${order.nonce} of `, code(order.signer))],
+    ["Block", order.blockNumber !== undefined && h("span", {}, `${count(order.blockNumber)} `, code(order.blockHash))],
+    ["Gas paid", feePaid !== undefined && `${gwei(feePaid)} gwei for ${count(order.gasUsed ?? 0)} gas`],
+  ]);
+  const request = facts([
+    ["To", code(order.to)],
+    ["Value", order.value ? coins(order.value) : undefined],
+    ["Data", code(order.data)],
+    ["Trigger", order.trigger && condition(order.trigger)],
+    ["Preconditions", preconditions.length > 0 && h("div", {}, ...preconditions.map(condition))],
+    ["OCO set", order.oco],
+    ["Exclusive", order.exclusive && "yes"],
+    ["Revision", order.revision ? String(order.revision) : undefined],
+  ]);
+  return [
+    h("dl", { class: "facts" }, ...summary),
+    h("h3", {}, "Attempts"),
+    order.attempts.length > 0
+      ? h("div", { class: "scroll" }, table(attemptColumns(order), order.attempts))
+      : "Nothing has been signed.",
+    request.length > 0 && h("h3", {}, "Request"),
+    h("dl", { class: "facts" }, ...request),
+  ];
+}

@@ -1,0 +1,172 @@
+// The page in Chromium, against a real cluster. Set CHROMIUM if the browser is not `chromium` on the PATH.
+import assert from "node:assert/strict";
+import { after, type TestContext, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Kestrel } from "@kestrel-perps/client";
+import { chromium, type Page } from "playwright-core";
+import { parseEther, toHex } from "viem";
+import { buy, run, sim, startDevnet, until } from "../../../../clients/typescript/test/devnet.ts";
+
+const dev = await startDevnet();
+const kestrel = new Kestrel(dev);
+const [chain] = dev.chains;
+const url = `${dev.api[0]}/ui/`;
+
+const executablePath = process.env.CHROMIUM ?? (await run("which", ["chromium"])).stdout.trim();
+const browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
+after(() => browser.close());
+
+/** Opens the page. The test fails on any exception, breach of the content policy or request to another origin. */
+async function open(t: TestContext, fragment = `#token=${dev.token}`): Promise<Page> {
+  const page = await browser.newPage({ viewport: { width: 1280, height: 900 } });
+  page.setDefaultTimeout(60_000);
+  const complaints: string[] = [];
+  page.on("pageerror", (error) => complaints.push(error.message));
+  page.on("console", (line) => line.text().startsWith("Failed to load resource") || complaints.push(line.text()));
+  page.on("request", (request) => request.url().startsWith(dev.api[0]) || complaints.push(request.url()));
+  t.after(async () => {
+    await page.close();
+    assert.deepEqual(complaints, []);
+  });
+  await page.goto(url + fragment);
+  return page;
+}
+
+const sees = (page: Page, selector: string, text: string | RegExp) =>
+  page.locator(selector).filter({ hasText: text }).first().waitFor();
+
+async function lookUp(page: Page, query: string): Promise<void> {
+  await page.keyboard.press("Escape");
+  await page.getByLabel("Order key or transaction hash").fill(query);
+  await page.keyboard.press("Enter");
+}
+
+test("it asks for a token, by keyboard alone, and keeps it only for the tab", async (t) => {
+  const page = await open(t, "");
+  await page.keyboard.type("wrong\n");
+  await sees(page, "#refusal", "The token was refused");
+  await page.keyboard.type(` "${dev.token}", \n`);
+  await sees(page, "#problems", "All healthy");
+
+  await page.reload();
+  await sees(page, "#nodes", /store-\d leader/);
+  assert.equal(await page.evaluate("localStorage.length + document.cookie.length"), 0);
+  await page.getByRole("button", { name: "Forget token" }).press("Enter");
+  assert.equal(await page.evaluate("sessionStorage.length"), 0);
+  assert(await page.locator("#dashboard").isHidden());
+});
+
+test("a token in the address is used and removed, and both themes fit a phone", async (t) => {
+  const page = await open(t);
+  await sees(page, "#problems", "All healthy");
+  assert.equal(page.url(), url);
+  assert.equal(await page.locator("#lanes tbody tr").count(), dev.addresses.length * dev.chains.length);
+
+  await page.setViewportSize({ width: 375, height: 700 });
+  assert.equal(await page.evaluate("document.documentElement.scrollWidth"), 375);
+  const background = () => page.evaluate("getComputedStyle(document.documentElement).backgroundColor");
+  const light = await background();
+  await page.emulateMedia({ colorScheme: "dark" });
+  assert.notEqual(await background(), light);
+});
+
+test("an order is found by key or hash, and a key made of HTML stays text", async (t) => {
+  const key = `<img src=x onerror="document.title='owned'"><b>&amp;#?%20`;
+  const page = await open(t);
+  await kestrel.submit(buy(key, chain));
+  await lookUp(page, ` ${key} `);
+  await sees(page, "#history .chip", "confirmed");
+  assert.equal(await page.locator("#history dd").first().textContent(), key);
+  assert.equal(await page.locator("#order img, #order b").count(), 0);
+
+  const { txHash } = await kestrel.get(key);
+  assert(txHash);
+  await lookUp(page, txHash.toUpperCase());
+  await sees(page, "#history tbody tr", new RegExp(`mined.*${txHash}`));
+
+  await lookUp(page, "<i>nobody");
+  await sees(page, "#order-problem", "No order has the key “<i>nobody”.");
+  await sees(page, "#counts", /confirmed1failed0/);
+  assert.match((await page.locator("#wait path").first().getAttribute("d")) ?? "", /^M[\d.]+ [\d.]+h0$/);
+});
+
+test("an unfunded lane comes first, with its advice, until it is funded", async (t) => {
+  const page = await open(t);
+  const signer = dev.addresses[2];
+  await sim(chain, "sim_setBalance", signer, "0x0");
+  await sees(page, "#problems", /1 lane: unfunded.*Send the chain's native coin/);
+  await sees(page, "#lanes tbody tr:first-child", new RegExp(`unfunded${chain.chain_id}${signer}`, "i"));
+  await sim(chain, "sim_setBalance", signer, toHex(parseEther("100")));
+  await sees(page, "#problems", "All healthy");
+});
+
+test("a blocking nonce links to its order, and keeps the focus across refreshes", async (t) => {
+  const page = await open(t);
+  for (const sender of dev.addresses) await sim(chain, "sim_hold", { sender });
+  t.after(() => sim(chain, "sim_heal"));
+  await kestrel.submit(buy("held a+b&c", chain));
+  await sees(page, "#problems", "1 lane: stuck");
+  await page.locator("#lanes a").focus();
+  const source = await page.locator("#source").textContent();
+  await until("a refresh", async () => (await page.locator("#source").textContent()) !== source);
+  await page.keyboard.press("Enter");
+  await sees(page, "#history", /held a\+b&c.*original/);
+});
+
+test("a paused chain is one problem, and the orders that it delayed are another", async (t) => {
+  const page = await open(t);
+  const setMode = (mode: string) => run(dev.binary, ["set", "chain", "9002", `--mode=${mode}`, `--dir=${dev.dir}`]);
+  await sees(page, "#problems", "All healthy");
+  await setMode("paused");
+  await sees(page, "#problems", "Chain 9002: paused");
+  await kestrel.submit({ ...buy("delayed", chain), chainId: 9002 });
+  await sleep(1500);
+  await until("one problem", async () => (await page.locator(".problem").count()) === 1);
+  await setMode("active");
+  await sees(page, "#problems", "Orders are waiting");
+});
+
+test("a warning is a problem, with its advice, and its text stays text", async (t) => {
+  const page = await open(t);
+  await page.route("**/v1/status", async (route) => {
+    const warning = { kind: "new_kind", urgent: true, node: "store-2", chain_id: 9001, detail: "<hr>" };
+    const warnings = [{ ...warning, why: "It is odd.", advice: "Mend it." }];
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), health: "degraded", warnings } });
+  });
+  await sees(page, "#problems .bad", /store-2, chain 9001: new kind.*It is odd. Mend it. \(<hr>\)/);
+  await sees(page, "#chains", "degraded");
+  assert.doesNotMatch(await page.locator("#problems").innerText(), /healthy/i);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("of 480 lanes, the unhealthy one is first and a filter finds any other", async (t) => {
+  const page = await open(t);
+  await page.route("**/v1/lanes", async (route) => {
+    const [model] = (await (await route.fetch()).json()).lanes;
+    const lanes = Array.from({ length: 480 }, (_, i) => {
+      const health = i === 400 ? "new_cause" : "healthy";
+      return { ...model, signer: toHex(0xabc000 + i, { size: 20 }), health, detail: i === 400 ? "<hr>" : "" };
+    });
+    await route.fulfill({ json: { lanes } });
+  });
+  await sees(page, "#lanes tbody tr:first-child", /new cause.*abc190.*<hr>/);
+  assert.equal(await page.locator("#lanes tbody tr").count(), 480);
+  await page.getByLabel("Filter lanes").fill("ABC1DF");
+  await sees(page, "#shown", "1 of 480");
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("it shows dead nodes, a lost quorum and an unreachable API, and recovers", async (t) => {
+  const page = await open(t);
+  await sees(page, "#problems", "All healthy");
+  await dev.kill("store-1");
+  await sees(page, "#problems", /store-1\. Shard 0 stops if it loses another/);
+  await dev.kill("store-2");
+  await sees(page, "#problems", /Shard 0 has no leader.*Start all of its stores.*Lanes are stale/);
+
+  await dev.kill("executor-1");
+  await sees(page, "#stale", /Stale since .* unreachable/);
+  for (const name of ["store-1", "store-2", "executor-1"]) dev.restart(name);
+  await page.locator("#dashboard:not(.stale)").waitFor();
+  await sees(page, "#problems", "All healthy");
+});

@@ -1,0 +1,300 @@
+package follow_test
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/follow"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The contracts that probes call.
+var (
+	prompt    = common.Address{1}
+	slow      = common.Address{2}
+	reverting = common.Address{3}
+	empty     = common.Address{4}
+)
+
+const maxBatch = 100
+
+var errTimeout = errors.New("timed out")
+
+// rig is a follower with its chain and its ledger. Each pass sees one new block.
+type rig struct {
+	follow.Source
+	*follow.Follower
+	t     *testing.T
+	state wire.ChainState
+	head  uint64
+	// capacity is how many calls of one read are answered in time.
+	capacity int
+	// tentative blocks come from one endpoint, and errands wait for the other.
+	tentative bool
+	errands   []func(context.Context, follow.Source)
+	// held counts the passes that waited for a timeout.
+	held     int
+	finalErr error
+	receipts []wire.Receipt
+	// final is the final block. While it is nil, that is ahead of the head with which the pass began.
+	final *order.BlockRef
+}
+
+func ref(number uint64) order.BlockRef {
+	return order.BlockRef{Number: number, Hash: common.Hash{1, byte(number)}}
+}
+
+func rival(number uint64) order.BlockRef {
+	return order.BlockRef{Number: number, Hash: common.Hash{2, byte(number)}}
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{t: t, head: 1, capacity: 1 << 20, state: wire.ChainState{Chain: order.Chain{Cursor: ref(1)}, Next: 2, AgreedTo: 1, Tag: true}}
+	r.Follower = follow.New(chain.Profile{}, r, follow.PartSize)
+	return r
+}
+
+func (r *rig) watch(to common.Address, count int) {
+	for i := range count {
+		r.state.Probes = append(r.state.Probes, order.Probe{To: to, Data: binary.AppendUvarint(nil, uint64(i))})
+	}
+}
+
+func (r *rig) observe() (*wire.Observation, error) {
+	r.head++
+	state := r.state
+	state.NewProbes = true
+	r.Tell(&state)
+	return r.Observe(r.t.Context(), chain.Head{BlockRef: ref(r.head)}, 0)
+}
+
+func (r *rig) passes(count int) (seen *wire.Observation) {
+	for range count {
+		var err error
+		if seen, err = r.observe(); err != nil {
+			r.t.Fatal(err)
+		}
+		r.state.Chain.Cursor, r.state.Next = ref(r.head), r.head+1
+	}
+	return seen
+}
+
+func (r *rig) expect(seen *wire.Observation, read, unreadable int) {
+	r.t.Helper()
+	if len(seen.Readings) != read || len(seen.Unreadable) != unreadable {
+		r.t.Fatalf("%d were read and %d were not, want %d and %d", len(seen.Readings), len(seen.Unreadable), read, unreadable)
+	}
+}
+
+func (r *rig) Sole() bool { return false }
+
+func (r *rig) Go(work func(context.Context, follow.Source)) { r.errands = append(r.errands, work) }
+
+func (r *rig) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
+	blocks, err := r.ConfirmBlocks(ctx, from, count, signers)
+	if r.tentative {
+		return blocks, 0, err
+	}
+	return blocks, len(blocks), err
+}
+
+func (r *rig) ConfirmBlocks(_ context.Context, from uint64, count int, _ map[common.Address]bool) (blocks []wire.Block, _ error) {
+	for i := range uint64(count) {
+		blocks = append(blocks, wire.Block{Ref: ref(from + i), Receipts: r.receipts})
+	}
+	return blocks, nil
+}
+
+func (r *rig) Finalized(context.Context) (order.BlockRef, error) {
+	return *cmp.Or(r.final, new(ref(r.head+2))), r.finalErr
+}
+
+func (r *rig) Strangers(_ context.Context, _ order.BlockRef, hashes []common.Hash) (strangers []wire.Stranger, _ error) {
+	data := make([]byte, 127<<10)
+	for i, hash := range hashes {
+		if strangers = append(strangers, wire.Stranger{Hash: hash}); i < 100 {
+			strangers[i].Call.Data = data
+		}
+	}
+	return strangers, nil
+}
+
+func (r *rig) answer(queries []chain.Query) (answers []chain.Answer) {
+	for batch := range slices.Chunk(queries, maxBatch) {
+		late := len(answers) >= r.capacity || slices.ContainsFunc(batch, func(q chain.Query) bool { return q.Call.To == slow })
+		for _, q := range batch {
+			answer := chain.Answer{Status: chain.Answered, Data: make([]byte, common.HashLength)}
+			switch {
+			case late:
+				answer = chain.Answer{Detail: errTimeout.Error()}
+			case q.Call.To == reverting:
+				answer = chain.Answer{Status: chain.Reverted, Detail: "paused"}
+			case q.Call.To == empty:
+				answer.Data = nil
+			}
+			answers = append(answers, answer)
+		}
+	}
+	return answers
+}
+
+func (r *rig) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) []chain.Answer {
+	answers := r.answer(queries)
+	if slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown }) {
+		r.held++
+	}
+	return answers
+}
+
+func (r *rig) Try(_ order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
+	answers := make(chan []chain.Answer, 1)
+	answers <- r.answer(queries)
+	return answers
+}
+
+func TestASlowTriggerHoldsUpNeitherOthersNorBlocks(t *testing.T) {
+	r := newRig(t)
+	r.watch(slow, 1)
+	r.watch(prompt, 199)
+	r.expect(r.passes(3), 199, 1)
+	if r.expect(r.passes(20), 199, 1); r.held != 1 {
+		t.Fatalf("%d passes waited for it", r.held)
+	}
+	r.state.Probes = r.state.Probes[1:]
+	r.expect(r.passes(1), 199, 0)
+}
+
+func TestManySlowTriggersDoNotDelayRecoveryFromAFault(t *testing.T) {
+	r := newRig(t)
+	r.watch(slow, 1000)
+	r.watch(prompt, 200)
+	r.passes(100)
+	r.capacity = 0
+	r.expect(r.passes(1), 0, 1200)
+	r.capacity = 1 << 20
+	r.expect(r.passes(3), 200, 1000)
+}
+
+func TestTriggersAreSoonReadAgainAfterAnOutage(t *testing.T) {
+	r := newRig(t)
+	r.watch(prompt, 10_000)
+	r.capacity = 0
+	r.expect(r.passes(50), 0, 10_000)
+	r.capacity = 1 << 20
+	r.expect(r.passes(8), 10_000, 0)
+}
+
+func TestAnEndpointTooSlowForAllTriggersReadsEachInTurn(t *testing.T) {
+	r, read := newRig(t), map[common.Hash]bool{}
+	r.watch(prompt, 1000)
+	r.capacity = 300
+	for range 4 {
+		for _, reading := range r.passes(1).Readings {
+			read[reading.Probe] = true
+		}
+	}
+	if len(read) != 1000 {
+		t.Fatalf("%d were ever read", len(read))
+	}
+}
+
+func TestATriggerWithoutAValueIsReported(t *testing.T) {
+	r := newRig(t)
+	r.watch(reverting, 1)
+	r.watch(empty, 1)
+	want := []wire.Unreadable{
+		{Probe: r.state.Probes[0].Digest(), Detail: "its call reverted: paused"},
+		{Probe: r.state.Probes[1].Digest(), Detail: "its call returned 0 bytes, too few for word 0"},
+	}
+	if got := r.passes(1).Unreadable; !slices.Equal(got, want) {
+		t.Fatalf("%+v", got)
+	}
+}
+
+func TestFinalityThatIsAlwaysAheadOfTheBlocksStillAdvances(t *testing.T) {
+	r, final := newRig(t), uint64(0)
+	for range 20 {
+		if seen := r.passes(1); seen.Final != nil && seen.Final.Number <= r.head {
+			final = seen.Final.Number
+		}
+	}
+	if final+2 < r.head {
+		t.Fatalf("block %d is final, and %d the head", final, r.head)
+	}
+	r.finalErr = errTimeout
+	if r.passes(1); !errors.Is(r.FinalError(), errTimeout) {
+		t.Fatal("a failure to read the final block is not reported")
+	}
+}
+
+func TestBlocksOfAnotherForkThanTheHeadAreReportedButNotAsFinal(t *testing.T) {
+	r := newRig(t)
+	r.final = new(ref(2))
+	r.Tell(&r.state)
+	for _, head := range []order.BlockRef{rival(3), ref(3)} {
+		seen, err := r.Observe(t.Context(), chain.Head{BlockRef: head}, 0)
+		if err != nil || len(seen.Blocks) != 2 || (seen.Final != nil) != (head == ref(3)) {
+			t.Errorf("at head %v: %+v, %v", head, seen, err)
+		}
+	}
+}
+
+// The head may be orphaned while the final block is read. A ledger that began with it as final could
+// never find the fork.
+func TestFollowingDoesNotStartAtAHeadThatFinalityHasOvertaken(t *testing.T) {
+	for _, final := range []order.BlockRef{rival(2), ref(3)} {
+		r := newRig(t)
+		r.state.Chain.Cursor, r.final = order.BlockRef{}, &final
+		if seen := must.Get(r.observe()); seen.Final != nil {
+			t.Errorf("it starts at block 2 with %v as final", seen.Final)
+		}
+		r.final = nil
+		if seen := must.Get(r.observe()); seen.Final == nil || *seen.Final != final {
+			t.Errorf("at block 3 it reports %v as final, not %v", seen.Final, final)
+		}
+	}
+}
+
+func TestABlockOfAnySizeIsReportedInBoundedParts(t *testing.T) {
+	r := newRig(t)
+	r.receipts, r.state.Explain = make([]wire.Receipt, 100_000), []common.Hash{{}}
+	r.Tell(&r.state)
+	for reported := 0; reported < len(r.receipts); {
+		seen := must.Get(r.Observe(t.Context(), chain.Head{BlockRef: ref(2)}, 0))
+		for _, part := range seen.Blocks {
+			if part.Skipped != reported || part.Receipts[0].Tx == nil || part.Msgsize() > 1<<20 || seen.Msgsize() > 16<<20 {
+				t.Fatalf("after %d receipts came a part of %d bytes that skips %d, in %d", reported, part.Msgsize(), part.Skipped, seen.Msgsize())
+			}
+			reported += len(part.Receipts)
+		}
+		if (seen.At == ref(2)) != (reported == len(r.receipts)) {
+			t.Fatalf("after %d receipts it is at %v", reported, seen.At)
+		}
+	}
+}
+
+func TestBlocksDoNotWaitForAnEndpointThatHasNotAgreed(t *testing.T) {
+	r := newRig(t)
+	r.tentative, r.receipts = true, make([]wire.Receipt, 1)
+	first := r.passes(1).Blocks[0]
+	if seen := r.passes(5); !seen.Blocks[0].Tentative || len(seen.Agreed) > 0 || len(r.errands) != 1 {
+		t.Fatalf("%+v, with %d reads in the background", seen, len(r.errands))
+	}
+	r.errands[0](t.Context(), r)
+	if got := r.passes(1).Agreed; !slices.Equal(got, []wire.AgreedBlock{{Ref: first.Ref, Digest: first.Digest}}) {
+		t.Fatalf("%+v", got)
+	}
+	r.errands[1](t.Context(), r)
+	if got := r.passes(1).Agreed; len(got) != 6 || got[0].Ref != ref(3) {
+		t.Fatalf("%+v", got)
+	}
+}

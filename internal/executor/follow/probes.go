@@ -1,0 +1,190 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// ProbesTimeout keeps slow trigger calls from holding up blocks for long.
+	ProbesTimeout = time.Second
+	// trialParts is the most reads that one ward has in flight.
+	trialParts = 16
+	// partGrowth is how much larger parts get after a trial that most passed, or smaller if not.
+	partGrowth = 4
+)
+
+// probes reads the trigger calls. They share requests, so one slow call leaves its neighbours
+// unanswered too. Whatever goes unanswered is therefore set aside and tried in the background, in
+// ever smaller parts, and is read with the rest again once it has been answered.
+type probes struct {
+	byDigest map[common.Hash]*probe
+	// prompt are read for each block. Those that went unanswered last come first, so that an
+	// endpoint too slow for all of them does not always cut off the same.
+	prompt []*probe
+	// doubted went unanswered among others, and slow went unanswered alone. They are kept apart
+	// so that many slow calls do not stand in the way of one that only met a passing fault.
+	doubted, slow ward
+}
+
+type probe struct {
+	order.Probe
+	digest common.Hash
+	// trouble is why it was last not answered.
+	trouble string
+}
+
+// ward holds probes that are set aside. They take turns at its trials, of which it runs one at a time.
+type ward struct {
+	waiting []*probe
+	parts   []part
+	// size is how many probes each part of the last trial had, and lead by how many the parts that
+	// were answered outnumber the others.
+	size, lead int
+}
+
+type part struct {
+	probes  []*probe
+	answers <-chan []chain.Answer
+}
+
+// replace takes a new set of probes, and keeps what is known of those that stay.
+func (p *probes) replace(list []order.Probe) {
+	former := p.byDigest
+	p.byDigest = make(map[common.Hash]*probe, len(list))
+	for _, call := range list {
+		digest := call.Digest()
+		if p.byDigest[digest] = former[digest]; former[digest] == nil {
+			p.byDigest[digest] = &probe{Probe: call, digest: digest}
+			p.prompt = append(p.prompt, p.byDigest[digest])
+		}
+	}
+	for _, list := range []*[]*probe{&p.prompt, &p.doubted.waiting, &p.slow.waiting} {
+		*list = slices.DeleteFunc(*list, p.gone)
+	}
+}
+
+func (p *probes) gone(one *probe) bool { return p.byDigest[one.digest] != one }
+
+// read reports every probe as either a reading or unreadable.
+func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation) {
+	p.prompt = slices.Concat(p.collect(&p.slow), p.collect(&p.doubted), p.prompt)
+	if len(p.prompt) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, ProbesTimeout)
+		defer cancel()
+		asked := p.prompt
+		p.prompt = asked[:0]
+		for i, answer := range source.Read(ctx, seen.At, queries(asked)) {
+			if answer.Status == chain.Unknown {
+				p.doubted.admit(asked[i], &answer)
+			} else {
+				asked[i].report(&answer, seen)
+				p.prompt = append(p.prompt, asked[i])
+			}
+		}
+	}
+	for _, w := range []*ward{&p.doubted, &p.slow} {
+		w.report(seen)
+		w.try(source, seen.At)
+	}
+}
+
+func queries(probes []*probe) []chain.Query {
+	list := make([]chain.Query, len(probes))
+	for i, one := range probes {
+		list[i] = check.ProbeQuery(&one.Probe)
+	}
+	return list
+}
+
+func (one *probe) report(answer *chain.Answer, seen *wire.Observation) {
+	switch word, long := one.Read(answer.Data); {
+	case answer.Status == chain.Reverted:
+		one.reportUnreadable("its call reverted: "+answer.Detail, seen)
+	case !long:
+		one.reportUnreadable(fmt.Sprintf("its call returned %d bytes, too few for word %d", len(answer.Data), one.Word), seen)
+	default:
+		seen.Readings = append(seen.Readings, wire.Reading{Probe: one.digest, Value: word})
+	}
+}
+
+func (one *probe) reportUnreadable(why string, seen *wire.Observation) {
+	seen.Unreadable = append(seen.Unreadable, wire.Unreadable{Probe: one.digest, Detail: why})
+}
+
+// collect takes the parts of a ward's trial that have ended, and returns the probes that were answered.
+func (p *probes) collect(w *ward) (answered []*probe) {
+	w.parts = slices.DeleteFunc(w.parts, func(tried part) bool {
+		var answers []chain.Answer
+		select {
+		case answers = <-tried.answers:
+		default:
+			return false
+		}
+		before := len(answered)
+		for i, one := range tried.probes {
+			switch {
+			case p.gone(one):
+			case answers[i].Status != chain.Unknown:
+				answered = append(answered, one)
+			case len(tried.probes) == 1:
+				p.slow.admit(one, &answers[i])
+			default:
+				w.admit(one, &answers[i])
+			}
+		}
+		if len(answered) > before {
+			w.lead++
+		} else {
+			w.lead--
+		}
+		return true
+	})
+	return answered
+}
+
+func (w *ward) admit(one *probe, answer *chain.Answer) {
+	one.trouble = "its call was not answered: " + answer.Detail
+	w.waiting = append(w.waiting, one)
+}
+
+func (w *ward) report(seen *wire.Observation) {
+	for _, one := range w.waiting {
+		one.reportUnreadable(one.trouble, seen)
+	}
+	for _, tried := range w.parts {
+		for _, one := range tried.probes {
+			one.reportUnreadable(one.trouble, seen)
+		}
+	}
+}
+
+// try starts a trial unless one is running. Parts shrink until the slow calls stand alone, and grow
+// again while they are answered, so that the ward empties quickly after an outage.
+func (w *ward) try(source Source, at order.BlockRef) {
+	if len(w.parts) > 0 {
+		return
+	}
+	even := (len(w.waiting) + trialParts - 1) / trialParts
+	switch {
+	case w.size == 0:
+		w.size = even
+	case w.lead > 0:
+		w.size = min(w.size*partGrowth, even)
+	default:
+		w.size = min(max(w.size/partGrowth, 1), even)
+	}
+	for w.lead = 0; len(w.waiting) > 0 && len(w.parts) < trialParts; {
+		taken := slices.Clone(w.waiting[:min(w.size, len(w.waiting))])
+		w.parts, w.waiting = append(w.parts, part{taken, source.Try(at, queries(taken))}), w.waiting[len(taken):]
+	}
+}

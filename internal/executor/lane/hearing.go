@@ -1,0 +1,118 @@
+package lane
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxHeard is the most orders in one hearing. Past maxUnheard more are dropped, to be asked for again.
+	maxHeard, maxUnheard = 64, 1024
+	// slotWitnesses is how many other addresses try a signed call. Its own could send it a moment ago.
+	slotWitnesses = 2
+)
+
+// hearings confirm failed checks. They wait for a second endpoint, so nothing else waits for them.
+type hearings struct {
+	waiting []hearingCase
+	listed  map[order.ID]bool
+	// open are being read as id, at head.
+	open []hearingCase
+	id   uint64
+	head chain.Head
+}
+
+type hearingCase struct {
+	item wire.Item
+	// slot is nil for an unsigned order.
+	slot *slot
+	// failedAt is the block of the failed check. No older one may confirm it.
+	failedAt uint64
+	hearing  check.Hearing
+	// nonce is the index of the signer's nonce, for a slot.
+	nonce int
+}
+
+func (h *hearings) ask(c hearingCase) {
+	if !h.listed[c.item.Order] && len(h.waiting) < maxUnheard {
+		h.listed[c.item.Order], h.waiting = true, append(h.waiting, c)
+	}
+}
+
+func (l *Lane) stepHearings() {
+	h := &l.hearings
+	if len(h.waiting) == 0 || len(h.open) > 0 || !l.current {
+		return
+	}
+	signer, count := l.state.ID.Signer, min(len(h.waiting), maxHeard)
+	others := slices.DeleteFunc(l.world.Addresses(), func(a common.Address) bool { return a == signer })
+	var plan check.Plan
+	for _, c := range h.waiting[:count] {
+		witnesses := others
+		switch {
+		case l.head.Number < c.failedAt:
+			delete(h.listed, c.item.Order)
+			continue
+		case c.slot != nil:
+			c.nonce, witnesses = plan.Nonce(signer), others[:min(len(others), slotWitnesses)]
+		case c.item.Witness != common.Address{}:
+			witnesses = []common.Address{c.item.Witness}
+		}
+		c.hearing = plan.Hearing(c.item.Spec, signer, witnesses)
+		h.open = append(h.open, c)
+	}
+	if h.waiting = slices.Delete(h.waiting, 0, count); len(h.open) > 0 {
+		h.id, h.head = l.nextID(), l.head
+		l.world.Confirm(h.id, h.head.BlockRef, plan.Queries)
+	}
+}
+
+func (l *Lane) heard(answers []chain.Answer) {
+	h := &l.hearings
+	var findings []wire.Verdict
+	for _, c := range h.open {
+		delete(h.listed, c.item.Order)
+		switch result := c.hearing.Result(answers); {
+		case result.Failure.Reason == "":
+		case c.slot == nil:
+			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
+		case c.slot.doubt.Standing < check.Unconfirmed: // It has passed a check since.
+		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.order.Nonce:
+			l.weigh(c.slot, &result, &h.head, l.now)
+		}
+	}
+	if h.open = nil; len(findings) > 0 {
+		l.world.Ready(&wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Findings: findings})
+	}
+}
+
+func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head) wire.Verdict {
+	return wire.Verdict{
+		Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Block: head.Number, Made: head.Time,
+		Failure: result.Failure, Wick: result.Wick, Support: result.Support,
+		BlockTime: l.cfg.Profile.BlockTime, MaxHeadAge: l.cfg.Profile.MaxHeadAge,
+	}
+}
+
+// weigh takes a signed order's failed check, which began at a time. Until it counts, the call is neither sent nor stopped.
+func (l *Lane) weigh(s *slot, result *check.Result, head *chain.Head, began time.Duration) {
+	wall := order.AnyTime
+	if stamp, fresh := l.world.Stamp(); fresh {
+		wall = stamp.Interval()
+	}
+	item := wire.Item{Order: s.order.ID, Spec: s.order.Spec}
+	s.checkedAt = 0
+	switch standing := s.doubt.Weigh(new(l.verdictOn(&item, result, head)), check.DueAt(item.Spec, s.learntAt, l.now, wall), began, l.now); {
+	case standing == check.Own:
+		s.doom, l.repair.nextAt = &result.Failure, 0
+	case standing >= check.Unconfirmed && result.Support == wire.OneView:
+		l.hearings.ask(hearingCase{item: item, slot: s, failedAt: head.Number})
+	}
+}

@@ -1,0 +1,163 @@
+package lane
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// A write is hedged after hedgeFactor times its usual duration, and no sooner than minHedge.
+	minHedge    = 50 * time.Millisecond
+	hedgeFactor = 3
+	hedgePerTx  = 250 * time.Microsecond
+	maxHedges   = 4
+	// smoothing is how many samples an average spans.
+	smoothing = 8
+)
+
+// job is one pass through check, signer and journal.
+type job struct {
+	id uint64
+	// stamp was obtained before began, when the check of head started.
+	stamp wire.Stamp
+	began time.Duration
+	head  chain.Head
+	plan  check.Plan
+	// tip is the index of the suggested tip's answer, or -1.
+	tip int
+
+	request *wire.Sign
+	// askedAt is when request was first sent, and hedgeAt when it is next.
+	askedAt, hedgeAt time.Duration
+	hedges           int
+	// refusers are the signers whose policy forbids the first transaction. price means that one
+	// forbade only its fees, and unanimous that they are all that are configured.
+	refusers         []string
+	price, unanimous bool
+	// ruling is the last refusal that was no abstention.
+	ruling *wire.Refusal
+	// refused is called once no other signer can be asked for the first transaction.
+	refused func(*wire.Refusal)
+	finish  func()
+}
+
+type signing struct {
+	jobs []*job
+	// usual is how long a write takes.
+	usual time.Duration
+	// staleWrites counts the writes in a row that came too late.
+	staleWrites int
+}
+
+// newJob starts a check of the head. finish is called once, whatever comes of it.
+func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
+	j := &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, tip: -1, finish: finish}
+	if l.market.block != l.head.BlockRef || l.now-l.market.askedAt >= tipLifetime {
+		j.tip = j.plan.Add(chain.Query{Kind: chain.Tip})
+	}
+	return j
+}
+
+func (l *Lane) noteMarket(j *job, answers []chain.Answer) {
+	if j.tip >= 0 {
+		l.market.note(&answers[j.tip], j.head.BlockRef, j.began)
+	}
+}
+
+// sign asks for signatures. They come back through the journal's stream, or not at all.
+func (l *Lane) sign(j *job, txs []wire.Unsigned) {
+	if len(txs) == 0 {
+		j.finish()
+		return
+	}
+	j.request = &wire.Sign{Lane: l.state.ID, Epoch: l.state.Epoch, Write: j.id, Stamp: j.stamp, Checked: j.head.BlockRef, Txs: txs}
+	j.askedAt, j.hedgeAt = l.now, l.now+l.hedgeDelay(j)
+	l.signing.jobs = append(l.signing.jobs, j)
+	l.world.Sign(j.request, false, nil)
+}
+
+func (l *Lane) hedgeDelay(j *job) time.Duration {
+	delay := max(minHedge, hedgeFactor*l.signing.usual) + time.Duration(len(j.request.Txs))*hedgePerTx
+	return min(delay, l.cfg.MaxCheckAge/2)
+}
+
+// stepSigning hedges slow writes, and gives up on those too old to commit. Silence says nothing
+// about the journal, but the ledger takes each nonce and position once, so repeating is harmless.
+func (l *Lane) stepSigning() {
+	for _, j := range slices.Backward(l.signing.jobs) {
+		switch {
+		case l.now-j.askedAt > l.cfg.MaxCheckAge+minHedge:
+			l.written(j.id, true)
+		case l.now >= j.hedgeAt && j.hedges < maxHedges:
+			j.hedges++
+			j.hedgeAt = l.now + l.hedgeDelay(j)
+			l.world.Sign(j.request, true, j.refusers)
+		}
+	}
+}
+
+func (s *signing) find(id uint64) int {
+	return slices.IndexFunc(s.jobs, func(j *job) bool { return j.id == id })
+}
+
+// written ends a write that the leader has dealt with.
+func (l *Lane) written(id uint64, stale bool) {
+	s := &l.signing
+	i := s.find(id)
+	if i < 0 {
+		return
+	}
+	j := s.jobs[i]
+	s.jobs = slices.Delete(s.jobs, i, i+1)
+	if stale {
+		s.staleWrites++
+	} else {
+		s.staleWrites = 0
+	}
+	s.usual += (l.now - j.askedAt - s.usual) / smoothing
+	j.finish()
+}
+
+// Refused takes a signer's refusal. One signer's policy may be out of date, so the others are asked.
+// A transaction that was not the first is left to the next write, where it will be.
+func (l *Lane) Refused(refusal *wire.Refusal) {
+	i := l.signing.find(refusal.Write)
+	if i < 0 {
+		return
+	}
+	j := l.signing.jobs[i]
+	if refusal.Order == 0 {
+		j.hedgeAt = 0
+		return
+	}
+	if j.request.Txs[0].Order != refusal.Order || slices.Contains(j.refusers, refusal.Signer) {
+		return
+	}
+	j.refusers, j.price = append(j.refusers, refusal.Signer), j.price || refusal.Fees
+	if !refusal.Abstains {
+		j.ruling = refusal
+	}
+	if j.unanimous = len(j.refusers) >= l.world.Signers(); !j.unanimous && l.world.Sign(j.request, false, j.refusers) {
+		j.hedgeAt = l.now + l.hedgeDelay(j)
+		return
+	}
+	j.unanimous = j.unanimous && j.ruling != nil
+	j.refused(cmp.Or(j.ruling, refusal))
+	l.written(j.id, false) // Nothing was handed to the journal.
+}
+
+// checkedAt returns when this holder began the check behind a new attempt, or zero if it did not.
+func (s *signing) checkedAt(attempt *order.Attempt) time.Duration {
+	for _, j := range s.jobs {
+		if j.request.Epoch == attempt.Epoch && j.request.Checked == attempt.Checked {
+			return j.began
+		}
+	}
+	return 0
+}

@@ -1,0 +1,178 @@
+package tokens
+
+import (
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/gofrs/flock"
+
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
+)
+
+const (
+	// secretPrefix lets secret scanners recognise a token.
+	secretPrefix = "kst_"
+	hashPrefix   = "sha256:"
+	header       = "# API tokens: name, scope, hash. Change them with `kestrel token`.\n"
+)
+
+// The fields of a line.
+const (
+	nameField = iota
+	scopeField
+	hashField
+)
+
+var (
+	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+	lineEnd   = regexp.MustCompile(`\r\n?|\n`)
+
+	// No error repeats a field, in case someone pasted a secret into it.
+	errScope = errors.New("the scope must be read, submit or admin")
+	errName  = errors.New("a token's name is up to 64 letters, digits and . _ @ -")
+	errHash  = errors.New(`the hash must be "sha256:" and 64 hex digits`)
+)
+
+type entry struct {
+	Token
+	hash hash
+}
+
+// Add makes a token, creating the file if need be, and returns its secret, which is kept nowhere.
+func Add(path string, token Token) (secret string, err error) {
+	if !validName.MatchString(token.Name) {
+		return "", errName
+	}
+	secret = secretPrefix + rand.Text()
+	return secret, edit(path, func(lines []string) ([]string, error) {
+		if slices.ContainsFunc(lines, func(line string) bool { return field(line, nameField) == token.Name }) {
+			return nil, fmt.Errorf("there is already a token named %s: choose another name, or remove it first", token.Name)
+		}
+		return append(lines, fmt.Sprintf("%s %s %s%x", token.Name, token.Scope, hashPrefix, sha256.Sum256([]byte(secret)))), nil
+	})
+}
+
+// Remove revokes a token. It takes out every line with its name or its hash, sound or not, so that none
+// comes to life in its place.
+func Remove(path, name string) error {
+	return edit(path, func(lines []string) ([]string, error) {
+		hashes := map[string]bool{}
+		for _, line := range lines {
+			if name != "" && field(line, nameField) == name {
+				hashes[strings.ToLower(field(line, hashField))] = true
+			}
+		}
+		if len(hashes) == 0 {
+			return nil, errors.New("no token has that name: `kestrel token list` shows them")
+		}
+		delete(hashes, "")
+		return slices.DeleteFunc(lines, func(line string) bool {
+			return field(line, nameField) == name || hashes[strings.ToLower(field(line, hashField))]
+		}), nil
+	})
+}
+
+// List returns the file's tokens, and what is wrong with its other lines.
+func List(path string) ([]Token, error) {
+	entries, err := readFile(path)
+	list := make([]Token, len(entries))
+	for i, e := range entries {
+		list[i] = e.Token
+	}
+	return list, err
+}
+
+func readFile(path string) ([]entry, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parse(path, text)
+}
+
+// edit rewrites the file under a lock, so that a concurrent add cannot bring a revoked token back.
+func edit(path string, change func(lines []string) ([]string, error)) error {
+	lock := flock.New(path + ".lock")
+	if err := lock.Lock(); err != nil {
+		return err
+	}
+	defer func() { _ = lock.Unlock() }() // The lock ends with the process anyway.
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		text = []byte(header)
+	} else if err != nil {
+		return err
+	}
+	lines, err := change(split(text))
+	if err != nil {
+		return err
+	}
+	return textfile.Replace(path, []byte(strings.Join(lines, "\n")+"\n"))
+}
+
+// split takes any line ending: the first comment would otherwise swallow every token.
+func split(text []byte) []string {
+	return lineEnd.Split(strings.TrimRight(string(textfile.Decode(text)), "\r\n"), -1)
+}
+
+func fields(line string) []string {
+	line, _, _ = strings.Cut(line, "#")
+	return strings.Fields(line)
+}
+
+// field returns "" if the line is too short.
+func field(line string, index int) string {
+	if all := fields(line); index < len(all) {
+		return all[index]
+	}
+	return ""
+}
+
+// parse returns the sound lines, and what is wrong with the first of the others.
+func parse(path string, text []byte) (entries []entry, damage error) {
+	if len(text) == 0 {
+		return nil, fmt.Errorf("%s is empty", path)
+	}
+	names, hashes := map[string]bool{}, map[hash]bool{}
+	for number, line := range split(text) {
+		if len(fields(line)) == 0 {
+			continue
+		}
+		e, err := parseEntry(fields(line))
+		if err == nil && (names[e.Name] || hashes[e.hash]) {
+			err = errors.New("an earlier line has the same name or hash")
+		}
+		if err != nil {
+			damage = cmp.Or(damage, fmt.Errorf("%s:%d: %w", path, number+1, err))
+			continue
+		}
+		names[e.Name], hashes[e.hash] = true, true
+		entries = append(entries, e)
+	}
+	return entries, damage
+}
+
+func parseEntry(fields []string) (e entry, err error) {
+	if len(fields) != 3 {
+		return e, errors.New("expected a name, a scope and a hash")
+	}
+	if e.Name = fields[nameField]; !validName.MatchString(e.Name) {
+		return e, errName
+	}
+	digits, prefixed := strings.CutPrefix(fields[hashField], hashPrefix)
+	sum, err := hex.DecodeString(digits)
+	if !prefixed || err != nil || len(sum) != sha256.Size {
+		return e, errHash
+	}
+	e.hash = hash(sum)
+	return e, e.Scope.UnmarshalText([]byte(fields[scopeField]))
+}

@@ -1,0 +1,215 @@
+package audit
+
+import (
+	"cmp"
+	"maps"
+	"net/http"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+)
+
+// story is all that the record holds on one key.
+type story struct {
+	key   string
+	meant int64
+	// replies holds the submits, cancels, reads and journal slots, by their starts.
+	replies []*entry
+	events  []*entry
+	slots   []*entry
+
+	// last is the order as it was last shown, or nil if it never was.
+	last *view
+	// spec is what last shows, as its client sent it, first at sentAt. It is nil for a key that was
+	// cancelled in advance or that nobody sent.
+	spec   *spec
+	sentAt int64
+	// endedBy is a time by which the order had ended.
+	endedBy int64
+	chain   *chainFacts
+	// sightings is what the chain saw of the slot's journaled attempts.
+	sightings []sighting
+	effects   int
+}
+
+func (s *story) signed() bool { return s.last != nil && len(s.last.Attempts) > 0 }
+
+// inLane reports whether the order has a slot in a lane that the audit knows.
+func (s *story) inLane() bool {
+	return s.signed() && s.chain != nil && s.chain.lanes[s.last.Signer] != nil
+}
+
+func (j *judge) checkShard(from *shard) error {
+	stories := map[string]*story{}
+	err := from.visit(func(e *entry) {
+		s := stories[e.Key]
+		if s == nil {
+			s = &story{key: e.Key}
+			stories[e.Key] = s
+		}
+		s.add(e)
+	})
+	tags := map[string][]*story{}
+	for _, key := range slices.Sorted(maps.Keys(stories)) {
+		s := stories[key]
+		j.piece(s)
+		if s.spec != nil && (s.spec.Exclusive || s.spec.OCO != "") {
+			tags[tagOf(key)] = append(tags[tagOf(key)], s)
+		}
+	}
+	for _, s := range stories {
+		j.checkKey(s, tags[tagOf(s.key)])
+	}
+	for _, tag := range tags {
+		j.checkTag(tag)
+	}
+	return err
+}
+
+func (s *story) add(e *entry) {
+	switch e.Kind {
+	case intended:
+		s.meant = cmp.Or(s.meant, e.Start)
+	case streamed:
+		s.events = append(s.events, e)
+	case journaled:
+		s.slots = append(s.slots, e)
+		fallthrough
+	default:
+		s.replies = append(s.replies, e)
+	}
+}
+
+// piece works out what became of a key, before anything is judged.
+func (j *judge) piece(s *story) {
+	slices.SortStableFunc(s.replies, func(a, b *entry) int { return cmp.Compare(a.Start, b.Start) })
+	s.endedBy = never
+	for _, e := range slices.Concat(s.replies, s.events) {
+		if e.View == nil {
+			continue
+		}
+		if e.Kind != streamed && (s.last == nil || !s.last.State.ended() || e.View.State.ended()) {
+			s.last = e.View
+		}
+		if at := e.View.ChangedAt; e.View.State.ended() {
+			s.endedBy = min(s.endedBy, e.End+int64(j.Setup.ClockError), cmp.Or(at, e.End)+j.slack(at))
+		}
+	}
+	keyHash := perps.KeyHash(s.key)
+	for _, chain := range j.chains {
+		s.effects += chain.countEffects(keyHash)
+	}
+	if s.last == nil {
+		return
+	}
+	s.chain = j.chains[s.last.ChainID]
+	for _, e := range s.replies {
+		if e.Spec != nil && !e.refused() && e.Spec.fingerprint() == s.last.Content {
+			s.spec, s.sentAt = e.Spec, e.Start
+			break
+		}
+	}
+	if s.inLane() {
+		for _, seen := range s.chain.lanes[s.last.Signer].sent[s.last.Nonce] {
+			if slices.ContainsFunc(s.last.Attempts, func(a attempt) bool { return a.Hash == seen.hash }) {
+				s.sightings = append(s.sightings, seen)
+			}
+		}
+	}
+}
+
+func (j *judge) checkKey(s *story, tag []*story) {
+	j.Events += len(s.events)
+	if s.effects > 1 {
+		j.violate(doubleEffect, s.key, "it took effect %d times", s.effects)
+	}
+	j.claimSlots(s)
+	facts, asked := j.tally(s)
+	if !asked && s.meant == 0 && j.Setup.Used {
+		return
+	}
+	j.checkViews(s)
+	j.checkHistory(s)
+	if j.Followed {
+		j.checkEvents(s)
+	}
+	facts.Verdict = j.checkOutcome(s, &facts, tag)
+	if facts.Meant == 0 {
+		return
+	}
+	if j.Verdicts[facts.Verdict]++; s.last != nil && s.last.State == failed {
+		facts.Reason = s.last.Reason
+		j.Reasons[facts.Reason]++
+	}
+	if s.last != nil {
+		facts.Ended = s.last.ChangedAt
+	}
+	j.Orders = append(j.Orders, facts)
+}
+
+// tally counts a key's requests, and reports whether any of them could have saved it.
+func (j *judge) tally(s *story) (facts Order, asked bool) {
+	facts = Order{Key: s.key, Meant: s.meant}
+	for _, e := range s.replies {
+		if e.Kind != journaled {
+			j.Requests++
+		}
+		if e.Code == unreadable {
+			j.violate(badReply, s.key, "a reply with status %d does not show the order", e.Status)
+		}
+		if e.Kind != submitted && e.Kind != cancelled {
+			continue
+		}
+		if asked = true; e.unknown() {
+			j.Unanswered++
+		}
+		if e.Spec != nil {
+			facts.Meant = cmp.Or(facts.Meant, e.Start)
+			facts.ChainID, facts.Exclusive, facts.Triggered = e.Spec.ChainID, e.Spec.Exclusive, e.Spec.Trigger != nil
+		}
+		if e.Kind == submitted && succeeded(e.Status) && (facts.Accepted == 0 || e.End < facts.Accepted) {
+			facts.Accepted = e.End
+		}
+	}
+	return facts, asked
+}
+
+// vanished reports whether the last answer about an order that was once shown is that there is none.
+func (s *story) vanished() bool {
+	for _, e := range slices.Backward(s.replies) {
+		if e.View != nil {
+			return false
+		}
+		if e.Kind == fetched && e.Status == http.StatusNotFound {
+			return !slices.ContainsFunc(s.replies, func(other *entry) bool { return other.View != nil && other.End >= e.Start })
+		}
+	}
+	return false
+}
+
+// checkViews checks that no reply takes back what another said: an end, a slot or an attempt.
+func (j *judge) checkViews(s *story) {
+	for _, e := range s.replies {
+		v := e.View
+		if v == nil {
+			continue
+		}
+		if v.State.ended() && (v.State != s.last.State || v.Reason != s.last.Reason || v.TxHash != s.last.TxHash) {
+			j.violate(endChanged, s.key, "it was %s %s with %s, and then %s %s with %s",
+				v.State, v.Reason, v.TxHash, s.last.State, s.last.Reason, s.last.TxHash)
+		}
+		if len(v.Attempts) == 0 {
+			continue
+		}
+		if v.Signer != s.last.Signer || v.Nonce != s.last.Nonce {
+			j.violate(secondSlot, s.key, "it had nonce %d of %s, and then %d of %s", v.Nonce, v.Signer, s.last.Nonce, s.last.Signer)
+		} else if len(v.Attempts) > len(s.last.Attempts) && s.last.State.ended() || !samePrefix(v.Attempts, s.last.Attempts) {
+			j.violate(journalChanged, s.key, "the attempts shown at %s are not among its last ones", clock(e.End))
+		}
+	}
+}
+
+func samePrefix(a, b []attempt) bool {
+	n := min(len(a), len(b))
+	return slices.Equal(a[:n], b[:n])
+}

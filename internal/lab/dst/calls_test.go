@@ -1,0 +1,91 @@
+package dst
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// callFaults make a sound call fail, or seem to, in one place only.
+type callFaults struct {
+	// gasCapped nodes give a call too little gas, and feeCapped refuses every send for its own cap.
+	gasCapped bool
+	feeCapped *node
+}
+
+var verdictFaults = []fault{
+	{"address without rights", 2, onChain(func(w *world, c *modelChain) {
+		var denied, none [maxKeys]bool
+		denied[w.rand.IntN(w.keys)] = w.keys > 1
+		change(w, &c.denied, denied, none)
+	})},
+	{"every node lags", 2, onChain(func(w *world, c *modelChain) {
+		lag, span := c.BlockTime+w.upTo(3*c.BlockTime), w.outage()
+		for _, n := range c.nodes {
+			n.lag = lag
+			w.after(span, func() { n.lag = 0 })
+		}
+	})},
+	{"node's cap on gas", 1, onChain(func(w *world, c *modelChain) { change(w, &c.gasCapped, true, false) })},
+	{"node's cap on fees", 1, onChain(func(w *world, c *modelChain) { change(w, &c.feeCapped, c.anyNode(), nil) })},
+}
+
+// sendTo is node.send, unless the node's own cap refuses.
+func (c *modelChain) sendTo(n *node, id order.LaneID, raws [][]byte) chain.Sent {
+	if n != c.feeCapped || c.w.healed {
+		return n.send(id.Signer, raws)
+	}
+	sent := n.send(id.Signer, nil)
+	sent.Classes = slices.Repeat([]chain.Class{chain.NodeLimit}, len(raws))
+	return sent
+}
+
+// serveCalls completes the answers that serve gives a lane with what only lanes ask.
+func (h *heldLane) serveCalls(serve func(order.BlockRef, []chain.Query) []chain.Answer, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	answers, b := serve(at, queries), h.chain.blocks[at.Hash]
+	for i := range queries {
+		q := &queries[i]
+		trades := q.Call.To == exchange && q.Call.Data[0] >= trade
+		switch {
+		case answers[i].Status == chain.Unknown:
+		case q.Kind == chain.SlotPrice:
+			answers[i].Number.SetUint64(params.SstoreSetGas)
+		case q.Kind == chain.Simulate:
+			answers[i].Runs = b.simulate(q.Series.Calls)
+		case trades && h.chain.gasCapped && !h.w.healed:
+			answers[i] = chain.Answer{Detail: "out of gas", Limit: chain.OutOfGas}
+		case trades && b.conditions.denied[keyOf(q.From)]:
+			h.w.counts["calls denied"]++
+			answers[i] = chain.Answer{Status: chain.Reverted, Detail: "not a keeper", Agreed: answers[i].Agreed}
+		}
+	}
+	return answers
+}
+
+func (b *block) simulate(calls []chain.Query) (runs []chain.Run) {
+	for _, q := range calls {
+		_, ok := b.market.execute(q.Call, q.Gas, false)
+		runs = append(runs, chain.Run{Succeeded: ok && !b.conditions.denied[keyOf(q.From)], GasUsed: min(tradeGas, q.Gas)})
+	}
+	return runs
+}
+
+// ownFailure reports whether a failure is the order's own, beyond what justified asks. A failed check
+// must be of a block that was no older than the head when the order came. A call is given up only after 25 s.
+func (k *checker) ownFailure(r *record, came time.Duration) bool {
+	o := r.order()
+	switch reason := o.Failure.Reason; {
+	case reason == order.Unincludable:
+		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
+		return k.w.signatureAt(noop.Signature[:]).proposed-k.w.signatureAt(o.Attempts[0].Signature[:]).proposed >= 25*time.Second
+	case reason != order.PreconditionFailed && reason != order.SimulationReverted || o.HasSlot() || o.Spec.MinBlock != 0:
+		return true
+	}
+	c := k.w.chain(o.Spec.ChainID)
+	overtaken := slices.ContainsFunc(c.atHeight[r.ruledAt+1], func(b *block) bool { return b.minedAt < came })
+	return slices.ContainsFunc(c.atHeight[r.ruledAt], func(b *block) bool { return !b.market.permits(o.Spec) && (!overtaken || b.minedAt >= came) })
+}

@@ -1,0 +1,368 @@
+package dst
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	maxKeys        = 3
+	gwei           = params.GWei
+	usualBaseFee   = gwei / 10
+	usualTip       = gwei / 100
+	usualGasLimit  = 30_000_000
+	usualFunds     = 10 * params.Ether
+	finalityBlocks = 4
+)
+
+// flavour is a kind of chain.
+type flavour struct {
+	name string
+	// A sequencer has no pool: it takes only the next nonce, and replaces nothing.
+	sequencer, emptyBlocks, pendingNonce bool
+}
+
+var (
+	publicPool  = flavour{name: "public pool", emptyBlocks: true, pendingNonce: true}
+	privatePool = flavour{name: "private pool", emptyBlocks: true}
+	idlePool    = flavour{name: "pool without empty blocks", pendingNonce: true}
+	sequencer   = flavour{name: "sequencer", sequencer: true, emptyBlocks: true, pendingNonce: true}
+	idleRollup  = flavour{name: "sequencer without empty blocks", sequencer: true}
+	flavours    = []flavour{publicPool, privatePool, idlePool, sequencer, idleRollup}
+)
+
+// Key i has the address whose first byte is i+1.
+func keyAddress(i int) common.Address  { return common.Address{byte(i + 1)} }
+func keyOf(address common.Address) int { return int(address[0]) - 1 }
+
+// conditions are what the world outside Kestrel decides. Each block takes them as they then are.
+type conditions struct {
+	price             int64
+	baseFee, gasLimit uint64
+	funds             [maxKeys]uint64
+	// denied keys have no rights on the exchange.
+	denied [maxKeys]bool
+}
+
+type transaction struct {
+	hash  common.Hash
+	from  common.Address
+	nonce order.Nonce
+	call  order.Call
+	fees  order.Fees
+	// outside means that Kestrel did not sign it.
+	outside bool
+}
+
+func (tx *transaction) noop() bool { return tx.call.Equal(order.Call{To: tx.from}) }
+func (tx *transaction) cost() uint64 {
+	return tx.fees.Gas*tx.fees.Cap + tx.call.Value.Uint64()
+}
+
+type receipt struct {
+	*transaction
+	block    *block
+	reverted bool
+	gas, fee uint64
+}
+
+type block struct {
+	chain.Head
+	parent     *block
+	minedAt    time.Duration
+	conditions conditions
+	market     market
+	nonces     [maxKeys]order.Nonce
+	spent      [maxKeys]uint64
+	receipts   []*receipt
+}
+
+func (b *block) balance(key int) uint64 {
+	return b.conditions.funds[key] - min(b.spent[key], b.conditions.funds[key])
+}
+
+func (b *block) ancestor(number uint64) *block {
+	for b.Number > number {
+		b = b.parent
+	}
+	return b
+}
+
+func (b *block) descendsFrom(a *block) bool { return b.ancestor(a.Number) == a }
+
+// consumer returns the block that used an order's nonce, which b or an ancestor has done.
+func (b *block) consumer(o *order.Order) *block {
+	for consumed(b.parent, o) {
+		b = b.parent
+	}
+	return b
+}
+
+// receipt returns what used a nonce in b or its ancestors, or nil if no transaction did.
+func (b *block) receipt(from common.Address, nonce order.Nonce) *receipt {
+	for ; b != nil && b.nonces[keyOf(from)] > nonce; b = b.parent {
+		if i := slices.IndexFunc(b.receipts, func(r *receipt) bool { return r.from == from && r.nonce == nonce }); i >= 0 {
+			return b.receipts[i]
+		}
+	}
+	return nil
+}
+
+func (b *block) affords(tx *transaction) bool {
+	return tx.fees.Cap >= b.BaseFee && tx.fees.Gas <= b.GasLimit && tx.cost() <= b.balance(keyOf(tx.from))
+}
+
+func (b *block) tip(tx *transaction) uint64 { return min(tx.fees.Tip, tx.fees.Cap-b.BaseFee) }
+
+func (b *block) include(tx *transaction) {
+	r, key := &receipt{transaction: tx, block: b, gas: plainGas}, keyOf(tx.from)
+	if b.conditions.denied[key] && tx.call.To == exchange {
+		r.reverted = true
+	} else if _, ok := b.market.execute(tx.call, tx.fees.Gas, true); !ok {
+		r.reverted, r.gas = true, tx.fees.Gas
+	} else if tx.call.To == exchange {
+		r.gas = tradeGas
+		b.spent[key] += tx.call.Value.Uint64()
+	}
+	r.fee = r.gas * (b.BaseFee + b.tip(tx))
+	b.spent[key] += r.fee
+	b.nonces[key]++
+	b.receipts = append(b.receipts, r)
+}
+
+// modelChain is a chain with its RPC nodes. It shares no logic with package simchain.
+type modelChain struct {
+	*host
+	chain.Profile
+	flavour
+	conditions
+	callFaults
+	index int
+
+	head, final  *block
+	blocks       map[common.Hash]*block
+	atHeight     map[uint64][]*block
+	nodes        []*node
+	clients      []*rpcClient
+	transactions map[common.Hash]*transaction
+	// seen holds every transaction that ever reached a node. A miner may have kept any of them.
+	seen map[order.Slot][]*transaction
+
+	// tipFloor is the least tip that miners take, and suggestedTip what nodes advise.
+	tipFloor, suggestedTip uint64
+	// halted makes no blocks, and shunned transactions are left out of those that are made.
+	halted  bool
+	shunned func(*transaction) bool
+	// favoured picks among a slot's attempts, in the order seen, ahead of the pools. It may return nil.
+	favoured func([]*transaction) *transaction
+	// delegating keys lose a nonce in the next block, and delegated ones get one transaction in flight.
+	delegating, delegated [maxKeys]bool
+	// lateness is the chance that a node is too slow for a caller who has another's answer.
+	lateness float64
+	// misled means that a node has reported nonces that the journal cannot explain.
+	misled bool
+	// meddled means that something besides Kestrel has used its keys.
+	meddled bool
+	// onceFinal is empty inside the fault model. It holds the blocks that passed for final around each reorg of one.
+	onceFinal []*block
+}
+
+func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth bool) {
+	c := &modelChain{
+		flavour: f, index: len(w.chains), blocks: map[common.Hash]*block{}, atHeight: map[uint64][]*block{},
+		transactions: map[common.Hash]*transaction{}, seen: map[order.Slot][]*transaction{},
+		Profile: chain.Profile{
+			ID: uint64(len(w.chains) + 1), BlockTime: blockTime, EmptyBlocks: f.emptyBlocks, Replacement: !f.sequencer,
+			PendingNonce: f.pendingNonce, MaxHeadAge: 2*time.Second + 3*blockTime, InclusionBlocks: 2,
+			FinalByDepth: byDepth && f.emptyBlocks, Confirmations: finalityBlocks,
+			MaxInFlight: w.inFlight * w.keys, MaxInFlightPerSigner: w.inFlight, MaxBatch: 100, MinTip: gwei / 1000, FeeHeadroom: 8,
+		},
+	}
+	c.host = &host{w: w, cutFrom: map[*host]bool{}}
+	c.calm()
+	genesis := &block{}
+	for key := range w.keys {
+		genesis.nonces[key] = order.Nonce(7 * key)
+		w.lanes = append(w.lanes, order.LaneID{ChainID: c.ID, Signer: keyAddress(key)})
+	}
+	c.head, c.final = c.seal(genesis), genesis
+	for range nodes {
+		c.addNode()
+	}
+	w.chains = append(w.chains, c)
+	w.every(blockTime, c.tick)
+}
+
+// calm ends every fault of the chain but a raised tip floor, which is only the market.
+func (c *modelChain) calm() {
+	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: usualGasLimit, funds: [...]uint64{usualFunds, usualFunds, usualFunds}}
+	c.halted, c.shunned, c.favoured, c.delegated = false, nil, nil, [maxKeys]bool{}
+	c.suggestedTip = max(c.tipFloor, usualTip)
+	for _, n := range c.nodes {
+		n.lag = 0
+		n.tell("")
+	}
+	c.lateness = 0
+	for _, r := range c.clients {
+		r.hidden = nil
+	}
+	clear(c.cutFrom)
+}
+
+func (c *modelChain) seal(b *block) *block {
+	b.conditions, b.minedAt, b.market.price = c.conditions, c.w.now, c.price
+	b.BaseFee, b.GasLimit, b.Time = c.baseFee, c.gasLimit, uint64(c.w.wall().Std().Unix())
+	binary.BigEndian.PutUint64(b.Hash[:], c.ID<<32+uint64(len(c.blocks)))
+	c.blocks[b.Hash], c.atHeight[b.Number] = b, append(c.atHeight[b.Number], b)
+	return b
+}
+
+func (c *modelChain) tick() {
+	if !c.halted {
+		c.mine(c.EmptyBlocks || c.conditions != c.head.conditions)
+		c.finalize()
+		c.publish()
+	}
+}
+
+// finalize goes by depth, or by age where blocks need transactions.
+func (c *modelChain) finalize() {
+	final := c.head.ancestor(c.head.Number - min(c.head.Number, finalityBlocks))
+	for b := c.head; !c.EmptyBlocks && b != final; b = b.parent {
+		if c.w.now-b.minedAt >= finalityBlocks*c.BlockTime {
+			final = b
+			break
+		}
+	}
+	if final.Number > c.final.Number {
+		c.final = final
+	}
+}
+
+func (c *modelChain) mine(evenIfEmpty bool) {
+	parent := c.head
+	b := &block{parent: parent, conditions: c.conditions, market: parent.market, nonces: parent.nonces, spent: parent.spent}
+	b.Number, b.Parent, b.BaseFee, b.GasLimit, b.market.price = parent.Number+1, parent.Hash, c.baseFee, c.gasLimit, c.price
+	for _, key := range c.w.rand.Perm(c.w.keys) {
+		for tx := c.choose(b, key); tx != nil; tx = c.choose(b, key) {
+			b.include(tx)
+		}
+		if c.delegating[key] {
+			b.nonces[key]++
+			c.delegating[key], c.delegated[key] = false, !c.w.healed
+		}
+	}
+	if evenIfEmpty || b.nonces != parent.nonces {
+		c.head = c.seal(b)
+	}
+}
+
+// choose returns a key's next transaction for a block, or nil.
+func (c *modelChain) choose(b *block, key int) (best *transaction) {
+	w, nonce := c.w, b.nonces[key]
+	seen := c.seen[order.Slot{Lane: order.LaneID{ChainID: c.ID, Signer: keyAddress(key)}, Nonce: nonce}]
+	if len(seen) == 0 || !c.sequencer && w.chance(w.rates.slowInclusion) {
+		return nil
+	}
+	if c.favoured != nil {
+		best = c.favoured(seen)
+	} else if w.chance(w.rates.oldAttempt) {
+		best = pick(w, seen...)
+	}
+	if best != nil && b.affords(best) {
+		return best
+	}
+	best = nil
+	for _, n := range c.nodes {
+		switch tx := n.pool[key][nonce]; {
+		case tx == nil:
+		case c.sequencer && !b.affords(tx):
+			clear(n.pool[key])
+		case !b.affords(tx) || c.shunned != nil && c.shunned(tx) || !c.sequencer && b.tip(tx) < c.tipFloor:
+		case best == nil || b.tip(tx) > b.tip(best):
+			best = tx
+		}
+	}
+	return best
+}
+
+// reorg replaces the newest blocks that are not final. Their transactions go back to the pools if kept.
+func (c *modelChain) reorg(depth uint64, kept bool) {
+	c.fork(c.head.Number-min(depth, c.head.Number-c.final.Number), kept)
+}
+
+// fork replaces every block above a number, final or not, with as many new ones.
+func (c *modelChain) fork(number uint64, kept bool) {
+	c.w.logf("chain %d forks after block %d", c.ID, number)
+	height := c.head.Number
+	for ; c.head.Number > number; c.head = c.head.parent {
+		for _, r := range c.head.receipts {
+			c.w.counts["transactions reorged"]++
+			for _, n := range c.nodes {
+				if pool := n.pool[keyOf(r.from)]; !kept {
+					delete(pool, r.nonce)
+				} else if pool[r.nonce] == nil {
+					pool[r.nonce] = r.transaction
+				}
+			}
+		}
+	}
+	final := c.final
+	c.final = final.ancestor(number)
+	if c.EmptyBlocks && c.w.chance(c.w.rates.shorterFork) {
+		height = min(number+1, height)
+	}
+	for c.head.Number < height {
+		c.mine(true)
+	}
+	if final != c.final {
+		// Whoever counts confirmations takes new blocks for final at once, and a reorg may still reach those.
+		c.onceFinal = append(c.onceFinal, final, c.head.ancestor(c.head.Number-min(c.head.Number, finalityBlocks)))
+	}
+	c.publish()
+}
+
+func (c *modelChain) finalReorged() bool { return len(c.onceFinal) > 0 }
+
+// finals are the blocks on whose word an order may have ended.
+func (c *modelChain) finals() []*block { return append([]*block{c.final}, c.onceFinal...) }
+
+// undid reports whether an order's nonce was used in a final block that a reorg has since replaced.
+func (c *modelChain) undid(o *order.Order) bool {
+	return o.HasSlot() && slices.ContainsFunc(c.onceFinal, func(b *block) bool { return consumed(b, o) && !c.head.descendsFrom(b.consumer(o)) })
+}
+
+// meddle has another wallet send a transaction with a key's next nonce, straight to the miners.
+func (c *modelChain) meddle(key int, call order.Call) *transaction {
+	tx := &transaction{
+		from: keyAddress(key), nonce: c.head.nonces[key], call: call, outside: true,
+		fees: order.Fees{Gas: tradeGas, Tip: 2 * gwei, Cap: 5 * gwei},
+	}
+	binary.BigEndian.PutUint32(tx.hash[:], uint32(len(c.transactions)))
+	c.meddled = true
+	c.see(tx)
+	for _, n := range c.nodes {
+		n.pool[key][tx.nonce] = tx
+	}
+	return tx
+}
+
+func (c *modelChain) see(tx *transaction) {
+	slot := order.Slot{Lane: order.LaneID{ChainID: c.ID, Signer: tx.from}, Nonce: tx.nonce}
+	c.transactions[tx.hash], c.seen[slot] = tx, append(c.seen[slot], tx)
+}
+
+func (c *modelChain) emptyPools() {
+	for _, n := range c.nodes {
+		for _, pool := range n.pool {
+			clear(pool)
+		}
+	}
+}

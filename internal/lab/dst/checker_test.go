@@ -1,0 +1,277 @@
+package dst
+
+import (
+	"bytes"
+	"cmp"
+	"hash/maphash"
+	"slices"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// unchecked is the check time of a transaction for which some read was never made.
+const unchecked = -time.Hour
+
+var digestSeed = maphash.MakeSeed()
+
+// checker holds what clients were told, what left the store, what the log committed and what the
+// chains did against each other. Nothing that it knows reaches the code under test.
+type checker struct {
+	w *world
+	// log is indexed by log index, and buf is scratch space for its digests.
+	log []logged
+	buf []byte
+
+	keys    map[string]*record
+	byID    map[order.ID]*record
+	records []*record
+	// open counts the saved orders that have not ended, and events the changes of state.
+	open, events int
+
+	lanes map[order.LaneID]*laneRecord
+	slots map[order.Slot]*record
+	// calls holds the one call of each slot that a chain has seen, and slotOf the one slot of each call.
+	calls  map[order.Slot]string
+	slotOf map[string]order.Slot
+	// turns holds the orders with slots of each exclusive tag and oco set, oldest first.
+	turns map[string][]*record
+	pasts
+}
+
+type logged struct {
+	consensus.Entry
+	digest uint64
+}
+
+// laneRecord is a lane, or a chain's settings under a zero signer.
+type laneRecord struct {
+	order.Lane
+	epoch order.Epoch
+	mode  order.Mode
+	// firstFollowed is a chain's first cursor.
+	firstFollowed uint64
+	// alarmed means that a chain has halted for a reorg of a final block.
+	alarmed bool
+}
+
+// record is all that is known of one key.
+type record struct {
+	key string
+	// sent are the specs that clients sent. Some were acknowledged as saved, and some refused for good.
+	sent, saved, refused []*order.Spec
+	cancelling           bool
+	cancelAnswers        []wire.Status
+	// versions are the order as the log has had it, oldest first.
+	versions []*order.Order
+	// ruledAt is the number of the block of the last ruling against it.
+	ruledAt uint64
+	// firstSent is when a client first sent it.
+	firstSent time.Duration
+	// abandoned were refused in a history that is lost. eventsFrom is the first version of this generation.
+	abandoned  []*order.Spec
+	eventsFrom int
+}
+
+func (r *record) order() *order.Order {
+	if len(r.versions) == 0 {
+		return nil
+	}
+	return r.versions[len(r.versions)-1]
+}
+
+func newChecker(w *world) *checker {
+	return &checker{
+		w: w, log: make([]logged, 1), keys: map[string]*record{}, byID: map[order.ID]*record{},
+		lanes: map[order.LaneID]*laneRecord{}, slots: map[order.Slot]*record{},
+		calls: map[order.Slot]string{}, slotOf: map[string]order.Slot{}, turns: map[string][]*record{},
+	}
+}
+
+func (k *checker) record(key string) *record {
+	if k.keys[key] == nil {
+		k.keys[key] = &record{key: key}
+		k.records = append(k.records, k.keys[key])
+	}
+	return k.keys[key]
+}
+
+func (k *checker) lane(id order.LaneID) *laneRecord {
+	if k.lanes[id] == nil {
+		k.lanes[id] = &laneRecord{mode: order.Active}
+	}
+	return k.lanes[id]
+}
+
+// apply applies an entry to one replica. The first replica to reach an index is audited, and every
+// other must do exactly as that one did, whatever it has cached, evicted or reloaded.
+func (k *checker) apply(name string, state *ledger.Ledger, entry consensus.Entry) (*ledger.Command, []ledger.Outcome, []ledger.Change) {
+	first := entry.Index == uint64(len(k.log))
+	if !first {
+		known := k.log[entry.Index]
+		require(known.Term == entry.Term && bytes.Equal(known.Data, entry.Data), "%s commits another entry at index %d", name, entry.Index)
+	}
+	command, err := ledger.Decode(entry.Data)
+	must.Succeed(err)
+	outcomes, changes := state.Apply(entry.Index, command)
+	digest := k.digest(state, outcomes, changes)
+	if first {
+		k.log = append(k.log, logged{entry, digest})
+		if command != nil {
+			k.audit(state, command, outcomes, changes)
+		}
+	}
+	require(k.log[entry.Index].digest == digest, "%s reaches another state at index %d", name, entry.Index)
+	return command, outcomes, changes
+}
+
+func (k *checker) digest(state *ledger.Ledger, outcomes []ledger.Outcome, changes []ledger.Change) uint64 {
+	buf := msgp.AppendUint64(k.buf[:0], state.LastEvent())
+	if sum, summed := state.ChecksumAt(state.Applied()); summed {
+		buf = msgp.AppendUint64(buf, sum)
+	}
+	add := func(value msgp.Marshaler) { buf, _ = value.MarshalMsg(buf) }
+	for _, out := range outcomes {
+		buf = msgp.AppendInt(buf, out.Committed)
+		for i := range out.Results {
+			add(&out.Results[i])
+		}
+	}
+	for _, change := range changes {
+		add(change.New)
+	}
+	for _, lane := range state.Lanes() {
+		add(lane)
+		add(state.Chain(lane.ID.ChainID))
+	}
+	k.buf = buf
+	return maphash.Bytes(digestSeed, buf)
+}
+
+// released is shown everything that is sent to an executor.
+func (k *checker) released(data []byte, m *wire.Message, to string) {
+	for at := bytes.Index(data, signatureMark); at >= 0; at = bytes.Index(data, signatureMark) {
+		require(k.w.signatureAt(data[at:]).committed, "%s is sent a signature that the journal has not committed", to)
+		require(m.LaneState != nil, "%s is sent a signature outside a lane's stream", to)
+		data = data[at+len(signatureMark):]
+	}
+}
+
+// broadcast is shown each of Kestrel's transactions when a chain first gets it.
+func (k *checker) broadcast(c *modelChain, signed *signature) {
+	tx := signed.tx
+	require(signed.committed, "chain %d gets a transaction that the journal has not committed", c.ID)
+	if tx.outside = k.lost[signed]; tx.noop() {
+		return
+	}
+	slot, call := order.Slot{Lane: order.LaneID{ChainID: c.ID, Signer: tx.from}, Nonce: tx.nonce}, string(tx.call.Data)
+	if former, used := k.calls[slot]; used {
+		require(former == call, "slot %v carries two calls", slot)
+	}
+	if former, used := k.slotOf[call]; used && !tx.outside {
+		require(former == slot, "one call has slots %v and %v", former, slot)
+	}
+	if k.calls[slot] = call; !tx.outside {
+		k.slotOf[call] = slot
+	}
+}
+
+// checkOf returns the check behind a transaction. An order that is not saved yet is known only from
+// the work that the lane was given.
+func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) madeCheck {
+	spec := h.given[tx.Order]
+	if r := k.byID[tx.Order]; r != nil {
+		if i := slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.Spec.Revision == tx.Revision }); i >= 0 {
+			spec = r.versions[i].Spec
+		}
+	}
+	if spec == nil { // It is a no-op of a fence, or an order of a history that is lost.
+		return madeCheck{began: unchecked}
+	}
+	began := k.w.now
+	needs := func(data []byte) {
+		sent, made := h.reads[read{at.Hash, string(data)}]
+		if began = min(began, sent); !made {
+			began = unchecked
+		}
+	}
+	for i := range spec.Preconditions {
+		needs(spec.Preconditions[i].Probe.Data)
+	}
+	if spec.Trigger != nil {
+		needs(spec.Trigger.Probe.Data)
+	}
+	if simulates(spec) && (tx.Kind == order.Original || !spec.SkipSimulate) {
+		needs(spec.Call.Data)
+	}
+	return madeCheck{spec, began}
+}
+
+// madeCheck is what was checked, and when the oldest of its reads was sent.
+type madeCheck struct {
+	spec  *order.Spec
+	began time.Duration
+}
+
+func (k *checker) arrived(write *wire.Journal) {
+	for i := range write.Txs {
+		k.w.signatureAt(write.Txs[i].Signature[:]).arrived = k.w.now
+	}
+}
+
+func (k *checker) proposed(command *ledger.Command) {
+	for _, op := range command.Ops {
+		for i := 0; op.Journal != nil && i < len(op.Journal.Txs); i++ {
+			k.w.signatureAt(op.Journal.Txs[i].Signature[:]).proposed = k.w.now
+		}
+	}
+}
+
+func (k *checker) submitting(spec *order.Spec) {
+	r := k.record(spec.Key)
+	r.firstSent = cmp.Or(r.firstSent, k.w.now)
+	r.sent = append(r.sent, spec)
+}
+
+func (k *checker) submitted(spec *order.Spec, result wire.Result) {
+	r := k.record(spec.Key)
+	k.w.logf("%s revision %d is answered %d", spec.Key, spec.Revision, result.Status)
+	if k.answeredByRecovery(spec, result) {
+		return
+	}
+	switch result.Status {
+	case wire.Saved, wire.AlreadySaved:
+		r.saved = append(r.saved, spec)
+		require(slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.Spec.Equal(spec) }), "%s is acknowledged but not saved", r.key)
+	case wire.Conflict, wire.StaleRevision, wire.TooLate:
+		r.refused = append(r.refused, spec)
+		require(r.order() != nil && !r.order().Spec.Equal(spec), "%s is refused with status %d, though nothing else is saved", r.key, result.Status)
+	case wire.AlreadyExpired, wire.Overloaded, wire.DiskFull:
+	default:
+		require(false, "%s is answered with status %d", r.key, result.Status)
+	}
+}
+
+func (k *checker) cancelled(key string, result wire.Result) {
+	r := k.record(key)
+	r.cancelAnswers = append(r.cancelAnswers, result.Status)
+	o := r.order()
+	require(o != nil && (o.Ended() || (o.HasSlot() || o.Hold != 0) && o.Failure != nil), "the cancellation of %s is answered but not saved", key)
+}
+
+// got holds a read against the versions that the order has had since it was asked for.
+func (k *checker) got(key string, since int, orders []*order.Order) {
+	if len(orders) == 0 {
+		require(since == 0, "a read misses %s", key)
+		return
+	}
+	require(slices.ContainsFunc(k.record(key).versions[max(since-1, 0):], func(o *order.Order) bool {
+		return o.State == orders[0].State && len(o.Attempts) == len(orders[0].Attempts) && o.Spec.Equal(orders[0].Spec)
+	}), "a read of %s is stale", key)
+}

@@ -1,0 +1,165 @@
+package dst
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// files holds the nodes' configurations: the usual one, and the one that a single host may have instead.
+type files struct {
+	usual, odd *file
+	oddHost    *host
+}
+
+type file struct {
+	*config.Cluster
+	told wire.Configuration
+}
+
+// slip is a mistake in one node's file, which nodes of these roles can have and still start.
+type slip struct {
+	name  string
+	roles []pki.Role
+	make  func(*config.Cluster)
+}
+
+var (
+	eagerFinality = slip{"no confirmations", []pki.Role{pki.Store, pki.Executor}, func(c *config.Cluster) {
+		for i := range c.Chains {
+			c.Chains[i].FinalByDepth, c.Chains[i].Confirmations = true, 0
+		}
+	}}
+	missingChain = slip{"a chain too few", []pki.Role{pki.Store, pki.Signer}, func(c *config.Cluster) { c.Chains = c.Chains[1:] }}
+	missingKey   = slip{"a key too few", []pki.Role{pki.Store}, func(c *config.Cluster) { c.Keys = c.Keys[1:] }}
+	otherShards  = slip{"two shards", []pki.Role{pki.Signer, pki.Executor}, func(c *config.Cluster) { c.Shards = 2 }}
+	lowCeiling   = slip{"a low ceiling", []pki.Role{pki.Signer, pki.Executor}, func(c *config.Cluster) {
+		for i := range c.Chains {
+			c.Chains[i].Policy.Ceilings = order.Ceilings{Call: usualBaseFee / 2, Noop: usualBaseFee}
+		}
+	}}
+	emptyAllowList = slip{"an empty allow list", []pki.Role{pki.Signer}, func(c *config.Cluster) {
+		for i := range c.Chains {
+			c.Chains[i].Policy.Allow = nil
+		}
+	}}
+	slips = []slip{eagerFinality, missingChain, missingKey, otherShards, lowCeiling, emptyAllowList}
+)
+
+func (w *world) writeFile(mistake func(*config.Cluster)) *file {
+	cluster := &config.Cluster{Shards: 1, Tuning: w.tuning, Signers: make([]config.Signer, w.signerCount)}
+	for _, c := range w.chains {
+		cluster.Chains = append(cluster.Chains, config.Chain{Profile: c.Profile, Policy: w.policy})
+	}
+	for key := range w.keys {
+		cluster.Keys = append(cluster.Keys, config.Key{Address: keyAddress(key)})
+	}
+	mistake(cluster)
+	return &file{cluster, cluster.Describe()}
+}
+
+func (h *host) isOdd() bool { return h.w.files.oddHost == h }
+
+func (h *host) file() *file {
+	files := &h.w.files
+	if h.isOdd() {
+		return files.odd
+	}
+	if files.usual == nil {
+		files.usual = h.w.writeFile(func(*config.Cluster) {})
+	}
+	return files.usual
+}
+
+// rules returns the host's policy for a chain, if it has one. usual is that of its role.
+func (h *host) rules(chainID uint64, usual *policy.Rules) *policy.Rules {
+	if !h.isOdd() {
+		return usual
+	}
+	chain := h.file().Chain(chainID)
+	if chain == nil {
+		return nil
+	}
+	rules := *usual
+	if rules.Ceilings = chain.Policy.Ceilings; chain.Policy.Allow == nil {
+		rules.Allow = nil
+	}
+	return &rules
+}
+
+// configure takes from a leader's configuration what its file lacks, and gives it that file's finality.
+func (h *host) configure(cfg *dispatch.Config) {
+	if !h.isOdd() {
+		return
+	}
+	file := h.file()
+	cfg.Lanes = slices.DeleteFunc(slices.Clone(cfg.Lanes), func(id order.LaneID) bool {
+		return file.Chain(id.ChainID) == nil || !slices.Contains(file.Addresses(), id.Signer)
+	})
+	clear(cfg.Chains)
+	for _, chain := range file.Chains {
+		cfg.Chains[chain.ID] = chain.Profile
+	}
+}
+
+// misconfigure restarts one node on a file with a slip, and the one that had a slip before on the usual file.
+// The slip outlasts healing, so it needs a node that another can stand in for.
+func (w *world) misconfigure() {
+	h := w.anyHost()
+	possible := slices.DeleteFunc(slices.Clone(slips), func(s slip) bool { return !slices.Contains(s.roles, h.Role) })
+	if h.Role == pki.Store || h.Role == pki.Signer && len(w.signers) > 1 || h.Role == pki.Executor && len(w.executors) > 1 {
+		w.restartWith(h, pick(w, possible...))
+	}
+}
+
+func (w *world) restartWith(h *host, s slip) {
+	w.logf("the file of %s has %s", h.Name, s.name)
+	for _, changed := range []*host{w.files.oddHost, h} {
+		if changed != nil {
+			changed.kill()
+			w.after(w.outage(), changed.start)
+		}
+	}
+	w.files.oddHost, w.files.odd = h, w.writeFile(s.make)
+}
+
+func (w *world) awaitWarning(kind wire.WarningKind, about *host) {
+	w.await("a warning about "+about.Name, func() bool {
+		leader := w.leader()
+		return leader != nil && slices.ContainsFunc(leader.running.leader.Warnings(), func(warning wire.Warning) bool {
+			return warning.Kind == kind && warning.Node == about.Name
+		})
+	})
+}
+
+func TestOneOddFile(t *testing.T) {
+	for _, s := range slips {
+		for _, role := range s.roles {
+			variant(t, string(role)+" with "+s.name, func(w *world, c *modelChain) {
+				odd := map[pki.Role]*host{pki.Store: w.stores[0].host, pki.Signer: w.signers[0], pki.Executor: w.holder()}[role]
+				w.restartWith(odd, s)
+				for w.await("a leader", func() bool { return w.leader() != nil }); role == pki.Store && w.leader().host != odd; {
+					w.crash(w.leader().host)
+					w.await("every store and a leader", func() bool {
+						return w.leader() != nil && !slices.ContainsFunc(w.stores, func(s *storeHost) bool { return s.process == nil })
+					})
+				}
+				if w.files.odd.Shards > 1 {
+					w.awaitWarning(wire.ConfigMisplaced, odd)
+				} else {
+					w.awaitWarning(wire.ConfigDiffers, odd)
+				}
+				specs := w.submitPlain(c, 20)
+				w.awaitState(order.Included, specs...)
+				c.reorg(finalityBlocks, false)
+				w.confirms(specs...)
+			})
+		}
+	}
+}

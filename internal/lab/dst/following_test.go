@@ -1,0 +1,117 @@
+package dst
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// speedUp has a wallet sign a key's next call again, at a higher price.
+func (w *world) speedUp(c *modelChain) {
+	key := w.rand.IntN(w.keys)
+	slot := order.Slot{Lane: order.LaneID{ChainID: c.ID, Signer: keyAddress(key)}, Nonce: c.head.nonces[key]}
+	if seen := c.seen[slot]; len(seen) > 0 {
+		c.meddle(key, seen[0].call)
+	}
+}
+
+func (w *world) chainHalt(c *modelChain) string {
+	return w.checker.lane(order.LaneID{ChainID: c.ID}).Halt
+}
+
+func TestAnOrderThatAWalletSpedUpConfirms(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = func(tx *transaction) bool { return !tx.outside }
+		spec := w.send(c)
+		w.speedUp(c)
+		w.confirms(spec)
+		require(w.order(spec).Inclusion.Hash != w.order(spec).Newest().Hash, "the wallet's transaction did not win")
+		require(w.lane().Halt != "" && w.chainHalt(c) == "", "the lane alone should halt")
+	})
+}
+
+func TestABlockFullOfOutsideTransactionsDeposesNoLeader(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		const count = 70
+		first, terms := c.head.nonces[0], w.counts["terms"]
+		for i := range order.Nonce(count) {
+			c.head.nonces[0] = first + i
+			c.meddle(0, order.Call{Data: make([]byte, 127<<10)})
+		}
+		c.head.nonces[0] = first
+		w.await("the block", func() bool { return w.lane().Final == first+count })
+		require(w.lane().Halt != "" && w.counts["terms"] == terms, "there were %d elections", w.counts["terms"]-terms)
+	})
+}
+
+func TestAReorgPastTheRememberedBlocksIsResumed(t *testing.T) {
+	for name, kept := range map[string]bool{"with its transactions": true, "without them": false} {
+		variant(t, name, func(w *world, c *modelChain) {
+			specs := w.submitPlain(c, 3)
+			w.confirms(specs...)
+			w.run(300 * blockTime)
+			open := w.send(c)
+			w.awaitState(order.Included, open)
+			c.fork(0, kept) // That is even below the first block followed.
+			w.await("the halt", func() bool { return strings.HasPrefix(w.chainHalt(c), "final block") })
+			w.resume(c)
+			w.confirms(open, w.send(c))
+			require(w.lane().Halt == "" && w.chainHalt(c) == "", "it halted again: %s %s", w.lane().Halt, w.chainHalt(c))
+		})
+	}
+}
+
+func twoChains(w *world) { w.addChain(publicPool, blockTime, 1, true) }
+
+// cutOff keeps every executor from a chain.
+func (w *world) cutOff(c *modelChain) {
+	for _, e := range w.executors {
+		c.cutFrom[e.host], e.cutFrom[c.host] = true, true
+	}
+}
+
+func TestADeadChainStopsNoOtherAfterAnElection(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.cutOff(w.chains[1])
+		w.leader().kill()
+		w.confirms(w.send(c))
+	}, twoChains)
+}
+
+func TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		dead := w.chains[1]
+		w.cutOff(dead)
+		w.restartStores()
+		spec := w.submitPlain(c, 1)[0]
+		w.run(5 * time.Second)
+		w.leader().kill() // The next leader must know of the restart too.
+		w.run(10 * time.Second)
+		require(w.order(spec).State == order.Queued, "the order is %s", w.order(spec).State)
+		named := func(warning wire.Warning) bool {
+			return warning.Kind == wire.ChainNotCompared && warning.ChainID == dead.ID
+		}
+		require(slices.ContainsFunc(w.leader().running.leader.Warnings(), named), "no warning names the chain")
+		w.configure(wire.Configure{Lane: order.LaneID{ChainID: dead.ID}, Mode: order.Paused})
+		w.confirms(spec)
+	}, twoChains)
+}
+
+func TestOneUnexplainedNonceAfterATotalRestartStopsEveryChain(t *testing.T) {
+	scenario(t, publicPool, func(w *world, quiet *modelChain) {
+		busy := w.chains[1]
+		busy.nodes[0].lag = time.Second
+		for _, s := range w.stores {
+			s.kill()
+		}
+		busy.meddle(0, w.call(trade, 0, anyPrice))
+		w.startAll()
+		spec := w.submitPlain(quiet, 1)[0]
+		w.run(10 * time.Second)
+		require(w.chainHalt(quiet) != "" && w.chainHalt(busy) != "" && !w.order(spec).HasSlot(), "the quiet chain goes on")
+	}, twoChains)
+}

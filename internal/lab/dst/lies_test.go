@@ -1,0 +1,174 @@
+package dst
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// lie is how a node is wrong.
+type lie string
+
+const (
+	// A canary shows these.
+	zeros      lie = "zero for every call"
+	reverts    lie = "a revert for every call"
+	everyNonce lie = "every nonce too high"
+
+	// Only another node shows these.
+	wrongPrice      lie = "a wrong price"
+	contractReverts lie = "a revert for the contract's calls"
+	successes       lie = "success for calls that revert"
+	nextNonce       lie = "the keys' nonces one too high"
+	hugeNonce       lie = "the keys' nonces at 2^40"
+	earlyFinality   lie = "the head as final"
+	losingFork      lie = "a fork of equal height"
+	wrongStatus     lie = "receipts of the wrong status"
+	lostReceipts    lie = "blocks without some receipts"
+	silence         lie = "nothing"
+)
+
+var (
+	plainLies = []lie{zeros, reverts, everyNonce}
+	allLies   = append([]lie{wrongPrice, contractReverts, successes, nextNonce, hugeNonce, earlyFinality, losingFork, wrongStatus, lostReceipts, silence}, plainLies...)
+)
+
+// wrongEndpoint always strikes a chain's last node: one that has just been wrong is not yet believed
+// again, so to strike another would be two faults.
+func wrongEndpoint(w *world, c *modelChain) {
+	lies := allLies
+	if len(c.nodes) == 1 {
+		lies = plainLies
+	}
+	n, span := c.nodes[len(c.nodes)-1], pick(w, w.outage(), w.outage(), 15*time.Second)
+	if n.lie == "" {
+		n.tell(pick(w, lies...))
+		w.after(span, func() { n.tell("") })
+	}
+}
+
+func slowEndpoints(w *world, c *modelChain) { change(w, &c.lateness, pick(w, 0.3, 1), 0) }
+
+// tell starts a lie, or with "" ends it.
+func (n *node) tell(l lie) {
+	c := n.chain
+	if n.lie == l {
+		return
+	}
+	c.w.logf("a node of chain %d gives %q", c.ID, l)
+	c.w.counts["lie: "+string(l)]++
+	if l == nextNonce || l == hugeNonce || l == lostReceipts {
+		c.misled = true
+	}
+	n.lie = l
+	c.publish()
+}
+
+// misled reports whether a node has given cause for a halt, which must then lift itself.
+func (w *world) misled() bool {
+	return slices.ContainsFunc(w.chains, func(c *modelChain) bool { return c.misled })
+}
+
+// haltsAreFalse reports whether nothing but a wrong node can have caused a halt.
+func (w *world) haltsAreFalse() bool {
+	return w.misled() && w.checker.rollbacks == 0 && !slices.ContainsFunc(w.chains, func(c *modelChain) bool { return c.meddled || c.finalReorged() })
+}
+
+func (n *node) failsCanary() bool { return slices.Contains(plainLies, n.lie) }
+
+// ownFork returns the head and final block of a node that makes empty blocks of its own, as many as the chain.
+func (n *node) ownFork(height uint64) (head, final *block) {
+	for head = n.head; head.Number < height; {
+		b := &block{parent: head, market: head.market, nonces: head.nonces, spent: head.spent}
+		b.Number, b.Parent = head.Number+1, head.Hash
+		head = n.chain.seal(b)
+	}
+	return head, head.ancestor(head.Number - min(head.Number, finalityBlocks))
+}
+
+func (n *node) falseNonce(nonce order.Nonce) order.Nonce {
+	switch n.lie {
+	case everyNonce, nextNonce:
+		return nonce + 1
+	case hugeNonce:
+		return 1 << 40
+	}
+	return nonce
+}
+
+// falsify returns the node's answer. Unless bold, it tells no lie that could pass a check and a canary both.
+func (n *node) falsify(q *chain.Query, a chain.Answer, bold bool) *chain.Answer {
+	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
+	case a.Status == chain.Unknown:
+	case runs && (n.lie == reverts || n.lie == contractReverts):
+		a = chain.Answer{Status: chain.Reverted, Detail: "reverted"}
+	case runs && n.lie == successes && bold && a.Status == chain.Reverted && q.From != common.Address{}:
+		a = chain.Answer{Status: chain.Answered, Number: uint256.Int{plainGas}}
+	case q.Kind == chain.Call && n.lie == zeros:
+		a = chain.Answer{Status: chain.Answered, Data: make([]byte, common.HashLength)}
+	case q.Kind == chain.Call && q.From == common.Address{} && n.lie == wrongPrice && bold:
+		price := word(pick[int64](n.chain.w, -100, 100))
+		a = chain.Answer{Status: chain.Answered, Data: price.PaddedBytes(common.HashLength)}
+	case q.Kind == chain.Nonce && bold:
+		a.Number = uint256.Int{uint64(n.falseNonce(order.Nonce(a.Number.Uint64())))}
+	}
+	return &a
+}
+
+func (n *node) falseReceipts(receipts []wire.Receipt) []wire.Receipt {
+	switch {
+	case len(receipts) == 0:
+	case n.lie == lostReceipts:
+		return receipts[:len(receipts)-1]
+	case n.lie == wrongStatus:
+		receipts[0].Reverted = !receipts[0].Reverted
+	}
+	return receipts
+}
+
+// The checker holds each order's end against the chain. No operator comes to resume anything.
+func TestOneWrongEndpointChangesNoOrdersFate(t *testing.T) {
+	for _, l := range allLies {
+		for name, lateness := range map[string]float64{"the other is prompt": 0, "the other is slow": 1} {
+			t.Run(string(l)+"/"+name, func(t *testing.T) {
+				scenario(t, publicPool, func(w *world, c *modelChain) {
+					c.addNode()
+					c.lateness = lateness
+					w.confirms(w.send(c))
+					stop := w.newOrder(c, 1)
+					stop.Trigger = priceIs(order.Lt, 1)
+					c.price = 5
+					w.run(time.Second)
+					w.submit(stop)
+					c.nodes[1].tell(l)
+					specs := w.flow(c, 8, 2*time.Second)
+					c.reorg(3, false)
+					w.restartExecutors()
+					specs = append(specs, w.flow(c, 8, 4*time.Second)...)
+					c.nodes[1].tell("")
+					w.confirms(specs...)
+					require(w.order(stop).State == order.Waiting, "the stop fired on a price that did not move")
+				})
+			})
+		}
+	}
+}
+
+func TestAProvedLiarOrASilentEndpointDoesNotStopTheChain(t *testing.T) {
+	for _, l := range append([]lie{silence, earlyFinality}, plainLies...) {
+		t.Run(string(l), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.addNode()
+				c.nodes[1].tell(l)
+				w.confirms(w.flow(c, 8, 2*time.Second)...)
+			})
+		})
+	}
+}

@@ -1,0 +1,257 @@
+package dst
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// maxFence keeps seeds quick. A fence takes twice as many no-ops as a lane may have in flight.
+const maxFence = 16
+
+// loseHistory takes the stores back, after a while, to where they are now.
+func (w *world) loseHistory(announced bool) {
+	// These are the limits that docs/recovery.md states: a lane that starts after the backup is unwatched, and
+	// a fence holds unless a reorg undoes a final block, or takes the chain two windows behind the lost journal.
+	covered := func() bool {
+		return !w.healed && !slices.ContainsFunc(w.lanes, func(id order.LaneID) bool {
+			lane, c := w.checker.lane(id), w.chain(id.ChainID)
+			return !lane.Started || c.finalReorged() || lane.Next > c.final.nonces[keyOf(id.Signer)]+order.Nonce(2*w.inFlight)
+		})
+	}
+	if w.inFlight > maxFence || !covered() || w.checker.unaware {
+		return
+	}
+	m := w.mark()
+	// A commit of another generation says nothing about this one's disks.
+	witnessed := func() bool {
+		return w.witnessedSince(m) && !slices.ContainsFunc(w.signers, func(h *host) bool { return h.witnessed.Generation != m.checker.generation })
+	}
+	w.after(w.upTo(pick(w, 300*time.Millisecond, 3*time.Second)), func() {
+		if covered() && w.checker.rollbacks == m.checker.rollbacks && (announced || witnessed()) {
+			w.goBack(m, announced)
+		}
+	})
+}
+
+// replayAndRecover does what clients and the operator do after a rollback. A later rollback starts them again.
+func (w *world) replayAndRecover() {
+	k, rollback := w.checker, w.checker.rollbacks
+	w.clients.unanswered++
+	step := func(do func()) {
+		w.after(retryDelay, func() {
+			if k.rollbacks != rollback {
+				w.clients.unanswered--
+			} else {
+				do()
+			}
+		})
+	}
+	// ask goes on with the reply, unless there has been another rollback.
+	ask := func(request wire.Request, then func(*wire.Reply)) {
+		answered := false
+		w.ask(request, func(reply *wire.Reply) bool {
+			if slices.ContainsFunc(reply.Results, func(r wire.Result) bool { return r.Status == wire.DiskFull || r.Status == wire.Overloaded }) {
+				return false
+			}
+			if !answered {
+				step(func() { then(reply) })
+			}
+			answered = true
+			return true
+		})
+	}
+	var operate func(*wire.Reply)
+	operate = func(reply *wire.Reply) {
+		if next := w.nextStep(reply.Recovery); next != nil {
+			next.List = &wire.ListOutside{Limit: ledger.MaxPage}
+			ask(wire.Request{Recover: next}, operate)
+			return
+		}
+		w.clients.unanswered--
+		for _, spec := range k.replayed() {
+			w.submit(spec)
+		}
+	}
+	var await func(*wire.Reply)
+	await = func(*wire.Reply) {
+		if k.unaware || !k.recovering {
+			ask(wire.Request{Recover: &wire.Recover{}}, await)
+			return
+		}
+		var cancels, submits wire.Request
+		for _, r := range k.records {
+			if r.cancelling {
+				cancels.Cancel = append(cancels.Cancel, r.key)
+			}
+		}
+		for _, spec := range k.replayed() {
+			submits.Submit = append(submits.Submit, wire.Submission{Spec: spec})
+		}
+		cancels.Overview, submits.Overview = len(cancels.Cancel) == 0, len(submits.Submit) == 0
+		ask(cancels, func(*wire.Reply) {
+			ask(submits, func(*wire.Reply) { ask(wire.Request{Recover: &wire.Recover{}}, operate) })
+		})
+	}
+	k.recovering = false
+	await(nil)
+}
+
+// replayed returns all that clients have sent, but for what was refused for good.
+func (k *checker) replayed() (specs []*order.Spec) {
+	for _, r := range k.records {
+		for i, spec := range r.sent {
+			if !slices.Contains(r.sent[:i], spec) && !slices.ContainsFunc(r.abandoned, spec.Equal) {
+				specs = append(specs, spec)
+			}
+		}
+	}
+	return specs
+}
+
+// nextStep returns the operator's answer to where a recovery stands, or nil once it has ended.
+func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
+	w.logf("the recovery waits for step %d: %s %v", view.Next, view.Refused, view.Lanes)
+	// The operator accepts an unseen nonce only on a chain where others are known to use the keys.
+	explained := view.Next == wire.StepResume && !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool {
+		return ln.Unwatched != "" && (!strings.Contains(ln.Unwatched, "delegation") || !w.chain(ln.Lane.ChainID).meddled)
+	})
+	switch {
+	case !view.Active:
+		return nil
+	case view.Next == wire.StepFence && w.chance(0.7):
+		return &wire.Recover{Fence: true}
+	case view.Next != wire.StepAdopt:
+		return &wire.Recover{Resume: true, AcceptUnwatched: explained} // It must be refused until it is safe.
+	}
+	var step wire.Recover
+	for _, tx := range view.Suggestions {
+		if tx.Unique {
+			step.Adopt = append(step.Adopt, wire.Adopt{Key: tx.Keys[0], Hash: tx.Hash})
+		} else {
+			require(!w.checker.madeAnOrdersCall(tx), "no single key is suggested for a lost transaction: %+v", tx)
+			step.Dismiss = append(step.Dismiss, tx.Hash)
+		}
+	}
+	return &step
+}
+
+func (k *checker) madeAnOrdersCall(tx wire.Suggestion) bool {
+	call := k.w.chain(tx.Slot.Lane.ChainID).transactions[tx.Hash].call
+	return slices.ContainsFunc(k.records, func(r *record) bool {
+		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return spec.Call.Equal(call) })
+	})
+}
+
+func smallWindow(w *world) { w.inFlight = maxFence }
+
+func (w *world) awaitResumed() {
+	w.await("the recovery", func() bool { return w.checker.recovering })
+	w.await("the end of the recovery", func() bool { return !w.checker.recovering })
+}
+
+func TestAKeyThatRanAfterTheBackupIsAdopted(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		lost := w.submitPlain(c, 40)
+		w.confirms(lost...)
+		w.goBack(m, true)
+		w.awaitResumed()
+		for _, spec := range lost {
+			require(w.order(spec).Adoption != nil, "%s is not adopted", spec.Key)
+		}
+		w.confirms(w.submitPlain(c, 1)...)
+	}, smallWindow)
+}
+
+func TestAStopThatWasCancelledAfterTheBackupDoesNotFire(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		cancelled, kept := w.newOrder(c, 0), w.newOrder(c, 0)
+		cancelled.Trigger, kept.Trigger = priceIs(order.Lt, -5), priceIs(order.Lt, -5)
+		w.submit(cancelled, kept)
+		w.awaitState(order.Waiting, cancelled, kept)
+		m := w.mark()
+		w.cancel(cancelled.Key)
+		w.fails(order.Cancelled, cancelled)
+		w.goBack(m, true)
+		c.price = -10
+		w.awaitResumed()
+		w.confirms(kept)
+		w.fails(order.Cancelled, cancelled)
+	}, smallWindow)
+}
+
+// No node holds the lost signatures, and the pending nonce shows none. A miner has kept all but the
+// first, and takes each as soon as its nonce comes up.
+func TestLostSignaturesBehindAGapRunOnce(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		c.shunned = calls
+		lost := w.submitPlain(c, maxFence)
+		for _, spec := range lost {
+			w.awaitAttempts(spec, 1)
+		}
+		gap := w.order(lost[0]).Nonce
+		w.goBack(m, true)
+		w.restartExecutors()
+		c.emptyPools()
+		c.shunned, c.favoured = nil, func(seen []*transaction) *transaction {
+			if seen[0].nonce == gap {
+				return nil
+			}
+			return seen[0]
+		}
+		w.awaitResumed()
+		w.confirms(lost...)
+		require(w.counts["ended: adopted"] == maxFence-1, "%d lost signatures were mined", w.counts["ended: adopted"])
+	}, smallWindow)
+}
+
+// The lost journal saw a whole window mined, and signed another. A reorg then takes the first away,
+// and a miner keeps the second until it competes with a new order.
+func TestTheFenceReachesPastAReorg(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		undone := w.submitPlain(c, maxFence)
+		w.awaitState(order.Included, undone...)
+		c.halted = true
+		kept := w.submitPlain(c, maxFence)
+		for _, spec := range kept {
+			w.awaitAttempts(spec, 1)
+		}
+		w.goBack(m, true)
+		w.restartExecutors()
+		c.emptyPools()
+		c.reorg(finalityBlocks, false)
+		c.halted = false
+		w.awaitResumed()
+		c.favoured = firstAttempt
+		w.confirms(append(undone, kept...)...)
+	}, smallWindow)
+}
+
+func TestALeaderWithoutTheKeyMissesNoLostTransaction(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		lost := w.submitPlain(c, 5)
+		w.confirms(lost...)
+		w.files.usual = w.writeFile(missingKey.make)
+		w.goBack(m, true)
+		w.await("the lost blocks", func() bool {
+			leader := w.leader()
+			return leader != nil && leader.running.ledger.Recovering() && leader.running.ledger.Chain(c.ID).Cursor.Number >= c.head.Number
+		})
+		w.files.usual = nil
+		for _, h := range w.hosts {
+			h.kill()
+		}
+		w.startAll()
+		w.awaitResumed()
+		require(w.counts["ended: adopted"] == len(lost), "%d were adopted", w.counts["ended: adopted"])
+	}, smallWindow)
+}

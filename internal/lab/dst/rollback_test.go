@@ -1,0 +1,212 @@
+package dst
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// pasts is what the checker knows of the histories that the stores have lost.
+type pasts struct {
+	rollbacks int
+	// unaware means that the stores have gone back and have not noticed, and recovering that they have.
+	unaware, recovering bool
+	// commits are the signatures of the present history, and lost those of the others.
+	commits []*signature
+	lost    map[*signature]bool
+	// eventFloor is the number that this generation's first event follows.
+	eventFloor uint64
+	// generation is the ledger's, or the greatest number from a rollback until its recovery begins.
+	generation uint64
+}
+
+// moment is a point in the stores' history to which they can go back.
+type moment struct {
+	checker checker
+	records map[*record]record
+	disks   []storage
+}
+
+// mark copies the checker's view of the stores, and their disks as a snapshot would.
+func (w *world) mark() *moment {
+	k := w.checker
+	m := &moment{checker: *k, records: map[*record]record{}}
+	then := &m.checker
+	then.byID, then.slots, then.turns, then.lanes = maps.Clone(k.byID), maps.Clone(k.slots), maps.Clone(k.turns), map[order.LaneID]*laneRecord{}
+	for id, lane := range k.lanes {
+		then.lanes[id] = new(*lane)
+	}
+	for _, r := range k.records {
+		m.records[r] = *r
+	}
+	for _, s := range w.stores {
+		m.disks = append(m.disks, s.storage)
+	}
+	return m
+}
+
+// goBack destroys every store. With announced they are restored from a backup, which starts a
+// recovery. Otherwise their disks are rolled back, and they are not told.
+func (w *world) goBack(m *moment, announced bool) {
+	k := w.checker
+	w.logf("the stores go back from index %d to %d", len(k.log)-1, len(m.checker.log)-1)
+	w.counts["rollbacks"]++
+	for _, s := range w.stores {
+		pick(w, s.kill, s.powerOff)()
+	}
+	w.endTwins()
+	k.rewind(m)
+	k.unaware = !announced
+	for i, s := range w.stores {
+		s.storage, s.backups, s.damagedUntil = m.disks[i], nil, uint64(len(k.log))
+		if announced {
+			s.storage = storage{}
+		}
+		w.after(w.outage(), s.start)
+	}
+	if announced {
+		pick(w, w.stores...).storage = w.restored()
+	}
+	w.replayAndRecover()
+}
+
+// restored returns the disk that a restore makes of the checker's log.
+func (w *world) restored() (s storage) {
+	log, saved := w.checker.log, new(memdisk.Disk)
+	state := must.Get(ledger.Open(saved, 0, 1))
+	for _, entry := range log[1:] {
+		state.Apply(entry.Index, must.Get(ledger.Decode(entry.Data)))
+	}
+	state.Checkpoint().Write(saved)
+	var members []consensus.Member
+	for _, h := range w.stores {
+		members = append(members, consensus.Member{Name: h.Name})
+	}
+	last := log[len(log)-1]
+	begin := ledger.Encode(&ledger.Command{Time: w.wall(), Margin: order.Margin{Disputed: true}, Ops: []ledger.Op{ledger.BeginRecovery("restored", w.wall(), 0)}})
+	s.flushed = disk{saved, last.Index}
+	first := consensus.Refound(members, consensus.Position{Term: last.Term, Index: last.Index}, uint64(w.wall().Std().UnixMilli()), begin)
+	first.Reset = true
+	s.log.Write(first)
+	return s
+}
+
+// rewind forgets what the stores did after a moment. What clients sent, what cancellations were
+// promised and what the chains saw all stay.
+func (k *checker) rewind(m *moment) {
+	then := &m.checker
+	if k.lost == nil {
+		k.lost = map[*signature]bool{}
+	}
+	for _, signed := range k.commits[len(then.commits):] {
+		k.setLost(signed, true)
+	}
+	// A lost call that never runs may be signed again in another slot.
+	maps.DeleteFunc(k.slotOf, func(_ string, slot order.Slot) bool { return then.slots[slot] == nil })
+	k.log, k.commits, k.open, k.events = slices.Clip(then.log), slices.Clip(then.commits), then.open, then.events
+	k.byID, k.slots, k.turns, k.lanes = then.byID, then.slots, then.turns, then.lanes
+	k.rollbacks, k.generation = k.rollbacks+1, math.MaxUint64
+	for _, r := range k.records {
+		was := m.records[r]
+		r.versions, r.saved, r.ruledAt, r.eventsFrom = slices.Clip(was.versions), slices.Clip(was.saved), was.ruledAt, was.eventsFrom
+		r.abandoned, r.refused = append(r.abandoned, r.refused...), slices.Clip(was.refused)
+	}
+}
+
+// setLost makes a signature's transaction an outside one, or ours again.
+func (k *checker) setLost(signed *signature, lost bool) {
+	if k.lost[signed] = lost; signed.tx != nil {
+		signed.tx.outside = lost
+	}
+}
+
+// auditRecovery follows the recovery through one command, before its changes are audited.
+func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome) {
+	for i, op := range command.Ops {
+		for j := 0; op.Journal != nil && j < outcomes[i].Committed; j++ {
+			tx := &op.Journal.Txs[j]
+			signed := k.w.signatureAt(tx.Signature[:])
+			if k.commits = append(k.commits, signed); k.lost[signed] { // A disk held it before it was committed.
+				k.setLost(signed, false)
+			}
+			require(tx.Tx.Kind == order.Noop || !k.recovering || !state.Recovering(), "a call is signed during a recovery")
+		}
+	}
+	if slices.ContainsFunc(command.Ops, func(op ledger.Op) bool { return op.Recover != nil && op.Recover.Begin != nil }) {
+		require(k.rollbacks > 0, "a recovery begins, though the stores have lost nothing")
+		require(state.EventFloor() != k.eventFloor, "two generations number their events alike")
+		k.eventFloor, k.generation, k.unaware, k.events = state.EventFloor(), state.Generation(), false, 0
+		for _, r := range k.records {
+			r.eventsFrom = len(r.versions)
+		}
+	}
+	k.recovering = state.Recovering()
+}
+
+// doubting reports whether a lost history explains any halt.
+func (k *checker) doubting() bool { return k.unaware || k.recovering }
+
+// auditRecovered audits the changes that only a recovery makes, and reports whether this was one.
+func (k *checker) auditRecovered(r *record, old *order.Order) bool {
+	o := r.order()
+	switch {
+	case o.Adoption != nil && old.Adoption == nil:
+		k.w.counts["ended: adopted"]++
+		c := k.w.chain(o.Spec.ChainID)
+		mined := c.final.receipt(o.Adoption.Slot.Lane.Signer, o.Adoption.Slot.Nonce)
+		require(mined != nil && mined.hash == o.Inclusion.Hash && mined.call.Equal(o.Spec.Call), "%s adopts what is not its call in a final block", r.key)
+		require(o.Ended() && (o.State == order.Failed) == mined.reverted && slices.ContainsFunc(r.sent, o.Spec.Equal), "%s is adopted against the chain", r.key)
+		if !old.Ended() {
+			k.open--
+		}
+		for _, spec := range r.sent { // The chain does not show which of these ran.
+			if spec.OCO != "" && spec.Call.Equal(o.Spec.Call) {
+				k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
+			}
+		}
+	case o.HasSlot() && o.Attempts[0].Kind == order.Noop:
+		require(k.rollbacks > 0 && len(r.sent) == 0 && o.Newest().Kind == order.Noop && o.State != order.Confirmed, "%s is not a no-op of a fence", r.key)
+		require(k.slots[o.Slot()] == nil || k.slots[o.Slot()] == r, "slot %v has two orders", o.Slot())
+		if k.slots[o.Slot()] = r; o.Ended() && !old.Ended() {
+			k.w.counts["ended: no-op of a fence"]++
+			k.open--
+			fault := faultOfEnd(o, k.w.chain(o.Spec.ChainID).final)
+			require(fault == "", "%s ends %s", r.key, fault)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// answeredByRecovery audits the answers to a submission that only a recovery gives, and reports whether this was one.
+func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool {
+	if o := result.Order; o != nil && o.Adoption != nil {
+		require((result.Status == wire.AlreadySaved) == (spec.Call.Equal(o.Spec.Call) && spec.ChainID == o.Spec.ChainID), "adopted %s is answered with status %d", spec.Key, result.Status)
+		return true
+	}
+	require(result.Status != wire.Recovering || k.rollbacks > 0, "%s is refused for a recovery, though the stores have lost nothing", spec.Key)
+	return result.Status == wire.Recovering
+}
+
+// ranAs returns the spec that an order's call was signed for. An adopted order may show another revision with the same call.
+func (k *checker) ranAs(o *order.Order) *order.Spec {
+	for i := 0; o.Adoption != nil && i < len(k.w.signatures); i++ {
+		if s := k.w.signatures[i]; s.tx != nil && s.tx.call.Equal(o.Spec.Call) && s.tx.nonce == o.Adoption.Slot.Nonce && s.check.spec != nil {
+			return s.check.spec
+		}
+	}
+	return o.Spec
+}
+
+// void reports whether a cursor may be of another generation. After a wrong clock, that may have had higher numbers.
+func (k *checker) void(cursor uint64) bool {
+	return k.rollbacks > 0 && (k.unaware || cursor < k.eventFloor || cursor > k.eventFloor+uint64(k.events))
+}

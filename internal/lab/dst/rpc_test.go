@@ -1,0 +1,274 @@
+package dst
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// gappedKept is how far past a gap a pool keeps transactions.
+	gappedKept = 8
+	headPoll   = 500 * time.Millisecond
+)
+
+// node is one RPC endpoint, with its own view of the chain and its own pool.
+type node struct {
+	chain       *modelChain
+	head, final *block
+	// lag is how late it imports blocks, the last of them at importAt.
+	lag, importAt time.Duration
+	pool          [maxKeys]map[order.Nonce]*transaction
+	// ghosts were dropped, and are "already known" for ever.
+	ghosts map[*transaction]bool
+	lie    lie
+}
+
+func (c *modelChain) addNode() {
+	n := &node{chain: c, head: c.head, final: c.final, ghosts: map[*transaction]bool{}}
+	for key := range n.pool {
+		if n.pool[key] = map[order.Nonce]*transaction{}; c.sequencer && len(c.nodes) > 0 {
+			n.pool[key] = c.nodes[0].pool[key]
+		}
+	}
+	c.nodes = append(c.nodes, n)
+}
+
+func (c *modelChain) anyNode() *node { return pick(c.w, c.nodes...) }
+
+func (c *modelChain) publish() {
+	w, head, final := c.w, c.head, c.final
+	for _, n := range c.nodes {
+		n.importAt = max(n.importAt, w.now+n.lag)
+		w.after(n.importAt-w.now, func() { n.importBlock(head, final) })
+	}
+}
+
+func (n *node) importBlock(head, final *block) {
+	if n.lie == losingFork {
+		head, final = n.ownFork(head.Number)
+	}
+	if n.final = final; n.head == head {
+		return
+	}
+	n.head = head
+	for key, pool := range n.pool {
+		maps.DeleteFunc(pool, func(nonce order.Nonce, _ *transaction) bool { return nonce < head.nonces[key] })
+	}
+	n.chain.clients = slices.DeleteFunc(n.chain.clients, func(r *rpcClient) bool { return r.dead })
+	for _, r := range n.chain.clients {
+		r.after(r.w.latency(), r.poll)
+	}
+}
+
+// pending is the first nonce that is neither mined nor pooled.
+func (n *node) pending(key int) order.Nonce {
+	nonce := n.head.nonces[key]
+	if n.chain.sequencer {
+		nonce = n.chain.head.nonces[key]
+	}
+	for n.pool[key][nonce] != nil {
+		nonce++
+	}
+	return nonce
+}
+
+func (n *node) reportedPending(key int) order.Nonce {
+	if n.chain.PendingNonce {
+		return n.falseNonce(n.pending(key))
+	}
+	return n.falseNonce(n.head.nonces[key])
+}
+
+func (n *node) send(signer common.Address, raws [][]byte) chain.Sent {
+	sent := chain.Sent{HasPending: true}
+	for _, raw := range raws {
+		tx := n.chain.decode(raw)
+		class := n.accept(tx)
+		n.chain.w.logf("chain %d gets %x/%d %.4x: class %d", n.chain.ID, tx.from[0], tx.nonce, tx.hash[:], class)
+		if sent.Classes = append(sent.Classes, class); class == chain.Acknowledged && n.chain.w.gossip {
+			other := n.chain.anyNode()
+			n.chain.w.after(n.chain.w.upTo(n.chain.BlockTime), func() { other.accept(tx) })
+		}
+	}
+	sent.Pending = n.reportedPending(keyOf(signer))
+	return sent
+}
+
+// decode reads a transaction with go-ethereum, and holds it against the digest that was signed.
+func (c *modelChain) decode(raw []byte) *transaction {
+	var decoded types.Transaction
+	must.Succeed(decoded.UnmarshalBinary(raw))
+	_, r, _ := decoded.RawSignatureValues()
+	signed := c.w.signatureAt(r.Bytes())
+	if signed.tx == nil || signed.tx.hash != decoded.Hash() {
+		digest := types.NewLondonSigner(decoded.ChainId()).Hash(&decoded)
+		require(digest == signed.digest && decoded.ChainId().Uint64() == c.ID, "chain %d got bytes that were not signed for it", c.ID)
+		signed.tx = &transaction{
+			hash: decoded.Hash(), from: signed.signer, nonce: order.Nonce(decoded.Nonce()),
+			call: order.Call{To: *decoded.To(), Value: *uint256.MustFromBig(decoded.Value()), Data: decoded.Data()},
+			fees: order.Fees{Gas: decoded.Gas(), Tip: decoded.GasTipCap().Uint64(), Cap: decoded.GasFeeCap().Uint64()},
+		}
+		c.see(signed.tx)
+		c.w.checker.broadcast(c, signed)
+	}
+	c.w.counts["sends"]++
+	return signed.tx
+}
+
+func (n *node) accept(tx *transaction) chain.Class {
+	c, key := n.chain, keyOf(tx.from)
+	held, pending := n.pool[key][tx.nonce], n.pending(key)
+	switch {
+	case tx.nonce < n.head.nonces[key], c.sequencer && tx.nonce < pending:
+		return chain.NonceLow
+	case tx.fees.Gas > n.head.GasLimit:
+		return chain.BadGas
+	case tx.cost() > n.head.balance(key):
+		return chain.NoFunds
+	case c.sequencer && tx.nonce > pending:
+		return chain.NonceGap
+	case c.sequencer && tx.fees.Cap < c.baseFee:
+		return chain.Cheap
+	case held != nil && held != tx && (tx.fees.Tip*10 < held.fees.Tip*11 || tx.fees.Cap*10 < held.fees.Cap*11):
+		return chain.SlotHeld
+	case n.ghosts[tx], tx.nonce > pending+gappedKept, c.delegated[key] && tx.nonce > n.head.nonces[key]:
+		return chain.Acknowledged // And dropped.
+	case c.w.chance(c.w.rates.droppedSend):
+		n.ghosts[tx] = held != tx && c.w.chance(c.w.rates.ghost)
+		return chain.Acknowledged
+	}
+	n.pool[key][tx.nonce] = tx
+	return chain.Acknowledged
+}
+
+func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
+	number := uint64(plainGas)
+	switch q.Kind {
+	case chain.Nonce:
+		number = uint64(b.nonces[keyOf(q.From)])
+	case chain.Balance:
+		if c.w.chance(c.w.rates.failedBalance) {
+			return chain.Answer{}
+		}
+		number = b.balance(keyOf(q.From))
+	case chain.Tip:
+		number = c.suggestedTip
+	case chain.Call, chain.Estimate:
+		result, ok := b.market.execute(q.Call, q.Gas, false)
+		if !ok {
+			return chain.Answer{Status: chain.Reverted, Detail: "reverted"}
+		}
+		if value := word(result); q.Kind == chain.Call {
+			return chain.Answer{Status: chain.Answered, Data: value.PaddedBytes(common.HashLength)}
+		}
+		if q.Call.To == exchange {
+			number = tradeGas
+		}
+	}
+	return chain.Answer{Status: chain.Answered, Number: uint256.Int{number}}
+}
+
+// blocks returns those that the node has from one number to another.
+func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (blocks []wire.Block) {
+	for b := n.head.ancestor(last); b != nil && b.Number >= from; b = b.parent {
+		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent}
+		for _, r := range b.receipts {
+			if signers[r.from] {
+				out.Receipts = append(out.Receipts, wire.Receipt{Signer: r.from, Hash: r.hash, Reverted: r.reverted, GasUsed: r.gas, Fee: uint256.Int{r.fee}})
+			}
+		}
+		out.Receipts = n.falseReceipts(out.Receipts)
+		blocks = append(blocks, out)
+	}
+	slices.Reverse(blocks)
+	return blocks
+}
+
+// rpcClient stands in for chain.Client in one executor.
+type rpcClient struct {
+	*process
+	chain   *modelChain
+	head    *block
+	current bool
+	changed func(flipped bool)
+	// hidden is a node whose heads this client misses.
+	hidden *node
+	// homes are the nodes that each key's transactions go to.
+	homes   [maxKeys]*node
+	records agree.Panel
+}
+
+func newRPCClient(p *process, c *modelChain, changed func(flipped bool)) *rpcClient {
+	r := &rpcClient{process: p, chain: c, changed: changed}
+	c.clients = append(c.clients, r)
+	p.after(p.w.latency(), r.poll)
+	p.every(headPoll, r.poll)
+	return r
+}
+
+// poll takes the highest head of any node, and at one height the newest.
+func (r *rpcClient) poll() {
+	head, current := r.head, r.current
+	r.current = r.reaches(r.chain.host)
+	if r.examine(r.current); r.current {
+		for i, n := range r.chain.nodes {
+			if n == r.hidden || n.lie == silence || r.records[i].Wrong() {
+				continue
+			}
+			if r.head == nil || n.head.Number > r.head.Number || n.head.Number == r.head.Number && (n.head.minedAt > r.head.minedAt || !r.chain.shows(r.head)) {
+				r.head = n.head
+			}
+		}
+		_, r.current = r.Head()
+	}
+	if r.head != head || r.current != current {
+		r.changed(r.current != current)
+	}
+}
+
+func (c *modelChain) shows(head *block) bool {
+	return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.head == head })
+}
+
+func (r *rpcClient) Head() (chain.Head, bool) {
+	if !r.current || r.head == nil || r.chain.EmptyBlocks && r.w.now-r.head.minedAt > r.chain.MaxHeadAge {
+		return chain.Head{}, false
+	}
+	return r.head.Head, true
+}
+
+func (r *rpcClient) route(signer common.Address, again bool) *node {
+	home := &r.homes[keyOf(signer)]
+	if *home == nil || again || r.w.chance(r.w.rates.rerouting) {
+		*home = r.chain.anyNode()
+	}
+	return *home
+}
+
+// call runs serve on the chain's side, and then reply on this one, within timeout. A call that
+// hangs may never be served, or be served at any time, even after its timeout.
+func (r *rpcClient) call(timeout time.Duration, hangs float64, serve func(), reply func(answered bool)) {
+	w := r.w
+	there, back := w.latency(), w.latency()
+	switch {
+	case !r.reaches(r.chain.host):
+		r.after(pick(w, there, timeout), func() { reply(false) })
+		return
+	case w.chance(hangs):
+		w.counts["calls hung"]++
+		there, back = pick(w, there, w.upTo(2*timeout), time.Hour), timeout
+	}
+	w.after(there, serve)
+	r.after(min(there+back, timeout), func() { reply(there+back < timeout) })
+}

@@ -1,0 +1,262 @@
+package dst
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// audit holds one committed command to the rules.
+func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome, changes []ledger.Change) {
+	k.auditRecovery(state, command, outcomes)
+	for i, op := range command.Ops {
+		switch {
+		case op.Grant != nil:
+			k.w.logf("%d/%x is granted to %q", op.Grant.Lane.ChainID, op.Grant.Lane.Signer[0], op.Grant.Holder)
+			k.w.counts["grants"]++
+			k.lane(op.Grant.Lane).epoch++
+		case op.Configure != nil && !outcomes[i].Missing:
+			settings := k.lane(op.Configure.Lane)
+			settings.mode = cmp.Or(op.Configure.Mode, settings.mode)
+		case op.Journal != nil:
+			k.auditWrite(op.Journal, outcomes[i])
+		}
+		for _, ruling := range op.Rulings {
+			k.byID[ruling.Order].ruledAt = ruling.Block
+		}
+	}
+	for _, change := range changes {
+		k.auditChange(change.New, command.Time)
+	}
+	for _, lane := range state.Lanes() {
+		chain := state.Chain(lane.ID.ChainID)
+		whole := k.lane(order.LaneID{ChainID: chain.ID})
+		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
+		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
+		whole.alarmed = whole.alarmed || alarm
+		if k.doubting() || k.w.misled() && !alarm {
+			continue
+		}
+		require(lane.Halt == "" || model.meddled, "a false alarm halts lane %s: %s", lane.ID, lane.Halt)
+		require(chain.Halt == "" || alarm && model.finalReorged() || !alarm && k.w.meddledIn(chain.Halt), "a false alarm halts chain %d: %s", chain.ID, chain.Halt)
+	}
+}
+
+// meddledIn reports whether a chain's halt has a cause. One that concerns the journal halts every
+// chain, and names the one that showed it.
+func (w *world) meddledIn(halt string) bool {
+	return slices.ContainsFunc(w.chains, func(c *modelChain) bool {
+		return c.meddled && (len(w.chains) == 1 || strings.Contains(halt, fmt.Sprintf("chain %d ", c.ID)))
+	})
+}
+
+func (k *checker) auditWrite(write *wire.Journal, outcome ledger.Outcome) {
+	if outcome.Refusal != nil {
+		k.w.logf("a write of %d/%x is refused after %d: %v", write.Lane.ChainID, write.Lane.Signer[0], outcome.Committed, outcome.Refusal)
+		k.w.counts["refused: "+outcome.Refusal.Error()]++
+	}
+	lane := k.lane(write.Lane)
+	mode := max(lane.mode, k.lane(order.LaneID{ChainID: write.Lane.ChainID}).mode)
+	for _, tx := range write.Txs[:outcome.Committed] {
+		signed := k.w.signatureAt(tx.Signature[:])
+		signed.committed, signed.revision = true, tx.Tx.Revision
+		require(write.Epoch == lane.epoch, "lane %s commits a write of epoch %d in epoch %d", write.Lane, write.Epoch, lane.epoch)
+		if tx.Tx.Kind == order.Noop {
+			continue
+		}
+		require(signed.check.began != unchecked, "order %d is signed without its reads of block %d", tx.Tx.Order, write.Checked.Number)
+		age := signed.proposed - signed.check.began
+		require(age <= k.w.tuning.MaxCheckAge, "order %d is journaled on a check that is %s old", tx.Tx.Order, age)
+		require(mode == order.Active || mode == order.Draining && tx.Tx.Kind == order.FeeBump, "lane %s signs a call while %s", write.Lane, mode)
+	}
+}
+
+func (k *checker) auditChange(o *order.Order, now order.Time) {
+	r := k.record(o.Spec.Key)
+	old := r.order()
+	r.versions, k.byID[o.ID] = append(r.versions, o), r
+	k.w.logf("order %d %s is %s with %d attempts at %d/%x/%d %v", o.ID, r.key, o.State, len(o.Attempts), o.Spec.ChainID, o.Signer[0], o.Nonce, o.Failure)
+	if old == nil {
+		old = &order.Order{ID: o.ID, Spec: o.Spec}
+		k.w.counts["orders"]++
+		k.open++
+	}
+	if isEvent(old, o) {
+		k.events++
+	}
+	require(o.ID == old.ID, "%s is saved twice", r.key)
+	if k.auditRecovered(r, old) {
+		return
+	}
+	require(slices.ContainsFunc(r.sent, o.Spec.Equal) || o.CancelledInAdvance() && r.cancelling, "%s is saved as no client sent it", r.key)
+	if !o.Spec.Equal(old.Spec) {
+		k.w.counts["revisions"]++
+		require(o.Spec.Revision > old.Spec.Revision && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
+	}
+	if old.HasSlot() {
+		kept := len(o.Attempts) >= len(old.Attempts) && slices.Equal(o.Attempts[:len(old.Attempts)], old.Attempts)
+		require(o.Slot() == old.Slot() && kept, "%s changes its slot or its attempts", r.key)
+	}
+	if len(o.Attempts) > len(old.Attempts) {
+		k.auditAttempt(r, old, now)
+	}
+	if old.State == order.Waiting && o.State == order.Queued && o.Spec.Trigger != nil {
+		k.w.counts["triggers fired"]++
+	}
+	if old.Ended() {
+		require(o.State == old.State && (o.Failure == nil || *o.Failure == *old.Failure), "%s changes its end", r.key)
+	} else if o.Ended() {
+		k.open--
+		k.auditEnd(r)
+	}
+}
+
+func isEvent(old, o *order.Order) bool {
+	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision
+}
+
+func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
+	o := r.order()
+	attempt, spec := o.Newest(), o.Spec
+	k.w.logf("%s gets a %s %.4x with %+v, checked at block %d", r.key, attempt.Kind, attempt.Hash[:], attempt.Fees, attempt.Checked.Number)
+	k.w.counts["attempts: "+attempt.Kind.String()]++
+	require((attempt.Kind == order.Original) != old.HasSlot(), "%s has its attempts out of order", r.key)
+	if attempt.Kind == order.Noop {
+		require(o.Failure != nil || o.Ended(), "%s gets a no-op for no reason", r.key)
+		return
+	}
+	checked, fee := k.w.chain(spec.ChainID).blocks[attempt.Checked.Hash], attempt.Fees.MaxFee()
+	require(k.w.signatureAt(attempt.Signature[:]).revision == spec.Revision, "%s is signed on the check of another revision", r.key)
+	require(k.w.signatureAt(attempt.Signature[:]).check.spec.Equal(spec), "%s is signed on the check of other content", r.key)
+	require(checked.Number >= spec.MinBlock, "%s is checked before its min_block", r.key)
+	rechecked := *spec
+	rechecked.GasLimit = attempt.Fees.Gas
+	require(checked.market.permits(&rechecked), "%s is signed, though its check is false at block %d", r.key, checked.Number)
+	require(!old.Ended() && old.Failure == nil && (!old.HasSlot() || old.Newest().Kind != order.Noop), "%s gets a call after it was stopped", r.key)
+	proposed := wallOrigin.Add(k.w.signatureAt(attempt.Signature[:]).proposed)
+	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(proposed, spec.ExpiresAt), "%s is signed after its expiry", r.key)
+	require(spec.MaxFee.IsZero() || !fee.Gt(&spec.MaxFee), "%s is signed above its max_fee", r.key)
+	require(spec.Call.Data[0] != forbidden, "%s is signed against policy", r.key)
+	if attempt.Kind == order.Original {
+		require(k.w.maybePast(spec.NotBefore), "%s is signed before its time", r.key)
+		require(k.slots[o.Slot()] == nil, "slot %v has two orders", o.Slot())
+		k.slots[o.Slot()] = r
+		k.takeTurn(r, checked)
+	}
+}
+
+func tagOf(spec *order.Spec) string { return order.Tag(spec.Key) }
+func setOf(spec *order.Spec) string { return tagOf(spec) + "/" + spec.OCO }
+
+func consumed(b *block, o *order.Order) bool { return b.nonces[keyOf(o.Signer)] > o.Nonce }
+
+func (k *checker) takeTurn(r *record, checked *block) {
+	spec := r.order().Spec
+	if spec.OCO != "" {
+		for _, earlier := range k.turns[setOf(spec)] {
+			require(earlier.order().State == order.Failed, "%s is signed while %s of its oco set is %s", r.key, earlier.key, earlier.order().State)
+		}
+		k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
+	}
+	if spec.Exclusive {
+		for _, earlier := range k.turns[tagOf(spec)] {
+			o := earlier.order()
+			require(o.Inclusion != nil, "%s is signed while exclusive %s is in flight", r.key, earlier.key)
+			require(o.Spec.ChainID != spec.ChainID || consumed(checked, o) || k.w.chain(spec.ChainID).undid(o),
+				"%s is checked at a block without exclusive %s", r.key, earlier.key)
+		}
+		k.turns[tagOf(spec)] = append(k.turns[tagOf(spec)], r)
+	}
+}
+
+func (k *checker) auditEnd(r *record) {
+	o := r.order()
+	if o.State == order.Confirmed {
+		k.w.counts["ended: confirmed"]++
+	} else {
+		k.w.counts["ended: "+string(o.Failure.Reason)]++
+		require(k.justified(r) && k.ownFailure(r, r.firstSent), "%s fails without cause: %v", r.key, *o.Failure)
+	}
+	if !o.HasSlot() {
+		require(o.State == order.Failed, "%s confirms without a slot", r.key)
+		return
+	}
+	c := k.w.chain(o.Spec.ChainID)
+	agrees := slices.ContainsFunc(c.finals(), func(final *block) bool { return faultOfEnd(o, final) == "" })
+	require(agrees, "%s ends %s %v %s", r.key, o.State, o.Failure, faultOfEnd(o, c.final))
+	if o.Failure != nil && o.Failure.Reason == order.NonceTaken {
+		return
+	}
+	if o.Inclusion.Hash != o.Newest().Hash {
+		k.w.counts["earlier attempts that won"]++
+	}
+}
+
+// faultOfEnd says how a signed order's end disagrees with a final block, if it does.
+func faultOfEnd(o *order.Order, final *block) string {
+	mined, taken := final.receipt(o.Signer, o.Nonce), o.State == order.Failed && o.Failure.Reason == order.NonceTaken
+	switch {
+	case !consumed(final, o):
+		return "before its slot is final"
+	case taken != (mined == nil || mined.outside && !mined.call.Equal(o.Spec.Call)):
+		return "and is wrong about who had its nonce"
+	case taken:
+	case o.Inclusion.Hash != mined.hash || o.Inclusion.Block != mined.block.BlockRef:
+		return "and names another transaction or block than the chain"
+	case (o.State == order.Confirmed) != (!mined.noop() && !mined.reverted),
+		o.State == order.Failed && (o.Failure.Reason == order.Reverted) != mined.reverted:
+		return "against the chain"
+	}
+	return ""
+}
+
+// justified reports whether what a failure says has happened. auditEnd holds the rest against the chain.
+func (k *checker) justified(r *record) bool {
+	o := r.order()
+	switch o.Failure.Reason {
+	case order.Cancelled:
+		return r.cancelling
+	case order.Expired:
+		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1)
+	case order.Superseded:
+		return slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
+	case order.Policy:
+		return o.Spec.Call.Data[0] == forbidden
+	case order.PreconditionFailed, order.SimulationReverted:
+		return k.checkWasFalse(r)
+	default:
+		return o.HasSlot()
+	}
+}
+
+func (k *checker) checkWasFalse(r *record) bool {
+	o := r.order()
+	c := k.w.chain(o.Spec.ChainID)
+	if o.HasSlot() {
+		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
+		rechecked := *o.Spec
+		rechecked.GasLimit = o.Attempts[0].Fees.Gas
+		for number := o.Attempts[0].Checked.Number; number <= noop.Checked.Number; number++ {
+			if slices.ContainsFunc(c.atHeight[number], func(b *block) bool { return !consumed(b, o) && !b.market.permits(&rechecked) }) {
+				return true
+			}
+		}
+		return false
+	}
+	return o.Spec.Trigger == nil && r.ruledAt >= o.Spec.MinBlock && slices.ContainsFunc(c.atHeight[r.ruledAt], func(b *block) bool {
+		return !b.market.permits(o.Spec) && slices.ContainsFunc(c.finals(), func(final *block) bool { return !k.restsOnOpenTurn(o, b, final) })
+	})
+}
+
+// restsOnOpenTurn reports whether b shows an exclusive order of o's tag that a reorg could still undo.
+func (k *checker) restsOnOpenTurn(o *order.Order, b, final *block) bool {
+	return o.Spec.Exclusive && slices.ContainsFunc(k.turns[tagOf(o.Spec)], func(earlier *record) bool {
+		e := earlier.order()
+		return e.Spec.ChainID == o.Spec.ChainID && consumed(b, e) && !consumed(final, e)
+	})
+}

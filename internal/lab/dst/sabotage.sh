@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Removes each safeguard in turn, through a build overlay, and lists the tests that notice.
+# It fails if none does. Its arguments go to the tests, as in: -seeds 1000
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+scratch=$(mktemp -d)
+trap 'rm -r "$scratch"' EXIT
+flags=("$@")
+go test ./lab/dst "${flags[@]}"
+
+# without NAME FILE TEXT REPLACEMENT
+without() {
+  local source
+  source=$(<"$2")
+  [[ $source == *"$3"* ]] || { echo "$2 no longer holds: $3" >&2; exit 1; }
+  printf '%s\n' "${source/"$3"/"$4"}" >"$scratch/changed.go"
+  printf '{"Replace": {"%s": "%s"}}' "$PWD/$2" "$scratch/changed.go" >"$scratch/overlay.json"
+  go test -overlay "$scratch/overlay.json" -c -o "$scratch/test" ./sim
+  echo "Without $1:"
+  if "$scratch/test" -failures 1000000 "${flags[@]}" >"$scratch/out"; then
+    echo "  no test noticed"
+    exit 1
+  fi
+  awk '/^--- FAIL/ && $3 != "TestSeeds" { if (n++ < 3) names = names " " $3 } END { print "  " n + 0 " scenarios failed" names }' "$scratch/out"
+  sed -nE 's/.*: ([0-9]+ of [0-9]+ seeds failed).*/  \1/p' "$scratch/out"
+  grep -A1 -m1 'run TestSeeds' "$scratch/out" | sed -n '2s/^ */  for example, /p' || true
+}
+
+without "the epoch check" store/ledger/journal.go ' || ln.Epoch != write.Epoch' ''
+without "commit before broadcast" store/dispatch/stream.go 'failpoint.Reach(failpoint.BeforePropose)' '
+  for _, s := range write.Txs {
+    if t := l.queue.tickets[s.Tx.Order]; t != nil {
+      o, m := *t.order, ln.header()
+      o.Signer, o.Nonce = ln.id.Signer, s.Tx.Nonce
+      o.Attempts = []order.Attempt{{Kind: s.Tx.Kind, Fees: s.Tx.Fees, Hash: s.Hash, Signature: s.Signature}}
+      m.Orders = []*order.Order{&o}
+      ln.holder.Send(&wire.Message{LaneState: m})
+    }
+  }'
+without "the freshness stamp" store/dispatch/stream.go 'stale = stale && movesMoney' 'stale = false && movesMoney'
+without "waiting for finality" store/ledger/observe.go 'l.finalize(c, final.Number)' 'l.finalize(c, c.Cursor.Number)'
+without "the restart gate" store/replica/consensus/core.go 'c.shutGate()' 'c.shutGate(); c.openGate(0, Position{})'
+without "one slot for each key" store/ledger/journal.go 'case o.State != order.Queued:' 'case o.Ended():'
+without "the check of a revision" store/ledger/journal.go ' || o.Spec.Revision != tx.Revision' ''
+without "only no-ops after a stop" store/ledger/journal.go 'case o.Failure != nil || ' 'case '
+without "exclusive turns" store/ledger/groups.go 'ln.Mined <= slot.Nonce' 'ln == nil'
+without "oco turns" store/ledger/groups.go 'g.Won || len(l.notFinal(g.Slots)) > 0' 'g.Won'
+without "saving changed blocks" store/ledger/blocks.go 'c.unsavedFrom = min(c.unsavedFrom, b.Ref.Number)' ''
+without "the halt after a reorg of a final block" store/ledger/blocks.go 'c.Halt = fmt.Sprintf("final block' '_ = fmt.Sprintf("final block'
+without "waiting for a block's last part" store/ledger/observe.go 'if b.More {' 'if false {'
+without "the order of parts" store/ledger/observe.go 'b.Part != 0 && b.Part != begun.Parts' 'false'
+without "forgetting the parts before one that fails" store/ledger/observe.go 'begun.Parts, c.unsavedFrom = 0,' 'c.unsavedFrom ='
+without "skipping the lanes of earlier parts" store/ledger/observe.go ' || begun.moveOf(ln) >= 0' ''
+without "comparing only between whole blocks" store/ledger/observe.go ' && c.newest().Ref == c.Cursor' ''
+without "undoing an unfinished block" store/ledger/blocks.go '> 0 && c.newest().Ref.Number >= from' '> 0 && c.Cursor.Number >= from'
+without "saving an unfinished block" store/ledger/checkpoint.go 'c.newest().Ref.Number+1' 'c.Cursor.Number+1'
+without "whole signers in a part" executor/follow/parts.go 'rest[end].Signer == rest[end-1].Signer' 'false'
+without "whole blocks for strangers" executor/follow/follow.go 'len(seen.Strangers) == 0 && ' ''
+without "answering for the first part that fails" store/dispatch/following.go 'answer == nil || !answer.Stopped' 'true'
+without "several blocks in an entry" store/dispatch/proposals.go 'pacedBytes+size' '1+size'
+without "a no-op's last offer" executor/lane/blocking.go 'l.blockedFor(s) >= ceilingAfter' 'false'

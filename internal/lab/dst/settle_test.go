@@ -1,0 +1,253 @@
+package dst
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// recoveryLimit is the promise: this long after the last fault, every gap is filled and every order has ended.
+const recoveryLimit = 60 * time.Second
+
+// heal ends every fault. Only a minority of the stores' clocks stays wrong.
+func (w *world) heal() {
+	w.logf("everything heals")
+	w.rates, w.healed = calmRates, true
+	clear(w.ambushes)
+	for _, c := range w.chains {
+		if c.finalReorged() { // A confirmed order's call is sent again as it was, since it can have no bump.
+			c.tipFloor = 0
+		}
+		c.calm()
+	}
+	w.mendNetwork()
+	w.mendClocks()
+	for _, s := range w.stores {
+		s.stalledUntil, s.full = 0, false
+	}
+	for _, e := range w.executors {
+		if e.running.leaving {
+			e.kill()
+		}
+	}
+	w.startAll()
+	for _, h := range w.hosts {
+		h.process.resume()
+	}
+}
+
+// settle heals the world, requires it to recover in time, and audits the result.
+func (w *world) settle() {
+	w.heal()
+	k, healed := w.checker, w.now
+	for !w.recovered() {
+		require(w.now-healed < recoveryLimit, "no recovery within %s of healing:%s", recoveryLimit, lazy(w.describe))
+		w.operate()
+		w.run(250 * time.Millisecond)
+	}
+	w.recovery = w.now - healed
+	k.auditEffects()
+	k.auditEvents()
+	k.auditReplicas()
+}
+
+type lazy func() string
+
+func (l lazy) String() string { return l() }
+
+// operate does what people would: it resumes what is halted or held, and cancels the orders that
+// rightly rest on. A trigger that is true must fire by itself.
+func (w *world) operate() {
+	for _, c := range w.chains {
+		for _, id := range append(slices.Clone(w.lanes[c.index*w.keys:][:w.keys]), order.LaneID{ChainID: c.ID}) {
+			if lane := w.checker.lane(id); lane.Halt != "" && !w.haltsAreFalse() || lane.mode != order.Active || lane.Ceilings != (order.Ceilings{}) {
+				w.configure(wire.Configure{Lane: id, Mode: order.Active, CallCeiling: new(uint64), NoopCeiling: new(uint64)})
+			}
+		}
+	}
+	for _, id := range w.lanes {
+		// A reorg has undone an outside transaction, and no slot has its nonce. Its sender sends another.
+		c, key := w.chain(id.ChainID), keyOf(id.Signer)
+		if nonce := c.head.nonces[key]; c.meddled && (c.finalReorged() || nonce < w.checker.lane(id).First) &&
+			nonce < w.checker.lane(id).Next && w.checker.slots[order.Slot{Lane: id, Nonce: nonce}] == nil {
+			c.meddle(key, order.Call{})
+		}
+	}
+	for _, r := range w.checker.records {
+		if o := r.order(); o != nil && !o.Ended() && !o.HasSlot() && o.Spec.Trigger != nil && !w.chain(o.Spec.ChainID).head.market.permits(o.Spec) {
+			w.cancel(r.key)
+		}
+	}
+}
+
+func (w *world) recovered() bool {
+	k := w.checker
+	return k.open == 0 && w.clients.unanswered == 0 && len(w.clients.events) >= k.events && (k.rollbacks == 0 || w.clients.cursor == k.eventFloor+uint64(k.events)) &&
+		!slices.ContainsFunc(w.lanes, func(id order.LaneID) bool {
+			lane := k.lane(id)
+			return !lane.Started || w.chain(id.ChainID).head.nonces[keyOf(id.Signer)] < lane.Next
+		})
+}
+
+func (w *world) describe() string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "\n%d requests unanswered, %d of %d events read", w.clients.unanswered, len(w.clients.events), w.checker.events)
+	for _, s := range w.stores {
+		status := s.running.core.Status()
+		status.Members = nil
+		fmt.Fprintf(&text, "\n%+v", status)
+	}
+	if leader := w.leader(); leader != nil {
+		view := leader.running.leader.Overview()
+		for _, c := range view.Chains {
+			model := w.chain(c.Chain.ID)
+			fmt.Fprintf(&text, "\nchain %d (%s): %s, followed to %d of %d", c.Chain.ID, model.name, c.Health, c.Chain.Cursor.Number, model.head.Number)
+		}
+		for _, v := range view.Lanes {
+			l := v.Lane
+			fmt.Fprintf(&text, "\nlane %d/%x: %s %s; final %d, mined %d, next %d", l.ID.ChainID, l.ID.Signer[0], v.Health, v.Detail, l.Final, l.Mined, l.Next)
+		}
+	}
+	shown := 0
+	for _, r := range w.checker.records {
+		if o := r.order(); o != nil && !o.Ended() && shown < 5 {
+			shown++
+			fmt.Fprintf(&text, "\norder %d %s: %s at %d/%x/%d, %d attempts, %v %v\n\t%+v", o.ID, r.key, o.State, o.Spec.ChainID, o.Signer[0], o.Nonce, len(o.Attempts), o.Failure, o.LastCheck, *o.Spec)
+		}
+	}
+	return text.String()
+}
+
+// auditEffects holds what clients were told against the canonical chains, without the journal.
+func (k *checker) auditEffects() {
+	executed := map[string]int{}
+	for _, c := range k.w.chains {
+		for b := c.head; b != nil; b = b.parent {
+			for _, r := range b.receipts {
+				if !r.reverted && !r.noop() && len(r.call.Data) > 0 {
+					executed[string(r.call.Data)]++
+				}
+			}
+		}
+	}
+	winners := map[string]string{}
+	for _, r := range k.records {
+		var effects []*order.Spec
+		// Revisions may share a call, which then counts as that of the one last saved.
+		specs := r.sent
+		if o := r.order(); o != nil {
+			specs = append([]*order.Spec{k.ranAs(o)}, specs...)
+		}
+		for _, spec := range specs {
+			for ; executed[string(spec.Call.Data)] > 0; executed[string(spec.Call.Data)]-- {
+				effects = append(effects, spec)
+			}
+		}
+		require(len(effects) <= 1, "%s has %d effects", r.key, len(effects))
+		r.auditRevisions(effects)
+		if k.endUndone(r) {
+			continue
+		}
+		r.auditOutcome(effects)
+		if len(effects) == 1 && effects[0].OCO != "" {
+			set := setOf(effects[0])
+			require(winners[set] == "", "%s and %s of one oco set both take effect", winners[set], r.key)
+			winners[set] = r.key
+		}
+	}
+}
+
+// endUndone reports whether an order ended in a final block that was then replaced. Only such an end
+// may be wrong, and only on a chain that halted to say so.
+func (k *checker) endUndone(r *record) bool {
+	o := r.order()
+	if o == nil || !o.HasSlot() || faultOfEnd(o, k.w.chain(o.Spec.ChainID).head) == "" || !k.w.chain(o.Spec.ChainID).undid(o) {
+		return false
+	}
+	k.w.counts["ends undone"]++
+	require(k.lane(order.LaneID{ChainID: o.Spec.ChainID}).alarmed, "the end of %s was undone, and its chain never halted", r.key)
+	return true
+}
+
+func (r *record) auditOutcome(effects []*order.Spec) {
+	o, executed := r.order(), len(effects) > 0
+	require(executed == (o != nil && o.State == order.Confirmed), "%s has %d effects, against its end", r.key, len(effects))
+	require(!executed || !slices.Contains(r.cancelAnswers, wire.NeverExecutes), "%s executes after a cancellation said that it never would", r.key)
+	require(executed || !slices.Contains(r.cancelAnswers, wire.Executed), "a cancellation said that %s had executed", r.key)
+}
+
+func (r *record) auditRevisions(effects []*order.Spec) {
+	o := r.order()
+	require(len(effects) == 0 || !slices.ContainsFunc(r.refused, effects[0].Equal), "%s executes a revision that was refused", r.key)
+	for _, spec := range r.saved {
+		require(o.Spec.Revision > spec.Revision || o.Spec.Equal(spec), "%s loses acknowledged revision %d", r.key, spec.Revision)
+	}
+}
+
+// auditEvents requires the subscriber to have seen each key's changes of state, all and in order.
+func (k *checker) auditEvents() {
+	seen := map[string][]order.Event{}
+	for _, event := range k.w.clients.events {
+		seen[event.Key] = append(seen[event.Key], event)
+	}
+	for _, r := range k.records {
+		var old *order.Order
+		events := seen[r.key]
+		for i, o := range r.versions {
+			if isEvent(old, o) && i >= r.eventsFrom {
+				require(len(events) > 0 && events[0].State == o.State && events[0].Revision == o.Spec.Revision, "the events miss that %s became %s", r.key, o.State)
+				events = events[1:]
+			}
+			old = o
+		}
+		require(len(events) == 0, "%s has events for changes that it never had", r.key)
+	}
+}
+
+// auditReplicas brings every replica to the end of the log, and compares all that they then save.
+func (k *checker) auditReplicas() {
+	const eventsTable = 'e' // Its pages end wherever checkpoints fell, so it is read as a client would.
+	var first [][]byte
+	for i, h := range k.w.stores {
+		s := h.running
+		if s.saving { // Its ledger cannot take another checkpoint yet.
+			s.load()
+		}
+		for _, entry := range k.log[s.ledger.Applied()+1:] {
+			k.apply(s.Name, s.ledger, entry.Entry)
+		}
+		s.ledger.Checkpoint().Write(s.disk)
+		var saved [][]byte
+		for key, value := range s.disk.Scan(nil, []byte{0xff}) {
+			if key[0] != eventsTable {
+				saved = append(saved, key, value)
+			}
+		}
+		if i == 0 {
+			first = saved
+		}
+		require(slices.EqualFunc(first, saved, bytes.Equal), "%s saves another state than %s", s.Name, k.w.stores[0].Name)
+		k.auditScans(s)
+	}
+}
+
+func (k *checker) auditScans(s *store) {
+	events := ledger.Scan(s.disk, &wire.Request{Events: &wire.Events{After: wire.Oldest, Limit: ledger.MaxPage}}).Events
+	require(slices.Equal(events, k.w.clients.events[:min(k.events, ledger.MaxPage)]), "%s saves other events than were streamed", s.Name)
+	open := ledger.Scan(s.disk, &wire.Request{List: &wire.List{Limit: 1}}).Orders
+	require(len(open) == 0, "%s lists an ended order as open", s.Name)
+	slots := 0
+	for _, id := range k.w.lanes {
+		for _, o := range ledger.Scan(s.disk, &wire.Request{Slots: &wire.Slots{From: order.Slot{Lane: id}, Limit: ledger.MaxPage}}).Orders {
+			slots++
+			require(k.slots[o.Slot()] == k.keys[o.Spec.Key], "%s lists %s in another's slot", s.Name, o.Spec.Key)
+		}
+	}
+	require(slots == len(k.slots), "%s lists %d of %d slots", s.Name, slots, len(k.slots))
+}

@@ -1,0 +1,107 @@
+package dst
+
+import (
+	"bytes"
+	"flag"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	firstSeed   = flag.Uint64("seed", 1, "the first seed")
+	seedCount   = flag.Uint64("seeds", 300, "how many seeds to run")
+	maxFailures = flag.Int("failures", 5, "how many seeds may fail before the rest are skipped")
+	tracing     = flag.Bool("story", false, "print what happens")
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(1000) // Worlds are small and make much garbage.
+	m.Run()
+}
+
+func tracedWorld(seed uint64) *world {
+	w := newWorld(seed)
+	if *tracing {
+		w.trace = os.Stdout
+	}
+	return w
+}
+
+// tally adds up the runs of a sweep.
+type tally struct {
+	sync.Mutex
+	runs, failures      int
+	simulated, recovery time.Duration
+	slowest             uint64
+	counts              map[string]int
+}
+
+// add reports whether the sweep should go on.
+func (all *tally) add(seed uint64, w *world, failed bool) bool {
+	all.Lock()
+	defer all.Unlock()
+	if all.runs++; failed {
+		all.failures++
+	}
+	if all.simulated += w.now; w.recovery > all.recovery {
+		all.recovery, all.slowest = w.recovery, seed
+	}
+	for name, count := range w.counts {
+		all.counts[name] += count
+	}
+	return all.failures < *maxFailures
+}
+
+func TestSeeds(t *testing.T) {
+	all := &tally{counts: map[string]int{}}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for n := taken.Add(1); n <= *seedCount; n = taken.Add(1) {
+				seed := *firstSeed + n - 1
+				w := tracedWorld(seed)
+				failure := w.play(w.storm)
+				if failure != "" {
+					t.Errorf("go test ./internal/lab/dst -run TestSeeds -seed %d -seeds 1 -story\n%s", seed, failure)
+				}
+				if !all.add(seed, w, failure != "") {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d of %d seeds failed; %s simulated; the longest recovery took %s (seed %d)", all.failures, all.runs, all.simulated.Round(time.Second), all.recovery, all.slowest)
+	for _, name := range slices.Sorted(maps.Keys(all.counts)) {
+		t.Logf("%12d %s", all.counts[name], name)
+	}
+	for _, f := range faults {
+		if all.runs >= 100 && all.counts["fault: "+f.name] == 0 {
+			t.Errorf("no seed had the fault %q", f.name)
+		}
+	}
+}
+
+func TestASeedRepeatsItsRun(t *testing.T) {
+	for seed := range max(*seedCount/30, 1) {
+		var traces [2]bytes.Buffer
+		var worlds [2]*world
+		for i := range worlds {
+			w := newWorld(*firstSeed + seed)
+			w.trace, worlds[i] = &traces[i], w
+			w.play(w.storm)
+		}
+		sameLog := slices.EqualFunc(worlds[0].checker.log, worlds[1].checker.log, func(a, b logged) bool { return bytes.Equal(a.Data, b.Data) })
+		if !sameLog || traces[0].String() != traces[1].String() || worlds[0].planned != worlds[1].planned {
+			t.Errorf("seed %d gave two different runs", *firstSeed+seed)
+		}
+	}
+}

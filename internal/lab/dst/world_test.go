@@ -1,0 +1,187 @@
+package dst
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/executor/follow"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
+)
+
+// rates are the chances and the longest usual delays of everyday trouble.
+type rates struct {
+	latency, diskLatency, signLatency time.Duration
+
+	slowPacket, keyFailure                       float64
+	hungRead, failedRead, failedBlocks, hungSend float64
+	droppedSend, rerouting                       float64
+	failedBalance                                float64
+	// ghost is the share of dropped sends whose bytes the node will never take again.
+	ghost float64
+	// earlyNonce answers the follower from the newest block, not the one that it named.
+	earlyNonce float64
+	// slowInclusion leaves a key out of the rest of a block. oldAttempt mines any attempt ever seen.
+	slowInclusion, oldAttempt float64
+	shorterFork               float64
+}
+
+var calmRates = rates{latency: time.Millisecond, diskLatency: time.Millisecond, signLatency: time.Millisecond}
+
+// shape is a cluster's size and settings.
+type shape struct {
+	storeCount, signerCount, executorCount, keys int
+	// inFlight bounds each lane's unmined slots.
+	inFlight   int
+	savePeriod time.Duration
+	// gossip passes transactions from one RPC node to another.
+	gossip bool
+}
+
+// world is one run. All its randomness comes from rand.
+type world struct {
+	shape
+	rand    *rand.Rand
+	rates   rates
+	now     time.Duration
+	agenda  agenda
+	planned uint64
+	trace   io.Writer
+
+	// partSizes are taken in turn by a chain's followers, so that one cuts a block otherwise than the last.
+	partSizes []int
+	tuning    config.Tuning
+	// signerPolicy is stricter than the executors' policy, as after a change that only signers have.
+	policy, signerPolicy policy.Rules
+
+	hosts     []*host
+	stores    []*storeHost
+	signers   []*host
+	executors []*executorHost
+	chains    []*modelChain
+	lanes     []order.LaneID
+
+	ends       []*end
+	ambushes   map[step]func(*host)
+	snapshots  map[string]disk
+	signatures []*signature
+	coroutines []func()
+
+	clients clients
+	checker *checker
+	files   files
+	counts  map[string]int
+	healed  bool
+	// timeError is the most by which a majority of the stores' clocks may have been wrong.
+	timeError time.Duration
+	// recovery is how long settle took.
+	recovery time.Duration
+}
+
+func newWorld(seed uint64) *world {
+	w := &world{
+		shape: shape{storeCount: 3, signerCount: 2, executorCount: 2, keys: 1, inFlight: 5000, savePeriod: time.Second},
+		rand:  rand.New(rand.NewPCG(seed, 0)), rates: calmRates, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
+		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, counts: map[string]int{},
+	}
+	allow := policy.Allow{To: exchange, MaxValue: uint256.Int{params.Ether}}
+	w.policy = policy.Rules{Allow: []policy.Allow{allow}, Ceilings: order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}, MaxGas: params.MaxTxGas}
+	w.signerPolicy = w.policy
+	w.signerPolicy.Allow = []policy.Allow{allow}
+	for _, function := range []byte{trade, broken, trap} {
+		w.signerPolicy.Allow[0].Selectors = append(w.signerPolicy.Allow[0].Selectors, [4]byte{function})
+	}
+	w.checker = newChecker(w)
+	return w
+}
+
+// found starts a new cluster on the world's chains.
+func (w *world) found() {
+	var members []consensus.Member
+	for i := range w.storeCount {
+		s := new(storeHost)
+		s.host = w.newHost(fmt.Sprint("store-", i+1), pki.Store, s.bootStore)
+		w.stores, members = append(w.stores, s), append(members, consensus.Member{Name: s.Name})
+	}
+	for _, s := range w.stores {
+		s.log.Write(consensus.Found(members))
+	}
+	for i := range w.signerCount {
+		w.signers = append(w.signers, w.newHost(fmt.Sprint("signer-", i+1), pki.Signer, bootSigner))
+	}
+	for i := range w.executorCount {
+		e := new(executorHost)
+		e.host = w.newHost(fmt.Sprint("executor-", i+1), pki.Executor, e.bootExecutor)
+		w.executors = append(w.executors, e)
+	}
+	w.startAll()
+	w.subscribe()
+}
+
+func (w *world) startAll() {
+	for _, h := range w.hosts {
+		h.start()
+	}
+}
+
+func (w *world) chain(id uint64) *modelChain { return w.chains[id-1] }
+
+// leader returns the running store that leads the highest term, or nil.
+func (w *world) leader() (leader *storeHost) {
+	for _, s := range w.stores {
+		if s.process != nil && s.running.leader != nil && (leader == nil || s.running.term > leader.running.term) {
+			leader = s
+		}
+	}
+	return leader
+}
+
+func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+func pick[T any](w *world, among ...T) T { return among[w.rand.IntN(len(among))] }
+
+func (w *world) logf(format string, args ...any) {
+	if w.trace != nil {
+		_, _ = fmt.Fprintf(w.trace, "%9.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// violation is a broken promise, as opposed to a panic in the code under test.
+type violation string
+
+func require(holds bool, format string, args ...any) {
+	if !holds {
+		panic(violation(fmt.Sprintf(format, args...)))
+	}
+}
+
+// play runs a script, and returns what went wrong, or "".
+func (w *world) play(script func()) (failure string) {
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			failure = fmt.Sprintf("at %s: %s", w.now, cause)
+		default:
+			failure = fmt.Sprintf("at %s: panic: %v\n%s", w.now, cause, debug.Stack())
+		}
+		for _, stop := range w.coroutines {
+			stop()
+		}
+	}()
+	script()
+	return ""
+}

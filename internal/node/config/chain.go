@@ -1,0 +1,144 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+)
+
+const (
+	// maxPrice, a thousandth of a coin per gas, keeps sums and multiples of prices within 64 bits.
+	maxPrice = params.Ether / 1000
+	// noopMargin is how far the no-op's ceiling follows a call's ceiling that is raised alone.
+	noopMargin   = 2
+	maxEndpoints = 16
+
+	fromEnv  = "env:"
+	fromFile = "file:"
+)
+
+func (c *checker) chain(index int, f *ChainFile) Chain {
+	place := table("chain", index, strconv.FormatUint(f.ID, 10))
+	if !c.require(f.ID > 0, table("chain", index, ""), "id: missing") {
+		return Chain{}
+	}
+	c.unique(place, fmt.Sprint("id ", f.ID))
+	c.require(len(f.RPC) >= 1 && len(f.RPC) <= maxEndpoints, place, "rpc: expected from 1 to %d endpoints", maxEndpoints)
+	for i, source := range f.RPC {
+		if source = strings.TrimSpace(source); !strings.HasPrefix(source, fromEnv) && !strings.HasPrefix(source, fromFile) {
+			c.require(isEndpoint(source), place, `rpc number %d: expected an http, https, ws or wss URL, "env:NAME" or "file:PATH"`, i+1)
+		}
+	}
+	profile, ceilings, preset := chain.DefaultProfile(f.ID)
+	c.profile(place, &profile, f)
+	rules := policy.Rules{Ceilings: c.ceilings(place, ceilings, f), MaxGas: params.MaxTxGas}
+	set(&rules.MaxGas, f.MaxGas)
+	c.require(rules.MaxGas >= params.TxGas, place, "max_gas: must be at least %d, or not even a no-op fits", params.TxGas)
+	c.require(profile.MinTip <= rules.Ceilings.Call, place, "fee_ceiling: must be at least min_tip, which is %d wei", profile.MinTip)
+	for i, allow := range f.Allow {
+		rules.Allow = append(rules.Allow, c.allow(place+": "+table("chain.allow", i, ""), allow))
+	}
+	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Policy: rules}
+}
+
+func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
+	c.duration(place, "block_time", &p.BlockTime, f.BlockTime, time.Millisecond)
+	c.duration(place, "max_head_age", &p.MaxHeadAge, f.MaxHeadAge, time.Millisecond)
+	set(&p.EmptyBlocks, f.EmptyBlocks)
+	if f.EmptyBlocks != nil && !*f.EmptyBlocks {
+		p.Idling = chain.Idles
+	}
+	set(&p.Replacement, f.Replacement)
+	set(&p.PendingNonce, f.PendingNonce)
+	set(&p.Confirmations, f.Confirmations)
+	p.FinalByDepth = p.FinalByDepth || f.Confirmations != nil
+	positive(c, place, "inclusion_blocks", &p.InclusionBlocks, f.InclusionBlocks)
+	positive(c, place, "max_in_flight", &p.MaxInFlight, f.MaxInFlight)
+	positive(c, place, "max_in_flight_per_signer", &p.MaxInFlightPerSigner, f.MaxInFlightPerSigner)
+	positive(c, place, "max_batch", &p.MaxBatch, f.MaxBatch)
+	positive(c, place, "fee_headroom", &p.FeeHeadroom, f.FeeHeadroom)
+	c.wei(place, "min_tip", &p.MinTip, f.MinTip, maxPrice)
+	c.wei(place, "l1_fee_reserve", &p.L1FeeReserve, f.L1FeeReserve, params.Ether)
+	c.require(!p.EmptyBlocks || p.MaxHeadAge > p.BlockTime, place,
+		"max_head_age: %s must exceed block_time, %s, or no head would stay current until the next", p.MaxHeadAge, p.BlockTime)
+}
+
+func (c *checker) ceilings(place string, ceilings order.Ceilings, f *ChainFile) order.Ceilings {
+	c.wei(place, "fee_ceiling", &ceilings.Call, f.FeeCeiling, maxPrice)
+	if f.FeeCeiling != nil {
+		ceilings.Noop = max(ceilings.Noop, noopMargin*ceilings.Call)
+	}
+	c.wei(place, "noop_fee_ceiling", &ceilings.Noop, f.NoopFeeCeiling, noopMargin*maxPrice)
+	c.require(ceilings.Call > 0, place, "fee_ceiling: must be above zero")
+	least := uint64(math.Ceil(float64(ceilings.Call) * 1.25))
+	c.require(ceilings.Noop >= least, place, "noop_fee_ceiling: must be at least %d wei, a quarter above fee_ceiling, so that a no-op can replace any call", least)
+	return ceilings
+}
+
+func (c *checker) wei(place, key string, to *uint64, from *Amount, most uint64) {
+	limit, _ := Wei(most).MarshalText() // It cannot fail.
+	if from != nil && c.require(!from.Wei.GtUint64(most), place, "%s: must be at most %s", key, limit) {
+		*to = from.Wei.Uint64()
+	}
+}
+
+func (c *checker) allow(place string, f AllowFile) policy.Allow {
+	c.require(f.To != Address{}, place, "to: missing")
+	allow := policy.Allow{To: common.Address(f.To)}
+	if f.MaxValue != nil {
+		allow.MaxValue = f.MaxValue.Wei
+	}
+	if f.Selectors != nil {
+		c.require(len(*f.Selectors) > 0, place, "selectors: is empty; leave it out to allow every function")
+		for _, selector := range *f.Selectors {
+			allow.Selectors = append(allow.Selectors, selector)
+		}
+	}
+	return allow
+}
+
+func isEndpoint(text string) bool {
+	parsed, err := url.Parse(text)
+	return err == nil && parsed.Hostname() != "" && slices.Contains([]string{"http", "https", "ws", "wss"}, parsed.Scheme)
+}
+
+var variableName = regexp.MustCompile(`^\w+$`)
+
+// ResolveRPC returns the URL of an RPC endpoint that is written as a URL, "env:NAME" or
+// "file:PATH". No error repeats a URL.
+func (p Paths) ResolveRPC(source string) (string, error) {
+	endpoint, holder := strings.TrimSpace(source), "the value"
+	if name, ok := strings.CutPrefix(endpoint, fromEnv); ok {
+		if !variableName.MatchString(name) {
+			return "", errors.New(`"env:" must be followed by a variable's name`)
+		}
+		if endpoint, holder = os.Getenv(name), "$"+name; endpoint == "" {
+			return "", fmt.Errorf("%s is not set", holder)
+		}
+	} else if path, ok := strings.CutPrefix(endpoint, fromFile); ok {
+		text, err := textfile.Read(p.Resolve(path))
+		if err != nil {
+			return "", err
+		}
+		endpoint, holder = string(text), p.Resolve(path)
+	}
+	if endpoint = strings.TrimSpace(endpoint); !isEndpoint(endpoint) {
+		return "", fmt.Errorf("%s is not an http, https, ws or wss URL", holder)
+	}
+	return endpoint, nil
+}

@@ -1,0 +1,148 @@
+package config
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// ReloadPeriod is how often a running node reads its files. It acts on what two reads in a row agree
+	// on, so that a copy in progress is not taken for an edit.
+	ReloadPeriod = 400 * time.Millisecond
+	// retryAfter is how many reads pass before a configuration that could not be prepared is tried again.
+	retryAfter = 5
+
+	reloadTopic = "configuration"
+)
+
+// KeepReloading puts changes to the node's files in force, until ctx ends. prepare, unless nil, is first
+// given each new configuration, and may refuse it.
+func (n *Node) KeepReloading(ctx context.Context, prepare func(*Cluster) error) {
+	if n.file == "" {
+		return
+	}
+	r := reloader{node: n, prepare: prepare}
+	ticker := time.NewTicker(ReloadPeriod)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			r.read()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+type reloader struct {
+	node    *Node
+	prepare func(*Cluster) error
+	// last is what the last read gave, or mistake why it gave nothing.
+	last    *Cluster
+	mistake string
+	// rest counts the reads until prepare is asked again.
+	rest int
+}
+
+func (r *reloader) read() {
+	n := r.node
+	written, err := loadFor(n.file, pki.Identity{Name: n.Name, Role: n.role})
+	if mistake := fmt.Sprint(err); mistake != r.mistake || !reflect.DeepEqual(written, r.last) {
+		r.last, r.mistake, r.rest = written, mistake, 0
+		return
+	}
+	if r.rest > 0 {
+		r.rest--
+		return
+	}
+	var waiting []string
+	if err == nil {
+		waiting, err = r.apply(written)
+	}
+	switch {
+	case err != nil:
+		first, _, _ := strings.Cut(err.Error(), "\n")
+		n.Warnings.Set(reloadTopic, wire.Warning{Kind: wire.ConfigNotLoaded, Detail: "the configuration was not reloaded, so the one before stays in force: " + first})
+	case len(waiting) > 0:
+		n.Warnings.Set(reloadTopic, wire.Warning{Kind: wire.ConfigNeedsRestart, Detail: "only a restart changes " + strings.Join(waiting, ", ")})
+	default:
+		n.Warnings.Set(reloadTopic)
+	}
+}
+
+// apply puts in force what a running node can take, and returns the changes that wait for a restart.
+func (r *reloader) apply(written *Cluster) (waiting []string, err error) {
+	n := r.node
+	current := n.Current()
+	next := current.reloaded(written)
+	n.mu.Lock()
+	err = n.contradiction(new(written.Describe()))
+	n.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	if written.Shards != current.Shards || written.ID != current.ID {
+		return []string{"id or shards, and nothing else is reloaded meanwhile"}, nil
+	}
+	if !reflect.DeepEqual(next, current) {
+		if r.prepare != nil {
+			if err := r.prepare(next); err != nil {
+				r.rest = retryAfter
+				return nil, err
+			}
+		}
+		n.Adopt(next)
+		n.Log.Info("configuration reloaded", "keys", len(next.Keys))
+	}
+	return n.fixedChanges(written), nil
+}
+
+// reloaded returns c with all that a running node can take from written.
+func (c *Cluster) reloaded(written *Cluster) *Cluster {
+	next := *written
+	next.Tuning, next.Chains = c.Tuning, slices.Clone(c.Chains)
+	for i := range next.Chains {
+		chain := &next.Chains[i]
+		if changed := written.Chain(chain.ID); changed != nil {
+			chain.RPC, chain.Policy = changed.RPC, changed.Policy
+		}
+	}
+	return &next
+}
+
+// fixedChanges names what the node took for good at its start, and written has otherwise.
+func (n *Node) fixedChanges(written *Cluster) (changes []string) {
+	started := n.Cluster
+	note := func(changed bool, what string, args ...any) {
+		if changed {
+			changes = append(changes, fmt.Sprintf(what, args...))
+		}
+	}
+	note(written.Tuning != started.Tuning, "[tuning]")
+	for _, chain := range written.Chains {
+		known := started.Chain(chain.ID)
+		note(known == nil, "the chains (%d is new)", chain.ID)
+		note(known != nil && known.Profile != chain.Profile, "chain %d's finality and other settings", chain.ID)
+	}
+	for _, chain := range started.Chains {
+		note(written.Chain(chain.ID) == nil, "the chains (%d is gone)", chain.ID)
+	}
+	own := func(c *Cluster) []any { return []any{c.Store(n.Name), c.Signer(n.Name), c.Executor(n.Name)} }
+	note(!reflect.DeepEqual(own(written), own(started)), "this node's own table")
+	for _, store := range written.Stores {
+		known := started.Store(store.Name)
+		note(store.Name != n.Name && known != nil && known.Address != store.Address, "the address of %s", store.Name)
+	}
+	for _, signer := range written.Signers {
+		known := started.Signer(signer.Name)
+		note(n.role == pki.Executor && (known == nil || known.Address != signer.Address), "the signers that it dials (%s)", signer.Name)
+	}
+	return changes
+}

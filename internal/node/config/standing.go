@@ -1,0 +1,89 @@
+package config
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Configuration returns what the node tells a shard of the configuration in force.
+func (n *Node) Configuration(shard int) *wire.Configuration {
+	told := n.revision().told
+	told.Placement.Shard, told.Tokens = shard, n.TokensDigest.Load()
+	if n.role == pki.Signer && told.Placement.Shards > 1 {
+		told.Ceded = n.ceded(told.Placement)
+	}
+	return &told
+}
+
+// ceded returns the keys of a shard that every other shard has recorded as that one's.
+func (n *Node) ceded(placement wire.Placement) (keys []common.Address) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	others := map[wire.KeyPlace]int{}
+	for shard, standing := range n.standings {
+		if shard != placement.Shard && standing.Placement.Shard == shard {
+			for _, key := range standing.Placement.Keys {
+				others[key]++
+			}
+		}
+	}
+	for _, key := range placement.Keys {
+		if key.Shard == placement.Shard && others[key] == placement.Shards-1 {
+			keys = append(keys, key.Address)
+		}
+	}
+	return keys
+}
+
+// Heard takes what the node's shard of this number holds configurations against.
+func (n *Node) Heard(shard int, standing *wire.Standing) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.standings == nil {
+		n.standings = map[int]*wire.Standing{}
+	}
+	n.standings[shard] = standing
+	n.checkPlacement()
+}
+
+// checkPlacement and contradiction need the lock.
+func (n *Node) checkPlacement() {
+	err := n.contradiction(&n.revision().told)
+	if former := n.misplaced.Swap(&err); err != nil && (former == nil || *former == nil) {
+		n.Log.Error("this node serves nothing until its configuration is mended", "error", err)
+	}
+}
+
+func (n *Node) contradiction(told *wire.Configuration) error {
+	for _, shard := range slices.Sorted(maps.Keys(n.standings)) {
+		if err := told.Contradiction(shard, &n.standings[shard].Placement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Misplaced returns how the node's shards or placement of keys go against what some shard has
+// recorded, or nil. Such a node must serve nothing.
+func (n *Node) Misplaced() error {
+	if err := n.misplaced.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// SharesPolicy reports whether most of a shard's nodes have this one's policy for a chain, or
+// lack the chain as it does. It is true while the shard has said nothing.
+func (n *Node) SharesPolicy(shard int, chainID uint64) bool {
+	n.mu.Lock()
+	standing := n.standings[shard]
+	n.mu.Unlock()
+	own := n.revision().told.Parts
+	return standing == nil || wire.Digest(own, wire.PartAllow, chainID) == wire.Digest(standing.Parts, wire.PartAllow, chainID) &&
+		wire.Digest(own, wire.PartCeilings, chainID) == wire.Digest(standing.Parts, wire.PartCeilings, chainID)
+}

@@ -1,0 +1,82 @@
+// Package witness lets executors and signers notice a store that has gone back in time.
+//
+// A leader shows them its newest commit, signed with its certificate's key. Each remembers the last
+// that it was shown, and begins every connection to a store with it. Stores go back only by starting
+// again, so a leader has that testimony before any request or signature from the same node.
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// patience is how long a store waits for the other witnesses, once one has named a commit. One that
+	// knows its connection has ended dials at least four times in it.
+	patience = time.Second
+	// blindPatience is how long it waits after a signer that remembers none. After a power cut, a witness first has to give
+	// up its silent connection, which takes five seconds.
+	blindPatience = 6 * time.Second
+)
+
+// Testimony is the newest commit that a witness has named. Its index is zero if it has named none.
+type Testimony struct {
+	Name   string
+	Commit wire.Commit
+}
+
+// Panel holds what witnesses have told one store process, whether it leads or not. It has no
+// sockets or clocks, and is not safe for concurrent use.
+type Panel struct {
+	// Expected names the configured executors and signers.
+	Expected []string
+	// Nonce is random. It tells this process's terms from any others of the same numbers.
+	Nonce uint64
+	// Sign makes a commit one that stores will believe.
+	Sign func(*wire.Commit)
+
+	heard []Testimony
+	// deadline is when the wait for the others ends, or zero while it has no end. An executor that
+	// names no commit may only have restarted with the stores, so it starts no countdown.
+	deadline time.Duration
+	changes  uint64
+}
+
+// Hear takes a commit whose signature has been checked, or an empty one.
+func (p *Panel) Hear(who pki.Identity, commit wire.Commit, now time.Duration) {
+	switch p.changes++; {
+	case commit.Index != 0:
+		p.deadline = min(cmp.Or(p.deadline, now+patience), now+patience)
+	case who.Role == pki.Signer:
+		p.deadline = cmp.Or(p.deadline, now+blindPatience)
+	}
+	name := who.Name
+	i := p.find(name)
+	if i < 0 {
+		p.heard = append(p.heard, Testimony{name, commit})
+		return
+	}
+	// An executor that restarts has forgotten what it said, and that may not have been judged yet.
+	if former := &p.heard[i].Commit; cmp.Or(cmp.Compare(commit.Generation, former.Generation), cmp.Compare(commit.Index, former.Index)) >= 0 {
+		*former = commit
+	}
+}
+
+func (p *Panel) find(name string) int {
+	return slices.IndexFunc(p.heard, func(t Testimony) bool { return t.Name == name })
+}
+
+// Heard reports whether a node has testified.
+func (p *Panel) Heard(name string) bool { return p.find(name) >= 0 }
+
+// Testimonies returns them all, and a number that changes when they may have.
+func (p *Panel) Testimonies() (all []Testimony, changes uint64) { return p.heard, p.changes }
+
+// Complete reports whether every witness has been heard, or has had the time to be.
+func (p *Panel) Complete(now time.Duration) bool {
+	return p.deadline != 0 && now >= p.deadline || !slices.ContainsFunc(p.Expected, func(name string) bool { return !p.Heard(name) })
+}

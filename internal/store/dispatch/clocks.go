@@ -1,0 +1,69 @@
+package dispatch
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/clock"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// clockPatience is how long a clock must stay wrong, or the time disputed, before a warning says so.
+// A report that was held up looks like a clock that is behind, but the ones after it do not.
+const clockPatience = 2 * wire.ReportPeriod
+
+// timeRetry is how long an order waits when it may have expired, or the time is disputed.
+const timeRetry = 100 * time.Millisecond
+
+// Clock is a reading of the leader's monotonic clock, and of the time that the voters agree on.
+type Clock struct {
+	Monotonic time.Duration
+	// Wall is the best guess, which dates records. Whatever decides an order's fate uses Interval.
+	Wall   order.Time
+	Margin order.Margin
+}
+
+// Interval returns the bounds on the true time.
+func (c Clock) Interval() order.Interval { return c.Margin.Around(c.Wall) }
+
+// skew is how a node's clock has stood against the agreed time.
+type skew struct {
+	by time.Duration
+	// lasted is how long its reports have been off without a break, and since is when the first came.
+	since, lasted time.Duration
+}
+
+func (s *skew) measure(wall order.Time, now Clock) {
+	if s.by = wall.Sub(now.Wall); now.Margin.Disputed || s.by.Abs() <= clock.Tolerance {
+		*s = skew{}
+		return
+	}
+	if s.since == 0 {
+		s.since = now.Monotonic
+	}
+	s.lasted = now.Monotonic - s.since
+}
+
+// reviewClocks names the nodes whose clocks are wrong, or says that nobody can tell.
+func (l *Leader) reviewClocks() {
+	if !l.now.Margin.Disputed {
+		l.agreedAt = l.now.Monotonic
+	}
+	var warnings []wire.Warning
+	if l.now.Monotonic-l.agreedAt >= clockPatience {
+		warnings = append(warnings, wire.Warning{Kind: wire.ClocksDisagree, Detail: fmt.Sprintf(
+			"no majority of shard %d's stores agrees on the time, so not_before, expiry and orders with expires_at wait", l.cfg.Shard)})
+	}
+	for _, r := range l.reports {
+		if r.skew.lasted >= clockPatience {
+			way := "ahead"
+			if r.skew.by < 0 {
+				way = "behind"
+			}
+			warnings = append(warnings, wire.Warning{Kind: wire.ClockWrong, Node: r.Name, Detail: fmt.Sprintf(
+				"the clock of %s is %s %s", r.Name, r.skew.by.Abs().Round(time.Second), way)})
+		}
+	}
+	l.warnings.Set("clocks", warnings...)
+}

@@ -1,0 +1,213 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// maxObservationBytes is far above what a follower puts in one operation, and keeps an entry within
+// what the log takes. An entry that it refused would end the term, and then the next leader's.
+const maxObservationBytes = 3 << 20
+
+// comparisonPatience is how long a chain may hold up the others without a warning.
+const comparisonPatience = 5 * time.Second
+
+type following struct {
+	// matched means that every lane has been held against the chain's nonces in this term, in case
+	// the journal has lost data since the last. compared means that no other chain is awaited either.
+	// Nothing is signed before that.
+	matched, compared bool
+	// toldProbes is the version of the trigger calls that the follower has.
+	toldProbes uint64
+	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
+	// replaced, never changed.
+	unreadable map[common.Hash]*order.LastCheck
+}
+
+func (c *chainState) busy() bool { return false }
+
+func (c *chainState) attach(l *Leader) {
+	c.toldProbes = 0
+	l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1})
+}
+
+func (c *chainState) detach(*Leader) {
+	c.holder.Send(&wire.Message{ChainState: &wire.ChainState{Chain: *c.state}})
+}
+
+func (l *Leader) observation(s *session, seen *wire.Observation) {
+	c := l.chain(seen.ChainID)
+	if c == nil || c.holder != s || c.state.Epoch != seen.Epoch {
+		return
+	}
+	if seen.At != (order.BlockRef{}) {
+		c.noteUnreadable(seen, l.now.Wall)
+	}
+	ops, propose := observationOps(l.underFinality(seen)), l.propose
+	if slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
+		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1, Stopped: true})
+		return
+	}
+	if len(ops) > 1 {
+		propose = l.proposePaced
+	}
+	var answer *ledger.Followed
+	for i, op := range ops {
+		propose(op, func(out ledger.Outcome) {
+			if answer == nil || !answer.Stopped {
+				answer = out.Followed
+			}
+			if i == len(ops)-1 && out.Followed != nil {
+				l.observed(c, s, *answer)
+			}
+		})
+	}
+}
+
+// underFinality applies the cluster's strictest rule, whatever the follower's own file says.
+func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
+	ruled := *seen
+	rule, known := l.finality(seen.ChainID)
+	switch ruled.Depth = rule.Depth; {
+	case known && rule.Tag && seen.Final != nil && seen.Final.Hash != (common.Hash{}):
+	case known && !rule.Tag && seen.At != (order.BlockRef{}):
+		ruled.Final = &order.BlockRef{Number: seen.At.Number}
+	default:
+		ruled.Final = nil
+	}
+	return &ruled
+}
+
+// observationOps gives each block or part an operation of its own, so that orders can pass between them.
+func observationOps(seen *wire.Observation) (ops []ledger.Op) {
+	rest := *seen
+	rest.Unreadable, rest.Strangers = nil, nil
+	for len(rest.Blocks) > 1 {
+		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1]}})
+		rest.Blocks = rest.Blocks[1:]
+	}
+	return append(ops, ledger.Op{Observation: &rest})
+}
+
+func (l *Leader) observed(c *chainState, follower *session, answer ledger.Followed) {
+	c.matched = c.matched || answer.Compared
+	l.reviewComparisons()
+	for _, each := range l.chains { // One chain can halt them all.
+		l.streamChain(each)
+	}
+	l.queue.reached(c.state.ID, c.state.Cursor.Number)
+	if c.holder == follower {
+		l.tellFollower(c, answer)
+	}
+}
+
+// reviewComparisons lets chains sign. After every store has restarted, any chain may hold the only
+// sign that the journal has lost data, so all wait for each that an operator has not paused.
+func (l *Leader) reviewComparisons() {
+	var awaited []wire.Warning
+	for _, c := range l.chains {
+		if l.ledger.Restarted(c.state.ID) && c.state.Mode != order.Paused && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
+			awaited = append(awaited, wire.Warning{
+				Kind: wire.ChainNotCompared, ChainID: c.state.ID,
+				Detail: fmt.Sprintf("Every store has restarted, and no chain signs until chain %d has been compared with the journal.", c.state.ID),
+			})
+		}
+	}
+	for _, c := range l.chains {
+		c.compared = c.compared || c.matched && len(awaited) == 0
+	}
+	if l.now.Monotonic-l.began.Monotonic < comparisonPatience {
+		awaited = nil
+	}
+	l.warnings.Set("comparisons", awaited...)
+}
+
+func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {
+	c.unreadable = make(map[common.Hash]*order.LastCheck, len(seen.Unreadable))
+	for _, u := range seen.Unreadable {
+		c.unreadable[u.Probe] = &order.LastCheck{Block: seen.At.Number, At: now, Failure: order.Failure{Detail: "trigger: " + u.Detail}}
+	}
+}
+
+// blindSpots holds each chain's unreadable trigger calls. Any goroutine may read it.
+type blindSpots map[uint64]map[common.Hash]*order.LastCheck
+
+func (l *Leader) blindSpots() blindSpots {
+	spots := blindSpots{}
+	for _, c := range l.chains {
+		if len(c.unreadable) > 0 {
+			spots[c.state.ID] = c.unreadable
+		}
+	}
+	return spots
+}
+
+// shown returns an order as a client reads it. One whose trigger cannot be read says so as its last
+// check. That is not in the ledger, since a million orders may rest on one call.
+func (spots blindSpots) shown(o *order.Order) *order.Order {
+	if o.State != order.Waiting || o.Early {
+		return o.Redacted()
+	}
+	if unreadable := spots[o.Spec.ChainID]; unreadable != nil {
+		if check := unreadable[o.Spec.Trigger.Probe.Digest()]; check != nil {
+			marked := *o
+			marked.LastCheck = check
+			return &marked
+		}
+	}
+	return o
+}
+
+// lister is a peer that is being sent a listing from the disk.
+type lister struct {
+	Peer
+	blindSpots
+}
+
+func (p lister) Send(m *wire.Message) {
+	for i, o := range m.Reply.Orders {
+		m.Reply.Orders[i] = p.shown(o)
+	}
+	p.Peer.Send(m)
+}
+
+// retired reports whether a lane's key has left the configuration with nothing left to settle. Its
+// owner may now use it, which must not look like theft or a lost journal.
+func (ln *laneState) retired() bool { return !ln.configured && ln.state.Final >= ln.state.Next }
+
+func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
+	wanted := l.ledger.Wanted(c.state.ID)
+	rule, _ := l.finality(c.state.ID)
+	m := &wire.ChainState{
+		Chain: *c.state, Next: followed.Next, Explain: followed.Explain, Stopped: followed.Stopped, Compare: !c.matched,
+		Confirm: followed.Stopped && followed.Next == wanted.Confirm, AgreedTo: wanted.AgreedTo, Tag: rule.Tag, Pools: wanted.Pools,
+	}
+	if wanted.Base {
+		m.Next = wanted.Confirm
+	}
+	for _, ln := range c.lanes {
+		if ln.retired() && !l.ledger.Recovering() { // The lost history may have used it, or this leader's file may be wrong.
+			continue
+		}
+		m.Signers = append(m.Signers, ln.id.Signer)
+		if !ln.state.Started {
+			m.Unstarted = append(m.Unstarted, ln.id.Signer)
+		} else if wanted.Base {
+			m.Settled = append(m.Settled, order.Slot{Lane: ln.id, Nonce: ln.state.Final})
+		}
+		if slices.Contains(wanted.Doubted, ln.id.Signer) {
+			m.Doubted = append(m.Doubted, ln.id.Signer)
+		}
+	}
+	if version := l.ledger.ProbesVersion(c.state.ID); version != c.toldProbes {
+		m.NewProbes, m.Probes, c.toldProbes = true, l.ledger.ListProbes(c.state.ID), version
+	}
+	c.holder.Send(&wire.Message{ChainState: m})
+}

@@ -1,0 +1,234 @@
+// Package dispatch is what a shard's leader does besides replicating: it batches requests into
+// commands, leases lanes to executors, hands due orders to lanes that have room, and streams the
+// committed journal to each lane's holder.
+//
+// All of its state is soft. It is built from the ledger when a term begins and dropped when it
+// ends, and no mistake here can give a key two slots or a slot two calls, because the ledger decides.
+// Two rules do rest on it: a signature is sent only to its lane's holder, after the commit, and a
+// journal write is proposed only while its check is fresh.
+//
+// A Leader has no goroutines, sockets or clocks, and is not safe for concurrent use.
+package dispatch
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/warning"
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// tickPeriod is how often leases, timers and waits are looked at.
+const tickPeriod = 20 * time.Millisecond
+
+// Config is the part of the configuration that one leader needs.
+type Config struct {
+	Name          string
+	Shard, Shards int
+	// Lanes are the lanes that may take new orders.
+	Lanes  []order.LaneID
+	Chains map[uint64]chain.Profile
+	Tuning config.Tuning
+	// Cold means that this process has applied no live leader's command, so every store may have restarted.
+	Cold bool
+	// Log, if set, is told when a warning begins and ends.
+	Log *slog.Logger
+	// Witnesses, if set, is what executors and signers have told this store of its past.
+	Witnesses *witness.Panel
+}
+
+// Peer is a connection. Send must not block, and may lose messages only by ending the connection.
+// A message is never changed once it is sent.
+type Peer interface {
+	Send(*wire.Message)
+}
+
+// Host is the node around a Leader. None of its methods may block or call back.
+type Host interface {
+	// Propose appends a command to the log. Either every proposal comes back, in order, through
+	// Applied, or the term ends.
+	Propose(*ledger.Command)
+	// Scan takes a checkpoint and answers the peer from it with ledger.Scan.
+	Scan(Peer, *wire.Request)
+	Stores() []wire.StoreView
+	DiskFull() bool
+	// Waited reports how long an order took from due to journaled.
+	Waited(time.Duration)
+}
+
+// Leader is one term of leadership.
+type Leader struct {
+	cfg    Config
+	ledger *ledger.Ledger
+	host   Host
+	term   uint64
+
+	now, began Clock
+	// agreedAt is when the voters last agreed on the time.
+	lastTick, agreedAt time.Duration
+
+	// sessions is in order of connection.
+	sessions []*session
+	byPeer   map[Peer]*session
+	chains   []*chainState
+	lanes    map[order.LaneID]*laneState
+	// touched are the lanes whose holder has something to hear.
+	touched   []*laneState
+	lastBatch uint64
+
+	proposals  proposals
+	queue      queue
+	early      early
+	waits      waits
+	history    history
+	witnessing witnessing
+
+	// reports is sorted by name.
+	reports  []*report
+	warnings *warning.Board
+	files    files
+}
+
+// session is one connected node.
+type session struct {
+	Peer
+	pki.Identity
+	// heard is the time of the last message, and steady of the last heartbeat that told of a change.
+	heard, steady time.Duration
+	beat          *wire.Heartbeat
+	leases        int
+	closed        bool
+}
+
+// New begins a term. The ledger must have applied everything from earlier terms.
+func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *Leader {
+	l := &Leader{
+		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic, agreedAt: now.Monotonic,
+		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
+		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
+	}
+	l.trackLanes()
+	l.beginWitnessing()
+	if cfg.Cold {
+		l.propose(ledger.Op{Restarted: true}, func(ledger.Outcome) {})
+	}
+	l.addOwnLanes()
+	for _, o := range state.Queued() {
+		l.queue.add(o, now.Monotonic)
+	}
+	return l
+}
+
+// Connect adds a peer, whose certificate says who it is.
+func (l *Leader) Connect(peer Peer, who pki.Identity) {
+	s := &session{Peer: peer, Identity: who}
+	l.sessions, l.byPeer[peer] = append(l.sessions, s), s
+}
+
+// Disconnect removes a peer, and moves its leases at once.
+func (l *Leader) Disconnect(peer Peer, now Clock) {
+	l.now = now
+	s := l.byPeer[peer]
+	s.closed = true
+	delete(l.byPeer, peer)
+	l.sessions = slices.DeleteFunc(l.sessions, func(other *session) bool { return other == s })
+	l.reviewLeases()
+}
+
+// Receive handles one message. One that the peer's role may not send is ignored.
+func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
+	l.now = now
+	s := l.byPeer[peer]
+	s.heard = now.Monotonic // Under load, a heartbeat may be far back in the line.
+	m = l.screen(s, m)
+	switch executor := s.Role == pki.Executor; {
+	case m.Request != nil && m.Request.Upgrade != nil && s.Role == pki.Operator:
+		l.upgrade(s, m.Request)
+	case m.Request != nil && executor:
+		l.requestOnceHeard(s, m.Request)
+	case m.Request != nil:
+		s.Send(&wire.Message{Reply: &wire.Reply{ID: m.Request.ID, Problem: wire.Denied}})
+	case m.Report != nil && s.Role != pki.Operator:
+		l.Reported(s.Identity, m.Report, now)
+		l.compareFiles()
+	case m.Journal != nil && s.Role == pki.Signer:
+		l.journal(m.Journal)
+	case m.Heartbeat != nil && executor:
+		l.heartbeat(s, m.Heartbeat)
+	case m.Ready != nil && executor:
+		l.ready(s, m.Ready)
+	case m.Observation != nil && executor:
+		l.observation(s, m.Observation)
+	}
+}
+
+// Applied takes what the ledger returned for this term's oldest outstanding proposal.
+func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now Clock) {
+	l.now = now
+	applied := l.proposals.finish(now.Monotonic)
+	l.showBeforeReplies(applied)
+	for i := range applied {
+		l.confirmEarly(applied[i].early, outcomes[i].Results)
+	}
+	for _, change := range changes {
+		l.history.count(change)
+		l.requeue(change)
+		l.streamChange(change.New)
+		l.answerReached(change.New)
+	}
+	for i := range applied {
+		applied[i].then(outcomes[i])
+	}
+	l.flushStreams()
+	l.retryHeld()
+}
+
+// Step does whatever has become possible. Call it after any other method, and again by the time
+// on the monotonic clock that it returns.
+func (l *Leader) Step(now Clock) time.Duration {
+	l.now = now
+	l.stepWitnessing()
+	if now.Monotonic >= l.lastTick+tickPeriod {
+		l.tick()
+	}
+	next := min(l.lastTick+tickPeriod, l.queue.wake(now.Monotonic))
+	for _, c := range l.chains {
+		if l.witnessesAgree() {
+			next = min(next, l.handOut(c))
+		}
+	}
+	return min(next, l.sendProposal())
+}
+
+func (l *Leader) tick() {
+	// Time in which this leader did not run is not held against executors: their heartbeats may
+	// be waiting in its sockets.
+	if stalled := l.now.Monotonic - l.lastTick - 2*tickPeriod; stalled > 0 {
+		l.began.Monotonic += stalled
+		for _, s := range l.sessions {
+			s.heard = min(s.heard+stalled, l.now.Monotonic)
+		}
+	}
+	l.lastTick = l.now.Monotonic
+	l.reviewLeases()
+	l.reclaimBatches()
+	l.endWaits()
+	l.forgetSilentNodes()
+	l.compareFiles()
+	l.reviewClocks()
+	l.reviewWitnesses()
+	l.showCommit()
+	l.history.roll(l.now)
+}
+
+func (l *Leader) stamp() wire.Stamp {
+	now := l.now.Interval()
+	return wire.Stamp{Term: l.term, Monotonic: l.now.Monotonic, Wall: now.Earliest, Latest: now.Latest}
+}

@@ -1,0 +1,208 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// settleIn is how long an executor's health must have held before it is given a live holder's
+// lease. When a chain is in trouble everyone's health flickers, and moving leases only adds to it.
+const settleIn = 300 * time.Millisecond
+
+// lease is the right to write for a lane, or to follow a chain.
+type lease struct {
+	// id has no signer for a chain's lease.
+	id order.LaneID
+	// recorded is the holder's name in the ledger, and holder its session, once it is being streamed to.
+	recorded *string
+	holder   *session
+	// next is whom a proposed grant names, if granting.
+	next     *session
+	granting bool
+	// inherited means that the lease is from an earlier term, whose holder may yet connect.
+	inherited bool
+	// unfitSince is when the holder was first unable to serve, or zero.
+	unfitSince time.Duration
+	user       leaseUser
+}
+
+// leaseUser is a lane or a chain.
+type leaseUser interface {
+	// attach starts the stream to a new holder, and detach tells the former one that it has ended.
+	attach(l *Leader)
+	detach(l *Leader)
+	// busy means that a move now would waste work.
+	busy() bool
+}
+
+type chainState struct {
+	lease
+	state   *order.Chain
+	profile chain.Profile
+	lanes   []*laneState
+	following
+	pacing
+}
+
+type laneState struct {
+	lease
+	state *order.Lane
+	chain *chainState
+	// configured means that this leader's configuration has the lane's key and chain.
+	configured bool
+	stream
+	demand
+}
+
+// trackLanes starts to track the ledger's lanes that are new.
+func (l *Leader) trackLanes() {
+	for _, state := range l.ledger.Lanes() {
+		if l.lanes[state.ID] != nil {
+			continue
+		}
+		c := l.chain(state.ID.ChainID)
+		if c == nil {
+			c = &chainState{state: l.ledger.Chain(state.ID.ChainID), profile: l.cfg.Chains[state.ID.ChainID], pacing: pacing{window: firstWindow}}
+			c.lease = lease{id: order.LaneID{ChainID: c.state.ID}, recorded: &c.state.Follower, inherited: true, user: c}
+			l.chains = append(l.chains, c)
+		}
+		ln := &laneState{state: state, chain: c, configured: slices.Contains(l.cfg.Lanes, state.ID)}
+		ln.lease = lease{id: state.ID, recorded: &state.Holder, inherited: true, user: ln}
+		l.inheritGap(ln)
+		c.lanes, l.lanes[state.ID] = append(c.lanes, ln), ln
+	}
+}
+
+func (l *Leader) chain(id uint64) *chainState {
+	if i := slices.IndexFunc(l.chains, func(c *chainState) bool { return c.state.ID == id }); i >= 0 {
+		return l.chains[i]
+	}
+	return nil
+}
+
+// leases visits every lease, a chain's before its lanes'.
+func (l *Leader) leases(yield func(*lease) bool) {
+	for _, c := range l.chains {
+		if !yield(&c.lease) {
+			return
+		}
+		for _, ln := range c.lanes {
+			if !yield(&ln.lease) {
+				return
+			}
+		}
+	}
+}
+
+func (l *Leader) heartbeat(s *session, beat *wire.Heartbeat) {
+	former := s.beat
+	s.beat = beat
+	s.Send(&wire.Message{Stamp: new(l.stamp())})
+	if former == nil {
+		l.adopt(s)
+	}
+	if former == nil || former.Leaving != beat.Leaving || former.CanSign != beat.CanSign || !slices.Equal(former.Chains, beat.Chains) {
+		s.steady = l.now.Monotonic
+		l.reviewLeases()
+	}
+}
+
+// adopt gives an executor back the leases that it had under the last leader, with their epochs.
+func (l *Leader) adopt(s *session) {
+	for ls := range l.leases {
+		if ls.inherited && *ls.recorded == s.Name {
+			s.leases++
+			ls.inherited, ls.holder = false, s
+			ls.user.attach(l)
+		}
+	}
+	l.flushStreams()
+}
+
+func (l *Leader) alive(s *session) bool {
+	return s != nil && !s.closed && s.beat != nil && l.now.Monotonic-s.heard <= l.cfg.Tuning.Lease
+}
+
+// fit reports whether an executor can serve a lease. Following a chain needs no signer.
+func (l *Leader) fit(s *session, ls *lease) bool {
+	_, follows := ls.user.(*chainState)
+	return l.alive(s) && !s.beat.Leaving && (follows || s.beat.CanSign) && slices.Contains(s.beat.Chains, ls.id.ChainID)
+}
+
+// candidate returns the executor with the fewest leases of those that have been fit for a time, or nil.
+func (l *Leader) candidate(ls *lease, fitFor time.Duration) (best *session) {
+	for _, s := range l.sessions {
+		if (best == nil || s.leases < best.leases) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) {
+			best = s
+		}
+	}
+	return best
+}
+
+func (l *Leader) reviewLeases() {
+	fewest := len(l.lanes)
+	for _, s := range l.sessions {
+		if l.alive(s) {
+			fewest = min(fewest, s.leases)
+		}
+	}
+	for ls := range l.leases {
+		if !ls.granting {
+			l.review(ls, fewest)
+		}
+	}
+}
+
+func (l *Leader) review(ls *lease, fewest int) {
+	now, lease := l.now.Monotonic, l.cfg.Tuning.Lease
+	switch {
+	case ls.inherited && *ls.recorded != "" && now-l.began.Monotonic <= lease/2:
+	case !l.alive(ls.holder) || ls.holder.beat.Leaving:
+		// A silent holder may only be starved of CPU, and is better than none.
+		mayReturn := ls.holder != nil && !ls.holder.closed && !ls.holder.beat.Leaving
+		if next := l.candidate(ls, 0); next != nil || *ls.recorded != "" && !mayReturn {
+			l.grant(ls, next)
+		}
+	case !l.fit(ls.holder, ls):
+		// A holder keeps its lease through a blip, and through an outage that everyone shares.
+		if ls.unfitSince = cmp.Or(ls.unfitSince, now); now-ls.unfitSince > lease/2 {
+			if next := l.candidate(ls, settleIn); next != nil {
+				l.grant(ls, next)
+			}
+		}
+	default:
+		ls.unfitSince = 0
+		if ls.holder.leases > fewest+1 && !ls.user.busy() {
+			if next := l.candidate(ls, settleIn); next != nil && ls.holder.leases > next.leases+1 {
+				l.grant(ls, next)
+			}
+		}
+	}
+}
+
+// grant proposes to move a lease to next, which may be nil.
+func (l *Leader) grant(ls *lease, next *session) {
+	grant := &ledger.Grant{Lane: ls.id}
+	if ls.holder != nil {
+		ls.holder.leases--
+	}
+	if next != nil {
+		next.leases++
+		grant.Holder = next.Name
+	}
+	ls.granting, ls.next, ls.inherited, ls.unfitSince = true, next, false, 0
+	l.propose(ledger.Op{Grant: grant}, func(ledger.Outcome) {
+		if ls.holder != nil {
+			ls.user.detach(l)
+		}
+		if ls.holder, ls.next, ls.granting = ls.next, nil, false; ls.holder != nil {
+			ls.user.attach(l)
+		}
+	})
+}

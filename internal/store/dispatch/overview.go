@@ -1,0 +1,99 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Overview describes the shard as it is now.
+func (l *Leader) Overview() *wire.Overview {
+	counts := l.ledger.Counts()
+	view := &wire.Overview{
+		Shard: l.cfg.Shard, Leader: l.cfg.Name, Term: l.term, Applied: l.ledger.Applied(), Now: l.now.Wall,
+		Stores: l.host.Stores(), Counts: counts[:], History: slices.Clone(l.history.seconds), Warnings: l.Warnings(),
+		Versions: l.versions(), Recovering: l.ledger.Recovering(),
+	}
+	for _, s := range l.sessions {
+		if l.alive(s) {
+			view.Executors = append(view.Executors, s.Name)
+		} else if s.Role == pki.Signer {
+			view.Signers = append(view.Signers, s.Name)
+		}
+	}
+	slices.Sort(view.Executors)
+	slices.Sort(view.Signers)
+	for _, c := range l.chains {
+		view.Chains = append(view.Chains, wire.ChainView{Chain: *c.state, Health: l.chainHealth(c), Queued: l.queue.of(c.state.ID).tickets})
+		for _, ln := range c.lanes {
+			view.Lanes = append(view.Lanes, l.laneView(ln))
+		}
+	}
+	return view
+}
+
+func modeHealth(halt string, mode order.Mode) wire.Health {
+	switch {
+	case halt != "":
+		return wire.Halted
+	case mode == order.Paused:
+		return wire.Paused
+	case mode == order.Draining:
+		return wire.Draining
+	}
+	return ""
+}
+
+// leaseHealth returns why nobody serves a lease, or "" if its holder can.
+func (l *Leader) leaseHealth(ls *lease) wire.Health {
+	health := wire.NoHolder
+	for _, s := range l.sessions {
+		switch {
+		case s == ls.holder && l.fit(s, ls):
+			return ""
+		case !l.alive(s) || s.beat.Leaving || l.fit(s, ls):
+		case !slices.Contains(s.beat.Chains, ls.id.ChainID):
+			health = wire.ChainUnreachable
+		default:
+			health = wire.NoSigner
+		}
+	}
+	return health
+}
+
+func (l *Leader) chainHealth(c *chainState) wire.Health {
+	health := wire.Healthy
+	if !c.compared {
+		health = wire.Reconciling
+	}
+	return cmp.Or(modeHealth(c.state.Halt, c.state.Mode), l.leaseHealth(&c.lease), health)
+}
+
+func (l *Leader) laneView(ln *laneState) wire.LaneView {
+	state, chain := ln.state, ln.chain.state
+	view := wire.LaneView{Lane: *state, Detail: cmp.Or(state.Halt, chain.Halt)}
+	view.Health = cmp.Or(modeHealth(view.Detail, state.ModeOn(chain)), l.leaseHealth(&ln.lease))
+	switch {
+	case view.Health != "":
+	case !ln.configured && state.Unmined() > 0:
+		view.Health, view.Detail = wire.NoSigner, "the key or the chain has left the configuration with slots open, which cannot be bumped until it is back"
+	case !ln.configured:
+		view.Health, view.Detail = wire.Draining, "the key or the chain is not in the leader's configuration"
+	case !state.Started:
+		view.Health = wire.Starting
+	case !l.ledger.NextNonceFree(ln.id):
+		view.Health, view.Detail = wire.Reconciling, "waiting for an outside transaction to become final"
+	case !ln.chain.compared:
+		view.Health = wire.Reconciling
+	default:
+		view.Health, view.Detail = ln.health, ln.detail
+	}
+	if o := l.ledger.At(order.Slot{Lane: ln.id, Nonce: state.Mined}); o != nil {
+		view.Blocking = o.Spec.Key
+		view.BlockedFor = l.now.Monotonic - cmp.Or(ln.blockedAt, l.began.Monotonic)
+	}
+	return view
+}

@@ -1,0 +1,51 @@
+package dispatch
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// windowsFenced is how many times max_in_flight_per_signer a fence is long. The lost journal signed up
+// to one past what it had seen mined, and a reorg may since have undone as many again: all that one block holds.
+const windowsFenced = 2
+
+// beginRecovery starts a recovery in mid-term, in a generation later than above. then is called once it has begun.
+func (l *Leader) beginRecovery(above uint64, cause string, then func()) {
+	op := ledger.BeginRecovery(cause, l.now.Wall, l.began.Wall)
+	op.Recover.Begin.Generation = max(op.Recover.Begin.Generation, above+1)
+	l.propose(op, func(ledger.Outcome) {
+		l.streamChains()
+		then()
+	})
+}
+
+func (l *Leader) streamChains() {
+	for _, c := range l.chains {
+		l.streamChain(c)
+	}
+}
+
+// stepRecovery takes an operator's step, and answers with where the recovery then stands.
+func (l *Leader) stepRecovery(s *session, r *wire.Request) {
+	step := *r.Recover
+	step.Begin, step.List, step.Lanes = nil, nil, nil
+	if r.Recover.Begin != nil && !l.ledger.Recovering() {
+		step.Begin = ledger.BeginRecovery("an operator found that the store has lost data", l.now.Wall, l.began.Wall).Recover.Begin
+	}
+	for _, c := range l.chains {
+		for _, ln := range c.lanes {
+			if ln.configured {
+				step.Lanes = append(step.Lanes, wire.LaneWindow{Lane: ln.id, Window: windowsFenced * max(uint64(c.profile.MaxInFlightPerSigner), step.Window)})
+			}
+		}
+	}
+	l.proposeRequest(ledger.Op{Recover: &step}, func(out ledger.Outcome) {
+		l.streamChains()
+		view := l.ledger.Recovery(step.Lanes)
+		view.Refused, view.Resolutions, view.Released = out.Recovery.Refused, out.Recovery.Resolutions, out.Recovery.Released
+		if list := r.Recover.List; list != nil {
+			view.Suggestions, view.More = l.ledger.Suggest(list)
+		}
+		s.reply(r, &wire.Reply{Recovery: view})
+	})
+}

@@ -1,0 +1,163 @@
+package dispatch
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxSpecBytes bounds the orders in memory, however large each is.
+	maxSpecBytes = 2 << 30
+	maxHashes    = ledger.MaxReplyBytes / common.HashLength
+)
+
+func (s *session) reply(request *wire.Request, reply *wire.Reply) {
+	reply.ID = request.ID
+	s.Send(&wire.Message{Reply: reply})
+}
+
+// request answers after the request's own place in the log has been applied, reads included. A
+// deposed leader commits nothing, so it cannot answer from stale state.
+func (l *Leader) request(s *session, r *wire.Request) {
+	switch {
+	case r.Attempts != nil: // The follower checks this answer against the chain.
+		s.reply(r, &wire.Reply{Hashes: l.attempts(r.Attempts)})
+	case l.tooBusyFor(r):
+		s.reply(r, &wire.Reply{Problem: wire.Busy})
+	case len(r.Submit) > 0:
+		if submissions, refused := l.admit(r.Submit); refused != nil {
+			s.reply(r, &wire.Reply{Results: refused})
+		} else {
+			l.submit(s, r, submissions)
+		}
+	case r.Cancel != nil:
+		op := ledger.Op{Cancel: r.Cancel}
+		if l.host.DiskFull() {
+			op.CancelRefusal = wire.DiskFull
+		}
+		l.proposeRequest(op, func(out ledger.Outcome) { s.reply(r, resultsReply(out.Results)) })
+	case r.Recover != nil:
+		l.stepRecovery(s, r)
+	case r.Configure != nil:
+		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
+	case r.Overview: // A pause reads one first, and must not wait behind a flood of orders.
+		l.propose(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
+	default:
+		l.proposeRequest(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
+	}
+}
+
+// submit splits a large request, so that it fits in log entries and others can pass between them.
+func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submission) {
+	var results []wire.Result
+	for len(submissions) > 0 {
+		part := takeBytes(submissions, maxRequestBytes, func(s ledger.Submission) int { return s.Msgsize() })
+		submissions = submissions[len(part):]
+		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part}, l.queueEarly(part), func(out ledger.Outcome) {
+			if results = append(results, out.Results...); len(results) == len(r.Submit) {
+				s.reply(r, resultsReply(results))
+			}
+		})
+	}
+}
+
+// admit marks the orders that may not be saved now. If that is all of them, for want of room, and
+// none is saved already, it returns their results too: "try later" needs no place in the log.
+func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused []wire.Result) {
+	out = make([]ledger.Submission, len(in))
+	for i, submission := range in {
+		out[i].Spec = submission.Spec
+		if submission.Refused || submission.Spec == nil {
+			out[i].Refusal = wire.Forbidden
+		} else if out[i].Refusal = l.room(submission.Spec); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
+			refused = append(refused, wire.Result{Status: out[i].Refusal})
+		}
+	}
+	if len(refused) < len(in) || l.ledger.Recovering() { // A recovery has to hear every key that is replayed.
+		return out, nil
+	}
+	return nil, refused
+}
+
+// room returns why there is no room for a new order, or zero.
+func (l *Leader) room(spec *order.Spec) wire.Status {
+	counts := l.ledger.Counts()
+	full := l.queue.of(spec.ChainID).tickets >= l.cfg.Tuning.MaxQueued
+	if spec.Trigger != nil || spec.NotBefore > l.now.Interval().Earliest {
+		full = counts[order.Waiting] >= uint64(l.cfg.Tuning.MaxWaiting)
+	}
+	if spec.Trigger != nil {
+		full = full || !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)
+	}
+	switch {
+	case l.host.DiskFull():
+		return wire.DiskFull
+	case full || l.ledger.SpecBytes() > maxSpecBytes:
+		return wire.Overloaded
+	}
+	return 0
+}
+
+func resultsReply(results []wire.Result) *wire.Reply {
+	size := 0
+	for i := range results {
+		o := results[i].Order
+		if o == nil {
+			continue
+		}
+		// A small request can name large saved orders. An accepted one is no larger than its request.
+		accepted := results[i].Status == wire.Saved || results[i].Status == wire.AlreadySaved
+		if size += o.Msgsize(); size > ledger.MaxReplyBytes && !accepted {
+			o = nil
+		}
+		results[i].Order = o.Redacted()
+	}
+	return &wire.Reply{Results: results}
+}
+
+func (l *Leader) configured(s *session, r *wire.Request, out ledger.Outcome) {
+	if out.Missing {
+		s.reply(r, &wire.Reply{Problem: wire.NotFound})
+		return
+	}
+	for _, c := range l.chains {
+		l.streamChain(c)
+	}
+	s.reply(r, &wire.Reply{Overview: l.Overview()})
+}
+
+func (l *Leader) attempts(ends []order.Slot) (hashes []common.Hash) {
+	for _, end := range ends[:min(len(ends), len(l.lanes))] {
+		ln := l.lanes[end.Lane]
+		if ln == nil {
+			continue
+		}
+		for nonce := ln.state.Mined; nonce < min(end.Nonce, ln.state.Next) && len(hashes) < maxHashes; nonce++ {
+			o := l.ledger.At(order.Slot{Lane: end.Lane, Nonce: nonce})
+			for i := 0; o != nil && i < len(o.Attempts); i++ {
+				hashes = append(hashes, o.Attempts[i].Hash)
+			}
+		}
+	}
+	return hashes
+}
+
+func (l *Leader) read(s *session, r *wire.Request) {
+	switch {
+	case r.Get != nil:
+		l.get(s, r)
+	case r.Events != nil:
+		l.events(s, r)
+	case r.List != nil:
+		l.host.Scan(lister{s.Peer, l.blindSpots()}, r)
+	case r.Slots != nil:
+		l.host.Scan(s.Peer, r)
+	case r.Overview:
+		s.reply(r, &wire.Reply{Overview: l.Overview()})
+	default:
+		s.reply(r, &wire.Reply{Problem: wire.Denied})
+	}
+}

@@ -1,0 +1,161 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxMessageBytes is the size past which a LaneState or a Work takes no more orders.
+	maxMessageBytes = 1 << 20
+	// writesRemembered is how many of a holder's latest writes are known when a hedge repeats them.
+	writesRemembered = 4
+)
+
+// stream is what a lane's holder has been told, and has yet to be.
+type stream struct {
+	toldLane  order.Lane
+	toldChain order.Chain
+	touched   bool
+	orders    []*order.Order
+	// done are the holder's writes that have been applied.
+	done     []uint64
+	proposed [writesRemembered]uint64
+	// blocking is the first unmined nonce, which it has been since blockedAt.
+	blocking  order.Nonce
+	blockedAt time.Duration
+}
+
+// inheritGap dates a gap from an earlier term by its slot's first signature, so that elections
+// cannot keep it from growing old enough for an alert.
+func (l *Leader) inheritGap(ln *laneState) {
+	if o := l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined}); o != nil {
+		age := max(l.now.Wall.Std().Sub(o.Attempts[0].At.Std()), 0)
+		ln.blocking, ln.blockedAt = o.Nonce, l.now.Monotonic-age
+	}
+}
+
+func (ln *laneState) attach(l *Leader) {
+	ln.orders, ln.done, ln.proposed = nil, nil, [writesRemembered]uint64{}
+	for nonce := ln.state.Mined; nonce < ln.state.Next; nonce++ {
+		if o := l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce}); o != nil {
+			ln.orders = append(ln.orders, o)
+		}
+	}
+	ln.demand = demand{health: wire.Reconciling}
+	l.touch(ln)
+}
+
+func (ln *laneState) detach(l *Leader) {
+	l.release(ln, nil)
+	ln.demand = demand{}
+	ln.holder.Send(&wire.Message{LaneState: ln.header()})
+}
+
+func (ln *laneState) header() *wire.LaneState {
+	return &wire.LaneState{Lane: *ln.state, Chain: *ln.chain.state}
+}
+
+// journal admits a signer's write. What it refuses never reaches the log or anyone else.
+func (l *Leader) journal(write *wire.Journal) {
+	ln := l.lanes[write.Lane]
+	if ln == nil || ln.holder == nil || ln.retired() || l.ledger.Fenced(write) || slices.Contains(ln.proposed[:], write.Write) {
+		return
+	}
+	if l.refuseLate(ln, write) {
+		return
+	}
+	if write = l.named(ln.batch, write); write == nil {
+		return
+	}
+	failpoint.Reach(failpoint.BeforePropose)
+	ln.proposed[write.Write%writesRemembered] = write.Write
+	l.propose(ledger.Op{Journal: write}, func(ledger.Outcome) {
+		failpoint.Reach(failpoint.AfterApply)
+		if ln.state.Epoch == write.Epoch {
+			ln.done = append(ln.done, write.Write)
+			l.touch(ln)
+		}
+	})
+}
+
+// refuseLate refuses a write whose check is too old, or that comes before its chain is compared and
+// the witnesses are heard.
+// It is asked again as the write enters the log, since it may have waited for the entry before.
+func (l *Leader) refuseLate(ln *laneState, write *wire.Journal) bool {
+	movesMoney := slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Kind != order.Noop })
+	stale := write.Stamp.Term != l.term || l.now.Monotonic-write.Stamp.Monotonic > l.cfg.Tuning.MaxCheckAge
+	if stale = stale && movesMoney; !stale && l.witnessesAgree() && ln.chain.compared {
+		return false
+	}
+	if ln.holder != nil && ln.state.Epoch == write.Epoch {
+		refusal := ln.header()
+		refusal.Write, refusal.Stale = write.Write, stale
+		ln.holder.Send(&wire.Message{LaneState: refusal})
+	}
+	return true
+}
+
+func (l *Leader) touch(ln *laneState) {
+	if !ln.touched {
+		ln.touched, l.touched = true, append(l.touched, ln)
+	}
+}
+
+func (l *Leader) streamChange(o *order.Order) {
+	if !o.HasSlot() {
+		return
+	}
+	if ln := l.lanes[o.Slot().Lane]; o.Nonce >= ln.state.Mined {
+		ln.orders = append(ln.orders, o)
+		l.touch(ln)
+	}
+}
+
+// streamChain tells holders what has changed for their lanes. An idle lane need not hear of blocks.
+func (l *Leader) streamChain(c *chainState) {
+	for _, ln := range c.lanes {
+		chain := *c.state
+		if ln.state.Unmined() == 0 {
+			chain.Cursor, chain.Final = ln.toldChain.Cursor, ln.toldChain.Final
+		}
+		if ln.toldLane != *ln.state || ln.toldChain != chain {
+			l.touch(ln)
+		}
+	}
+}
+
+func (l *Leader) flushStreams() {
+	for _, ln := range l.touched {
+		if ln.state.Unmined() == 0 {
+			ln.blockedAt = 0
+		} else if ln.blockedAt == 0 || ln.blocking != ln.state.Mined {
+			ln.blocking, ln.blockedAt = ln.state.Mined, l.now.Monotonic
+		}
+		if ln.holder != nil {
+			ln.flush()
+		}
+		ln.touched, ln.orders, ln.done = false, nil, nil
+	}
+	l.touched = l.touched[:0]
+}
+
+// flush sends every order before it reports any write as done, so that the holder never takes a
+// committed slot for a free one.
+func (ln *laneState) flush() {
+	ln.toldLane, ln.toldChain = *ln.state, *ln.chain.state
+	for more := true; more; more = len(ln.orders) > 0 || len(ln.done) > 0 {
+		m := ln.header()
+		m.Orders = takeBytes(ln.orders, maxMessageBytes, (*order.Order).Msgsize)
+		ln.orders = ln.orders[len(m.Orders):]
+		if len(ln.orders) == 0 && len(ln.done) > 0 {
+			m.Write, ln.done = ln.done[0], ln.done[1:]
+		}
+		ln.holder.Send(&wire.Message{LaneState: m})
+	}
+}

@@ -1,0 +1,158 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// requestPatience is how long a request waits for the witnesses before it is refused.
+const requestPatience = 2 * time.Second
+
+// witnessing is a leader's dealings with the witnesses of its shard.
+type witnessing struct {
+	// judged is the panel's count of changes when its testimonies were last held against the ledger.
+	judged uint64
+	// accused means that a witness knows of a commit that the ledger lacks. Either the shard has gone
+	// back in time, or this leader has been deposed.
+	accused bool
+	// shown is the commit that was last shown, and shownTo who has been shown it.
+	shown   *wire.Commit
+	shownAt time.Duration
+	shownTo map[*session]struct{}
+	// waiting are the requests that came before the witnesses had been heard.
+	waiting []waitingRequest
+}
+
+type waitingRequest struct {
+	from *session
+	*wire.Request
+	at time.Duration
+}
+
+// termID is never zero, which in an Op means none.
+func (l *Leader) termID() uint64 { return (l.cfg.Witnesses.Nonce + l.term) | 1<<63 }
+
+// beginWitnessing must come before the term's first entry is proposed.
+func (l *Leader) beginWitnessing() {
+	if l.cfg.Witnesses != nil {
+		l.witnessing.shownTo = map[*session]struct{}{}
+		l.propose(ledger.Op{Term: l.termID()}, func(ledger.Outcome) {})
+		l.hearWitnesses()
+	}
+}
+
+// hearWitnesses proposes a recovery if the ledger lacks a commit that a witness has seen. A deposed
+// leader lacks its successor's too, but then this proposal never commits.
+func (l *Leader) hearWitnesses() {
+	w := &l.witnessing
+	if l.cfg.Witnesses == nil || w.accused {
+		return
+	}
+	testimonies, changes := l.cfg.Witnesses.Testimonies()
+	if w.judged == changes {
+		return
+	}
+	for _, t := range testimonies {
+		if c := &t.Commit; l.lacks(c) {
+			w.accused = true
+			cause := fmt.Sprintf("the stores have gone back in time: %s saw entry %d of term %d committed, and they lack it", t.Name, c.Index, c.Term)
+			l.beginRecovery(c.Generation, cause, func() { w.accused = false })
+			return
+		}
+	}
+	w.judged = changes
+}
+
+// lacks is false for a commit of an earlier generation, whose loss a recovery has dealt with.
+func (l *Leader) lacks(c *wire.Commit) bool {
+	generation := l.ledger.Generation()
+	return c.Index != 0 && (c.Generation > generation || c.Generation == generation && l.ledger.Lacks(c.TermID, c.Index))
+}
+
+// witnessesAgree reports whether the ledger is known not to have gone back in time. Until then no
+// order is answered for, checked, signed or ended, since it may have run in a history that is lost.
+func (l *Leader) witnessesAgree() bool {
+	panel := l.cfg.Witnesses
+	return panel == nil || !l.witnessing.accused && panel.Complete(l.now.Monotonic)
+}
+
+// requestOnceHeard holds a request back until the witnesses have been heard. Before that, its answer
+// might be from a state that has gone back, and what it wrote would have no witness.
+func (l *Leader) requestOnceHeard(s *session, r *wire.Request) {
+	if w := &l.witnessing; !r.Overview && (len(w.waiting) > 0 || !l.witnessesAgree()) {
+		w.waiting = append(w.waiting, waitingRequest{s, r, l.now.Monotonic})
+	} else {
+		l.request(s, r)
+	}
+}
+
+// stepWitnessing must come before a step proposes anything.
+func (l *Leader) stepWitnessing() {
+	l.hearWitnesses()
+	for w := &l.witnessing; len(w.waiting) > 0; w.waiting = w.waiting[1:] {
+		switch first := w.waiting[0]; {
+		case l.witnessesAgree():
+			l.request(first.from, first.Request)
+		case l.now.Monotonic-first.at >= requestPatience:
+			first.from.reply(first.Request, &wire.Reply{Problem: wire.NotLeader})
+		default:
+			return
+		}
+		w.waiting[0] = waitingRequest{}
+	}
+}
+
+// timerMargin is the margin of an entry's time. It keeps the ledger's timers still until the witnesses agree.
+func (l *Leader) timerMargin() order.Margin {
+	if !l.witnessesAgree() {
+		return order.Margin{Disputed: true}
+	}
+	return l.now.Margin
+}
+
+func (l *Leader) reviewWitnesses() {
+	var warnings []wire.Warning
+	if !l.witnessesAgree() && l.now.Monotonic-l.began.Monotonic >= requestPatience {
+		warnings = []wire.Warning{{Kind: wire.AwaitingWitness, Detail: fmt.Sprintf(
+			"shard %d has restarted, and serves nothing until a signer confirms that it has not gone back in time", l.cfg.Shard)}}
+	}
+	l.warnings.Set("witnesses", warnings...)
+}
+
+// showBeforeReplies shows an entry before anyone is told of it, if it cancels or comes after a lull.
+// Others wait for the next tick, since each showing takes a signature.
+func (l *Leader) showBeforeReplies(applied []proposal) {
+	if l.now.Monotonic-l.witnessing.shownAt >= tickPeriod || slices.ContainsFunc(applied, func(p proposal) bool { return p.op.Cancel != nil }) {
+		l.showCommit()
+	}
+}
+
+// showCommit tells witnesses of the newest commit. It replaces what they knew, so it waits until
+// that has been judged.
+func (l *Leader) showCommit() {
+	w, panel := &l.witnessing, l.cfg.Witnesses
+	if l.hearWitnesses(); panel == nil || !l.witnessesAgree() {
+		return
+	}
+	termID, index := l.ledger.LastCommand()
+	if termID != l.termID() {
+		return
+	}
+	if w.shown == nil || w.shown.Index != index {
+		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index}
+		w.shownAt = l.now.Monotonic
+		panel.Sign(w.shown)
+		clear(w.shownTo)
+	}
+	for _, s := range l.sessions {
+		if _, shown := w.shownTo[s]; !shown && panel.Heard(s.Name) {
+			w.shownTo[s] = struct{}{}
+			s.Send(&wire.Message{Commit: w.shown})
+		}
+	}
+}
