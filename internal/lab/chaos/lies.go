@@ -40,10 +40,11 @@ func tellEachLie(t *trial) {
 	short := []simchain.Lie{simchain.LieZero, simchain.LieHugeNonce, simchain.LieStatus, simchain.LieFork}
 	for _, lie := range size(t, simchain.Lies, short) {
 		t.tellLie(chainID, lie, func() {
-			if lie != simchain.LieUnindexed {
+			// These two give no wrong answer about sound orders that have a gas limit.
+			if lie != simchain.LieUnindexed && lie != simchain.LieSucceeds {
 				t.awaitEndpointWarning(true)
 			}
-			if !slices.Contains(unprovable, lie) {
+			if lie == simchain.LieSucceeds || !slices.Contains(unprovable, lie) {
 				t.awaitOrder(t.probe(chainID), "is confirmed", func(o *client.Order) bool { return o.State == client.Confirmed })
 			}
 		})
