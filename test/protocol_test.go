@@ -44,7 +44,7 @@ func (c *cluster) dial(as, to pki.Identity) *peer {
 	p := &peer{t: c.t, conn: must.Get(link.Dial(c.ctx(), node.TLS, address, to))}
 	var listening sync.WaitGroup
 	listening.Go(func() {
-		wire.Receive(p.conn, func(m *wire.Message) {
+		p.conn.ReceiveMessages(func(m *wire.Message) {
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			p.heard = append(p.heard, m)
@@ -55,7 +55,7 @@ func (c *cluster) dial(as, to pki.Identity) *peer {
 }
 
 // send may find that the peer has hung up, which is one way to refuse.
-func (p *peer) send(m *wire.Message) { _ = wire.Send(p.conn, m) }
+func (p *peer) send(m *wire.Message) { _ = p.conn.SendMessage(m) }
 
 func (p *peer) history() []*wire.Message {
 	p.mu.Lock()

@@ -86,7 +86,7 @@ func (q *Query) compare(a, b *Answer) agree.Relation {
 	case !same || a.Status == Reverted || q.Kind == Tip:
 	case q.Kind == Estimate:
 		same = max(x, y) <= estimateSpread*min(x, y)
-	case !q.simulates():
+	case !q.Simulates():
 		same = a.Number == b.Number && bytes.Equal(a.Data, b.Data)
 	}
 	if same {

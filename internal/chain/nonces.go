@@ -1,12 +1,7 @@
 package chain
 
 import (
-	"context"
 	"slices"
-	"time"
-
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -14,32 +9,6 @@ import (
 
 // Nonces are the extremes of a signer's latest and pending nonces.
 type Nonces struct{ Lowest, Highest order.Nonce }
-
-// Nonces returns each signer's extremes over the endpoints that answer promptly. One endpoint can move them.
-func (c *Client) Nonces(ctx context.Context, signers []common.Address) ([]Nonces, error) {
-	var votes []agree.Vote[[]Nonces]
-	var result []Nonces
-	q := c.inquire(agree.State, anyEndpoint)
-	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
-		nonces, err := c.noncesOn(ctx, e, signers)
-		if err != nil {
-			return nil, err
-		}
-		return func() { votes = append(votes, agree.Vote[[]Nonces]{By: &e.record, Value: nonces}) }, nil
-	}
-	q.judge = func(time.Time) progress {
-		if result = Extremes(votes); result == nil {
-			return empty
-		}
-		return usable
-	}
-	err := q.await(ctx)
-	defer c.mu.Unlock()
-	if result == nil {
-		return nil, err
-	}
-	return result, nil
-}
 
 // Extremes combines the lists of the endpoints that are not wrong. It returns nil if there is none.
 func Extremes(lists []agree.Vote[[]Nonces]) (extremes []Nonces) {
@@ -55,25 +24,4 @@ func Extremes(lists []agree.Vote[[]Nonces]) (extremes []Nonces) {
 		}
 	}
 	return extremes
-}
-
-// noncesOn reads each signer's latest and pending nonce, and those of an address that can have none.
-func (c *Client) noncesOn(ctx context.Context, e *endpoint, signers []common.Address) ([]Nonces, error) {
-	accounts := append([]common.Address{keyless}, signers...)
-	read := make([]order.Nonce, 2*len(accounts))
-	err := c.exchange(ctx, e, batch{
-		size:  len(read),
-		write: func(r *request, i int) { r.nonce(accounts[i/2], [...]string{"latest", "pending"}[i%2]) },
-		read:  decoding(func(d *decoder, i int, result *fastjson.Value) { read[i] = order.Nonce(d.uint64(result)) }),
-	})
-	if read[0] != 0 || read[1] != 0 {
-		c.update(func(now time.Time) { e.record.Refute(keylessNonce, now) })
-		return nil, errFailedCanary
-	}
-	nonces := make([]Nonces, len(signers))
-	for i := range nonces {
-		latest, pending := read[2*i+2], read[2*i+3]
-		nonces[i] = Nonces{min(latest, pending), max(latest, pending)}
-	}
-	return nonces, err
 }

@@ -1,9 +1,9 @@
-// Package chain speaks Ethereum JSON-RPC to endpoints that may be slow, behind, rate-limited or
-// wrong. It turns each client's error texts into classes once, and whatever it does not recognise
-// into "unknown".
+// Package chain describes a chain without talking to one: how it behaves, what can be asked of it,
+// and how the answers of several endpoints combine. Package ethrpc does the asking.
 package chain
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -11,6 +11,12 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
+
+// MaxBlocks is the most blocks that one read returns.
+const MaxBlocks = 16
+
+// ErrNotFound means that no endpoint that was asked knows the block or transaction.
+var ErrNotFound = errors.New("not found")
 
 // Profile is how a chain behaves.
 type Profile struct {
@@ -82,6 +88,11 @@ type Query struct {
 	Decisive bool
 	// Series is what Simulate runs.
 	Series *Series
+}
+
+// Simulates reports whether the query runs an order's own call.
+func (q *Query) Simulates() bool {
+	return q.Kind == Estimate || q.Kind == Simulate || q.Kind == Call && q.From != (common.Address{})
 }
 
 // QueryKind is what a Query asks.

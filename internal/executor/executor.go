@@ -18,6 +18,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/api"
+	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -55,7 +56,7 @@ type executor struct {
 }
 
 type chainLink struct {
-	*chain.Client
+	*ethrpc.Client
 	// config is as it was at the start. Its endpoints and policy may since have been reloaded.
 	config  *config.Chain
 	current atomic.Bool
@@ -80,7 +81,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	e.signers = newSigners(node, registry, e.refused, e.beatNow)
 	for i := range node.Cluster.Chains {
 		link := &chainLink{config: &node.Cluster.Chains[i]}
-		link.Client = chain.New(link.config.Profile, link.config.RPC, node.Log, registry, func() { e.headChanged(link) })
+		link.Client = ethrpc.New(link.config.Profile, link.config.RPC, node.Log, registry, func() { e.headChanged(link) })
 		link.WarnOn(node.Warnings)
 		e.chains[link.config.ID] = link
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -43,7 +44,7 @@ type follower struct {
 
 // source is a chain as its follower reads it, for as long as the lease lasts.
 type source struct {
-	*chain.Client
+	*ethrpc.Client
 	executor *executor
 	followerID
 	lease context.Context
@@ -57,7 +58,7 @@ func (s source) ConfirmBlocks(ctx context.Context, from uint64, count int, signe
 	return s.Client.ConfirmBlocks(ctx, from, count, signers, s.journal())
 }
 
-func (s source) journal() chain.Journal {
+func (s source) journal() ethrpc.Journal {
 	if len(s.executor.store.Shards) == 1 {
 		return nil // One call for a block is cheaper than one for each order.
 	}

@@ -60,7 +60,7 @@ func (s *signers) run(ctx context.Context) {
 	for _, peer := range s.all {
 		dials.Go(func() {
 			link.Maintain(ctx, s.node.Log, s.node.TLS, peer.Address, pki.Identity{Name: peer.Name, Role: pki.Signer}, func(conn *link.Conn) {
-				wire.Receive(conn, func(m *wire.Message) {
+				conn.ReceiveMessages(func(m *wire.Message) {
 					if m.Reach != nil {
 						s.set(peer, conn, m.Reach.Shards)
 					} else if m.Refusal != nil {
@@ -123,7 +123,7 @@ func (s *signers) sign(shard int, request *wire.Sign, again bool, except []strin
 	}
 	conn := peer.conn
 	s.mu.Unlock()
-	if wire.Send(conn, &wire.Message{Sign: request}) == nil && failpoint.Armed(failpoint.AtSigner) {
+	if conn.SendMessage(&wire.Message{Sign: request}) == nil && failpoint.Armed(failpoint.AtSigner) {
 		_ = conn.Drain(context.Background()) // The step is reached once the request has left.
 		failpoint.Reach(failpoint.AtSigner)
 	}

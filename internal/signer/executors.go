@@ -77,5 +77,5 @@ func (e *executors) tell(conn *link.Conn) {
 	if !e.withdrawn {
 		reach.Shards = slices.Sorted(maps.Keys(e.reached))
 	}
-	_ = wire.Send(conn, &wire.Message{Reach: reach}) // It is told again when it reconnects.
+	_ = conn.SendMessage(&wire.Message{Reach: reach}) // It is told again when it reconnects.
 }

@@ -98,7 +98,7 @@ func (s *signer) serve(ctx context.Context, conn *link.Conn) {
 	defer s.executors.remove(conn)
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	wire.Receive(conn, func(m *wire.Message) {
+	conn.ReceiveMessages(func(m *wire.Message) {
 		request := m.Sign
 		if request == nil || len(request.Txs) == 0 {
 			return
@@ -145,5 +145,5 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 
 func (s *signer) refuse(conn *link.Conn, cause string, refusal *wire.Refusal) {
 	s.metrics.refusals.WithLabelValues(cause).Inc()
-	_ = wire.Send(conn, &wire.Message{Refusal: refusal}) // An executor that has gone needs no answer.
+	_ = conn.SendMessage(&wire.Message{Refusal: refusal}) // An executor that has gone needs no answer.
 }

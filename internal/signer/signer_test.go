@@ -41,7 +41,7 @@ func newPeer(t *testing.T, conn *link.Conn) *peer {
 
 func (p *peer) listen() {
 	defer close(p.heard)
-	wire.Receive(p.conn, func(m *wire.Message) {
+	p.conn.ReceiveMessages(func(m *wire.Message) {
 		if m.Report == nil && m.Commit == nil {
 			p.heard <- m
 		}
@@ -49,7 +49,7 @@ func (p *peer) listen() {
 }
 
 func (p *peer) send(m *wire.Message) {
-	if err := wire.Send(p.conn, m); err != nil {
+	if err := p.conn.SendMessage(m); err != nil {
 		p.t.Fatal(err)
 	}
 }
@@ -189,7 +189,7 @@ func TestOnlyExecutorsAreServed(t *testing.T) {
 	executor := r.serving()
 	for _, role := range []pki.Role{pki.Store, pki.Signer, pki.Operator} {
 		other := r.connect(role)
-		_ = wire.Send(other.conn, &wire.Message{Sign: request(1, 1)}) // It may be closed already.
+		_ = other.conn.SendMessage(&wire.Message{Sign: request(1, 1)}) // It may be closed already.
 		if m := other.next(); m != nil {
 			t.Errorf("a %s heard %+v", role, m)
 		}

@@ -17,7 +17,7 @@ type peer struct{ *link.Conn }
 
 // Send encodes nothing, since the store's lock is what limits a shard's rate. It loses a message
 // only by closing the connection, which its reader reports.
-func (p *peer) Send(m *wire.Message) { _ = wire.Defer(p.Conn, m) }
+func (p *peer) Send(m *wire.Message) { _ = p.DeferMessage(m) }
 
 func (p *peer) refuse(request *wire.Request, problem wire.Problem, detail string) {
 	p.Send(&wire.Message{Reply: &wire.Reply{ID: request.ID, Problem: problem, Detail: detail}})
@@ -42,7 +42,7 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 	defer replacing.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	wire.Receive(conn, func(m *wire.Message) {
+	conn.ReceiveMessages(func(m *wire.Message) {
 		switch {
 		case m.Request != nil && m.Request.Replace != nil && conn.Peer.Role == pki.Operator:
 			replacing.Go(func() { s.replace(ctx, p, m.Request) })

@@ -27,6 +27,9 @@ type (
 	packedAmount  [4]uint64
 )
 
+// FrameKind marks a frame that holds a Message.
+const FrameKind = 2
+
 // Message is one frame. Exactly one of its fields is set.
 type Message struct {
 	// From anyone to the leader, and back.

@@ -140,8 +140,8 @@ func (r *rig) start() {
 }
 
 func (r *rig) lead(conn *link.Conn, shard int, self wire.Member) {
-	_ = wire.Send(conn, &wire.Message{Leader: &wire.Leader{Term: 1, Members: []wire.Member{self}}})
-	wire.Receive(conn, func(m *wire.Message) {
+	_ = conn.SendMessage(&wire.Message{Leader: &wire.Leader{Term: 1, Members: []wire.Member{self}}})
+	conn.ReceiveMessages(func(m *wire.Message) {
 		if m.Request == nil {
 			return
 		}
@@ -152,7 +152,7 @@ func (r *rig) lead(conn *link.Conn, shard int, self wire.Member) {
 				return
 			}
 			reply.ID = m.Request.ID
-			_ = wire.Send(conn, &wire.Message{Reply: reply})
+			_ = conn.SendMessage(&wire.Message{Reply: reply})
 		}()
 	})
 }

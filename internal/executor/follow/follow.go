@@ -26,7 +26,7 @@ const (
 	accountsPeriod = 2 * time.Second
 )
 
-// Source is a chain, as chain.Client reads it. Confirm, ConfirmBlocks and Strangers give only what
+// Source is a chain, as ethrpc.Client reads it. Confirm, ConfirmBlocks and Strangers give only what
 // endpoints agree on, and may wait long for that.
 type Source interface {
 	// BlocksSoFar and ConfirmBlocks may return fewer than count, but always one.

@@ -2,7 +2,7 @@
 //
 // The production code under test is the ledger, the dispatcher, the consensus core with its restart
 // gate, the lanes, the followers and signer.Decide. The shells around them (store, replica,
-// storeclient, executor, signer and chain.Client) have stand-ins here, which must change when they do.
+// storeclient, executor, signer and ethrpc.Client) have stand-ins here, which must change when they do.
 //
 // A seed draws the cluster's shape, its chains, the rates of everyday trouble, a deck of faults and
 // the clients' work. The checker (checker_test.go, rules_test.go) judges every step. Then all faults

@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// The serve methods stand in for chain.Client's reads, and decide as it does, with package agree. Each runs
+// The serve methods stand in for ethrpc.Client's reads, and decide as it does, with package agree. Each runs
 // on the chain's side of a call, and gives false, or unknown answers, where the real one would fail or wait.
 
 func (r *rpcClient) clock() time.Time { return time.Unix(0, 0).Add(r.w.now) }

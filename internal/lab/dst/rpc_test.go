@@ -195,7 +195,7 @@ func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (block
 	return blocks
 }
 
-// rpcClient stands in for chain.Client in one executor.
+// rpcClient stands in for ethrpc.Client in one executor.
 type rpcClient struct {
 	*process
 	chain   *modelChain

@@ -41,7 +41,7 @@ type voter struct {
 	requests chan *wire.Request
 }
 
-func (v *voter) send(m *wire.Message) { _ = wire.Send(v.conn, m) } // A lost message shows as a missing effect.
+func (v *voter) send(m *wire.Message) { _ = v.conn.SendMessage(m) } // A lost message shows as a missing effect.
 
 type rig struct {
 	*testing.T
@@ -85,7 +85,7 @@ func (r *rig) addVoter(name string) *voter {
 	r.running.Go(func() {
 		link.Serve(r.Context(), quiet, listener, r.credentials(pki.Identity{Name: name, Role: pki.Store}), func(conn *link.Conn) {
 			v.conns <- conn
-			wire.Receive(conn, func(m *wire.Message) {
+			conn.ReceiveMessages(func(m *wire.Message) {
 				if m.Request != nil {
 					v.requests <- m.Request
 				}

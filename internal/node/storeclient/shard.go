@@ -65,7 +65,7 @@ func (s *Shard) Send(m *wire.Message) bool {
 	s.mu.Lock()
 	leader := s.leader
 	s.mu.Unlock()
-	return leader != nil && wire.Send(leader, m) == nil
+	return leader != nil && leader.SendMessage(m) == nil
 }
 
 // Do sends a request and waits for its reply, until ctx ends. Requests are idempotent, so one that
@@ -119,7 +119,7 @@ func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struc
 	s.waiting[request.ID] = answer
 	s.mu.Unlock()
 	problem := wire.NotLeader
-	if wire.Send(leader, &wire.Message{Request: request}) == nil {
+	if leader.SendMessage(&wire.Message{Request: request}) == nil {
 		problem = wire.Indeterminate
 		select {
 		case reply := <-answer:
@@ -199,9 +199,9 @@ func (s *Shard) connect(ctx context.Context, members []wire.Member) {
 			peer := pki.Identity{Name: member.Name, Role: pki.Store}
 			link.Maintain(dialing, s.node.Log, s.node.TLS, member.Address, peer, func(conn *link.Conn) {
 				if s.serves() {
-					_ = wire.Send(conn, &wire.Message{Commit: s.witness.Last()}) // Nothing follows one that is lost.
+					_ = conn.SendMessage(&wire.Message{Commit: s.witness.Last()}) // Nothing follows one that is lost.
 				}
-				wire.Receive(conn, func(m *wire.Message) { s.receive(ctx, conn, m) })
+				conn.ReceiveMessages(func(m *wire.Message) { s.receive(ctx, conn, m) })
 				s.announce(ctx, conn, &wire.Leader{})
 			})
 		})
@@ -253,7 +253,7 @@ func (s *Shard) announce(ctx context.Context, conn *link.Conn, claim *wire.Leade
 		return // Only the members changed.
 	}
 	if leader != nil && s.serves() {
-		_ = wire.Send(leader, s.report()) // No request may pass it, and none follows one that is lost.
+		_ = leader.SendMessage(s.report()) // No request may pass it, and none follows one that is lost.
 	}
 	s.mu.Lock()
 	close(s.changed)

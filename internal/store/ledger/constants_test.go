@@ -30,8 +30,8 @@ var local = []string{
 }
 
 // constants returns a package's, each as it is written. One that repeats an expression has its place too.
-func constants(pkg string) (lines []string) {
-	for _, path := range must.Get(filepath.Glob("../" + pkg + "/*.go")) {
+func constants(pkg, dir string) (lines []string) {
+	for _, path := range must.Get(filepath.Glob(dir + "/*.go")) {
 		if strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".gen.go") {
 			continue
 		}
@@ -80,7 +80,7 @@ func sampleChecksum(t *testing.T) (line string) {
 // Many of these look like tuning. But two builds run side by side in an upgrade, and would fork on
 // the first entry that reached a limit on which they differ.
 func TestWhatReplicasAgreeOnChangesOnlyWithTheVersion(t *testing.T) {
-	now := slices.Concat(constants("ledger"), constants("order"), constants("wire"), []string{sampleChecksum(t)})
+	now := slices.Concat(constants("ledger", "."), constants("order", "../../order"), constants("wire", "../../wire"), []string{sampleChecksum(t)})
 	slices.Sort(now)
 	own := fmt.Sprintf("testdata/constants-%d.txt", ledger.Format)
 	if *recordConstants {

@@ -1,0 +1,32 @@
+package chain
+
+import "time"
+
+// Series is calls to run one after another, each alone in a block that is not yet made.
+type Series struct {
+	Calls []Query
+	// Start is the first block's timestamp. Each later one is a second on.
+	Start uint64
+}
+
+// Run is what one call of a Series did.
+type Run struct {
+	Succeeded bool
+	GasUsed   uint64
+}
+
+// NextTime returns the timestamp to expect of the block after one with this timestamp.
+func (p *Profile) NextTime(timestamp uint64) uint64 {
+	return timestamp + uint64(max(p.BlockTime/time.Second, 1))
+}
+
+// Limit is what kept one node from answering. Another node may not have it.
+type Limit uint8
+
+// The limits.
+const (
+	// OutOfGas means that the call needs more gas than it had. A node may silently give it less than was asked.
+	OutOfGas Limit = iota + 1
+	// NoMethod means that the node does not serve such queries.
+	NoMethod
+)

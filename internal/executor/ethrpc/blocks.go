@@ -1,0 +1,199 @@
+package ethrpc
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// One call of Blocks fetches at most MaxBlocks, and none after the one that brings their transactions
+// to maxScanned. That bounds its memory, and the log entry that reports them.
+const maxScanned = 16_000
+
+// outline is a block with only the hashes of its transactions.
+type outline struct {
+	order.BlockRef
+	parent  common.Hash
+	gasUsed uint64
+	hashes  []common.Hash
+}
+
+func (d *decoder) outline(block *fastjson.Value) outline {
+	o := outline{BlockRef: d.ref(block), parent: d.hash(block.Get("parentHash")), gasUsed: d.uint64(block.Get("gasUsed"))}
+	list := block.Get("transactions")
+	d.require(list != nil && list.Type() == fastjson.TypeArray) // A missing list is not an empty block.
+	o.hashes = make([]common.Hash, len(list.GetArray()))
+	for i, hash := range list.GetArray() {
+		o.hashes[i] = d.hash(hash)
+	}
+	return o
+}
+
+// BlocksSoFar returns up to count consecutive canonical blocks, and at least one, each with all of its
+// receipts from signers, and how many of them are agreed. The others rest on one endpoint, because no
+// second was prompt. It returns ErrNotFound if from is past the head. A journal may be given where
+// most of a large block is likely to be others'.
+func (c *Client) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, int, error) {
+	return c.blocks(ctx, from, count, signers, journal, false)
+}
+
+// ConfirmBlocks is BlocksSoFar, but returns only agreed blocks. It waits for a slow endpoint until ctx ends.
+func (c *Client) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, error) {
+	blocks, _, err := c.blocks(ctx, from, count, signers, journal, true)
+	return blocks, err
+}
+
+func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal, strict bool) ([]wire.Block, int, error) {
+	// A halted chain's head is too old for checks, but its blocks must still be followed.
+	head := c.current.Load()
+	if head == nil {
+		return nil, 0, errNoEndpoint
+	}
+	if from > head.Number {
+		return nil, 0, fmt.Errorf("block %d: %w", from, chain.ErrNotFound)
+	}
+	last := from + min(uint64(max(count, 1)), chain.MaxBlocks, head.Number-from+1) - 1
+
+	var lists []agree.Vote[[]wire.Block]
+	var flaws [][]string
+	var counted []wire.Block
+	var agreed int
+	// An endpoint that is behind may be left on an orphan, so only a caller that can wait consults it.
+	q := c.inquire(agree.Blocks, func(e *endpoint) bool { return e.highest.Number >= last || strict && e.highest.Number >= from })
+	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
+		list, itsFlaws, err := scanner{c, e, signers, journal}.blocks(ctx, from, int(last-from+1))
+		if len(list) == 0 {
+			return nil, err
+		}
+		return func() {
+			lists, flaws = append(lists, agree.Vote[[]wire.Block]{By: &e.record, Value: list}), append(flaws, itsFlaws)
+		}, err
+	}
+	q.note = func(e *endpoint, _ bool, err error, began, now time.Time) {
+		// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer.
+		own := slices.IndexFunc(lists, func(list agree.Vote[[]wire.Block]) bool { return list.By == &e.record })
+		proved := own >= 0 && slices.ContainsFunc(lists[own].Value, func(b wire.Block) bool { return len(b.Receipts) > 0 })
+		silent := e.record.Standing(agree.Blocks) == agree.Silent
+		if strict && !silent || silent && (err != nil || proved) {
+			q.noteReply(e, err == nil || proved, err, began, now)
+		}
+	}
+	q.judge = func(now time.Time) progress {
+		switch counted, agreed = chain.CountBlocks(c.panel, lists, flaws, now); {
+		case agreed > 0 && (strict || agreed == len(counted)):
+			counted = counted[:agreed]
+			return settled
+		case len(counted) > 0 && !strict:
+			return usable
+		case slices.ContainsFunc(lists, func(list agree.Vote[[]wire.Block]) bool { return !list.By.Wrong() }):
+			counted = nil
+			return short
+		}
+		return empty
+	}
+	err := q.await(ctx)
+	blocks, sure := counted, agreed
+	c.mu.Unlock()
+	if len(blocks) == 0 {
+		return nil, 0, fmt.Errorf("block %d: %w", from, err)
+	}
+	c.explainReverts(ctx, blocks)
+	return blocks, sure, nil
+}
+
+// scanner reads blocks from one endpoint. journal may be nil.
+type scanner struct {
+	*Client
+	e       *endpoint
+	signers map[common.Address]bool
+	journal Journal
+}
+
+// blocks returns as many of the blocks as it can, with how each contradicts itself, and why
+// the next one failed, if one did.
+func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]wire.Block, []string, error) {
+	outlines, err := s.outlines(ctx, s.e, from, count)
+	if err != nil {
+		return nil, nil, err
+	}
+	scanned := 0
+	if last := slices.IndexFunc(outlines, func(o outline) bool { scanned += len(o.hashes); return scanned >= maxScanned }); last >= 0 {
+		outlines = outlines[:last+1]
+	}
+	found, errs := make([]scan, len(outlines)), make([]error, len(outlines))
+	var scans errgroup.Group
+	scans.SetLimit(maxParallel / 4) // Receipts are large.
+	for i, o := range outlines {
+		scans.Go(func() error {
+			found[i], errs[i] = s.scan(ctx, o, s.readsByHash(o))
+			return errs[i]
+		})
+		// Scans by hash take turns and stop at a failure, since only one that failed is remembered.
+		if s.readsByHash(o) && scans.Wait() != nil {
+			break
+		}
+	}
+	_ = scans.Wait() // Failures are in errs.
+	if errs[0] != nil && !s.readsByHash(outlines[0]) && s.e.cannotReadWhole(outlines[0], errs[0]) {
+		s.journal = nil
+		found[0], errs[0] = s.scan(ctx, outlines[0], true)
+	}
+	var blocks []wire.Block
+	var flaws []string
+	for i := range outlines {
+		if errs[i] != nil {
+			return blocks, flaws, errs[i]
+		}
+		blocks = append(blocks, wire.Block{Ref: outlines[i].BlockRef, Parent: outlines[i].parent, Receipts: found[i].receipts})
+		flaws = append(flaws, found[i].flaw)
+	}
+	return blocks, flaws, nil
+}
+
+// outlines returns as many of the blocks as came whole and form a chain. A reorg may fall between two.
+func (c *Client) outlines(ctx context.Context, e *endpoint, from uint64, count int) ([]outline, error) {
+	outlines, whole := make([]outline, count), make([]bool, count)
+	err := c.exchange(ctx, e, batch{
+		size:  count,
+		write: func(r *request, i int) { r.method("eth_getBlockByNumber").quantity(from + uint64(i)).text(",false") },
+		read: decoding(func(d *decoder, i int, result *fastjson.Value) {
+			outlines[i] = d.outline(result)
+			d.require(outlines[i].Number == from+uint64(i))
+			whole[i] = d.err == nil
+		}),
+	})
+	linked := 0
+	for linked < count && whole[linked] && (linked == 0 || outlines[linked].parent == outlines[linked-1].Hash) {
+		linked++
+	}
+	if linked == 0 {
+		return nil, cmp.Or(err, errMalformed)
+	}
+	return outlines[:linked], nil
+}
+
+// fetchFrom makes one call. bulky means that its reply may be very large.
+func fetchFrom[T any](ctx context.Context, c *Client, e *endpoint, bulky bool, write func(*request), read func(*decoder, *fastjson.Value) T) (T, error) {
+	var value, none T
+	err := c.exchange(ctx, e, batch{
+		size:  1,
+		bulky: bulky,
+		write: func(r *request, _ int) { write(r) },
+		read:  decoding(func(d *decoder, _ int, result *fastjson.Value) { value = read(d, result) }),
+	})
+	if err != nil {
+		return none, err
+	}
+	return value, nil
+}

@@ -1,0 +1,88 @@
+package ethrpc
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/valyala/fastjson"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+var errFailedCanary = errors.New("an RPC endpoint answered a test wrongly")
+
+const keylessNonce = "it gave a nonce to an address that has no key"
+
+// canary is a query whose answer is known on every chain, with no contract deployed.
+type canary uint8
+
+const (
+	// hashCanary has the SHA-256 precompile hash the block's hash, so no constant or echo passes.
+	hashCanary canary = iota
+	// failingCanary estimates a call that must fail: adding a point that is not on the curve.
+	failingCanary
+	// passingCanary estimates the call of hashCanary.
+	passingCanary
+	// nonceCanary reads the nonce of an address that has no key.
+	nonceCanary
+	canaryKinds
+)
+
+var (
+	everyCanary = []canary{hashCanary, failingCanary, passingCanary, nonceCanary}
+
+	sha256Precompile = common.Address{19: 2}
+	ecAddPrecompile  = common.Address{19: 6}
+	offCurve         = bytes.Repeat(common.Hash{31: 1}.Bytes(), 4)
+	keyless          = common.BytesToAddress([]byte("kestrel nonce canary"))
+)
+
+// canaryFor returns the canary that must go with a kind of query, if any.
+func canaryFor(kind chain.QueryKind) (canary, bool) {
+	switch kind {
+	case chain.Call, chain.Simulate, chain.SlotPrice:
+		return hashCanary, true
+	case chain.Estimate:
+		return failingCanary, true
+	case chain.Nonce:
+		return nonceCanary, true
+	case chain.Balance, chain.Tip:
+	}
+	return 0, false
+}
+
+func (k canary) query(at order.BlockRef) *chain.Query {
+	hash := order.Call{To: sha256Precompile, Data: at.Hash[:]}
+	return &[]chain.Query{
+		hashCanary:    {Kind: chain.Call, Call: hash},
+		failingCanary: {Kind: chain.Estimate, Call: order.Call{To: ecAddPrecompile, Data: offCurve}},
+		passingCanary: {Kind: chain.Estimate, Call: hash},
+		nonceCanary:   {Kind: chain.Nonce, From: keyless},
+	}[k]
+}
+
+// judge returns the evidence against an endpoint that gave a wrong answer, or an error if it gave none.
+func (k canary) judge(at order.BlockRef, result *fastjson.Value, refused *refusal) (evidence string, err error) {
+	if k == failingCanary && refused != nil {
+		return "", refused.limit() // Each client words this failure differently.
+	}
+	var a chain.Answer
+	if err := decodeAnswer(&a, k.query(at), result, refused); err != nil {
+		return "", err
+	}
+	switch digest := sha256.Sum256(at.Hash[:]); {
+	case k == hashCanary && !bytes.Equal(a.Data, digest[:]):
+		return "it gave a wrong answer to an eth_call whose result is known", nil
+	case k == failingCanary:
+		return "it estimated gas for a call that must fail", nil
+	case k == passingCanary && !a.Number.GtUint64(params.TxGas/2):
+		return "it gave a wrong estimate for a call whose cost is known", nil
+	case k == nonceCanary && !a.Number.IsZero():
+		return keylessNonce, nil
+	}
+	return "", nil
+}

@@ -1,0 +1,196 @@
+package ethrpc
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
+
+// scene is two reachable endpoints of a chain with one block a second, on a clock of its own.
+type scene struct {
+	*testing.T
+	heads
+	a, b *view
+	now  time.Time
+}
+
+func newScene(t *testing.T, emptyBlocks bool) *scene {
+	s := &scene{T: t, a: &view{reachable: true}, b: &view{reachable: true}, now: time.Unix(1_800_000_000, 0)}
+	s.heads = heads{profile: chain.Profile{BlockTime: time.Second, MaxHeadAge: 5 * time.Second, EmptyBlocks: emptyBlocks, Idling: chain.Idles}, views: []*view{s.a, s.b}}
+	return s
+}
+
+func (s *scene) pass(seconds int) { s.now = s.now.Add(time.Duration(seconds) * time.Second) }
+
+// block returns a block whose timestamp is some seconds old.
+func (s *scene) block(number uint64, age int64) chain.Head {
+	h := chain.Head{Time: uint64(s.now.Unix() - age)}
+	h.Number, h.Hash = number, common.Hash{1, byte(number), byte(h.Time)}
+	return h
+}
+
+func (s *scene) show(v *view, block chain.Head) chain.Head {
+	s.report(v, block, s.now, s.now)
+	return block
+}
+
+// expect checks the current head. The zero header means none.
+func (s *scene) expect(want chain.Head) {
+	s.Helper()
+	head, expires, ok := s.newest(s.now)
+	if !ok || !s.now.Before(expires) {
+		head = chain.Head{}
+	}
+	if head != want {
+		s.Fatalf("current head is %d %x, want %d %x", head.Number, head.Hash[:3], want.Number, want.Hash[:3])
+	}
+}
+
+func TestLaggingEndpointNeverBecomesCurrent(t *testing.T) {
+	for _, emptyBlocks := range []bool{true, false} {
+		s := newScene(t, emptyBlocks)
+		s.show(s.b, s.block(97, 3))
+		s.expect(s.show(s.a, s.block(100, 0)))
+		s.a.reachable = false
+		s.expect(chain.Head{})
+		s.pass(60)
+		s.show(s.b, s.block(99, 61))
+		s.expect(chain.Head{})
+		s.expect(s.show(s.b, s.block(160, 0)))
+	}
+}
+
+func TestLoadBalancerDoesNotRewindTheHead(t *testing.T) {
+	s := newScene(t, true)
+	head := s.show(s.a, s.block(100, 0))
+	s.show(s.a, s.block(98, 2))
+	s.expect(head)
+}
+
+func TestHeadExpiresEvenIfRepeated(t *testing.T) {
+	s := newScene(t, true)
+	ahead := s.show(s.a, s.block(100, -3600))
+	s.pass(4)
+	s.expect(ahead)
+	s.pass(2)
+	s.show(s.a, ahead)
+	s.show(s.b, ahead)
+	s.expect(chain.Head{})
+}
+
+func TestOldHeadIsNotTrustedAtStartOrAfterAPause(t *testing.T) {
+	s := newScene(t, true)
+	s.show(s.a, s.block(100, 30))
+	s.expect(chain.Head{})
+	s.expect(s.show(s.a, s.block(130, 0)))
+	s.pass(30)
+	s.expect(chain.Head{})
+	for n := range 20 {
+		s.show(s.a, s.block(131+uint64(n), 29-int64(n)))
+		s.expect(chain.Head{})
+	}
+	s.expect(s.show(s.a, s.block(160, 0)))
+}
+
+func TestIdleChainStaysCurrentWhileItAnswers(t *testing.T) {
+	s := newScene(t, false)
+	head := s.show(s.a, s.block(50_000, 86_400))
+	s.show(s.b, s.block(3, 999_999)) // Still syncing.
+	s.expect(chain.Head{})
+	s.a.served = head.Number
+	s.expect(head)
+	s.pass(30)
+	s.expect(chain.Head{})
+	s.expect(s.show(s.a, head))
+}
+
+func TestSameHeightReorg(t *testing.T) {
+	s := newScene(t, true)
+	orphan := s.show(s.a, s.block(100, 0))
+	s.pass(1)
+	winner := s.show(s.a, s.block(100, 0))
+	s.show(s.b, orphan)
+	s.expect(winner)
+	if s.b.has(winner.BlockRef) {
+		t.Error("an endpoint on the orphan counts as having the winner")
+	}
+}
+
+func TestReorgToAShorterChain(t *testing.T) {
+	s := newScene(t, false)
+	s.show(s.a, s.block(100, 0))
+	s.pass(4)
+	s.expect(s.show(s.a, s.block(95, 0)))
+}
+
+func TestAbsurdHeightIsForgotten(t *testing.T) {
+	for name, then := range map[string]func(*scene){
+		"it recovers": func(s *scene) { s.show(s.a, s.block(103, 1)) },
+		"it dies":     func(s *scene) { s.a.reachable = false },
+		"it sticks":   func(*scene) {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, true)
+			s.show(s.b, s.block(100, 0))
+			s.show(s.a, s.block(1<<60, -1<<30))
+			s.pass(4)
+			then(s)
+			s.expect(s.show(s.b, s.block(104, 0)))
+		})
+	}
+}
+
+func TestAnOldHeadIsCurrentOnlyOnAChainThatIsIdle(t *testing.T) {
+	for name, tc := range map[string]struct {
+		chainID uint64
+		change  func(s *scene, head *chain.Head)
+		current bool
+	}{
+		"Arbitrum":                  {42161, func(*scene, *chain.Head) {}, false},
+		"anvil's fork of Arbitrum":  {42161, func(s *scene, _ *chain.Head) { s.a.minesOnDemand, s.views = true, s.views[:1] }, true},
+		"anvil":                     {31337, func(s *scene, _ *chain.Head) { s.views = s.views[:1] }, true},
+		"no preset, one endpoint":   {43114, func(s *scene, _ *chain.Head) { s.views = s.views[:1] }, false},
+		"no preset, an empty block": {43114, func(_ *scene, head *chain.Head) { head.GasUsed = 0 }, false},
+		"no preset, two agree":      {43114, func(*scene, *chain.Head) {}, true},
+		"no preset, said to idle":   {43114, func(s *scene, _ *chain.Head) { s.profile.Idling, s.views = chain.Idles, s.views[:1] }, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScene(t, false)
+			s.profile = profileOf(tc.chainID)
+			head := s.block(100, 0)
+			head.GasUsed = 21_000
+			tc.change(s, &head)
+			s.expect(s.show(s.a, head))
+			s.pass(6 * 3600)
+			s.show(s.b, head)
+			if s.show(s.a, head); !tc.current {
+				head = chain.Head{}
+			}
+			s.expect(head)
+		})
+	}
+}
+
+func TestAForkIsADisputeOnlyWhileItGrows(t *testing.T) {
+	for grows, disputed := range map[uint64]bool{0: false, 1: true} {
+		s := newScene(t, true)
+		var own [2]chain.Head
+		for n := range uint64(8) {
+			for i, v := range s.views {
+				if number := 100 + n*[]uint64{1, grows}[i]; number != own[i].Number {
+					block := s.block(number, 0)
+					block.Hash[9], block.Parent = byte(i), own[i].Hash
+					own[i] = s.show(v, block)
+				}
+			}
+			s.noteForks(s.now)
+			s.pass(1)
+		}
+		if _, got := s.a.record.Disputed(s.now); got != disputed {
+			t.Errorf("a fork that grows by %d is disputed: %t", grows, got)
+		}
+	}
+}

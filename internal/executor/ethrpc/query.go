@@ -1,0 +1,55 @@
+package ethrpc
+
+import (
+	"github.com/valyala/fastjson"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool) {
+	switch q.Kind {
+	case chain.Call:
+		r.method("eth_call").call(q).pin(at.Hash)
+	case chain.Estimate:
+		if r.method("eth_estimateGas").call(q); estimateByNumber {
+			r.text(",").quantity(at.Number)
+		} else {
+			r.pin(at.Hash)
+		}
+	case chain.Nonce:
+		r.method("eth_getTransactionCount").hex(q.From[:]).pin(at.Hash)
+	case chain.Balance:
+		r.method("eth_getBalance").hex(q.From[:]).pin(at.Hash)
+	case chain.Tip:
+		r.method("eth_maxPriorityFeePerGas")
+	case chain.Simulate:
+		r.series(q.Series, at)
+	case chain.SlotPrice:
+		r.slotPrice(at)
+	default:
+		panic("ethrpc: query of no kind")
+	}
+}
+
+// decodeAnswer fills in the answer, and returns an error if it is Unknown.
+func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refused *refusal) error {
+	var d decoder
+	switch {
+	case refused != nil:
+		*a = chain.Answer{Detail: refused.reason()}
+		if a.Status, a.Limit = refused.meaning(q); a.Status == chain.Unknown {
+			return refused
+		}
+	case q.Kind == chain.Call:
+		*a = chain.Answer{Status: chain.Answered, Data: d.bytes(result)}
+	case q.Kind == chain.Simulate:
+		*a = chain.Answer{Status: chain.Answered, Runs: d.runs(result, len(q.Series.Calls))}
+	default:
+		*a = chain.Answer{Status: chain.Answered, Number: d.amount(result)}
+	}
+	if d.err != nil {
+		*a = chain.Answer{Detail: d.err.Error()}
+	}
+	return d.err
+}

@@ -1,0 +1,249 @@
+package ethrpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+	"github.com/valyala/fastjson"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxReplays bounds the reverted transactions of one block whose reasons are sought.
+	maxReplays = 16
+	// A node that is slow at receipts gets many small requests by hash: anvil answers each on a thread that
+	// other requests wait for. Others get a few large ones, lest checks and sends queue behind the replies.
+	receiptsPerRequest, parallelReceipts         = 16, maxParallel / 2
+	maxReceiptsPerRequest, parallelLargeReceipts = 256, 2
+	// wholePatience outlasts a node that is only slow to index a new block.
+	wholePatience = 3 * time.Second
+)
+
+// How an endpoint's receipts may contradict themselves.
+const (
+	gasUnaccounted = "its receipts do not add up to the gas that their block used"
+	loggedFailure  = "it gave a failed receipt that has its contract's logs"
+)
+
+// scan is a block's receipts from signers, and their flaw, if they have one.
+type scan struct {
+	receipts []wire.Receipt
+	flaw     string
+}
+
+func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, err error) {
+	if len(o.hashes) == 0 {
+		if o.gasUsed > 0 {
+			found.flaw = gasUnaccounted
+		}
+		return found, nil
+	}
+	read := s.receiptsOfBlock
+	if byHash {
+		read = s.receiptsByHash
+	}
+	shared := s.journal != nil && len(o.hashes) >= minShared
+	if shared {
+		found, err = s.ownReceipts(ctx, o)
+	}
+	if !shared || err != nil {
+		found, err = read(ctx, o)
+	}
+	if err != nil {
+		return scan{}, fmt.Errorf("receipts of block %d: %w", o.Number, err)
+	}
+	return found, nil
+}
+
+func (c *Client) readsByHash(o outline) bool {
+	return c.profile().MaxBlockReceipts > 0 && len(o.hashes) > c.profile().MaxBlockReceipts
+}
+
+// failingBlock is a block whose receipts could not be read together, first at since.
+type failingBlock struct {
+	hash  common.Hash
+	since time.Time
+}
+
+// cannotReadWhole reports whether to try a block's receipts by hash, after err. Anyone can fill a
+// block with logs, and no later one is followed until it is. Providers word their limits in many ways.
+func (e *endpoint) cannotReadWhole(o outline, err error) bool {
+	failing := e.failing.Load()
+	if failing == nil || failing.hash != o.Hash {
+		failing = &failingBlock{o.Hash, time.Now()}
+		e.failing.Store(failing)
+	}
+	return errors.Is(err, errTooLarge) || time.Since(failing.since) >= wholePatience && !errors.Is(err, errRateLimited)
+}
+
+func (s scanner) receiptsOfBlock(ctx context.Context, o outline) (scan, error) {
+	return fetchFrom(ctx, s.Client, s.e, true,
+		func(r *request) { r.method("eth_getBlockReceipts").hex(o.Hash[:]) },
+		func(d *decoder, result *fastjson.Value) scan { return d.receipts(result, o, s.signers) })
+}
+
+// partialScan is some of a block's transactions and their receipts, by request. Those of a request that
+// has not been answered are nil.
+type partialScan struct {
+	block  common.Hash
+	hashes [][]common.Hash
+	parts  []scan
+	// parallel is how many requests may be in flight.
+	parallel int
+}
+
+func (c *Client) newScan(block common.Hash, hashes []common.Hash) *partialScan {
+	size, parallel := receiptsPerRequest, parallelReceipts
+	if c.profile().MaxBlockReceipts == 0 {
+		size, parallel = min(max(c.profile().MaxBatch, 1), maxReceiptsPerRequest), parallelLargeReceipts
+	}
+	chunks := slices.Collect(slices.Chunk(hashes, size))
+	return &partialScan{block, chunks, make([]scan, len(chunks)), parallel}
+}
+
+// complete fails unless every receipt comes and names the block, since a reorg may fall between two.
+func (s scanner) complete(ctx context.Context, partial *partialScan) (whole scan, err error) {
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(partial.parallel)
+	for i := range partial.parts {
+		if partial.parts[i].receipts == nil {
+			requests.Go(func() (err error) {
+				partial.parts[i], err = s.someReceipts(ctx, partial.block, partial.hashes[i])
+				return err
+			})
+		}
+	}
+	if err := requests.Wait(); err != nil {
+		return scan{}, err
+	}
+	for _, part := range partial.parts {
+		whole = scan{append(whole.receipts, part.receipts...), cmp.Or(whole.flaw, part.flaw)}
+	}
+	return whole, nil
+}
+
+// receiptsByHash goes on where the last call failed, so a block that takes longer than any one try is still followed.
+func (s scanner) receiptsByHash(ctx context.Context, o outline) (scan, error) {
+	partial := s.newScan(o.Hash, o.hashes)
+	if last := s.e.unfinished.Swap(nil); last != nil && last.block == o.Hash && slices.EqualFunc(last.hashes, partial.hashes, slices.Equal) {
+		partial = last
+	}
+	found, err := s.complete(ctx, partial)
+	if err != nil {
+		s.e.unfinished.Store(partial)
+	}
+	found.receipts = slices.DeleteFunc(found.receipts, func(r wire.Receipt) bool { return !s.signers[r.Signer] })
+	return found, err
+}
+
+// someReceipts returns all of them or none.
+func (s scanner) someReceipts(ctx context.Context, block common.Hash, hashes []common.Hash) (scan, error) {
+	if err := ctx.Err(); err != nil {
+		return scan{}, err
+	}
+	found := scan{receipts: make([]wire.Receipt, len(hashes))}
+	err := s.exchange(ctx, s.e, batch{
+		size:  len(hashes),
+		bulky: true,
+		write: func(r *request, i int) { r.method("eth_getTransactionReceipt").hex(hashes[i][:]) },
+		read: decoding(func(d *decoder, i int, result *fastjson.Value) {
+			found.receipts[i] = d.receipt(result, d.sender(result, block, hashes[i]), hashes[i])
+			found.noteLogs(&found.receipts[i], result)
+		}),
+	})
+	if err != nil {
+		return scan{}, err
+	}
+	return found, nil
+}
+
+// receipts requires one receipt for each of the block's transactions, in order. A scan that missed
+// one would let an order that was mined be failed as nonce_taken.
+func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common.Address]bool) (found scan) {
+	list := result.GetArray()
+	d.require(len(list) == len(o.hashes))
+	var gas uint64
+	for i := 0; i < len(list) && d.err == nil; i++ {
+		gas += new(decoder).uint64(list[i].Get("gasUsed"))
+		if from := d.sender(list[i], o.Hash, o.hashes[i]); signers[from] {
+			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(list[i], from, o.hashes[i]))
+			found.noteLogs(&found.receipts[len(found.receipts)-1], list[i])
+		}
+	}
+	if found.flaw == "" && gas != o.gasUsed {
+		found.flaw = gasUnaccounted
+	}
+	return found
+}
+
+// noteLogs looks only at the called contract's logs, since some chains log the fee of a failed transaction.
+func (s *scan) noteLogs(r *wire.Receipt, v *fastjson.Value) {
+	if r.Reverted && slices.ContainsFunc(v.GetArray("logs"), func(log *fastjson.Value) bool {
+		return bytes.EqualFold(log.GetStringBytes("address"), v.GetStringBytes("to"))
+	}) {
+		s.flaw = loggedFailure
+	}
+}
+
+// sender requires the receipt of one transaction in one block.
+func (d *decoder) sender(v *fastjson.Value, block, hash common.Hash) common.Address {
+	d.require(d.hash(v.Get("transactionHash")) == hash && d.hash(v.Get("blockHash")) == block)
+	return d.address(v.Get("from"))
+}
+
+func (d *decoder) receipt(v *fastjson.Value, from common.Address, hash common.Hash) wire.Receipt {
+	status := d.uint64(v.Get("status"))
+	d.require(status <= 1)
+	r := wire.Receipt{Signer: from, Hash: hash, Reverted: status == 0, GasUsed: d.uint64(v.Get("gasUsed"))}
+	price := d.amount(v.Get("effectiveGasPrice"))
+	r.Fee.Mul(&price, uint256.NewInt(r.GasUsed))
+	if field := v.Get("l1Fee"); !isNull(field) {
+		l1Fee := d.amount(field)
+		r.Fee.Add(&r.Fee, &l1Fee)
+	}
+	return r
+}
+
+// explainReverts replays reverted transactions, since receipts hold no reason. It uses the state
+// after their block: a call that passed its check was most likely undone by an earlier one in it.
+func (c *Client) explainReverts(ctx context.Context, blocks []wire.Block) {
+	ctx, cancel := context.WithTimeout(ctx, 3*c.hedgeDelay(job{}))
+	defer cancel()
+	var replays sync.WaitGroup
+	defer replays.Wait()
+	for i := range blocks {
+		block := &blocks[i]
+		block.Receipts = slices.Clone(block.Receipts) // A late reply may yet be compared with the originals.
+		for k, started := 0, 0; k < len(block.Receipts) && started < maxReplays; k++ {
+			if r := &block.Receipts[k]; r.Reverted {
+				started++
+				replays.Go(func() { r.Revert = c.replay(ctx, block.Ref, r.Hash) })
+			}
+		}
+	}
+}
+
+// replay returns why a transaction reverts after a block, or "".
+func (c *Client) replay(ctx context.Context, block order.BlockRef, hash common.Hash) string {
+	tx, err := c.transaction(ctx, hash)
+	if err != nil {
+		return ""
+	}
+	answer := c.Read(ctx, block, []chain.Query{{Kind: chain.Call, From: tx.from, Call: tx.Call, Gas: tx.gas}})[0]
+	if answer.Status == chain.Reverted || answer.Limit == chain.OutOfGas {
+		return answer.Detail
+	}
+	return ""
+}

@@ -1,0 +1,200 @@
+package ethrpc
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/valyala/fastjson"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
+
+var (
+	errNoEndpoint  = errors.New("no current RPC endpoint")
+	errRateLimited = errors.New("rate limited")
+	errTooLarge    = errors.New("too large")
+	errBatchLimit  = fmt.Errorf("batch %w", errTooLarge)
+	errReplyLimit  = fmt.Errorf("reply %w", errTooLarge)
+	errMalformed   = errors.New("malformed or incomplete reply")
+	errWrongChain  = errors.New("serves another chain")
+)
+
+const (
+	codeReverted      = 3
+	codeNoMethod      = -32601
+	codeInvalidParams = -32602
+	// maxDetail bounds the bytes of text that are passed on from an endpoint or a contract.
+	maxDetail = 256
+)
+
+// refusal is a JSON-RPC error object. It may be the call's own fault, so it is not held against
+// the endpoint.
+type refusal struct {
+	code    int
+	message string
+	// data is the error's data, if that is a string.
+	data string
+	// text is the message and any data that is not hex, in lower case, for matching.
+	text string
+}
+
+func newRefusal(v *fastjson.Value, redact *strings.Replacer) *refusal {
+	r := &refusal{
+		code:    v.GetInt("code"),
+		message: redact.Replace(string(v.GetStringBytes("message"))),
+		data:    string(v.GetStringBytes("data")),
+	}
+	r.text = strings.ToLower(r.message)
+	if r.data != "" && !strings.HasPrefix(r.data, "0x") {
+		r.text += ": " + strings.ToLower(redact.Replace(r.data))
+	}
+	return r
+}
+
+func (r *refusal) Error() string { return printable(r.message) }
+
+func (r *refusal) says(phrases ...string) bool {
+	return slices.ContainsFunc(phrases, func(p string) bool { return strings.Contains(r.text, p) })
+}
+
+// limit returns the endpoint's limit that the refusal reports, if any.
+func (r *refusal) limit() error {
+	switch {
+	case r.reverted(): // A contract may give any reason, "rate limit" included.
+		return nil
+	case r.says("batch too large", "batch size", "batch limit", "too many rpc calls"):
+		return errBatchLimit
+	case r.says("response too large"):
+		return errReplyLimit
+	case r.code == 429 || r.says("rate limit", "too many requests"):
+		return errRateLimited
+	}
+	return nil
+}
+
+// reverted reports whether the EVM ran a call and it failed, for a cause that no node's limit can be.
+func (r *refusal) reverted() bool {
+	if r.code == codeReverted && r.says("revert") || strings.HasPrefix(r.text, "revert") || r.says("execution reverted", "vm execution error: revert") {
+		return true
+	}
+	// As a substring, "evm error" would match reth's "Revm error", which is a fault of the node.
+	return !r.outOfGas() && (strings.HasPrefix(r.text, "evm error") || r.says(
+		"invalid opcode", "invalid instruction", "bad instruction", "badinstruction", "invalid jump", "gas uint64 overflow",
+		"stack underflow", "stack limit reached", "write protection", "return data out of bounds",
+	))
+}
+
+func (r *refusal) outOfGas() bool {
+	return r.says("out of gas", "outofgas", "memoryoog", "gas required exceeds", "intrinsic gas too low", "floor data gas")
+}
+
+var allowancePattern = regexp.MustCompile(`gas required exceeds\D*(\d+)`)
+
+// allowance returns the most gas with which a node tried an estimate, or zero if it does not say.
+func (r *refusal) allowance() (gas uint64) {
+	if match := allowancePattern.FindStringSubmatch(r.text); match != nil {
+		gas, _ = strconv.ParseUint(match[1], 10, 64) // On overflow it gives the largest.
+	}
+	return gas
+}
+
+// meaning translates the refusal of a query.
+func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
+	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
+	case r.code == codeNoMethod:
+		return chain.Unknown, chain.NoMethod
+	case runs && r.reverted(), q.Kind == chain.Estimate && r.allowance() >= cmp.Or(q.Gas, params.MaxTxGas):
+		return chain.Reverted, 0
+	case runs && r.outOfGas() && q.From == (common.Address{}):
+		// A probe has all the gas that the node allows, so it is not worth trying there again.
+		return chain.Reverted, chain.OutOfGas
+	case runs && r.outOfGas():
+		return chain.Unknown, chain.OutOfGas
+	}
+	return chain.Unknown, 0
+}
+
+// refusesHash reports whether an estimate may have been refused for naming its block by hash.
+func (r *refusal) refusesHash() bool { return r.code == codeInvalidParams && !r.reverted() }
+
+// reason decodes why a call reverted: Error(string), Panic(uint256), or else the error's selector.
+func (r *refusal) reason() string {
+	data, _ := hexutil.Decode(strings.TrimPrefix(r.data, "Reverted ")) // No data leaves the message.
+	const selector = 4
+	if len(data) < selector {
+		return r.Error()
+	}
+	reason, err := abi.UnpackRevert(data)
+	switch {
+	case err != nil:
+		return hexutil.Encode(data[:selector])
+	case bytes.HasPrefix(data, []byte("\x4e\x48\x7b\x71")):
+		return "panic: " + printable(reason)
+	}
+	return printable(reason)
+}
+
+// sendErrors lists what geth, reth, Nethermind, Erigon, Besu, Nitro, Monad and anvil say of a
+// send. Their codes are unreliable. The first match wins, because "replacement transaction
+// underpriced" contains "transaction underpriced".
+var sendErrors = []struct {
+	class   chain.Class
+	phrases []string
+}{
+	{chain.Acknowledged, []string{"already known", "alreadyknown", "already imported"}},
+	{chain.NonceLow, []string{"nonce too low", "oldnonce"}},
+	{chain.NonceGap, []string{"nonce too high", "nonce too far", "nonce gap", "noncegap", "nonce is too distant"}},
+	{chain.SlotHeld, []string{
+		"replacement transaction underpriced", "replacementnotallowed", "could not replace existing",
+		"existing transaction had higher priority",
+	}},
+	{chain.Delegated, []string{"delegated account", "delegated sender"}},
+	{chain.Cheap, []string{
+		"underpriced", "pool is full", "feetoolow", "fee_too_low", "gas price below", "less than block base fee",
+		"transaction fee too low", "priority fee below minimum",
+	}},
+	{chain.NoFunds, []string{"insufficient funds", "insufficientfunds", "upfront cost exceeds", "insufficient balance"}},
+	{chain.BadGas, []string{
+		"intrinsic gas", "intrinsicgas", "exceeds block gas limit", "gas limit too high", "gas limit is too high",
+		"gas limit reached", "floor data gas", "gas limit too low", "transaction gas limit",
+	}},
+	{chain.NodeLimit, []string{"oversized data", "transaction too large", "exceeds the configured cap", "transaction fee cap exceeded"}},
+}
+
+// class translates the refusal of a send.
+func (r *refusal) class() chain.Class {
+	if strings.HasPrefix(r.text, "known transaction") { // As a substring it would match "unknown transaction".
+		return chain.Acknowledged
+	}
+	for _, entry := range sendErrors {
+		if r.says(entry.phrases...) {
+			return entry.class
+		}
+	}
+	return chain.Unanswered
+}
+
+// printable makes a stranger's text safe for logs and replies.
+func printable(s string) string {
+	s = strings.Map(func(r rune) rune {
+		if r == unicode.ReplacementChar || !unicode.IsPrint(r) {
+			return '?'
+		}
+		return r
+	}, s)
+	if len(s) > maxDetail {
+		return strings.ToValidUTF8(s[:maxDetail], "") + "..."
+	}
+	return s
+}

@@ -1,0 +1,123 @@
+package ethrpc
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/valyala/fastjson"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Strangers returns some of a block's transactions, in the order of hashes, once they are agreed. It reads
+// them from the block, since a node may index none by hash. It waits for a slow endpoint until ctx ends.
+func (c *Client) Strangers(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error) {
+	var votes []agree.Vote[[]wire.Stranger]
+	var result []wire.Stranger
+	var outcome agree.Outcome
+	q := c.inquire(agree.Blocks, func(e *endpoint) bool { return e.has(block) })
+	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
+		strangers, err := c.strangersInBody(ctx, e, block, hashes)
+		if err != nil && responded(err) {
+			strangers, err = c.strangersByIndex(ctx, e, block, hashes)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return func() { votes = append(votes, agree.Vote[[]wire.Stranger]{By: &e.record, Value: strangers}) }, nil
+	}
+	q.judge = func(now time.Time) progress {
+		switch result, outcome = agree.Count(c.panel, agree.Blocks, votes, compareStrangers, now); outcome {
+		case agree.Agreed:
+			return settled
+		case agree.Unanswered:
+			return empty
+		default:
+			return short
+		}
+	}
+	err := q.await(ctx)
+	defer c.mu.Unlock()
+	if outcome != agree.Agreed {
+		return nil, err
+	}
+	return result, nil
+}
+
+func compareStrangers(a, b []wire.Stranger) agree.Relation {
+	if slices.EqualFunc(a, b, func(x, y wire.Stranger) bool { return x.Nonce == y.Nonce && x.Call.Equal(y.Call) }) {
+		return agree.Same
+	}
+	return agree.Contradictory
+}
+
+func (c *Client) strangersInBody(ctx context.Context, e *endpoint, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error) {
+	return fetchFrom(ctx, c, e, true, func(r *request) { r.method("eth_getBlockByHash").hex(block.Hash[:]).text(",true") },
+		func(d *decoder, v *fastjson.Value) (strangers []wire.Stranger) {
+			byHash := map[common.Hash]*fastjson.Value{}
+			for _, tx := range v.GetArray("transactions") {
+				byHash[d.hash(tx.Get("hash"))] = tx
+			}
+			for _, hash := range hashes {
+				strangers = append(strangers, d.transaction(byHash[hash], hash).Stranger)
+			}
+			return strangers
+		})
+}
+
+// strangersByIndex is for a block whose transactions do not fit one reply.
+func (c *Client) strangersByIndex(ctx context.Context, e *endpoint, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error) {
+	o, err := fetchFrom(ctx, c, e, true, func(r *request) { r.method("eth_getBlockByHash").hex(block.Hash[:]).text(",false") }, (*decoder).outline)
+	if err != nil {
+		return nil, err
+	}
+	indexes := make(map[common.Hash]uint64, len(o.hashes))
+	for i, hash := range o.hashes {
+		indexes[hash] = uint64(i)
+	}
+	strangers := make([]wire.Stranger, len(hashes))
+	return strangers, c.exchange(ctx, e, batch{
+		size:  len(hashes),
+		bulky: true,
+		write: func(r *request, i int) {
+			r.method("eth_getTransactionByBlockHashAndIndex").hex(block.Hash[:]).text(",").quantity(indexes[hashes[i]])
+		},
+		read: decoding(func(d *decoder, i int, v *fastjson.Value) { strangers[i] = d.transaction(v, hashes[i]).Stranger }),
+	})
+}
+
+type transaction struct {
+	wire.Stranger
+	from common.Address
+	gas  uint64
+}
+
+// transaction requires the transaction with a hash. A contract creation's To is zero.
+func (d *decoder) transaction(v *fastjson.Value, hash common.Hash) transaction {
+	t := transaction{from: d.address(v.Get("from")), gas: d.uint64(v.Get("gas"))}
+	t.Hash, t.Nonce = d.hash(v.Get("hash")), order.Nonce(d.uint64(v.Get("nonce")))
+	t.Call = order.Call{Value: d.amount(v.Get("value")), Data: d.bytes(v.Get("input"))}
+	if to := v.Get("to"); !isNull(to) {
+		t.Call.To = d.address(to)
+	}
+	d.require(t.Hash == hash)
+	return t
+}
+
+// transaction takes one endpoint's word.
+func (c *Client) transaction(ctx context.Context, hash common.Hash) (transaction, error) {
+	return first(ctx, c, job{units: 1, suits: anyEndpoint}, func(ctx context.Context, e *endpoint) (transaction, error) {
+		return fetchFrom(ctx, c, e, false, func(r *request) { r.method("eth_getTransactionByHash").hex(hash[:]) },
+			func(d *decoder, v *fastjson.Value) transaction { return d.transaction(v, hash) })
+	})
+}
+
+// Transaction returns a transaction and its sender, or ErrNotFound, on one endpoint's word.
+func (c *Client) Transaction(ctx context.Context, hash common.Hash) (from common.Address, tx wire.Stranger, err error) {
+	t, err := c.transaction(ctx, hash)
+	return t.from, t.Stranger, err
+}

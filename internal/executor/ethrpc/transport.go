@@ -1,0 +1,218 @@
+package ethrpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gorilla/websocket"
+)
+
+const (
+	// maxReply bounds a reply's bytes. The receipts of a block of 20,000 calls take about half of it.
+	maxReply = 64 << 20
+	// maxIdleConns bounds the connections to one endpoint that are kept between requests.
+	maxIdleConns = 256
+	dialTimeout  = 5 * time.Second
+	idleTimeout  = 90 * time.Second
+	// minSecret is the length from which a part of a URL's path or query may be a key.
+	minSecret = 8
+)
+
+// transport carries requests to one URL. Each has a connection to itself, never an HTTP/2 stream,
+// so that one that hangs holds up no other.
+type transport struct {
+	// httpURL is empty for a ws or wss URL, whose requests travel over WebSocket.
+	httpURL, socketURL string
+	header             http.Header
+	http               *http.Transport
+	sockets            chan *websocket.Conn
+	// redact removes the URL's parts from text, since dial errors and providers both quote them.
+	redact *strings.Replacer
+}
+
+// retryAfter is a rate limit that says how long to stay away.
+type retryAfter time.Duration
+
+func (retryAfter) Error() string { return errRateLimited.Error() }
+func (retryAfter) Unwrap() error { return errRateLimited }
+
+func newTransport(rawURL string) (*transport, error) {
+	u, err := url.Parse(strings.TrimSpace(rawURL))
+	if err != nil || u.Host == "" || !slices.Contains([]string{"http", "https", "ws", "wss"}, u.Scheme) {
+		return nil, errors.New("not an http, https, ws or wss URL")
+	}
+	t := &transport{
+		header:  http.Header{"Content-Type": {"application/json"}, "User-Agent": {"kestrel"}},
+		sockets: make(chan *websocket.Conn, maxIdleConns),
+		redact:  redactor(u),
+		http: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			TLSHandshakeTimeout: dialTimeout,
+			MaxIdleConnsPerHost: maxIdleConns,
+			IdleConnTimeout:     idleTimeout,
+			WriteBufferSize:     64 << 10,
+			// Only a distant provider is worth the time that gzip takes at both ends.
+			DisableCompression: u.Scheme != "https",
+		},
+	}
+	if u.User != nil {
+		password, _ := u.User.Password()
+		t.header.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(u.User.Username()+":"+password)))
+		u.User = nil
+	}
+	if secure, isHTTP := strings.CutPrefix(u.Scheme, "http"); isHTTP {
+		t.httpURL = u.String()
+		u.Scheme = "ws" + secure
+	}
+	t.socketURL = u.String()
+	return t, nil
+}
+
+func redactor(u *url.URL) *strings.Replacer {
+	parts := strings.FieldsFunc(strings.Join([]string{u.Path, u.EscapedPath(), u.RawQuery}, "/"),
+		func(r rune) bool { return strings.ContainsRune("/&=", r) })
+	for _, values := range u.Query() {
+		parts = append(parts, values...)
+	}
+	password, _ := u.User.Password()
+	parts = append(parts, u.User.Username(), password, u.Hostname())
+	// Redacting a short part, such as "eth" or "gas", would garble the texts that are translated.
+	parts = slices.DeleteFunc(parts, func(part string) bool { return len(part) < minSecret })
+	slices.SortFunc(parts, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
+	var pairs []string
+	for _, part := range parts {
+		pairs = append(pairs, part, "[redacted]")
+	}
+	return strings.NewReplacer(pairs...)
+}
+
+// hide returns a network error without the URL's parts.
+func (t *transport) hide(err error) error {
+	if err == nil {
+		return nil
+	}
+	return errors.New(printable(t.redact.Replace(err.Error())))
+}
+
+// carry sends body and appends the answer to reply. After an error, body may still be in use.
+func (t *transport) carry(ctx context.Context, body []byte, reply *bytes.Buffer) error {
+	if t.httpURL == "" {
+		return t.overSocket(ctx, body, reply)
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, t.httpURL, bytes.NewReader(body))
+	if err != nil {
+		return t.hide(err)
+	}
+	req.Header = t.header.Clone()
+	// Every call may be repeated, so net/http may retry one that met a closed idle connection.
+	req.Header["Idempotency-Key"] = nil
+	resp, err := t.http.RoundTrip(req)
+	if err != nil {
+		return t.hide(err)
+	}
+	defer func() { _ = resp.Body.Close() }()
+	err = t.readAll(resp.Body, reply)
+	switch resp.StatusCode {
+	case http.StatusOK:
+		return err
+	case http.StatusRequestEntityTooLarge:
+		return errBatchLimit
+	case http.StatusTooManyRequests:
+		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // Zero leaves it to our back-off.
+		return retryAfter(time.Duration(seconds) * time.Second)
+	}
+	return statusError(resp.StatusCode)
+}
+
+// statusError is an HTTP status other than 200. The body may still hold JSON-RPC errors.
+type statusError int
+
+func (s statusError) Error() string {
+	return fmt.Sprintf("HTTP %d %s", int(s), http.StatusText(int(s)))
+}
+
+func (t *transport) readAll(from io.Reader, reply *bytes.Buffer) error {
+	size, err := reply.ReadFrom(io.LimitReader(from, maxReply+1))
+	if size > maxReply {
+		return errReplyLimit
+	}
+	return t.hide(err)
+}
+
+func (t *transport) dial(ctx context.Context) (*websocket.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	// The dialer obeys a context's deadline during the handshake, but not its cancellation.
+	release := func() bool { return true }
+	dialer := websocket.Dialer{Proxy: http.ProxyFromEnvironment}
+	dialer.NetDialContext = func(_ context.Context, network, address string) (net.Conn, error) {
+		conn, err := t.http.DialContext(ctx, network, address)
+		if err == nil {
+			release = context.AfterFunc(ctx, func() { _ = conn.Close() })
+		}
+		return conn, err
+	}
+	conn, _, err := dialer.DialContext(ctx, t.socketURL, t.header) //nolint:bodyclose // The dialer owns the body.
+	release()
+	return conn, t.hide(err)
+}
+
+func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Buffer) (err error) {
+	var conn *websocket.Conn
+	select {
+	case conn = <-t.sockets:
+	default:
+		if conn, err = t.dial(ctx); err != nil {
+			return err
+		}
+	}
+	release := context.AfterFunc(ctx, func() { _ = conn.Close() })
+	if err = t.hide(conn.WriteMessage(websocket.TextMessage, body)); err == nil {
+		err = t.readMessage(conn, reply)
+	}
+	if release() && err == nil {
+		select {
+		case t.sockets <- conn:
+			return nil
+		default:
+		}
+	}
+	_ = conn.Close()
+	if err != nil && ctx.Err() == nil {
+		t.closeIdle() // Nothing watches idle sockets, and what closed this one has probably closed them.
+	}
+	return err
+}
+
+func (t *transport) readMessage(conn *websocket.Conn, into *bytes.Buffer) error {
+	_, message, err := conn.NextReader()
+	if err != nil {
+		return t.hide(err)
+	}
+	return t.readAll(message, into)
+}
+
+func (t *transport) closeIdle() {
+	t.http.CloseIdleConnections()
+	for {
+		select {
+		case conn := <-t.sockets:
+			_ = conn.Close()
+		default:
+			return
+		}
+	}
+}
