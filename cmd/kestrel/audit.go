@@ -9,10 +9,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 )
 
-func init() {
-	register("audit", groupTry, "Check a saved run against the five promises.", &auditCommand{})
-}
-
 type auditCommand struct {
 	Record   string            `arg:"" type:"existingdir" help:"The directory in which the run's record was saved."`
 	ChainDir map[uint64]string `placeholder:"ID=DIR" help:"Where a chain's data directory is now, if it has moved. Repeatable."`

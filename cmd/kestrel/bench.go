@@ -8,12 +8,9 @@ import (
 	"os"
 	"strings"
 
+	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/lab/bench"
 )
-
-func init() {
-	register("bench", groupTry, "Measure a cluster under open-loop load, and audit the run.", &benchCmd{})
-}
 
 type benchCmd struct {
 	Case    string   `default:"T1" placeholder:"NAME" help:"What to measure (default: ${default})."`
@@ -74,7 +71,7 @@ const benchSlackMiB = 1024
 func (c *benchCmd) Run(ctx context.Context) error {
 	ctx, stop := untilHangup(ctx)
 	defer stop()
-	return new(processFlags).run(benchSlackMiB, func() error { return c.run(ctx) })
+	return new(cli.ProcessFlags).Serve(benchSlackMiB, func() error { return c.run(ctx) })
 }
 
 func (c *benchCmd) run(ctx context.Context) error {

@@ -11,10 +11,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
-func init() {
-	register("cancel", groupOrders, "Cancel orders by key or by prefix.", &cancelCommand{})
-}
-
 type cancelCommand struct {
 	Keys   []string `arg:"" optional:"" name:"key" sep:"none" help:"The keys. One that is unknown is barred for ever."`
 	Prefix string   `help:"Cancel every open order whose key starts with this."`

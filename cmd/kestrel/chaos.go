@@ -15,10 +15,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 )
 
-func init() {
-	register("chaos", groupTry, "Run a cluster under load and faults, and audit it.", &chaosCommand{})
-}
-
 type chaosCommand struct {
 	Scenario string  `default:"mixed" help:"What to play: see --list."`
 	List     bool    `help:"List the scenarios."`

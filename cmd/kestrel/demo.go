@@ -8,10 +8,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/bench"
 )
 
-func init() {
-	register("demo", groupTry, "Run a short cascade on a local cluster while its nodes fail, and audit it.", &demoCmd{})
-}
-
 type demoCmd struct {
 	Seed *uint64 `placeholder:"N" help:"Decides the keys, orders and arrival times (default: a new one)."`
 }

@@ -11,10 +11,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 )
 
-func init() {
-	register("dev", groupTry, "Run a whole cluster on this machine until Ctrl-C.", &devCmd{})
-}
-
 type devCmd struct {
 	Dir   string `type:"path" default:".kestrel" env:"KESTREL_DIR" placeholder:"DIR" help:"Where the cluster lives (default: ${default}). It resumes if it exists."`
 	Shape string `placeholder:"small|brief" help:"small (the default): 3 stores, 2 signers, 3 executors, 4 keys. brief: 5, 3, 24 and 16."`

@@ -12,10 +12,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/drill"
 )
 
-func init() {
-	register("drill", groupTry, "Trade on a running test cluster while you restore its stores, recover it, and judge it from the chains.", &drillCommand{})
-}
-
 type drillCommand struct {
 	Cluster string `arg:"" type:"existingfile" name:"cluster.json" help:"The cluster. Its chains must be simulated, and it must have no other clients."`
 	Rate    uint16 `default:"1000" help:"Orders a second."`

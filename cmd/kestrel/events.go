@@ -8,10 +8,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
-func init() {
-	register("events", groupOrders, "Follow every change of an order's state.", &eventsCommand{})
-}
-
 type eventsCommand struct {
 	Cursor string `help:"Start after an event's cursor, or at 'oldest'. The default is now."`
 	apiFlags

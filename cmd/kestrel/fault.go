@@ -16,10 +16,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
-func init() {
-	register("fault", groupTry, "Make the simulated chains of 'kestrel dev' misbehave.", &faultCmd{})
-}
-
 const faultTimeout = 30 * time.Second
 
 type faultCmd struct {

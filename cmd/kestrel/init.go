@@ -12,16 +12,14 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 )
-
-func init() {
-	register("init", groupSetup, "Make a cluster's configuration, keys and certificates.", &initCmd{})
-}
 
 type initCmd struct {
 	Dir string `type:"path" required:"" placeholder:"DIR" help:"A new or empty directory."`
@@ -47,7 +45,7 @@ func (c *initCmd) Run() error {
 	}
 	local := len(c.StoreHosts) == 0
 	if local {
-		if err := foundStores(config.Paths(c.Dir).Config(), cluster); err != nil {
+		if err := cli.BootstrapStores(config.Paths(c.Dir).Config(), cluster); err != nil {
 			return err
 		}
 	}
@@ -75,7 +73,7 @@ func (c *initCmd) plan() (setup.Plan, error) {
 		plan.Chains = append(plan.Chains, config.ChainFile{ID: chainID, RPC: endpoints(list)})
 	}
 	if len(plan.Chains) == 0 || len(plan.ChainHosts) > 0 {
-		plan.Simulated = simchain.Defaults()
+		plan.Simulated = devnet.Simulators(simchain.Defaults())
 	}
 	remote := func(hosts []string) bool {
 		return slices.ContainsFunc(hosts, func(host string) bool { return !config.IsLoopback(host) })
@@ -93,17 +91,6 @@ func (c *initCmd) plan() (setup.Plan, error) {
 
 func hostNames(flag []string) []string { return endpoints(strings.Join(flag, ",")) }
 
-func foundStores(configFile string, cluster *config.Cluster) error {
-	for _, store := range cluster.Stores {
-		var bootstrap storeBootstrapCmd
-		bootstrap.Config, bootstrap.Name = configFile, store.Name
-		if err := bootstrap.Run(); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool) error {
 	paths := config.Paths(c.Dir)
 	fmt.Printf("Wrote %s. In that directory, or a copy with the files listed, run:\n\n", paths.Config())
@@ -116,7 +103,7 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 	}
 	row("HOST", "COMMAND", "FILES BESIDES cluster.toml AND ca.crt")
 	for i, simulated := range plan.Simulated {
-		name := setup.ChainName(simulated.ChainID)
+		name := setup.ChainName(simulated.ChainID())
 		row(setup.HostOf(plan.ChainHosts, i), "kestrel chain --name "+name, config.Paths(".").Simulator(name))
 	}
 	for _, store := range cluster.Stores {

@@ -11,10 +11,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
-func init() {
-	register("journal", groupOrders, "Show a lane's slots and their attempts.", &journalCommand{})
-}
-
 type laneArguments struct {
 	ChainID uint64         `arg:"" help:"The lane's chain."`
 	Signer  config.Address `arg:"" help:"The lane's signer address."`

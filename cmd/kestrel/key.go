@@ -7,18 +7,15 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 )
 
-func init() {
-	register("key", groupSetup, "Add, import or list signing keys.", &keyCmd{})
-}
-
 type keyCmd struct {
-	configFlag
+	cli.ConfigFlag
 	Add    keyAddCmd    `cmd:"" help:"Make a key and print its address."`
 	Import keyImportCmd `cmd:"" help:"Take over an existing key, which nothing else may use from then on."`
 	List   keyListCmd   `cmd:"" help:"List the addresses and their shards."`

@@ -9,10 +9,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
-func init() {
-	register("lanes", groupOrders, "Show each lane, and what to do about any that is unhealthy.", &lanesCommand{})
-}
-
 type lanesCommand struct {
 	ChainID   uint64 `aliases:"chain" placeholder:"ID" help:"Only this chain's lanes."`
 	Unhealthy bool   `help:"Only lanes that are not healthy."`

@@ -1,68 +1,31 @@
-// Command kestrel runs every role of a Kestrel cluster, and the tools around it.
+// Command kestrel runs every role of a Kestrel cluster, the operator's tools, and the lab.
 package main
 
-import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"runtime/debug"
-	"slices"
-	"syscall"
-
-	"github.com/alecthomas/kong"
-)
-
-// The headings under which help lists commands.
-const (
-	groupTry    = "Try and measure:"
-	groupOrders = "Orders and lanes:"
-	groupSetup  = "Set up a cluster:"
-	groupNodes  = "Run a node:"
-)
-
-var commands []kong.Option
-
-// register adds a command. Call it from an init function. cmd points to a kong struct with a
-// method Run(context.Context) error, whose context ends on SIGINT or SIGTERM.
-func register(name, group, help string, cmd any) {
-	commands = append(commands, kong.DynamicCommand(name, help, group, cmd))
-}
-
-// untilHangup is for a command that must clean up when its terminal closes. That sends SIGHUP twice,
-// so it stays caught until stop. Under nohup it stays ignored.
-func untilHangup(ctx context.Context) (_ context.Context, stop context.CancelFunc) {
-	if signal.Ignored(syscall.SIGHUP) {
-		return context.WithCancel(ctx)
-	}
-	return signal.NotifyContext(ctx, syscall.SIGHUP)
-}
+import "github.com/kestrel-perps/kestrel/internal/cli"
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// A second signal ends a shutdown that hangs.
-	context.AfterFunc(ctx, stop)
-
-	var root struct {
-		Version kong.VersionFlag `help:"Print the version."`
-	}
-	build, _ := debug.ReadBuildInfo() // Every build of a module has it.
-	parser := kong.Must(&root, append(slices.Concat(commands, decimalIntegers()),
-		kong.Name("kestrel"),
-		kong.Description("Kestrel signs and sends money-moving transactions exactly once."),
-		kong.Vars{"version": fmt.Sprintf("kestrel %s, %s", build.Main.Version, build.GoVersion)},
-		kong.BindFor(ctx),
-		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.ShortUsageOnError(),
-	)...)
-	args := os.Args[1:]
-	if len(args) == 0 || args[0] == "help" {
-		args = append(args[min(len(args), 1):], "--help")
-	}
-	command, err := parser.Parse(args)
-	parser.FatalIfErrorf(err)
-	if err := command.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, "kestrel:", err)
-		os.Exit(1)
-	}
+	cli.Main("kestrel", "Kestrel signs and sends money-moving transactions exactly once.", append(cli.NodeCommands(), []cli.Command{
+		{Name: "audit", Group: cli.GroupTry, Help: "Check a saved run against the five promises.", Flags: &auditCommand{}},
+		{Name: "bench", Group: cli.GroupTry, Help: "Measure a cluster under open-loop load, and audit the run.", Flags: &benchCmd{}},
+		{Name: "cancel", Group: cli.GroupOrders, Help: "Cancel orders by key or by prefix.", Flags: &cancelCommand{}},
+		{Name: "chain", Group: cli.GroupNodes, Help: "Run a simulated chain, such as --name chain-9001.", Flags: &chainCmd{}},
+		{Name: "chaos", Group: cli.GroupTry, Help: "Run a cluster under load and faults, and audit it.", Flags: &chaosCommand{}},
+		{Name: "demo", Group: cli.GroupTry, Help: "Run a short cascade on a local cluster while its nodes fail, and audit it.", Flags: &demoCmd{}},
+		{Name: "dev", Group: cli.GroupTry, Help: "Run a whole cluster on this machine until Ctrl-C.", Flags: &devCmd{}},
+		{Name: "drill", Group: cli.GroupTry, Help: "Trade on a running test cluster while you restore its stores, recover it, and judge it from the chains.", Flags: &drillCommand{}},
+		{Name: "events", Group: cli.GroupOrders, Help: "Follow every change of an order's state.", Flags: &eventsCommand{}},
+		{Name: "fault", Group: cli.GroupTry, Help: "Make the simulated chains of 'kestrel dev' misbehave.", Flags: &faultCmd{}},
+		{Name: "init", Group: cli.GroupSetup, Help: "Make a cluster's configuration, keys and certificates.", Flags: &initCmd{}},
+		{Name: "journal", Group: cli.GroupOrders, Help: "Show a lane's slots and their attempts.", Flags: &journalCommand{}},
+		{Name: "key", Group: cli.GroupSetup, Help: "Add, import or list signing keys.", Flags: &keyCmd{}},
+		{Name: "lanes", Group: cli.GroupOrders, Help: "Show each lane, and what to do about any that is unhealthy.", Flags: &lanesCommand{}},
+		{Name: "order", Group: cli.GroupOrders, Help: "Show an order and its attempts.", Flags: &orderCommand{}},
+		{Name: "orders", Group: cli.GroupOrders, Help: "List open orders.", Flags: &ordersCommand{}},
+		{Name: "recover", Group: cli.GroupOrders, Help: "Resume after a restore, and give outside transactions to their keys.", Flags: &recoverCommand{}},
+		{Name: "set", Group: cli.GroupOrders, Help: "Set a lane's or a chain's mode and fee ceilings.", Flags: &setCommand{}},
+		{Name: "status", Group: cli.GroupOrders, Help: "Show shards, nodes, chains and order counts.", Flags: &statusCommand{}},
+		{Name: "submit", Group: cli.GroupOrders, Help: "Submit orders from a JSON file, or one from flags.", Flags: &submitCommand{}},
+		{Name: "token", Group: cli.GroupSetup, Help: "Add, remove or list API tokens. Executors follow the file without a restart.", Flags: &tokenCmd{}},
+		{Name: "upgrade", Group: cli.GroupSetup, Help: "Raise the cluster to this build's version, once every node runs it. Older builds can then never run again.", Flags: &upgradeCmd{}},
+	}...))
 }

@@ -13,11 +13,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
-func init() {
-	register("order", groupOrders, "Show an order and its attempts.", &orderCommand{})
-	register("orders", groupOrders, "List open orders.", &ordersCommand{})
-}
-
 type orderCommand struct {
 	Key  string        `arg:"" optional:"" help:"The order's key."`
 	Tx   *common.Hash  `placeholder:"HASH" help:"Find the order by a transaction's hash instead."`

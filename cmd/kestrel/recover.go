@@ -14,10 +14,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
-func init() {
-	register("recover", groupOrders, "Resume after a restore, and give outside transactions to their keys.", &recoverCommand{})
-}
-
 type recoverCommand struct {
 	Status  recoverStatusCommand  `cmd:"" default:"withargs" help:"Say what is lacking and what to do next. This is the default."`
 	Begin   recoverBeginCommand   `cmd:"" help:"Halt every shard for a recovery, after stores lost data without noticing. A restore does this by itself."`

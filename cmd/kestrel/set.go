@@ -12,10 +12,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
-func init() {
-	register("set", groupOrders, "Set a lane's or a chain's mode and fee ceilings.", &setCommand{})
-}
-
 type setCommand struct {
 	Lane  setLaneCommand  `cmd:"" help:"Change one lane."`
 	Chain setChainCommand `cmd:"" help:"Change a chain, which binds all its lanes."`

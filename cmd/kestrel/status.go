@@ -7,10 +7,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
-func init() {
-	register("status", groupOrders, "Show shards, nodes, chains and order counts.", &statusCommand{})
-}
-
 type statusCommand struct{ apiFlags }
 
 func (c *statusCommand) Run(ctx context.Context) error {

@@ -14,10 +14,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
-func init() {
-	register("submit", groupOrders, "Submit orders from a JSON file, or one from flags.", &submitCommand{})
-}
-
 type submitCommand struct {
 	File  string        `arg:"" optional:"" help:"One order, an array of them or one a line, as JSON. '-' is standard input."`
 	Order orderFlags    `embed:""`

@@ -4,16 +4,13 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
-func init() {
-	register("token", groupSetup, "Add, remove or list API tokens. Executors follow the file without a restart.", &tokenCmd{})
-}
-
 type tokenCmd struct {
-	configFlag
+	cli.ConfigFlag
 	Add    tokenAddCmd    `cmd:"" help:"Make a token and print its secret, which is kept nowhere."`
 	Remove tokenRemoveCmd `cmd:"" help:"Revoke a token."`
 	List   tokenListCmd   `cmd:"" help:"List the tokens' scopes and names."`

@@ -8,20 +8,17 @@ import (
 	"sync"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func init() {
-	register("upgrade", groupSetup, "Raise the cluster to this build's version, once every node runs it. Older builds can then never run again.", &upgradeCmd{})
-}
-
 const upgradePause = 100 * time.Millisecond
 
 type upgradeCmd struct {
-	configFlag
+	cli.ConfigFlag
 	DryRun  bool          `help:"Only say whether it could be raised."`
 	Timeout time.Duration `default:"15s" help:"How long to wait for the shards' leaders."`
 }

@@ -6,13 +6,9 @@ import (
 	"net"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/perps"
-	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 )
@@ -38,9 +34,9 @@ type Plan struct {
 	// BehindTLSProxy has executors off loopback serve plain HTTP, not a self-signed certificate.
 	BehindTLSProxy bool
 
-	// Chains are real ones. Simulated ones fund every key, and allow the perps contract.
+	// Chains are real ones.
 	Chains    []config.ChainFile
-	Simulated []simchain.Config
+	Simulated []Simulator
 	// Allow permits any data to these addresses, on every chain.
 	Allow []common.Address
 	// Development lets those calls send any value, and keeps the passphrase beside the keystore.
@@ -51,6 +47,16 @@ type Plan struct {
 	Strength keys.Strength
 	// Configure, if set, changes the file before it is checked and written.
 	Configure func(*config.File)
+}
+
+// Simulator is a simulated chain that is set up with the cluster.
+type Simulator interface {
+	ChainID() uint64
+	Validate() error
+	// Place takes as many ports as the chain needs, and returns the table by which nodes reach it.
+	Place(next func() (address, listen string)) config.ChainFile
+	// Settings returns what the simulator's own file holds, once it has been placed.
+	Settings(signers []common.Address) any
 }
 
 // ChainName names the node that simulates a chain.
@@ -72,17 +78,16 @@ func (p *Plan) check() (err error) {
 	return err
 }
 
-// layOut returns the file without its ID and keys, and the simulators without their funds.
-func (p *Plan) layOut() (*config.File, []simchain.Config, error) {
+// layOut returns the file without its ID and keys.
+func (p *Plan) layOut() (*config.File, error) {
 	if err := p.check(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	file := &config.File{Shards: new(p.Shards), Chains: slices.Clone(p.Chains)}
 	places := &placer{port: p.Port}
 	p.placeNodes(file, places)
-	simulated := slices.Clone(p.Simulated)
-	for i := range simulated {
-		file.Chains = append(file.Chains, places.simulator(&simulated[i], HostOf(p.ChainHosts, i)))
+	for i, simulated := range p.Simulated {
+		file.Chains = append(file.Chains, simulated.Place(func() (string, string) { return places.place(HostOf(p.ChainHosts, i)) }))
 	}
 	maxValue := config.Wei(0)
 	if p.Development {
@@ -97,7 +102,7 @@ func (p *Plan) layOut() (*config.File, []simchain.Config, error) {
 			chain.Allow = append(chain.Allow, config.AllowFile{To: config.Address(address), MaxValue: maxValue})
 		}
 	}
-	return file, simulated, places.err
+	return file, places.err
 }
 
 func (p *Plan) placeNodes(file *config.File, places *placer) {
@@ -158,43 +163,4 @@ func (p *placer) nodeWithOps(role string, hosts []string, index int) (node confi
 	node = p.node(role, hosts, index)
 	_, ops = p.place(HostOf(hosts, index))
 	return node, ops
-}
-
-// simulator gives a simulated chain its ports, and returns the table by which nodes reach it.
-func (p *placer) simulator(simulated *simchain.Config, host string) config.ChainFile {
-	file := describe(simulated)
-	simulated.Endpoints = slices.Clone(simulated.Endpoints)
-	for i := range simulated.Endpoints {
-		var address string
-		address, simulated.Endpoints[i].Listen = p.place(host)
-		file.RPC = append(file.RPC, "http://"+address)
-	}
-	_, simulated.Control = p.place(host)
-	return file
-}
-
-// describe declares, as an operator would, the rules in which a simulated chain departs from its default.
-func describe(simulated *simchain.Config) config.ChainFile {
-	file := config.ChainFile{ID: simulated.ChainID, Allow: []config.AllowFile{{To: config.Address(perps.Address)}}}
-	usual := simchain.Default(simulated.ChainID)
-	profile, _, _ := chain.DefaultProfile(simulated.ChainID)
-	if simulated.BlockTime != usual.BlockTime {
-		const headsMissed = 4
-		blockTime := time.Duration(simulated.BlockTime)
-		file.BlockTime = &config.Duration{Value: blockTime}
-		file.MaxHeadAge = &config.Duration{Value: max(profile.MaxHeadAge, headsMissed*blockTime)}
-	}
-	if simulated.NoEmptyBlocks {
-		file.EmptyBlocks = new(false)
-	}
-	if simulated.Pool.Sequencer != usual.Pool.Sequencer {
-		file.Replacement = new(!simulated.Pool.Sequencer)
-	}
-	if simulated.InclusionBlocks != usual.InclusionBlocks {
-		file.InclusionBlocks = new(simulated.InclusionBlocks)
-	}
-	if simulated.Pool.Size != usual.Pool.Size {
-		file.MaxInFlight = new(max(1, profile.MaxInFlight*simulated.Pool.Size/usual.Pool.Size))
-	}
-	return file
 }

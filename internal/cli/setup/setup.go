@@ -7,13 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
-	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
@@ -27,7 +25,7 @@ func Create(dir string, plan Plan) (*config.Cluster, error) {
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 { // Any other problem shows at the first write.
 		return nil, fmt.Errorf("%s is not empty: a new cluster needs a directory of its own", dir)
 	}
-	file, simulated, err := plan.layOut()
+	file, err := plan.layOut()
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +57,7 @@ func Create(dir string, plan Plan) (*config.Cluster, error) {
 	if err := createAPIAccess(paths, cluster, plan.ExecutorHosts); err != nil {
 		return nil, err
 	}
-	if err := writeSimulators(paths, simulated, addresses); err != nil {
+	if err := writeSimulators(paths, plan.Simulated, addresses); err != nil {
 		return nil, err
 	}
 	return cluster, config.WriteTOML(paths.Config(), file)
@@ -124,10 +122,9 @@ func writePair(pair pki.Pair, certFile, keyFile string) error {
 	return textfile.Replace(certFile, pair.Cert)
 }
 
-func writeSimulators(paths config.Paths, simulated []simchain.Config, signers []common.Address) error {
+func writeSimulators(paths config.Paths, simulated []Simulator, signers []common.Address) error {
 	for _, chain := range simulated {
-		chain.Fund = slices.Concat(signers, chain.Fund)
-		if err := config.WriteTOML(paths.Simulator(ChainName(chain.ChainID)), chain); err != nil {
+		if err := config.WriteTOML(paths.Simulator(ChainName(chain.ChainID())), chain.Settings(signers)); err != nil {
 			return err
 		}
 	}

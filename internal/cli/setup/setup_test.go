@@ -1,4 +1,4 @@
-package setup
+package setup_test
 
 import (
 	"crypto/tls"
@@ -12,7 +12,9 @@ import (
 
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/kestrel-perps/kestrel/internal/cli/setup"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -20,19 +22,19 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 )
 
-func plan() Plan {
+func plan() setup.Plan {
 	port := 7000
-	return Plan{
+	return setup.Plan{
 		Stores: 3, Signers: 2, Executors: 2, Keys: 5, Shards: 2, Strength: keys.Light,
 		StoreHosts: []string{"a", "b", "c"}, SignerHosts: []string{"d"}, ExecutorHosts: []string{"e", "f"}, ChainHosts: []string{"g"},
 		Chains:    []config.ChainFile{{ID: 1, RPC: []string{"env:SETUP_TEST_RPC"}}},
-		Simulated: simchain.Defaults(), Port: func() (int, error) { port++; return port, nil },
+		Simulated: devnet.Simulators(simchain.Defaults()), Port: func() (int, error) { port++; return port, nil },
 	}
 }
 
 func create(t *testing.T) (config.Paths, *config.Cluster) {
 	paths := config.Paths(t.TempDir())
-	return paths, must.Get(Create(string(paths), plan()))
+	return paths, must.Get(setup.Create(string(paths), plan()))
 }
 
 func TestCreateSpreadsNodesAndKeys(t *testing.T) {
@@ -91,27 +93,27 @@ func TestAWrongCredentialStopsTheStart(t *testing.T) {
 		if _, err := config.LoadNode(paths.Config(), ids[i], slog.Default()); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
-		must.Get(IssueCertificate(paths.Config(), ids[i].Name))
+		must.Get(setup.IssueCertificate(paths.Config(), ids[i].Name))
 	}
 	must.Get(config.LoadNode(paths.Config(), ids[0], slog.Default()))
-	if _, err := IssueCertificate(paths.Config(), "store-9"); err == nil {
+	if _, err := setup.IssueCertificate(paths.Config(), "store-9"); err == nil {
 		t.Error("a node that is not configured got a certificate")
 	}
 }
 
 func TestCreateNeverOverwritesAndLeavesNothingOfABadPlan(t *testing.T) {
 	paths, _ := create(t)
-	if _, err := Create(string(paths), plan()); err == nil {
+	if _, err := setup.Create(string(paths), plan()); err == nil {
 		t.Error("a cluster was overwritten")
 	}
-	for name, spoil := range map[string]func(*Plan){
-		"fewer keys than shards": func(p *Plan) { p.Keys = 1 },
-		"a URL for a host":       func(p *Plan) { p.StoreHosts[0] = "http://a" },
-		"a chain twice":          func(p *Plan) { p.Chains[0].ID = 9001 },
+	for name, spoil := range map[string]func(*setup.Plan){
+		"fewer keys than shards": func(p *setup.Plan) { p.Keys = 1 },
+		"a URL for a host":       func(p *setup.Plan) { p.StoreHosts[0] = "http://a" },
+		"a chain twice":          func(p *setup.Plan) { p.Chains[0].ID = 9001 },
 	} {
 		dir, bad := t.TempDir(), plan()
 		spoil(&bad)
-		if _, err := Create(dir, bad); err == nil || len(must.Get(os.ReadDir(dir))) > 0 {
+		if _, err := setup.Create(dir, bad); err == nil || len(must.Get(os.ReadDir(dir))) > 0 {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -122,11 +124,11 @@ func TestAddKey(t *testing.T) {
 	edited := string(must.Get(os.ReadFile(paths.Config()))) + "# a note, with no end of line"
 	must.Do(t, os.WriteFile(paths.Config(), []byte(edited), 0o600))
 	private := must.Get(crypto.GenerateKey())
-	if _, err := AddKey(paths.Config(), "", private, new(2), keys.Light); err == nil {
+	if _, err := setup.AddKey(paths.Config(), "", private, new(2), keys.Light); err == nil {
 		t.Error("a key was added to a shard that does not exist")
 	}
-	key := must.Get(AddKey(paths.Config(), "", private, nil, keys.Light))
-	if _, err := AddKey(paths.Config(), "", private, new(0), keys.Light); err == nil {
+	key := must.Get(setup.AddKey(paths.Config(), "", private, nil, keys.Light))
+	if _, err := setup.AddKey(paths.Config(), "", private, new(0), keys.Light); err == nil {
 		t.Error("one key was given to two shards")
 	}
 	cluster := must.Get(config.Load(paths.Config()))
@@ -135,15 +137,15 @@ func TestAddKey(t *testing.T) {
 	}
 	must.Get(must.Get(keys.Open(paths.Keystore(), paths.Passphrase())).Load(cluster.Addresses()))
 	must.Do(t, os.WriteFile(paths.Passphrase(), []byte("mistaken"), 0o600))
-	if _, err := AddKey(paths.Config(), "", must.Get(crypto.GenerateKey()), nil, keys.Light); err == nil {
+	if _, err := setup.AddKey(paths.Config(), "", must.Get(crypto.GenerateKey()), nil, keys.Light); err == nil {
 		t.Error("a key was saved under a passphrase that opens no other")
 	}
 }
 
 func TestAResizedSimulatorIsDeclared(t *testing.T) {
 	resized := plan()
-	resized.Chains, resized.Simulated = nil, []simchain.Config{simchain.Default(9001), simchain.Default(9002).SizedFor(4 * simchain.DefaultOrderRate)}
-	if chains := must.Get(Create(t.TempDir(), resized)).Chains; chains[1].MaxInFlight != 4*chains[0].MaxInFlight {
+	resized.Chains, resized.Simulated = nil, devnet.Simulators([]simchain.Config{simchain.Default(9001), simchain.Default(9002).SizedFor(4 * simchain.DefaultOrderRate)})
+	if chains := must.Get(setup.Create(t.TempDir(), resized)).Chains; chains[1].MaxInFlight != 4*chains[0].MaxInFlight {
 		t.Errorf("max_in_flight is %d and %d", chains[0].MaxInFlight, chains[1].MaxInFlight)
 	}
 }
@@ -160,7 +162,7 @@ func TestTheAuthorityCanBeReplaced(t *testing.T) {
 	both := slices.Concat(must.Get(os.ReadFile(fresh.AuthorityCert())), must.Get(os.ReadFile(paths.AuthorityCert())))
 	must.Do(t, os.WriteFile(paths.AuthorityCert(), both, 0o600))
 	must.Do(t, os.Rename(fresh.AuthorityKey(), paths.AuthorityKey()))
-	must.Get(IssueCertificate(paths.Config(), renewed.Name))
+	must.Get(setup.IssueCertificate(paths.Config(), renewed.Name))
 	if !loads(renewed) || !loads(left) {
 		t.Error("with both authorities, a certificate is not trusted")
 	}

@@ -2,8 +2,6 @@ package ethrpc
 
 import (
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/vm"
-	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -24,9 +22,8 @@ func (r *request) series(s *chain.Series, at order.BlockRef) {
 }
 
 // slotPricer is creation code that returns what filling an empty storage slot cost it, apart from the first access.
-var slotPricer = program.New().Push(0).Op(vm.SLOAD, vm.POP).
-	Push(8).Op(vm.GAS).Sstore(0, 1).Op(vm.GAS, vm.SWAP1, vm.SUB, vm.SUB). // 8 is the cost of the measuring.
-	Push(0).Op(vm.MSTORE).Return(0, common.HashLength).Bytes()
+// A test assembles it, since the assembler would link an EVM into every node.
+var slotPricer = common.FromHex("6000545060085a60016000555a90030360005260206000f3")
 
 func (r *request) slotPrice(at order.BlockRef) {
 	const gas = 1_000_000

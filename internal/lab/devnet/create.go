@@ -73,10 +73,10 @@ func (c *Cluster) create(ctx context.Context) error {
 	plan := setup.Plan{
 		Stores: layout.Stores, Signers: layout.Signers, Executors: layout.Executors, Keys: layout.Keys, Shards: layout.Shards,
 		Port: c.ports.next, Allow: layout.Allow, Confirmations: layout.Confirmations,
-		Simulated: c.options.Chains, Development: true, Strength: keys.Light, Configure: c.options.Configure,
+		Simulated: Simulators(c.options.Chains), Development: true, Strength: keys.Light, Configure: c.options.Configure,
 	}
 	if len(layout.RPC) == 0 && len(plan.Simulated) == 0 {
-		plan.Simulated = simchain.Defaults()
+		plan.Simulated = Simulators(simchain.Defaults())
 	}
 	var files map[string]string
 	if plan.Chains, files, err = externalChains(ctx, layout.RPC); err != nil {

@@ -1,7 +1,6 @@
 package devnet
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +9,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/lockfile"
 )
 
 // keeper leads the process group of all nodes, and kills the group when its input closes. Only
@@ -42,43 +43,9 @@ func (k *keeper) stop() {
 	_ = k.command.Wait() // It ends by its own signal.
 }
 
-const (
-	lockPatience = 2 * time.Second
-	lockSuffix   = ".lock"
-)
+const lockSuffix = ".lock"
 
 func (c *Cluster) lockFile(name string) string { return c.path("run", name+lockSuffix) }
-
-// Lock holds a node's lock file until it is closed or the process ends. The system knows who holds
-// it, so a node that someone restarted by hand can be stopped with no risk of a reused process ID.
-func Lock(path string) (io.Closer, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	// A node that was killed a moment ago may still be dying.
-	if !eventually(lockPatience, func() bool {
-		err = syscall.FcntlFlock(file.Fd(), syscall.F_SETLK, &syscall.Flock_t{Type: syscall.F_WRLCK})
-		return err == nil
-	}) {
-		return nil, errors.Join(fmt.Errorf("this node is already running, as process %d: %s: %w", holder(path), path, err), file.Close())
-	}
-	return file, nil
-}
-
-// holder returns the process that holds a lock file, or 0.
-func holder(path string) int {
-	file, err := os.Open(path)
-	if err != nil {
-		return 0
-	}
-	defer func() { _ = file.Close() }() // It was only read.
-	lock := syscall.Flock_t{Type: syscall.F_WRLCK}
-	if syscall.FcntlFlock(file.Fd(), syscall.F_GETLK, &lock) != nil || lock.Type == syscall.F_UNLCK {
-		return 0
-	}
-	return int(lock.Pid)
-}
 
 // stopStrays ends the nodes of this directory that are not this process's children.
 func (c *Cluster) stopStrays() error {
@@ -93,7 +60,7 @@ func (c *Cluster) stopStrays() error {
 			if !isLock {
 				continue
 			}
-			if pid := holder(filepath.Join(c.path("run"), entry.Name())); pid > 0 {
+			if pid := lockfile.Holder(filepath.Join(c.path("run"), entry.Name())); pid > 0 {
 				left = append(left, fmt.Sprintf("%s (process %d)", name, pid))
 				for _, signal := range signals {
 					_ = syscall.Kill(pid, signal) // A failure shows as a stray that is left.

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"cmp"
@@ -10,15 +10,11 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/signer"
 )
 
-func init() {
-	register("signer", groupNodes, "Run a signer, which holds the keys and enforces policy.", &signerCmd{})
-}
-
 const signerSlackMiB = 32
 
 type signerCmd struct {
-	nodeFlags
-	processFlags
+	NodeFlags
+	ProcessFlags
 	DataDir        string `type:"path" placeholder:"DIR" help:"Where the signer notes the newest commit that it has seen (default: data/NAME beside the configuration)."`
 	PassphraseFile string `type:"path" placeholder:"FILE" help:"The keystore's passphrase (default: secrets/passphrase or signer/passphrase, beside the configuration)."`
 }
@@ -35,5 +31,5 @@ func (c *signerCmd) Run(ctx context.Context) error {
 	if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
 		return fmt.Errorf("a signer keeps a small file, so it needs a --data-dir that it can write to: %w", err)
 	}
-	return c.run(signerSlackMiB, func() error { return signer.Run(ctx, node) })
+	return c.Serve(signerSlackMiB, func() error { return signer.Run(ctx, node) })
 }

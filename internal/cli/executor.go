@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -7,15 +7,11 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 )
 
-func init() {
-	register("executor", groupNodes, "Run an executor, which serves the API and works the lanes that it leases.", &executorCmd{})
-}
-
 const executorSlackMiB = 48
 
 type executorCmd struct {
-	nodeFlags
-	processFlags
+	NodeFlags
+	ProcessFlags
 }
 
 func (c *executorCmd) Run(ctx context.Context) error {
@@ -28,5 +24,5 @@ func (c *executorCmd) Run(ctx context.Context) error {
 			node.Log.Warn("this chain has no preset, so generic defaults apply: review its fee_ceiling, block_time and finality", "chain", chain.ID)
 		}
 	}
-	return c.run(executorSlackMiB, func() error { return executor.Run(ctx, node) })
+	return c.Serve(executorSlackMiB, func() error { return executor.Run(ctx, node) })
 }

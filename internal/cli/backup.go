@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"cmp"
@@ -18,10 +18,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
-func init() {
-	register("backup", groupNodes, "Keep an encrypted copy of every shard in a directory or an object store.", &backupCmd{})
-}
-
 type backupCmd struct {
 	Run    backupRunCmd    `cmd:"" default:"withargs" help:"Back up until stopped. This is the default."`
 	Init   backupInitCmd   `cmd:"" help:"Name the target in the configuration, and make the key. Run it once."`
@@ -29,14 +25,14 @@ type backupCmd struct {
 }
 
 type backupRunCmd struct {
-	configFlag
+	ConfigFlag
 	DataDir   string     `type:"path" placeholder:"DIR" help:"Where a copy of a shard's state waits for its upload (default: data/backup beside the configuration)."`
 	LogLevel  slog.Level `default:"info" env:"KESTREL_LOG_LEVEL" help:"debug, info, warn or error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"text or json."`
 }
 
 func (c *backupRunCmd) Run(ctx context.Context) error {
-	flags := nodeFlags{configFlag: c.configFlag, Name: config.BackupIdentity.Name, LogLevel: c.LogLevel, LogFormat: c.LogFormat}
+	flags := NodeFlags{ConfigFlag: c.ConfigFlag, Name: config.BackupIdentity.Name, LogLevel: c.LogLevel, LogFormat: c.LogFormat}
 	node, err := flags.load(config.BackupIdentity.Role)
 	if err != nil {
 		return err
@@ -60,7 +56,7 @@ func (c *backupRunCmd) Run(ctx context.Context) error {
 }
 
 type backupInitCmd struct {
-	configFlag
+	ConfigFlag
 	Target  string `required:"" placeholder:"DIR|URL" help:"A directory, or s3://BUCKET/PREFIX. For another store than Amazon's, add ?endpoint=https://HOST."`
 	KeyFile string `required:"" type:"path" placeholder:"FILE" help:"Where to write the secret key. If the file exists, its key is used."`
 }
@@ -72,7 +68,7 @@ func (c *backupInitCmd) Run(ctx context.Context) error {
 	}
 	credential := paths.Credential(config.BackupIdentity)
 	if _, err := os.Stat(credential); err != nil {
-		if err := (&certIssueCmd{c.configFlag, config.BackupIdentity.Name}).Run(); err != nil {
+		if err := (&certIssueCmd{c.ConfigFlag, config.BackupIdentity.Name}).Run(); err != nil {
 			return err
 		}
 	}
@@ -118,7 +114,7 @@ func printReached(shard int, reached *backup.Reached) {
 }
 
 type backupVerifyCmd struct {
-	configFlag
+	ConfigFlag
 	readingFlags
 }
 

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -19,10 +19,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func init() {
-	register("store", groupNodes, "Run a store node, which keeps orders and the journal; or found, open, replace or recover one.", &storeCmd{})
-}
-
 const (
 	storeSlackMiB = 192
 	// minStoreThreads leaves it to the kernel to share a small machine. Go's own scheduler would let a
@@ -42,7 +38,7 @@ type storeCmd struct {
 }
 
 type storeFlags struct {
-	nodeFlags
+	NodeFlags
 	DataDir string `type:"path" placeholder:"DIR" help:"Where the node keeps its state (default: data/NAME beside the configuration)."`
 }
 
@@ -60,7 +56,7 @@ func (f *storeFlags) open() (*config.Node, error) {
 
 type storeRunCmd struct {
 	storeFlags
-	processFlags
+	ProcessFlags
 }
 
 func (c *storeRunCmd) Run(ctx context.Context) error {
@@ -71,7 +67,7 @@ func (c *storeRunCmd) Run(ctx context.Context) error {
 	if runtime.NumCPU() < minStoreThreads {
 		runtime.GOMAXPROCS(minStoreThreads)
 	}
-	if err = c.run(storeSlackMiB, func() error { return store.Run(ctx, node) }); errors.Is(err, replica.ErrSuperseded) {
+	if err = c.Serve(storeSlackMiB, func() error { return store.Run(ctx, node) }); errors.Is(err, replica.ErrSuperseded) {
 		fmt.Fprintln(os.Stderr, "kestrel:", err)
 		os.Exit(exitSuperseded)
 	}
@@ -86,6 +82,18 @@ func (c *storeBootstrapCmd) Run() error {
 		return err
 	}
 	return store.Bootstrap(node)
+}
+
+// BootstrapStores writes the first disk of each of a new cluster's stores, on this machine.
+func BootstrapStores(configFile string, cluster *config.Cluster) error {
+	for _, store := range cluster.Stores {
+		var bootstrap storeBootstrapCmd
+		bootstrap.Config, bootstrap.Name = configFile, store.Name
+		if err := bootstrap.Run(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 type storeOpenCmd struct{ storeFlags }
@@ -130,7 +138,7 @@ func (c *storeRecoverCmd) Run() error {
 }
 
 type storeReplaceCmd struct {
-	configFlag
+	ConfigFlag
 	Old     string        `placeholder:"NAME" help:"The voter to remove. Leave it out only to regrow a shard after force-recover."`
 	New     string        `required:"" placeholder:"NAME" help:"The store that takes its place."`
 	Timeout time.Duration `default:"30m" help:"How long to wait for the new store to copy the state."`

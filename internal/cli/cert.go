@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"fmt"
@@ -6,16 +6,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
 )
 
-func init() {
-	register("cert", groupSetup, "Issue a certificate for a node that was added to the configuration.", &certCmd{})
-}
-
 type certCmd struct {
 	Issue certIssueCmd `cmd:"" help:"Write a node's certificate and private key. It needs operator/ca.key."`
 }
 
 type certIssueCmd struct {
-	configFlag
+	ConfigFlag
 	Name string `arg:"" help:"A node's name in the configuration, which also gives its role, or 'operator'."`
 }
 

@@ -1,14 +1,11 @@
-package main
+package cli
 
 import (
 	"fmt"
-	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/alecthomas/kong"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 )
 
 func TestLeadingZerosChangeNoNumber(t *testing.T) {
@@ -36,13 +33,5 @@ func TestLeadingZerosChangeNoNumber(t *testing.T) {
 				t.Errorf("%q was read as %v, in %+v", text, got, flags)
 			}
 		}
-	}
-}
-
-func TestTheCommandReadsNumbersAsDecimal(t *testing.T) {
-	// As octal, this would not parse.
-	output, err := exec.CommandContext(t.Context(), devnettest.Binary(t), "bench", "--list", "--seed", "09").CombinedOutput()
-	if err != nil {
-		t.Errorf("%v: %s", err, output)
 	}
 }

@@ -1,4 +1,4 @@
-package main
+package cli
 
 import (
 	"context"
@@ -8,10 +8,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/backup"
 	"github.com/kestrel-perps/kestrel/internal/store"
 )
-
-func init() {
-	register("restore", groupNodes, "Rebuild a shard whose stores are all lost, from its backup. Run it on one of them.", &restoreCmd{})
-}
 
 type restoreCmd struct {
 	storeFlags
