@@ -12,11 +12,11 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/preload"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/store"
 )
 
 const pastOrders = 2000
@@ -32,7 +32,7 @@ func (c *cluster) givePast() {
 	for _, name := range stores {
 		voters = append(voters, loadNode(c.Paths(), pki.Identity{Name: name, Role: pki.Store}))
 	}
-	must.Do(c.t, store.Preload(c.ctx(), voters, pastOrders, func(id order.ID) *order.Order {
+	must.Do(c.t, preload.Fill(c.ctx(), voters, pastOrders, func(id order.ID) *order.Order {
 		return &order.Order{
 			ID: id, Spec: &order.Spec{Key: pastKey(id), ChainID: simulatedID, Call: tradeCall(pastKey(id))}, State: order.Confirmed,
 			Signer: common.Address{1}, Nonce: order.Nonce(id), Attempts: []order.Attempt{{Kind: order.Original}},

@@ -1,10 +1,13 @@
 // Command kestrel runs every role of a Kestrel cluster, the operator's tools, and the lab.
 package main
 
-import "github.com/kestrel-perps/kestrel/internal/cli"
+import (
+	"github.com/kestrel-perps/kestrel/internal/cli"
+	"github.com/kestrel-perps/kestrel/internal/lab/slowkeys"
+)
 
 func main() {
-	cli.Main("kestrel", "Kestrel signs and sends money-moving transactions exactly once.", append(cli.NodeCommands(), []cli.Command{
+	cli.Main("kestrel", "Kestrel signs and sends money-moving transactions exactly once.", append(cli.NodeCommands(slowkeys.Backend), []cli.Command{
 		{Name: "audit", Group: cli.GroupTry, Help: "Check a saved run against the five promises.", Flags: &auditCommand{}},
 		{Name: "bench", Group: cli.GroupTry, Help: "Measure a cluster under open-loop load, and audit the run.", Flags: &benchCmd{}},
 		{Name: "cancel", Group: cli.GroupOrders, Help: "Cancel orders by key or by prefix.", Flags: &cancelCommand{}},

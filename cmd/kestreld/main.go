@@ -2,8 +2,11 @@
 // no simulated chain, load generator or fault driver.
 package main
 
-import "github.com/kestrel-perps/kestrel/internal/cli"
+import (
+	"github.com/kestrel-perps/kestrel/internal/cli"
+	"github.com/kestrel-perps/kestrel/internal/signer"
+)
 
 func main() {
-	cli.Main("kestreld", "Runs a node of a Kestrel cluster. The other commands are in kestrel.", cli.NodeCommands())
+	cli.Main("kestreld", "Runs a node of a Kestrel cluster. The other commands are in kestrel.", cli.NodeCommands(signer.InProcess))
 }

@@ -13,6 +13,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/kestrel-perps/kestrel/internal/signer"
 )
 
 // The headings under which help lists commands.
@@ -31,13 +33,13 @@ type Command struct {
 }
 
 // NodeCommands returns the commands that run a node, or work on its files.
-func NodeCommands() []Command {
+func NodeCommands(keys signer.Backend) []Command {
 	return []Command{
 		{Name: "backup", Group: GroupNodes, Help: "Keep an encrypted copy of every shard in a directory or an object store.", Flags: &backupCmd{}},
 		{Name: "cert", Group: GroupSetup, Help: "Issue a certificate for a node that was added to the configuration.", Flags: &certCmd{}},
 		{Name: "executor", Group: GroupNodes, Help: "Run an executor, which serves the API and works the lanes that it leases.", Flags: &executorCmd{}},
 		{Name: "restore", Group: GroupNodes, Help: "Rebuild a shard whose stores are all lost, from its backup. Run it on one of them.", Flags: &restoreCmd{}},
-		{Name: "signer", Group: GroupNodes, Help: "Run a signer, which holds the keys and enforces policy.", Flags: &signerCmd{}},
+		{Name: "signer", Group: GroupNodes, Help: "Run a signer, which holds the keys and enforces policy.", Flags: &signerCmd{backend: keys}},
 		{Name: "store", Group: GroupNodes, Help: "Run a store node, which keeps orders and the journal; or found, open, replace or recover one.", Flags: &storeCmd{}},
 	}
 }

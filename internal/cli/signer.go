@@ -17,6 +17,8 @@ type signerCmd struct {
 	ProcessFlags
 	DataDir        string `type:"path" placeholder:"DIR" help:"Where the signer notes the newest commit that it has seen (default: data/NAME beside the configuration)."`
 	PassphraseFile string `type:"path" placeholder:"FILE" help:"The keystore's passphrase (default: secrets/passphrase or signer/passphrase, beside the configuration)."`
+
+	backend signer.Backend
 }
 
 func (c *signerCmd) Run(ctx context.Context) error {
@@ -31,5 +33,5 @@ func (c *signerCmd) Run(ctx context.Context) error {
 	if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
 		return fmt.Errorf("a signer keeps a small file, so it needs a --data-dir that it can write to: %w", err)
 	}
-	return c.Serve(signerSlackMiB, func() error { return signer.Run(ctx, node) })
+	return c.Serve(signerSlackMiB, func() error { return signer.Run(ctx, node, c.backend) })
 }

@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"crypto/ecdsa"
 	"slices"
 	"sync/atomic"
 
@@ -10,10 +11,17 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 )
 
+// Backend turns a decrypted key into what signs with it.
+type Backend func(*config.Cluster, *ecdsa.PrivateKey) keys.Key
+
+// InProcess is the Backend that signs in this process.
+func InProcess(_ *config.Cluster, private *ecdsa.PrivateKey) keys.Key { return keys.Local(private) }
+
 // keyring holds the decrypted keys that the configuration lists. Any goroutine may look one up.
 type keyring struct {
-	node *config.Node
-	held atomic.Pointer[map[common.Address]heldKey]
+	node    *config.Node
+	backend Backend
+	held    atomic.Pointer[map[common.Address]heldKey]
 }
 
 type heldKey struct {
@@ -62,10 +70,7 @@ func (r *keyring) decrypt(addresses []common.Address) (map[common.Address]keys.K
 		return nil, err
 	}
 	for i, address := range addresses {
-		decrypted[address] = keys.Local(private[i])
-		if delay := r.node.Cluster.Tuning.SignDelay; delay > 0 {
-			decrypted[address] = keys.Delayed(decrypted[address], delay)
-		}
+		decrypted[address] = r.backend(r.node.Cluster, private[i])
 	}
 	return decrypted, nil
 }

@@ -40,8 +40,8 @@ type signer struct {
 }
 
 // Run serves as the signer that node names, until ctx ends.
-func Run(ctx context.Context, node *config.Node) error {
-	s, err := newSigner(node)
+func Run(ctx context.Context, node *config.Node, backend Backend) error {
+	s, err := newSigner(node, backend)
 	if err != nil {
 		return err
 	}
@@ -60,8 +60,8 @@ func Run(ctx context.Context, node *config.Node) error {
 	return group.Wait()
 }
 
-func newSigner(node *config.Node) (*signer, error) {
-	s := &signer{log: node.Log, node: node, keys: keyring{node: node}, executors: newExecutors(), pending: semaphore.NewWeighted(maxPending)}
+func newSigner(node *config.Node, backend Backend) (*signer, error) {
+	s := &signer{log: node.Log, node: node, keys: keyring{node: node, backend: backend}, executors: newExecutors(), pending: semaphore.NewWeighted(maxPending)}
 	s.stores = storeclient.New(node, func(shard int, m *wire.Message) {
 		if m.Leader != nil {
 			s.executors.setReach(shard, m.Leader.Term != 0)

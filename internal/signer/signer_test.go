@@ -130,7 +130,7 @@ func newRig(t *testing.T, adjust func(*signer)) *rig {
 	}
 	s := must.Get(newSigner(&config.Node{
 		Name: self.Name, Cluster: cluster, TLS: r.credentials(self), Log: quiet, KeystoreDir: paths.Keystore(), PassphraseFile: paths.Passphrase(),
-	}))
+	}, InProcess))
 	adjust(s)
 	r.running.Go(func() { s.stores.Run(t.Context()) })
 	r.address = r.serve(self, func(conn *link.Conn) { s.serve(t.Context(), conn) })

@@ -69,7 +69,9 @@ func withRemedy(err error) error {
 	return fmt.Errorf("the store's state cannot be trusted: %w; check the disk, then empty this node's data directory and start it again", err)
 }
 
-func options(log diskLog) *pebble.Options {
+// PebbleOptions returns the options with which anything must open or write a store's state.
+func PebbleOptions(logger *slog.Logger) *pebble.Options {
+	log := diskLog{logger}
 	opts := &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, Logger: log,
 		CacheSize: cacheBytes, MemTableSize: memTableBytes, MemTableStopWritesThreshold: 8,
@@ -109,7 +111,7 @@ func openDisk(dataDir string, log *slog.Logger) (*disk, error) {
 	if err := removeEmptyLogs(state); err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(state, options(diskLog{log}))
+	db, err := pebble.Open(state, PebbleOptions(log))
 	if pebble.IsCorruptionError(err) || errors.Is(err, syscall.ENOSPC) {
 		err = withRemedy(err)
 	}
@@ -208,7 +210,7 @@ func (d *disk) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
 func (d *disk) verify(dir string) {
 	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
 	d.must(err)
-	readerOptions := options(d.log).MakeReaderOptions()
+	readerOptions := PebbleOptions(d.log.Logger).MakeReaderOptions()
 	for _, path := range tables {
 		file, err := vfs.Default.Open(path)
 		d.must(err)

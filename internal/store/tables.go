@@ -33,7 +33,7 @@ type table struct {
 }
 
 func newTable(path string) *table {
-	opts := options(diskLog{})
+	opts := PebbleOptions(nil)
 	return &table{path: path, options: opts.MakeWriterOptions(0, opts.FormatMajorVersion.MaxTableFormat())}
 }
 

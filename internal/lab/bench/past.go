@@ -21,9 +21,9 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/preload"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/store"
 )
 
 const (
@@ -70,7 +70,7 @@ func (p past) ended(id order.ID) *order.Order {
 	fillWithNoise(attempt.Signature[:], 2*uint64(id)+1)
 	// Keys that have been retired since.
 	signer := common.Address{0x01, 0xd0}
-	binary.BigEndian.PutUint64(signer[common.AddressLength-8:], uint64(id-1)/store.PreloadRun)
+	binary.BigEndian.PutUint64(signer[common.AddressLength-8:], uint64(id-1)/preload.Run)
 	return &order.Order{
 		ID: id, Spec: spec, State: order.Confirmed, AcceptedAt: at, EndedAt: at.Add(3 * time.Second), Deadline: at.Add(time.Hour),
 		Signer: signer, Nonce: order.Nonce(id), Attempts: []order.Attempt{attempt},
@@ -112,7 +112,7 @@ func (r *run) preload(ctx context.Context) error {
 	r.say("storing %d ended orders", r.StoredKeys)
 	began := time.Now()
 	for _, voters := range shards {
-		if err := store.Preload(ctx, voters, r.StoredKeys, p.ended); err != nil {
+		if err := preload.Fill(ctx, voters, r.StoredKeys, p.ended); err != nil {
 			return err
 		}
 	}

@@ -48,6 +48,7 @@ func (c *checker) unique(place, what string) {
 func (f *File) Check(path string) (*Cluster, error) {
 	c := &checker{path: path, taken: map[string]string{}}
 	cluster := &Cluster{ID: f.ID, Shards: 1, Tuning: c.tuning(f.Tuning)}
+	cluster.Lab = c.lab(f.Tuning, cluster.Tuning)
 	set(&cluster.Shards, f.Shards)
 	cluster.Backup = Backup{Target: strings.TrimSpace(f.Backup.Target), Keep: defaultKeep}
 	c.duration("[backup]", "keep", &cluster.Backup.Keep, f.Backup.Keep, time.Second)
@@ -174,14 +175,19 @@ func (c *checker) tuning(f TuningFile) Tuning {
 	c.duration(place, "election_timeout", &t.ElectionTimeout, f.ElectionTimeout, shortest)
 	c.duration(place, "batch_interval", &t.BatchInterval, f.BatchInterval, 0)
 	c.duration(place, "event_retention", &t.EventRetention, f.EventRetention, time.Second)
-	c.duration(place, "sign_delay", &t.SignDelay, f.SignDelay, 0)
 	positive(c, place, "max_queued", &t.MaxQueued, f.MaxQueued)
 	positive(c, place, "max_waiting", &t.MaxWaiting, f.MaxWaiting)
 	if f.MinFreeDisk != nil {
 		t.MinFreeDisk = f.MinFreeDisk.Bytes
 	}
-	c.require(t.SignDelay < t.MaxCheckAge, place, "sign_delay: must be under max_check_age, or every signature would come too late")
 	return t
+}
+
+func (c *checker) lab(f TuningFile, t Tuning) (lab Lab) {
+	const place = "[tuning]"
+	c.duration(place, "sign_delay", &lab.SignDelay, f.SignDelay, 0)
+	c.require(lab.SignDelay < t.MaxCheckAge, place, "sign_delay: must be under max_check_age, or every signature would come too late")
+	return lab
 }
 
 func (c *checker) duration(place, key string, to *time.Duration, from *Duration, least time.Duration) {

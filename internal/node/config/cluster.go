@@ -23,6 +23,13 @@ type Cluster struct {
 	Chains    []Chain
 	Tuning    Tuning
 	Backup    Backup
+	Lab       Lab
+}
+
+// Lab holds the settings that only package lab reads. They have no effect in kestreld.
+type Lab struct {
+	// SignDelay makes each signature take this long, to model a remote key store.
+	SignDelay time.Duration
 }
 
 // Backup says where `kestrel backup` writes, and for how long it keeps what it has written.
@@ -99,8 +106,6 @@ type Tuning struct {
 	MinFreeDisk uint64
 	// EventRetention is how long event cursors last.
 	EventRetention time.Duration
-	// SignDelay makes each signature take this long, to model a remote key store.
-	SignDelay time.Duration
 }
 
 // DefaultTuning returns the tuning of a configuration that sets none.

@@ -19,7 +19,7 @@ import (
 // left out, and with it every secret: endpoints, addresses, paths, max_batch, min_free_disk and sign_delay.
 func (c *Cluster) Describe() wire.Configuration {
 	tuning := c.Tuning
-	tuning.MinFreeDisk, tuning.SignDelay = 0, 0
+	tuning.MinFreeDisk = 0
 	told := wire.Configuration{Placement: c.placement(), EventRetention: tuning.EventRetention, Signers: len(c.Signers)}
 	told.Parts = []wire.Part{
 		part(wire.PartKeys, 0, told.Placement.ShardOf()), part(wire.PartNodes, 0, c.places()), part(wire.PartTuning, 0, tuning),

@@ -107,7 +107,7 @@ func (r *reloader) apply(written *Cluster) (waiting []string, err error) {
 // reloaded returns c with all that a running node can take from written.
 func (c *Cluster) reloaded(written *Cluster) *Cluster {
 	next := *written
-	next.Tuning, next.Chains = c.Tuning, slices.Clone(c.Chains)
+	next.Tuning, next.Lab, next.Chains = c.Tuning, c.Lab, slices.Clone(c.Chains)
 	for i := range next.Chains {
 		chain := &next.Chains[i]
 		if changed := written.Chain(chain.ID); changed != nil {
@@ -125,7 +125,7 @@ func (n *Node) fixedChanges(written *Cluster) (changes []string) {
 			changes = append(changes, fmt.Sprintf(what, args...))
 		}
 	}
-	note(written.Tuning != started.Tuning, "[tuning]")
+	note(written.Tuning != started.Tuning || written.Lab != started.Lab, "[tuning]")
 	for _, chain := range written.Chains {
 		known := started.Chain(chain.ID)
 		note(known == nil, "the chains (%d is new)", chain.ID)

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"runtime"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -53,23 +52,4 @@ func (k local) fill(signatures []Signature, digests []common.Hash) error {
 		signatures[i] = Signature(signature)
 	}
 	return nil
-}
-
-// Delayed models a remote key store, which is asked for all of a batch's signatures at once.
-func Delayed(key Key, delay time.Duration) Key { return delayed{key, delay} }
-
-type delayed struct {
-	key   Key
-	delay time.Duration
-}
-
-func (k delayed) Sign(ctx context.Context, digests []common.Hash) ([]Signature, error) {
-	answered := time.After(k.delay)
-	signatures, err := k.key.Sign(ctx, digests)
-	select {
-	case <-answered:
-		return signatures, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
 }

@@ -1,15 +1,12 @@
 package keys
 
 import (
-	"context"
 	"encoding/hex"
 	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
-	"testing/synctest"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -76,18 +73,4 @@ func TestReadTakesHexAndNeverQuotesIt(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	}
-}
-
-func TestADelayIsPaidOnceABatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		key, began := Delayed(Local(must.Get(crypto.GenerateKey())), time.Second), time.Now()
-		if signatures := must.Get(key.Sign(t.Context(), make([]common.Hash, 20))); len(signatures) != 20 || time.Since(began) != time.Second {
-			t.Errorf("%d signatures took %s", len(signatures), time.Since(began))
-		}
-		ctx, cancel := context.WithCancel(t.Context())
-		cancel()
-		if _, err := key.Sign(ctx, make([]common.Hash, 1)); err == nil {
-			t.Error("a shutdown waits for the key store")
-		}
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/preload"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -93,9 +94,9 @@ func TestReplicasThatAdoptAPastAtDifferentEntriesAgree(t *testing.T) {
 		r.reopen()
 		for entry := range 3 {
 			if r.do(ledger.Op{}); entry == i {
-				past := ledger.NewPreload(0, 1)
+				past := preload.NewPast(0, 1)
 				past.Orders(1, 1, func(id order.ID) *order.Order { return &order.Order{ID: id, Spec: spec("past"), State: order.Failed} }, r.disk, nil)
-				must.Do(t, past.Adopt(r.disk, r.disk))
+				must.Get(past.Adopt(r.disk, r.disk))
 				r.reopen()
 			}
 		}

@@ -1,4 +1,4 @@
-package ledger
+package preload
 
 import (
 	"encoding/binary"
@@ -6,15 +6,19 @@ import (
 	"sync"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
-// Preload lays out a past of ended orders as runs of sorted keys that do not overlap, so that a benchmark can
-// start from a full store without going through the log. It is safe for concurrent use.
-type Preload struct {
+// Writer takes keys and values, and copies them.
+type Writer interface{ Set(key, value []byte) }
+
+// Past lays out ended orders as runs of sorted keys that do not overlap. It is safe for concurrent use.
+type Past struct {
 	shard, shards int
 
-	mu   sync.Mutex
-	meta meta
+	mu     sync.Mutex
+	last   order.ID
+	counts [order.Failed + 1]uint64
 	// index holds each bucket's entries of the key table, unsorted: a length, a key and an ID, over and over.
 	index [order.Buckets]struct {
 		sync.Mutex
@@ -22,12 +26,12 @@ type Preload struct {
 	}
 }
 
-// NewPreload returns an empty past for one shard.
-func NewPreload(shard, shards int) *Preload { return &Preload{shard: shard, shards: shards} }
+// NewPast returns an empty past for one shard.
+func NewPast(shard, shards int) *Past { return &Past{shard: shard, shards: shards} }
 
 // Orders writes count ended orders from one ID on, leaving out those of other shards. Their slots must be
 // in lanes that no other call uses and that the cluster does not have.
-func (p *Preload) Orders(first order.ID, count int, ended func(order.ID) *order.Order, records Batch, slots func(chainID uint64) Batch) {
+func (p *Past) Orders(first order.ID, count int, ended func(order.ID) *order.Order, records Writer, slots func(chainID uint64) Writer) {
 	var buf []byte
 	slotWrites := map[uint64][]write{}
 	var counts [order.Failed + 1]uint64
@@ -37,12 +41,12 @@ func (p *Preload) Orders(first order.ID, count int, ended func(order.ID) *order.
 			continue
 		}
 		counts[o.State]++
-		buf = encode(buf[:0], o)
+		buf, _ = o.MarshalMsg(buf[:0]) // Encoding to memory cannot fail.
 		records.Set(orderKey(id), buf)
 		if o.HasSlot() {
 			slotWrites[o.Spec.ChainID] = append(slotWrites[o.Spec.ChainID], write{slotKey(o.Slot()), encodeID(id)})
 		}
-		key, bucket := keyKey(o.Spec.Key), &p.index[order.Bucket(o.Spec.Key)]
+		key, bucket := indexKey(o.Spec.Key), &p.index[order.Bucket(o.Spec.Key)]
 		bucket.Lock()
 		bucket.entries = append(append(binary.AppendUvarint(bucket.entries, uint64(len(key))), key...), encodeID(id)...)
 		bucket.Unlock()
@@ -52,14 +56,14 @@ func (p *Preload) Orders(first order.ID, count int, ended func(order.ID) *order.
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.meta.LastOrder = max(p.meta.LastOrder, first+order.ID(count)-1)
+	p.last = max(p.last, first+order.ID(count)-1)
 	for state, n := range counts {
-		p.meta.Counts[state] += n
+		p.counts[state] += n
 	}
 }
 
 // Keys writes one bucket of the key table, once every call of Orders has returned.
-func (p *Preload) Keys(bucket int, to Batch) {
+func (p *Past) Keys(bucket int, to Writer) {
 	var writes []write
 	for rest := p.index[bucket].entries; len(rest) > 0; {
 		length, n := binary.Uvarint(rest)
@@ -72,16 +76,18 @@ func (p *Preload) Keys(bucket int, to Batch) {
 }
 
 // Adopt writes what makes a disk count the past as its own. The shard must never have had an order, or the
-// new IDs would be taken.
-func (p *Preload) Adopt(disk Disk, to Batch) error {
-	l, err := Open(disk, p.shard, p.shards)
+// new IDs would be taken. It returns the log index of the disk's state.
+func (p *Past) Adopt(disk ledger.Disk, to Writer) (applied uint64, _ error) {
+	l, err := ledger.Open(disk, p.shard, p.shards)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if l.meta.LastOrder != 0 {
-		return errors.New("only a store that has never had an order can be filled in advance")
+	if l.Keys() != 0 {
+		return 0, errors.New("only a store that has never had an order can be filled in advance")
 	}
-	l.meta.LastOrder, l.meta.Counts = p.meta.LastOrder, p.meta.Counts
-	to.Set([]byte{tableMeta}, encode([]byte{l.Version()}, &l.meta))
-	return nil
+	meta, err := withOrders(disk.Get(metaKey), p.last, p.counts[:])
+	if err == nil {
+		to.Set(metaKey, meta)
+	}
+	return l.Applied(), err
 }

@@ -1,4 +1,6 @@
-package store
+// Package preload gives stopped stores a past of ended orders, so that a benchmark or a test can start from full
+// ones. It writes their files from outside, around the log, and so restates the parts of the disk format that it needs.
+package preload
 
 import (
 	"cmp"
@@ -15,32 +17,33 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/store/ledger"
-	"github.com/kestrel-perps/kestrel/internal/store/replica"
+	"github.com/kestrel-perps/kestrel/internal/store"
 )
 
-// PreloadRun is how many consecutive IDs, from 1, share a table of about the size that compaction makes.
-const PreloadRun = 1 << 18
+// Run is how many consecutive IDs, from 1, share a table of about the size that compaction makes.
+const Run = 1 << 18
 
-// Preload gives all the cleanly stopped voters of a new shard the same past of count ended orders, for benchmarks.
+// Fill gives all the cleanly stopped voters of a new shard the same past of count ended orders.
 // Their directories must be on one filesystem, since they share the tables by hard links. The orders of each
-// PreloadRun must be in lanes of their own, which the cluster does not have.
-func Preload(ctx context.Context, voters []*config.Node, count int, ended func(order.ID) *order.Order) (err error) {
+// Run must be in lanes of their own, which the cluster does not have.
+func Fill(ctx context.Context, voters []*config.Node, count int, ended func(order.ID) *order.Order) (err error) {
 	scratch, err := os.MkdirTemp(filepath.Dir(voters[0].DataDir), "preload-")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
 	cluster := voters[0].Cluster
-	past := ledger.NewPreload(cluster.Store(voters[0].Name).Shard, cluster.Shards)
-	newTable := func(kind string, i int) *table { return newTable(filepath.Join(scratch, fmt.Sprint(kind, i, ".sst"))) }
-	err = inParallel(ctx, (count+PreloadRun-1)/PreloadRun, func(i int) (err error) {
+	past := NewPast(cluster.Store(voters[0].Name).Shard, cluster.Shards)
+	newTable := func(kind string, i int) *table {
+		return &table{path: filepath.Join(scratch, fmt.Sprint(kind, i, ".sst"))}
+	}
+	err = inParallel(ctx, (count+Run-1)/Run, func(i int) (err error) {
 		tables := []*table{newTable("orders-", i)}
-		slots := func(chainID uint64) ledger.Batch {
+		slots := func(chainID uint64) Writer {
 			tables = append(tables, newTable(fmt.Sprint("slots-", chainID, "-"), i))
 			return tables[len(tables)-1]
 		}
-		past.Orders(order.ID(1+i*PreloadRun), min(PreloadRun, count-i*PreloadRun), ended, tables[0], slots)
+		past.Orders(order.ID(1+i*Run), min(Run, count-i*Run), ended, tables[0], slots)
 		for _, t := range tables {
 			err = errors.Join(err, t.close())
 		}
@@ -62,10 +65,7 @@ func Preload(ctx context.Context, voters []*config.Node, count int, ended func(o
 		oldest = min(oldest, durable)
 	}
 	for i := 0; err == nil && i < len(voters); i++ {
-		var cfg replica.Config
-		if _, cfg, err = replicaConfig(voters[i]); err == nil {
-			err = replica.Forget(cfg, oldest)
-		}
+		err = dropLog(voters[i], oldest)
 	}
 	return err
 }
@@ -80,15 +80,14 @@ func inParallel(ctx context.Context, count int, work func(int) error) error {
 }
 
 // adopt returns the log index of the voter's state.
-func adopt(ctx context.Context, node *config.Node, scratch string, past *ledger.Preload) (durable uint64, err error) {
-	s, err := open(node, node.Cluster.Store(node.Name).Shard)
+func adopt(ctx context.Context, node *config.Node, scratch string, past *Past) (durable uint64, err error) {
+	db, err := pebble.Open(filepath.Join(node.DataDir, "state"), store.PebbleOptions(node.Log))
 	if err != nil {
 		return 0, err
 	}
-	d := s.disk
-	defer func() { err = errors.Join(err, d.close()) }()
-	writes := batch{d.db.NewBatch()}
-	if err := past.Adopt(d, writes); err != nil {
+	d := &disk{db: db}
+	defer func() { err = errors.Join(err, d.err, db.Close()) }()
+	if durable, err = past.Adopt(d, d); err != nil {
 		return 0, err
 	}
 	tables, err := filepath.Glob(filepath.Join(scratch, "*.sst"))
@@ -100,5 +99,5 @@ func adopt(ctx context.Context, node *config.Node, scratch string, past *ledger.
 	if err != nil {
 		return 0, err
 	}
-	return s.Durable(), cmp.Or(d.db.Ingest(ctx, tables), writes.Commit(pebble.NoSync), d.db.Flush())
+	return durable, cmp.Or(db.Ingest(ctx, tables), db.Flush())
 }
