@@ -222,6 +222,12 @@ type BlockRef struct {
 	Hash   common.Hash
 }
 
+// MaxCallAttempts and MaxAttempts bound a slot's record. The difference is kept for no-ops.
+const (
+	MaxCallAttempts = 24
+	MaxAttempts     = 96
+)
+
 // Attempt is one signed transaction for a slot. It has no call of its own: its bytes are rebuilt
 // from its order, so they cannot carry another.
 type Attempt struct {

@@ -1,6 +1,6 @@
 // Package check turns orders into reads of one block, and the answers into verdicts.
 //
-// Only a false condition or a revert can count against an order, and Doubt says when it does. Anything
+// Only a false condition or a revert can count against an order, and package evidence says when it does. Anything
 // else is unknown, and one order's trouble never changes another's verdict.
 package check
 

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -83,7 +84,7 @@ func (l *Lane) heard(answers []chain.Answer) {
 		case result.Failure.Reason == "":
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
-		case c.slot.doubt.Standing < check.Unconfirmed: // It has passed a check since.
+		case c.slot.doubt.Standing < evidence.Unconfirmed: // It has passed a check since.
 		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.order.Nonce:
 			l.weigh(c.slot, &result, &h.head, l.now)
 		}
@@ -109,10 +110,10 @@ func (l *Lane) weigh(s *slot, result *check.Result, head *chain.Head, began time
 	}
 	item := wire.Item{Order: s.order.ID, Spec: s.order.Spec}
 	s.checkedAt = 0
-	switch standing := s.doubt.Weigh(new(l.verdictOn(&item, result, head)), check.DueAt(item.Spec, s.learntAt, l.now, wall), began, l.now); {
-	case standing == check.Own:
+	switch standing := s.doubt.Weigh(new(l.verdictOn(&item, result, head)), evidence.DueAt(item.Spec, s.learntAt, l.now, wall), began, l.now); {
+	case standing == evidence.Own:
 		s.doom, l.repair.nextAt = &result.Failure, 0
-	case standing >= check.Unconfirmed && result.Support == wire.OneView:
+	case standing >= evidence.Unconfirmed && result.Support == wire.OneView:
 		l.hearings.ask(hearingCase{item: item, slot: s, failedAt: head.Number})
 	}
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -110,7 +110,7 @@ type slot struct {
 	// complaint is what a node last said against attempt.
 	complaint chain.Class
 	// doubt follows its failed rechecks, and reverted means that the last simulation was among them.
-	doubt    check.Doubt
+	doubt    evidence.Doubt
 	reverted bool
 	// restUntil puts off its next recheck.
 	restUntil time.Duration

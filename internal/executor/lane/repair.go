@@ -8,9 +8,9 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -26,7 +26,7 @@ const (
 	// reissueAfter is how long a no-op that cannot be outbid may block before it is signed anew.
 	// maxReissued keeps some attempts for when an operator raises the ceiling.
 	reissueAfter = 10 * time.Second
-	maxReissued  = ledger.MaxAttempts - 16
+	maxReissued  = order.MaxAttempts - 16
 )
 
 type repair struct {
@@ -222,7 +222,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint
 			}
 		}
 	}
-	if !l.wantsNoop(s) || tx.Position >= ledger.MaxAttempts {
+	if !l.wantsNoop(s) || tx.Position >= order.MaxAttempts {
 		return tx, false
 	}
 	gas := l.market.noopGas
@@ -248,12 +248,12 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (gas uint
 		l.weigh(s, &result, &j.head, j.began)
 	case !result.Passed:
 	case !c.resizing || result.Gas <= gas && gas <= j.head.GasLimit:
-		s.checkedAt, s.reverted, s.doubt = j.began, false, check.Doubt{}
+		s.checkedAt, s.reverted, s.doubt = j.began, false, evidence.Doubt{}
 		return gas, true
 	case result.Gas > min(j.head.GasLimit, l.cfg.Policy.MaxGas) || !l.mayBump(s):
-		s.doubt, s.restUntil = check.Doubt{}, l.now+restPeriod
+		s.doubt, s.restUntil = evidence.Doubt{}, l.now+restPeriod
 	default:
-		s.doubt = check.Doubt{}
+		s.doubt = evidence.Doubt{}
 		return l.gas(&j.head).Blind(result.Gas, spec.Call.Data, !spec.MaxFee.IsZero()), true
 	}
 	return gas, false
@@ -281,7 +281,7 @@ func (l *Lane) priceBump(s *slot, gas uint64, budget *uint256.Int) (order.Fees, 
 	fees, allowed, funded := l.priceWithin(&own, spec.Call, l.pricesFor(s), func(p prices) (order.Fees, bool) {
 		return p.replace(last, gas, ceiling, l.escalating(s))
 	})
-	if !allowed || len(s.order.Attempts) >= ledger.MaxCallAttempts {
+	if !allowed || len(s.order.Attempts) >= order.MaxCallAttempts {
 		s.doom = &order.Failure{Reason: order.FeeLimit, Detail: fmt.Sprintf("it was not mined at a cap of %d wei a gas, and its limit is %d", last.Cap, ceiling)}
 		return fees, false
 	}

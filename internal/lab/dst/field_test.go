@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -269,7 +268,7 @@ func TestField15FeesDoNotRunAway(t *testing.T) {
 	variant(t, "empty blocks", func(w *world, c *modelChain) {
 		specs := hold(w, c, func() { c.shunned = everything })
 		first := w.order(specs[0])
-		require(len(first.Attempts) < ledger.MaxCallAttempts && first.Newest().Fees.Cap <= w.policy.Ceilings.Noop, "the blocking slot has %d attempts", len(first.Attempts))
+		require(len(first.Attempts) < order.MaxCallAttempts && first.Newest().Fees.Cap <= w.policy.Ceilings.Noop, "the blocking slot has %d attempts", len(first.Attempts))
 		c.shunned = nil
 		w.confirms(specs[1:]...)
 	})

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -264,7 +264,7 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 		switch {
 		case t.void:
 		case verdict != nil && verdict.Gas != 0:
-			t.gas, t.doubt = verdict.Gas, check.Doubt{}
+			t.gas, t.doubt = verdict.Gas, evidence.Doubt{}
 			l.queue.makeReady(t)
 		case t.unsaved(): // No ruling can name it yet.
 			l.noteRevert(ln, t, verdict)

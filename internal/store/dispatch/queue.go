@@ -7,7 +7,7 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
@@ -27,7 +27,7 @@ type ticket struct {
 	wakeBlock uint64
 	// naps counts the checks that ended without a verdict.
 	naps  int
-	doubt check.Doubt
+	doubt evidence.Doubt
 	// reverts holds the latest from each address that its simulation has failed from.
 	reverts []revert
 	// gas, unless zero, is the limit that its next check should try.

@@ -5,7 +5,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -40,7 +40,7 @@ func (r *rulings) add(t *ticket, verdict *wire.Verdict, failure order.Failure) {
 func (l *Leader) judge(ln *laneState, t *ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, ruled *rulings) {
 	switch verdict.Failure.Reason {
 	case "":
-		if t.doubt = (check.Doubt{}); t.naps < napsUntilShown || !l.worthShowing(t.order, verdict.Failure) {
+		if t.doubt = (evidence.Doubt{}); t.naps < napsUntilShown || !l.worthShowing(t.order, verdict.Failure) {
 			l.nap(t)
 			return
 		}
@@ -62,21 +62,21 @@ func (l *Leader) nap(t *ticket) {
 // counts reports whether a failed check is to be ruled on. If not, it arranges what the check still lacks.
 func (l *Leader) counts(ln *laneState, t *ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, ruled *rulings) bool {
 	spec, now := t.order.Spec, l.now.Monotonic
-	standing := t.doubt.Weigh(verdict, check.DueAt(spec, t.due, now, l.now.Interval()), began, now)
-	retry := l.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == check.Senders)
+	standing := t.doubt.Weigh(verdict, evidence.DueAt(spec, t.due, now, l.now.Interval()), began, now)
+	retry := l.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == evidence.Senders)
 	switch {
-	case retry && standing != check.Own && len(item.After) == 0 && l.betterElsewhere(ln, t):
+	case retry && standing != evidence.Own && len(item.After) == 0 && l.betterElsewhere(ln, t):
 		l.queue.makeReady(t)
 		return false
 	case spec.Trigger != nil && len(item.After) == 0: // It only goes back to rest.
 		return true
-	case len(item.After) > 0 && standing != check.Lone:
+	case len(item.After) > 0 && standing != evidence.Lone:
 		// A reorg could still undo the earlier exclusive order that made the check fail.
 		l.nap(t)
 		return false
-	case standing == check.Own:
+	case standing == evidence.Own:
 		return true
-	case standing >= check.Unconfirmed && verdict.Support == wire.OneView:
+	case standing >= evidence.Unconfirmed && verdict.Support == wire.OneView:
 		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, Witness: l.queue.of(spec.ChainID).functions.witness(spec, ln, t.doubt.Since)}
 		ruled.hearing.MinBlock, ruled.hearing.Items = verdict.Block, append(ruled.hearing.Items, item)
 	}
@@ -88,11 +88,11 @@ func (l *Leader) counts(ln *laneState, t *ticket, item *wire.Item, verdict *wire
 }
 
 // unproven tells clients why a failed check has not ended their order.
-var unproven = map[check.Standing]string{
-	check.Lone:        "its check failed, and has yet to be repeated: ",
-	check.Old:         "its check fails on a block that may be older than the order: ",
-	check.Unconfirmed: "its check fails, but no second endpoint confirms that: ",
-	check.Senders:     "only an address that is not taking orders can send it: ",
+var unproven = map[evidence.Standing]string{
+	evidence.Lone:        "its check failed, and has yet to be repeated: ",
+	evidence.Old:         "its check fails on a block that may be older than the order: ",
+	evidence.Unconfirmed: "its check fails, but no second endpoint confirms that: ",
+	evidence.Senders:     "only an address that is not taking orders can send it: ",
 }
 
 // noteRevert remembers a verdict that is a revert, and reports whether it is one.
@@ -110,7 +110,7 @@ func (l *Leader) heard(ln *laneState, findings []wire.Verdict) {
 	var ruled rulings
 	for i := range findings {
 		finding, t := &findings[i], l.queue.tickets[findings[i].Order]
-		if t == nil || t.in == nil || t.doubt.Standing < check.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+		if t == nil || t.in == nil || t.doubt.Standing < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
 			continue
 		}
 		if item, blockedBy := l.item(t); blockedBy == "" && item.Turn == finding.Turn {

@@ -8,12 +8,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// MaxCallAttempts and MaxAttempts bound a slot's record. The difference is kept for no-ops.
-const (
-	MaxCallAttempts = 24
-	MaxAttempts     = 96
-)
-
 // Why a journal write, or the rest of one, is refused.
 var (
 	ErrFenced   = errors.New("not the lane's current epoch")
@@ -105,7 +99,7 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 }
 
 func admitReplacement(ln *lane, o *order.Order, tx *wire.Unsigned) error {
-	if tx.Nonce < ln.Mined || ln.orderAt(tx.Nonce) != o.ID || tx.Position != len(o.Attempts) || tx.Position >= MaxAttempts {
+	if tx.Nonce < ln.Mined || ln.orderAt(tx.Nonce) != o.ID || tx.Position != len(o.Attempts) || tx.Position >= order.MaxAttempts {
 		return ErrSlot
 	}
 	return nil
@@ -118,7 +112,7 @@ func (l *Ledger) admitCall(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned
 	case ln.ModeOn(&c.Chain) == order.Paused:
 		return ErrMode
 	// A no-op always leaves a Failure on an open order, so this also keeps calls from following one.
-	case o.Failure != nil || o.Ended() || !o.InTime(l.time) || len(o.Attempts) >= MaxCallAttempts:
+	case o.Failure != nil || o.Ended() || !o.InTime(l.time) || len(o.Attempts) >= order.MaxCallAttempts:
 		return ErrStopped
 	case checked.Number < o.MinBlock:
 		return ErrOldCheck

@@ -1,4 +1,6 @@
-package check
+// Package evidence decides when a failed check counts against its order. The leader asks for an order
+// that is unsigned, and a lane for one that is signed.
+package evidence
 
 import (
 	"time"
