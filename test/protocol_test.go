@@ -137,7 +137,7 @@ func (x *impostor) stamp() wire.Stamp {
 
 // save passes by the API, and so by its check of the policy.
 func (x *impostor) save(key string, call order.Call) *order.Order {
-	return x.store.ask(wire.Request{Submit: []wire.Submission{{Spec: &order.Spec{Key: key, ChainID: simulatedID, Call: call}}}}).Results[0].Order
+	return x.store.ask(wire.Request{Submit: []wire.Submission{{Spec: &order.Spec{Key: key, ChainID: simulatedID, Call: call}}}}).Results[0].Order.Order()
 }
 
 func tradeCall(key string) order.Call {
@@ -196,9 +196,9 @@ func ordersIn(m *wire.Message) (orders []*order.Order) {
 	}
 	if m.Reply != nil {
 		for _, result := range m.Reply.Results {
-			orders = append(orders, result.Order)
+			orders = append(orders, result.Order.Order())
 		}
-		orders = append(orders, m.Reply.Orders...)
+		orders = append(orders, m.Reply.Page()...)
 	}
 	return slices.DeleteFunc(orders, func(o *order.Order) bool { return o == nil })
 }
@@ -332,7 +332,7 @@ func TestOnlyASignerWritesToTheJournalAndOnlyInTheCurrentEpoch(t *testing.T) {
 	expect := func(p *peer, who string, want int) {
 		t.Helper()
 		p.ask(wire.Request{Overview: true})
-		if got := len(x.store.ask(wire.Request{Get: &wire.Get{Key: "a"}}).Orders[0].Attempts); got != want {
+		if got := len(x.store.ask(wire.Request{Get: &wire.Get{Key: "a"}}).Orders[0].Order().Attempts); got != want {
 			t.Fatalf("after the write of %s, the order has %d attempts", who, got)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -41,19 +40,6 @@ func (o *Order) Expiry() *Failure {
 		return &Failure{Reason: Expired, Detail: "not signed before its expiry: " + o.LastCheck.Failure.Detail}
 	}
 	return &Failure{Reason: Expired, Detail: "not signed before its expiry"}
-}
-
-// Redacted returns the order without its signatures, for anyone but its lane's holder.
-func (o *Order) Redacted() *Order {
-	if o == nil || !o.HasSlot() {
-		return o
-	}
-	redacted := *o
-	redacted.Attempts = slices.Clone(o.Attempts)
-	for i := range redacted.Attempts {
-		clear(redacted.Attempts[i].Signature[:])
-	}
-	return &redacted
 }
 
 // Equal reports whether two specs say the same.

@@ -83,7 +83,7 @@ func TestConditionSign(t *testing.T) {
 
 func TestRedactedLeavesTheOriginal(t *testing.T) {
 	o := &Order{Attempts: []Attempt{{Signature: [65]byte{1}}}}
-	if o.Redacted().Attempts[0].Signature[0] != 0 || o.Attempts[0].Signature[0] != 1 {
+	if Redact(o).Order().Attempts[0].Signature[0] != 0 || o.Attempts[0].Signature[0] != 1 {
 		t.Fatal("redacting must blank the copy's signature and only the copy's")
 	}
 }

@@ -103,7 +103,7 @@ type Reply struct {
 	Problem Problem
 	Detail  string
 	Results []Result
-	Orders  []*order.Order
+	Orders  []order.Redacted
 	More    bool
 	Events  []order.Event
 	// Cursor is the number of the last of Events, or where the stream stands if there are none.
@@ -131,7 +131,7 @@ const (
 type Result struct {
 	Status Status
 	// Order is the saved order, if there is one.
-	Order *order.Order
+	Order order.Redacted
 }
 
 // Status is a Result's verdict.

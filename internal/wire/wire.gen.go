@@ -6619,22 +6619,21 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Detail)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
 	for za0001 := range z.Results {
-		o, err = z.Results[za0001].MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint8(o, uint8(z.Results[za0001].Status))
+		o, err = z.Results[za0001].Order.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001)
+			err = msgp.WrapError(err, "Results", za0001, "Order")
 			return
 		}
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0002 := range z.Orders {
-		if z.Orders[za0002] == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Orders[za0002].MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Orders", za0002)
-				return
-			}
+		o, err = z.Orders[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0002)
+			return
 		}
 	}
 	o = msgp.AppendBool(o, z.More)
@@ -6729,46 +6728,65 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Results = make([]Result, zb0003)
 		}
 		for za0001 := range z.Results {
-			bts, err = z.Results[za0001].UnmarshalMsg(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Results", za0001)
 				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint8
+					zb0005, bts, err = msgp.ReadUint8Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Results", za0001, "Status")
+						return
+					}
+					z.Results[za0001].Status = Status(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				bts, err = z.Results[za0001].Order.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Results", za0001, "Order")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Orders")
 			return
 		}
-		if zb0004 > z120873c7limitArrays {
+		if zb0006 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Orders) >= int(zb0004) {
-			z.Orders = (z.Orders)[:zb0004]
+		if cap(z.Orders) >= int(zb0006) {
+			z.Orders = (z.Orders)[:zb0006]
 		} else {
-			z.Orders = make([]*order.Order, zb0004)
+			z.Orders = make([]order.Redacted, zb0006)
 		}
 		for za0002 := range z.Orders {
-			if msgp.IsNil(bts) {
-				bts, err = msgp.ReadNilBytes(bts)
-				if err != nil {
-					return
-				}
-				z.Orders[za0002] = nil
-			} else {
-				if z.Orders[za0002] == nil {
-					z.Orders[za0002] = new(order.Order)
-				}
-				bts, err = z.Orders[za0002].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Orders", za0002)
-					return
-				}
+			bts, err = z.Orders[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0002)
+				return
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -6782,20 +6800,20 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Events")
 			return
 		}
-		if zb0005 > z120873c7limitArrays {
+		if zb0007 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Events) >= int(zb0005) {
-			z.Events = (z.Events)[:zb0005]
+		if cap(z.Events) >= int(zb0007) {
+			z.Events = (z.Events)[:zb0007]
 		} else {
-			z.Events = make([]order.Event, zb0005)
+			z.Events = make([]order.Event, zb0007)
 		}
 		for za0003 := range z.Events {
 			bts, err = z.Events[za0003].UnmarshalMsg(bts)
@@ -6834,20 +6852,20 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Hashes")
 			return
 		}
-		if zb0006 > z120873c7limitArrays {
+		if zb0008 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Hashes) >= int(zb0006) {
-			z.Hashes = (z.Hashes)[:zb0006]
+		if cap(z.Hashes) >= int(zb0008) {
+			z.Hashes = (z.Hashes)[:zb0008]
 		} else {
-			z.Hashes = make([]common.Hash, zb0006)
+			z.Hashes = make([]common.Hash, zb0008)
 		}
 		for za0004 := range z.Hashes {
 			bts, err = (*packedHash)(&z.Hashes[za0004]).UnmarshalMsg(bts)
@@ -6894,15 +6912,11 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Reply) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Detail) + msgp.ArrayHeaderSize
 	for za0001 := range z.Results {
-		s += z.Results[za0001].Msgsize()
+		s += 1 + msgp.Uint8Size + z.Results[za0001].Order.Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Orders {
-		if z.Orders[za0002] == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Orders[za0002].Msgsize()
-		}
+		s += z.Orders[za0002].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Events {
@@ -7784,14 +7798,10 @@ func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint8(o, uint8(z.Status))
-	if z.Order == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Order.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Order")
-			return
-		}
+	o, err = z.Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
 	}
 	return
 }
@@ -7817,21 +7827,10 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Order = nil
-		} else {
-			if z.Order == nil {
-				z.Order = new(order.Order)
-			}
-			bts, err = z.Order.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Order")
-				return
-			}
+		bts, err = z.Order.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -7850,12 +7849,7 @@ func (z *Result) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Result) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size
-	if z.Order == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Order.Msgsize()
-	}
+	s = 1 + msgp.Uint8Size + z.Order.Msgsize()
 	return
 }
 

@@ -63,7 +63,7 @@ func (w *sweep) run(ctx context.Context, shard *storeclient.Shard) *client.Probl
 		}
 		keys := make([]string, len(page.Orders))
 		for i, o := range page.Orders {
-			keys[i] = o.Spec.Key
+			keys[i] = o.Order().Spec.Key
 		}
 		if refusal := w.tally(write(shard, wire.Request{Cancel: keys})); refusal != nil {
 			return refusal

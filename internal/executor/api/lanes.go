@@ -126,9 +126,9 @@ func (s *server) journal(x *exchange) *client.Problem {
 	}
 	var next *order.Nonce
 	if reply.More && len(reply.Orders) > 0 {
-		next = new(reply.Orders[len(reply.Orders)-1].Nonce + 1)
+		next = new(reply.Orders[len(reply.Orders)-1].Order().Nonce + 1)
 	}
-	sendPage(x, "slots", reply.Orders, next)
+	sendPage(x, "slots", reply.Page(), next)
 	return nil
 }
 

@@ -47,7 +47,7 @@ func (s *server) get(x *exchange) *client.Problem {
 	if len(reply.Orders) == 0 {
 		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
 	}
-	x.sendOrder(http.StatusOK, reply.Orders[0])
+	x.sendOrder(http.StatusOK, reply.Orders[0].Order())
 	return nil
 }
 
@@ -83,7 +83,7 @@ func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) *wir
 			return nil
 		}
 		left = min(left-get.Timeout, time.Until(deadline))
-		if left <= 0 || len(reply.Orders) == 0 || reply.Orders[0].Reached(get.Wait) {
+		if left <= 0 || len(reply.Orders) == 0 || reply.Orders[0].Order().Reached(get.Wait) {
 			return reply
 		}
 	}
@@ -136,7 +136,7 @@ func mergePages(pages []*wire.Reply, limit int) (orders []*order.Order, more boo
 		if page == nil || len(page.Orders) == 0 {
 			continue
 		}
-		if orders = append(orders, page.Orders...); page.More {
+		if orders = append(orders, page.Page()...); page.More {
 			ends = append(ends, orders[len(orders)-1])
 		}
 	}
@@ -165,9 +165,9 @@ func (s *server) transaction(x *exchange) *client.Problem {
 		return refusal
 	}
 	if refusal != nil || len(reply.Orders) == 0 ||
-		!slices.ContainsFunc(reply.Orders[0].Attempts, func(a order.Attempt) bool { return a.Hash == hash }) {
+		!slices.ContainsFunc(reply.Orders[0].Order().Attempts, func(a order.Attempt) bool { return a.Hash == hash }) {
 		return problem(client.CodeNotFound, "the transaction is on chain %d, but it is not in the journal", slot.Lane.ChainID)
 	}
-	x.sendOrder(http.StatusOK, reply.Orders[0])
+	x.sendOrder(http.StatusOK, reply.Orders[0].Order())
 	return nil
 }

@@ -36,7 +36,9 @@ func TestOrderShowsOnlyWhatIsTrue(t *testing.T) {
 	r := newRig(t, 1)
 	o := signedOrder(0)
 	show := func() client.Order {
-		r.always(wire.Reply{Orders: []*order.Order{new(*o)}})
+		var leaked order.Redacted // Only a store's bytes could put a signature there.
+		must.Get(leaked.UnmarshalMsg(must.Get(o.MarshalMsg(nil))))
+		r.always(wire.Reply{Orders: []order.Redacted{leaked}})
 		got := r.expect("GET /v1/orders/k", "", 200, "")
 		if bytes.Contains(got.body, []byte("eeee")) {
 			t.Errorf("a signature shows in %s", got.body)
@@ -70,7 +72,7 @@ func TestAnyKeyTravelsInAPath(t *testing.T) {
 	r := newRig(t, 2)
 	r.play(func(_ int, request *wire.Request) *wire.Reply {
 		if request.Get != nil {
-			return &wire.Reply{Orders: []*order.Order{openOrder(request.Get.Key)}}
+			return &wire.Reply{Orders: []order.Redacted{order.Redact(openOrder(request.Get.Key))}}
 		}
 		return new(verdict(wire.NeverExecutes, openOrder(request.Cancel[0])))
 	})
@@ -109,7 +111,7 @@ func TestLongWaitIsHeldInParts(t *testing.T) {
 		if asked.Add(1) == 3 {
 			o.State = order.Included
 		}
-		return &wire.Reply{Orders: []*order.Order{o}}
+		return &wire.Reply{Orders: []order.Redacted{order.Redact(o)}}
 	})
 	if got := as[client.Order](t, r.expect("GET /v1/orders/k?wait=sent&timeout=1h", "", 200, "")); got.State != client.Included {
 		t.Errorf("the wait ended at %s", got.State)
@@ -138,7 +140,7 @@ func TestJournalAndTransactions(t *testing.T) {
 			t.Errorf("asked shard %d for %+v", shard, request.Slots)
 		}
 		nonce := max(request.Slots.From.Nonce, 5)
-		return &wire.Reply{Orders: []*order.Order{signedOrder(nonce)}, More: nonce < 7}
+		return &wire.Reply{Orders: []order.Redacted{order.Redact(signedOrder(nonce))}, More: nonce < 7}
 	})
 	var nonces []uint64
 	for slot, err := range r.client().Journal(t.Context(), 9001, signerAddress, 0) {

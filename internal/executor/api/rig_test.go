@@ -56,7 +56,7 @@ func acceptAll(_ int, request *wire.Request) *wire.Reply {
 	reply := &wire.Reply{}
 	for _, submission := range request.Submit {
 		saved := &order.Order{Spec: submission.Spec, State: order.Queued, AcceptedAt: order.TimeOf(time.Now())}
-		reply.Results = append(reply.Results, wire.Result{Status: wire.Saved, Order: saved})
+		reply.Results = append(reply.Results, wire.Result{Status: wire.Saved, Order: order.Redact(saved)})
 	}
 	return reply
 }

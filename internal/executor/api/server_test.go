@@ -145,7 +145,7 @@ func (r *rig) hold() (held chan struct{}, release func()) {
 		case request.Cancel != nil:
 			return new(verdict(wire.NeverExecutes, openOrder("k")))
 		}
-		return &wire.Reply{Orders: []*order.Order{openOrder("k")}}
+		return &wire.Reply{Orders: []order.Redacted{order.Redact(openOrder("k"))}}
 	})
 	return held, release
 }

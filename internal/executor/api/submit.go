@@ -140,7 +140,7 @@ func answerTo(result wire.Result, unsure bool) answer {
 	if unsure && (result.Status == wire.AlreadySaved || result.Status == wire.StaleRevision) {
 		return answer{refusal: outcomeUnknown()}
 	}
-	saved := result.Order
+	saved := result.Order.Order()
 	switch result.Status {
 	case wire.Saved, wire.MayExecute:
 		return answer{status: http.StatusAccepted, saved: saved}

@@ -17,7 +17,7 @@ import (
 )
 
 func verdict(status wire.Status, saved *order.Order) wire.Reply {
-	return wire.Reply{Results: []wire.Result{{Status: status, Order: saved}}}
+	return wire.Reply{Results: []wire.Result{{Status: status, Order: order.Redact(saved)}}}
 }
 
 func TestEachVerdictHasItsStatus(t *testing.T) {
@@ -210,7 +210,7 @@ func (b *book) answer(shard int, request *wire.Request) *wire.Reply {
 			if reply.More = len(reply.Orders) == min(list.Limit, 2+5*shard); reply.More {
 				break
 			}
-			reply.Orders = append(reply.Orders, openOrder(key))
+			reply.Orders = append(reply.Orders, order.Redact(openOrder(key)))
 		}
 	}
 	return reply

@@ -102,7 +102,7 @@ func (w *world) get(key string, wait order.State) {
 		if rollbacks != w.checker.rollbacks {
 			since = 0
 		}
-		w.checker.got(key, since, reply.Orders)
+		w.checker.got(key, since, reply.Page())
 		return true
 	})
 }

@@ -188,7 +188,7 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 
 // answeredByRecovery audits the answers to a submission that only a recovery gives, and reports whether this was one.
 func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool {
-	if o := result.Order; o != nil && o.Adoption != nil {
+	if o := result.Order.Order(); o != nil && o.Adoption != nil {
 		require((result.Status == wire.AlreadySaved) == (spec.Call.Equal(o.Spec.Call) && spec.ChainID == o.Spec.ChainID), "adopted %s is answered with status %d", spec.Key, result.Status)
 		return true
 	}

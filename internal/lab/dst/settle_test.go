@@ -244,7 +244,7 @@ func (k *checker) auditScans(s *store) {
 	require(len(open) == 0, "%s lists an ended order as open", s.Name)
 	slots := 0
 	for _, id := range k.w.lanes {
-		for _, o := range ledger.Scan(s.disk, &wire.Request{Slots: &wire.Slots{From: order.Slot{Lane: id}, Limit: ledger.MaxPage}}).Orders {
+		for _, o := range ledger.Scan(s.disk, &wire.Request{Slots: &wire.Slots{From: order.Slot{Lane: id}, Limit: ledger.MaxPage}}).Page() {
 			slots++
 			require(k.slots[o.Slot()] == k.keys[o.Spec.Key], "%s lists %s in another's slot", s.Name, o.Spec.Key)
 		}

@@ -106,7 +106,7 @@ func TestAnOrderShowsThatItsTriggerCannotBeReadWhileThatLasts(t *testing.T) {
 		s.executor.heard = nil
 		s.receive(t, &wire.Message{Request: &wire.Request{Get: &wire.Get{Key: "a"}}})
 		s.receive(t, &wire.Message{Request: &wire.Request{List: &wire.List{Limit: 1}}})
-		read, listed := s.executor.heard[0].Reply.Orders[0].LastCheck, s.executor.heard[1].Reply.Orders[0].LastCheck
+		read, listed := s.executor.heard[0].Reply.Orders[0].Order().LastCheck, s.executor.heard[1].Reply.Orders[0].Order().LastCheck
 		if listed != read {
 			t.Errorf("a listing shows %+v, and a read %+v", listed, read)
 		}

@@ -65,8 +65,8 @@ func (l *Leader) confirmEarly(tickets []*ticket, results []wire.Result) {
 			continue
 		}
 		delete(l.early.keys, t.order.Spec.Key)
-		if r := results[i]; r.Status == wire.Saved && r.Order.State == order.Queued {
-			t.order, l.queue.tickets[r.Order.ID] = r.Order, t
+		if o := results[i].Order.Order(); results[i].Status == wire.Saved && o.State == order.Queued {
+			t.order, l.queue.tickets[o.ID] = o, t
 		} else {
 			l.queue.remove(t)
 		}

@@ -151,18 +151,18 @@ func (l *Leader) blindSpots() blindSpots {
 
 // shown returns an order as a client reads it. One whose trigger cannot be read says so as its last
 // check. That is not in the ledger, since a million orders may rest on one call.
-func (spots blindSpots) shown(o *order.Order) *order.Order {
+func (spots blindSpots) shown(o *order.Order) order.Redacted {
 	if o.State != order.Waiting || o.Early {
-		return o.Redacted()
+		return order.Redact(o)
 	}
 	if unreadable := spots[o.Spec.ChainID]; unreadable != nil {
 		if check := unreadable[o.Spec.Trigger.Probe.Digest()]; check != nil {
 			marked := *o
 			marked.LastCheck = check
-			return &marked
+			return order.Redact(&marked)
 		}
 	}
-	return o
+	return order.Redact(o)
 }
 
 // lister is a peer that is being sent a listing from the disk.
@@ -173,7 +173,7 @@ type lister struct {
 
 func (p lister) Send(m *wire.Message) {
 	for i, o := range m.Reply.Orders {
-		m.Reply.Orders[i] = p.shown(o)
+		m.Reply.Orders[i] = p.shown(o.Order())
 	}
 	p.Peer.Send(m)
 }

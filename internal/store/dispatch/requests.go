@@ -104,16 +104,15 @@ func (l *Leader) room(spec *order.Spec) wire.Status {
 func resultsReply(results []wire.Result) *wire.Reply {
 	size := 0
 	for i := range results {
-		o := results[i].Order
+		o := results[i].Order.Order()
 		if o == nil {
 			continue
 		}
 		// A small request can name large saved orders. An accepted one is no larger than its request.
 		accepted := results[i].Status == wire.Saved || results[i].Status == wire.AlreadySaved
 		if size += o.Msgsize(); size > ledger.MaxReplyBytes && !accepted {
-			o = nil
+			results[i].Order = order.Redacted{}
 		}
-		results[i].Order = o.Redacted()
 	}
 	return &wire.Reply{Results: results}
 }

@@ -128,13 +128,13 @@ func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result
 	adoption := *saved.Adoption
 	switch {
 	case callOf(spec) != chainCall{adoption.Slot.Lane.ChainID, adoption.Call} && spec.Revision == saved.Spec.Revision:
-		return wire.Result{Status: wire.Conflict, Order: saved}
+		return wire.Result{Status: wire.Conflict, Order: order.Redact(saved)}
 	case callOf(spec) != chainCall{adoption.Slot.Lane.ChainID, adoption.Call}:
-		return wire.Result{Status: wire.TooLate, Order: saved}
+		return wire.Result{Status: wire.TooLate, Order: order.Redact(saved)}
 	case adoption.Bare:
 		adoption.Bare = false
 		saved = l.update(saved, func(o *order.Order) { o.Spec, o.Adoption = spec, &adoption })
 		l.settleOCO(saved.State, spec)
 	}
-	return wire.Result{Status: wire.AlreadySaved, Order: saved}
+	return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(saved)}
 }

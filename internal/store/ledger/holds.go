@@ -27,7 +27,7 @@ func (l *Ledger) mayHaveRun(o *order.Order) bool {
 // is kept, to suggest the key for an outside transaction that made it.
 func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
 	if saved != nil && saved.Failure == nil && compareSaved(saved, spec) == wire.AlreadySaved {
-		return wire.Result{Status: wire.AlreadySaved, Order: l.release(saved)}
+		return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(l.release(saved))}
 	}
 	// A revision waits too, since it is too late if the order has run.
 	l.recovery.addClaim(spec)

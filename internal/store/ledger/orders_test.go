@@ -201,7 +201,7 @@ func TestScans(t *testing.T) {
 		describe := func(request wire.Request) string {
 			reply := ledger.Scan(r.disk, &request)
 			var words []string
-			for _, o := range reply.Orders {
+			for _, o := range reply.Page() {
 				words = append(words, o.Spec.Key)
 				if o.HasSlot() && o.Newest().Signature != [65]byte{} {
 					r.Error("a scan returned a signature")

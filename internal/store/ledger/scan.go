@@ -50,7 +50,7 @@ func readPage(view Disk, index iter.Seq2[[]byte, []byte], limit int, reply *wire
 		if reply.More = len(reply.Orders) == PageSize(limit) || size > MaxReplyBytes; reply.More {
 			return
 		}
-		o := readOrders(view, []order.ID{decodeID(id)})[0].Redacted()
+		o := order.Redact(readOrders(view, []order.ID{decodeID(id)})[0])
 		reply.Orders, size = append(reply.Orders, o), size+o.Msgsize()
 	}
 }

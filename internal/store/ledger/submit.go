@@ -30,9 +30,9 @@ func (l *Ledger) submit(s Submission) wire.Result {
 		return l.repeatAdopted(saved, spec)
 	case saved != nil:
 		if status := compareSaved(saved, spec); status == wire.AlreadySaved {
-			return wire.Result{Status: status, Order: l.release(saved)}
+			return wire.Result{Status: status, Order: order.Redact(l.release(saved))}
 		} else if status != wire.Saved {
-			return wire.Result{Status: status, Order: saved}
+			return wire.Result{Status: status, Order: order.Redact(saved)}
 		}
 	}
 	switch {
@@ -46,10 +46,10 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	}
 	fresh := l.accept(spec)
 	if saved == nil {
-		return wire.Result{Status: wire.Saved, Order: l.create(fresh)}
+		return wire.Result{Status: wire.Saved, Order: order.Redact(l.create(fresh))}
 	}
 	fresh.ID, fresh.AcceptedAt = saved.ID, saved.AcceptedAt
-	return wire.Result{Status: wire.Saved, Order: l.put(saved, &fresh)}
+	return wire.Result{Status: wire.Saved, Order: order.Redact(l.put(saved, &fresh))}
 }
 
 // needsRoom is false for a revision that is no larger, so that a full store still lets a stop trail.
@@ -114,11 +114,11 @@ func (l *Ledger) cancel(key string) wire.Result {
 	o = l.stop(o, &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"})
 	switch {
 	case o.State == order.Failed && !l.mayHaveRun(o):
-		return wire.Result{Status: wire.NeverExecutes, Order: o}
+		return wire.Result{Status: wire.NeverExecutes, Order: order.Redact(o)}
 	case o.State == order.Confirmed:
-		return wire.Result{Status: wire.Executed, Order: o}
+		return wire.Result{Status: wire.Executed, Order: order.Redact(o)}
 	}
-	return wire.Result{Status: wire.MayExecute, Order: o}
+	return wire.Result{Status: wire.MayExecute, Order: order.Redact(o)}
 }
 
 // stop fails an open order that has no slot. One that has is only marked for a no-op, since its
