@@ -166,8 +166,9 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		if !old.Ended() {
 			k.open--
 		}
-		for _, spec := range r.sent { // The chain does not show which of these ran.
-			if spec.OCO != "" && spec.Call.Equal(o.Spec.Call) {
+		for _, spec := range r.sent { // The chain does not show which of these ran, but one that was refused did not.
+			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !spec.Equal(k.ranAs(o))
+			if spec.OCO != "" && spec.Call.Equal(o.Spec.Call) && !refused {
 				k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
 			}
 		}
