@@ -48,7 +48,7 @@ const strangersAdvice = "If the stores' disks may have been rolled back, run `ke
 	"Before you resume a halted lane or chain, use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` for the others."
 
 func recovering() *client.Problem {
-	return problem(client.CodeRecovering, "the store has lost its latest history, in which this key may have run; never use a new key for this order, "+
+	return problem(client.CodeRecovering, "this key may have run in a transaction that the store does not hold; never use a new key for this order, "+
 		"replay your cancellations, and send the same request again once the operator has ended the recovery")
 }
 

@@ -49,6 +49,9 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	if l.version < 3 {
 		l.clearSettingsVersions()
 	}
+	if l.outsideResolved {
+		l.clearSuspects()
+	}
 	l.keepRecovering()
 	l.runTimers()
 	created := int(l.meta.LastOrder - before)

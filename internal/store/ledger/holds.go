@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -8,7 +10,8 @@ import (
 )
 
 // An order that was open when its store went back in time may since have run, or been cancelled.
-// The chain shows the first, and only its client knows the second.
+// The chain shows the first, and only its client knows the second. An order whose call an outside
+// transaction has made may have run too, until that is adopted, dismissed or reorganised away.
 
 func hold(o *order.Order, why order.Hold) { o.State, o.Early, o.Hold = order.Waiting, true, why }
 
@@ -17,7 +20,10 @@ func heldInDoubt(o *order.Order) bool { return o.Hold == order.InDoubt || o.Hold
 // mayHaveRun reports whether the lost history can have signed a key, whose order is o or nil. That
 // includes a failed one if the store has served its old state, since it cannot tell for how long.
 func (l *Ledger) mayHaveRun(o *order.Order) bool {
-	if !l.Recovering() || o == nil || heldInDoubt(o) {
+	switch {
+	case o != nil && heldInDoubt(o):
+		return true
+	case o == nil || !l.Recovering():
 		return l.Recovering()
 	}
 	return l.recovery.Rollback.ServedSince != 0 && o.State == order.Failed && !o.HasSlot() && o.Adoption == nil
@@ -30,7 +36,9 @@ func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
 		return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(l.release(saved))}
 	}
 	// A revision waits too, since it is too late if the order has run.
-	l.recovery.addClaim(spec)
+	if l.Recovering() {
+		l.recovery.addClaim(spec)
+	}
 	return wire.Result{Status: wire.Recovering}
 }
 
@@ -74,4 +82,37 @@ func (l *Ledger) endDoubt(o *order.Order) {
 			o.Hold = order.Unclaimed
 		}
 	})
+}
+
+// holdSuspects keeps unsigned orders from being signed, cancelled for good or expired.
+func (l *Ledger) holdSuspects(suspects []*order.Order) {
+	slices.SortFunc(suspects, func(a, b *order.Order) int { return cmp.Compare(a.ID, b.ID) })
+	for _, o := range suspects {
+		switch {
+		case o.HasSlot() || heldInDoubt(o):
+		case o.Hold == order.Unclaimed:
+			l.update(o, func(o *order.Order) { hold(o, order.InDoubt) })
+		default:
+			l.update(o, func(o *order.Order) { hold(o, order.Wanted) })
+		}
+	}
+}
+
+// clearSuspects ends a command that has resolved outside transactions. It moves on the orders whose
+// calls none of the others makes.
+func (l *Ledger) clearSuspects() {
+	if l.outsideResolved = false; l.Recovering() {
+		return
+	}
+	made := map[chainCall]bool{}
+	for _, c := range l.chains {
+		for _, tx := range c.outside {
+			made[chainCall{c.ID, tx.Call}] = true
+		}
+	}
+	for _, o := range l.unsigned() {
+		if heldInDoubt(o) && !made[callOf(o.Spec)] {
+			l.endDoubt(o)
+		}
+	}
 }

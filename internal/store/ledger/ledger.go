@@ -57,6 +57,8 @@ type Ledger struct {
 	now     order.Time
 	time    order.Interval
 	changes []Change
+	// outsideResolved means that an outside transaction has been adopted, dismissed or undone.
+	outsideResolved bool
 }
 
 // chain is a chain's state with its lanes and remembered blocks.

@@ -62,6 +62,7 @@ func (c *chain) recordOutside(tx *Outside) {
 
 func (l *Ledger) dropOutside(chainID uint64, hash common.Hash) {
 	l.chains[chainID].setOutside(hash, nil)
+	l.outsideResolved = true
 }
 
 // undoOutside forgets the outside transactions of every block from a number on.

@@ -167,7 +167,7 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 // suspectLostJournal looks for an outside transaction of the newest block that made the very call
 // of an order that we may still send: that is how a forgotten slot would look.
 func (l *Ledger) suspectLostJournal(c *chain, outside []*wire.Receipt) {
-	if len(outside) == 0 || c.Halt != "" && !c.Doubt.Lifts {
+	if len(outside) == 0 || l.Recovering() { // A recovery has halted every chain and holds every order.
 		return
 	}
 	// A million orders may be open, so a checksum rules out nearly all before any digest is made.
@@ -176,16 +176,18 @@ func (l *Ledger) suspectLostJournal(c *chain, outside []*wire.Receipt) {
 		checksums[receipt.Tx.Checksum], made[receipt.Tx.Call] = true, i
 	}
 	first := len(outside) // The first is named, whatever the order of the scan.
+	var suspects []*order.Order
 	for o := range l.orders.byID.all {
 		if !resident(o) || o.Spec.ChainID != c.ID || !checksums[crc32.ChecksumIEEE(o.Spec.Call.Data)] {
 			continue
 		}
 		if i, ok := made[o.Spec.Call.Digest()]; ok {
-			first = min(first, i)
+			first, suspects = min(first, i), append(suspects, o)
 		}
 	}
-	if first < len(outside) {
+	l.holdSuspects(suspects)
+	if first < len(outside) && (c.Halt == "" || c.Doubt.Lifts) {
 		c.alarm(alarm{Signer: outside[first].Signer, Shard: fmt.Sprintf(
-			"transaction %s on chain %d is not in the journal but makes an open order's call, so the journal may have lost data", outside[first].Hash, c.ID)})
+			"transaction %s on chain %d is not in the journal but makes an open order's call, so the journal may have lost data; `kestrel recover list` shows the order", outside[first].Hash, c.ID)})
 	}
 }

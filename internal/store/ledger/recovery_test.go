@@ -343,3 +343,33 @@ func TestEachRestoreOfOneBackupNumbersItsEventsApart(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOrderWhoseCallAnOutsideTransactionMadeDoesNotEndUntilThatIsResolved(t *testing.T) {
+	run(t, func(r *rig) {
+		ran, twin := spec("ran"), spec("twin", func(s *order.Spec) { s.Call.Data = []byte("ran") })
+		dismissed, undone := spec("dismissed"), spec("undone")
+		for _, s := range []*order.Spec{ran, twin, dismissed, undone} {
+			r.submit(s, wire.Saved)
+		}
+		hash, other := r.ranOutside(ran), r.ranOutside(dismissed)
+		r.finalize()
+		r.cancel("ran", wire.MayExecute)
+		r.cancel("dismissed", wire.MayExecute)
+		r.submit(twin, wire.AlreadySaved)
+		r.submit(spec("twin", func(s *order.Spec) { s.Revision = 1 }), wire.Recovering)
+
+		r.ranOutside(undone)
+		r.expect("undone", order.Waiting, "")
+		r.mineAt(r.Chain(1).Cursor.Number)
+		r.expect("undone", order.Queued, "")
+
+		r.pass(2 * time.Hour)
+		r.expect("twin", order.Waiting, "")
+		r.adopt("ran", hash, "")
+		r.expect("ran", order.Confirmed, "")
+		r.expect("twin", order.Failed, order.Expired)
+		r.expect("dismissed", order.Waiting, order.Cancelled)
+		r.step(wire.Recover{Dismiss: []common.Hash{other}})
+		r.expect("dismissed", order.Failed, order.Cancelled)
+	})
+}
