@@ -1,25 +1,29 @@
 #!/usr/bin/env bash
 # Removes each safeguard in turn, through a build overlay, and lists the tests that notice.
 # It fails if none does. Its arguments go to the tests, as in: -seeds 1000
+# With --check it only makes sure that each safeguard is still where this script looks for it.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
 flags=("$@")
-go test ./lab/dst "${flags[@]}"
+unnoticed=0
+[[ ${1-} == --check ]] || go test ./lab/dst "${flags[@]}"
 
 # without NAME FILE TEXT REPLACEMENT
 without() {
   local source
   source=$(<"$2")
   [[ $source == *"$3"* ]] || { echo "$2 no longer holds: $3" >&2; exit 1; }
+  [[ ${flags[0]-} != --check ]] || return 0
   printf '%s\n' "${source/"$3"/"$4"}" >"$scratch/changed.go"
   printf '{"Replace": {"%s": "%s"}}' "$PWD/$2" "$scratch/changed.go" >"$scratch/overlay.json"
-  go test -overlay "$scratch/overlay.json" -c -o "$scratch/test" ./sim
+  go test -overlay "$scratch/overlay.json" -c -o "$scratch/test" ./lab/dst
   echo "Without $1:"
-  if "$scratch/test" -failures 1000000 "${flags[@]}" >"$scratch/out"; then
+  if (cd lab/dst && "$scratch/test" -failures 1000000 "${flags[@]}") >"$scratch/out"; then
     echo "  no test noticed"
-    exit 1
+    unnoticed=1
+    return
   fi
   awk '/^--- FAIL/ && $3 != "TestSeeds" { if (n++ < 3) names = names " " $3 } END { print "  " n + 0 " scenarios failed" names }' "$scratch/out"
   sed -nE 's/.*: ([0-9]+ of [0-9]+ seeds failed).*/  \1/p' "$scratch/out"
@@ -38,7 +42,7 @@ without "commit before broadcast" store/dispatch/stream.go 'failpoint.Reach(fail
     }
   }'
 without "the freshness stamp" store/dispatch/stream.go 'stale = stale && movesMoney' 'stale = false && movesMoney'
-without "waiting for finality" store/ledger/observe.go 'l.finalize(c, final.Number)' 'l.finalize(c, c.Cursor.Number)'
+without "waiting for finality" store/ledger/observe.go 'l.finalize(c, number)' 'l.finalize(c, c.Cursor.Number)'
 without "the restart gate" store/replica/consensus/core.go 'c.shutGate()' 'c.shutGate(); c.openGate(0, Position{})'
 without "one slot for each key" store/ledger/journal.go 'case o.State != order.Queued:' 'case o.Ended():'
 without "the check of a revision" store/ledger/journal.go ' || o.Spec.Revision != tx.Revision' ''
@@ -46,16 +50,19 @@ without "only no-ops after a stop" store/ledger/journal.go 'case o.Failure != ni
 without "exclusive turns" store/ledger/groups.go 'ln.Mined <= slot.Nonce' 'ln == nil'
 without "oco turns" store/ledger/groups.go 'g.Won || len(l.notFinal(g.Slots)) > 0' 'g.Won'
 without "saving changed blocks" store/ledger/blocks.go 'c.unsavedFrom = min(c.unsavedFrom, b.Ref.Number)' ''
-without "the halt after a reorg of a final block" store/ledger/blocks.go 'c.Halt = fmt.Sprintf("final block' '_ = fmt.Sprintf("final block'
+without "the halt after a reorg of a final block" store/ledger/observe.go '!l.forkAccepted(c) && (' 'false && ('
 without "waiting for a block's last part" store/ledger/observe.go 'if b.More {' 'if false {'
 without "the order of parts" store/ledger/observe.go 'b.Part != 0 && b.Part != begun.Parts' 'false'
 without "forgetting the parts before one that fails" store/ledger/observe.go 'begun.Parts, c.unsavedFrom = 0,' 'c.unsavedFrom ='
-without "skipping the lanes of earlier parts" store/ledger/observe.go ' || begun.moveOf(ln) >= 0' ''
+without "skipping the receipts of earlier parts" store/ledger/receipts.go 'u.position < p.taken' 'false'
 without "comparing only between whole blocks" store/ledger/observe.go ' && c.newest().Ref == c.Cursor' ''
 without "undoing an unfinished block" store/ledger/blocks.go '> 0 && c.newest().Ref.Number >= from' '> 0 && c.Cursor.Number >= from'
 without "saving an unfinished block" store/ledger/checkpoint.go 'c.newest().Ref.Number+1' 'c.Cursor.Number+1'
-without "whole signers in a part" executor/follow/parts.go 'rest[end].Signer == rest[end-1].Signer' 'false'
-without "whole blocks for strangers" executor/follow/follow.go 'len(seen.Strangers) == 0 && ' ''
 without "answering for the first part that fails" store/dispatch/following.go 'answer == nil || !answer.Stopped' 'true'
 without "several blocks in an entry" store/dispatch/proposals.go 'pacedBytes+size' '1+size'
 without "a no-op's last offer" executor/lane/blocking.go 'l.blockedFor(s) >= ceilingAfter' 'false'
+without "the agreed time" store/clock/clock.go 'clocks, majority := a.known(now, own), len(a.voters)/2+1' 'clocks, majority := []order.Interval{{Earliest: own, Latest: own}}, 1'
+without "the witnesses" store/dispatch/witnessing.go 'c := &t.Commit; l.lacks(c)' 'c := &t.Commit; false'
+without "stopping timers until witnesses are heard" store/dispatch/proposals.go 'Margin: l.timerMargin()' 'Margin: l.now.Margin'
+without "agreed blocks for finality" store/ledger/observe.go 'agreed := c.agreedTo()' 'agreed := c.Cursor.Number'
+exit "$unnoticed"
