@@ -34,7 +34,7 @@ const (
 
 var (
 	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
-	lineEnd   = regexp.MustCompile(`\r\n?|\n`)
+	lineEnd   = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 	// No error repeats a field, in case someone pasted a secret into it.
 	errScope = errors.New("the scope must be read, submit or admin")
@@ -121,7 +121,7 @@ func edit(path string, change func(lines []string) ([]string, error)) error {
 
 // split takes any line ending: the first comment would otherwise swallow every token.
 func split(text []byte) []string {
-	return lineEnd.Split(strings.TrimRight(string(textfile.Decode(text)), "\r\n"), -1)
+	return strings.Split(strings.TrimRight(lineEnd.Replace(string(textfile.Decode(text))), "\n"), "\n")
 }
 
 func fields(line string) []string {

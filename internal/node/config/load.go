@@ -100,8 +100,11 @@ func Parse(path string, text []byte) (*Cluster, error) {
 
 // LoadNode reads a configuration and one identity's credentials.
 func LoadNode(path string, id pki.Identity, log *slog.Logger) (*Node, error) {
-	cluster, err := loadFor(path, id)
+	cluster, err := Load(path)
 	if err != nil {
+		return nil, err
+	}
+	if cluster, err = cluster.seenBy(id, path); err != nil {
 		return nil, err
 	}
 	paths := PathsOf(path)
@@ -113,18 +116,16 @@ func LoadNode(path string, id pki.Identity, log *slog.Logger) (*Node, error) {
 	return node, node.loadCredential(paths, id)
 }
 
-// loadFor gives only an executor the chains' URLs, so no other host needs their secrets.
-func loadFor(path string, id pki.Identity) (*Cluster, error) {
-	cluster, err := Load(path)
-	if err != nil {
-		return nil, err
-	}
+// seenBy returns a copy in which only an executor has the chains' URLs, so no other host needs their secrets.
+func (c *Cluster) seenBy(id pki.Identity, path string) (cluster *Cluster, err error) {
+	cluster = new(*c)
+	cluster.Chains = slices.Clone(c.Chains)
 	if all := cluster.Identities(); !slices.Contains(all, id) {
 		return nil, fmt.Errorf("%s: no [[%s]] is named %q; there are %s", path, id.Role, id.Name, namesOf(all, id.Role))
 	}
 	for i := range cluster.Chains {
 		chain := &cluster.Chains[i]
-		if id.Role != pki.Executor {
+		if chain.RPC = slices.Clone(chain.RPC); id.Role != pki.Executor {
 			chain.RPC = nil
 		}
 		for j, source := range chain.RPC {

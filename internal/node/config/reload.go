@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -44,18 +46,38 @@ func (n *Node) KeepReloading(ctx context.Context, prepare func(*Cluster) error) 
 type reloader struct {
 	node    *Node
 	prepare func(*Cluster) error
-	// last is what the last read gave, or mistake why it gave nothing.
+	// parsed is the last text that had no mistake. Parsing costs far more than reading.
+	text   []byte
+	parsed *Cluster
+	// last is what the last read gave, and told its description, or mistake why it gave nothing.
 	last    *Cluster
+	told    *wire.Configuration
 	mistake string
 	// rest counts the reads until prepare is asked again.
 	rest int
 }
 
+func (r *reloader) load() (*Cluster, error) {
+	n := r.node
+	text, err := textfile.Read(n.file)
+	if err != nil {
+		return nil, err
+	}
+	if r.parsed == nil || !bytes.Equal(text, r.text) {
+		parsed, err := Parse(n.file, text)
+		if err != nil {
+			return nil, err
+		}
+		r.text, r.parsed = text, parsed
+	}
+	return r.parsed.seenBy(pki.Identity{Name: n.Name, Role: n.role}, n.file) // A URL may be in a file of its own.
+}
+
 func (r *reloader) read() {
 	n := r.node
-	written, err := loadFor(n.file, pki.Identity{Name: n.Name, Role: n.role})
+	written, err := r.load()
 	if mistake := fmt.Sprint(err); mistake != r.mistake || !reflect.DeepEqual(written, r.last) {
-		r.last, r.mistake, r.rest = written, mistake, 0
+		r.last, r.told, r.mistake, r.rest = written, nil, mistake, 0
 		return
 	}
 	if r.rest > 0 {
@@ -82,8 +104,11 @@ func (r *reloader) apply(written *Cluster) (waiting []string, err error) {
 	n := r.node
 	current := n.Current()
 	next := current.reloaded(written)
+	if r.told == nil {
+		r.told = new(written.Describe())
+	}
 	n.mu.Lock()
-	err = n.contradiction(new(written.Describe()))
+	err = n.contradiction(r.told)
 	n.mu.Unlock()
 	if err != nil {
 		return nil, err

@@ -74,7 +74,7 @@ func TestDigestsAreOfMeaning(t *testing.T) {
 func reloading(t *testing.T, id pki.Identity) (*reloader, func(text []byte) wire.Warning) {
 	path := filepath.Join(t.TempDir(), FileName)
 	must.Do(t, os.WriteFile(path, []byte(twoShards), 0o600))
-	node := &Node{Name: id.Name, role: id.Role, file: path, Cluster: must.Get(loadFor(path, id)), Log: slog.New(slog.DiscardHandler), Warnings: warning.NewBoard(nil)}
+	node := &Node{Name: id.Name, role: id.Role, file: path, Cluster: must.Get(must.Get(Load(path)).seenBy(id, path)), Log: slog.New(slog.DiscardHandler), Warnings: warning.NewBoard(nil)}
 	r := &reloader{node: node}
 	return r, func(text []byte) wire.Warning {
 		must.Do(t, os.WriteFile(path, text, 0o600))
