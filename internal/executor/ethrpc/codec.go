@@ -7,7 +7,6 @@ import (
 	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/holiman/uint256"
 	"github.com/valyala/fastjson"
 
@@ -141,12 +140,6 @@ func (d *decoder) header(block *fastjson.Value) (h chain.Head) {
 		}
 	}
 	return h
-}
-
-// hashesRight reports whether a header's fields give its hash, as they do on a chain whose headers are Ethereum's.
-func hashesRight(block *fastjson.Value) bool {
-	var header types.Header
-	return !isNull(block) && header.UnmarshalJSON(block.MarshalTo(nil)) == nil && header.Hash() == new(decoder).hash(block.Get("hash"))
 }
 
 func isNull(v *fastjson.Value) bool { return v == nil || v.Type() == fastjson.TypeNull }
