@@ -70,7 +70,9 @@ func (l *Ledger) update(old *order.Order, edit func(*order.Order)) *order.Order 
 	return l.put(old, &fresh)
 }
 
+// put is the one way in which an order is created or changed.
 func (l *Ledger) put(old, fresh *order.Order) *order.Order {
+	mustBeLegal(old, fresh)
 	e := l.orders.byID.get(fresh.ID)
 	if e == nil {
 		e = l.orders.add(fresh)

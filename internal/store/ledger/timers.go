@@ -1,6 +1,10 @@
 package ledger
 
-import "github.com/kestrel-perps/kestrel/internal/order"
+import (
+	"math"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
 
 // timersPerApply bounds a command's time when many orders fall due or expire together.
 const timersPerApply = 4096
@@ -21,7 +25,7 @@ func timerOf(o *order.Order) timer {
 		return timer{1, o.ID} // As soon as the time is agreed.
 	case o.Early && o.Hold == 0:
 		return timer{o.Spec.NotBefore, o.ID}
-	case o.Deadline != 0:
+	case o.Deadline != 0 && o.Deadline < math.MaxInt64:
 		return timer{o.Deadline + 1, o.ID}
 	}
 	return timer{}

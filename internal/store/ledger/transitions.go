@@ -1,0 +1,78 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// mustBeLegal stops the node before it saves or shows a change that could give a key two effects. Every
+// rule refuses a bad command before it changes an order, so only a bug in this package comes here.
+func mustBeLegal(old, fresh *order.Order) {
+	if err := checkTransition(old, fresh); err != nil {
+		panic(fmt.Sprintf("ledger: illegal change of order %d, to state %s: %v", fresh.ID, fresh.State, err))
+	}
+}
+
+// checkTransition says why fresh may not replace old, which is nil for a new order.
+func checkTransition(old, fresh *order.Order) error {
+	if old == nil {
+		old = &order.Order{ID: fresh.ID, Spec: fresh.Spec}
+	}
+	switch {
+	case old.ID != fresh.ID || old.Spec != fresh.Spec && old.Spec.Key != fresh.Spec.Key:
+		return errors.New("its key or ID changes")
+	case !fresh.Ended() && fresh.HasSlot() != (fresh.State >= order.Sent):
+		return errors.New("an open order has a slot exactly if it is sent or included")
+	case old.State != fresh.State && !mayMove(old, fresh):
+		return fmt.Errorf("it cannot get there from state %s", old.State)
+	case !old.HasSlot():
+		return checkFirstAttempt(old, fresh)
+	}
+	return checkSlot(old, fresh)
+}
+
+// mayMove reports whether an order may go from one state to another. A new order comes from state zero.
+func mayMove(old, fresh *order.Order) bool {
+	if fresh.Adoption != nil {
+		// An outside transaction ends a key whose own call has not run, and never will.
+		return fresh.Ended() && !callRan(old) && (old.Ended() || !old.HasSlot())
+	}
+	switch fresh.State {
+	case order.Waiting, order.Queued:
+		return old.State <= order.Queued
+	case order.Sent: // A fence's no-op starts here, and a reorg comes back.
+		return old.State == 0 || old.State == order.Queued || old.State == order.Included
+	case order.Included:
+		return old.State == order.Sent && fresh.Inclusion != nil
+	case order.Confirmed:
+		return old.State == order.Included && fresh.Inclusion != nil && fresh.Inclusion.Outcome == order.CallSucceeded
+	case order.Failed: // A signed call can run until its nonce is used by something else.
+		return !old.Ended() && (!old.HasSlot() || fresh.Inclusion != nil && fresh.Inclusion.Outcome != order.CallSucceeded)
+	}
+	return false
+}
+
+func checkFirstAttempt(old, fresh *order.Order) error {
+	if fresh.HasSlot() && (old.Ended() || len(fresh.Attempts) > 1) {
+		return errors.New("only an open order takes a slot, with one attempt")
+	}
+	return nil
+}
+
+// checkSlot holds the rules for an order that has been signed.
+func checkSlot(old, fresh *order.Order) error {
+	had := len(old.Attempts)
+	switch added := len(fresh.Attempts) - had; {
+	case old.Signer != fresh.Signer || old.Nonce != fresh.Nonce:
+		return errors.New("its slot changes")
+	case old.Spec != fresh.Spec && fresh.Adoption == nil:
+		return errors.New("its call changes after it was signed")
+	case added < 0 || added > 1 || fresh.Attempts[had-1].Hash != old.Newest().Hash:
+		return errors.New("its attempts are rewritten")
+	case added == 1 && fresh.Newest().Kind != order.Noop && (old.Newest().Kind == order.Noop || old.Ended()):
+		return errors.New("a call follows a no-op, or the order's end")
+	}
+	return nil
+}
