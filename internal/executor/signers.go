@@ -74,7 +74,7 @@ func (s *signers) run(ctx context.Context) {
 }
 
 func (s *signers) refusedBy(peer *signer, refusal *wire.Refusal) {
-	if refusal.Signer = peer.Name; refusal.Order != 0 {
+	if refusal.Signer = peer.Name; refusal.Kind() != wire.SignerUnavailable {
 		s.mu.Lock()
 		peer.slowAt = time.Now()
 		s.mu.Unlock()

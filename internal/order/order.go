@@ -26,7 +26,13 @@ func (o *Order) Slot() Slot { return Slot{Lane: LaneID{o.Spec.ChainID, o.Signer}
 func (o *Order) Newest() *Attempt { return &o.Attempts[len(o.Attempts)-1] }
 
 // CancelledInAdvance reports whether the key was cancelled before any order was saved under it.
-func (o *Order) CancelledInAdvance() bool { return o.Spec.ChainID == 0 }
+func (o *Order) CancelledInAdvance() bool { return o.Spec.IsTombstone() }
+
+// Tombstone returns the spec that bars a key which was cancelled in advance. It is stored as one without a chain.
+func Tombstone(key string) *Spec { return &Spec{Key: key} }
+
+// IsTombstone reports whether the spec only bars its key.
+func (s *Spec) IsTombstone() bool { return s.ChainID == 0 }
 
 // ExpiredAt reports whether the call may no longer be signed at time now.
 func (o *Order) ExpiredAt(now Time) bool { return o.Deadline != 0 && now > o.Deadline }
@@ -122,6 +128,12 @@ func (l *Lane) ModeOn(c *Chain) Mode {
 
 // Unmined returns how many slots wait for a block.
 func (l *Lane) Unmined() int { return int(l.Next - min(l.Mined, l.Next)) }
+
+// WholeChain names a chain itself, for its follower's lease or its settings. It is stored as a lane without a signer.
+func WholeChain(chainID uint64) LaneID { return LaneID{ChainID: chainID} }
+
+// IsWholeChain reports whether the ID names a chain, and not one of its lanes.
+func (l LaneID) IsWholeChain() bool { return l == WholeChain(l.ChainID) }
 
 // Compare orders lanes by chain, then signer.
 func (l LaneID) Compare(m LaneID) int {

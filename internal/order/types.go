@@ -116,6 +116,10 @@ const (
 // Reason says why an order failed.
 type Reason string
 
+// Undecided is no reason to fail: nothing is known against the order, and it is tried again later.
+// A Failure with this reason only explains a delay.
+const Undecided Reason = ""
+
 // The reasons.
 const (
 	PreconditionFailed Reason = "precondition_failed"
@@ -140,7 +144,7 @@ type Failure struct {
 // Order is a saved order and all that has happened to it.
 type Order struct {
 	ID ID
-	// Spec holds only the key if the order was cancelled in advance.
+	// Spec is a Tombstone if the order was cancelled in advance.
 	Spec       *Spec
 	State      State
 	AcceptedAt Time
@@ -154,7 +158,7 @@ type Order struct {
 	// Failure is why a Failed order failed. On an open order it is why the call is being replaced
 	// by a no-op, and is dropped if the call wins.
 	Failure *Failure
-	// LastCheck is the check that last sent a triggered order back to rest or, without a reason,
+	// LastCheck is the check that last sent a triggered order back to rest or, if it is Undecided,
 	// why a queued order cannot be signed yet.
 	LastCheck *LastCheck
 	// Signer and Nonce are set for ever with the first attempt.
@@ -266,7 +270,7 @@ type Inclusion struct {
 	Revert string
 }
 
-// LaneID is one signer address on one chain.
+// LaneID is one signer address on one chain. Leases and settings also take a WholeChain.
 type LaneID struct {
 	ChainID uint64
 	Signer  common.Address

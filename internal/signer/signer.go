@@ -135,7 +135,7 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 	}
 	switch {
 	case refusal == nil:
-	case refusal.Order == 0 || refusal.Abstains:
+	case refusal.Kind() != wire.PolicyForbids:
 		s.refuse(conn, causeUnable, refusal)
 	default:
 		s.log.Warn("policy forbids a transaction", "executor", conn.Peer.Name, "lane", request.Lane, "rule", refusal.Detail)

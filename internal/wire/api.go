@@ -78,7 +78,7 @@ const (
 	Oldest = Latest - 1
 )
 
-// Configure changes a lane's settings, or its whole chain's if the signer is zero. Setting a mode
+// Configure changes a lane's settings, or an order.WholeChain's. Setting a mode
 // other than Paused also clears a halt. Nil and zero fields are left alone.
 type Configure struct {
 	Lane        order.LaneID

@@ -53,7 +53,7 @@ const (
 // Verdict is why an order of a batch was not signed.
 type Verdict struct {
 	Order order.ID
-	// Failure has no reason if nothing is known against the order, which is then tried again later.
+	// Failure is order.Undecided if nothing is known against the order, which is then tried again later.
 	Failure order.Failure
 	// Block is the block that was checked.
 	Block uint64
@@ -129,12 +129,12 @@ type Unsigned struct {
 }
 
 // Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.
+// Kind says how to read it.
 type Refusal struct {
 	Lane  order.LaneID
 	Epoch order.Epoch
 	Write uint64
-	// Order is the first that policy forbids; those before it were handed to the journal. If it is
-	// zero, this signer could not serve the request, and another may.
+	// Order is the first that policy forbids; those before it were handed to the journal.
 	Order  order.ID
 	Detail string
 	// Fees means that only the price was forbidden, not the call.

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -52,9 +50,9 @@ type settingsChange struct {
 	seen version
 }
 
-// settingsIn finds a lane's settings, or its chain's if the signer is zero.
+// settingsIn finds a lane's settings, or a whole chain's.
 func settingsIn(overview *wire.Overview, id order.LaneID) (settings order.Settings, found bool) {
-	if id.Signer != (common.Address{}) {
+	if !id.IsWholeChain() {
 		if i := findLane(overview, id); i >= 0 {
 			return overview.Lanes[i].Lane.Settings(), true
 		}

@@ -105,7 +105,7 @@ type Result struct {
 }
 
 func unknown(format string, args ...any) Result {
-	return Result{Failure: order.Failure{Detail: fmt.Sprintf(format, args...)}}
+	return Result{Failure: order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf(format, args...)}}
 }
 
 func failed(reason order.Reason, format string, args ...any) Result {
@@ -121,7 +121,7 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	}
 	result := Result{Passed: true, Gas: c.gas}
 	for i, at := range c.reads[len(c.after):] {
-		if verdict := c.condition(i, &answers[at]); verdict.Failure.Reason != "" {
+		if verdict := c.condition(i, &answers[at]); verdict.Failure.Reason != order.Undecided {
 			if verdict.Wick = i == len(c.spec.Preconditions); answers[at].Agreed {
 				verdict.Support = wire.Confirmed
 			}

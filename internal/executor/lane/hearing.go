@@ -81,7 +81,7 @@ func (l *Lane) heard(answers []chain.Answer) {
 	for _, c := range h.open {
 		delete(h.listed, c.item.Order)
 		switch result := c.hearing.Result(answers); {
-		case result.Failure.Reason == "":
+		case result.Failure.Reason == order.Undecided:
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 		case c.slot.doubt.Standing < evidence.Unconfirmed: // It has passed a check since.

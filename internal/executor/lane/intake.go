@@ -134,7 +134,7 @@ func (l *Lane) check(work *wire.Work) {
 	j.refused = func(refusal *wire.Refusal) {
 		failure := order.Failure{Reason: order.Policy, Detail: refusal.Detail}
 		if !j.unanimous {
-			failure = order.Failure{Detail: fmt.Sprintf("%s refuses it, and not every signer can be asked: %s", refusal.Signer, refusal.Detail)}
+			failure = order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf("%s refuses it, and not every signer can be asked: %s", refusal.Signer, refusal.Detail)}
 		} else if j.price {
 			failure.Reason = ""
 		}
@@ -209,15 +209,15 @@ func (in *intake) gasLimit(i int, estimate uint64, answers []chain.Answer) (uint
 // its gas is for the signers to say, since this executor's file may be the odd one.
 func (l *Lane) priceOriginal(spec *order.Spec, gas uint64, budget *uint256.Int) (order.Fees, *order.Failure) {
 	if gas > l.head.GasLimit {
-		return order.Fees{}, &order.Failure{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, l.head.GasLimit)}
+		return order.Fees{}, &order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, l.head.GasLimit)}
 	}
 	ceiling := l.callCeiling(spec, gas)
 	fees, allowed, funded := l.priceWithin(budget, spec.Call, l.prices(), func(p prices) (order.Fees, bool) { return p.first(gas, ceiling) })
 	switch {
 	case !allowed:
-		return fees, &order.Failure{Detail: fmt.Sprintf("%s, and its limit allows %d a gas", l.prices(), ceiling)}
+		return fees, &order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf("%s, and its limit allows %d a gas", l.prices(), ceiling)}
 	case !funded:
-		return fees, &order.Failure{Detail: "the signer's balance does not cover its value and fees"}
+		return fees, &order.Failure{Reason: order.Undecided, Detail: "the signer's balance does not cover its value and fees"}
 	}
 	return fees, nil
 }

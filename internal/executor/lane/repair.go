@@ -244,7 +244,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (gas uint
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
 		s.reverted, s.checkedAt = true, 0
 		l.repair.hurry(l.now)
-	case result.Failure.Reason != "":
+	case result.Failure.Reason != order.Undecided:
 		l.weigh(s, &result, &j.head, j.began)
 	case !result.Passed:
 	case !c.resizing || result.Gas <= gas && gas <= j.head.GasLimit:

@@ -132,7 +132,7 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 		return
 	}
 	j := l.signing.jobs[i]
-	if refusal.Order == 0 {
+	if refusal.Kind() == wire.SignerUnavailable {
 		j.hedgeAt = 0
 		return
 	}
@@ -140,7 +140,7 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 		return
 	}
 	j.refusers, j.price = append(j.refusers, refusal.Signer), j.price || refusal.Fees
-	if !refusal.Abstains {
+	if refusal.Kind() == wire.PolicyForbids {
 		j.ruling = refusal
 	}
 	if j.unanimous = len(j.refusers) >= l.world.Signers(); !j.unanimous && l.world.Sign(j.request, false, j.refusers) {

@@ -132,7 +132,7 @@ func (l *Leader) reviewComparisons() {
 func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {
 	c.unreadable = make(map[common.Hash]*order.LastCheck, len(seen.Unreadable))
 	for _, u := range seen.Unreadable {
-		c.unreadable[u.Probe] = &order.LastCheck{Block: seen.At.Number, At: now, Failure: order.Failure{Detail: "trigger: " + u.Detail}}
+		c.unreadable[u.Probe] = &order.LastCheck{Block: seen.At.Number, At: now, Failure: order.Failure{Reason: order.Undecided, Detail: "trigger: " + u.Detail}}
 	}
 }
 

@@ -269,7 +269,7 @@ func (l *Leader) release(ln *laneState, verdicts []wire.Verdict) {
 		case t.unsaved(): // No ruling can name it yet.
 			l.noteRevert(ln, t, verdict)
 			l.queue.makeReady(t)
-		case late && (verdict == nil || verdict.Failure.Reason == ""):
+		case late && (verdict == nil || verdict.Failure.Reason == order.Undecided):
 			l.ranOutOfTime(ln.chain, t, len(b.tickets), &ruled)
 		case verdict != nil:
 			t.company = 0

@@ -69,7 +69,7 @@ func (l *Leader) trackLanes() {
 		c := l.chain(state.ID.ChainID)
 		if c == nil {
 			c = &chainState{state: l.ledger.Chain(state.ID.ChainID), profile: l.cfg.Chains[state.ID.ChainID], pacing: pacing{window: firstWindow}}
-			c.lease = lease{id: order.LaneID{ChainID: c.state.ID}, recorded: &c.state.Follower, inherited: true, user: c}
+			c.lease = lease{id: order.WholeChain(c.state.ID), recorded: &c.state.Follower, inherited: true, user: c}
 			l.chains = append(l.chains, c)
 		}
 		ln := &laneState{state: state, chain: c, configured: slices.Contains(l.cfg.Lanes, state.ID)}

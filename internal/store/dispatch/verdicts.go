@@ -80,7 +80,7 @@ func (l *Leader) counts(ln *laneState, t *ticket, item *wire.Item, verdict *wire
 		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, Witness: l.queue.of(spec.ChainID).functions.witness(spec, ln, t.doubt.Since)}
 		ruled.hearing.MinBlock, ruled.hearing.Items = verdict.Block, append(ruled.hearing.Items, item)
 	}
-	if delay := (order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}); now-t.doubt.Since > shownFor && l.worthShowing(t.order, delay) {
+	if delay := (order.Failure{Reason: order.Undecided, Detail: unproven[standing] + verdict.Failure.Detail}); now-t.doubt.Since > shownFor && l.worthShowing(t.order, delay) {
 		ruled.add(t, verdict, delay)
 	}
 	l.queue.sleep(t, t.doubt.RetryAt, t.doubt.RetryBlock)
@@ -124,7 +124,7 @@ func (l *Leader) heard(ln *laneState, findings []wire.Verdict) {
 // worthShowing reports whether the cause of a delay should become an order's last check.
 func (l *Leader) worthShowing(o *order.Order, delay order.Failure) bool {
 	shown := o.LastCheck
-	return shown == nil || shown.Failure.Reason != "" || shown.Failure != delay && l.now.Wall >= shown.At.Add(shownFor)
+	return shown == nil || shown.Failure.Reason != order.Undecided || shown.Failure != delay && l.now.Wall >= shown.At.Add(shownFor)
 }
 
 // ranOutOfTime deals with an order whose batch came too late. Any one order's reads may be to blame,
@@ -140,7 +140,7 @@ func (l *Leader) ranOutOfTime(c *chainState, t *ticket, batchSize int, ruled *ru
 	t.slow++
 	place := sort.Search(len(line.slow), func(i int) bool { return line.slow[i].slow > t.slow })
 	line.slow = slices.Insert(line.slow, place, t)
-	if delay := (order.Failure{Detail: "checking and signing it takes longer than max_check_age"}); l.worthShowing(t.order, delay) {
+	if delay := (order.Failure{Reason: order.Undecided, Detail: "checking and signing it takes longer than max_check_age"}); l.worthShowing(t.order, delay) {
 		ruled.list = append(ruled.list, ledger.Ruling{Order: t.order.ID, Revision: t.order.Spec.Revision, Block: c.state.Cursor.Number, Failure: delay})
 	}
 }

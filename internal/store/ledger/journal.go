@@ -45,7 +45,7 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error)
 	c, ln := l.lane(write.Lane)
 	for i := range write.Txs {
 		signed := &write.Txs[i]
-		if signed.Tx.Order == 0 {
+		if signed.Tx.FillsFence() {
 			if err := l.fill(ln, signed, write.Checked); err != nil {
 				return i, err
 			}

@@ -3,8 +3,6 @@ package ledger
 import (
 	"slices"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -24,7 +22,7 @@ func (l *Ledger) grant(g *Grant) {
 	case ln != nil:
 		ln.Epoch++
 		ln.Holder = g.Holder
-	case c != nil && g.Lane.Signer == (common.Address{}):
+	case c != nil && g.Lane.IsWholeChain():
 		c.Epoch++
 		c.Follower = g.Holder
 	}
@@ -35,7 +33,7 @@ func (l *Ledger) configure(change *wire.Configure) bool {
 	switch c, ln := l.lane(change.Lane); {
 	case ln != nil:
 		ln.Set(l.changed(ln.Settings(), change))
-	case c != nil && change.Lane.Signer == (common.Address{}):
+	case c != nil && change.Lane.IsWholeChain():
 		c.Set(l.changed(c.Settings(), change))
 	default:
 		return false

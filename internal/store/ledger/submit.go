@@ -16,7 +16,7 @@ func (l *Ledger) owns(key string) bool { return order.ShardOf(key, l.shards) == 
 // even after the rules have changed.
 func (l *Ledger) submit(s Submission) wire.Result {
 	spec := s.Spec
-	if spec == nil || spec.ChainID == 0 {
+	if spec == nil || spec.IsTombstone() {
 		return wire.Result{Status: wire.Forbidden}
 	}
 	if !l.owns(spec.Key) {
@@ -103,7 +103,7 @@ func (l *Ledger) cancel(key string) wire.Result {
 	}
 	o := l.Order(key)
 	if o == nil {
-		barred := order.Order{Spec: &order.Spec{Key: key}, State: order.Failed}
+		barred := order.Order{Spec: order.Tombstone(key), State: order.Failed}
 		barred.Failure = &order.Failure{Reason: order.Cancelled, Detail: "cancelled before it was submitted"}
 		if l.Recovering() {
 			barred.Failure.Detail = "cancelled during a recovery, which had no order under this key"
@@ -143,7 +143,7 @@ func (l *Ledger) rule(r *Ruling) {
 	mayPass := r.Failure.Reason == order.PreconditionFailed || r.Failure.Reason == order.SimulationReverted
 	check := &order.LastCheck{Block: r.Block, At: l.now, Failure: r.Failure}
 	switch {
-	case r.Failure.Reason == "":
+	case r.Failure.Reason == order.Undecided:
 		l.update(o, func(o *order.Order) { o.LastCheck = check })
 	case mayPass && r.Block < o.MinBlock: // The check is older than the order's reason to act.
 	case mayPass && o.Spec.Trigger != nil:
