@@ -9,6 +9,7 @@ linters:
     - depguard
     - durationcheck
     - errorlint
+    - forbidigo
     - gocognit
     - gocritic
     - intrange
@@ -26,15 +27,136 @@ linters:
     depguard:
       rules:
         product:
-          files: ["!$test"]
+          files:
+            - "**/internal/**"
+            - "**/cmd/kestreld/**"
+            - "!**/internal/lab/**"
+            - "!$test"
           deny:
-            - { pkg: github.com/kestrel-perps/kestrel/internal/lab/testutil/must, desc: it is for tests }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/lab, desc: the product imports nothing of the lab }
+            - { pkg: github.com/ethereum/go-ethereum/core/vm, desc: a node links no EVM }
+        # What every role shares. Of these, node may use the rest, and the rest only each other.
+        shared:
+          files:
+            - "**/internal/order/**"
+            - "**/internal/wire/**"
+            - "**/internal/chain/**"
+            - "**/internal/policy/**"
+            - "**/internal/version/**"
+            - "**/internal/node/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: shared code imports no role }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/executor, desc: shared code imports no role }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/signer, desc: shared code imports no role }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/backup, desc: shared code imports no role }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: shared code imports no role }
+        types:
+          files:
+            - "**/internal/order/**"
+            - "**/internal/wire/**"
+            - "**/internal/chain/**"
+            - "**/internal/policy/**"
+            - "**/internal/version/**"
+            - "!$test"
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/node, desc: types and rules do no I/O }
+        store:
+          files: ["**/internal/store/**", "!$test"]
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/executor, desc: roles meet only through wire }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/signer, desc: roles meet only through wire }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: commands build on the roles }
+        executor:
+          files: ["**/internal/executor/**", "!$test"]
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: roles meet only through wire }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/signer, desc: roles meet only through wire }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/backup, desc: roles meet only through wire }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: commands build on the roles }
+        signer:
+          files: ["**/internal/signer/**", "!$test"]
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: roles meet only through wire }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/executor, desc: roles meet only through wire }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/backup, desc: roles meet only through wire }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: commands build on the roles }
+        backup:
+          files: ["**/internal/backup/**", "!$test"]
+          deny:
+            - { pkg: github.com/kestrel-perps/kestrel/internal/executor, desc: of the roles backup knows only the store's formats }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/signer, desc: of the roles backup knows only the store's formats }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/cli, desc: of the roles backup knows only the store's formats }
+            - { pkg: github.com/kestrel-perps/kestrel/internal/store/dispatch, desc: of the roles backup knows only the store's formats }
+        # A core decides. Its shell does the I/O and passes in the time. The list is repeated for forbidigo, below.
+        cores:
+          files:
+            - "**/internal/order/*.go"
+            - "**/internal/wire/*.go"
+            - "**/internal/policy/*.go"
+            - "**/internal/chain/**"
+            - "**/internal/store/ledger/*.go"
+            - "**/internal/store/clock/*.go"
+            - "**/internal/store/dispatch/*.go"
+            - "**/internal/store/replica/consensus/*.go"
+            - "**/internal/executor/lane/*.go"
+            - "**/internal/executor/check/*.go"
+            - "**/internal/executor/follow/*.go"
+            - "!$test"
+          list-mode: strict
+          allow:
+            - bytes
+            - cmp
+            - context
+            - crypto/sha256
+            - encoding
+            - errors
+            - fmt
+            - hash
+            - io$
+            - iter
+            - log
+            - maps
+            - math
+            - reflect
+            - slices
+            - sort
+            - strconv
+            - strings
+            - sync
+            - time
+            - unicode
+            - github.com/cespare/xxhash
+            - github.com/ethereum/go-ethereum/common
+            - github.com/ethereum/go-ethereum/core/types
+            - github.com/ethereum/go-ethereum/crypto
+            - github.com/ethereum/go-ethereum/params
+            - github.com/ethereum/go-ethereum/rlp
+            - github.com/holiman/uint256
+            - github.com/tidwall/btree
+            - github.com/tinylib/msgp
+            - go.etcd.io/raft
+            - google.golang.org/protobuf
+            - github.com/kestrel-perps/kestrel/internal/order
+            - github.com/kestrel-perps/kestrel/internal/wire
+            - github.com/kestrel-perps/kestrel/internal/chain
+            - github.com/kestrel-perps/kestrel/internal/policy
+            - github.com/kestrel-perps/kestrel/internal/version
+            - github.com/kestrel-perps/kestrel/internal/store/ledger
+            - github.com/kestrel-perps/kestrel/internal/store/clock
+            - github.com/kestrel-perps/kestrel/internal/executor/check
+            # The leader takes types from these. It opens nothing through them.
+            - github.com/kestrel-perps/kestrel/internal/node/config
+            - github.com/kestrel-perps/kestrel/internal/node/failpoint
+            - github.com/kestrel-perps/kestrel/internal/node/pki
+            - github.com/kestrel-perps/kestrel/internal/node/warning
+            - github.com/kestrel-perps/kestrel/internal/node/witness
         client:
           files: ["**/client/*.go", "!$test"]
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the public client stands alone }
         judges:
-          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "!$test"]
+          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "**/internal/lab/perps/**", "!$test"]
           list-mode: lax
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the simulator and the audit share no logic with what they judge }
@@ -42,6 +164,13 @@ linters:
             - github.com/kestrel-perps/kestrel/internal/node/ops
             - github.com/kestrel-perps/kestrel/internal/lab/perps
             - github.com/kestrel-perps/kestrel/internal/lab/simchain
+    forbidigo:
+      analyze-types: true
+      forbid:
+        - pattern: ^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$|^context\.With(Timeout|Deadline)|^failpoint\.Wall$
+          msg: a core reads no clock; it is given the time
+        - pattern: ^rand\.(N|Int.*|Uint.*|Float.*|Perm|Shuffle)$
+          msg: a core draws only from a seeded source
     gocognit:
       min-complexity: 30
     misspell:
@@ -49,6 +178,11 @@ linters:
   exclusions:
     generated: strict
     paths: [node_modules]
+    rules:
+      - linters: [forbidigo]
+        path-except: ^internal/(order|wire|policy|chain|store/(ledger|clock|dispatch|replica/consensus)|executor/(lane|check|follow))/
+      - linters: [forbidigo]
+        path: _test\.go$
 formatters:
   enable: [gofmt, goimports]
   settings:

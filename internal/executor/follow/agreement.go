@@ -129,7 +129,7 @@ func (f *Follower) confirmFirstNonces(ctx context.Context, seen *wire.Observatio
 	if !slices.ContainsFunc(seen.Accounts, func(a wire.Account) bool { return a.Quiet && slices.Contains(f.state.Unstarted, a.Signer) }) {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, firstNoncesTimeout)
+	ctx, cancel := context.WithTimeout(ctx, firstNoncesTimeout) //nolint:forbidigo // It only bounds a call of the Source.
 	defer cancel()
 	agreed := agreedNonces(ctx, f.source, f.profile.ID, seen.At, f.state.Unstarted)
 	for i := range seen.Accounts {

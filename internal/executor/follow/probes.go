@@ -79,7 +79,7 @@ func (p *probes) gone(one *probe) bool { return p.byDigest[one.digest] != one }
 func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation) {
 	p.prompt = slices.Concat(p.collect(&p.slow), p.collect(&p.doubted), p.prompt)
 	if len(p.prompt) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, ProbesTimeout)
+		ctx, cancel := context.WithTimeout(ctx, ProbesTimeout) //nolint:forbidigo // It only bounds a call of the Source.
 		defer cancel()
 		asked := p.prompt
 		p.prompt = asked[:0]
