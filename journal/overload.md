@@ -70,7 +70,7 @@ throughput, and refusals took 36 ms at the median and 570 ms at p99.
 "Late" was first a fixed 50 ms, which was wrong for slow disks. With 40 ms added to each log sync, at 6,000 orders/s, it refused 2,742 requests
 while the leader idled, and accepting took 1,090 ms at p99. Late now also means four times the quickest answer seen: no refusals, and 128 ms
 (one run each, on shared cores). The table above is from before that change. Three 45 s runs after it did less well, and missed their goals:
-[performance.md](../docs/performance.md#other-cases) has them.
+[The first release's figures](first-release-figures.md#other-cases) have them.
 
 ## 5. A rule that swung between all and nothing
 
