@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 const (
@@ -45,6 +46,10 @@ func (c *Client) examine(ctx context.Context, e *endpoint) (fine bool) {
 	began := time.Now()
 	c.mu.Lock()
 	askable, head, claimed := e.reachable && !e.backingOff(began), e.last.BlockRef, c.claimOf(e)
+	var lower []order.BlockRef
+	if claimed != 0 {
+		lower = c.heads.headsBelow(&e.view, began)
+	}
 	unnamed := !e.named && !c.profile().EmptyBlocks && c.profile().Idling != chain.Idles
 	c.mu.Unlock()
 	if !askable {
@@ -55,7 +60,7 @@ func (c *Client) examine(ctx context.Context, e *endpoint) (fine bool) {
 	if unnamed {
 		c.askName(limited, e)
 	}
-	served := claimed == 0 || c.checkClaim(limited, e, claimed)
+	served := c.checkAncestry(limited, e, lower) && (claimed == 0 || c.checkClaim(limited, e, claimed))
 	_, err := c.query(limited, e, head, nil, everyCanary)
 	if ctx.Err() != nil {
 		return false
@@ -71,7 +76,7 @@ func (c *Client) examine(ctx context.Context, e *endpoint) (fine bool) {
 			e.record.Passed(now)
 		}
 		_, disputed := e.record.Disputed(now)
-		fine = err == nil && served && !disputed && !e.record.Wrong()
+		fine = err == nil && served && !disputed && !e.record.Wrong() && len(e.disowned) == 0
 	})
 	return fine
 }
@@ -87,6 +92,23 @@ func (c *Client) claimOf(e *endpoint) uint64 {
 		return 0
 	}
 	return e.claim.number
+}
+
+// checkAncestry asks an endpoint that leads the others whether their heads are on its chain. If it is far
+// ahead on a fork, nothing else shows that: they would only look behind, and it would be believed alone.
+func (c *Client) checkAncestry(ctx context.Context, e *endpoint, lower []order.BlockRef) (answered bool) {
+	var disowned []order.BlockRef
+	for _, theirs := range lower {
+		own, err := c.blockNumbered(ctx, e, theirs.Number)
+		if !responded(err) {
+			return false
+		}
+		if err == nil && own != theirs {
+			disowned = append(disowned, theirs)
+		}
+	}
+	c.update(func(time.Time) { e.disowned = disowned })
+	return true
 }
 
 // checkClaim asks an endpoint for a block that it has reported, and refutes it if it keeps denying that block.

@@ -45,6 +45,8 @@ type view struct {
 	intact, wasIntact bool
 	// shown are its latest heads and their parents, since the last reorg that it showed.
 	shown []order.BlockRef
+	// disowned are lower endpoints' heads that were not on its chain when it was last asked.
+	disowned []order.BlockRef
 	// served is the highest block that it has served when no other endpoint had reached it.
 	served uint64
 	// forkedSince is zero unless it is on another fork than some endpoint.
@@ -174,6 +176,20 @@ func (h *heads) unproved(v *view, lead uint64) bool {
 // needsProof reports whether v should be asked for its head now, in good time before that stops counting.
 func (h *heads) needsProof(v *view) bool { return h.unproved(v, unprovedLead/4) }
 
+// headsBelow returns the recent heads of other endpoints that are lower than v's.
+func (h *heads) headsBelow(v *view, now time.Time) (blocks []order.BlockRef) {
+	for _, w := range h.views {
+		if w.counts() && w.last.Number < v.last.Number && h.recentHead(w, now) {
+			blocks = append(blocks, w.last.BlockRef)
+		}
+	}
+	return blocks
+}
+
+func (h *heads) recentHead(v *view, now time.Time) bool {
+	return now.Sub(v.last.born) <= h.profile.MaxHeadAge
+}
+
 // leftBehind reports whether v's head is too old to be current, while another endpoint has a higher one.
 func (h *heads) leftBehind(v *view, now time.Time) bool {
 	rival, _ := h.highestBut(v)
@@ -210,7 +226,8 @@ func (h *heads) noteForks(now time.Time) {
 	// An endpoint that has stopped on an orphan is only behind.
 	below := func(low, high *view) bool {
 		moving := low.last.Number == high.last.Number || now.Sub(low.last.seen) < reorgTime
-		return moving && high.contradicts(low.last.BlockRef)
+		disowned := slices.ContainsFunc(high.disowned, func(block order.BlockRef) bool { return slices.Contains(low.shown, block) })
+		return moving && high.contradicts(low.last.BlockRef) || disowned && h.recentHead(low, now)
 	}
 	atOdds := func(v, w *view) bool { return v != w && v.reachable && w.reachable && (below(v, w) || below(w, v)) }
 	for _, v := range h.views {

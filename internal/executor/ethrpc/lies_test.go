@@ -163,6 +163,30 @@ func TestEndpointsOnTwoForksDecideNothingUntilAThirdComes(t *testing.T) {
 	})
 }
 
+// A simulator that has run for longer is another network with the same chain ID, as a hosted fork is.
+func TestAnEndpointFarAheadOnAForkOfItsOwnDecidesNothing(t *testing.T) {
+	t.Parallel()
+	var urls []string
+	for _, lead := range []int{300, 1} {
+		sim := must.Get(simchain.Start(simchain.Default(9001), t.TempDir()))
+		t.Cleanup(func() { _ = sim.Close() })
+		must.Get(sim.Control().Mine(t.Context(), lead))
+		urls = append(urls, sim.URLs()...)
+	}
+	c := start(t, profileOf(9001), urls[0], urls[2])
+	decides := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		head, current := c.Current()
+		return current && c.Read(ctx, head.BlockRef, []chain.Query{priceQuery})[0].Status != chain.Unknown
+	}
+	eventually(t, "the fork is named, and no price is read", func() bool {
+		return c.warns(wire.EndpointsDisagree, "[0 1] disagree") && !decides()
+	})
+	c.Reconfigure(profileOf(9001), []string{urls[0], urls[2], urls[3]})
+	eventually(t, "it is outvoted", func() bool { return c.warns(wire.EndpointWrong, "endpoint 0 is not used") && decides() })
+}
+
 func TestWhatDecidesAnOrdersFateIsAlwaysCompared(t *testing.T) {
 	c := New(profileOf(9001), []string{"http://127.0.0.1", "http://127.0.0.2"}, slog.New(slog.DiscardHandler), nil, nil) // Never run.
 	c.sampledAt = time.Now().Add(time.Hour)
