@@ -5,16 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/holiman/uint256"
+
 	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// Clients pad estimates differently. Two that are over a quarter apart are suspect, so that all are read
-	// twice and the higher is taken. Two of which one is over estimateSpread times the other contradict each other.
-	suspectEstimate = 1.25
-	estimateSpread  = 3
-)
+// Clients pad estimates differently. Two contradict each other only if one is over estimateSpread times the other.
+const estimateSpread = 3
 
 // CountAnswers decides one query from the endpoints' answers, which may include Unknown ones. An endpoint
 // that met a limit of its own is not expected to answer, and its word counts only if no other has one.
@@ -44,7 +42,7 @@ func CountAnswers(panel agree.Panel, q *Query, votes []agree.Vote[*Answer], now 
 	answer := *winner
 	answer.Agreed = outcome == agree.Agreed
 	if q.Kind == Estimate && answer.Status == Answered {
-		answer.Number = highestEstimate(full, now).Number
+		answer.Lowest, answer.Number = estimates(winner, full)
 	}
 	if q.Kind == Simulate && answer.Status == Answered {
 		answer.Runs = worstRuns(answer.Runs, full)
@@ -66,17 +64,19 @@ func worstRuns(runs []Run, votes []agree.Vote[*Answer]) []Run {
 	return runs
 }
 
-// highestEstimate is given votes of which those that count are all estimates, and agree.
-func highestEstimate(votes []agree.Vote[*Answer], now time.Time) *Answer {
-	votes = slices.DeleteFunc(votes, func(v agree.Vote[*Answer]) bool { return v.By.Wrong() })
-	highest := slices.MaxFunc(votes, func(a, b agree.Vote[*Answer]) int { return a.Value.Number.Cmp(&b.Value.Number) })
+// estimates returns the extremes of votes of which those that count are all estimates, and agree.
+func estimates(winner *Answer, votes []agree.Vote[*Answer]) (lowest, highest uint256.Int) {
+	lowest, highest = winner.Number, winner.Number
 	for _, v := range votes {
-		if highest.Value.Number.Float64() > suspectEstimate*v.Value.Number.Float64() {
-			v.By.Dispute(agree.State, now)
-			highest.By.Dispute(agree.State, now)
+		switch n := &v.Value.Number; {
+		case v.By.Wrong():
+		case n.Lt(&lowest):
+			lowest = *n
+		case n.Gt(&highest):
+			highest = *n
 		}
 	}
-	return highest.Value
+	return lowest, highest
 }
 
 // compare looks only at what a verdict rests on. Clients word reverts differently.

@@ -119,6 +119,8 @@ type Answer struct {
 	Status Status
 	Data   []byte
 	Number uint256.Int
+	// Lowest is the least of the endpoints' estimates, of which Number is the most.
+	Lowest uint256.Int
 	// Detail is the decoded revert reason, or what went wrong.
 	Detail string
 	// Agreed means that two endpoints gave this answer, or the only one that can be asked.

@@ -97,6 +97,8 @@ type Result struct {
 	Passed bool
 	// Gas is the given gas limit, or else the bare estimate.
 	Gas uint64
+	// LeastGas is the lowest estimate that an endpoint gave, or zero.
+	LeastGas uint64
 	// Failure says why the order did not pass. It has no reason if the cause is unknown.
 	Failure order.Failure
 	// Wick means that the failure is the trigger's own.
@@ -143,7 +145,7 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	case run.Status != chain.Answered:
 		return unknown("the call could not be simulated: %s", run.Detail)
 	case c.gas == 0:
-		result.Gas = run.Number.Uint64()
+		result.Gas, result.LeastGas = run.Number.Uint64(), run.Lowest.Uint64()
 	}
 	return result
 }

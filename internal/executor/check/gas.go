@@ -34,6 +34,9 @@ type Gas struct {
 
 func (g Gas) ample() uint64 { return min(g.Most, g.Head.GasLimit) }
 
+// Estimate returns the gas that a passed check's call needs. One endpoint's high estimate does not put it past what is allowed.
+func (g Gas) Estimate(result *Result) uint64 { return min(result.Gas, max(g.ample(), result.LeastGas)) }
+
 // Margin returns a limit for a call that needs so much gas now.
 func (g Gas) Margin(need uint64, data []byte) uint64 {
 	if need == params.TxGas {
@@ -77,7 +80,7 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 	if t.Ample == nil || !t.Ample.Succeeded || t.Ample.GasUsed >= g.ample()/2 && t.Estimate < g.ample()/4 || t.Tried != 0 && t.Limited == nil {
 		return max(g.Blind(t.Estimate, t.Data, t.Thrifty), g.ownTried(t)), true
 	}
-	need := max(t.Estimate, t.Ample.GasUsed)
+	need := max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
 	limit = g.Margin(need, t.Data)
 	switch {
 	case limit >= g.ample() || need == params.TxGas:

@@ -36,3 +36,15 @@ func TestGasLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestOneEndpointPutsNoCallPastMaxGas(t *testing.T) {
+	gas := Gas{Head: &chain.Head{GasLimit: 30_000_000}, Most: 1_000_000}
+	for least, want := range map[uint64]uint64{600_000: gas.Most, 1_200_000: 1_200_000} {
+		if got := gas.Estimate(&Result{Gas: 1_500_000, LeastGas: least}); got != want {
+			t.Errorf("with a lower estimate of %d, it needs %d", least, got)
+		}
+	}
+	if limit, _ := gas.Limit(Trial{Estimate: 600_000, Ample: &chain.Run{Succeeded: true, GasUsed: 2 * gas.Most}}); limit != gas.Most {
+		t.Errorf("after a run that used more than it was given, the limit is %d", limit)
+	}
+}

@@ -173,7 +173,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		item, result := &in.work.Items[i], in.checks[i].Result(answers)
 		if result.Passed && item.Spec.GasLimit == 0 {
 			var sized bool
-			if result.Gas, sized = in.gasLimit(i, result.Gas, answers); !sized {
+			if result.Gas, sized = in.gasLimit(i, in.sizing.Estimate(&result), answers); !sized {
 				in.verdicts = append(in.verdicts, wire.Verdict{Order: item.Order, Block: j.head.Number, Gas: result.Gas})
 				continue
 			}
