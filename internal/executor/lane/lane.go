@@ -13,6 +13,7 @@
 package lane
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -82,6 +83,8 @@ type Lane struct {
 	batchLimit int
 	// simulateAt is when to ask again of endpoints that could not simulate coming blocks.
 	simulateAt time.Duration
+	// policySince is the first step under the present policy.
+	policySince time.Duration
 
 	market    market
 	signing   signing
@@ -132,7 +135,7 @@ func New(cfg Config, world World) *Lane {
 // and again after the delay that it returns.
 func (l *Lane) Step(now time.Duration) time.Duration {
 	elapsed := now - l.now
-	l.now = now
+	l.now, l.policySince = now, cmp.Or(l.policySince, now)
 	var known bool
 	l.head, known = l.world.Head()
 	if l.current = known && l.head.Number >= l.floor; l.current {

@@ -240,6 +240,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint
 // chose and that no longer suits the call is replaced in a fee bump.
 func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (gas uint64, passed bool) {
 	s, spec := c.slot, c.slot.order.Spec
+	need := l.gas(&j.head).Estimate(&result)
 	switch gas = s.attempt.Fees.Gas; {
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
 		s.reverted, s.checkedAt = true, 0
@@ -247,14 +248,14 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (gas uint
 	case result.Failure.Reason != order.Undecided:
 		l.weigh(s, &result, &j.head, j.began)
 	case !result.Passed:
-	case !c.resizing || result.Gas <= gas && gas <= j.head.GasLimit:
+	case !c.resizing || need <= gas && gas <= j.head.GasLimit:
 		s.checkedAt, s.reverted, s.doubt = j.began, false, evidence.Doubt{}
 		return gas, true
-	case result.Gas > min(j.head.GasLimit, l.cfg.Policy.MaxGas) || !l.mayBump(s):
+	case need > min(j.head.GasLimit, l.cfg.Policy.MaxGas) || !l.mayBump(s):
 		s.doubt, s.restUntil = evidence.Doubt{}, l.now+restPeriod
 	default:
 		s.doubt = evidence.Doubt{}
-		return l.gas(&j.head).Blind(result.Gas, spec.Call.Data, !spec.MaxFee.IsZero()), true
+		return l.gas(&j.head).Blind(need, spec.Call.Data, !spec.MaxFee.IsZero()), true
 	}
 	return gas, false
 }
@@ -281,6 +282,10 @@ func (l *Lane) priceBump(s *slot, gas uint64, budget *uint256.Int) (order.Fees, 
 	fees, allowed, funded := l.priceWithin(&own, spec.Call, l.pricesFor(s), func(p prices) (order.Fees, bool) {
 		return p.replace(last, gas, ceiling, l.escalating(s))
 	})
+	if !allowed && ceiling == l.cfg.Policy.Ceilings.Call && l.now-l.policySince < policyProbation {
+		s.restUntil = l.now + restPeriod
+		return fees, false
+	}
 	if !allowed || len(s.order.Attempts) >= order.MaxCallAttempts {
 		s.doom = &order.Failure{Reason: order.FeeLimit, Detail: fmt.Sprintf("it was not mined at a cap of %d wei a gas, and its limit is %d", last.Cap, ceiling)}
 		return fees, false

@@ -163,3 +163,17 @@ func TestOneOddFile(t *testing.T) {
 		}
 	}
 }
+
+func TestALowCeilingThatOneExecutorReloadsEndsNoSignedOrder(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = everything
+		spec := w.send(c)
+		odd := w.executors[slices.IndexFunc(w.executors, func(e *executorHost) bool { return e.host == w.holder() })]
+		w.files.oddHost = odd.host
+		w.files.odd = w.writeFile(func(file *config.Cluster) { file.Chains[0].Policy.Ceilings.Call = usualBaseFee / 2 })
+		odd.running.lanes[0].core.SetPolicy(odd.rules(c.ID, &w.policy))
+		w.awaitAttempts(spec, 2)
+		c.shunned = nil
+		w.confirms(spec)
+	})
+}
