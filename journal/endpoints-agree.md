@@ -65,6 +65,11 @@ some chains never satisfy them. We did not check receipts against their root: ro
   moment that heads differ. The warning still waits, since every reorg looks like that briefly.
 - One poll that timed out across a pause of the executor would have made an endpoint silent, and the first to answer the only one. We saw that in
   reading, not in a run. No single miss now counts for over 5 s, and silence starts afresh when all were silent.
+- An endpoint hundreds of blocks ahead on another network with the same chain ID was believed alone, even against two others. Forks were found only among the
+  last 32 heads, so the others just looked behind. An endpoint that leads is now asked for its blocks at their heads.
+- A lane's first nonce had 1 s to be agreed, and a failed check 15 s, each time at the newest block. An endpoint 1.5 s away kept every lane from starting, and one
+  17 s behind kept a false order open. Both are sound. First nonces are now agreed in the background, and such reads outlast `max_head_age`.
+- Estimates a quarter apart counted as a dispute, to have them all read twice. Once they always were, that only gave clients that pad differently a lasting warning.
 - Comparing every read of the signers' accounts took idle use from 118 calls a second to 259. They are now sampled, since a surprising nonce is confirmed anyway.
   That leaves 207, as blocks and finality are read twice.
 

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	observeTimeout = 20 * time.Second
 	// followPoll is how often a follower looks again when no head has come, or a read has failed.
 	followPoll = 100 * time.Millisecond
 	// warnAfter is how long a follower's reads may fail before it says so, and then says so again.
@@ -72,7 +71,7 @@ func (s source) Sole() bool {
 
 func (s source) Go(work func(context.Context, follow.Source)) {
 	s.executor.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(s.lease, follow.AgreementTimeout)
+		ctx, cancel := context.WithTimeout(s.lease, s.executor.chains[s.chainID].config.AgreementTimeout())
 		defer cancel()
 		work(ctx, s)
 	})
@@ -184,7 +183,7 @@ func (e *executor) observe(ctx context.Context, f *follower, core *follow.Follow
 		if !current || !core.Due(head, e.now()) {
 			continue
 		}
-		limited, cancel := context.WithTimeout(ctx, observeTimeout)
+		limited, cancel := context.WithTimeout(ctx, f.chain.config.AgreementTimeout())
 		seen, err := core.Observe(limited, head, e.now())
 		cancel()
 		if err == nil && ctx.Err() == nil {

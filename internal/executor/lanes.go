@@ -14,12 +14,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// sendTimeout ends a send that hangs. The lane has repeated it long before.
-	sendTimeout = 3 * time.Second
-	// confirmTimeout outlasts the time for which a second endpoint that has fallen silent is waited for.
-	confirmTimeout = 15 * time.Second
-)
+// sendTimeout ends a send that hangs. The lane has repeated it long before.
+const sendTimeout = 3 * time.Second
 
 // heldLane runs one lane's core, and is its world. Whoever has news takes the lock and steps it.
 type heldLane struct {
@@ -124,7 +120,7 @@ func (h *heldLane) Signers() int { return len(h.executor.node.Current().Signers)
 func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current().Addresses() }
 
 func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
-	h.call(confirmTimeout, func(ctx context.Context) {
+	h.call(h.chain.config.AgreementTimeout(), func(ctx context.Context) {
 		answers := h.chain.Confirm(ctx, at, queries)
 		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
 	})

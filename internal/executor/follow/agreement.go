@@ -12,15 +12,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// AgreementTimeout outlasts the wait for an endpoint that has fallen silent.
-	AgreementTimeout = 15 * time.Second
-	// sightingPeriod is the least time between agreed readings of nonces. The ledger counts them in
-	// place of time, so a clock that jumps or a pause makes only one of them early.
-	sightingPeriod = time.Second
-	// firstNoncesTimeout keeps a new lane from holding up blocks for long.
-	firstNoncesTimeout = time.Second
-)
+// sightingPeriod is the least time between agreed readings of nonces. The ledger counts them in
+// place of time, so a clock that jumps or a pause makes only one of them early.
+const sightingPeriod = time.Second
 
 // agreement reads again, in the background, what one endpoint has shown.
 type agreement struct {
@@ -28,6 +22,9 @@ type agreement struct {
 	nonces errand[*wire.Nonces]
 	// sighted is the block at which nonces were last agreed.
 	sighted order.BlockRef
+	// starting reads the nonces of lanes that have not started, and first is what it last found.
+	starting errand[*wire.Nonces]
+	first    []order.Slot
 }
 
 // errand is one read in the background. It has a nil result if it failed.
@@ -55,7 +52,9 @@ func (e *errand[T]) start(source Source, read func(context.Context, Source) T) {
 	source.Go(func(ctx context.Context, source Source) { done <- read(ctx, source) })
 }
 
-func (a *agreement) ready() bool { return len(a.blocks.done) > 0 || len(a.nonces.done) > 0 }
+func (a *agreement) ready() bool {
+	return len(a.blocks.done)+len(a.nonces.done)+len(a.starting.done) > 0
+}
 
 // seekAgreement reports what has been agreed since the last observation, and asks for what has not.
 func (f *Follower) seekAgreement(seen *wire.Observation, now time.Duration) {
@@ -124,17 +123,23 @@ func agreedNonces(ctx context.Context, source Source, chainID uint64, at order.B
 	return nonces
 }
 
-// confirmFirstNonces lets a lane start only at an agreed nonce, since that is set once.
-func (f *Follower) confirmFirstNonces(ctx context.Context, seen *wire.Observation) {
-	if !slices.ContainsFunc(seen.Accounts, func(a wire.Account) bool { return a.Quiet && slices.Contains(f.state.Unstarted, a.Signer) }) {
-		return
+// confirmFirstNonces lets a lane start only at an agreed nonce, since that is set once. The agreement may be
+// of an earlier block, or an endpoint that is slow or behind would keep every lane from starting.
+func (f *Follower) confirmFirstNonces(seen *wire.Observation, now time.Duration) {
+	a, wanted := &f.agreement, false
+	if agreed, _ := a.starting.collect(); agreed != nil {
+		a.first = agreed.Slots
 	}
-	ctx, cancel := context.WithTimeout(ctx, firstNoncesTimeout) //nolint:forbidigo // It only bounds a call of the Source.
-	defer cancel()
-	agreed := agreedNonces(ctx, f.source, f.profile.ID, seen.At, f.state.Unstarted)
 	for i := range seen.Accounts {
 		account := &seen.Accounts[i]
 		slot := order.Slot{Lane: order.LaneID{ChainID: f.profile.ID, Signer: account.Signer}, Nonce: account.Nonce}
-		account.Quiet = account.Quiet && agreed != nil && slices.Contains(agreed.Slots, slot)
+		if account.Quiet && slices.Contains(f.state.Unstarted, account.Signer) && !slices.Contains(a.first, slot) {
+			account.Quiet, wanted = false, true
+		}
+	}
+	if at, unstarted, chainID := seen.At, f.state.Unstarted, f.profile.ID; wanted && a.starting.idle(now) {
+		a.starting.start(f.source, func(ctx context.Context, source Source) *wire.Nonces {
+			return agreedNonces(ctx, source, chainID, at, unstarted)
+		})
 	}
 }

@@ -42,7 +42,7 @@ type Source interface {
 	Nonces(ctx context.Context, signers []common.Address) ([]chain.Nonces, error)
 	// Sole reports whether the chain has only one endpoint.
 	Sole() bool
-	// Go runs work in the background, for at most AgreementTimeout.
+	// Go runs work in the background, for at most the profile's AgreementTimeout.
 	Go(work func(context.Context, Source))
 }
 
@@ -121,6 +121,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		f.readAccounts(ctx, seen, now)
 		f.probes.read(ctx, f.source, seen)
 	}
+	f.confirmFirstNonces(seen, now)
 	f.seekAgreement(seen, now)
 	return seen, nil
 }
@@ -278,5 +279,4 @@ func (f *Follower) readAccounts(ctx context.Context, seen *wire.Observation, now
 	}
 	seen.Pools = everywhere != nil
 	seen.Compared = f.state.Compare && seen.Pools && len(seen.Accounts) == len(signers)
-	f.confirmFirstNonces(ctx, seen)
 }

@@ -45,6 +45,8 @@ type rig struct {
 	held     int
 	finalErr error
 	receipts []wire.Receipt
+	// late is a block whose transactions are not fetched in time.
+	late order.BlockRef
 	// final is the final block. While it is nil, that is ahead of the head with which the pass began.
 	final *order.BlockRef
 }
@@ -118,7 +120,10 @@ func (r *rig) Finalized(context.Context) (order.BlockRef, error) {
 	return *cmp.Or(r.final, new(ref(r.head+2))), r.finalErr
 }
 
-func (r *rig) Strangers(_ context.Context, _ order.BlockRef, hashes []common.Hash) (strangers []wire.Stranger, _ error) {
+func (r *rig) Strangers(_ context.Context, block order.BlockRef, hashes []common.Hash) (strangers []wire.Stranger, _ error) {
+	if block == r.late {
+		return nil, errTimeout
+	}
 	data := make([]byte, 127<<10)
 	for i, hash := range hashes {
 		if strangers = append(strangers, wire.Stranger{Hash: hash}); i < 100 {
@@ -270,8 +275,12 @@ func TestABlockOfAnySizeIsReportedInBoundedParts(t *testing.T) {
 	r.Tell(&r.state)
 	for reported := 0; reported < len(r.receipts); {
 		seen := must.Get(r.Observe(t.Context(), chain.Head{BlockRef: ref(2)}, 0))
+		if len(seen.Blocks) == 0 {
+			t.Fatalf("no part came after %d receipts", reported)
+		}
 		for _, part := range seen.Blocks {
-			if part.Skipped != reported || part.Receipts[0].Tx == nil || part.Msgsize() > 1<<20 || seen.Msgsize() > 16<<20 {
+			unexplained := slices.ContainsFunc(part.Receipts, func(r wire.Receipt) bool { return r.Tx == nil })
+			if part.Skipped != reported || unexplained || part.Msgsize() > 1<<20 || seen.Msgsize() > 16<<20 {
 				t.Fatalf("after %d receipts came a part of %d bytes that skips %d, in %d", reported, part.Msgsize(), part.Skipped, seen.Msgsize())
 			}
 			reported += len(part.Receipts)
@@ -279,6 +288,41 @@ func TestABlockOfAnySizeIsReportedInBoundedParts(t *testing.T) {
 		if (seen.At == ref(2)) != (reported == len(r.receipts)) {
 			t.Fatalf("after %d receipts it is at %v", reported, seen.At)
 		}
+	}
+}
+
+func TestMoreBlocksOfStrangersThanOnePassCanFetchAreReported(t *testing.T) {
+	r := newRig(t)
+	r.receipts, r.state.Explain, r.head, r.late = make([]wire.Receipt, 1), []common.Hash{{}}, 5, ref(4)
+	if seen := must.Get(r.observe()); len(seen.Blocks) != 2 || seen.At != (order.BlockRef{}) {
+		t.Fatalf("%+v", seen)
+	}
+}
+
+// behind is a chain whose second endpoint has no block until the follower has moved on.
+type behind struct{ *rig }
+
+func (behind) Nonces(_ context.Context, signers []common.Address) ([]chain.Nonces, error) {
+	return make([]chain.Nonces, len(signers)), nil
+}
+
+func (b behind) Confirm(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	if at.Number == b.head {
+		return make([]chain.Answer, len(queries))
+	}
+	return b.answer(queries)
+}
+
+func TestANewLaneStartsOnceAnEndpointThatIsBehindAgrees(t *testing.T) {
+	r := newRig(t)
+	r.Follower = follow.New(chain.Profile{}, behind{r}, follow.PartSize)
+	r.state.Signers, r.state.Unstarted = []common.Address{{1}}, []common.Address{{1}}
+	if seen := r.passes(3); seen.Accounts[0].Quiet {
+		t.Fatalf("%+v", seen.Accounts)
+	}
+	r.errands[0](t.Context(), behind{r})
+	if seen := r.passes(1); !seen.Accounts[0].Quiet {
+		t.Fatalf("%+v", seen.Accounts)
 	}
 }
 
