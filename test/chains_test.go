@@ -221,13 +221,19 @@ func lostReplies(n *node) *dev {
 // slowNode cannot check a full batch within max_check_age, so a backlog needs smaller ones. So do
 // the rechecks after a reorg.
 func slowNode(n *node) *dev {
+	const backlog = 64
 	endpoint := n.proxy()
 	endpoint.checkTime.Store(int64(15 * time.Millisecond))
-	d := startFunded(n, endpoint.URL, "--confirmations", "3", "--keys", "1")
-	keys, keep := d.submit(d.trades("backlog", 64)...), n.head().Number.Uint64()
-	d.delivered("", keys...)
-	n.mine()
-	d.reach(client.Included, keys...)
+	d := startFunded(n, endpoint.URL, "--confirmations", fmt.Sprint(backlog), "--keys", "1")
+	keys, keep := d.submit(d.trades("backlog", backlog)...), n.head().Number.Uint64()
+	// A lane signs no more while its first call has long gone unmined. No block becomes final meanwhile.
+	for _, key := range keys {
+		if d.order(key).State != client.Included {
+			d.delivered("", key)
+			n.mine()
+			d.reach(client.Included, key)
+		}
+	}
 	n.reorg(keep)
 	n.keepMining()
 	d.reach(client.Confirmed, keys...)

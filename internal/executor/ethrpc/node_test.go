@@ -237,6 +237,11 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 		if _, err := c.Strangers(ctx, head.BlockRef, []common.Hash{{1}}); err == nil {
 			t.Error("a transaction that is not in the block was found")
 		}
+		eventually(t, "a transaction is found by its hash, and an unknown one is not", func() bool {
+			from, tx, err := c.Transaction(ctx, hashes[1])
+			_, _, unknown := c.Transaction(ctx, common.Hash{1})
+			return err == nil && from == testSigner && tx.Call.Equal(txs[1].Call) && errors.Is(unknown, chain.ErrNotFound)
+		})
 		if _, err := c.Blocks(ctx, 3, 1, ours, nil); !errors.Is(err, chain.ErrNotFound) {
 			t.Errorf("a block past the head: %v", err)
 		}

@@ -267,6 +267,9 @@ func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
 			if !answered {
 				sent = chain.Sent{Classes: make([]chain.Class, len(raws))}
 			}
+			if slices.Contains(sent.Classes, chain.NonceLow) {
+				h.w.counts["replies of nonce too low"]++
+			}
 			h.step(func(now time.Duration) { h.core.Sent(id, sent, now) })
 		})
 	}

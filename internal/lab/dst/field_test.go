@@ -48,9 +48,8 @@ func TestField03ALostReplyGetsNoFreshNonce(t *testing.T) {
 		w.rates.hungSend, c.nodes[0].lag = 1, 8*blockTime
 		spec := w.send(c)
 		w.await("a block with it", func() bool { return c.head.nonces[0] == 1 })
-		sends := w.counts["sends"]
-		w.await("a retry after that, whose nonce is too low", func() bool { return w.counts["sends"] > sends })
 		w.rates.hungSend = 0
+		w.await("a retry that is told that its nonce is too low", func() bool { return w.counts["replies of nonce too low"] > 0 })
 		w.confirms(spec)
 		require(w.lane().Next == 1, "the order took a second nonce")
 	})

@@ -39,19 +39,19 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
 		whole.alarmed = whole.alarmed || alarm
-		if k.doubting() || k.w.misled() && !alarm {
+		if k.doubting() {
 			continue
 		}
-		require(lane.Halt == "" || model.meddled, "a false alarm halts lane %s: %s", lane.ID, lane.Halt)
-		require(chain.Halt == "" || alarm && model.finalReorged() || !alarm && k.w.meddledIn(chain.Halt), "a false alarm halts chain %d: %s", chain.ID, chain.Halt)
+		require(lane.Halt == "" || model.meddled || model.misled, "a false alarm halts lane %s: %s", lane.ID, lane.Halt)
+		require(chain.Halt == "" || alarm && model.finalReorged() || !alarm && k.w.causeOf(chain.Halt), "a false alarm halts chain %d: %s", chain.ID, chain.Halt)
 	}
 }
 
-// meddledIn reports whether a chain's halt has a cause. One that concerns the journal halts every
+// causeOf reports whether a chain's halt has a cause. One that concerns the journal halts every
 // chain, and names the one that showed it.
-func (w *world) meddledIn(halt string) bool {
+func (w *world) causeOf(halt string) bool {
 	return slices.ContainsFunc(w.chains, func(c *modelChain) bool {
-		return c.meddled && (len(w.chains) == 1 || strings.Contains(halt, fmt.Sprintf("chain %d ", c.ID)))
+		return (c.meddled || c.misled && strings.HasPrefix(halt, "after every store restarted")) && (len(w.chains) == 1 || strings.Contains(halt, fmt.Sprintf("chain %d ", c.ID)))
 	})
 }
 

@@ -91,7 +91,8 @@ func (w *world) recovered() bool {
 	return k.open == 0 && w.clients.unanswered == 0 && len(w.clients.events) >= k.events && (k.rollbacks == 0 || w.clients.cursor == k.eventFloor+uint64(k.events)) &&
 		!slices.ContainsFunc(w.lanes, func(id order.LaneID) bool {
 			lane := k.lane(id)
-			return !lane.Started || w.chain(id.ChainID).head.nonces[keyOf(id.Signer)] < lane.Next
+			falselyHalted := w.haltsAreFalse() && lane.Halt+k.lane(order.LaneID{ChainID: id.ChainID}).Halt != ""
+			return !lane.Started || falselyHalted || w.chain(id.ChainID).head.nonces[keyOf(id.Signer)] < lane.Next
 		})
 }
 
