@@ -14,4 +14,5 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md) |
 | API | [Parsing and the HTTP server](api-codec.md), [retries](api-retries.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [separate machines](separate-machines.md) |
+| The code | [The tree, its layers, and invariants in types](tree.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [the baseline](baseline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
