@@ -16,9 +16,18 @@ import (
 // ErrFees marks a refusal of a transaction's price, not of its call.
 var ErrFees = errors.New("fees above the ceiling")
 
+// Violation is a rule that one field of an order breaks.
+type Violation struct {
+	// Field is spelt as in the API.
+	Field string
+	Rule  string
+}
+
+func (v *Violation) Error() string { return v.Field + ": " + v.Rule }
+
 var (
-	errAddress  = errors.New("to: the address is not on the chain's allow list")
-	errSelector = errors.New("data: the function selector is not allowed for this address")
+	errAddress  error = &Violation{"to", "the address is not on the chain's allow list"}
+	errSelector error = &Violation{"data", "the function selector is not allowed for this address"}
 )
 
 // Rules are one chain's policy.
@@ -38,8 +47,8 @@ type Allow struct {
 	MaxValue  uint256.Int
 }
 
-// Call returns the rule that forbids a call, or nil. Of several entries for one address any may
-// permit it, and the refusal is that of the one that came closest.
+// Call returns the *Violation that forbids a call, or nil. Of several entries for one address any
+// may permit it, and the refusal is that of the one that came closest.
 func (r *Rules) Call(call order.Call) error {
 	refusal := errAddress
 	for i := range r.Allow {
@@ -50,7 +59,7 @@ func (r *Rules) Call(call order.Call) error {
 				refusal = errSelector
 			}
 		case call.Value.Gt(&allow.MaxValue):
-			refusal = fmt.Errorf("value: above the %s wei allowed for this address", allow.MaxValue.Dec())
+			refusal = &Violation{"value", fmt.Sprintf("above the %s wei allowed for this address", allow.MaxValue.Dec())}
 		default:
 			return nil
 		}
@@ -81,10 +90,10 @@ func (r *Rules) Tx(kind order.Kind, call order.Call, fees order.Fees) error {
 	return nil
 }
 
-// Gas returns the rule that forbids a gas limit, or nil.
+// Gas returns the *Violation that forbids a gas limit, or nil.
 func (r *Rules) Gas(limit uint64) error {
 	if limit > r.MaxGas {
-		return fmt.Errorf("gas_limit: %d is above the chain's limit of %d", limit, r.MaxGas)
+		return &Violation{"gas_limit", fmt.Sprintf("%d is above the chain's limit of %d", limit, r.MaxGas)}
 	}
 	return nil
 }
