@@ -1,4 +1,6 @@
 // Package client is the Go client of Kestrel's HTTP API, and defines the API's JSON types.
+// The OpenAPI file, the TypeScript client's types and the limits that the server applies to each
+// field are generated from these types, their comments and their jsonschema tags.
 //
 // Every call retries across executors until it has an answer or its context ends, so give it a
 // context with a deadline. A retry always carries the same bytes, and an order's key makes that

@@ -20,14 +20,14 @@ const (
 
 // Settings are what an operator sets on a lane or a chain. A change leaves empty fields alone.
 type Settings struct {
-	// Mode also clears a halt, unless it is Paused. That needs a Version.
+	// Mode, in a change, also clears a halt unless it is Paused. That needs a Version.
 	Mode Mode `json:"mode,omitzero"`
-	// FeeCeiling and NoopFeeCeiling are in wei per gas. They can only lower the configured
-	// ceilings, and "0" removes them.
-	FeeCeiling     Amount `json:"fee_ceiling,omitzero"`
-	NoopFeeCeiling Amount `json:"noop_fee_ceiling,omitzero"`
+	// FeeCeiling limits calls, in wei per gas. It can only lower the configured ceiling, and 0 removes it.
+	FeeCeiling Amount `json:"fee_ceiling,omitzero" jsonschema:"format=uint64"`
+	// NoopFeeCeiling does the same for no-ops.
+	NoopFeeCeiling Amount `json:"noop_fee_ceiling,omitzero" jsonschema:"format=uint64"`
 	// Version changes with each change and each halt. A change that gives one is made only if it is still current.
-	Version string `json:"settings_version,omitzero"`
+	Version string `json:"settings_version,omitzero" jsonschema:"format=settings-version"`
 }
 
 // Change records the token that last changed some settings.
@@ -82,20 +82,22 @@ type Lane struct {
 	// Halt is why the lane itself is halted, if it is.
 	Halt string `json:"halt,omitzero"`
 	Diagnosis
-	// FirstNonce is where the journal starts. FinalNonce, MinedNonce and NextNonce are the first
-	// nonces that are not yet final, mined and journaled.
-	FirstNonce uint64    `json:"first_nonce"`
-	FinalNonce uint64    `json:"final_nonce"`
-	MinedNonce uint64    `json:"mined_nonce"`
-	NextNonce  uint64    `json:"next_nonce"`
-	Balance    Amount    `json:"balance"`
-	Blocking   *Blocking `json:"blocking,omitzero"`
+	// FirstNonce is where the journal starts.
+	FirstNonce uint64 `json:"first_nonce"`
+	// FinalNonce is the first nonce that is not final.
+	FinalNonce uint64 `json:"final_nonce"`
+	// MinedNonce is the first nonce that is not mined.
+	MinedNonce uint64 `json:"mined_nonce"`
+	// NextNonce is the first nonce that is not journaled.
+	NextNonce uint64    `json:"next_nonce"`
+	Balance   Amount    `json:"balance"`
+	Blocking  *Blocking `json:"blocking,omitzero"`
 }
 
 // Blocking is a lane's first unmined slot.
 type Blocking struct {
 	Nonce uint64 `json:"nonce"`
-	Key   string `json:"key"`
+	Key   string `json:"key" jsonschema:"format=key"`
 	// ForMS is how long it has been the first.
 	ForMS int64 `json:"for_ms"`
 }
@@ -110,7 +112,7 @@ type JournalPage struct {
 	// Slots are the orders that hold the lane's nonces, in nonce order.
 	Slots []Order `json:"slots"`
 	// Next is the "from" of the next page, or null on the last.
-	Next *uint64 `json:"next"`
+	Next *uint64 `json:"next" jsonschema:"nullable"`
 }
 
 // Status answers GET /v1/status. Totals cover only the shards that answered.
@@ -120,7 +122,7 @@ type Status struct {
 	Node string    `json:"node"`
 	Now  time.Time `json:"now"`
 	// Health is Healthy only while every node is up, every lane takes orders and no warning stands.
-	Health   string    `json:"health"`
+	Health   string    `json:"health" jsonschema:"enum=healthy,enum=degraded"`
 	Warnings []Warning `json:"warnings"`
 	Shards   []Shard   `json:"shards"`
 	// Executors and Signers are healthy if they are connected to some shard's leader.

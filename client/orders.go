@@ -29,44 +29,48 @@ func (a Amount) Big() *big.Int {
 // Request is an order to submit. Only Key, ChainID and To are required.
 type Request struct {
 	// Key names one occasion, for ever. Its first {…} is its tag.
-	Key     string         `json:"key"`
-	ChainID uint64         `json:"chain_id,omitzero"`
-	To      common.Address `json:"to,omitzero"`
-	Data    hexutil.Bytes  `json:"data,omitzero"`
-	Value   Amount         `json:"value,omitzero"`
-	// GasLimit is estimated when zero.
-	GasLimit uint64 `json:"gas_limit,omitzero"`
-	// MaxFee is the most wei that the call may spend on gas.
-	MaxFee Amount `json:"max_fee,omitzero"`
+	Key     string         `json:"key" jsonschema:"required,format=key"`
+	ChainID uint64         `json:"chain_id,omitzero" jsonschema:"required,minimum=1"`
+	To      common.Address `json:"to,omitzero" jsonschema:"required"`
+	// Data is the calldata, up to 130,048 bytes. That leaves room for the rest of a transaction in the 128 KiB that nodes accept.
+	Data hexutil.Bytes `json:"data,omitzero" jsonschema:"maxLength=260098"`
+	// Value is the wei to send.
+	Value Amount `json:"value,omitzero"`
+	// GasLimit is estimated if it is left out.
+	GasLimit uint64 `json:"gas_limit,omitzero" jsonschema:"minimum=21000" jsonschema_extras:"x-bigint=true"`
+	// MaxFee is the most wei that the call may spend on gas. It cannot be 0.
+	MaxFee Amount `json:"max_fee,omitzero" jsonschema:"format=fee-limit"`
 	// Preconditions must all hold immediately before signing.
-	Preconditions []Condition `json:"preconditions,omitzero"`
-	// Trigger makes the order rest until it is true.
+	Preconditions []Condition `json:"preconditions,omitzero" jsonschema:"maxItems=64"`
+	// Trigger makes the order rest until it is true. If a check then fails, the order rests again.
 	Trigger *Condition `json:"trigger,omitzero"`
 	// MinBlock is the oldest block that a check may use.
-	MinBlock uint64 `json:"min_block,omitzero"`
-	// Simulate is true when nil: a call that would revert fails unsigned.
-	Simulate *bool `json:"simulate,omitzero"`
-	// Exclusive keeps one such order per tag in flight at a time.
-	Exclusive bool `json:"exclusive,omitzero"`
-	// OCO names a set of alternatives within the tag, of which at most one takes effect.
-	OCO string `json:"oco,omitzero"`
+	MinBlock uint64 `json:"min_block,omitzero" jsonschema:"maximum=9223372036854775807" jsonschema_extras:"x-bigint=true"`
+	// Simulate is true if it is left out: a call that would revert fails unsigned.
+	Simulate *bool `json:"simulate,omitzero" jsonschema:"default=true"`
+	// Exclusive keeps one such order per tag in flight at a time. It needs a tag.
+	Exclusive bool `json:"exclusive,omitzero" jsonschema:"default=false"`
+	// OCO names a set of alternatives within the tag, of which at most one takes effect. It needs a tag.
+	OCO string `json:"oco,omitzero" jsonschema:"format=name"`
 	// Revision, if higher than the saved one, replaces an order that is unsigned and open.
-	Revision uint64 `json:"revision,omitzero"`
-	// NotBefore requires ExpiresAt.
+	Revision uint64 `json:"revision,omitzero" jsonschema:"default=0"`
+	// NotBefore is when the order becomes due. It requires ExpiresAt.
 	NotBefore time.Time `json:"not_before,omitzero"`
-	// ExpiresAt defaults to an hour after acceptance, or to never with a trigger.
+	// ExpiresAt is the last moment for signing. It defaults to an hour after acceptance, or to never with a trigger.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
 // Condition compares one 32-byte word of an eth_call's result with Value.
 type Condition struct {
-	To   common.Address `json:"to"`
-	Data hexutil.Bytes  `json:"data"`
-	Word uint32         `json:"word,omitzero"`
-	Op   Op             `json:"op"`
-	// Signed reads the word as two's complement. It makes no difference to Eq and Ne.
+	To common.Address `json:"to" jsonschema:"required"`
+	// Data is the calldata, up to 16,384 bytes.
+	Data hexutil.Bytes `json:"data" jsonschema:"maxLength=32770"`
+	// Word says which word of the result to read, counting from 0.
+	Word uint32 `json:"word" jsonschema:"maximum=65535,default=0"`
+	Op   Op     `json:"op" jsonschema:"required"`
+	// Signed reads the word as two's complement. It makes no difference to Eq and Ne, and the other comparisons require it.
 	Signed bool   `json:"signed"`
-	Value  Amount `json:"value"`
+	Value  Amount `json:"value" jsonschema:"required,format=signed"`
 }
 
 // Op is a comparison.
@@ -98,13 +102,13 @@ const (
 // Ended reports whether the state is Confirmed or Failed.
 func (s State) Ended() bool { return s == Confirmed || s == Failed }
 
-// Order is a saved order and all that has happened to it.
+// Order is a saved order, in normal form, and all that has happened to it. Of the submitted fields,
+// a key that was cancelled in advance has only Key.
 type Order struct {
-	// Request is what was submitted, in normal form. A key cancelled in advance has only Key.
 	Request
 	State State `json:"state"`
 	// Outcome is "succeeded", "reverted" or "noop". It is provisional while the order is Included.
-	Outcome string `json:"outcome,omitzero"`
+	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
 	// Failure is set only on a Failed order.
 	Failure *Failure `json:"failure,omitzero"`
 	// Stopping is why an open order's call is being replaced by a no-op. The call may still win.
@@ -124,9 +128,9 @@ type Order struct {
 	Nonce  *uint64        `json:"nonce,omitzero"`
 	// TxHash is the mined attempt's, or else the newest's.
 	TxHash      common.Hash `json:"tx_hash,omitzero"`
-	BlockNumber uint64      `json:"block_number,omitzero"`
+	BlockNumber uint64      `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
 	BlockHash   common.Hash `json:"block_hash,omitzero"`
-	GasUsed     uint64      `json:"gas_used,omitzero"`
+	GasUsed     uint64      `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
 	// FeePaid is the wei paid for gas in all.
 	FeePaid      Amount    `json:"fee_paid,omitzero"`
 	RevertReason string    `json:"revert_reason,omitzero"`
@@ -135,7 +139,7 @@ type Order struct {
 
 // Failure is a reason, from an open set, with its detail for people.
 type Failure struct {
-	Reason string `json:"reason"`
+	Reason string `json:"reason" jsonschema:"format=reason"`
 	Detail string `json:"detail"`
 }
 
@@ -145,31 +149,32 @@ const Delayed = "delayed"
 // LastCheck is a failed check that did not end its order.
 type LastCheck struct {
 	Failure
-	BlockNumber uint64    `json:"block_number"`
-	At          time.Time `json:"at"`
+	BlockNumber uint64    `json:"block_number" jsonschema_extras:"x-bigint=true"`
+	At          time.Time `json:"at,omitzero" jsonschema:"required"`
 }
 
 // Attempt is one signed transaction for an order's slot.
 type Attempt struct {
 	// Kind is "original", "fee_bump" or "noop".
-	Kind                 string      `json:"kind"`
-	TxHash               common.Hash `json:"tx_hash"`
-	Epoch                uint64      `json:"epoch"`
-	GasLimit             uint64      `json:"gas_limit"`
-	MaxFeePerGas         Amount      `json:"max_fee_per_gas"`
-	MaxPriorityFeePerGas Amount      `json:"max_priority_fee_per_gas"`
+	Kind   string      `json:"kind" jsonschema:"enum=original,enum=fee_bump,enum=noop"`
+	TxHash common.Hash `json:"tx_hash"`
+	// Epoch names the lease under which it was signed.
+	Epoch                uint64 `json:"epoch"`
+	GasLimit             uint64 `json:"gas_limit" jsonschema_extras:"x-bigint=true"`
+	MaxFeePerGas         Amount `json:"max_fee_per_gas"`
+	MaxPriorityFeePerGas Amount `json:"max_priority_fee_per_gas"`
 	// CheckedBlock and CheckedBlockHash name the block whose state was checked before signing.
-	CheckedBlock     uint64      `json:"checked_block"`
+	CheckedBlock     uint64      `json:"checked_block" jsonschema_extras:"x-bigint=true"`
 	CheckedBlockHash common.Hash `json:"checked_block_hash"`
-	At               time.Time   `json:"at"`
+	At               time.Time   `json:"at,omitzero" jsonschema:"required"`
 }
 
 // Result is what became of one order that was submitted or cancelled.
 type Result struct {
 	Key string `json:"key"`
-	// Status is the HTTP status of the last answer, or zero if there was none.
+	// Status is the HTTP status that the order would have had alone. The Go client leaves it zero if no answer came.
 	Status int `json:"status"`
-	// Order is the saved order, with a status of 200, 202 or 409.
+	// Order is the saved order, with a status of 200, 202 or 409. A 409 lacks it if the saved orders are too large for one reply.
 	Order *Order `json:"order,omitzero"`
 	// Problem comes with any status but 200 and 202.
 	Problem *Problem `json:"error,omitzero"`
@@ -186,7 +191,7 @@ type BatchReply struct {
 type OrderPage struct {
 	Orders []Order `json:"orders"`
 	// Next is the "after" of the next page, or null on the last.
-	Next *string `json:"next"`
+	Next *string `json:"next" jsonschema:"nullable"`
 }
 
 // CancelSummary answers POST /v1/orders/cancel. It counts the orders that the request found open.
@@ -201,13 +206,13 @@ type CancelSummary struct {
 
 // Event is one change of an order's state.
 type Event struct {
-	Key      string    `json:"key"`
+	Key      string    `json:"key" jsonschema:"format=key"`
 	State    State     `json:"state"`
 	Revision uint64    `json:"revision"`
-	At       time.Time `json:"at"`
+	At       time.Time `json:"at,omitzero" jsonschema:"required"`
 	// Reason is why a Failed order failed.
-	Reason  string `json:"reason,omitzero"`
-	Outcome string `json:"outcome,omitzero"`
+	Reason  string `json:"reason,omitzero" jsonschema:"format=reason"`
+	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
 	// Cursor resumes the stream after this event.
 	Cursor string `json:"cursor"`
 }

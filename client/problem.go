@@ -25,7 +25,7 @@ type Problem struct {
 	Title  string `json:"title"`
 	Status int    `json:"status"`
 	// Code is stable. It is empty if something other than Kestrel answered, such as a proxy.
-	Code   string `json:"code"`
+	Code   string `json:"code" jsonschema:"format=code"`
 	Detail string `json:"detail"`
 	// Field is the path of the field at fault, such as "preconditions[1].op".
 	Field string `json:"field,omitzero"`

@@ -75,7 +75,7 @@ type Outside struct {
 	Final       bool           `json:"final"`
 	Reverted    bool           `json:"reverted"`
 	// Keys are the first few whose call it made.
-	Keys []string `json:"keys"`
+	Keys []string `json:"keys" jsonschema:"format=key"`
 	// Unique means that one key has this call, and no other outside transaction could be that key's.
 	Unique bool `json:"unique"`
 }
@@ -84,13 +84,13 @@ type Outside struct {
 type OutsidePage struct {
 	Transactions []Outside `json:"transactions"`
 	// Next is the "from" of the next page, or null on the last.
-	Next *string `json:"next"`
+	Next *string `json:"next" jsonschema:"nullable"`
 }
 
 // Adoption says that an outside transaction was a key's.
 type Adoption struct {
-	Key    string      `json:"key"`
-	TxHash common.Hash `json:"tx_hash"`
+	Key    string      `json:"key" jsonschema:"required,format=key"`
+	TxHash common.Hash `json:"tx_hash" jsonschema:"required"`
 	// OtherCall allows it although the key is only known with other calls.
 	OtherCall bool `json:"other_call,omitzero"`
 }
@@ -103,7 +103,7 @@ type Resolutions struct {
 
 // Unresolved is a transaction that was not adopted or dismissed.
 type Unresolved struct {
-	Key    string      `json:"key,omitzero"`
+	Key    string      `json:"key,omitzero" jsonschema:"format=key"`
 	TxHash common.Hash `json:"tx_hash"`
 	Why    string      `json:"why"`
 }
@@ -127,32 +127,32 @@ func (c *Client) BeginRecovery(ctx context.Context) (*Recovery, error) {
 // Fence starts the no-ops after which no lost signature can be mined. A window above
 // max_in_flight_per_signer replaces that.
 func (c *Client) Fence(ctx context.Context, window uint64) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/fence", map[string]uint64{"window": window})
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/fence", FenceInput{Window: window})
 }
 
 // Adopt ends each key's order as its transaction did. It takes up to MaxBatch.
 func (c *Client) Adopt(ctx context.Context, adoptions []Adoption) (*Resolutions, error) {
-	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/adopt", map[string][]Adoption{"adoptions": adoptions})
+	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/adopt", AdoptInput{Adoptions: adoptions})
 }
 
 // Dismiss declares that transactions were no order's. It takes up to MaxBatch.
 func (c *Client) Dismiss(ctx context.Context, hashes []common.Hash) (*Resolutions, error) {
-	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/dismiss", map[string][]common.Hash{"tx_hashes": hashes})
+	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/dismiss", DismissInput{TxHashes: hashes})
 }
 
 // Resume ends the recovery. The error is ErrConflict, with the reason, while that is not safe.
 func (c *Client) Resume(ctx context.Context, acceptUnwatched bool) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/resume", map[string]bool{"accept_unwatched": acceptUnwatched})
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/resume", ResumeInput{AcceptUnwatched: acceptUnwatched})
 }
 
 // Release frees the held orders whose keys start with prefix, which must not be empty.
 func (c *Client) Release(ctx context.Context, prefix string) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", map[string]string{"prefix": prefix})
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", ReleaseInput{Prefix: &prefix})
 }
 
 // ReleaseAll frees every held order.
 func (c *Client) ReleaseAll(ctx context.Context) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", map[string]bool{"all": true})
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", ReleaseInput{All: true})
 }
 
 // recovering reports whether a problem will last until an operator ends a recovery. Asking again at

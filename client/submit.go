@@ -194,7 +194,7 @@ func (it *item) settle(result Result) bool {
 
 // CancelPrefix cancels every open order whose key starts with prefix, which must not be empty.
 func (c *Client) CancelPrefix(ctx context.Context, prefix string) (*CancelSummary, error) {
-	return change[CancelSummary](ctx, c, http.MethodPost, "/v1/orders/cancel", map[string]string{"prefix": prefix})
+	return change[CancelSummary](ctx, c, http.MethodPost, "/v1/orders/cancel", CancelInput{Prefix: prefix})
 }
 
 func change[T any](ctx context.Context, c *Client, method, path string, content any) (*T, error) {

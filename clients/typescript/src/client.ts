@@ -1,11 +1,22 @@
 import { type BatchResult, type Item, split, submitPart } from "./batch.ts";
-import type { Chain, Lane, Operated, Settings, Status } from "./cluster.ts";
 import { ConflictError, KestrelError, NotSavedError, UnknownOutcomeError, writeError } from "./errors.ts";
 import { follow } from "./events.ts";
 import { type Ending, Executors, type Request } from "./executors.ts";
 import { encode } from "./json.ts";
 import { Deadline } from "./time.ts";
-import type { Address, CancelSummary, NewOrder, Order, OrderEvent, State } from "./types.ts";
+import type {
+  Address,
+  CancelSummary,
+  Chain,
+  Lane,
+  NewOrder,
+  Operated,
+  Order,
+  OrderEvent,
+  Settings,
+  State,
+  Status,
+} from "./types.ts";
 
 /** How long one executor holds a wait, and so the most that its hanging can cost. */
 const pollMs = 2000;

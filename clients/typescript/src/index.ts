@@ -1,5 +1,4 @@
 export type { BatchResult } from "./batch.ts";
 export { type CallOptions, Kestrel, type KestrelConfig } from "./client.ts";
-export type * from "./cluster.ts";
 export { ConflictError, KestrelError, NotSavedError, UnknownOutcomeError } from "./errors.ts";
 export type * from "./types.ts";

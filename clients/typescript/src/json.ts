@@ -1,25 +1,7 @@
 // Converts between the API's JSON and the client's types. Every field is passed on, known or not, so that the
 // server refuses a misspelt `preconditions` and the order does not run unguarded.
-
-const bigints = new Set([
-  "value",
-  "balance",
-  "gasLimit",
-  "gasUsed",
-  "maxFee",
-  "feePaid",
-  "feeCeiling",
-  "noopFeeCeiling",
-  "maxFeePerGas",
-  "maxPriorityFeePerGas",
-  "minBlock",
-  "blockNumber",
-  "checkedBlock",
-]);
-const dates = new Set(["at", "notBefore", "expiresAt", "acceptedAt", "endedAt", "deadline"]);
-
-const snakeCase = (name: string) => name.replace(/[A-Z]/g, (letter) => `_${letter.toLowerCase()}`);
-const camelCase = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
+import { bigints, dates } from "./fields.gen.ts";
+import { camelCase, snakeCase } from "./names.ts";
 
 function toWire(value: unknown): unknown {
   // JSON.stringify would turn NaN and an invalid Date into null, and so drop a limit or an expiry.

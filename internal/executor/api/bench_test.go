@@ -4,11 +4,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -45,25 +44,19 @@ func BenchmarkParse(b *testing.B) {
 			parsed(parseBatch(batch))
 		}
 	})
-	b.Run("order by reflection", func(b *testing.B) {
-		for b.Loop() {
-			must.Get(0, json.Unmarshal(one, new(client.Request), json.RejectUnknownMembers(true)))
-		}
-	})
 }
 
 func BenchmarkRender(b *testing.B) {
 	saved := &order.Order{Spec: parsed(parseOrder([]byte(typicalOrder("k")))), State: order.Queued, AcceptedAt: order.TimeOf(time.Now())}
-	text := appendOrder(nil, saved)
+	entries := slices.Repeat([]*entry{{spec: saved.Spec, answer: answer{status: http.StatusAccepted, saved: saved}}}, maxBatch)
 	b.Run("order", func(b *testing.B) {
 		for b.Loop() {
-			text = appendOrder(text[:0], saved)
+			render(io.Discard, orderOf(saved))
 		}
 	})
-	shown := as[client.Order](b, reply{body: text})
-	b.Run("order by reflection", func(b *testing.B) {
+	b.Run("batch", func(b *testing.B) {
 		for b.Loop() {
-			must.Get(json.Marshal(&shown))
+			render(io.Discard, batchReplyOf(entries))
 		}
 	})
 }

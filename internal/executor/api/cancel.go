@@ -37,15 +37,17 @@ type sweep struct {
 	wrote bool
 }
 
+var cancelRule = ruleFor[client.CancelInput]("CancelInput")
+
 func (s *server) cancelPrefix(x *exchange) *client.Problem {
-	prefix, refusal := parsePrefix(x.body)
+	input, refusal := decode[client.CancelInput](x.body, cancelRule)
 	if refusal != nil {
 		return refusal
 	}
 	ctx, done := s.whileServing(x)
 	defer done()
-	w := &sweep{prefix: prefix}
-	refusals := onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem { return w.run(ctx, shard) })
+	w := &sweep{prefix: input.Prefix}
+	refusals := onEach(s.shardsWith(w.prefix), func(shard *storeclient.Shard) *client.Problem { return w.run(ctx, shard) })
 	switch refusal = cmp.Or(refusals...); {
 	case refusal == nil:
 		x.sendValue(w.summary)

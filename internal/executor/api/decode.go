@@ -5,69 +5,200 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
+	"slices"
+	"strings"
 	"sync"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
-// decoder walks a JSON body strictly. A bad field is noted and the walk goes on, so that one order
-// of a batch does not spoil the next; only bad syntax stops it.
+// fault is what is wrong with the value being read or, if field is set, with that field of it.
+type fault struct{ code, field, text string }
+
+func (f *fault) Error() string { return f.text }
+
+func blame(field, code, format string, args ...any) error {
+	return &fault{code, field, fmt.Sprintf(format, args...)}
+}
+
+func invalid(format string, args ...any) error {
+	return blame("", client.CodeInvalidField, format, args...)
+}
+
+// decoder lets the JSON library fill a struct, and holds each value to its rule on the way.
+// So the first fault in the text is the one reported.
 type decoder struct {
-	json   jsontext.Decoder
-	source bytes.Buffer
-	syntax error
-	// refusal is the first problem noted.
-	refusal *client.Problem
-	at      place
+	json    jsontext.Decoder
+	options json.Options
+	source  bytes.Buffer
+	body    []byte
+	// objects are those being read, outermost first. The first only stands for the body.
+	objects []object
+	// handedBack is a struct that the library is about to fill itself.
+	handedBack any
 }
 
-// place is the path of a field: parent[index].name, where each part may be missing.
-type place struct {
-	parent string
-	listed bool
-	index  int
-	name   string
+// object is a JSON object that is being read into the struct at address.
+type object struct {
+	address uintptr
+	members []*rule
+	// seen and given have a bit for each member that was named, and that was not null.
+	seen, given uint64
+	// member is being read. If it is an array, items counts the elements so far.
+	member *rule
+	items  int
 }
 
-func (p place) String() string {
-	path := p.parent
-	if p.listed {
-		path = fmt.Sprintf("%s[%d]", path, p.index)
-	}
-	if path != "" && p.name != "" {
-		path += "."
-	}
-	return path + p.name
-}
+var decoders = sync.Pool{New: func() any {
+	d := new(decoder)
+	d.options = json.JoinOptions(
+		json.WithUnmarshalers(json.UnmarshalFromFunc(d.visit)),
+		json.RejectUnknownMembers(true),
+		// The library would take these for bad syntax, which spoils a whole batch. The rules refuse them.
+		jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true),
+	)
+	return d
+}}
 
-var (
-	decoders = sync.Pool{New: func() any { return new(decoder) }}
-	// The decoder finds repeated names and bad text itself, and blames the one order that has them.
-	decoderOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
-)
-
-// decode lets walk read body, which must hold exactly one value.
-func decode(body []byte, walk func(*decoder)) *client.Problem {
+// decode reads body, which must hold exactly one value.
+func decode[T any](body []byte, r *rule) (*T, *client.Problem) {
 	if len(body) > 0 && body[0] != '{' {
 		body = textfile.Decode(body)
 	}
 	d := decoders.Get().(*decoder)
-	d.source, d.syntax, d.refusal, d.at = *bytes.NewBuffer(body), nil, nil, place{}
-	d.json.Reset(&d.source, decoderOptions...)
-	walk(d)
-	refusal := d.refusal
-	if d.syntax != nil {
-		refusal = syntaxProblem(body, d.syntax)
+	if len(body) <= freeBody { // A pooled decoder keeps its last body alive.
+		defer decoders.Put(d)
+	}
+	d.body, d.source, d.objects = body, *bytes.NewBuffer(body), append(d.objects[:0], object{member: r})
+	d.json.Reset(&d.source, d.options)
+
+	value := new(T)
+	var refusal *client.Problem
+	err := json.UnmarshalDecode(&d.json, value)
+	if f, ok := errors.AsType[*fault](err); ok {
+		// Bad syntax in the rest of the body comes first.
+		for refusal, err = d.problem(f), nil; err == nil && d.json.StackDepth() > 0; {
+			_, err = d.json.ReadToken()
+		}
+	}
+	if err != nil {
+		refusal = syntaxProblem(body, err)
 	} else if len(bytes.TrimSpace(d.json.UnreadBuffer())) > 0 {
 		refusal = problem(client.CodeInvalidJSON, "more follows the first JSON value; send several orders to /v1/orders/batch")
 	}
-	if len(body) <= freeBody { // A pooled decoder keeps its last body alive.
-		decoders.Put(d)
+	return value, refusal
+}
+
+// visit is called by the library before it reads any value. ErrUnsupported leaves the value to the library.
+func (d *decoder) visit(in *jsontext.Decoder, target any) error {
+	if target == d.handedBack {
+		d.handedBack = nil
+		return errors.ErrUnsupported
 	}
-	return refusal
+	value, o := reflect.ValueOf(target).Elem(), &d.objects[len(d.objects)-1]
+	if i := o.memberAt(value.UnsafeAddr()); i >= 0 {
+		if o.member, o.items = o.members[i], 0; o.seen&(1<<i) != 0 {
+			return blame("", client.CodeRepeatedField, "given more than once")
+		}
+		if o.seen |= 1 << i; in.PeekKind() == 'n' { // null is the same as leaving the field out.
+			return in.SkipValue()
+		}
+		o.given |= 1 << i
+		if o.member.Items != nil {
+			return expect(in, '[', "a JSON array", errors.ErrUnsupported)
+		}
+	} else if o.member.Items != nil {
+		if o.items++; o.items > o.member.MaxItems {
+			o.items = 0
+			return blame("", client.CodeTooLarge, "has more than the limit of %d items", o.member.MaxItems)
+		}
+	}
+	switch {
+	case value.Kind() == reflect.Pointer:
+		return errors.ErrUnsupported
+	case o.member.members != nil:
+		return d.object(in, target, o.member)
+	}
+	raw, err := in.ReadValue()
+	if err != nil {
+		return err
+	}
+	return readValue(raw, target, o.member)
+}
+
+// memberAt returns the index of the member whose Go field is at address, or -1.
+func (o *object) memberAt(address uintptr) int {
+	return slices.IndexFunc(o.members, func(member *rule) bool { return o.address+member.offset == address })
+}
+
+// has reports whether the named member was given.
+func (o *object) has(name string) bool {
+	return o.given&(1<<slices.IndexFunc(o.members, func(member *rule) bool { return member.name == name })) != 0
+}
+
+// expect returns then if the next value is of the given kind.
+func expect(in *jsontext.Decoder, kind jsontext.Kind, what string, then error) error {
+	if in.PeekKind() == kind {
+		return then
+	}
+	if _, err := in.ReadValue(); err != nil {
+		return err
+	}
+	return invalid("must be %s", what)
+}
+
+// object reads a struct. After a fault it stays in d.objects, which then say where the fault is.
+func (d *decoder) object(in *jsontext.Decoder, target any, r *rule) error {
+	if err := expect(in, '{', "a JSON object", nil); err != nil {
+		return err
+	}
+	d.objects, d.handedBack = append(d.objects, object{address: reflect.ValueOf(target).Pointer(), members: r.members}), target
+	err := json.UnmarshalDecode(in, target)
+	o := &d.objects[len(d.objects)-1]
+	if unknown, ok := errors.AsType[*json.SemanticError](err); ok && errors.Is(err, json.ErrUnknownName) {
+		name := excerpt(unquote(d.body[unknown.ByteOffset:in.InputOffset()]))
+		o.member = nil
+		return blame(name, client.CodeUnknownField, "unknown field; %s", hint(name, r.memberNames()))
+	} else if err != nil {
+		return err
+	}
+	o.member = nil
+	for i, member := range o.members {
+		if member.required && o.given&(1<<i) == 0 {
+			return blame(member.name, client.CodeMissingField, "is required")
+		}
+	}
+	if err := checkTogether(target, o); err != nil {
+		return err
+	}
+	d.objects = d.objects[:len(d.objects)-1]
+	return nil
+}
+
+// problem gives a fault its path, such as preconditions[1].op.
+func (d *decoder) problem(f *fault) *client.Problem {
+	var path []string
+	for _, o := range d.objects[1:] {
+		switch {
+		case o.member == nil:
+		case o.items > 0 && o.member.members != nil:
+			path = append(path, fmt.Sprintf("%s[%d]", o.member.name, o.items-1))
+		default:
+			path = append(path, o.member.name)
+		}
+	}
+	if f.field != "" {
+		path = append(path, f.field)
+	}
+	if path == nil {
+		return problem(f.code, "%s", f.text)
+	}
+	return fieldProblem(f.code, strings.Join(path, "."), "%s", f.text)
 }
 
 func syntaxProblem(body []byte, err error) *client.Problem {
@@ -79,135 +210,4 @@ func syntaxProblem(body []byte, err error) *client.Problem {
 		return problem(client.CodeInvalidJSON, "the body is not JSON: line %d, byte %d: %v", line, syntax.ByteOffset, syntax.Err)
 	}
 	return problem(client.CodeInvalidJSON, "the body is not JSON: %v", err)
-}
-
-func (d *decoder) fail(code, format string, args ...any) {
-	if d.refusal != nil {
-		return
-	}
-	if field := d.at.String(); field != "" {
-		d.refusal = fieldProblem(code, field, format, args...)
-	} else {
-		d.refusal = problem(code, format, args...)
-	}
-}
-
-func (d *decoder) invalid(format string, args ...any) {
-	d.fail(client.CodeInvalidField, format, args...)
-}
-
-// blame notes a problem with a field of the object that was just read.
-func (d *decoder) blame(name, code, format string, args ...any) {
-	d.at.name = name
-	d.fail(code, format, args...)
-}
-
-// value consumes a value. What it returns is valid until the next read.
-func (d *decoder) value() (raw jsontext.Value) {
-	if d.syntax == nil {
-		raw, d.syntax = d.json.ReadValue()
-	}
-	return raw
-}
-
-// enter consumes the opening of an object or array, or else the whole value.
-func (d *decoder) enter(kind jsontext.Kind, what string) bool {
-	if d.syntax != nil || d.json.PeekKind() != kind {
-		d.value()
-		d.invalid("must be %s", what)
-		return false
-	}
-	_, d.syntax = d.json.ReadToken()
-	return true
-}
-
-// more reports whether an object or array goes on, and consumes its end if not.
-func (d *decoder) more(end jsontext.Kind) bool {
-	if d.syntax == nil && d.json.PeekKind() == end {
-		_, d.syntax = d.json.ReadToken()
-		return false
-	}
-	return d.syntax == nil
-}
-
-// shape lists an object's fields, the required ones first.
-type shape struct {
-	names    []string
-	required int
-}
-
-func (s *shape) find(name []byte) int {
-	for i, known := range s.names {
-		if known == string(name) {
-			return i
-		}
-	}
-	return -1
-}
-
-// object calls field, which must consume a value, for each member that is not null.
-func (d *decoder) object(s *shape, field func(name string)) {
-	if !d.enter('{', "a JSON object") {
-		return
-	}
-	var seen, given uint32
-	for d.more('}') {
-		name := unquote(d.value())
-		i := s.find(name)
-		switch {
-		case i < 0:
-			if d.refusal == nil {
-				unknown := excerpt(name)
-				d.blame(unknown, client.CodeUnknownField, "unknown field; %s", hint(unknown, s.names))
-			}
-			d.value()
-			continue
-		case seen&(1<<i) != 0:
-			d.blame(s.names[i], client.CodeRepeatedField, "given more than once")
-			d.value()
-		case d.json.PeekKind() == 'n':
-			d.value()
-		default:
-			given |= 1 << i
-			d.at.name = s.names[i]
-			field(s.names[i])
-		}
-		seen |= 1 << i
-	}
-	for i, name := range s.names[:s.required] {
-		if given&(1<<i) == 0 {
-			d.blame(name, client.CodeMissingField, "is required")
-		}
-	}
-}
-
-// array calls item, which must consume a value, for each of at most limit elements.
-func (d *decoder) array(limit int, item func(index int)) {
-	at := d.at
-	if !d.enter('[', "a JSON array") {
-		return
-	}
-	for i := 0; d.more(']'); i++ {
-		if i < limit {
-			item(i)
-			d.at = at
-			continue
-		}
-		if i == limit {
-			d.fail(client.CodeTooLarge, "has more than the limit of %d items", limit)
-		}
-		d.value()
-	}
-}
-
-// unquote returns the text of a JSON string, or nil for any other value.
-func unquote(raw jsontext.Value) []byte {
-	if len(raw) == 0 || raw[0] != '"' {
-		return nil
-	}
-	if bytes.IndexByte(raw, '\\') < 0 {
-		return raw[1 : len(raw)-1]
-	}
-	text, _ := jsontext.AppendUnquote(nil, raw) // Bad text is replaced, and no field accepts the replacement.
-	return text
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -50,7 +49,7 @@ func settingsOf(mode order.Mode, ceilings order.Ceilings, v version) client.Sett
 		if wei == 0 {
 			return ""
 		}
-		return client.Amount(strconv.FormatUint(wei, 10))
+		return amountOf(wei)
 	}
 	return client.Settings{Mode: client.Mode(mode.String()), FeeCeiling: amount(ceilings.Call), NoopFeeCeiling: amount(ceilings.Noop), Version: v.String()}
 }
@@ -124,11 +123,11 @@ func (s *server) journal(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	var next *order.Nonce
+	var next *uint64
 	if reply.More && len(reply.Orders) > 0 {
-		next = new(reply.Orders[len(reply.Orders)-1].Order().Nonce + 1)
+		next = new(uint64(reply.Orders[len(reply.Orders)-1].Order().Nonce + 1))
 	}
-	sendPage(x, "slots", reply.Page(), next)
+	x.sendValue(client.JournalPage{Slots: ordersOf(reply.Page()), Next: next})
 	return nil
 }
 

@@ -8,17 +8,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 )
 
-// Limits on what one request holds. docs/api.md and openapi.json state them.
+// Limits on what one request holds, which docs/api.md states. Those on a single field of a body
+// are in that field's tag in package client.
 const (
-	maxKey = 256
-	// maxCalldata leaves room for the rest of a transaction in the 128 KiB that nodes accept.
-	maxCalldata      = 127 << 10
-	maxProbeData     = 16 << 10
-	maxPreconditions = 64
-	maxWord          = 1<<16 - 1
-	maxBatch         = client.MaxBatch
-	maxPage          = 1000
-	defaultPage      = 100
+	maxKey      = 256
+	maxPage     = 1000
+	defaultPage = 100
 
 	maxHeaderBytes = 16 << 10
 	maxOrderBody   = 1 << 20

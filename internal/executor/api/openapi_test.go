@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -102,20 +101,7 @@ func TestOpenAPIDescribesEveryRoute(t *testing.T) {
 	}
 }
 
-func TestOpenAPIDescribesWhatTheParserTakes(t *testing.T) {
-	schemas := description().Components.Schemas
-	for name, shape := range map[string]shape{"OrderInput": orderShape, "ConditionInput": conditionShape, "SettingsInput": settingsShape} {
-		schema := schemas[name].Value
-		if !slices.Equal(slices.Sorted(maps.Keys(schema.Properties)), slices.Sorted(slices.Values(shape.names))) ||
-			!slices.Equal(schema.Required, shape.names[:shape.required]) {
-			t.Errorf("%s has other fields than the parser", name)
-		}
-	}
-	if limit := *schemas["OrderInput"].Value.Properties["preconditions"].Value.MaxItems; limit != maxPreconditions {
-		t.Errorf("the file allows %d preconditions", limit)
-	}
-	conformsTo(t, "OrderInput", []byte(fullOrder))
-}
+func TestOpenAPIAllowsAFullOrder(t *testing.T) { conformsTo(t, "OrderInput", []byte(fullOrder)) }
 
 func conformsTo(t *testing.T, schema string, text []byte) {
 	t.Helper()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/big"
+	"reflect"
 	"strings"
 	"testing"
 	"unicode/utf16"
@@ -161,19 +162,19 @@ func FuzzParseOrder(f *testing.F) {
 		spec, refusal := parseOrder(body)
 		if value := jsontext.Value(body); value.IsValid() && !bytes.Contains(body, bytes.Repeat([]byte("["), 100)) {
 			entries, bad := parseBatch(fmt.Appendf(nil, `{"orders":[%s,%s]}`, body, fullOrder))
-			if bad != nil || len(entries) != 2 || entries[1].refusal != nil || (entries[0].refusal == nil) != (refusal == nil) || !entries[0].spec.Equal(spec) {
+			if bad != nil || len(entries) != 2 || entries[1].refusal != nil || !reflect.DeepEqual(entries[0].refusal, refusal) || refusal == nil && !entries[0].spec.Equal(spec) {
 				t.Fatalf("in a batch: %v, %+v", bad, entries)
 			}
 		} else if refusal == nil && body[0] == '{' {
 			t.Fatal("accepted what is not strict JSON")
 		}
 		if refusal != nil {
-			if refusal.Status/100 != 4 || len(appendValue(nil, refusal)) > 2000 {
+			if refusal.Status/100 != 4 || len(rendered(refusal)) > 2000 {
 				t.Fatalf("refused with %#v", refusal)
 			}
 			return
 		}
-		shown := as[client.Order](t, reply{body: appendOrder(nil, &order.Order{Spec: spec, State: order.Queued})})
+		shown := as[client.Order](t, reply{body: rendered(orderOf(&order.Order{Spec: spec, State: order.Queued}))})
 		if again, refusal := parseOrder(must.Get(json.Marshal(shown.Request))); refusal != nil || !again.Equal(spec) {
 			t.Fatalf("submitted again: %v\n%+v\n%+v", refusal, spec, again)
 		}
@@ -203,13 +204,11 @@ func FuzzOtherInput(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if entries, refusal := parseBatch(text); refusal == nil {
-			for _, e := range entries {
-				if line := jsontext.Value(appendEntry(nil, e)); !line.IsValid() {
-					t.Fatalf("rendered %s", line)
-				}
+			if line := jsontext.Value(rendered(batchReplyOf(entries))); !line.IsValid() {
+				t.Fatalf("rendered %s", line)
 			}
 		}
-		if prefix, refusal := parsePrefix(text); refusal == nil && prefix == "" {
+		if input, refusal := decode[client.CancelInput](text, cancelRule); refusal == nil && input.Prefix == "" {
 			t.Fatal("accepted a prefix that matches everything")
 		}
 		_, _ = parseSettings(text)

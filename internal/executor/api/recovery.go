@@ -13,20 +13,15 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// outsidePage is large because the leader matches every outside transaction for each page.
-	outsidePage = 5000
-	// maxWindow keeps a slip of the hand from spending the signers' funds on no-ops.
-	maxWindow = 100_000
-)
+// outsidePage is large because the leader matches every outside transaction for each page.
+const outsidePage = 5000
 
 var (
-	fenceShape    = shape{names: []string{"window"}}
-	adoptShape    = shape{required: 1, names: []string{"adoptions"}}
-	adoptionShape = shape{required: 2, names: []string{"key", "tx_hash", "other_call"}}
-	dismissShape  = shape{required: 1, names: []string{"tx_hashes"}}
-	resumeShape   = shape{names: []string{"accept_unwatched"}}
-	releaseShape  = shape{names: []string{"prefix", "all"}}
+	fenceRule   = ruleFor[client.FenceInput]("FenceInput")
+	adoptRule   = ruleFor[client.AdoptInput]("AdoptInput")
+	dismissRule = ruleFor[client.DismissInput]("DismissInput")
+	resumeRule  = ruleFor[client.ResumeInput]("ResumeInput")
+	releaseRule = ruleFor[client.ReleaseInput]("ReleaseInput")
 )
 
 var steps = map[wire.RecoveryStep]struct {
@@ -101,10 +96,7 @@ func (x *exchange) sendRecovery(views []*wire.Recovery, refusal *client.Problem)
 }
 
 func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
-	r := client.ShardRecovery{Shard: shard, Cause: view.Cause}
-	if view.KnownUntil != 0 {
-		r.KnownUntil = view.KnownUntil.Std()
-	}
+	r := client.ShardRecovery{Shard: shard, Cause: view.Cause, KnownUntil: shownTime(view.KnownUntil)}
 	for _, ln := range view.Lanes {
 		r.Lanes = append(r.Lanes, client.LaneRecovery{
 			ChainID: ln.Lane.ChainID, Signer: ln.Lane.Signer, Window: ln.Window, FinalNonce: uint64(ln.Final), FenceNonce: uint64(ln.Fence), Unwatched: ln.Unwatched,
@@ -122,85 +114,51 @@ func (s *server) begin(x *exchange) *client.Problem {
 }
 
 func (s *server) fence(x *exchange) *client.Problem {
-	step := wire.Recover{Fence: true}
-	if refusal := decode(x.body, func(d *decoder) { d.object(&fenceShape, func(string) { step.Window = d.count(0, maxWindow) }) }); refusal != nil {
-		return refusal
-	}
-	return x.sendRecovery(s.changeShards(x, step))
-}
-
-func (s *server) resume(x *exchange) *client.Problem {
-	step := wire.Recover{Resume: true}
-	if refusal := decode(x.body, func(d *decoder) { d.object(&resumeShape, func(string) { step.AcceptUnwatched = d.boolean() }) }); refusal != nil {
-		return refusal
-	}
-	return x.sendRecovery(s.changeShards(x, step))
-}
-
-func (s *server) release(x *exchange) *client.Problem {
-	var prefix string
-	var all bool
-	refusal := decode(x.body, func(d *decoder) {
-		d.object(&releaseShape, func(name string) {
-			if name == "all" {
-				all = d.boolean()
-			} else {
-				prefix = d.name(nameFault)
-			}
-		})
-	})
-	switch {
-	case refusal != nil:
-		return refusal
-	case all == (prefix != ""):
-		return problem(client.CodeMissingField, "give either a prefix or all")
-	}
-	return x.sendRecovery(s.changeShards(x, wire.Recover{Release: &prefix}))
-}
-
-func (d *decoder) hash() (hash common.Hash) {
-	if !parseFixed(hash[:], d.text()) {
-		d.invalid("must be 0x and 64 hex digits")
-	}
-	return hash
-}
-
-func (d *decoder) adoption(index int) (a wire.Adopt) {
-	d.at = place{parent: "adoptions", listed: true, index: index}
-	d.object(&adoptionShape, func(name string) {
-		switch name {
-		case "key":
-			a.Key = d.name(keyFault)
-		case "tx_hash":
-			a.Hash = d.hash()
-		default:
-			a.OtherCall = d.boolean()
-		}
-	})
-	return a
-}
-
-func (s *server) adopt(x *exchange) *client.Problem {
-	var step wire.Recover
-	refusal := decode(x.body, func(d *decoder) {
-		d.object(&adoptShape, func(string) { d.array(maxBatch, func(i int) { step.Adopt = append(step.Adopt, d.adoption(i)) }) })
-	})
+	input, refusal := decode[client.FenceInput](x.body, fenceRule)
 	if refusal != nil {
 		return refusal
 	}
+	return x.sendRecovery(s.changeShards(x, wire.Recover{Fence: true, Window: input.Window}))
+}
+
+func (s *server) resume(x *exchange) *client.Problem {
+	input, refusal := decode[client.ResumeInput](x.body, resumeRule)
+	if refusal != nil {
+		return refusal
+	}
+	return x.sendRecovery(s.changeShards(x, wire.Recover{Resume: true, AcceptUnwatched: input.AcceptUnwatched}))
+}
+
+func (s *server) release(x *exchange) *client.Problem {
+	input, refusal := decode[client.ReleaseInput](x.body, releaseRule)
+	switch {
+	case refusal != nil:
+		return refusal
+	case input.All == (input.Prefix != nil):
+		return problem(client.CodeMissingField, "give either a prefix or all")
+	}
+	return x.sendRecovery(s.changeShards(x, wire.Recover{Release: cmp.Or(input.Prefix, new(""))}))
+}
+
+func (s *server) adopt(x *exchange) *client.Problem {
+	input, refusal := decode[client.AdoptInput](x.body, adoptRule)
+	if refusal != nil {
+		return refusal
+	}
+	step := wire.Recover{Adopt: convertEach(input.Adoptions, func(a *client.Adoption) wire.Adopt {
+		return wire.Adopt{Key: a.Key, Hash: a.TxHash, OtherCall: a.OtherCall}
+	})}
 	return s.resolve(x, step, "the key's shard has no such outside transaction", func(i int) client.Unresolved {
 		return client.Unresolved{Key: step.Adopt[i].Key, TxHash: step.Adopt[i].Hash}
 	})
 }
 
 func (s *server) dismiss(x *exchange) *client.Problem {
-	var step wire.Recover
-	refusal := decode(x.body, func(d *decoder) {
-		d.object(&dismissShape, func(string) { d.array(maxBatch, func(int) { step.Dismiss = append(step.Dismiss, d.hash()) }) })
-	})
+	input, refusal := decode[client.DismissInput](x.body, dismissRule)
 	if refusal != nil {
 		return refusal
 	}
+	step := wire.Recover{Dismiss: input.TxHashes}
 	return s.resolve(x, step, "there is no such outside transaction; it may have been dealt with already", func(i int) client.Unresolved {
 		return client.Unresolved{TxHash: step.Dismiss[i]}
 	})

@@ -2,231 +2,131 @@ package api
 
 import (
 	"cmp"
-	"encoding/hex"
+	"io"
 	"strconv"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// object is a JSON object being appended to a buffer. Every accepted order is rendered once, so
-// this is done by hand; the tests hold it to client.Order and to openapi.json.
-type object []byte
+var renderOptions = json.JoinOptions(
+	jsontext.AllowInvalidUTF8(true), // Bad text, as in a contract's revert reason, is replaced.
+	json.WithMarshalers(json.MarshalToFunc(withZeros)),
+)
 
-func (o *object) open()  { *o = append(*o, '{') }
-func (o *object) close() { *o = append(*o, '}') }
+// render writes one of the API's types as a line of JSON. The types always encode, and a client that
+// has gone will ask again, so no error is of use.
+func render(w io.Writer, value any) {
+	_ = json.MarshalWrite(w, value, renderOptions)
+	_, _ = io.WriteString(w, "\n")
+}
 
-func (o *object) name(name string) []byte {
-	b := *o
-	if b[len(b)-1] != '{' {
-		b = append(b, ',')
+// withZeros writes an order with the fields that client.Order would leave out when they are zero,
+// although zero is a value that they can have.
+func withZeros(out *jsontext.Encoder, o *client.Order) error {
+	shown := struct {
+		*client.Order
+		To          *common.Address `json:"to,omitzero"`
+		Data        *hexutil.Bytes  `json:"data,omitzero"`
+		Revision    *uint64         `json:"revision,omitzero"`
+		BlockNumber *uint64         `json:"block_number,omitzero"`
+		BlockHash   *common.Hash    `json:"block_hash,omitzero"`
+		GasUsed     *uint64         `json:"gas_used,omitzero"`
+	}{Order: o}
+	if hasCall := o.Value != ""; hasCall {
+		shown.To, shown.Data, shown.Revision = &o.To, &o.Data, &o.Revision
 	}
-	return append(append(append(b, '"'), name...), '"', ':')
-}
-
-func (o *object) raw(name, json string)        { *o = append(o.name(name), json...) }
-func (o *object) number(name string, n uint64) { *o = strconv.AppendUint(o.name(name), n, 10) }
-
-func (o *object) text(name, text string) {
-	*o, _ = jsontext.AppendQuote(o.name(name), text) // Bad UTF-8, as in a contract's revert reason, is replaced.
-}
-
-func (o *object) hex(name string, data []byte) {
-	*o = append(hex.AppendEncode(append(o.name(name), `"0x`...), data), '"')
-}
-
-func (o *object) amount(name string, n *uint256.Int, signed bool) {
-	if !n.IsUint64() {
-		o.text(name, order.Decimal(n, signed))
-		return
+	if mined := o.Outcome != ""; mined {
+		shown.BlockNumber, shown.BlockHash, shown.GasUsed = &o.BlockNumber, &o.BlockHash, &o.GasUsed
 	}
-	*o = append(strconv.AppendUint(append(o.name(name), '"'), n.Uint64(), 10), '"')
+	return json.MarshalEncode(out, &shown)
 }
 
-func (o *object) time(name string, t order.Time) {
-	if t != 0 {
-		*o = append(t.Std().AppendFormat(append(o.name(name), '"'), time.RFC3339Nano), '"')
+// orderOf returns nil for nil.
+func orderOf(saved *order.Order) *client.Order {
+	if saved == nil {
+		return nil
 	}
-}
-
-// separate appends the comma that precedes an array's element.
-func separate(b []byte, index int) []byte {
-	if index > 0 {
-		return append(b, ',')
+	o := &client.Order{
+		State:      client.State(saved.State.String()),
+		Held:       saved.Failure == nil && (saved.Hold == order.InDoubt || saved.Hold == order.Unclaimed),
+		AcceptedAt: shownTime(saved.AcceptedAt), Deadline: shownTime(saved.Deadline), EndedAt: shownTime(saved.EndedAt),
+		Attempts: convertEach(saved.Attempts, attemptOf),
 	}
-	return b
-}
-
-func appendOrder(b []byte, saved *order.Order) []byte {
-	o := object(b)
-	o.open()
-	o.text("key", saved.Spec.Key)
-	o.text("state", saved.State.String())
+	if saved.CancelledInAdvance() || saved.Adoption != nil && saved.Adoption.Bare {
+		o.Key, o.ChainID = saved.Spec.Key, saved.Spec.ChainID
+	} else {
+		o.Request = requestOf(saved.Spec)
+	}
 	switch {
 	case saved.Failure == nil || saved.State == order.Confirmed:
 	case saved.State == order.Failed:
-		o.failure("failure", saved.Failure)
-		o.close()
+		o.Failure = new(failureOf(saved.Failure))
 	default:
-		o.failure("stopping", saved.Failure)
-		o.close()
+		o.Stopping = new(failureOf(saved.Failure))
 	}
 	if check := saved.LastCheck; check != nil {
-		o.failure("last_check", &check.Failure)
-		o.number("block_number", check.Block)
-		o.time("at", check.At)
-		o.close()
-	}
-	if saved.Failure == nil && (saved.Hold == order.InDoubt || saved.Hold == order.Unclaimed) {
-		o.raw("held", "true")
+		o.LastCheck = &client.LastCheck{Failure: failureOf(&check.Failure), BlockNumber: check.Block, At: shownTime(check.At)}
 	}
 	if adoption := saved.Adoption; adoption != nil {
-		o.text("adopted_by", adoption.By)
-		o.slot(saved, adoption.Slot)
+		o.AdoptedBy = adoption.By
+		addSlot(o, saved, adoption.Slot)
 	} else if saved.HasSlot() {
-		o.slot(saved, saved.Slot())
+		addSlot(o, saved, saved.Slot())
 	}
-	o.time("accepted_at", saved.AcceptedAt)
-	o.time("deadline", saved.Deadline)
-	o.time("ended_at", saved.EndedAt)
-	if saved.Adoption != nil && saved.Adoption.Bare {
-		o.number("chain_id", saved.Spec.ChainID)
-	} else if !saved.CancelledInAdvance() {
-		o.spec(saved.Spec)
-	}
-	o.raw("attempts", "[")
-	for i := range saved.Attempts {
-		o = separate(o, i)
-		o.attempt(&saved.Attempts[i])
-	}
-	return append(o, ']', '}')
+	return o
 }
 
-// failure leaves its object open.
-func (o *object) failure(name string, f *order.Failure) {
-	o.raw(name, "{")
-	o.text("reason", cmp.Or(string(f.Reason), client.Delayed)) // Only a last check has none.
-	o.text("detail", f.Detail)
+func failureOf(f *order.Failure) client.Failure {
+	return client.Failure{Reason: cmp.Or(string(f.Reason), client.Delayed), Detail: f.Detail} // Only a last check has no reason.
 }
 
-func (o *object) slot(saved *order.Order, slot order.Slot) {
-	o.hex("signer", slot.Lane.Signer[:])
-	o.number("nonce", uint64(slot.Nonce))
+func addSlot(o *client.Order, saved *order.Order, slot order.Slot) {
+	o.Signer, o.Nonce = slot.Lane.Signer, new(uint64(slot.Nonce))
 	mined := saved.Inclusion
 	if mined == nil || mined.Outcome == order.TakenByStranger || mined.Hash == (common.Hash{}) {
-		o.hex("tx_hash", saved.Newest().Hash[:])
+		o.TxHash = saved.Newest().Hash
 		return
 	}
-	o.hex("tx_hash", mined.Hash[:])
-	o.text("outcome", mined.Outcome.String())
-	o.number("block_number", mined.Block.Number)
-	o.hex("block_hash", mined.Block.Hash[:])
-	o.number("gas_used", mined.GasUsed)
-	o.amount("fee_paid", &mined.Fee, false)
-	if mined.Revert != "" {
-		o.text("revert_reason", mined.Revert)
+	o.TxHash, o.Outcome, o.RevertReason = mined.Hash, mined.Outcome.String(), mined.Revert
+	o.BlockNumber, o.BlockHash = mined.Block.Number, mined.Block.Hash
+	o.GasUsed, o.FeePaid = mined.GasUsed, client.Amount(mined.Fee.Dec())
+}
+
+func attemptOf(a *order.Attempt) client.Attempt {
+	return client.Attempt{
+		Kind: a.Kind.String(), TxHash: a.Hash, Epoch: uint64(a.Epoch), At: shownTime(a.At),
+		GasLimit: a.Fees.Gas, MaxFeePerGas: amountOf(a.Fees.Cap), MaxPriorityFeePerGas: amountOf(a.Fees.Tip),
+		CheckedBlock: a.Checked.Number, CheckedBlockHash: a.Checked.Hash,
 	}
 }
 
-func (o *object) attempt(a *order.Attempt) {
-	o.open()
-	o.text("kind", a.Kind.String())
-	o.hex("tx_hash", a.Hash[:])
-	o.number("epoch", uint64(a.Epoch))
-	o.number("gas_limit", a.Fees.Gas)
-	o.amount("max_fee_per_gas", uint256.NewInt(a.Fees.Cap), false)
-	o.amount("max_priority_fee_per_gas", uint256.NewInt(a.Fees.Tip), false)
-	o.number("checked_block", a.Checked.Number)
-	o.hex("checked_block_hash", a.Checked.Hash[:])
-	o.time("at", a.At)
-	o.close()
+func amountOf(wei uint64) client.Amount { return client.Amount(strconv.FormatUint(wei, 10)) }
+
+func ordersOf(saved []*order.Order) []client.Order {
+	return convertEach(saved, func(o **order.Order) client.Order { return *orderOf(*o) })
 }
 
-func (o *object) spec(s *order.Spec) {
-	o.number("chain_id", s.ChainID)
-	o.hex("to", s.Call.To[:])
-	o.hex("data", s.Call.Data)
-	o.amount("value", &s.Call.Value, false)
-	o.number("revision", s.Revision)
-	if s.GasLimit != 0 {
-		o.number("gas_limit", s.GasLimit)
+func batchReplyOf(entries []*entry) *client.BatchReply {
+	reply := &client.BatchReply{Results: make([]client.Result, len(entries))}
+	for i, e := range entries {
+		reply.Results[i] = client.Result{Key: e.spec.Key, Status: e.code(), Problem: e.refusal, Order: orderOf(e.saved)}
 	}
-	if !s.MaxFee.IsZero() {
-		o.amount("max_fee", &s.MaxFee, false)
-	}
-	if s.MinBlock != 0 {
-		o.number("min_block", s.MinBlock)
-	}
-	if s.SkipSimulate {
-		o.raw("simulate", "false")
-	}
-	if s.Exclusive {
-		o.raw("exclusive", "true")
-	}
-	if s.OCO != "" {
-		o.text("oco", s.OCO)
-	}
-	o.time("not_before", s.NotBefore)
-	o.time("expires_at", s.ExpiresAt)
-	if s.Trigger != nil {
-		*o = o.name("trigger")
-		o.condition(s.Trigger)
-	}
-	if len(s.Preconditions) > 0 {
-		o.raw("preconditions", "[")
-		for i := range s.Preconditions {
-			*o = separate(*o, i)
-			o.condition(&s.Preconditions[i])
-		}
-		*o = append(*o, ']')
-	}
+	return reply
 }
 
-func (o *object) condition(c *order.Condition) {
-	o.open()
-	o.hex("to", c.Probe.To[:])
-	o.hex("data", c.Probe.Data)
-	o.number("word", uint64(c.Probe.Word))
-	o.text("op", c.Op.String())
-	o.raw("signed", strconv.FormatBool(c.Signed))
-	o.amount("value", &c.Value, c.Signed)
-	o.close()
-}
-
-func appendEntry(b []byte, e *entry) []byte {
-	o := object(b)
-	o.open()
-	o.text("key", e.spec.Key)
-	o.number("status", uint64(e.code()))
-	if e.refusal != nil {
-		o = appendValue(o.name("error"), e.refusal)
-	}
-	if e.saved != nil {
-		o = appendOrder(o.name("order"), e.saved)
-	}
-	o.close()
-	return o
-}
-
-func appendEvent(b []byte, e *order.Event, cursor string) []byte {
-	o := object(b)
-	o.open()
-	o.text("key", e.Key)
-	o.text("state", e.State.String())
-	o.number("revision", e.Revision)
-	o.time("at", e.At)
+func eventOf(e *order.Event, cursor string) *client.Event {
+	event := &client.Event{Key: e.Key, State: client.State(e.State.String()), Revision: e.Revision, At: shownTime(e.At), Cursor: cursor}
 	if e.State == order.Failed {
-		o.text("reason", string(e.Reason))
+		event.Reason = string(e.Reason)
 	}
-	if e.Outcome != 0 && e.Outcome != order.TakenByStranger {
-		o.text("outcome", e.Outcome.String())
+	if e.Outcome != order.TakenByStranger {
+		event.Outcome = e.Outcome.String()
 	}
-	o.text("cursor", cursor)
-	o.close()
-	return o
+	return event
 }

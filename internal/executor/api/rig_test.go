@@ -33,6 +33,13 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// The limits that the docs promise. The server takes them from the OpenAPI file.
+const (
+	maxCalldata      = 127 << 10
+	maxPreconditions = 64
+	maxBatch         = client.MaxBatch
+)
+
 const (
 	patience = 30 * time.Second
 	contract = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed"
@@ -217,6 +224,12 @@ func as[T any](t testing.TB, got reply) (value T) {
 		t.Fatalf("%v in %.500s", err, got.body)
 	}
 	return value
+}
+
+func rendered(value any) []byte {
+	var text bytes.Buffer
+	render(&text, value)
+	return bytes.TrimSpace(text.Bytes())
 }
 
 // orderJSON returns a valid order with extra members.

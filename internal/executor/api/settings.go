@@ -50,6 +50,28 @@ type settingsChange struct {
 	seen version
 }
 
+var settingsRule = ruleFor[client.Settings]("SettingsInput")
+
+func parseSettings(body []byte) (change settingsChange, refusal *client.Problem) {
+	settings, refusal := decode[client.Settings](body, settingsRule)
+	if refusal != nil {
+		return change, refusal
+	}
+	ceiling := func(a client.Amount) *uint64 {
+		if a == "" {
+			return nil
+		}
+		return new(a.Big().Uint64())
+	}
+	change.Mode, _ = order.ParseMode(string(settings.Mode))
+	change.CallCeiling, change.NoopCeiling = ceiling(settings.FeeCeiling), ceiling(settings.NoopFeeCeiling)
+	change.seen, _ = parseVersion(settings.Version)
+	if change.Configure == (wire.Configure{}) {
+		refusal = problem(client.CodeMissingField, "give at least one of mode, fee_ceiling and noop_fee_ceiling")
+	}
+	return change, refusal
+}
+
 // settingsIn finds a lane's settings, or a whole chain's.
 func settingsIn(overview *wire.Overview, id order.LaneID) (settings order.Settings, found bool) {
 	if !id.IsWholeChain() {

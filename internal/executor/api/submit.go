@@ -1,15 +1,16 @@
 package api
 
 import (
+	"errors"
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 	}) {
 		x.askToRetry()
 	}
-	sendList(x, "results", entries, appendEntry, "")
+	x.sendValue(batchReplyOf(entries))
 	return nil
 }
 
@@ -130,8 +131,11 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 	if err == nil {
 		return nil
 	}
-	field, rule, _ := strings.Cut(err.Error(), ": ")
-	return fieldProblem(client.CodePolicy, field, "%s", rule)
+	refusal := problem(client.CodePolicy, "%v", err)
+	if violation, ok := errors.AsType[*policy.Violation](err); ok {
+		refusal.Field = violation.Field
+	}
+	return refusal
 }
 
 // answerTo translates the store's verdict on a submission or a cancellation.

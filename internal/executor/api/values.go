@@ -4,44 +4,99 @@ import (
 	"bytes"
 	"encoding/hex"
 	"fmt"
+	"math"
+	"reflect"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Each of the decoder's methods here consumes one value, and notes a problem if it is not of the kind wanted.
-
-func (d *decoder) text() []byte {
-	text := unquote(d.value())
-	if text == nil {
-		d.invalid("must be a string")
+// readValue reads anything but an object or an array of a body into target. It takes the forms that
+// people really write, which the JSON library does not.
+func readValue(raw jsontext.Value, target any, r *rule) (err error) {
+	switch target := target.(type) {
+	case *jsontext.Value:
+		*target = raw // It is part of the body, so it stays valid.
+		return nil
+	case *bool:
+		if *target = raw.Kind() == 't'; !*target && raw.Kind() != 'f' {
+			return invalid("must be true or false, without quotes")
+		}
+		return nil
+	case *client.Amount:
+		*target, err = readAmount(raw, r)
+		return err
+	case *time.Time:
+		*target, err = readTime(raw)
+		return err
 	}
+	value := reflect.ValueOf(target).Elem()
+	if value.CanUint() {
+		n, err := readCount(raw, r.Minimum, min(r.Maximum, math.MaxUint64>>(64-value.Type().Bits())))
+		value.SetUint(n)
+		return err
+	}
+	text := unquote(raw)
+	if text == nil {
+		return invalid("must be a string")
+	}
+	var why string
+	switch target := target.(type) {
+	case *hexutil.Bytes:
+		*target, err = readData(text, (r.MaxLength-len("0x"))/2)
+	case *common.Address:
+		*target, why = parseAddress(text)
+	case *common.Hash:
+		if !parseFixed(target[:], text) {
+			why = "must be 0x and 64 hex digits"
+		}
+	default:
+		value.SetString(string(text))
+		why = stringFault(value.String(), r)
+	}
+	if why != "" {
+		return invalid("%s", why)
+	}
+	return err
+}
+
+// unquote returns the text of a JSON string, or nil for any other value.
+func unquote(raw jsontext.Value) []byte {
+	if len(raw) == 0 || raw[0] != '"' {
+		return nil
+	}
+	if bytes.IndexByte(raw, '\\') < 0 {
+		return raw[1 : len(raw)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, raw) // Bad text is replaced, and no field accepts the replacement.
 	return text
 }
 
-func (d *decoder) boolean() bool {
-	kind := d.value().Kind()
-	if kind != 't' && kind != 'f' {
-		d.invalid("must be true or false, without quotes")
+// stringFault says why text breaks its rule, or returns "".
+func stringFault(text string, r *rule) string {
+	switch {
+	case r.kind == "Key":
+		return keyFault(text)
+	case r.kind == "Name":
+		return nameFault(text)
+	case r.Enum != nil && !slices.Contains(r.Enum, text):
+		return "must be one of " + strings.Join(r.Enum, ", ")
+	case r.Format == "settings-version":
+		if _, ok := parseVersion(text); !ok {
+			return "must be the text that the lane or chain shows"
+		}
 	}
-	return kind == 't'
-}
-
-// name reads a string that fault finds nothing wrong with.
-func (d *decoder) name(fault func(string) string) string {
-	text := d.text()
-	name := string(text[:min(len(text), maxKey+1)])
-	if why := fault(name); why != "" {
-		d.invalid("%s", why)
-	}
-	return name
+	return ""
 }
 
 // prefixFault says why no key could start with text, or returns "".
@@ -88,23 +143,21 @@ func parseFixed(into, text []byte) bool {
 	return err == nil
 }
 
-func (d *decoder) data(limit int) []byte {
-	digits, prefixed := cutHexPrefix(d.text())
+func readData(text []byte, limit int) ([]byte, error) {
+	digits, prefixed := cutHexPrefix(text)
 	switch {
 	case !prefixed:
-		d.invalid("must be hex that starts with 0x")
+		return nil, invalid("must be hex that starts with 0x")
 	case len(digits) > 2*limit:
-		d.fail(client.CodeTooLarge, "is over the limit of %d bytes", limit)
+		return nil, blame("", client.CodeTooLarge, "is over the limit of %d bytes", limit)
 	case len(digits)%2 != 0:
-		d.invalid("has an odd number of hex digits")
-	case len(digits) > 0:
-		data := make([]byte, len(digits)/2)
-		if _, err := hex.Decode(data, digits); err != nil {
-			d.invalid("holds a character that is not a hex digit")
-		}
-		return data
+		return nil, invalid("has an odd number of hex digits")
 	}
-	return nil
+	data, err := hex.AppendDecode(nil, digits)
+	if err != nil {
+		return nil, invalid("holds a character that is not a hex digit")
+	}
+	return data, nil
 }
 
 // checksummed caches spellings that passed EIP-55. Orders name the same few contracts again and
@@ -133,14 +186,6 @@ func parseAddress(text []byte) (address common.Address, fault string) {
 	return address, ""
 }
 
-func (d *decoder) address() common.Address {
-	address, fault := parseAddress(d.text())
-	if fault != "" {
-		d.invalid("%s", fault)
-	}
-	return address
-}
-
 // parseMagnitude reads decimal digits, or hex digits after 0x, up to 2^256-1.
 func parseMagnitude(text []byte) (n uint256.Int, ok bool) {
 	const mostDigits = 78
@@ -165,64 +210,77 @@ func parseMagnitude(text []byte) (n uint256.Int, ok bool) {
 // exactBits is how many bits every JSON library keeps of a number.
 const exactBits = 53
 
-// integer reads a whole number, bare or in a string. An amount is refused wherever a float may
-// have touched it, or its writer may have meant whole coins.
-func (d *decoder) integer(isAmount bool) (magnitude uint256.Int, negative bool) {
-	raw := d.value()
-	text := unquote(raw)
-	bare := text == nil
-	if bare {
-		if text = raw; !isAmount {
-			text = bytes.TrimSuffix(text, []byte(".0"))
-		}
+// integer is a whole number from a body.
+type integer struct {
+	// text has no quotes.
+	text           []byte
+	magnitude      uint256.Int
+	negative, bare bool
+}
+
+// readInteger reads a whole number, bare or in a string. A bare one may end in suffix.
+func readInteger(raw jsontext.Value, suffix string) (n integer, err error) {
+	if n.text = unquote(raw); n.text == nil {
+		n.text, n.bare = bytes.TrimSuffix(raw, []byte(suffix)), true
 	}
-	text, negative = bytes.CutPrefix(text, []byte("-"))
-	magnitude, ok := parseMagnitude(text)
+	digits, minus := bytes.CutPrefix(n.text, []byte("-"))
+	magnitude, ok := parseMagnitude(digits)
+	if !ok {
+		return n, invalid("%s is not a whole number below 2^256 in decimal or 0x digits, with no point, exponent, space or separator", excerpt([]byte(raw)))
+	}
+	n.magnitude, n.negative = magnitude, minus && !magnitude.IsZero()
+	return n, nil
+}
+
+// readCount reads a number that is not an amount of money.
+func readCount(raw jsontext.Value, least, most uint64) (uint64, error) {
+	n, err := readInteger(raw, ".0")
 	switch {
-	case !ok:
-		d.invalid("%s is not a whole number below 2^256 in decimal or 0x digits, with no point, exponent, space or separator", excerpt([]byte(raw)))
-	case bare && isAmount && magnitude.BitLen() > exactBits:
-		d.invalid("a JSON number of 2^%d or more may have been rounded on its way; write it as a string", exactBits)
+	case err != nil:
+	case n.negative:
+		err = invalid("must not be negative")
+	case n.magnitude.LtUint64(least):
+		err = invalid("must be at least %d", least)
+	case n.magnitude.GtUint64(most):
+		err = invalid("must be at most %d", most)
 	}
-	return magnitude, negative && !magnitude.IsZero()
+	return n.magnitude.Uint64(), err
 }
 
-func (d *decoder) unsigned(isAmount bool) uint256.Int {
-	n, negative := d.integer(isAmount)
-	if negative {
-		d.invalid("must not be negative")
+// readAmount refuses an amount wherever a float may have touched it, or its writer may have meant whole coins.
+func readAmount(raw jsontext.Value, r *rule) (client.Amount, error) {
+	if r.Format == "uint64" {
+		n, err := readCount(raw, 0, math.MaxUint64)
+		return amountOf(n), err
 	}
-	return n
+	n, err := readInteger(raw, "")
+	switch {
+	case err != nil:
+	case n.bare && n.magnitude.BitLen() > exactBits:
+		err = invalid("a JSON number of 2^%d or more may have been rounded on its way; write it as a string", exactBits)
+	case n.negative && r.Format != "signed":
+		err = invalid("must not be negative")
+	case n.magnitude.IsZero() && r.Format == "fee-limit":
+		err = invalid("0 would pay for nothing; leave it out to apply only the chain's ceiling")
+	}
+	return client.Amount(n.text), err
 }
 
-func (d *decoder) amount() uint256.Int { return d.unsigned(true) }
-
-// count reads a number that is not an amount of money.
-func (d *decoder) count(least, most uint64) uint64 {
-	n := d.unsigned(false)
-	if n.LtUint64(least) {
-		d.invalid("must be at least %d", least)
-	} else if n.GtUint64(most) {
-		d.invalid("must be at most %d", most)
-	}
-	return n.Uint64()
-}
-
-func (d *decoder) time() order.Time {
+func readTime(raw jsontext.Value) (time.Time, error) {
 	const lastYear = 9999
 	// RFC 3339 allows lower case and a space for the T, and strftime writes a zone without its colon.
-	text := strings.Replace(strings.ToUpper(excerpt(unquote(d.value()))), " ", "T", 1)
+	text := strings.Replace(strings.ToUpper(excerpt(unquote(raw))), " ", "T", 1)
 	t, err := time.Parse(time.RFC3339, text)
 	if err != nil {
 		t, err = time.Parse("2006-01-02T15:04:05Z0700", text)
 	}
 	switch {
 	case err != nil:
-		d.invalid(`must be a string with an RFC 3339 time and its zone, such as "2027-01-05T10:05:00Z"`)
+		return t, invalid(`must be a string with an RFC 3339 time and its zone, such as "2027-01-05T10:05:00Z"`)
 	case order.TimeOf(t) <= 0 || t.UTC().Year() > lastYear: // The store reads zero as "never".
-		d.invalid("must be after the start of 1970 and before the year 10000")
+		return t, invalid("must be after the start of 1970 and before the year 10000")
 	}
-	return order.TimeOf(t)
+	return t, nil
 }
 
 // parseDuration reads a duration with a unit, or a number of seconds.

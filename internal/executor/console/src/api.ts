@@ -2,7 +2,7 @@
 import { decode } from "../../../../clients/typescript/src/json.ts";
 import type { Problem } from "../../../../clients/typescript/src/types.ts";
 
-export type * from "../../../../clients/typescript/src/cluster.ts";
+export type * from "../../../../clients/typescript/src/types.ts";
 
 const timeoutMs = 5000;
 

@@ -1,0 +1,102 @@
+package api
+
+import (
+	"cmp"
+	_ "embed"
+	"fmt"
+	"math"
+	"path"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+)
+
+//go:generate go run ./describe
+//go:embed openapi.gen.json
+var openAPI []byte
+
+// schema is the part of an OpenAPI schema that the server enforces.
+type schema struct {
+	Ref        string             `json:"$ref"`
+	AllOf      []*schema          `json:"allOf"`
+	Properties map[string]*schema `json:"properties"`
+	Required   []string           `json:"required"`
+	Items      *schema            `json:"items"`
+	Enum       []string           `json:"enum"`
+	Format     string             `json:"format"`
+	Minimum    uint64             `json:"minimum"`
+	Maximum    uint64             `json:"maximum"`
+	MaxLength  int                `json:"maxLength"`
+	MaxItems   int                `json:"maxItems"`
+}
+
+var schemas = sync.OnceValue(func() map[string]*schema {
+	var file struct {
+		Components struct {
+			Schemas map[string]*schema `json:"schemas"`
+		} `json:"components"`
+	}
+	if err := json.Unmarshal(openAPI, &file); err != nil {
+		panic(err) // The file is part of the program.
+	}
+	return file.Components.Schemas
+})
+
+// rule is what the OpenAPI file says about a body or one of its fields.
+type rule struct {
+	schema
+	// kind is the shared schema that the value follows, such as Key, if there is one.
+	kind string
+	// members are the fields of an object, or of the objects in an array.
+	members []*rule
+
+	// These place a field in its object and in its Go struct.
+	name     string
+	required bool
+	offset   uintptr
+}
+
+// ruleFor returns the rule for a body that is read into a T, and has the named schema.
+func ruleFor[T any](name string) *rule { return newRule(reflect.TypeFor[T](), &schema{Ref: name}) }
+
+func newRule(t reflect.Type, s *schema) *rule {
+	r := &rule{schema: *s}
+	r.Maximum = cmp.Or(r.Maximum, math.MaxUint64)
+	if s.Items != nil {
+		t, s = t.Elem(), s.Items
+	}
+	if s.AllOf != nil {
+		s = s.AllOf[0]
+	}
+	if s.Ref != "" {
+		r.kind = path.Base(s.Ref)
+		s = schemas()[r.kind]
+	}
+	if t.Kind() == reflect.Pointer {
+		t = t.Elem()
+	}
+	if r.Enum = s.Enum; s.Properties == nil || t.Kind() != reflect.Struct {
+		return r
+	}
+	for field := range t.Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+		if s.Properties[name] == nil {
+			panic(fmt.Sprintf("the OpenAPI file lacks %s.%s: run go generate ./internal/executor/api", t, field.Name))
+		}
+		member := newRule(field.Type, s.Properties[name])
+		member.name, member.required, member.offset = name, slices.Contains(s.Required, name), field.Offset
+		r.members = append(r.members, member)
+	}
+	return r
+}
+
+func (r *rule) memberNames() []string {
+	names := make([]string, len(r.members))
+	for i, member := range r.members {
+		names[i] = member.name
+	}
+	return names
+}
