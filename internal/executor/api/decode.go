@@ -9,7 +9,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -37,7 +40,7 @@ type decoder struct {
 	options json.Options
 	source  bytes.Buffer
 	body    []byte
-	// objects are those being read, outermost first. The first only stands for the body.
+	// objects are those being read, outermost first. Each call of read starts with one that only holds its rule.
 	objects []object
 	// handedBack is a struct that the library is about to fill itself.
 	handedBack any
@@ -57,13 +60,21 @@ type object struct {
 var decoders = sync.Pool{New: func() any {
 	d := new(decoder)
 	d.options = json.JoinOptions(
-		json.WithUnmarshalers(json.UnmarshalFromFunc(d.visit)),
+		// The last of these serves every type. The others save an allocation for each common value.
+		json.WithUnmarshalers(json.JoinUnmarshalers(
+			visitor[*string](d), visitor[*bool](d), visitor[*uint64](d), visitor[*time.Time](d), visitor[*client.Op](d),
+			visitor[*client.Amount](d), visitor[*common.Address](d), visitor[*hexutil.Bytes](d), visitor[any](d),
+		)),
 		json.RejectUnknownMembers(true),
 		// The library would take these for bad syntax, which spoils a whole batch. The rules refuse them.
 		jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true),
 	)
 	return d
 }}
+
+func visitor[T any](d *decoder) *json.Unmarshalers {
+	return json.UnmarshalFromFunc(func(in *jsontext.Decoder, target T) error { return d.visit(in, target) })
+}
 
 // decode reads body, which must hold exactly one value.
 func decode[T any](body []byte, r *rule) (*T, *client.Problem) {
@@ -74,24 +85,31 @@ func decode[T any](body []byte, r *rule) (*T, *client.Problem) {
 	if len(body) <= freeBody { // A pooled decoder keeps its last body alive.
 		defer decoders.Put(d)
 	}
-	d.body, d.source, d.objects = body, *bytes.NewBuffer(body), append(d.objects[:0], object{member: r})
+	d.body, d.source = body, *bytes.NewBuffer(body)
 	d.json.Reset(&d.source, d.options)
 
 	value := new(T)
-	var refusal *client.Problem
-	err := json.UnmarshalDecode(&d.json, value)
-	if f, ok := errors.AsType[*fault](err); ok {
-		// Bad syntax in the rest of the body comes first.
-		for refusal, err = d.problem(f), nil; err == nil && d.json.StackDepth() > 0; {
-			_, err = d.json.ReadToken()
-		}
-	}
+	refusal, err := d.read(value, r)
 	if err != nil {
 		refusal = syntaxProblem(body, err)
 	} else if len(bytes.TrimSpace(d.json.UnreadBuffer())) > 0 {
 		refusal = problem(client.CodeInvalidJSON, "more follows the first JSON value; send several orders to /v1/orders/batch")
 	}
 	return value, refusal
+}
+
+// read consumes the next value whole, even if it has a fault. Only bad syntax is an error.
+func (d *decoder) read(target any, r *rule) (refusal *client.Problem, err error) {
+	depth, outer := d.json.StackDepth(), len(d.objects)
+	d.objects = append(d.objects, object{member: r})
+	err = json.UnmarshalDecode(&d.json, target)
+	if f, ok := errors.AsType[*fault](err); ok {
+		for refusal, err = f.within(d.objects[outer+1:]), nil; err == nil && d.json.StackDepth() > depth; {
+			_, err = d.json.ReadToken()
+		}
+	}
+	d.objects = d.objects[:outer]
+	return refusal, err
 }
 
 // visit is called by the library before it reads any value. ErrUnsupported leaves the value to the library.
@@ -123,6 +141,9 @@ func (d *decoder) visit(in *jsontext.Decoder, target any) error {
 		return errors.ErrUnsupported
 	case o.member.members != nil:
 		return d.object(in, target, o.member)
+	}
+	if e, ok := target.(*entry); ok {
+		return d.entry(e)
 	}
 	raw, err := in.ReadValue()
 	if err != nil {
@@ -180,10 +201,10 @@ func (d *decoder) object(in *jsontext.Decoder, target any, r *rule) error {
 	return nil
 }
 
-// problem gives a fault its path, such as preconditions[1].op.
-func (d *decoder) problem(f *fault) *client.Problem {
+// within gives a fault its path, such as preconditions[1].op.
+func (f *fault) within(objects []object) *client.Problem {
 	var path []string
-	for _, o := range d.objects[1:] {
+	for _, o := range objects {
 		switch {
 		case o.member == nil:
 		case o.items > 0 && o.member.members != nil:

@@ -180,7 +180,5 @@ func (x *exchange) refuse(refusal *client.Problem, saved *order.Order) {
 	if refusal.Code == client.CodeRecovering {
 		x.askToRetry()
 	}
-	reply := *refusal
-	reply.Order = orderOf(saved)
-	x.send(refusal.Status, problemType, &reply)
+	x.send(refusal.Status, problemType, &shownProblem{refusal, orderOf(saved)})
 }

@@ -127,7 +127,7 @@ func (s *server) journal(x *exchange) *client.Problem {
 	if reply.More && len(reply.Orders) > 0 {
 		next = new(uint64(reply.Orders[len(reply.Orders)-1].Order().Nonce + 1))
 	}
-	x.sendValue(client.JournalPage{Slots: ordersOf(reply.Page()), Next: next})
+	x.sendValue(&shownJournal{Slots: ordersOf(reply.Page()), Next: next})
 	return nil
 }
 

@@ -121,7 +121,7 @@ func (s *server) list(x *exchange) *client.Problem {
 	if more {
 		next = &orders[len(orders)-1].Spec.Key
 	}
-	x.sendValue(client.OrderPage{Orders: ordersOf(orders), Next: next})
+	x.sendValue(&shownPage{Orders: ordersOf(orders), Next: next})
 	return nil
 }
 

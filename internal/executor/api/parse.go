@@ -12,14 +12,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// rawBatch is client.BatchInput with its orders unread, so that a bad one does not spoil the rest.
-type rawBatch struct {
-	Orders []jsontext.Value `json:"orders"`
+// batch is client.BatchInput with room for each order's own refusal.
+type batch struct {
+	Orders []entry `json:"orders"`
 }
 
 var (
 	orderRule = ruleFor[client.Request]("OrderInput")
-	batchRule = ruleFor[rawBatch]("BatchInput")
+	batchRule = ruleFor[batch]("BatchInput")
 )
 
 // parseOrder returns equal specs for orders that mean the same. It applies only rules that never
@@ -34,19 +34,21 @@ func parseOrder(body []byte) (*order.Spec, *client.Problem) {
 
 // parseBatch returns an entry for each order, already refused if the order is malformed.
 func parseBatch(body []byte) ([]*entry, *client.Problem) {
-	batch, refusal := decode[rawBatch](body, batchRule)
-	if refusal != nil {
-		return nil, refusal
+	b, refusal := decode[batch](body, batchRule)
+	return convertEach(b.Orders, func(e *entry) *entry { return e }), refusal
+}
+
+// entry reads one order of a batch. A fault is that order's alone.
+func (d *decoder) entry(e *entry) (err error) {
+	start, request := d.json.InputOffset(), new(client.Request)
+	switch e.refusal, err = d.read(request, orderRule); {
+	case err != nil:
+	case e.refusal != nil:
+		e.spec = &order.Spec{Key: keyIn(bytes.TrimLeft(d.body[start:d.json.InputOffset()], ", \t\r\n"))}
+	default:
+		e.spec = specOf(request)
 	}
-	entries := make([]*entry, len(batch.Orders))
-	for i, text := range batch.Orders {
-		e := new(entry)
-		if e.spec, e.refusal = parseOrder(text); e.refusal != nil {
-			e.spec = &order.Spec{Key: keyIn(text)}
-		}
-		entries[i] = e
-	}
-	return entries, nil
+	return err
 }
 
 // keyIn returns the first key that a malformed order gives, for its result to name.

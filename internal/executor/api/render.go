@@ -14,54 +14,64 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-var renderOptions = json.JoinOptions(
-	jsontext.AllowInvalidUTF8(true), // Bad text, as in a contract's revert reason, is replaced.
-	json.WithMarshalers(json.MarshalToFunc(withZeros)),
-)
-
 // render writes one of the API's types as a line of JSON. The types always encode, and a client that
 // has gone will ask again, so no error is of use.
 func render(w io.Writer, value any) {
-	_ = json.MarshalWrite(w, value, renderOptions)
+	_ = json.MarshalWrite(w, value, jsontext.AllowInvalidUTF8(true)) // Bad text, as in a revert reason, is replaced.
 	_, _ = io.WriteString(w, "\n")
 }
 
-// withZeros writes an order with the fields that client.Order would leave out when they are zero,
-// although zero is a value that they can have.
-func withZeros(out *jsontext.Encoder, o *client.Order) error {
-	shown := struct {
-		*client.Order
-		To          *common.Address `json:"to,omitzero"`
-		Data        *hexutil.Bytes  `json:"data,omitzero"`
-		Revision    *uint64         `json:"revision,omitzero"`
-		BlockNumber *uint64         `json:"block_number,omitzero"`
-		BlockHash   *common.Hash    `json:"block_hash,omitzero"`
-		GasUsed     *uint64         `json:"gas_used,omitzero"`
-	}{Order: o}
-	if hasCall := o.Value != ""; hasCall {
-		shown.To, shown.Data, shown.Revision = &o.To, &o.Data, &o.Revision
-	}
-	if mined := o.Outcome != ""; mined {
-		shown.BlockNumber, shown.BlockHash, shown.GasUsed = &o.BlockNumber, &o.BlockHash, &o.GasUsed
-	}
-	return json.MarshalEncode(out, &shown)
+// shownOrder is a client.Order that can show a zero, where zero is a value and not a missing field.
+// Its own fields hide the embedded ones of the same names.
+type shownOrder struct {
+	client.Order
+	To          *common.Address `json:"to,omitzero"`
+	Data        *hexutil.Bytes  `json:"data,omitzero"`
+	Revision    *uint64         `json:"revision,omitzero"`
+	BlockNumber *uint64         `json:"block_number,omitzero"`
+	BlockHash   *common.Hash    `json:"block_hash,omitzero"`
+	GasUsed     *uint64         `json:"gas_used,omitzero"`
 }
 
+// These are the client's types that hold an order, with a shownOrder in its place.
+type (
+	shownProblem struct {
+		*client.Problem
+		Order *shownOrder `json:"order,omitzero"`
+	}
+	shownResult struct {
+		client.Result
+		Order *shownOrder `json:"order,omitzero"`
+	}
+	shownBatch struct {
+		Results []shownResult `json:"results"`
+	}
+	shownPage struct {
+		Orders []*shownOrder `json:"orders"`
+		Next   *string       `json:"next"`
+	}
+	shownJournal struct {
+		Slots []*shownOrder `json:"slots"`
+		Next  *uint64       `json:"next"`
+	}
+)
+
 // orderOf returns nil for nil.
-func orderOf(saved *order.Order) *client.Order {
+func orderOf(saved *order.Order) *shownOrder {
 	if saved == nil {
 		return nil
 	}
-	o := &client.Order{
+	o := &shownOrder{Order: client.Order{
 		State:      client.State(saved.State.String()),
 		Held:       saved.Failure == nil && (saved.Hold == order.InDoubt || saved.Hold == order.Unclaimed),
 		AcceptedAt: shownTime(saved.AcceptedAt), Deadline: shownTime(saved.Deadline), EndedAt: shownTime(saved.EndedAt),
 		Attempts: convertEach(saved.Attempts, attemptOf),
-	}
+	}}
 	if saved.CancelledInAdvance() || saved.Adoption != nil && saved.Adoption.Bare {
 		o.Key, o.ChainID = saved.Spec.Key, saved.Spec.ChainID
 	} else {
 		o.Request = requestOf(saved.Spec)
+		o.To, o.Data, o.Revision = &o.Request.To, &o.Request.Data, &o.Request.Revision
 	}
 	switch {
 	case saved.Failure == nil || saved.State == order.Confirmed:
@@ -86,7 +96,7 @@ func failureOf(f *order.Failure) client.Failure {
 	return client.Failure{Reason: cmp.Or(string(f.Reason), client.Delayed), Detail: f.Detail} // Only a last check has no reason.
 }
 
-func addSlot(o *client.Order, saved *order.Order, slot order.Slot) {
+func addSlot(o *shownOrder, saved *order.Order, slot order.Slot) {
 	o.Signer, o.Nonce = slot.Lane.Signer, new(uint64(slot.Nonce))
 	mined := saved.Inclusion
 	if mined == nil || mined.Outcome == order.TakenByStranger || mined.Hash == (common.Hash{}) {
@@ -94,8 +104,8 @@ func addSlot(o *client.Order, saved *order.Order, slot order.Slot) {
 		return
 	}
 	o.TxHash, o.Outcome, o.RevertReason = mined.Hash, mined.Outcome.String(), mined.Revert
-	o.BlockNumber, o.BlockHash = mined.Block.Number, mined.Block.Hash
-	o.GasUsed, o.FeePaid = mined.GasUsed, client.Amount(mined.Fee.Dec())
+	o.BlockNumber, o.BlockHash = &mined.Block.Number, &mined.Block.Hash
+	o.GasUsed, o.FeePaid = &mined.GasUsed, client.Amount(mined.Fee.Dec())
 }
 
 func attemptOf(a *order.Attempt) client.Attempt {
@@ -108,14 +118,14 @@ func attemptOf(a *order.Attempt) client.Attempt {
 
 func amountOf(wei uint64) client.Amount { return client.Amount(strconv.FormatUint(wei, 10)) }
 
-func ordersOf(saved []*order.Order) []client.Order {
-	return convertEach(saved, func(o **order.Order) client.Order { return *orderOf(*o) })
+func ordersOf(saved []*order.Order) []*shownOrder {
+	return convertEach(saved, func(o **order.Order) *shownOrder { return orderOf(*o) })
 }
 
-func batchReplyOf(entries []*entry) *client.BatchReply {
-	reply := &client.BatchReply{Results: make([]client.Result, len(entries))}
+func batchReplyOf(entries []*entry) *shownBatch {
+	reply := &shownBatch{Results: make([]shownResult, len(entries))}
 	for i, e := range entries {
-		reply.Results[i] = client.Result{Key: e.spec.Key, Status: e.code(), Problem: e.refusal, Order: orderOf(e.saved)}
+		reply.Results[i] = shownResult{client.Result{Key: e.spec.Key, Status: e.code(), Problem: e.refusal}, orderOf(e.saved)}
 	}
 	return reply
 }

@@ -82,6 +82,9 @@ func newRule(t reflect.Type, s *schema) *rule {
 		return r
 	}
 	for field := range t.Fields() {
+		if !field.IsExported() {
+			continue
+		}
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		if s.Properties[name] == nil {
 			panic(fmt.Sprintf("the OpenAPI file lacks %s.%s: run go generate ./internal/executor/api", t, field.Name))

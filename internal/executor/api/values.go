@@ -25,9 +25,6 @@ import (
 // people really write, which the JSON library does not.
 func readValue(raw jsontext.Value, target any, r *rule) (err error) {
 	switch target := target.(type) {
-	case *jsontext.Value:
-		*target = raw // It is part of the body, so it stays valid.
-		return nil
 	case *bool:
 		if *target = raw.Kind() == 't'; !*target && raw.Kind() != 'f' {
 			return invalid("must be true or false, without quotes")
