@@ -2,79 +2,57 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"reflect"
-	"slices"
-	"strings"
 	"sync"
-	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
-// fault is what is wrong with the value being read or, if field is set, with that field of it.
-type fault struct{ code, field, text string }
+// fault is what is wrong with a value or, if path is set, with that part of it.
+type fault struct{ code, path, text string }
 
 func (f *fault) Error() string { return f.text }
 
-func blame(field, code, format string, args ...any) error {
-	return &fault{code, field, fmt.Sprintf(format, args...)}
+func blame(path, code, format string, args ...any) error {
+	return &fault{code, path, fmt.Sprintf(format, args...)}
 }
 
 func invalid(format string, args ...any) error {
 	return blame("", client.CodeInvalidField, format, args...)
 }
 
-// decoder lets the JSON library fill a struct, and holds each value to its rule on the way.
-// So the first fault in the text is the one reported.
+// within puts step at the start of a fault's path, which ends up like preconditions[1].op.
+func within(step string, err error) error {
+	if f, ok := errors.AsType[*fault](err); ok {
+		if f.path != "" {
+			step += "."
+		}
+		f.path = step + f.path
+	}
+	return err
+}
+
+// decoder fills a Go value from JSON tokens as a rule directs, and stops at the first fault. A new
+// field needs no change here. json.Unmarshal, with the hooks that the rules need, is slower and
+// no shorter: see journal/api-schema.md.
 type decoder struct {
-	json    jsontext.Decoder
-	options json.Options
-	source  bytes.Buffer
-	body    []byte
-	// objects are those being read, outermost first. Each call of read starts with one that only holds its rule.
-	objects []object
-	// handedBack is a struct that the library is about to fill itself.
-	handedBack any
+	json   jsontext.Decoder
+	source bytes.Buffer
+	body   []byte
 }
 
-// object is a JSON object that is being read into the struct at address.
-type object struct {
-	address uintptr
-	members []*rule
-	// seen and given have a bit for each member that was named, and that was not null.
-	seen, given uint64
-	// member is being read. If it is an array, items counts the elements so far.
-	member *rule
-	items  int
-}
-
-var decoders = sync.Pool{New: func() any {
-	d := new(decoder)
-	d.options = json.JoinOptions(
-		// The last of these serves every type. The others save an allocation for each common value.
-		json.WithUnmarshalers(json.JoinUnmarshalers(
-			visitor[*string](d), visitor[*bool](d), visitor[*uint64](d), visitor[*time.Time](d), visitor[*client.Op](d),
-			visitor[*client.Amount](d), visitor[*common.Address](d), visitor[*hexutil.Bytes](d), visitor[any](d),
-		)),
-		json.RejectUnknownMembers(true),
-		// The library would take these for bad syntax, which spoils a whole batch. The rules refuse them.
-		jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true),
-	)
-	return d
-}}
-
-func visitor[T any](d *decoder) *json.Unmarshalers {
-	return json.UnmarshalFromFunc(func(in *jsontext.Decoder, target T) error { return d.visit(in, target) })
-}
+var (
+	decoders = sync.Pool{New: func() any { return new(decoder) }}
+	// The library would take these for bad syntax, which spoils a whole batch. The rules refuse them.
+	decoderOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
+)
 
 // decode reads body, which must hold exactly one value.
 func decode[T any](body []byte, r *rule) (*T, *client.Problem) {
@@ -86,140 +64,142 @@ func decode[T any](body []byte, r *rule) (*T, *client.Problem) {
 		defer decoders.Put(d)
 	}
 	d.body, d.source = body, *bytes.NewBuffer(body)
-	d.json.Reset(&d.source, d.options)
+	d.json.Reset(&d.source, decoderOptions...)
 
-	value := new(T)
-	refusal, err := d.read(value, r)
+	target := new(T)
+	refusal, err := d.whole(target, r)
 	if err != nil {
 		refusal = syntaxProblem(body, err)
 	} else if len(bytes.TrimSpace(d.json.UnreadBuffer())) > 0 {
 		refusal = problem(client.CodeInvalidJSON, "more follows the first JSON value; send several orders to /v1/orders/batch")
 	}
-	return value, refusal
+	return target, refusal
 }
 
-// read consumes the next value whole, even if it has a fault. Only bad syntax is an error.
-func (d *decoder) read(target any, r *rule) (refusal *client.Problem, err error) {
-	depth, outer := d.json.StackDepth(), len(d.objects)
-	d.objects = append(d.objects, object{member: r})
-	err = json.UnmarshalDecode(&d.json, target)
-	if f, ok := errors.AsType[*fault](err); ok {
-		for refusal, err = f.within(d.objects[outer+1:]), nil; err == nil && d.json.StackDepth() > depth; {
-			_, err = d.json.ReadToken()
-		}
+// whole consumes all of the next value, even past a fault. Only bad syntax is an error.
+func (d *decoder) whole(target any, r *rule) (*client.Problem, error) {
+	depth := d.json.StackDepth()
+	err := d.value(reflect.ValueOf(target).Elem(), r)
+	f, ok := errors.AsType[*fault](err)
+	if !ok {
+		return nil, err
 	}
-	d.objects = d.objects[:outer]
-	return refusal, err
+	for err = nil; err == nil && d.json.StackDepth() > depth; {
+		_, err = d.json.ReadToken()
+	}
+	if f.path == "" {
+		return problem(f.code, "%s", f.text), err
+	}
+	return fieldProblem(f.code, f.path, "%s", f.text), err
 }
 
-// visit is called by the library before it reads any value. ErrUnsupported leaves the value to the library.
-func (d *decoder) visit(in *jsontext.Decoder, target any) error {
-	if target == d.handedBack {
-		d.handedBack = nil
-		return errors.ErrUnsupported
+func (d *decoder) value(v reflect.Value, r *rule) error {
+	if v.Kind() == reflect.Pointer {
+		v.Set(reflect.New(v.Type().Elem()))
+		v = v.Elem()
 	}
-	value, o := reflect.ValueOf(target).Elem(), &d.objects[len(d.objects)-1]
-	if i := o.memberAt(value.UnsafeAddr()); i >= 0 {
-		if o.member, o.items = o.members[i], 0; o.seen&(1<<i) != 0 {
-			return blame("", client.CodeRepeatedField, "given more than once")
-		}
-		if o.seen |= 1 << i; in.PeekKind() == 'n' { // null is the same as leaving the field out.
-			return in.SkipValue()
-		}
-		o.given |= 1 << i
-		if o.member.Items != nil {
-			return expect(in, '[', "a JSON array", errors.ErrUnsupported)
-		}
-	} else if o.member.Items != nil {
-		if o.items++; o.items > o.member.MaxItems {
-			o.items = 0
-			return blame("", client.CodeTooLarge, "has more than the limit of %d items", o.member.MaxItems)
-		}
+	if r.members != nil {
+		return d.object(v, r)
 	}
-	switch {
-	case value.Kind() == reflect.Pointer:
-		return errors.ErrUnsupported
-	case o.member.members != nil:
-		return d.object(in, target, o.member)
-	}
+	target := v.Addr().Interface()
 	if e, ok := target.(*entry); ok {
 		return d.entry(e)
 	}
-	raw, err := in.ReadValue()
+	raw, err := d.json.ReadValue()
 	if err != nil {
 		return err
 	}
-	return readValue(raw, target, o.member)
+	return readValue(raw, target, r)
 }
 
-// memberAt returns the index of the member whose Go field is at address, or -1.
-func (o *object) memberAt(address uintptr) int {
-	return slices.IndexFunc(o.members, func(member *rule) bool { return o.address+member.offset == address })
-}
-
-// has reports whether the named member was given.
-func (o *object) has(name string) bool {
-	return o.given&(1<<slices.IndexFunc(o.members, func(member *rule) bool { return member.name == name })) != 0
-}
-
-// expect returns then if the next value is of the given kind.
-func expect(in *jsontext.Decoder, kind jsontext.Kind, what string, then error) error {
-	if in.PeekKind() == kind {
-		return then
+// expect consumes the opening of an object or an array, or else a whole value of another kind.
+func (d *decoder) expect(opening jsontext.Kind, what string) error {
+	if d.json.PeekKind() != opening {
+		_, err := d.json.ReadValue()
+		return cmp.Or(err, invalid("must be %s", what))
 	}
-	if _, err := in.ReadValue(); err != nil {
+	_, err := d.json.ReadToken()
+	return err
+}
+
+// until calls part for as long as an object or an array goes on, and consumes its end.
+func (d *decoder) until(end jsontext.Kind, part func() error) (err error) {
+	for err == nil && d.json.PeekKind() != end {
+		err = part()
+	}
+	if err == nil {
+		_, err = d.json.ReadToken()
+	}
+	return err
+}
+
+func (d *decoder) array(v reflect.Value, r *rule) error {
+	if err := d.expect('[', "a JSON array"); err != nil {
+		return within(r.name, err)
+	}
+	return d.until(']', func() error {
+		i := v.Len()
+		if i == r.MaxItems {
+			return blame(r.name, client.CodeTooLarge, "has more than the limit of %d items", r.MaxItems)
+		}
+		v.Grow(2 - min(i, 1)) // Most orders have one or two preconditions.
+		v.SetLen(i + 1)
+		err := d.value(v.Index(i), r.item)
+		if err != nil && r.item.members != nil {
+			return within(fmt.Sprintf("%s[%d]", r.name, i), err)
+		}
+		return within(r.name, err)
+	})
+}
+
+// memberSet has a bit for each member of a rule.
+type memberSet uint64
+
+func (s memberSet) has(i int) bool { return s&(1<<i) != 0 }
+
+func (d *decoder) object(v reflect.Value, r *rule) error {
+	var seen, given memberSet
+	if err := d.expect('{', "a JSON object"); err != nil {
 		return err
 	}
-	return invalid("must be %s", what)
-}
-
-// object reads a struct. After a fault it stays in d.objects, which then say where the fault is.
-func (d *decoder) object(in *jsontext.Decoder, target any, r *rule) error {
-	if err := expect(in, '{', "a JSON object", nil); err != nil {
+	err := d.until('}', func() error {
+		raw, err := d.json.ReadValue()
+		if err != nil {
+			return err
+		}
+		i := r.find(unquote(raw))
+		switch {
+		case i < 0:
+			name := excerpt(unquote(raw))
+			return blame(name, client.CodeUnknownField, "unknown field; %s", hint(name, r.memberNames()))
+		case seen.has(i):
+			return blame(r.members[i].name, client.CodeRepeatedField, "given more than once")
+		}
+		seen |= 1 << i
+		if d.json.PeekKind() == 'n' { // null is the same as leaving the field out.
+			return d.json.SkipValue()
+		}
+		given |= 1 << i
+		if r.members[i].item != nil {
+			return d.array(v.Field(i), r.members[i])
+		}
+		return within(r.members[i].name, d.value(v.Field(i), r.members[i]))
+	})
+	if err != nil {
 		return err
 	}
-	d.objects, d.handedBack = append(d.objects, object{address: reflect.ValueOf(target).Pointer(), members: r.members}), target
-	err := json.UnmarshalDecode(in, target)
-	o := &d.objects[len(d.objects)-1]
-	if unknown, ok := errors.AsType[*json.SemanticError](err); ok && errors.Is(err, json.ErrUnknownName) {
-		name := excerpt(unquote(d.body[unknown.ByteOffset:in.InputOffset()]))
-		o.member = nil
-		return blame(name, client.CodeUnknownField, "unknown field; %s", hint(name, r.memberNames()))
-	} else if err != nil {
-		return err
-	}
-	o.member = nil
-	for i, member := range o.members {
-		if member.required && o.given&(1<<i) == 0 {
+	for i, member := range r.members {
+		if member.required && !given.has(i) {
 			return blame(member.name, client.CodeMissingField, "is required")
 		}
 	}
-	if err := checkTogether(target, o); err != nil {
-		return err
+	switch target := v.Addr().Interface().(type) {
+	case *client.Request:
+		return checkOrder(target)
+	case *client.Condition:
+		return checkCondition(target, given.has(r.find([]byte("signed"))))
 	}
-	d.objects = d.objects[:len(d.objects)-1]
 	return nil
-}
-
-// within gives a fault its path, such as preconditions[1].op.
-func (f *fault) within(objects []object) *client.Problem {
-	var path []string
-	for _, o := range objects {
-		switch {
-		case o.member == nil:
-		case o.items > 0 && o.member.members != nil:
-			path = append(path, fmt.Sprintf("%s[%d]", o.member.name, o.items-1))
-		default:
-			path = append(path, o.member.name)
-		}
-	}
-	if f.field != "" {
-		path = append(path, f.field)
-	}
-	if path == nil {
-		return problem(f.code, "%s", f.text)
-	}
-	return fieldProblem(f.code, strings.Join(path, "."), "%s", f.text)
 }
 
 func syntaxProblem(body []byte, err error) *client.Problem {

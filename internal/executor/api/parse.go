@@ -41,7 +41,7 @@ func parseBatch(body []byte) ([]*entry, *client.Problem) {
 // entry reads one order of a batch. A fault is that order's alone.
 func (d *decoder) entry(e *entry) (err error) {
 	start, request := d.json.InputOffset(), new(client.Request)
-	switch e.refusal, err = d.read(request, orderRule); {
+	switch e.refusal, err = d.whole(request, orderRule); {
 	case err != nil:
 	case e.refusal != nil:
 		e.spec = &order.Spec{Key: keyIn(bytes.TrimLeft(d.body[start:d.json.InputOffset()], ", \t\r\n"))}
@@ -66,17 +66,7 @@ func keyIn(text jsontext.Value) string {
 	return string(key[:min(len(key), maxKey+1)])
 }
 
-// checkTogether applies the rules that join several fields of an object that has just been read.
-func checkTogether(target any, read *object) error {
-	switch target := target.(type) {
-	case *client.Request:
-		return checkOrder(target)
-	case *client.Condition:
-		return checkCondition(target, read.has("signed"))
-	}
-	return nil
-}
-
+// checkOrder and checkCondition apply the rules that join several fields.
 func checkOrder(r *client.Request) error {
 	const needsTag = "needs a key with a tag, such as {account-17}stop-42"
 	tagged, scheduled := order.Tag(r.Key) != "", !r.NotBefore.IsZero()

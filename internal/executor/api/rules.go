@@ -50,13 +50,13 @@ type rule struct {
 	schema
 	// kind is the shared schema that the value follows, such as Key, if there is one.
 	kind string
-	// members are the fields of an object, or of the objects in an array.
+	// members are an object's, in the order of its struct's fields. item is an array's.
 	members []*rule
+	item    *rule
 
-	// These place a field in its object and in its Go struct.
+	// name and required are set if the value is a member.
 	name     string
 	required bool
-	offset   uintptr
 }
 
 // ruleFor returns the rule for a body that is read into a T, and has the named schema.
@@ -64,9 +64,10 @@ func ruleFor[T any](name string) *rule { return newRule(reflect.TypeFor[T](), &s
 
 func newRule(t reflect.Type, s *schema) *rule {
 	r := &rule{schema: *s}
-	r.Maximum = cmp.Or(r.Maximum, math.MaxUint64)
+	r.Maximum, r.MaxLength, r.MaxItems = cmp.Or(r.Maximum, math.MaxUint64), cmp.Or(r.MaxLength, math.MaxInt), cmp.Or(r.MaxItems, math.MaxInt)
 	if s.Items != nil {
-		t, s = t.Elem(), s.Items
+		r.item = newRule(t.Elem(), s.Items)
+		return r
 	}
 	if s.AllOf != nil {
 		s = s.AllOf[0]
@@ -78,22 +79,24 @@ func newRule(t reflect.Type, s *schema) *rule {
 	if t.Kind() == reflect.Pointer {
 		t = t.Elem()
 	}
-	if r.Enum = s.Enum; s.Properties == nil || t.Kind() != reflect.Struct {
+	if r.Enum = s.Enum; s.Properties == nil || t == reflect.TypeFor[entry]() {
 		return r
 	}
 	for field := range t.Fields() {
-		if !field.IsExported() {
-			continue
-		}
 		name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
 		if s.Properties[name] == nil {
 			panic(fmt.Sprintf("the OpenAPI file lacks %s.%s: run go generate ./internal/executor/api", t, field.Name))
 		}
 		member := newRule(field.Type, s.Properties[name])
-		member.name, member.required, member.offset = name, slices.Contains(s.Required, name), field.Offset
+		member.name, member.required = name, slices.Contains(s.Required, name)
 		r.members = append(r.members, member)
 	}
 	return r
+}
+
+// find returns the index of a member, or -1.
+func (r *rule) find(name []byte) int {
+	return slices.IndexFunc(r.members, func(member *rule) bool { return member.name == string(name) })
 }
 
 func (r *rule) memberNames() []string {

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A field that is described but not converted would be accepted and then ignored.
+func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
+	spec := parsed(parseOrder([]byte(fullOrder)))
+	for _, whole := range []any{*spec, requestOf(spec)} {
+		for field, value := range reflect.ValueOf(whole).Fields() {
+			if value.IsZero() {
+				t.Errorf("%T.%s is empty: give it in fullOrder, and convert it in specOf and requestOf", whole, field.Name)
+			}
+		}
+	}
+}
+
+func TestRepliesShowZerosThatAreValues(t *testing.T) {
+	zeros := []string{
+		`"to":"0x` + strings.Repeat("0", 40) + `"`, `"data":"0x"`, `"value":"0"`, `"revision":0`,
+		`"nonce":0`, `"block_number":0`, `"block_hash":"0x` + strings.Repeat("0", 64) + `"`, `"gas_used":0`,
+	}
+	mined := string(rendered(orderOf(&order.Order{
+		Spec: &order.Spec{Key: "k", ChainID: 1}, State: order.Confirmed, Attempts: make([]order.Attempt, 1),
+		Inclusion: &order.Inclusion{Outcome: order.CallSucceeded, Hash: common.Hash{1}},
+	})))
+	barred := string(rendered(orderOf(&order.Order{Spec: &order.Spec{Key: "k"}, State: order.Failed})))
+	for _, zero := range zeros {
+		if !strings.Contains(mined, zero) || strings.Contains(barred, zero) {
+			t.Errorf("%s belongs only in the first of\n%s\n%s", zero, mined, barred)
+		}
+	}
+}
+
+func TestAMalformedOrderOfABatchIsBlamedAloneAndNamed(t *testing.T) {
+	for _, c := range []struct{ text, key, code, field string }{
+		{`{"gas":{"a":[1]},"key":"late"}`, "late", client.CodeUnknownField, "gas"},
+		{`{"key":"first","key":"second"}`, "first", client.CodeRepeatedField, "key"},
+		{`{"preconditions":[{"word":-1,"to":[]}],"to":1,"key":"k"}`, "k", client.CodeInvalidField, "preconditions[0].word"},
+		{`{"key":7}`, "", client.CodeInvalidField, "key"},
+		{`[{"key":"k"}]`, "", client.CodeInvalidField, ""},
+	} {
+		entries := parsed(parseBatch(fmt.Appendf(nil, `{"orders":[%s, %s, %[1]s]}`, fullOrder, c.text)))
+		if len(entries) != 3 || entries[0].refusal != nil || entries[2].refusal != nil {
+			t.Fatalf("%s spoilt its batch", c.text)
+		}
+		if e := entries[1]; e.spec.Key != c.key || e.refusal == nil || e.refusal.Code != c.code || e.refusal.Field != c.field {
+			t.Errorf("%s: got key %q and %#v", c.text, e.spec.Key, e.refusal)
+		}
+	}
+}
