@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"io"
 	"strconv"
 
@@ -93,7 +92,10 @@ func orderOf(saved *order.Order) *shownOrder {
 }
 
 func failureOf(f *order.Failure) client.Failure {
-	return client.Failure{Reason: cmp.Or(string(f.Reason), client.Delayed), Detail: f.Detail} // Only a last check has no reason.
+	if f.Reason == order.Undecided {
+		return client.Failure{Reason: client.Delayed, Detail: f.Detail}
+	}
+	return client.Failure{Reason: string(f.Reason), Detail: f.Detail}
 }
 
 func addSlot(o *shownOrder, saved *order.Order, slot order.Slot) {

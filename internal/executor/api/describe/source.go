@@ -23,7 +23,7 @@ type source struct {
 	// names are the constants in order, and values what they stand for.
 	names  []string
 	values map[string]string
-	// enums are the values of each named type.
+	// enums are the values of each named type. JSON leaves an empty one out.
 	enums map[string][]any
 }
 
@@ -59,7 +59,7 @@ func (s *source) addConstant(node ast.Node) bool {
 		name := spec.Names[0].Name
 		s.names = append(s.names, name)
 		s.values[name], _ = strconv.Unquote(literal.Value) // The parser has checked it.
-		if kind, ok := spec.Type.(*ast.Ident); ok {
+		if kind, ok := spec.Type.(*ast.Ident); ok && s.values[name] != "" {
 			s.enums[kind.Name] = append(s.enums[kind.Name], s.values[name])
 		}
 	}
