@@ -250,13 +250,14 @@ func (c *Client) query(ctx context.Context, e *endpoint, at order.BlockRef, quer
 	}
 	asked = append(asked, queries...)
 	byNumber := e.estimatesByNumber.Load()
-	var hashRefused bool
+	var replied, hashRefused bool
 	var passed [canaryKinds]bool
 	var evidence string
 	err := c.exchange(ctx, e, batch{
 		size:  len(asked),
 		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
 		read: func(i int, result *fastjson.Value, refused *refusal) error {
+			replied = true
 			hashRefused = hashRefused || asked[i].Kind == chain.Estimate && refused != nil && refused.refusesHash()
 			if i >= len(canaries) {
 				return decodeAnswer(&answers[i-len(canaries)], asked[i], result, refused)
@@ -273,12 +274,31 @@ func (c *Client) query(ctx context.Context, e *endpoint, at order.BlockRef, quer
 	case hashRefused && !byNumber:
 		e.estimatesByNumber.Store(true)
 		return c.query(ctx, e, at, queries, canaries)
+	case !replied && forbidden(err) && slices.ContainsFunc(queries, isSimulation):
+		return c.queryWithoutSimulations(ctx, e, at, queries, canaries)
 	case slices.ContainsFunc(canaries, func(k canary) bool { return !passed[k] }):
 		return make([]chain.Answer, len(queries)), err
 	case byNumber && slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Estimate }):
 		// A number names whichever block is canonical, so prove that this one still is.
 		if _, err := c.query(ctx, e, at, nil, []canary{nonceCanary}); err != nil {
 			return make([]chain.Answer, len(queries)), err
+		}
+	}
+	return answers, err
+}
+
+func isSimulation(q *chain.Query) bool { return q.Kind == chain.Simulate }
+
+// queryWithoutSimulations is for a gateway that refuses a whole request if it does not list one of its methods.
+func (c *Client) queryWithoutSimulations(ctx context.Context, e *endpoint, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
+	answers, err := c.query(ctx, e, at, slices.DeleteFunc(slices.Clone(queries), isSimulation), canaries)
+	var simulation chain.Answer
+	if responded(err) {
+		simulation.Limit, err = chain.NoMethod, &refusal{code: codeNoMethod, message: "the endpoint refuses eth_simulateV1"}
+	}
+	for i, q := range queries {
+		if isSimulation(q) {
+			answers = slices.Insert(answers, i, simulation)
 		}
 	}
 	return answers, err

@@ -282,6 +282,29 @@ func TestOneHugeResultSparesItsBatch(t *testing.T) {
 	}
 }
 
+func TestAnEndpointThatForbidsSimulationsAnswersTheRest(t *testing.T) {
+	const forbidden = `"error":{"code":-32600,"message":"Unsupported method: eth_simulateV1"}`
+	simulates := func(call scriptedCall) bool { return call.Method == "eth_simulateV1" }
+	for name, s := range map[string]*script{
+		"the call": {reply: func(call scriptedCall) string {
+			return map[bool]string{true: forbidden, false: `"result":"0x5208"`}[simulates(call)]
+		}},
+		"its whole batch": {intercept: func(w http.ResponseWriter, _ *http.Request, calls []scriptedCall) bool {
+			if slices.ContainsFunc(calls, simulates) {
+				http.Error(w, "not allowed", http.StatusMethodNotAllowed)
+			}
+			return slices.ContainsFunc(calls, simulates)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			answers := startScripted(t, s).Read(t.Context(), genesis, []chain.Query{{Kind: chain.Simulate, Series: &chain.Series{}}, {Kind: chain.Estimate}})
+			if requireAnswered(t, answers[1:]); answers[0].Limit != chain.NoMethod {
+				t.Errorf("the simulation got %+v", answers[0])
+			}
+		})
+	}
+}
+
 func TestRetryAfterIsObeyed(t *testing.T) {
 	s := &script{intercept: func(w http.ResponseWriter, _ *http.Request, _ []scriptedCall) bool {
 		w.Header().Set("Retry-After", "30")

@@ -144,6 +144,12 @@ func (s statusError) Error() string {
 	return fmt.Sprintf("HTTP %d %s", int(s), http.StatusText(int(s)))
 }
 
+// forbidden reports whether an endpoint has refused a request for what it asks.
+func forbidden(err error) bool {
+	status, _ := errors.AsType[statusError](err)
+	return status == http.StatusBadRequest || status == http.StatusForbidden || status == http.StatusMethodNotAllowed
+}
+
 func (t *transport) readAll(from io.Reader, reply *bytes.Buffer) error {
 	size, err := reply.ReadFrom(io.LimitReader(from, maxReply+1))
 	if size > maxReply {
