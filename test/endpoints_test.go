@@ -126,8 +126,11 @@ func TestOneEndpointCannotGetAStopSignedWhoseCallReverts(t *testing.T) {
 	t.Parallel()
 	c := startWithFarEndpoint(t)
 	c.lie(simchain.LieSucceeds)
-	sound := c.submit(c.trade("sound")) // Its estimates show the dispute, so the rest does not depend on speed.
+	decoy := c.trade("decoy") // Its estimates show the dispute, so the rest does not depend on speed.
+	decoy.Data = perps.Execute(perps.KeyHash(decoy.Key), trader, 0, 0, 0)
+	c.submit(decoy)
 	c.awaitEndpointWarning("endpoints_disagree")
+	sound := c.submit(c.trade("sound"))
 	stop := c.trade("stop")
 	stop.Trigger, stop.Preconditions, stop.GasLimit = &stop.Preconditions[0], nil, perps.OrderGas
 	stop.Data = perps.Execute(perps.KeyHash(stop.Key), trader, 0, 0, 0)
