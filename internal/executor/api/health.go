@@ -2,11 +2,16 @@ package api
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/warning"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+// stuckPatience is how long a stuck lane leaves the cluster healthy. Under load, some lane misses a block most of the time.
+const stuckPatience = 10 * time.Second
 
 // diagnoses explains each cause once, for the API, the command line and the web page alike.
 var diagnoses = map[wire.Health]struct{ why, advice string }{
@@ -62,6 +67,10 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 
 func diagnose(health wire.Health, detail string) client.Diagnosis {
 	known := diagnoses[health]
+	if health == wire.Halted && strings.Contains(detail, wire.RecoveryHint) {
+		known.why = "The stores have gone back in time, so only no-ops are signed."
+		known.advice = "Run `kestrel recover`, which says what to do next. Setting the mode does not clear this halt."
+	}
 	return client.Diagnosis{Health: string(health), Why: known.why, Advice: known.advice, Detail: detail}
 }
 
@@ -88,10 +97,14 @@ func healthOf(status *client.Status, overviews []*wire.Overview) string {
 		!slices.ContainsFunc(status.Chains, func(c client.Chain) bool { return c.Health != client.Healthy })
 	for _, overview := range overviews {
 		well = well && !slices.ContainsFunc(overview.Stores, func(s wire.StoreView) bool { return !s.Healthy }) &&
-			!slices.ContainsFunc(overview.Lanes, func(l wire.LaneView) bool { return l.Health != wire.Healthy })
+			!slices.ContainsFunc(overview.Lanes, needsMending)
 	}
 	if well {
 		return client.Healthy
 	}
 	return client.Degraded
+}
+
+func needsMending(lane wire.LaneView) bool {
+	return lane.Health != wire.Healthy && (lane.Health != wire.Stuck || lane.BlockedFor >= stuckPatience)
 }
