@@ -110,7 +110,8 @@ func TestLanesAreNotComparedAtTheParentOfAnUnfinishedBlock(t *testing.T) {
 		for _, client := range c.clients {
 			client.hidden = c.nodes[0]
 		}
-		w.run(2 * time.Second)
+		doubted := func() bool { return w.leader() != nil && len(w.leader().running.ledger.Wanted(c.ID).Doubted) > 0 }
+		require(!w.until(2*time.Second, doubted), "a lane was held against its nonce at the parent")
 		c.calm()
 		w.confirms(specs...)
 	}, inParts)
