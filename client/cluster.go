@@ -121,7 +121,7 @@ type Status struct {
 	// Node is the executor that answered.
 	Node string    `json:"node"`
 	Now  time.Time `json:"now"`
-	// Health is Healthy only while every node is up, every lane takes orders and no warning stands.
+	// Health is Healthy only while every node is up, every lane takes orders or has been stuck for under 10 s, and no warning stands.
 	Health   string    `json:"health" jsonschema:"enum=healthy,enum=degraded"`
 	Warnings []Warning `json:"warnings"`
 	Shards   []Shard   `json:"shards"`

@@ -603,7 +603,7 @@ export interface Status {
   node: string;
   now: Date;
   /**
-   * `health` is `healthy` only while every node is up, every lane takes orders and no warning stands.
+   * `health` is `healthy` only while every node is up, every lane takes orders or has been stuck for under 10 s, and no warning stands.
    */
   health: "healthy" | "degraded";
   warnings: Warning[];
