@@ -15,7 +15,8 @@ import (
 func (c *cluster) skewClock(name string, by time.Duration) {
 	c.t.Helper()
 	node := c.info.Nodes[slices.IndexFunc(c.info.Nodes, func(n devnet.Node) bool { return n.Name == name })]
-	reply := must.Get(http.Post(node.Ops+"/debug/skew/"+by.String(), "", nil))
+	reply, err := http.Post(node.Ops+"/debug/skew/"+by.String(), "", nil)
+	must.Do(c.t, err)
 	must.Do(c.t, reply.Body.Close())
 }
 

@@ -5,10 +5,10 @@ import (
 )
 
 const (
-	// Orders that await finality wait on disk once there are maxIncludedCached of them, or once the
-	// orders that need not be in memory take MaxIncludedBytes of it.
+	// Orders that await finality wait on disk once there are maxIncludedCached of them.
 	maxIncludedCached = 200_000
-	MaxIncludedBytes  = 256 << 20
+	// MaxIncludedBytes sends them there too, once the orders that need not be in memory take so much of it.
+	MaxIncludedBytes = 256 << 20
 	// evictionsPerApply spreads the work of a saved checkpoint over many commands.
 	evictionsPerApply = 512
 )
