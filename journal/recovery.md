@@ -64,3 +64,13 @@ One run each, on a machine that was shared and overloaded.
 |---|---|
 | `kestrel chaos --scenario restore --rate 3000 --seed 2`: 12 lanes, each with a fence of 10,000 | 13,432 keys and 933 cancellations were lost, and 11,841 transactions adopted. The replay of 47,426 keys took 8.5 s, the fence 17.4 s and adoption 0.9 s. |
 | A ledger with 1,000,000 resting stops | The entry that begins a recovery takes 1.6 s, resuming 0.6 s, releasing all 1.8 s, and a page of suggestions 0.25 s. |
+
+## Found by 30,000 later seeds
+
+Seed 126185 ran a key twice after a rollback. The first leader's file lacked the key, so it told its follower to leave that lane out of the blocks. The
+recovery began 7 ms later, and from then on every lane was watched, but the answer to the earlier order was already on its way. Its blocks were taken
+without the lost transaction. The lane was reported as unwatched, and the simulated operator accepted that, because a delegation could explain it.
+
+Watching every lane during a recovery had fixed one case of this kind. The kind is that a block is read once, while the list of keys can be wrong for a
+moment. A lane is now left out only if no node's file lists its key. The leader also remembers whom it had left out, and refuses the observation if it has
+since learnt otherwise, or has yet to hear the voters and the witnesses.

@@ -1,11 +1,13 @@
 package dst
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -254,4 +256,34 @@ func TestALeaderWithoutTheKeyMissesNoLostTransaction(t *testing.T) {
 		w.awaitResumed()
 		require(w.counts["ended: adopted"] == len(lost), "%d were adopted", w.counts["ended: adopted"])
 	}, smallWindow)
+}
+
+// The rollback is noticed only after the odd leader has told a follower which keys to look for.
+func TestOneVoterWithoutTheKeyMissesNoLostTransaction(t *testing.T) {
+	for i := range 3 {
+		t.Run(fmt.Sprint("store-", i+1), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				m := w.mark()
+				lost := w.submitPlain(c, 5)
+				w.confirms(lost...)
+				w.files.oddHost, w.files.odd = w.stores[i].host, w.writeFile(missingKey.make)
+				w.rollBack(m)
+				for _, h := range w.hosts {
+					if h.kill(); h.Role != pki.Signer {
+						h.start()
+					}
+				}
+				w.await("a leader", func() bool { return w.leader() != nil })
+				other := w.stores[(i+1)%len(w.stores)]
+				if other == w.leader() {
+					other = w.stores[(i+2)%len(w.stores)]
+				}
+				other.kill() // The two that are left are split on the key.
+				w.run(10 * time.Second)
+				w.startAll()
+				w.awaitResumed()
+				require(w.counts["ended: adopted"] == len(lost), "%d were adopted", w.counts["ended: adopted"])
+			}, smallWindow)
+		})
+	}
 }

@@ -110,10 +110,16 @@ func TestNothingEndsOrIsAnsweredUntilAWitnessWithAMemoryIsHeard(t *testing.T) {
 				h.start()
 			}
 		}
+		for _, e := range w.executors {
+			e.cutFrom[c.host] = true // The chain would show the lost transaction.
+		}
 		w.cancel(slice.Key)
 		w.run(20 * time.Second)
+		w.ask(wire.Request{Overview: true}, func(*wire.Reply) bool { return true }) // Any entry would run the timers.
+		w.run(time.Second)
 		require(!w.order(slice).Ended(), "an order that ran ends %v", w.order(slice).Failure)
 		require(w.warned(wire.AwaitingWitness, ""), "no warning says what the shard waits for")
+		w.mendNetwork()
 		w.startAll()
 		w.awaitResumed()
 		w.confirms(slice)

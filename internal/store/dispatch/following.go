@@ -24,6 +24,8 @@ type following struct {
 	// the journal has lost data since the last. compared means that no other chain is awaited either.
 	// Nothing is signed before that.
 	matched, compared bool
+	// omitted are the lanes that the follower was last told to leave out of its blocks.
+	omitted []*laneState
 	// toldProbes is the version of the trigger calls that the follower has.
 	toldProbes uint64
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
@@ -51,7 +53,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 		c.noteUnreadable(seen, l.now.Wall)
 	}
 	ops, propose := observationOps(l.underFinality(seen)), l.propose
-	if slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
+	if l.mayLackReceipts(c) || slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1, Stopped: true})
 		return
 	}
@@ -182,6 +184,20 @@ func (p lister) Send(m *wire.Message) {
 // owner may now use it, which must not look like theft or a lost journal.
 func (ln *laneState) retired() bool { return !ln.configured && ln.state.Final >= ln.state.Next }
 
+// unwatched reports whether a follower may leave a lane out. A block is read only once, so one node's
+// file that lists the key is enough to watch it, and so is a lost history that may have used it.
+func (l *Leader) unwatched(ln *laneState) bool {
+	return ln.retired() && !l.ledger.Recovering() && !slices.ContainsFunc(l.files.live, func(node *file) bool {
+		return slices.ContainsFunc(node.Placement.Keys, func(key wire.KeyPlace) bool { return key.Address == ln.id.Signer })
+	})
+}
+
+// mayLackReceipts reports whether the follower left out a lane that is not surely unwatched.
+func (l *Leader) mayLackReceipts(c *chainState) bool {
+	sure := l.files.chains != nil && l.witnessesAgree()
+	return slices.ContainsFunc(c.omitted, func(ln *laneState) bool { return !sure || !l.unwatched(ln) })
+}
+
 func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	wanted := l.ledger.Wanted(c.state.ID)
 	rule, _ := l.finality(c.state.ID)
@@ -192,8 +208,10 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	if wanted.Base {
 		m.Next = wanted.Confirm
 	}
+	c.omitted = nil
 	for _, ln := range c.lanes {
-		if ln.retired() && !l.ledger.Recovering() { // The lost history may have used it, or this leader's file may be wrong.
+		if l.unwatched(ln) {
+			c.omitted = append(c.omitted, ln)
 			continue
 		}
 		m.Signers = append(m.Signers, ln.id.Signer)
