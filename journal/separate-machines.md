@@ -2,7 +2,62 @@
 
 One machine cannot show whether fsync is honoured, what a network costs, or whether shards add capacity.
 
-## The newest figures (b826ffd to 42b11e8)
+## Wrong clocks, lost power and lost stores (b1d8d14 to 7fa7de9)
+
+Nine machines of [the same kind](#the-machines): 5 stores on 4 cores each, two of 6 cores that each ran a signer and 2 executors, one of 8 for the simulated chains and the load,
+and one of 2 for the backup and its target, SeaweedFS. Every run had 3,000 orders/s and, but for seed 905 at 1bfdfe9, a backup going. Clocks were set from the load's before each run,
+and `chaos --attach` kept its allowed clock error of 50 ms. These are all ten runs. **No audit or drill found a wrong answer.**
+
+| Fault | Commit | Judged by | Result |
+|---|---|---|---|
+| The leader's clock 2 h ahead, then 2 h behind | b1d8d14 | `chaos --attach`, seed 901 | All five promises kept; 355,341 confirmed |
+| The same | 7fa7de9, before a rebase | Seed 906 | All five kept; 352,796 confirmed |
+| All five stores lose power, and four return, twice | f2b23f1 | Seed 902 | All five kept; 491,418 confirmed. A leader after 30.3 and 30.4 s. |
+| A second process under the leader's name | 30ef290 | Seed 904 | All five kept; 353,449 confirmed |
+| Every store's machine destroyed | e9883a8 | `drill --manual` | 982,265 keys: none ran twice, and none of 104,459 stopped ones ran |
+| Every store loses power and its directory | 7fa7de9, before a rebase | `drill` | 73,880 keys, 8,537 stopped: the same |
+| Every disk rolled back 12 s | 3576c5e | `drill` | 101,621 keys, 12,148 stopped: the same |
+
+**Clocks.** The machine's real clock was set three times, for 25 s each: ahead, behind, and ahead with the leader killed and restarted meanwhile. `status` named the store within 2 to 2.5 s,
+and stopped within a second of the clock being right. Only the kill caused an election. Besides the load's own timed orders, 30 that could not start for an hour and 30 stops that expired in one all still waited afterwards.
+
+**Power.** The stores were frozen together, and then lost power and their unsynced writes. In the first round a slip of the script froze one follower 10 s after the rest. The store left out was first the leader, whose
+machine stayed silent, and then a follower. Each came back 50 s after the others, and was healthy within 1.3 s. Another 28,103 orders were never saved.
+
+**The second process.** The leader was cut off, and its name started on an empty directory on the backup's machine. It passed the gate in 1.9 s. Every other node was restarted to take its address.
+Two followers were then cut off from the other stores for 6 s, and joined to the old process, so each side had three names. The old process stopped 0.7 s later, and that side elected nobody.
+
+**Restores and the rollback** followed [backup.md](../docs/backup.md) and [recovery.md](../docs/recovery.md), the first by hand.
+
+| | Destroyed | Directories lost | Rolled back |
+|---|---|---|---|
+| Acknowledged keys / cancellations that the stores had lost | 844 / 108 | 1,968 / 216 | 29,829 / 924 |
+| Transactions adopted | 722 | 1,777 | 26,983 |
+| Keys restored | 290,845, in 16 s | 42,459 | |
+| From the halt to the resume | 128 s | 44 s | 64 s |
+
+New machines took 5 minutes to come, and clients kept trying meanwhile, so most of the first drill's keys had never been saved. Replaying them took 122 of its 128 s.
+The rollback halted every chain within a second of the stores' start, with no command.
+
+**The backup's lag, and T1.** All three audits were clean, and all three runs **missed T1's 25 ms**, the first release's too. With one run each, on machines this noisy, they do not show whether the backup moves it.
+
+| Commit | Seed, length | Backup's lag, p50 / worst | Ready p50 / p99 | RPC calls an order |
+|---|---|---|---|---|
+| e9883a8 | 903, 60 s | 0.50 / 1.25 s | 26 / **69 ms** | 6.75 |
+| 1bfdfe9 | 905, 30 s | No backup | 35 / **73 ms** | 4.27 |
+| 30ef290 | 905, 30 s | 0.50 / 1.25 s | 36 / **89 ms** | 6.93 |
+
+Each new cluster's first full copy took 14 s and raised `backup_late` for a few seconds. Later ones took 2 to 4 s, so the likely cause is SeaweedFS starting up.
+
+**What went wrong:**
+
+- In seed 901, `status` said `degraded` in 115 of 750 samples with no warning and every node up. Some lane had missed a block, and showed as `stuck`. Since 7fa7de9 that counts only after 10 s, and seed 906 had no such sample.
+- During a recovery, `status` advised setting the mode to active, which is refused. Since 7fa7de9 it says to run `kestrel recover`.
+- **Not fixed:** `recover resume` ended 173,356 cancelled orders at once. That stalled the leader's state machine, and it handed over. The command still succeeded, in 0.7 s.
+- **Not fixed:** after the rollback, `backup verify` exits 1 and asks for `--series`, although nothing is damaged.
+- The manual did not say that a restored shard waits for all its stores, that `backup init` must reach the target, that a store's new address needs restarts, or where `drill` gets its `cluster.json`. It now does.
+
+## The newest figures of speed (b826ffd to 42b11e8)
 
 | Case | Median | Worst | Seeds | Commit | Target |
 |---|---|---|---|---|---|
