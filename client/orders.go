@@ -66,7 +66,7 @@ type Condition struct {
 	// Data is the calldata, up to 16,384 bytes.
 	Data hexutil.Bytes `json:"data" jsonschema:"maxLength=32770"`
 	// Word says which word of the result to read, counting from 0.
-	Word uint32 `json:"word" jsonschema:"maximum=65535,default=0"`
+	Word uint32 `json:"word,omitzero" jsonschema:"maximum=65535,default=0"`
 	Op   Op     `json:"op" jsonschema:"required"`
 	// Signed reads the word as two's complement. It makes no difference to Eq and Ne, and the other comparisons require it.
 	Signed bool   `json:"signed"`
@@ -150,7 +150,7 @@ const Delayed = "delayed"
 type LastCheck struct {
 	Failure
 	BlockNumber uint64    `json:"block_number" jsonschema_extras:"x-bigint=true"`
-	At          time.Time `json:"at,omitzero" jsonschema:"required"`
+	At          time.Time `json:"at"`
 }
 
 // Attempt is one signed transaction for an order's slot.
@@ -166,7 +166,7 @@ type Attempt struct {
 	// CheckedBlock and CheckedBlockHash name the block whose state was checked before signing.
 	CheckedBlock     uint64      `json:"checked_block" jsonschema_extras:"x-bigint=true"`
 	CheckedBlockHash common.Hash `json:"checked_block_hash"`
-	At               time.Time   `json:"at,omitzero" jsonschema:"required"`
+	At               time.Time   `json:"at"`
 }
 
 // Result is what became of one order that was submitted or cancelled.
@@ -209,7 +209,7 @@ type Event struct {
 	Key      string    `json:"key" jsonschema:"format=key"`
 	State    State     `json:"state"`
 	Revision uint64    `json:"revision"`
-	At       time.Time `json:"at,omitzero" jsonschema:"required"`
+	At       time.Time `json:"at"`
 	// Reason is why a Failed order failed.
 	Reason  string `json:"reason,omitzero" jsonschema:"format=reason"`
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`

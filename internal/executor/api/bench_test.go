@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -48,15 +47,17 @@ func BenchmarkParse(b *testing.B) {
 
 func BenchmarkRender(b *testing.B) {
 	saved := &order.Order{Spec: parsed(parseOrder([]byte(typicalOrder("k")))), State: order.Queued, AcceptedAt: order.TimeOf(time.Now())}
-	entries := slices.Repeat([]*entry{{spec: saved.Spec, answer: answer{status: http.StatusAccepted, saved: saved}}}, maxBatch)
+	text, result := appendOrder(nil, saved), &entry{spec: saved.Spec, answer: answer{status: http.StatusAccepted, saved: saved}}
 	b.Run("order", func(b *testing.B) {
 		for b.Loop() {
-			render(io.Discard, orderOf(saved))
+			text = appendOrder(text[:0], saved)
 		}
 	})
 	b.Run("batch", func(b *testing.B) {
 		for b.Loop() {
-			render(io.Discard, batchReplyOf(entries))
+			for range maxBatch {
+				text = appendEntry(text[:0], result)
+			}
 		}
 	})
 }

@@ -146,7 +146,7 @@ func (c *live) commands(ctx context.Context, t *testing.T) {
 		}
 	}
 	file := filepath.Join(t.TempDir(), "orders.json")
-	text := fmt.Sprintf("\ufeff%s\r\n%s\r\n", rendered(trade("{b},file")), `{"key":"bad","\u001b[2J":1}`)
+	text := fmt.Sprintf("\ufeff%s\r\n%s\r\n", appendValue(nil, trade("{b},file")), `{"key":"bad","\u001b[2J":1}`)
 	must.Get(0, os.WriteFile(file, []byte(text), 0o600))
 	signer := c.Info().Addresses[0].Hex()
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"strconv"
 	"time"
 
 	"github.com/holiman/uint256"
@@ -11,7 +12,7 @@ import (
 )
 
 // This file converts an order between the API's form and the store's. A new field needs a line in
-// specOf and one in requestOf.
+// specOf and one in object.spec.
 
 // specOf takes a request that has passed its rules.
 func specOf(r *client.Request) *order.Spec {
@@ -36,44 +37,61 @@ func specOf(r *client.Request) *order.Spec {
 	return s
 }
 
-func requestOf(s *order.Spec) client.Request {
-	r := client.Request{
-		Key:           s.Key,
-		ChainID:       s.ChainID,
-		To:            s.Call.To,
-		Data:          s.Call.Data,
-		Value:         client.Amount(s.Call.Value.Dec()),
-		GasLimit:      s.GasLimit,
-		Preconditions: convertEach(s.Preconditions, shownCondition),
-		MinBlock:      s.MinBlock,
-		Exclusive:     s.Exclusive,
-		OCO:           s.OCO,
-		Revision:      s.Revision,
-		NotBefore:     shownTime(s.NotBefore),
-		ExpiresAt:     shownTime(s.ExpiresAt),
-	}
-	if !s.MaxFee.IsZero() {
-		r.MaxFee = client.Amount(s.MaxFee.Dec())
-	}
-	if s.SkipSimulate {
-		r.Simulate = new(false)
-	}
-	if s.Trigger != nil {
-		r.Trigger = new(shownCondition(s.Trigger))
-	}
-	return r
-}
-
 func storedCondition(c *client.Condition) order.Condition {
 	op, _ := order.ParseOp(string(c.Op))
 	return order.Condition{Probe: order.Probe{To: c.To, Data: c.Data, Word: c.Word}, Op: op, Signed: c.Signed && isOrdering(c.Op), Value: wordOf(c.Value)}
 }
 
-func shownCondition(c *order.Condition) client.Condition {
-	return client.Condition{
-		To: c.Probe.To, Data: c.Probe.Data, Word: c.Probe.Word,
-		Op: client.Op(c.Op.String()), Signed: c.Signed, Value: client.Amount(order.Decimal(&c.Value, c.Signed)),
+// spec writes the fields that client.Request describes.
+func (o *object) spec(s *order.Spec) {
+	o.number("chain_id", s.ChainID)
+	o.hex("to", s.Call.To[:])
+	o.hex("data", s.Call.Data)
+	o.amount("value", &s.Call.Value, false)
+	o.number("revision", s.Revision)
+	if s.GasLimit != 0 {
+		o.number("gas_limit", s.GasLimit)
 	}
+	if !s.MaxFee.IsZero() {
+		o.amount("max_fee", &s.MaxFee, false)
+	}
+	if s.MinBlock != 0 {
+		o.number("min_block", s.MinBlock)
+	}
+	if s.SkipSimulate {
+		o.raw("simulate", "false")
+	}
+	if s.Exclusive {
+		o.raw("exclusive", "true")
+	}
+	if s.OCO != "" {
+		o.text("oco", s.OCO)
+	}
+	o.time("not_before", s.NotBefore)
+	o.time("expires_at", s.ExpiresAt)
+	if s.Trigger != nil {
+		*o = o.name("trigger")
+		o.condition(s.Trigger)
+	}
+	if len(s.Preconditions) > 0 {
+		o.raw("preconditions", "[")
+		for i := range s.Preconditions {
+			*o = separate(*o, i)
+			o.condition(&s.Preconditions[i])
+		}
+		*o = append(*o, ']')
+	}
+}
+
+func (o *object) condition(c *order.Condition) {
+	o.open()
+	o.hex("to", c.Probe.To[:])
+	o.hex("data", c.Probe.Data)
+	o.number("word", uint64(c.Probe.Word))
+	o.text("op", c.Op.String())
+	o.raw("signed", strconv.FormatBool(c.Signed))
+	o.amount("value", &c.Value, c.Signed)
+	o.close()
 }
 
 // wordOf returns an amount in two's complement. One that was left out is zero.
@@ -91,13 +109,6 @@ func storedTime(t time.Time) order.Time {
 		return 0
 	}
 	return order.TimeOf(t)
-}
-
-func shownTime(t order.Time) time.Time {
-	if t == 0 {
-		return time.Time{}
-	}
-	return t.Std()
 }
 
 // convertEach returns nil if there are no items.

@@ -15,10 +15,11 @@ import (
 // A field that is described but not converted would be accepted and then ignored.
 func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
 	spec := parsed(parseOrder([]byte(fullOrder)))
-	for _, whole := range []any{*spec, requestOf(spec)} {
+	shown := as[client.Order](t, reply{body: appendOrder(nil, &order.Order{Spec: spec, State: order.Queued})})
+	for _, whole := range []any{*spec, shown.Request} {
 		for field, value := range reflect.ValueOf(whole).Fields() {
 			if value.IsZero() {
-				t.Errorf("%T.%s is empty: give it in fullOrder, and convert it in specOf and requestOf", whole, field.Name)
+				t.Errorf("%T.%s is empty: give it in fullOrder, and convert it in specOf and object.spec", whole, field.Name)
 			}
 		}
 	}
@@ -29,11 +30,11 @@ func TestRepliesShowZerosThatAreValues(t *testing.T) {
 		`"to":"0x` + strings.Repeat("0", 40) + `"`, `"data":"0x"`, `"value":"0"`, `"revision":0`,
 		`"nonce":0`, `"block_number":0`, `"block_hash":"0x` + strings.Repeat("0", 64) + `"`, `"gas_used":0`,
 	}
-	mined := string(rendered(orderOf(&order.Order{
+	mined := string(appendOrder(nil, &order.Order{
 		Spec: &order.Spec{Key: "k", ChainID: 1}, State: order.Confirmed, Attempts: make([]order.Attempt, 1),
 		Inclusion: &order.Inclusion{Outcome: order.CallSucceeded, Hash: common.Hash{1}},
-	})))
-	barred := string(rendered(orderOf(&order.Order{Spec: &order.Spec{Key: "k"}, State: order.Failed})))
+	}))
+	barred := string(appendOrder(nil, &order.Order{Spec: &order.Spec{Key: "k"}, State: order.Failed}))
 	for _, zero := range zeros {
 		if !strings.Contains(mined, zero) || strings.Contains(barred, zero) {
 			t.Errorf("%s belongs only in the first of\n%s\n%s", zero, mined, barred)

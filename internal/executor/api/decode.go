@@ -46,6 +46,8 @@ type decoder struct {
 	json   jsontext.Decoder
 	source bytes.Buffer
 	body   []byte
+	// request is reused for the orders of a batch.
+	request client.Request
 }
 
 var (

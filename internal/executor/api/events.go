@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -126,14 +125,14 @@ func (s *server) stream(ctx context.Context, x *exchange, at cursor, pages <-cha
 	ticks := time.NewTicker(keepAlive)
 	defer ticks.Stop()
 	// An ID without data is no event, but lets a client that is cut off at once resume from here.
-	b := bytes.NewBufferString("id: " + at.encode(cluster) + "\n\n")
+	b := []byte("id: " + at.encode(cluster) + "\n\n")
 	for {
 		x.extendDeadline()
-		x.write(b.Bytes())
+		x.write(b)
 		if http.NewResponseController(x.writer).Flush() != nil {
 			return
 		}
-		b.Reset()
+		b = b[:0]
 		select {
 		case <-ctx.Done():
 			return
@@ -141,14 +140,13 @@ func (s *server) stream(ctx context.Context, x *exchange, at cursor, pages <-cha
 			if s.authorize(x, tokens.Read) != nil { // A revoked token ends its streams.
 				return
 			}
-			b.WriteString(": keep-alive\n\n")
+			b = append(b, ": keep-alive\n\n"...)
 		case page := <-pages:
 			for i := range page.Events {
 				at[page.shard] = page.Cursor - uint64(len(page.Events)-1-i)
 				id := at.encode(cluster)
-				b.WriteString("id: " + id + "\ndata: ")
-				render(b, eventOf(&page.Events[i], id))
-				b.WriteByte('\n')
+				b = append(append(append(b, "id: "...), id...), "\ndata: "...)
+				b = append(appendEvent(b, &page.Events[i], id), "\n\n"...)
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bufio"
 	"errors"
 	"io"
 	"maps"
@@ -9,9 +8,13 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
@@ -29,7 +32,7 @@ var (
 // flushAt is how much of a long reply is held in memory.
 const flushAt = 64 << 10
 
-var buffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, flushAt) }}
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // exchange is one request and its reply.
 type exchange struct {
@@ -160,25 +163,57 @@ func (x *exchange) write(b []byte) {
 	_, _ = x.writer.Write(b) // A client that has gone will ask again.
 }
 
-// send answers with one of the API's types.
-func (x *exchange) send(status int, contentType []string, value any) {
+// send answers with what render appends to a buffer.
+func (x *exchange) send(status int, contentType []string, render func([]byte) []byte) {
+	buffer := buffers.Get().(*[]byte)
 	x.begin(status, contentType)
-	buffer := buffers.Get().(*bufio.Writer)
-	buffer.Reset(x.writer)
-	render(buffer, value)
-	_ = buffer.Flush() // A client that has gone will ask again.
-	buffer.Reset(nil)
-	buffers.Put(buffer)
+	*buffer = append(render((*buffer)[:0]), '\n')
+	x.write(*buffer)
+	if cap(*buffer) <= 2*flushAt {
+		buffers.Put(buffer)
+	}
 }
 
-func (x *exchange) sendOrder(status int, o *order.Order) { x.send(status, jsonType, orderOf(o)) }
+func (x *exchange) sendOrder(status int, o *order.Order) {
+	x.send(status, jsonType, func(b []byte) []byte { return appendOrder(b, o) })
+}
 
-func (x *exchange) sendValue(value any) { x.send(http.StatusOK, jsonType, value) }
+func (x *exchange) sendValue(value any) {
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendValue(b, value) })
+}
+
+// sendList answers {"name": [items…]} with tail before the closing brace, a part at a time.
+func sendList[T any](x *exchange, name string, items []T, render func([]byte, T) []byte, tail string) {
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte {
+		b = append(strconv.AppendQuote(append(b, '{'), name), ":["...)
+		for i, item := range items {
+			if b = render(separate(b, i), item); len(b) > flushAt {
+				x.write(b)
+				b = b[:0]
+			}
+		}
+		return append(append(append(b, ']'), tail...), '}')
+	})
+}
 
 // refuse answers with a problem, and the saved order if there is one.
 func (x *exchange) refuse(refusal *client.Problem, saved *order.Order) {
 	if refusal.Code == client.CodeRecovering {
 		x.askToRetry()
 	}
-	x.send(refusal.Status, problemType, &shownProblem{refusal, orderOf(saved)})
+	x.send(refusal.Status, problemType, func(b []byte) []byte {
+		if b = appendValue(b, refusal); saved != nil {
+			b = append(appendOrder(append(b[:len(b)-1], `,"order":`...), saved), '}')
+		}
+		return b
+	})
+}
+
+// appendValue is for replies that are too rare to be worth rendering by hand.
+func appendValue(b []byte, value any) []byte {
+	text, err := json.Marshal(value, jsontext.AllowInvalidUTF8(true))
+	if err != nil {
+		panic(err) // The API's own types always encode.
+	}
+	return append(b, text...)
 }

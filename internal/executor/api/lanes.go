@@ -123,11 +123,11 @@ func (s *server) journal(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	var next *uint64
+	var next *order.Nonce
 	if reply.More && len(reply.Orders) > 0 {
-		next = new(uint64(reply.Orders[len(reply.Orders)-1].Order().Nonce + 1))
+		next = new(reply.Orders[len(reply.Orders)-1].Order().Nonce + 1)
 	}
-	x.sendValue(&shownJournal{Slots: ordersOf(reply.Page()), Next: next})
+	sendPage(x, "slots", reply.Page(), next)
 	return nil
 }
 

@@ -121,8 +121,12 @@ func (s *server) list(x *exchange) *client.Problem {
 	if more {
 		next = &orders[len(orders)-1].Spec.Key
 	}
-	x.sendValue(&shownPage{Orders: ordersOf(orders), Next: next})
+	sendPage(x, "orders", orders, next)
 	return nil
+}
+
+func sendPage(x *exchange, name string, orders []*order.Order, next any) {
+	sendList(x, name, orders, appendOrder, string(appendValue([]byte(`,"next":`), next)))
 }
 
 // mergePages stops where any shard's unfinished page does, or the next page would skip its keys.

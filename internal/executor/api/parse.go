@@ -40,7 +40,8 @@ func parseBatch(body []byte) ([]*entry, *client.Problem) {
 
 // entry reads one order of a batch. A fault is that order's alone.
 func (d *decoder) entry(e *entry) (err error) {
-	start, request := d.json.InputOffset(), new(client.Request)
+	start, request := d.json.InputOffset(), &d.request
+	*request = client.Request{}
 	switch e.refusal, err = d.whole(request, orderRule); {
 	case err != nil:
 	case e.refusal != nil:

@@ -169,12 +169,12 @@ func FuzzParseOrder(f *testing.F) {
 			t.Fatal("accepted what is not strict JSON")
 		}
 		if refusal != nil {
-			if refusal.Status/100 != 4 || len(rendered(refusal)) > 2000 {
+			if refusal.Status/100 != 4 || len(appendValue(nil, refusal)) > 2000 {
 				t.Fatalf("refused with %#v", refusal)
 			}
 			return
 		}
-		shown := as[client.Order](t, reply{body: rendered(orderOf(&order.Order{Spec: spec, State: order.Queued}))})
+		shown := as[client.Order](t, reply{body: appendOrder(nil, &order.Order{Spec: spec, State: order.Queued})})
 		if again, refusal := parseOrder(must.Get(json.Marshal(shown.Request))); refusal != nil || !again.Equal(spec) {
 			t.Fatalf("submitted again: %v\n%+v\n%+v", refusal, spec, again)
 		}
@@ -204,8 +204,10 @@ func FuzzOtherInput(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if entries, refusal := parseBatch(text); refusal == nil {
-			if line := jsontext.Value(rendered(batchReplyOf(entries))); !line.IsValid() {
-				t.Fatalf("rendered %s", line)
+			for _, e := range entries {
+				if line := jsontext.Value(appendEntry(nil, e)); !line.IsValid() {
+					t.Fatalf("rendered %s", line)
+				}
 			}
 		}
 		if input, refusal := decode[client.CancelInput](text, cancelRule); refusal == nil && input.Prefix == "" {

@@ -96,7 +96,10 @@ func (x *exchange) sendRecovery(views []*wire.Recovery, refusal *client.Problem)
 }
 
 func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
-	r := client.ShardRecovery{Shard: shard, Cause: view.Cause, KnownUntil: shownTime(view.KnownUntil)}
+	r := client.ShardRecovery{Shard: shard, Cause: view.Cause}
+	if view.KnownUntil != 0 {
+		r.KnownUntil = view.KnownUntil.Std()
+	}
 	for _, ln := range view.Lanes {
 		r.Lanes = append(r.Lanes, client.LaneRecovery{
 			ChainID: ln.Lane.ChainID, Signer: ln.Lane.Signer, Window: ln.Window, FinalNonce: uint64(ln.Final), FenceNonce: uint64(ln.Fence), Unwatched: ln.Unwatched,

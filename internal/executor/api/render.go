@@ -1,144 +1,182 @@
 package api
 
 import (
-	"io"
+	"cmp"
+	"encoding/hex"
 	"strconv"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// render writes one of the API's types as a line of JSON. The types always encode, and a client that
-// has gone will ask again, so no error is of use.
-func render(w io.Writer, value any) {
-	_ = json.MarshalWrite(w, value, jsontext.AllowInvalidUTF8(true)) // Bad text, as in a revert reason, is replaced.
-	_, _ = io.WriteString(w, "\n")
+// object is a JSON object being appended to a buffer. Orders and events are written by hand, since the
+// JSON library would add over 1% to an order's whole cost: see journal/api-schema.md. The tests
+// hold the result to client.Order and to the OpenAPI file.
+type object []byte
+
+func (o *object) open()  { *o = append(*o, '{') }
+func (o *object) close() { *o = append(*o, '}') }
+
+func (o *object) name(name string) []byte {
+	b := *o
+	if b[len(b)-1] != '{' {
+		b = append(b, ',')
+	}
+	return append(append(append(b, '"'), name...), '"', ':')
 }
 
-// shownOrder is a client.Order that can show a zero, where zero is a value and not a missing field.
-// Its own fields hide the embedded ones of the same names.
-type shownOrder struct {
-	client.Order
-	To          *common.Address `json:"to,omitzero"`
-	Data        *hexutil.Bytes  `json:"data,omitzero"`
-	Revision    *uint64         `json:"revision,omitzero"`
-	BlockNumber *uint64         `json:"block_number,omitzero"`
-	BlockHash   *common.Hash    `json:"block_hash,omitzero"`
-	GasUsed     *uint64         `json:"gas_used,omitzero"`
+func (o *object) raw(name, json string)        { *o = append(o.name(name), json...) }
+func (o *object) number(name string, n uint64) { *o = strconv.AppendUint(o.name(name), n, 10) }
+
+func (o *object) text(name, text string) {
+	*o, _ = jsontext.AppendQuote(o.name(name), text) // Bad UTF-8, as in a contract's revert reason, is replaced.
 }
 
-// These are the client's types that hold an order, with a shownOrder in its place.
-type (
-	shownProblem struct {
-		*client.Problem
-		Order *shownOrder `json:"order,omitzero"`
-	}
-	shownResult struct {
-		client.Result
-		Order *shownOrder `json:"order,omitzero"`
-	}
-	shownBatch struct {
-		Results []shownResult `json:"results"`
-	}
-	shownPage struct {
-		Orders []*shownOrder `json:"orders"`
-		Next   *string       `json:"next"`
-	}
-	shownJournal struct {
-		Slots []*shownOrder `json:"slots"`
-		Next  *uint64       `json:"next"`
-	}
-)
+func (o *object) hex(name string, data []byte) {
+	*o = append(hex.AppendEncode(append(o.name(name), `"0x`...), data), '"')
+}
 
-// orderOf returns nil for nil.
-func orderOf(saved *order.Order) *shownOrder {
-	if saved == nil {
-		return nil
+func (o *object) amount(name string, n *uint256.Int, signed bool) {
+	if !n.IsUint64() {
+		o.text(name, order.Decimal(n, signed))
+		return
 	}
-	o := &shownOrder{Order: client.Order{
-		State:      client.State(saved.State.String()),
-		Held:       saved.Failure == nil && (saved.Hold == order.InDoubt || saved.Hold == order.Unclaimed),
-		AcceptedAt: shownTime(saved.AcceptedAt), Deadline: shownTime(saved.Deadline), EndedAt: shownTime(saved.EndedAt),
-		Attempts: convertEach(saved.Attempts, attemptOf),
-	}}
-	if saved.CancelledInAdvance() || saved.Adoption != nil && saved.Adoption.Bare {
-		o.Key, o.ChainID = saved.Spec.Key, saved.Spec.ChainID
-	} else {
-		o.Request = requestOf(saved.Spec)
-		o.To, o.Data, o.Revision = &o.Request.To, &o.Request.Data, &o.Request.Revision
+	*o = append(strconv.AppendUint(append(o.name(name), '"'), n.Uint64(), 10), '"')
+}
+
+func (o *object) time(name string, t order.Time) {
+	if t != 0 {
+		*o = append(t.Std().AppendFormat(append(o.name(name), '"'), time.RFC3339Nano), '"')
 	}
+}
+
+// separate appends the comma that precedes an array's element.
+func separate(b []byte, index int) []byte {
+	if index > 0 {
+		return append(b, ',')
+	}
+	return b
+}
+
+func appendOrder(b []byte, saved *order.Order) []byte {
+	o := object(b)
+	o.open()
+	o.text("key", saved.Spec.Key)
+	o.text("state", saved.State.String())
 	switch {
 	case saved.Failure == nil || saved.State == order.Confirmed:
 	case saved.State == order.Failed:
-		o.Failure = new(failureOf(saved.Failure))
+		o.failure("failure", saved.Failure)
+		o.close()
 	default:
-		o.Stopping = new(failureOf(saved.Failure))
+		o.failure("stopping", saved.Failure)
+		o.close()
 	}
 	if check := saved.LastCheck; check != nil {
-		o.LastCheck = &client.LastCheck{Failure: failureOf(&check.Failure), BlockNumber: check.Block, At: shownTime(check.At)}
+		o.failure("last_check", &check.Failure)
+		o.number("block_number", check.Block)
+		o.time("at", check.At)
+		o.close()
+	}
+	if saved.Failure == nil && (saved.Hold == order.InDoubt || saved.Hold == order.Unclaimed) {
+		o.raw("held", "true")
 	}
 	if adoption := saved.Adoption; adoption != nil {
-		o.AdoptedBy = adoption.By
-		addSlot(o, saved, adoption.Slot)
+		o.text("adopted_by", adoption.By)
+		o.slot(saved, adoption.Slot)
 	} else if saved.HasSlot() {
-		addSlot(o, saved, saved.Slot())
+		o.slot(saved, saved.Slot())
 	}
+	o.time("accepted_at", saved.AcceptedAt)
+	o.time("deadline", saved.Deadline)
+	o.time("ended_at", saved.EndedAt)
+	if saved.Adoption != nil && saved.Adoption.Bare {
+		o.number("chain_id", saved.Spec.ChainID)
+	} else if !saved.CancelledInAdvance() {
+		o.spec(saved.Spec)
+	}
+	o.raw("attempts", "[")
+	for i := range saved.Attempts {
+		o = separate(o, i)
+		o.attempt(&saved.Attempts[i])
+	}
+	return append(o, ']', '}')
+}
+
+// failure leaves its object open.
+func (o *object) failure(name string, f *order.Failure) {
+	o.raw(name, "{")
+	o.text("reason", cmp.Or(string(f.Reason), client.Delayed)) // Only a last check has none.
+	o.text("detail", f.Detail)
+}
+
+func (o *object) slot(saved *order.Order, slot order.Slot) {
+	o.hex("signer", slot.Lane.Signer[:])
+	o.number("nonce", uint64(slot.Nonce))
+	mined := saved.Inclusion
+	if mined == nil || mined.Outcome == order.TakenByStranger || mined.Hash == (common.Hash{}) {
+		o.hex("tx_hash", saved.Newest().Hash[:])
+		return
+	}
+	o.hex("tx_hash", mined.Hash[:])
+	o.text("outcome", mined.Outcome.String())
+	o.number("block_number", mined.Block.Number)
+	o.hex("block_hash", mined.Block.Hash[:])
+	o.number("gas_used", mined.GasUsed)
+	o.amount("fee_paid", &mined.Fee, false)
+	if mined.Revert != "" {
+		o.text("revert_reason", mined.Revert)
+	}
+}
+
+func (o *object) attempt(a *order.Attempt) {
+	o.open()
+	o.text("kind", a.Kind.String())
+	o.hex("tx_hash", a.Hash[:])
+	o.number("epoch", uint64(a.Epoch))
+	o.number("gas_limit", a.Fees.Gas)
+	o.amount("max_fee_per_gas", uint256.NewInt(a.Fees.Cap), false)
+	o.amount("max_priority_fee_per_gas", uint256.NewInt(a.Fees.Tip), false)
+	o.number("checked_block", a.Checked.Number)
+	o.hex("checked_block_hash", a.Checked.Hash[:])
+	o.time("at", a.At)
+	o.close()
+}
+
+func appendEntry(b []byte, e *entry) []byte {
+	o := object(b)
+	o.open()
+	o.text("key", e.spec.Key)
+	o.number("status", uint64(e.code()))
+	if e.refusal != nil {
+		o = appendValue(o.name("error"), e.refusal)
+	}
+	if e.saved != nil {
+		o = appendOrder(o.name("order"), e.saved)
+	}
+	o.close()
 	return o
 }
 
-func failureOf(f *order.Failure) client.Failure {
-	if f.Reason == order.Undecided {
-		return client.Failure{Reason: client.Delayed, Detail: f.Detail}
-	}
-	return client.Failure{Reason: string(f.Reason), Detail: f.Detail}
-}
-
-func addSlot(o *shownOrder, saved *order.Order, slot order.Slot) {
-	o.Signer, o.Nonce = slot.Lane.Signer, new(uint64(slot.Nonce))
-	mined := saved.Inclusion
-	if mined == nil || mined.Outcome == order.TakenByStranger || mined.Hash == (common.Hash{}) {
-		o.TxHash = saved.Newest().Hash
-		return
-	}
-	o.TxHash, o.Outcome, o.RevertReason = mined.Hash, mined.Outcome.String(), mined.Revert
-	o.BlockNumber, o.BlockHash = &mined.Block.Number, &mined.Block.Hash
-	o.GasUsed, o.FeePaid = &mined.GasUsed, client.Amount(mined.Fee.Dec())
-}
-
-func attemptOf(a *order.Attempt) client.Attempt {
-	return client.Attempt{
-		Kind: a.Kind.String(), TxHash: a.Hash, Epoch: uint64(a.Epoch), At: shownTime(a.At),
-		GasLimit: a.Fees.Gas, MaxFeePerGas: amountOf(a.Fees.Cap), MaxPriorityFeePerGas: amountOf(a.Fees.Tip),
-		CheckedBlock: a.Checked.Number, CheckedBlockHash: a.Checked.Hash,
-	}
-}
-
-func amountOf(wei uint64) client.Amount { return client.Amount(strconv.FormatUint(wei, 10)) }
-
-func ordersOf(saved []*order.Order) []*shownOrder {
-	return convertEach(saved, func(o **order.Order) *shownOrder { return orderOf(*o) })
-}
-
-func batchReplyOf(entries []*entry) *shownBatch {
-	reply := &shownBatch{Results: make([]shownResult, len(entries))}
-	for i, e := range entries {
-		reply.Results[i] = shownResult{client.Result{Key: e.spec.Key, Status: e.code(), Problem: e.refusal}, orderOf(e.saved)}
-	}
-	return reply
-}
-
-func eventOf(e *order.Event, cursor string) *client.Event {
-	event := &client.Event{Key: e.Key, State: client.State(e.State.String()), Revision: e.Revision, At: shownTime(e.At), Cursor: cursor}
+func appendEvent(b []byte, e *order.Event, cursor string) []byte {
+	o := object(b)
+	o.open()
+	o.text("key", e.Key)
+	o.text("state", e.State.String())
+	o.number("revision", e.Revision)
+	o.time("at", e.At)
 	if e.State == order.Failed {
-		event.Reason = string(e.Reason)
+		o.text("reason", string(e.Reason))
 	}
-	if e.Outcome != order.TakenByStranger {
-		event.Outcome = e.Outcome.String()
+	if e.Outcome != 0 && e.Outcome != order.TakenByStranger {
+		o.text("outcome", e.Outcome.String())
 	}
-	return event
+	o.text("cursor", cursor)
+	o.close()
+	return o
 }

@@ -226,12 +226,6 @@ func as[T any](t testing.TB, got reply) (value T) {
 	return value
 }
 
-func rendered(value any) []byte {
-	var text bytes.Buffer
-	render(&text, value)
-	return bytes.TrimSpace(text.Bytes())
-}
-
 // orderJSON returns a valid order with extra members.
 func orderJSON(key string, extra ...string) string {
 	return fmt.Sprintf(`{%s}`, strings.Join(append([]string{fmt.Sprintf(`"key":%q,"chain_id":9001,"to":%q`, key, contract)}, extra...), ","))

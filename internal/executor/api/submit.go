@@ -78,7 +78,7 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 	}) {
 		x.askToRetry()
 	}
-	x.sendValue(batchReplyOf(entries))
+	sendList(x, "results", entries, appendEntry, "")
 	return nil
 }
 

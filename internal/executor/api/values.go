@@ -263,6 +263,8 @@ func readAmount(raw jsontext.Value, r *rule) (client.Amount, error) {
 	return client.Amount(n.text), err
 }
 
+func amountOf(wei uint64) client.Amount { return client.Amount(strconv.FormatUint(wei, 10)) }
+
 func readTime(raw jsontext.Value) (time.Time, error) {
 	const lastYear = 9999
 	// RFC 3339 allows lower case and a space for the T, and strftime writes a zone without its colon.

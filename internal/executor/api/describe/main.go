@@ -81,11 +81,12 @@ func derive() (jsonschema.Definitions, error) {
 	maps.Copy(schemas, api.schemas(inputs, true))
 	maps.Copy(schemas, api.schemas(replies, false))
 
-	// These replies embed an input type, whose tags say only what an input requires.
+	// These replies share an input's type, whose tags speak only for the input.
 	schemas["Order"].Required = slices.DeleteFunc(schemas["Order"].Required, func(name string) bool { return name == "chain_id" || name == "to" })
 	for _, name := range []string{"Lane", "Chain"} {
 		schemas[name].Required = append(schemas[name].Required, "mode", "settings_version")
 	}
+	schemas["Condition"].Required = append(schemas["Condition"].Required, "word")
 	schemas["SettingsInput"].MinProperties = new(uint64(1))
 	return schemas, nil
 }
