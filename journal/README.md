@@ -12,7 +12,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | Lanes | [Batching](batching.md), [checking an order while it is being saved](early-handout.md), [the first fee cap](fee-cap.md), [following a chain](following.md), [leases](leases.md), [slow reads](slow-reads.md), [overload](overload.md) |
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [anvil](anvil.md), [the simulator](simulator.md) |
 | Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md) |
-| API | [Parsing and the HTTP server](api-codec.md), [retries](api-retries.md) |
+| API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [separate machines](separate-machines.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [the baseline](baseline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |

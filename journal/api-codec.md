@@ -1,5 +1,7 @@
 # Parsing, rendering and the HTTP server
 
+[One description of the types](api-schema.md) has since replaced this parser, and measured the renderer again.
+
 ## Problem
 
 At 2,000 orders a second per core, an order has 500 µs of CPU across all roles, and a burst of 12,000 must be ready in 500 ms.
