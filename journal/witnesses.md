@@ -37,6 +37,9 @@ The first version showed commits only on the tick, and held back only signatures
 within milliseconds went unnoticed. Now requests wait for the witnesses too, and a cancellation is shown before its reply. Waiting for a signer's disk
 before each reply would close the last moment, and would make accepting orders depend on signers.
 
+Testifying only once was wrong. A voter can also fall behind without restarting. If the others then go back further, it leads, with testimonies that are older
+than the loss, and a cancelled stop traded that way in the simulation. So a witness repeats its testimony to each new leader. Nothing waits for that.
+
 ## The signer's file
 
 It is overwritten in place at each showing, and synced once a second, off the signing path. Replacing it by a rename needs a sync each time, on a disk that a
@@ -54,3 +57,6 @@ timer, and no order is handed out for a check. The same reading showed that six 
 cores, and executors that restarted with the stores remember nothing. A cancellation of a key that had run would have been answered "never executes". So the
 countdown now starts only with a signer, or with a witness that names a commit. The price is that after a restart of everything, orders are refused, not
 queued, until one signer is up.
+
+Chains were still followed meanwhile. A lane that the snapshot lacked then started at the chain's nonce, before the recovery began, and so passed for one whose
+lost transactions were all listed. Its keys would have run again without a word. Followers now wait for the witnesses too.

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -121,13 +120,7 @@ func (s *store) withdraw(cause error) error {
 }
 
 func (s *store) compare(others comparison) ([]wire.Warning, error) {
-	var voters []string
-	for _, m := range s.replica.Status().Members {
-		if m.Voter {
-			voters = append(voters, m.Name)
-		}
-	}
-	slices.Sort(voters)
+	voters := s.voters()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.notes.mu.Lock()

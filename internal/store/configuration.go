@@ -39,16 +39,16 @@ func (s *store) checkPlacement() error {
 	return s.node.Misplaced()
 }
 
-// eventRetention returns the longest that any store of the shard keeps events, since this one's file
+// eventRetention returns the longest that any voter of the shard keeps events, since this one's file
 // may be the odd one. It is not known until most voters have reported.
 func (s *store) eventRetention() (longest time.Duration, known bool) {
-	voters := len(s.replica.Status().Members)
+	voters, heard := s.voters(), 0
 	s.notes.mu.Lock()
 	defer s.notes.mu.Unlock()
-	for _, report := range s.notes.reports {
-		if report.Config != nil {
-			longest = max(longest, report.Config.EventRetention)
+	for _, name := range voters {
+		if report := s.notes.reports[name]; report != nil && report.Config != nil {
+			longest, heard = max(longest, report.Config.EventRetention), heard+1
 		}
 	}
-	return longest, len(s.notes.reports) > voters/2
+	return longest, heard > len(voters)/2
 }

@@ -139,9 +139,19 @@ func (s *store) Propose(command *ledger.Command) {
 
 func (s *store) Stores() (views []wire.StoreView) {
 	for _, m := range s.replica.Status().Members {
-		views = append(views, wire.StoreView{Member: wire.Member(m.Member), Healthy: m.Live, Match: m.Match})
+		views = append(views, wire.StoreView{Member: wire.Member(m.Member), Healthy: m.Live, Match: m.Match, Learner: !m.Voter})
 	}
 	return views
+}
+
+// voters names the members that vote, in order.
+func (s *store) voters() (names []string) {
+	for _, m := range s.replica.Status().Members {
+		if m.Voter {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 func (s *store) DiskFull() bool { return s.saver.free.Load() < s.node.Cluster.Tuning.MinFreeDisk }

@@ -54,12 +54,8 @@ func (s *store) keepAsking(ctx context.Context) {
 
 // ask sends this store's report to the others, and asks them for the time.
 func (s *store) ask() {
-	report := s.report()
-	var voters []string
+	report, voters := s.report(), s.voters()
 	for _, m := range s.replica.Status().Members {
-		if m.Voter {
-			voters = append(voters, m.Name)
-		}
 		if m.Name != s.node.Name {
 			s.sendNote(m.Name, &wire.Note{Report: report, AskedAt: time.Since(s.began)})
 		}

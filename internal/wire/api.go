@@ -189,6 +189,8 @@ type StoreView struct {
 	Healthy bool
 	// Match is the last log index that the voter is known to hold.
 	Match uint64
+	// Learner means that it is being added, and does not vote yet.
+	Learner bool
 }
 
 // ChainView is one chain.

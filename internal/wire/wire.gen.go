@@ -8508,14 +8508,15 @@ func (z Status) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *StoreView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Member.Name)
 	o = msgp.AppendString(o, z.Member.Address)
 	o = msgp.AppendBool(o, z.Healthy)
 	o = msgp.AppendUint64(o, z.Match)
+	o = msgp.AppendBool(o, z.Learner)
 	return
 }
 
@@ -8578,6 +8579,14 @@ func (z *StoreView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Learner, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Learner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8592,7 +8601,7 @@ func (z *StoreView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *StoreView) Msgsize() (s int) {
-	s = 1 + 1 + msgp.StringPrefixSize + len(z.Member.Name) + msgp.StringPrefixSize + len(z.Member.Address) + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Member.Name) + msgp.StringPrefixSize + len(z.Member.Address) + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

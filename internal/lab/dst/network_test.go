@@ -232,7 +232,9 @@ func (l *leaderLink) announce(from *end, claim *wire.Leader) {
 		from.close()
 		return
 	}
-	l.leader, l.term = from, claim.Term
+	if l.leader, l.term = from, claim.Term; from != nil {
+		l.send(&wire.Message{Commit: &from.owner.witnessed})
+	}
 	l.report()
 	l.listen(&wire.Message{Leader: claim})
 }

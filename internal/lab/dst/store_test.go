@@ -362,8 +362,12 @@ func (s *store) Scan(peer dispatch.Peer, request *wire.Request) {
 	s.after(0, func() { s.save(func() { peer.Send(&wire.Message{Reply: ledger.Scan(s.disk, request)}) }) })
 }
 
-func (s *store) Stores() []wire.StoreView {
-	return make([]wire.StoreView, len(s.core.Status().Members))
+func (s *store) Stores() (views []wire.StoreView) {
+	for _, m := range s.core.Status().Members {
+		views = append(views, wire.StoreView{Member: wire.Member(m.Member), Learner: !m.Voter})
+	}
+	return views
 }
+
 func (s *store) DiskFull() bool       { return s.machine.full }
 func (s *store) Waited(time.Duration) {}

@@ -96,6 +96,45 @@ func TestOneWitnessKeepsCancelledStopsFromFiringAfterARollback(t *testing.T) {
 	}
 }
 
+// One voter never stops, but is cut off from the others while they go on. Their disks then go back
+// further than its own, so it leads, on connections whose testimonies are older than the loss.
+func TestALeaderThatNeverRestartedHearsWhatItLacks(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop := w.newOrder(c, 0)
+		stop.Trigger = priceIs(order.Lt, -5)
+		older := w.mark()
+		w.submit(stop)
+		w.awaitState(order.Waiting, stop)
+		behind := w.stores[(slices.Index(w.stores, w.leader())+1)%len(w.stores)]
+		w.await("a lull", func() bool {
+			return !slices.ContainsFunc(w.stores, func(s *storeHost) bool {
+				return s.log.LastIndex() != uint64(len(w.checker.log)-1) || s.running.writing != nil
+			})
+		})
+		m := w.mark()
+		for _, s := range w.stores {
+			w.cut(behind.host, s.host)
+		}
+		w.cancel(stop.Key)
+		w.fails(order.Cancelled, stop)
+		w.run(2 * silenceLimit * time.Second)
+		c.price = -10
+		for i, s := range w.stores {
+			if s != behind {
+				s.kill()
+				s.storage = older.disks[i]
+			}
+		}
+		w.checker.rewind(m)
+		w.checker.unaware = true
+		w.mendNetwork()
+		w.startAll()
+		w.replayAndRecover()
+		w.awaitResumed()
+		w.fails(order.Cancelled, stop)
+	}, smallWindow)
+}
+
 // The signers take long to start, as they do when they decrypt many keys.
 func TestNothingEndsOrIsAnsweredUntilAWitnessWithAMemoryIsHeard(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {

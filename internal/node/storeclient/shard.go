@@ -165,6 +165,13 @@ func (s *Shard) run(ctx context.Context) {
 // serves is false for an operator's command, which neither reports nor testifies.
 func (s *Shard) serves() bool { return s.role == pki.Executor || s.role == pki.Signer }
 
+// testify tells a store of the last commit that this node was shown.
+func (s *Shard) testify(conn *link.Conn) {
+	if s.serves() {
+		_ = conn.SendMessage(&wire.Message{Commit: s.witness.Last()}) // Nothing follows one that is lost.
+	}
+}
+
 func (s *Shard) report() *wire.Message { return &wire.Message{Report: s.node.Report(s.Number)} }
 
 func (s *Shard) keepReporting(ctx context.Context) {
@@ -198,9 +205,7 @@ func (s *Shard) connect(ctx context.Context, members []wire.Member) {
 		s.tasks.Go(func() {
 			peer := pki.Identity{Name: member.Name, Role: pki.Store}
 			link.Maintain(dialing, s.node.Log, s.node.TLS, member.Address, peer, func(conn *link.Conn) {
-				if s.serves() {
-					_ = conn.SendMessage(&wire.Message{Commit: s.witness.Last()}) // Nothing follows one that is lost.
-				}
+				s.testify(conn)
 				conn.ReceiveMessages(func(m *wire.Message) { s.receive(ctx, conn, m) })
 				s.announce(ctx, conn, &wire.Leader{})
 			})
@@ -253,6 +258,7 @@ func (s *Shard) announce(ctx context.Context, conn *link.Conn, claim *wire.Leade
 		return // Only the members changed.
 	}
 	if leader != nil && s.serves() {
+		s.testify(leader)                  // It may have been cut off from the other stores since this connection began.
 		_ = leader.SendMessage(s.report()) // No request may pass it, and none follows one that is lost.
 	}
 	s.mu.Lock()

@@ -1,8 +1,8 @@
 // Package witness lets executors and signers notice a store that has gone back in time.
 //
 // A leader shows them its newest commit, signed with its certificate's key. Each remembers the last
-// that it was shown, and begins every connection to a store with it. Stores go back only by starting
-// again, so a leader has that testimony before any request or signature from the same node.
+// that it was shown. It names that when it connects to a store, and again when a store begins to lead,
+// so a leader has its testimony before any request or signature from it.
 package witness
 
 import (

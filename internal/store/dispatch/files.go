@@ -108,13 +108,17 @@ func (f *files) takeReports(reports []*report) bool {
 }
 
 func (l *Leader) heardMostVoters() bool {
-	heard := 1
-	for _, r := range l.reports {
-		if r.Role == pki.Store && r.Name != l.cfg.Name {
+	heard, silent := 1, 0
+	for _, view := range l.host.Stores() {
+		switch name := view.Member.Name; {
+		case view.Learner || name == l.cfg.Name:
+		case slices.ContainsFunc(l.reports, func(r *report) bool { return r.Name == name }):
 			heard++
+		default:
+			silent++
 		}
 	}
-	return heard > len(l.host.Stores())/2
+	return heard > silent
 }
 
 func (f *files) tell(s *session) {

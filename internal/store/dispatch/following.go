@@ -26,6 +26,9 @@ type following struct {
 	matched, compared bool
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
+	// deferred means that the follower is not told to begin until the witnesses agree. A recovery has to
+	// see all that the chain shows of a lost history, and know which lanes had started before it.
+	deferred bool
 	// toldProbes is the version of the trigger calls that the follower has.
 	toldProbes uint64
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
@@ -36,8 +39,9 @@ type following struct {
 func (c *chainState) busy() bool { return false }
 
 func (c *chainState) attach(l *Leader) {
-	c.toldProbes = 0
-	l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1})
+	if c.toldProbes, c.deferred = 0, !l.witnessesAgree(); !c.deferred {
+		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1})
+	}
 }
 
 func (c *chainState) detach(*Leader) {

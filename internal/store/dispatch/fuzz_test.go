@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -29,6 +30,8 @@ type shard struct {
 	proposed           [][]byte
 	executor, signer   *peer
 	lease, maxCheckAge time.Duration
+	witnesses          *witness.Panel
+	stores             []wire.StoreView
 }
 
 type peer struct{ heard []*wire.Message }
@@ -39,7 +42,7 @@ func (p *peer) Send(m *wire.Message) {
 }
 
 func (s *shard) Propose(c *ledger.Command) { s.proposed = append(s.proposed, ledger.Encode(c)) }
-func (*shard) Stores() []wire.StoreView    { return nil }
+func (s *shard) Stores() []wire.StoreView  { return s.stores }
 func (*shard) DiskFull() bool              { return false }
 func (*shard) Waited(time.Duration)        {}
 
@@ -62,6 +65,7 @@ func (s *shard) restart(t testing.TB) {
 	}
 	profile, _, _ := chain.DefaultProfile(lane.ChainID)
 	cfg := dispatch.Config{Shards: 1, Lanes: []order.LaneID{lane}, Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
+	cfg.Witnesses = s.witnesses
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})
@@ -135,8 +139,8 @@ func story() []*wire.Message {
 }
 
 // play tells the story with one message replaced, and then starts again from disk.
-func play(t testing.TB, at int, other *wire.Message) *shard {
-	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}}
+func play(t testing.TB, at int, other *wire.Message, stores ...wire.StoreView) *shard {
+	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, stores: stores}
 	s.restart(t)
 	for i, m := range story() {
 		if i == at {
@@ -155,6 +159,14 @@ func TestTheStoryEndsItsOrders(t *testing.T) {
 		if o := s.ledger.Order(key); o.State != want {
 			t.Errorf("%s is %s, want %s", key, o.State, want)
 		}
+	}
+}
+
+// Nothing is final until most voters have reported their files. A store that was named and never started is no voter.
+func TestASilentLearnerHoldsUpNoOrder(t *testing.T) {
+	s := play(t, -1, nil, wire.StoreView{}, wire.StoreView{Member: wire.Member{Name: "fresh"}, Learner: true})
+	if o := s.ledger.Order("{t}a"); o.State != order.Confirmed {
+		t.Errorf("the order is %s", o.State)
 	}
 }
 

@@ -200,9 +200,13 @@ func (l *Leader) Step(now Clock) time.Duration {
 	}
 	next := min(l.lastTick+tickPeriod, l.queue.wake(now.Monotonic))
 	for _, c := range l.chains {
-		if l.witnessesAgree() {
-			next = min(next, l.handOut(c))
+		if !l.witnessesAgree() {
+			break
 		}
+		if c.deferred && c.holder != nil {
+			c.attach(l)
+		}
+		next = min(next, l.handOut(c))
 	}
 	return min(next, l.sendProposal())
 }
