@@ -72,19 +72,20 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	if r.Active && r.Rollback.ServedSince != 0 {
 		rollback.ServedSince = r.Rollback.ServedSince
 	}
+	started := r.Started // A lane that started during a recovery has still missed what came before.
+	for _, ln := range l.Lanes() {
+		if ln.Fence = 0; ln.Started && !r.Active {
+			started = append(started, ln.ID)
+		}
+	}
 	r.recoveryRecord = recoveryRecord{
 		Rollback: rollback, Active: true, BeganAt: l.now,
-		EventFloor: floor, Overflowed: r.Overflowed, Unseen: r.Unseen,
+		EventFloor: floor, Started: started, Overflowed: r.Overflowed, Unseen: r.Unseen,
 	}
 	if newest := l.order(l.meta.LastOrder); newest != nil && rollback.ServedSince == 0 {
 		r.KnownUntil = newest.AcceptedAt
 	}
 	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
-	for _, ln := range l.Lanes() {
-		if ln.Fence = 0; ln.Started {
-			r.Started = append(r.Started, ln.ID)
-		}
-	}
 	for _, o := range l.unsigned() {
 		l.update(o, func(o *order.Order) { hold(o, order.InDoubt) })
 	}

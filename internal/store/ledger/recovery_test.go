@@ -313,6 +313,22 @@ func TestALaneThatCannotBeFencedNeedsTheOperatorsWord(t *testing.T) {
 	})
 }
 
+func TestASecondRollbackLeavesALaneUnwatched(t *testing.T) {
+	run(t, func(r *rig) {
+		late := order.LaneID{ChainID: 1, Signer: common.Address{0xc}}
+		lanes := append(slices.Clone(fencedLanes), wire.LaneWindow{Lane: late, Window: fenceWindow})
+		r.restore()
+		r.do(ledger.Op{AddLanes: []order.LaneID{late}})
+		c := r.Chain(1)
+		r.do(ledger.Op{Observation: &wire.Observation{ChainID: 1, Epoch: c.Epoch, At: c.Cursor, Accounts: []wire.Account{{Signer: late.Signer, Nonce: 7, Quiet: true}}}})
+		for range 2 {
+			view := r.Recovery(lanes).Lanes
+			r.says(view[slices.IndexFunc(view, func(ln wire.LaneRecovery) bool { return ln.Lane == late })].Unwatched, "below nonce 7")
+			r.restore()
+		}
+	})
+}
+
 func TestEachRestoreOfOneBackupNumbersItsEventsApart(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec("open"), wire.Saved)
