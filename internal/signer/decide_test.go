@@ -108,7 +108,8 @@ func TestASignerThatCannotServeBlamesNoOrder(t *testing.T) {
 		key   keys.Key
 		rules *policy.Rules
 	}{"unknown key": {nil, rules}, "unknown chain": {keys.Local(private), nil}, "failed key store": {brokenKey{}, rules}} {
-		if journal, refusal := Decide(t.Context(), sign, c.key, c.rules); journal != nil || refusal == nil || (refusal.Order != 0) != refusal.Abstains {
+		lacks := c.key == nil || c.rules == nil // An abstention names the order only to pass it to another signer.
+		if journal, refusal := Decide(t.Context(), sign, c.key, c.rules); journal != nil || refusal == nil || refusal.Abstains != lacks || (refusal.Order != 0) != lacks {
 			t.Errorf("%s: got %+v and %+v", name, journal, refusal)
 		}
 	}

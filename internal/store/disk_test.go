@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
+	"regexp"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -97,6 +97,7 @@ func TestAStagedSnapshotSurvivesACrashAtAnyStep(t *testing.T) {
 
 // Package test finishes this data's orders with a whole cluster, and makes the data.
 func TestANewerFormatIsRefused(t *testing.T) {
+	newer := regexp.MustCompile(`(format|version) 99, and this \w+ of Kestrel reads .*: upgrade it$`)
 	for name, age := range map[string]func(t *testing.T, dataDir string){
 		"state": func(t *testing.T, dataDir string) {
 			d, key := must.Get(openDisk(dataDir, slog.New(slog.DiscardHandler))), []byte("m")
@@ -126,7 +127,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 			// A refusal changes nothing, so the second is the same.
 			for range 2 {
 				err := Run(t.Context(), node)
-				if err == nil || !strings.Contains(err.Error(), " 99, and this ") || !strings.HasSuffix(err.Error(), "upgrade it") {
+				if err == nil || !newer.MatchString(err.Error()) {
 					t.Fatal(err)
 				}
 			}

@@ -1,11 +1,5 @@
 package audit
 
-// The names of the two rules that guard money most directly.
-const (
-	DoubleEffect = "double_effect"
-	TwoCalls     = "two_calls"
-)
-
 // Every rule that the audit checks, under the promise that implies it.
 var (
 	lostOrder       = rule{NeverLost, "lost"}
@@ -19,7 +13,7 @@ var (
 	badReply        = rule{NeverLost, "unreadable_reply"}
 	missedEvent     = rule{NeverLost, "missed_event"}
 
-	doubleEffect     = rule{AtMostOnce, DoubleEffect}
+	doubleEffect     = rule{AtMostOnce, "double_effect"}
 	secondSlot       = rule{AtMostOnce, "second_slot"}
 	wrongCall        = rule{AtMostOnce, "wrong_call"}
 	unchecked        = rule{AtMostOnce, "unchecked"}
@@ -31,7 +25,7 @@ var (
 	exclusiveOverlap = rule{AtMostOnce, "exclusive_overlap"}
 	ocoBroken        = rule{AtMostOnce, "oco_broken"}
 
-	twoCalls       = rule{OneCallPerNonce, TwoCalls}
+	twoCalls       = rule{OneCallPerNonce, "two_calls"}
 	notJournaled   = rule{OneCallPerNonce, "not_journaled"}
 	wrongKind      = rule{OneCallPerNonce, "wrong_kind"}
 	journalChanged = rule{OneCallPerNonce, "journal_changed"}

@@ -106,7 +106,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	t.network = partition.New()
 	defer t.network.Close()
 	var configure func(*config.File)
-	if scenario.stillHolds != nil && options.Short {
+	if scenario.excused != nil && options.Short {
 		configure = shortenFences
 	}
 	var err error
@@ -158,7 +158,7 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 	defer t.separate.Close()
 	// A scenario that loses history breaks cursors, and has a drill for its load.
 	stopFollowing, stopLoad, patience := func() error { return nil }, func() {}, time.Duration(0)
-	if scenario.stillHolds == nil {
+	if scenario.excused == nil {
 		if stopFollowing, err = t.record.Follow(t.ctx, t.apiConfig); err != nil {
 			return err
 		}
@@ -178,14 +178,14 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 }
 
 func (t *trial) judge(scenario Scenario) (*Result, error) {
-	result := &Result{Faults: t.faults, BeyondModel: scenario.stillHolds != nil, Drill: t.drilled}
+	result := &Result{Faults: t.faults, BeyondModel: scenario.excused != nil, Drill: t.drilled}
 	if t.collected {
 		var err error
 		if result.Audit, err = audit.Check(t.record); err != nil {
 			return nil, err
 		}
-		for _, rule := range scenario.stillHolds {
-			t.expect(result.Audit.ByRule[rule] == 0, "the rule %s was broken", rule)
+		for rule, broken := range result.Audit.ByRule {
+			t.expect(broken == 0 || !result.BeyondModel || slices.Contains(scenario.excused, rule), "the rule %s was broken", rule)
 		}
 		if !result.BeyondModel {
 			t.expect(result.Audit.Verdicts[audit.Confirmed] > 0, "no order confirmed")

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/drill"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
@@ -23,8 +22,12 @@ const (
 	shortWindow = 128
 )
 
-// throughRecovery are the audit's rules that hold when acknowledged history is lost. The drill judges the rest.
-var throughRecovery = []string{audit.DoubleEffect, audit.TwoCalls}
+// byLostHistory are the audit's rules that a recovery breaks, since the audit knows of no lost history, fence or
+// adoption, and does not wait for orders to end. The drill judges each key's end in their place.
+var byLostHistory = []string{
+	"lost", "never_ended", "confirmed_without_effect", "untrue_reason", "end_changed", "not_linearizable",
+	"second_slot", "not_journaled", "wrong_kind", "journal_changed", "stale_epoch", "unrequested",
+}
 
 func shortenFences(f *config.File) {
 	for i := range f.Chains {

@@ -31,9 +31,9 @@ type Scenario struct {
 	// everything loads the cluster with every kind of order. Otherwise all are sound, and must confirm.
 	everything bool
 	failpoints bool
-	// stillHolds marks a scenario that goes beyond the fault model, and lists the audit's rules that
-	// must hold even there.
-	stillHolds []string
+	// excused marks a scenario that goes beyond the fault model, and lists the only rules of the audit
+	// that may break there.
+	excused []string
 	// stores, keys, rate and chainID replace the defaults.
 	stores, keys, rate int
 	chainID            uint64
@@ -60,11 +60,11 @@ var Scenarios = []Scenario{
 	{Name: "woken-twin", About: "a frozen store wakes after its name was started elsewhere, and stops", play: wakeTwins},
 	{Name: "absent-voter", About: "after an outage four voters of five go on, and three on an operator's command", play: leaveVotersOut, stores: 5},
 	{Name: "store-replace", About: "a dead voter is replaced, and the new one is then needed for a quorum", play: replaceStore},
-	{Name: "force-recover", About: "a shard is rebuilt from one voter that is behind, and clients replay", play: recoverFromOneVoter, stillHolds: throughRecovery},
-	{Name: "restore", About: "every store is destroyed and restored from a backup, and clients replay", play: restoreFromBackup, stillHolds: throughRecovery},
-	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, stillHolds: throughRecovery},
+	{Name: "force-recover", About: "a shard is rebuilt from one voter that is behind, and clients replay", play: recoverFromOneVoter, excused: byLostHistory},
+	{Name: "restore", About: "every store is destroyed and restored from a backup, and clients replay", play: restoreFromBackup, excused: byLostHistory},
+	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, excused: byLostHistory},
 	{Name: "wrong-endpoint", About: "one endpoint of two lies in each way, is named, and no order fails", play: tellEachLie, chainID: 9001},
-	{Name: mixedRollback, About: "every disk is rolled back after random faults, and the executors or the signers forget", play: rollBackAmidFaults, stillHolds: throughRecovery},
+	{Name: mixedRollback, About: "every disk is rolled back after random faults, and the executors or the signers forget", play: rollBackAmidFaults, excused: byLostHistory},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},
 	{Name: "outside-tx-twice", About: "strangers use two keys, which pauses the chain until it is resumed", play: haltTwoLanes, chainID: 9001},
 	{Name: "deep-reorg", About: "a final block is orphaned, which pauses the chain until it is resumed", play: orphanFinalBlock, chainID: 9001},

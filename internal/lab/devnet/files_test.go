@@ -214,6 +214,10 @@ func TestAKeyNeverGetsTwoJournals(t *testing.T) {
 	}
 	must.Do(t, f.SetApart("store-2", nil))
 	eventually(t, "the new key has its lane", func() bool { return lanes(fresh) == 1 })
+
+	// The shard that has a key does not start without it.
+	f.restartWith(move, "store-1")
+	f.refusesToRun("store-1", "a key cannot change shards")
 }
 
 func TestAStoreOnAnEmptyDiskFindsOutThatItsKeysAreMisplaced(t *testing.T) {

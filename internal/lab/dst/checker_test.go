@@ -187,11 +187,13 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) madeCheck {
 	spec := h.given[tx.Order]
 	if r := k.byID[tx.Order]; r != nil {
-		if i := slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.Spec.Revision == tx.Revision }); i >= 0 {
+		i := slices.IndexFunc(r.versions, func(o *order.Order) bool { return o.Spec.Revision == tx.Revision })
+		if require(i >= 0 || k.rollbacks > 0, "%s is signed at a revision that it never had", r.key); i >= 0 {
 			spec = r.versions[i].Spec
 		}
 	}
 	if spec == nil { // It is a no-op of a fence, or an order of a history that is lost.
+		require(k.rollbacks > 0, "order %d is signed, though no lane was given it", tx.Order)
 		return madeCheck{began: unchecked}
 	}
 	began := k.w.now

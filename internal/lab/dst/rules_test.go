@@ -112,7 +112,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		require(o.State == old.State && (o.Failure == nil || *o.Failure == *old.Failure), "%s changes its end", r.key)
 	} else if o.Ended() {
 		k.open--
-		k.auditEnd(r)
+		k.auditEnd(r, now)
 	}
 }
 
@@ -174,13 +174,13 @@ func (k *checker) takeTurn(r *record, checked *block) {
 	}
 }
 
-func (k *checker) auditEnd(r *record) {
+func (k *checker) auditEnd(r *record, now order.Time) {
 	o := r.order()
 	if o.State == order.Confirmed {
 		k.w.counts["ended: confirmed"]++
 	} else {
 		k.w.counts["ended: "+string(o.Failure.Reason)]++
-		require(k.justified(r) && k.ownFailure(r, r.firstSent), "%s fails without cause: %v", r.key, *o.Failure)
+		require(k.justified(r, now) && k.ownFailure(r, r.firstSent), "%s fails without cause: %v", r.key, *o.Failure)
 	}
 	if !o.HasSlot() {
 		require(o.State == order.Failed, "%s confirms without a slot", r.key)
@@ -216,13 +216,14 @@ func faultOfEnd(o *order.Order, final *block) string {
 }
 
 // justified reports whether what a failure says has happened. auditEnd holds the rest against the chain.
-func (k *checker) justified(r *record) bool {
+func (k *checker) justified(r *record, now order.Time) bool {
 	o := r.order()
 	switch o.Failure.Reason {
 	case order.Cancelled:
 		return r.cancelling
 	case order.Expired:
-		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1)
+		// A slot's no-op may have been decided under another leader, whose time was later.
+		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1) && (now > o.Deadline || o.HasSlot())
 	case order.Superseded:
 		return slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
 	case order.Policy:

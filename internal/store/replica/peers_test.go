@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"hash/crc32"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,7 +35,8 @@ func (s scripted) open(h hello) *link.Conn {
 
 // ask asks for a floor as an incarnation of the peer, and reports whether the node takes the question.
 func ask(conn *link.Conn, as consensus.Incarnation) bool {
-	if conn.Send(kindMessage, jsonFrame{consensus.Message{Header: consensus.Header{Sender: as}, Ask: &consensus.Ask{Nonce: 1}}}) != nil {
+	nonce := rand.Uint64() | 1 // An earlier question may be answered twice.
+	if conn.Send(kindMessage, jsonFrame{consensus.Message{Header: consensus.Header{Sender: as}, Ask: &consensus.Ask{Nonce: nonce}}}) != nil {
 		return false
 	}
 	for {
@@ -42,7 +44,7 @@ func ask(conn *link.Conn, as consensus.Incarnation) bool {
 		if expect(conn, kindMessage, &m) != nil {
 			return false
 		}
-		if superseded := m.Receiver.Number > as.Number; superseded || m.Report.Nonce == 1 {
+		if superseded := m.Receiver.Number > as.Number; superseded || m.Report.Nonce == nonce {
 			return !superseded
 		}
 	}
@@ -62,7 +64,7 @@ func TestAPeersEarlierProcessIsShutOut(t *testing.T) {
 	if !ask(fresh, second) {
 		t.Fatal("the second process was refused")
 	}
-	if ask(boot(first.Boot), first) {
+	if ask(old, first) || ask(boot(first.Boot), first) {
 		t.Error("the first process was heard after the second")
 	}
 	if !ask(fresh, second) {
