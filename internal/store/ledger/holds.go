@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -86,7 +84,6 @@ func (l *Ledger) endDoubt(o *order.Order) {
 
 // holdSuspects keeps unsigned orders from being signed, cancelled for good or expired.
 func (l *Ledger) holdSuspects(suspects []*order.Order) {
-	slices.SortFunc(suspects, func(a, b *order.Order) int { return cmp.Compare(a.ID, b.ID) })
 	for _, o := range suspects {
 		switch {
 		case o.HasSlot() || heldInDoubt(o):
@@ -110,8 +107,8 @@ func (l *Ledger) clearSuspects() {
 			made[chainCall{c.ID, tx.Call}] = true
 		}
 	}
-	for _, o := range l.unsigned() {
-		if heldInDoubt(o) && !made[callOf(o.Spec)] {
+	for _, o := range l.residents(heldInDoubt) {
+		if !made[callOf(o.Spec)] {
 			l.endDoubt(o)
 		}
 	}

@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -108,6 +111,17 @@ func (c *orderCache) add(o *order.Order) *entry {
 
 // resident reports whether an order must stay in memory.
 func resident(o *order.Order) bool { return o != nil && o.State < order.Included }
+
+// residents returns the chosen ones of the orders that must stay in memory, oldest first.
+func (l *Ledger) residents(chosen func(*order.Order) bool) (orders []*order.Order) {
+	for o := range l.orders.byID.all {
+		if resident(o) && chosen(o) {
+			orders = append(orders, o)
+		}
+	}
+	slices.SortFunc(orders, func(a, b *order.Order) int { return cmp.Compare(a.ID, b.ID) })
+	return orders
+}
 
 // reindex moves an order within every index, from where an old version was, if there was one.
 func (l *Ledger) reindex(e *entry, old *order.Order) {

@@ -176,15 +176,16 @@ func (l *Ledger) suspectLostJournal(c *chain, outside []*wire.Receipt) {
 		checksums[receipt.Tx.Checksum], made[receipt.Tx.Call] = true, i
 	}
 	first := len(outside) // The first is named, whatever the order of the scan.
-	var suspects []*order.Order
-	for o := range l.orders.byID.all {
-		if !resident(o) || o.Spec.ChainID != c.ID || !checksums[crc32.ChecksumIEEE(o.Spec.Call.Data)] {
-			continue
+	suspects := l.residents(func(o *order.Order) bool {
+		if o.Spec.ChainID != c.ID || !checksums[crc32.ChecksumIEEE(o.Spec.Call.Data)] {
+			return false
 		}
-		if i, ok := made[o.Spec.Call.Digest()]; ok {
-			first, suspects = min(first, i), append(suspects, o)
+		i, ok := made[o.Spec.Call.Digest()]
+		if ok {
+			first = min(first, i)
 		}
-	}
+		return ok
+	})
 	l.holdSuspects(suspects)
 	if first < len(outside) && (c.Halt == "" || c.Doubt.Lifts) {
 		c.alarm(alarm{Signer: outside[first].Signer, Shard: fmt.Sprintf(

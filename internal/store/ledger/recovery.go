@@ -1,9 +1,7 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -97,14 +95,8 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 func (r *recovery) halt() string { return r.Rollback.Cause + wire.RecoveryHint }
 
 // unsigned returns the open orders that have no slot, oldest first.
-func (l *Ledger) unsigned() (orders []*order.Order) {
-	for o := range l.orders.byID.all {
-		if o.State <= order.Queued {
-			orders = append(orders, o)
-		}
-	}
-	slices.SortFunc(orders, func(a, b *order.Order) int { return cmp.Compare(a.ID, b.ID) })
-	return orders
+func (l *Ledger) unsigned() []*order.Order {
+	return l.residents(func(o *order.Order) bool { return o.State <= order.Queued })
 }
 
 // keepRecovering ends every command. It halts chains that are new or have been resumed, and moves
