@@ -336,6 +336,27 @@ func TestForceRecover(t *testing.T) {
 	c.agree(c.commit(5, 10))
 }
 
+// The survivor's log keeps barriers that name processes of the earlier generation, and new members read them.
+func TestNobodyIsSupersededByAProcessFromBeforeAForcedRecovery(t *testing.T) {
+	c := newCluster(t, 3, nil)
+	survivor, emptied := c.hosts[0], c.hosts[1]
+	for _, h := range []*host{survivor, emptied, survivor, emptied} {
+		c.agree(c.commit(1, 10))
+		c.kill(h)
+		c.start(h)
+	}
+	c.agree(c.commit(1, 10))
+	for _, h := range c.hosts {
+		c.kill(h)
+	}
+	must.Succeed(ForceRecover(c.config(survivor), 0, []byte("pause")))
+	must.Succeed(os.RemoveAll(emptied.dir))
+	c.start(survivor)
+	c.start(emptied)
+	c.replace("", emptied)
+	c.agree(c.commit(5, 10))
+}
+
 func TestRestoreFoundsANewGeneration(t *testing.T) {
 	c := newCluster(t, 3, nil)
 	before := c.commit(5, 10)

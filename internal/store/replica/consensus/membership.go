@@ -50,7 +50,7 @@ func Recover(disk Disk, self Member, applied, generation uint64, data []byte) (W
 		s.Base = Position{disk.Term(applied), applied}
 	}
 	s.Term, s.Vote, s.Commit = s.Term+1, raft.None, last+1
-	s.Floor, s.Incarnations = Position{}, nil
+	s.Floor = Position{} // The Incarnations stay, since barriers in the log name them, and new members will read those.
 	s.Roster = Roster{
 		Generation: max(generation, s.Roster.Generation+1),
 		Index:      s.Commit,
