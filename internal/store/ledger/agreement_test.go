@@ -61,6 +61,20 @@ func TestAReceiptThatOneEndpointHidHaltsNothingForGood(t *testing.T) {
 	})
 }
 
+func TestAnAgreedBlockProvesNoGapWhileTheOneBeforeIsNotAgreed(t *testing.T) {
+	run(t, func(r *rig) {
+		first, second := r.block(firstBlock+1, r.sent(laneA, "a")), r.block(firstBlock+2, r.sent(laneA, "b"))
+		r.showAlone(wire.Block{Ref: first.Ref, Parent: first.Parent}, wrongDigest)
+		r.show(second)
+		r.show(first)
+		r.show(first)
+		r.show(second)
+		r.finalize()
+		r.expect("a", order.Confirmed, "")
+		r.expectHalt(r.lane(laneA).Halt, false)
+	})
+}
+
 func TestStrangersThatOneEndpointShowsHaltUntilTheyAreRefutedOrAgreed(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec("a"), wire.Saved)

@@ -134,7 +134,13 @@ func (l *Ledger) agreed(c *chain, b *block) {
 	if b.Ref.Number == c.Confirm {
 		c.Confirm = 0
 	}
-	l.prove(c, b, false)
+	// An alarm also rests on the blocks before its own: a receipt that one of them lacks looks like a nonce used unseen.
+	if b.Ref.Number <= c.Final {
+		l.prove(c, b, false)
+	}
+	for i, blocks := 0, c.unfinal(); i < len(blocks) && !blocks[i].Tentative; i++ {
+		l.prove(c, &blocks[i], false)
+	}
 }
 
 // follow makes b the cursor unless it is remembered already, or is a part with more to come. If it
