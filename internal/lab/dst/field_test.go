@@ -45,13 +45,17 @@ func TestField02AFeeRetryKeepsItsNonce(t *testing.T) {
 
 func TestField03ALostReplyGetsNoFreshNonce(t *testing.T) {
 	scenario(t, sequencer, func(w *world, c *modelChain) {
-		w.rates.hungSend, c.nodes[0].lag = 1, 8*blockTime
-		spec := w.send(c)
-		w.await("a block with it", func() bool { return c.head.nonces[0] == 1 })
-		w.rates.hungSend = 0
-		w.await("a retry that is told that its nonce is too low", func() bool { return w.counts["replies of nonce too low"] > 0 })
-		w.confirms(spec)
-		require(w.lane().Next == 1, "the order took a second nonce")
+		c.nodes[0].lag = 8 * blockTime
+		// Whether a retry is answered before the follower sees the block depends on when the hung sends arrive.
+		for sent := order.Nonce(1); w.counts["replies of nonce too low"] == 0; sent++ {
+			require(sent <= 20, "no retry is told that its nonce is too low")
+			w.rates.hungSend = 1
+			spec := w.send(c)
+			w.await("a block with it", func() bool { return c.head.nonces[0] == sent })
+			w.rates.hungSend = 0
+			w.confirms(spec)
+			require(w.lane().Next == sent, "the order took a second nonce")
+		}
 	})
 }
 
