@@ -28,10 +28,10 @@ var steps = map[wire.RecoveryStep]struct {
 	name   client.Step
 	advice string
 }{
-	wire.StepFence: {client.StepFence, "Make sure that no store of the lost history still runs. Have clients replay their cancellations, and then submit all their keys again. " +
+	wire.StepFence: {client.StepFence, "Make sure that no store of the lost history still runs. Have clients replay their cancellations, cancel the keys that they saw fail, and then submit all their keys again. " +
 		"Run `kestrel recover fence`: it sends no-ops until no lost signature can be mined."},
 	wire.StepSettle: {client.StepSettle, "Wait until every lane is final up to its fence. If one does not advance, check its balance and fee ceilings in `kestrel lanes`. " +
-		"Meanwhile, have clients replay their cancellations, and then submit all their keys again."},
+		"Meanwhile, have clients replay their cancellations, cancel the keys that they saw fail, and then submit all their keys again."},
 	wire.StepAdopt: {client.StepAdopt, "Give each outside transaction to its key; `kestrel recover list` shows them. Use `kestrel recover adopt --file` with your own records, or " +
 		"`kestrel recover adopt --unique` once clients have submitted all their keys again. Use `kestrel recover dismiss` only for one that was no order's."},
 	wire.StepResume:  {client.StepResume, "No key can run twice now. Once clients have replayed their cancellations, run `kestrel recover resume`."},
@@ -44,7 +44,7 @@ const strangersAdvice = "If the stores' disks may have been rolled back, run `ke
 
 func recovering() *client.Problem {
 	return problem(client.CodeRecovering, "this key may have run in a transaction that the store does not hold; never use a new key for this order, "+
-		"replay your cancellations, and send the same request again once the operator has ended the recovery")
+		"replay your cancellations, cancel the keys that you saw fail, and send the same request again once the operator has ended the recovery")
 }
 
 // stepShards takes a step on every shard. It fails if any does, since a part would pass for the whole.
