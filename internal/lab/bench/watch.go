@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 )
@@ -86,6 +87,16 @@ func (w *watch) sample(ctx context.Context) sample {
 	asking.Wait()
 	w.samples = append(w.samples, s)
 	return s
+}
+
+// awaitAnswer samples until the cluster answers. Elections are counted only between samples that it answered.
+func (w *watch) awaitAnswer(ctx context.Context) (at time.Time) {
+	await(ctx, audit.GapLimit, func(ctx context.Context) bool {
+		s := w.sample(ctx)
+		at = s.at
+		return s.answered
+	})
+	return at
 }
 
 func (s *sample) askCluster(ctx context.Context, probe *client.Client) bool {
