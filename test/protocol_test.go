@@ -14,6 +14,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -116,7 +117,7 @@ func startImpostor(t *testing.T, stores int) *impostor {
 	}})
 	// A clean stop would wait as long as an election for someone to hand over to.
 	t.Cleanup(func() { must.Do(t, c.Kill(c.Names(devnet.RoleStore)...)) })
-	x := &impostor{cluster: c, leader: pki.Identity{Name: must.Get(c.api.Status(c.ctx())).Shards[0].Leader, Role: pki.Store}}
+	x := &impostor{cluster: c, leader: pki.Identity{Name: devnettest.FullStatus(c.ctx(), t, c.api).Shards[0].Leader, Role: pki.Store}}
 	must.Do(t, c.Kill(c.Names(devnet.RoleExecutor)...))
 	x.signer = c.dial(holderID, signerID)
 	x.takeLane()

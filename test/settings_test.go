@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
@@ -35,7 +36,7 @@ func TestAChangeThatWaitedInAPausedExecutorUndoesNothing(t *testing.T) {
 	response, err := http.ReadResponse(bufio.NewReader(conn), request)
 	must.Do(t, err)
 	must.Do(t, response.Body.Close())
-	if chain := must.Get(other.Status(c.ctx())).Chains[0]; chain.Mode != client.Paused || response.StatusCode == http.StatusOK {
+	if chain := devnettest.FullStatus(c.ctx(), t, other).Chains[0]; chain.Mode != client.Paused || response.StatusCode == http.StatusOK {
 		t.Errorf("the change got %s, and the chain is %s", response.Status, chain.Mode)
 	}
 }

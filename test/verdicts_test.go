@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -214,7 +215,7 @@ func TestTheMarginCoversNewStorageUnderAmsterdam(t *testing.T) {
 
 // awaitBlock waits until the stores have followed a block.
 func (u *user) awaitBlock(block uint64) {
-	eventually(u.t, fmt.Sprint("block ", block, " is followed"), func() bool { return must.Get(u.api.Status(u.ctx())).Chains[0].HeadBlock >= block })
+	eventually(u.t, fmt.Sprint("block ", block, " is followed"), func() bool { return devnettest.FullStatus(u.ctx(), u.t, u.api).Chains[0].HeadBlock >= block })
 }
 
 func TestAPausedChainSendsNoCallForTheFirstTime(t *testing.T) {

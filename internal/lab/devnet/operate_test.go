@@ -177,7 +177,7 @@ func TestForceRecoverPausesEveryChain(t *testing.T) {
 	o := operate(t, devnet.Layout{})
 	o.edit(func(f *config.File) { f.Chains[0].MaxInFlightPerSigner = new(16) }) // The fence is twice as long.
 	confirm(t, o.api, trade("before"))
-	survivor := must.Get(o.api.Status(patient(t))).Shards[0].Leader
+	survivor := devnettest.FullStatus(patient(t), t, o.api).Shards[0].Leader
 	must.Do(t, o.Kill(o.Names(devnet.RoleStore)...))
 	refused(t, "--unsafe", o.binary, "store", "force-recover", "--name", survivor, "--config", o.Paths().Config())
 	o.run("store", "force-recover", "--name", survivor, "--unsafe")
