@@ -136,21 +136,35 @@ func (c *live) restingOrders(ctx context.Context, t *testing.T) {
 }
 
 func (c *live) commands(ctx context.Context, t *testing.T) {
-	run := func(ok bool, want string, args ...string) {
+	execute := func(args ...string) (string, error) {
 		t.Helper()
 		command := exec.CommandContext(ctx, c.binary, args...)
 		command.Env = []string{"KESTREL_API=" + strings.Join(c.Info().API, ","), "KESTREL_TOKEN=" + c.Info().Token}
 		out, err := command.CombinedOutput()
-		if (err == nil) != ok || !strings.Contains(string(out), want) || strings.ContainsRune(string(out), 0x1b) || strings.Contains(string(out), c.Info().Token) {
+		if strings.ContainsRune(string(out), 0x1b) || strings.Contains(string(out), c.Info().Token) {
+			t.Errorf("%q printed an escape or the token:\n%q", args, out)
+		}
+		return string(out), err
+	}
+	// repeat runs a command again for as long as it says that the cluster was slow.
+	repeat := func(slow string, ok bool, want string, args ...string) {
+		t.Helper()
+		out, err := execute(args...)
+		for slow != "" && strings.Contains(out, slow) && ctx.Err() == nil {
+			out, err = execute(args...)
+		}
+		if (err == nil) != ok || !strings.Contains(out, want) {
 			t.Errorf("%q: want %q, got %v\n%s", args, want, err, out)
 		}
 	}
+	run := func(ok bool, want string, args ...string) { t.Helper(); repeat("", ok, want, args...) }
 	file := filepath.Join(t.TempDir(), "orders.json")
 	text := fmt.Sprintf("\ufeff%s\r\n%s\r\n", appendValue(nil, trade("{b},file")), `{"key":"bad","\u001b[2J":1}`)
 	must.Get(0, os.WriteFile(file, []byte(text), 0o600))
 	signer := c.Info().Addresses[0].Hex()
 
-	run(false, "1 of 2 refused", "submit", file)
+	// Once a try has been hedged, a refusal leaves the outcome unknown.
+	repeat("run the same command again", false, "1 of 2 refused", "submit", file)
 	run(true, `"state":"confirmed"`, "order", "{b},file", "--wait=confirmed", "--json", "--dir", c.Dir())
 	run(true, "original", "order", "{b},file")
 	run(false, "has confirmed", "cancel", "{b},file")
@@ -171,7 +185,7 @@ func (c *live) commands(ctx context.Context, t *testing.T) {
 	run(true, `"mode":"paused"`, "set", "chain", "9003", "--mode=paused", "--json")
 	run(false, "with its unit", "set", "chain", "9003", "--fee-ceiling=50")
 	run(false, "no such file", "status", "--token-file", c.Info().Token)
-	run(true, "{a}one", "events", "--cursor=oldest", "--timeout=3s")
+	repeat("no answer within", true, "{a}one", "events", "--cursor=oldest", "--timeout=3s")
 }
 
 func (c *live) eventsAcrossFailovers(ctx context.Context, t *testing.T) {
