@@ -74,7 +74,7 @@ func failures(goals []goal, harms ...harm) (episodes []episode) {
 
 func failure(v victim, h harm, lasting time.Duration, goals ...goal) episode {
 	play := func(ctx context.Context, r *run, part *Part) error {
-		part.began = r.watch.awaitAnswer(ctx)
+		part.began = r.watch.sampleUntil(ctx, answered)
 		names, do, undo, err := r.aim(ctx, v, h)
 		if err != nil {
 			return err
@@ -85,7 +85,7 @@ func failure(v victim, h harm, lasting time.Duration, goals ...goal) episode {
 			return err
 		}
 		part.Figures["whole_again_ms"] = timeUntil(ctx, undone(), audit.GapLimit, r.whole)
-		r.watch.awaitAnswer(ctx)
+		r.watch.sampleUntil(ctx, answered)
 		return nil
 	}
 	return episode{name: v.name + "-" + h.name, play: play, goals: goals}

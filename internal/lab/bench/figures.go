@@ -119,7 +119,7 @@ func (r *run) result(measured measure) *Result {
 	result.addSubmits(r)
 	result.addWaits(r)
 	result.addFees(r.orders())
-	result.addUsage(r.watch.between(r.start, r.end))
+	result.addUsage(r.watch.between(r.start, r.endSampled))
 	result.NeedlessElections, result.NeedlessLeaseMoves = churn(r.watch.between(r.start, time.Now()))
 	for _, part := range r.parts {
 		part.Waits = r.orders().between(part.from, part.to).waits(timed)

@@ -50,6 +50,8 @@ type run struct {
 	loads  []*load.Generator
 
 	start, end time.Time
+	// endSampled is when the chains first told their counts after the end.
+	endSampled time.Time
 	parts      []*Part
 	report     *audit.Report
 
@@ -135,7 +137,7 @@ func (r *run) drive(ctx context.Context) error {
 			err = r.sleepUntil(ctx, r.loadConfig().Duration())
 		}
 		r.end = time.Now()
-		r.watch.sample(ctx)
+		r.endSampled = r.watch.sampleUntil(ctx, counted)
 		return err
 	})
 	return work.Wait()

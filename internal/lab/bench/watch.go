@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 )
@@ -27,7 +26,9 @@ type sample struct {
 	counts        client.Counts
 	terms, epochs uint64
 	// calls and requests are what the chains' endpoints have served.
+	// They are the sample's own if counted is set.
 	calls, requests uint64
+	counted         bool
 	usage           map[string]usage
 }
 
@@ -80,7 +81,7 @@ func (w *watch) sample(ctx context.Context) sample {
 	var asking sync.WaitGroup
 	asking.Go(func() { s.usage = w.meter.read(ctx) })
 	asking.Go(func() { s.answered = s.askCluster(ctx, w.run.probe) })
-	if err := s.askChains(ctx, w.run.site); err != nil && len(w.samples) > 0 {
+	if s.counted = s.askChains(ctx, w.run.site) == nil; !s.counted && len(w.samples) > 0 {
 		last := w.samples[len(w.samples)-1]
 		s.calls, s.requests = last.calls, last.requests
 	}
@@ -89,15 +90,19 @@ func (w *watch) sample(ctx context.Context) sample {
 	return s
 }
 
-// awaitAnswer samples until the cluster answers. Elections are counted only between samples that it answered.
-func (w *watch) awaitAnswer(ctx context.Context) (at time.Time) {
-	await(ctx, audit.GapLimit, func(ctx context.Context) bool {
+// sampleUntil samples until one is good, and returns its time. On a starved machine any may go unanswered,
+// and a figure that rests on such a sample would be zero.
+func (w *watch) sampleUntil(ctx context.Context, good func(sample) bool) (at time.Time) {
+	await(ctx, askLimit, func(ctx context.Context) bool {
 		s := w.sample(ctx)
 		at = s.at
-		return s.answered
+		return good(s)
 	})
 	return at
 }
+
+func answered(s sample) bool { return s.answered }
+func counted(s sample) bool  { return s.counted }
 
 func (s *sample) askCluster(ctx context.Context, probe *client.Client) bool {
 	status, err := probe.Status(ctx)
