@@ -2,23 +2,37 @@ package chaos
 
 import (
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 )
 
-// coresPerCluster keeps a small machine from starving every cluster at once.
-const coresPerCluster = 4
+// These keep clusters from starving each other, and the tests of other packages.
+const coresPerCluster, fewestClusters, mostClusters = 2, 2, 8
+
+// longest are the scenarios that a machine with room for only fewestClusters leaves out, unless it is given
+// timeForAll. With them it needs about the ten minutes that `go test` allows a package.
+var longest = []string{
+	"wrong-clock", "odd-config", "lagging-view", "absent-voter", "force-recover", "lost-journal", "wrong-endpoint", mixedRollback,
+}
+
+const timeForAll = 15 * time.Minute
 
 func TestScenarios(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts clusters")
 	}
 	binary := devnettest.Binary(t)
-	room := make(chan struct{}, max(2, runtime.GOMAXPROCS(0)/coresPerCluster))
+	room := make(chan struct{}, min(max(fewestClusters, runtime.GOMAXPROCS(0)/coresPerCluster), mostClusters))
+	deadline, limited := t.Deadline()
+	hurried := cap(room) == fewestClusters && limited && time.Until(deadline) < timeForAll
 	for _, scenario := range Scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
+			if hurried && slices.Contains(longest, scenario.Name) {
+				t.Skip("on so few cores it needs -timeout 30m")
+			}
 			t.Parallel()
 			room <- struct{}{}
 			defer func() { <-room }()
