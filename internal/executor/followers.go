@@ -57,7 +57,7 @@ func (s source) ConfirmBlocks(ctx context.Context, from uint64, count int, signe
 	return s.Client.ConfirmBlocks(ctx, from, count, signers, s.journal())
 }
 
-func (s source) journal() ethrpc.Journal {
+func (s source) journal() ethrpc.AttemptLookup {
 	if len(s.executor.store.Shards) == 1 {
 		return nil // One call for a block is cheaper than one for each order.
 	}

@@ -1956,7 +1956,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendInt64(o, int64(z.AcceptedAt))
 	o = msgp.AppendInt64(o, int64(z.EndedAt))
-	o = msgp.AppendBool(o, z.Early)
+	o = msgp.AppendBool(o, z.Scheduled)
 	o = msgp.AppendInt64(o, int64(z.Deadline))
 	o = msgp.AppendUint64(o, z.MinBlock)
 	if z.Failure == nil {
@@ -2088,9 +2088,9 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Early, bts, err = msgp.ReadBoolBytes(bts)
+		z.Scheduled, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Early")
+			err = msgp.WrapError(err, "Scheduled")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -149,8 +149,8 @@ type Order struct {
 	State      State
 	AcceptedAt Time
 	EndedAt    Time
-	// Early means that a Waiting order waits for Spec.NotBefore, not yet for its trigger.
-	Early bool
+	// Scheduled means that a Waiting order waits for Spec.NotBefore, not yet for its trigger.
+	Scheduled bool
 	// Deadline is Spec.ExpiresAt or its default, which is set once the time is agreed.
 	Deadline Time
 	// MinBlock is Spec.MinBlock, or the block that fired the trigger if that is later.
@@ -166,7 +166,7 @@ type Order struct {
 	Nonce     Nonce
 	Attempts  []Attempt
 	Inclusion *Inclusion
-	// Hold keeps an unsigned order back after a rollback. Such an order is Waiting and Early.
+	// Hold keeps an unsigned order back after a rollback. Such an order is Waiting and Scheduled.
 	Hold Hold
 	// Adoption is set if the order ended by an outside transaction, which Inclusion then describes.
 	Adoption *Adoption
@@ -253,9 +253,9 @@ const (
 	CallSucceeded Outcome = iota + 1
 	CallReverted
 	NoopMined
-	// TakenByStranger is a nonce consumed by something that the journal does not hold. The order
+	// TakenByOutsideTx is a nonce consumed by something that the journal does not hold. The order
 	// stays Sent until that is final.
-	TakenByStranger
+	TakenByOutsideTx
 )
 
 // Inclusion is what a canonical block did with a slot.
@@ -307,7 +307,7 @@ type Change struct {
 }
 
 // Lane is a lane's replicated state. Once Started, First <= Final <= Mined, and every nonce from
-// Final up to Next has a slot. Mined exceeds Next only if a stranger used the key.
+// Final up to Next has a slot. Mined exceeds Next only if the key was used outside.
 type Lane struct {
 	ID       LaneID
 	Epoch    Epoch

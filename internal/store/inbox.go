@@ -6,28 +6,28 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// maxLetters bounds the inbox. While it is full, peers' sockets are not read.
-const maxLetters = 1024
+// maxInbound bounds the inbox. While it is full, peers' sockets are not read.
+const maxInbound = 1024
 
 // inbox holds the messages that came while the store's lock was taken. If each reader waited for
 // the lock itself, a busy leader would take one message a peer between two log entries: accepted
 // orders would wait in the sockets behind new ones, and so would refusals.
 type inbox struct {
-	// letters is read only under the store's lock, which keeps each peer's in order.
-	letters chan letter
-	posted  chan struct{}
+	// messages is read only under the store's lock, which keeps each peer's in order.
+	messages chan inbound
+	posted   chan struct{}
 }
 
-type letter struct {
+type inbound struct {
 	from *peer
 	*wire.Message
 }
 
 func newInbox() inbox {
-	return inbox{letters: make(chan letter, maxLetters), posted: make(chan struct{}, 1)}
+	return inbox{messages: make(chan inbound, maxInbound), posted: make(chan struct{}, 1)}
 }
 
-func (s *store) receive(ctx context.Context, l letter) {
+func (s *store) receive(ctx context.Context, l inbound) {
 	if s.mu.TryLock() {
 		defer s.mu.Unlock()
 		s.readInbox()
@@ -36,7 +36,7 @@ func (s *store) receive(ctx context.Context, l letter) {
 		return
 	}
 	select {
-	case s.inbox.letters <- l:
+	case s.inbox.messages <- l:
 	case <-ctx.Done():
 	}
 	s.inbox.post()
@@ -66,12 +66,12 @@ func (s *store) keepReading(ctx context.Context) {
 
 // readInbox and read need the store's lock. The dispatcher must be stepped after them.
 func (s *store) readInbox() {
-	for range len(s.inbox.letters) {
-		s.read(<-s.inbox.letters)
+	for range len(s.inbox.messages) {
+		s.read(<-s.inbox.messages)
 	}
 }
 
-func (s *store) read(l letter) {
+func (s *store) read(l inbound) {
 	if s.leader != nil {
 		s.leader.Receive(l.from, l.Message, s.clock())
 	} else if l.Request != nil {

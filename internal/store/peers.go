@@ -49,7 +49,7 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		case m.Commit != nil:
 			s.hear(p, *m.Commit)
 		default:
-			s.receive(ctx, letter{p, m})
+			s.receive(ctx, inbound{p, m})
 		}
 	})
 }

@@ -27,7 +27,7 @@ func newPanel(node *config.Node, shard int) *witness.Panel {
 	return panel
 }
 
-// hear takes a witness's testimony. It waits for the lock, so a leader has judged it before the
+// hear takes a witness's attestation. It waits for the lock, so a leader has judged it before the
 // connection's next message is read.
 func (s *store) hear(from *peer, commit wire.Commit) {
 	if commit.Index != 0 {

@@ -53,8 +53,8 @@ type Observation struct {
 	Epoch   order.Epoch
 	// Blocks are consecutive and canonical.
 	Blocks []Block
-	// Strangers is only in log entries of formats 1 and 2.
-	Strangers []Stranger
+	// OutsideTxs is only in log entries of formats 1 and 2.
+	OutsideTxs []OutsideTx
 	// Final is the agreed block with the "finalized" tag, if one is known. Where no tag is needed,
 	// the leader puts the number of At here, without a hash.
 	Final *order.BlockRef
@@ -132,15 +132,15 @@ type Transaction struct {
 	Noop     bool
 }
 
-// Stranger is a mined transaction from one of our keys that the journal does not hold.
-type Stranger struct {
+// OutsideTx is a mined transaction from one of our keys that the journal does not hold.
+type OutsideTx struct {
 	Hash  common.Hash
 	Nonce order.Nonce
 	Call  order.Call
 }
 
 // Summary returns what the ledger needs to know of the transaction, which signer sent.
-func (s *Stranger) Summary(signer common.Address) *Transaction {
+func (s *OutsideTx) Summary(signer common.Address) *Transaction {
 	return &Transaction{
 		Nonce: s.Nonce, To: s.Call.To, Call: s.Call.Digest(), Size: len(s.Call.Data), Checksum: crc32.ChecksumIEEE(s.Call.Data),
 		Noop: s.Call.Equal(order.Call{To: signer}),

@@ -33,7 +33,7 @@ type Ready struct {
 	Room     int
 	Health   Health
 	Detail   string
-	// Findings answer a hearing. A Ready that has any says nothing else of the lane.
+	// Findings answer a cross-check. A Ready that has any says nothing else of the lane.
 	Findings []Verdict
 }
 
@@ -57,8 +57,8 @@ type Verdict struct {
 	Failure order.Failure
 	// Block is the block that was checked.
 	Block uint64
-	// Wick means that the failure is the trigger's own.
-	Wick bool
+	// TriggerFalse means that it is the trigger that no longer holds, as after a brief move in price.
+	TriggerFalse bool
 	// Made is Block's timestamp, in Unix seconds.
 	Made    uint64
 	Support Support
@@ -79,8 +79,8 @@ type Work struct {
 	// MinBlock is the newest block that the store has seen. No older one may be checked.
 	MinBlock uint64
 	Items    []Item
-	// Hearing means that this is no batch: its items' checks have failed, and are to be confirmed.
-	Hearing bool
+	// CrossCheck means that this is no batch: its items' checks have failed, and are to be confirmed.
+	CrossCheck bool
 }
 
 // Item is one due order.
@@ -96,8 +96,8 @@ type Item struct {
 	// for it. Otherwise it is the last that was signed for the same function.
 	Gas    uint64
 	OwnGas bool
-	// Witness, in a hearing, is another address that can call the order's function. If it is zero, every other is tried.
-	Witness common.Address
+	// OtherSender, in a cross-check, is another address that can call the order's function. If it is zero, every other is tried.
+	OtherSender common.Address
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

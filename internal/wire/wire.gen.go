@@ -1840,9 +1840,9 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Turn)
 	o = msgp.AppendUint64(o, z.Gas)
 	o = msgp.AppendBool(o, z.OwnGas)
-	o, err = (*packedAddress)(&z.Witness).MarshalMsg(o)
+	o, err = (*packedAddress)(&z.OtherSender).MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Witness")
+		err = msgp.WrapError(err, "OtherSender")
 		return
 	}
 	return
@@ -1933,9 +1933,9 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = (*packedAddress)(&z.Witness).UnmarshalMsg(bts)
+		bts, err = (*packedAddress)(&z.OtherSender).UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Witness")
+			err = msgp.WrapError(err, "OtherSender")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1965,7 +1965,7 @@ func (z *Item) Msgsize() (s int) {
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.Witness).Msgsize()
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize()
 	return
 }
 
@@ -3911,23 +3911,23 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Strangers)))
-	for za0002 := range z.Strangers {
+	o = msgp.AppendArrayHeader(o, uint32(len(z.OutsideTxs)))
+	for za0002 := range z.OutsideTxs {
 		// array header, size 3
 		o = append(o, 0x93)
-		o, err = (*packedHash)(&z.Strangers[za0002].Hash).MarshalMsg(o)
+		o, err = (*packedHash)(&z.OutsideTxs[za0002].Hash).MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Strangers", za0002, "Hash")
+			err = msgp.WrapError(err, "OutsideTxs", za0002, "Hash")
 			return
 		}
-		o, err = z.Strangers[za0002].Nonce.MarshalMsg(o)
+		o, err = z.OutsideTxs[za0002].Nonce.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Strangers", za0002, "Nonce")
+			err = msgp.WrapError(err, "OutsideTxs", za0002, "Nonce")
 			return
 		}
-		o, err = z.Strangers[za0002].Call.MarshalMsg(o)
+		o, err = z.OutsideTxs[za0002].Call.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Strangers", za0002, "Call")
+			err = msgp.WrapError(err, "OutsideTxs", za0002, "Call")
 			return
 		}
 	}
@@ -4091,45 +4091,45 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0003 uint32
 		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Strangers")
+			err = msgp.WrapError(err, "OutsideTxs")
 			return
 		}
 		if zb0003 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Strangers) >= int(zb0003) {
-			z.Strangers = (z.Strangers)[:zb0003]
+		if cap(z.OutsideTxs) >= int(zb0003) {
+			z.OutsideTxs = (z.OutsideTxs)[:zb0003]
 		} else {
-			z.Strangers = make([]Stranger, zb0003)
+			z.OutsideTxs = make([]OutsideTx, zb0003)
 		}
-		for za0002 := range z.Strangers {
+		for za0002 := range z.OutsideTxs {
 			var zb0004 uint32
 			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Strangers", za0002)
+				err = msgp.WrapError(err, "OutsideTxs", za0002)
 				return
 			}
 			for zb0004 > 0 {
-				bts, err = (*packedHash)(&z.Strangers[za0002].Hash).UnmarshalMsg(bts)
+				bts, err = (*packedHash)(&z.OutsideTxs[za0002].Hash).UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Strangers", za0002, "Hash")
+					err = msgp.WrapError(err, "OutsideTxs", za0002, "Hash")
 					return
 				}
 				if zb0004--; zb0004 == 0 {
 					break
 				}
-				bts, err = z.Strangers[za0002].Nonce.UnmarshalMsg(bts)
+				bts, err = z.OutsideTxs[za0002].Nonce.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Strangers", za0002, "Nonce")
+					err = msgp.WrapError(err, "OutsideTxs", za0002, "Nonce")
 					return
 				}
 				if zb0004--; zb0004 == 0 {
 					break
 				}
-				bts, err = z.Strangers[za0002].Call.UnmarshalMsg(bts)
+				bts, err = z.OutsideTxs[za0002].Call.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Strangers", za0002, "Call")
+					err = msgp.WrapError(err, "OutsideTxs", za0002, "Call")
 					return
 				}
 				if zb0004--; zb0004 == 0 {
@@ -4519,8 +4519,8 @@ func (z *Observation) Msgsize() (s int) {
 		s += z.Blocks[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Strangers {
-		s += 1 + (*packedHash)(&z.Strangers[za0002].Hash).Msgsize() + z.Strangers[za0002].Nonce.Msgsize() + z.Strangers[za0002].Call.Msgsize()
+	for za0002 := range z.OutsideTxs {
+		s += 1 + (*packedHash)(&z.OutsideTxs[za0002].Hash).Msgsize() + z.OutsideTxs[za0002].Nonce.Msgsize() + z.OutsideTxs[za0002].Call.Msgsize()
 	}
 	if z.Final == nil {
 		s += msgp.NilSize
@@ -4559,6 +4559,80 @@ func (z *Observation) Msgsize() (s int) {
 			s += z.Base.Slots[za0008].Msgsize()
 		}
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OutsideTx) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	o, err = z.Nonce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	o, err = z.Call.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Call")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutsideTx) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Nonce.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Call.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutsideTx) Msgsize() (s int) {
+	s = 1 + (*packedHash)(&z.Hash).Msgsize() + z.Nonce.Msgsize() + z.Call.Msgsize()
 	return
 }
 
@@ -8606,80 +8680,6 @@ func (z *StoreView) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Stranger) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Hash")
-		return
-	}
-	o, err = z.Nonce.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	o, err = z.Call.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Call")
-		return
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Stranger) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Hash")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Nonce.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Nonce")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Call.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Stranger) Msgsize() (s int) {
-	s = 1 + (*packedHash)(&z.Hash).Msgsize() + z.Nonce.Msgsize() + z.Call.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -9315,7 +9315,7 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Block)
-	o = msgp.AppendBool(o, z.Wick)
+	o = msgp.AppendBool(o, z.TriggerFalse)
 	o = msgp.AppendUint64(o, z.Made)
 	o = msgp.AppendUint8(o, uint8(z.Support))
 	o = msgp.AppendUint64(o, z.Gas)
@@ -9359,9 +9359,9 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Wick, bts, err = msgp.ReadBoolBytes(bts)
+		z.TriggerFalse, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Wick")
+			err = msgp.WrapError(err, "TriggerFalse")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -9692,7 +9692,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBool(o, z.Hearing)
+	o = msgp.AppendBool(o, z.CrossCheck)
 	return
 }
 
@@ -9770,9 +9770,9 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Hearing, bts, err = msgp.ReadBoolBytes(bts)
+		z.CrossCheck, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Hearing")
+			err = msgp.WrapError(err, "CrossCheck")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

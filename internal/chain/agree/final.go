@@ -49,7 +49,7 @@ func (p Panel) Final() (final order.BlockRef, agreed bool) {
 				return other != r && !other.Wrong() && slices.Contains(other.finals, block)
 			})
 			// Only the newest is known to be no leftover of a time when it was contradicted.
-			alone := block == r.final && r.Standing(Finality) == Sound && p.Alone(r, Finality)
+			alone := block == r.final && r.Reputation(Finality) == Sound && p.Alone(r, Finality)
 			if (seconded || alone) && (!agreed || block.Number > final.Number) {
 				final, agreed = block, true
 			}

@@ -39,13 +39,13 @@ func (s Subject) String() string {
 	return [...]string{"recent head", "state", "blocks with their receipts", "final block"}[s]
 }
 
-// Standing is what an endpoint's word is worth.
-type Standing uint8
+// Reputation is what an endpoint's word is worth.
+type Reputation uint8
 
-// The standings.
+// The reputations.
 const (
 	// Sound endpoints are waited for, however slow they are.
-	Sound Standing = iota
+	Sound Reputation = iota
 	// Silent endpoints are not waited for, but their answers count.
 	Silent
 	// Wrong endpoints' answers do not count.
@@ -122,8 +122,8 @@ func (r *Record) Evidence() string { return r.evidence }
 // Wrong reports whether the endpoint's answers do not count.
 func (r *Record) Wrong() bool { return r.evidence != "" }
 
-// Standing returns the endpoint's standing on a subject.
-func (r *Record) Standing(subject Subject) Standing {
+// Reputation returns the endpoint's reputation on a subject.
+func (r *Record) Reputation(subject Subject) Reputation {
 	switch {
 	case r.Wrong():
 		return Wrong
@@ -174,7 +174,7 @@ func (p Panel) InDispute(now time.Time) bool {
 // Alone reports whether no endpoint but r is expected to answer on a subject.
 func (p Panel) Alone(r *Record, subject Subject) bool {
 	for _, other := range p {
-		if other != r && other.Standing(subject) == Sound {
+		if other != r && other.Reputation(subject) == Sound {
 			return false
 		}
 	}

@@ -16,16 +16,16 @@ const (
 	maxRetry = time.Second
 )
 
-// Standing says whether a failed check counts against its order, or else what it lacks.
-type Standing uint8
+// Strength says whether a failed check counts against its order, or else what it lacks.
+type Strength uint8
 
-// The standings, in the order in which a failure passes through them.
+// The strengths, in the order in which a failure passes through them.
 const (
 	// Lone has been seen on one block only.
-	Lone Standing = iota + 1
+	Lone Strength = iota + 1
 	// Old is on a block that may have been made before the order fell due.
 	Old
-	// Unconfirmed rests on one endpoint or one address, and needs a hearing.
+	// Unconfirmed rests on one endpoint or one address, and needs a cross-check.
 	Unconfirmed
 	// Senders is a revert that the same call does not give from another address.
 	Senders
@@ -61,7 +61,7 @@ func (d Due) precedes(v *wire.Verdict, began time.Duration) bool {
 // Doubt follows one order's failed checks until one counts. The zero Doubt has seen none.
 // Times are on the owner's monotonic clock.
 type Doubt struct {
-	Standing Standing
+	Strength Strength
 	// The order should be checked again at RetryAt, or when the chain reaches RetryBlock if that is set.
 	RetryAt    time.Duration
 	RetryBlock uint64
@@ -71,34 +71,34 @@ type Doubt struct {
 }
 
 // Weigh is the one rule for when a failed check counts: it has repeated on a later block, that block
-// was made after the order fell due, and a hearing has confirmed it. Where no block comes, the same one
+// was made after the order fell due, and a cross-check has confirmed it. Where no block comes, the same one
 // a block time later is a later one. began is no later than the start of the check.
-func (d *Doubt) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Standing {
-	if d.Standing == 0 {
+func (d *Doubt) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Strength {
+	if d.Strength == 0 {
 		d.Since, d.block = began, v.Block
 	}
 	switch {
 	case v.Block <= d.block && began < d.Since+v.BlockTime:
-		d.Standing = Lone
+		d.Strength = Lone
 	case !due.precedes(v, began):
-		d.Standing = Old
+		d.Strength = Old
 	case v.Support == wire.Refuted:
-		d.Standing = Senders
+		d.Strength = Senders
 	case v.Support == wire.Confirmed:
-		d.Standing = Own
-	case d.Standing != Senders: // Only another hearing can end that.
-		d.Standing = Unconfirmed
+		d.Strength = Own
+	case d.Strength != Senders: // Only another cross-check can end that.
+		d.Strength = Unconfirmed
 	}
 	// Checks thin out as the doubt ages, since nearly every one now fails in the end.
 	wait := min(now-d.Since, maxRetry)
-	if d.Standing >= Unconfirmed {
+	if d.Strength >= Unconfirmed {
 		wait = maxRetry
 	}
 	d.RetryAt, d.RetryBlock = now+max(wait, v.BlockTime), 0
 	if wait <= v.BlockTime {
 		d.RetryBlock = v.Block + 1
 	}
-	return d.Standing
+	return d.Strength
 }
 
 // Waits reports whether another check would come too soon.

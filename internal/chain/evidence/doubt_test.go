@@ -17,7 +17,7 @@ func TestWhenAFailedCheckCounts(t *testing.T) {
 		block, made uint64
 		at          time.Duration
 		support     wire.Support
-		want        Standing
+		want        Strength
 	}{
 		"the same block":                      {agreed, 7, 1002, 100 * ms, wire.Confirmed, Lone},
 		"the same block, a block time on":     {agreed, 7, 1002, 250 * ms, wire.Confirmed, Own},

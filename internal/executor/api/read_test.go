@@ -49,7 +49,7 @@ func TestOrderShowsOnlyWhatIsTrue(t *testing.T) {
 
 	o.Failure = &order.Failure{Reason: order.Cancelled}
 	o.LastCheck = &order.LastCheck{Block: 3, At: 1, Failure: order.Failure{Reason: order.PreconditionFailed}}
-	o.Inclusion = &order.Inclusion{Outcome: order.TakenByStranger, Hash: common.Hash{9}, Block: order.BlockRef{Number: 8}}
+	o.Inclusion = &order.Inclusion{Outcome: order.TakenByOutsideTx, Hash: common.Hash{9}, Block: order.BlockRef{Number: 8}}
 	got := show()
 	if got.Failure != nil || got.Stopping.Reason != "cancelled" || got.Outcome != "" || got.BlockNumber != 0 || got.TxHash != noop ||
 		*got.Nonce != 0 || got.LastCheck.BlockNumber != 3 || got.Trigger.Value != "-5" {

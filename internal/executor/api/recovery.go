@@ -39,7 +39,7 @@ var steps = map[wire.RecoveryStep]struct {
 	wire.StepNone:    {client.StepNone, "There is nothing to recover."},
 }
 
-const strangersAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
+const outsideAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
 	"Before you resume a halted lane or chain, use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` for the others."
 
 func recovering() *client.Problem {
@@ -89,7 +89,7 @@ func (x *exchange) sendRecovery(views []*wire.Recovery, refusal *client.Problem)
 	}
 	all.Next, all.Advice = steps[next].name, steps[next].advice
 	if next == wire.StepAdopt && len(all.Shards) == 0 {
-		all.Advice = strangersAdvice
+		all.Advice = outsideAdvice
 	}
 	x.sendValue(all)
 	return nil

@@ -119,7 +119,7 @@ func (o *object) slot(saved *order.Order, slot order.Slot) {
 	o.hex("signer", slot.Lane.Signer[:])
 	o.number("nonce", uint64(slot.Nonce))
 	mined := saved.Inclusion
-	if mined == nil || mined.Outcome == order.TakenByStranger || mined.Hash == (common.Hash{}) {
+	if mined == nil || mined.Outcome == order.TakenByOutsideTx || mined.Hash == (common.Hash{}) {
 		o.hex("tx_hash", saved.Newest().Hash[:])
 		return
 	}
@@ -173,7 +173,7 @@ func appendEvent(b []byte, e *order.Event, cursor string) []byte {
 	if e.State == order.Failed {
 		o.text("reason", string(e.Reason))
 	}
-	if e.Outcome != 0 && e.Outcome != order.TakenByStranger {
+	if e.Outcome != 0 && e.Outcome != order.TakenByOutsideTx {
 		o.text("outcome", e.Outcome.String())
 	}
 	o.text("cursor", cursor)

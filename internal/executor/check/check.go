@@ -101,9 +101,9 @@ type Result struct {
 	LeastGas uint64
 	// Failure says why the order did not pass. It has no reason if the cause is unknown.
 	Failure order.Failure
-	// Wick means that the failure is the trigger's own.
-	Wick    bool
-	Support wire.Support
+	// TriggerFalse means that it is the trigger that no longer holds, as after a brief move in price.
+	TriggerFalse bool
+	Support      wire.Support
 }
 
 func unknown(format string, args ...any) Result {
@@ -124,7 +124,7 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	result := Result{Passed: true, Gas: c.gas}
 	for i, at := range c.reads[len(c.after):] {
 		if verdict := c.condition(i, &answers[at]); verdict.Failure.Reason != order.Undecided {
-			if verdict.Wick = i == len(c.spec.Preconditions); answers[at].Agreed {
+			if verdict.TriggerFalse = i == len(c.spec.Preconditions); answers[at].Agreed {
 				verdict.Support = wire.Confirmed
 			}
 			return verdict

@@ -60,11 +60,11 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
-func TestOnlyAFailedTriggerIsAWick(t *testing.T) {
+func TestOnlyAFailedTriggerIsMarkedFalse(t *testing.T) {
 	var plan Plan
 	c := plan.Order(&order.Spec{Preconditions: []order.Condition{atMost(1, 5)}, Trigger: new(atMost(2, 5)), SkipSimulate: true}, common.Address{}, 1, nil)
 	holds, fails := chain.Answer{Status: chain.Answered, Data: make([]byte, 2*common.HashLength)}, chain.Answer{Status: chain.Reverted}
-	if !c.Result([]chain.Answer{holds, fails}).Wick || c.Result([]chain.Answer{fails, holds}).Wick {
+	if !c.Result([]chain.Answer{holds, fails}).TriggerFalse || c.Result([]chain.Answer{fails, holds}).TriggerFalse {
 		t.Fatal("the trigger and the precondition are not told apart")
 	}
 }

@@ -13,8 +13,8 @@ const (
 	spareSlots = 2
 	// maxSlotPrice bounds what an endpoint can make us believe of a slot. Under Amsterdam one costs about half of it.
 	maxSlotPrice = 200_000
-	// blindMargin is the least that is added for a call whose next block could not be simulated.
-	blindMargin = 200_000
+	// unsimulatedMargin is the least that is added for a call whose next block could not be simulated.
+	unsimulatedMargin = 200_000
 	// maxSlack is how many times the limit that it needs a call may be given, to save it a second check.
 	maxSlack = 2
 	// climb is how many times a limit is raised when the call does something else with it than with all the gas.
@@ -50,21 +50,21 @@ func (g Gas) Margin(need uint64, data []byte) uint64 {
 	return max(need, min(limit, g.ample()))
 }
 
-// Blind returns a limit for a call of which only the estimate is known. A thrifty order, one with a
-// max_fee, gets no more than Margin, since more gas would lower the price that it can offer.
-func (g Gas) Blind(estimate uint64, data []byte, thrifty bool) uint64 {
+// Unsimulated returns a limit for a call of which only the estimate is known. An order with a
+// max_fee gets no more than Margin, since more gas would lower the price that it can offer.
+func (g Gas) Unsimulated(estimate uint64, data []byte, hasMaxFee bool) uint64 {
 	limit := g.Margin(estimate, data)
-	if thrifty || estimate == params.TxGas || limit >= g.ample() {
+	if hasMaxFee || estimate == params.TxGas || limit >= g.ample() {
 		return limit
 	}
-	return min(limit+max(estimate, blindMargin), g.ample())
+	return min(limit+max(estimate, unsimulatedMargin), g.ample())
 }
 
 // Trial is what is known of one call's gas.
 type Trial struct {
-	Data     []byte
-	Estimate uint64
-	Thrifty  bool
+	Data      []byte
+	Estimate  uint64
+	HasMaxFee bool
 	// Tried is a limit that the call was simulated with, or zero. Own means that it was chosen for this
 	// very order, and not for the last one that called the same function.
 	Tried uint64
@@ -78,7 +78,7 @@ type Trial struct {
 func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 	// A call may fail only because of those before it in its series. A chain that charges the limit reports that as used.
 	if t.Ample == nil || !t.Ample.Succeeded || t.Ample.GasUsed >= g.ample()/2 && t.Estimate < g.ample()/4 || t.Tried != 0 && t.Limited == nil {
-		return max(g.Blind(t.Estimate, t.Data, t.Thrifty), g.ownTried(t)), true
+		return max(g.Unsimulated(t.Estimate, t.Data, t.HasMaxFee), g.ownTried(t)), true
 	}
 	need := max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
 	limit = g.Margin(need, t.Data)
@@ -93,7 +93,7 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 		return max(limit, min(climb*t.Tried, g.ample())), false
 	case *t.Limited != *t.Ample,
 		t.Tried < limit-(limit-need)/4, // It may have less than the whole margin, or it would chase small changes.
-		!t.Own && (t.Tried > maxSlack*limit || t.Thrifty && t.Tried > limit):
+		!t.Own && (t.Tried > maxSlack*limit || t.HasMaxFee && t.Tried > limit):
 		return limit, false
 	}
 	return t.Tried, true

@@ -44,17 +44,17 @@ func (d *decoder) outline(block *fastjson.Value) outline {
 // receipts from signers, and how many of them are agreed. The others rest on one endpoint, because no
 // second was prompt. It returns ErrNotFound if from is past the head. A journal may be given where
 // most of a large block is likely to be others'.
-func (c *Client) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, int, error) {
+func (c *Client) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal AttemptLookup) ([]wire.Block, int, error) {
 	return c.blocks(ctx, from, count, signers, journal, false)
 }
 
 // ConfirmBlocks is BlocksSoFar, but returns only agreed blocks. It waits for a slow endpoint until ctx ends.
-func (c *Client) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, error) {
+func (c *Client) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal AttemptLookup) ([]wire.Block, error) {
 	blocks, _, err := c.blocks(ctx, from, count, signers, journal, true)
 	return blocks, err
 }
 
-func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal, strict bool) ([]wire.Block, int, error) {
+func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal AttemptLookup, strict bool) ([]wire.Block, int, error) {
 	// A halted chain's head is too old for checks, but its blocks must still be followed.
 	head := c.current.Load()
 	if head == nil {
@@ -70,7 +70,7 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 	var counted []wire.Block
 	var agreed int
 	// An endpoint that is behind may be left on an orphan, so only a caller that can wait consults it.
-	q := c.inquire(agree.Blocks, func(e *endpoint) bool { return e.highest.Number >= last || strict && e.highest.Number >= from })
+	q := c.newFanOut(agree.Blocks, func(e *endpoint) bool { return e.highest.Number >= last || strict && e.highest.Number >= from })
 	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
 		list, itsFlaws, err := scanner{c, e, signers, journal}.blocks(ctx, from, int(last-from+1))
 		if len(list) == 0 {
@@ -84,7 +84,7 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 		// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer.
 		own := slices.IndexFunc(lists, func(list agree.Vote[[]wire.Block]) bool { return list.By == &e.record })
 		proved := own >= 0 && slices.ContainsFunc(lists[own].Value, func(b wire.Block) bool { return len(b.Receipts) > 0 })
-		silent := e.record.Standing(agree.Blocks) == agree.Silent
+		silent := e.record.Reputation(agree.Blocks) == agree.Silent
 		if strict && !silent || silent && (err != nil || proved) {
 			q.noteReply(e, err == nil || proved, err, began, now)
 		}
@@ -117,7 +117,7 @@ type scanner struct {
 	*Client
 	e       *endpoint
 	signers map[common.Address]bool
-	journal Journal
+	journal AttemptLookup
 }
 
 // blocks returns as many of the blocks as it can, with how each contradicts itself, and why

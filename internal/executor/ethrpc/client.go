@@ -92,8 +92,8 @@ type endpoint struct {
 	stopped bool
 	// excluded means that review has seen it to be wrong.
 	excluded bool
-	// well means reachable, and neither wrong, ill nor far behind.
-	well bool
+	// preferred means reachable, and neither wrong, penalised nor far behind.
+	preferred bool
 	// polled is set once the first poll has ended, and trouble is why the last one failed.
 	polled        bool
 	trouble       error
@@ -223,9 +223,9 @@ func (c *Client) review(now time.Time) {
 		if c.heads.needsProof(&e.view) {
 			signal(e.doubts)
 		}
-		e.well = e.reachable && !e.excluded && !e.ill && e.highest.Number+lag >= head.Number
+		e.preferred = e.reachable && !e.excluded && !e.penalised && e.highest.Number+lag >= head.Number
 		setFlag(e.metrics.up, e.reachable)
-		setFlag(e.metrics.well, e.well)
+		setFlag(e.metrics.preferred, e.preferred)
 		e.metrics.head.Set(float64(e.last.Number))
 	}
 	close(c.changed)
@@ -239,7 +239,7 @@ func (c *Client) best(suits func(*endpoint) bool) (best *endpoint) {
 		if !e.reachable || e.record.Wrong() || e.backingOff(now) || !suits(e) {
 			continue
 		}
-		if best == nil || e.well && !best.well || e.well == best.well && e.roundTrip < best.roundTrip {
+		if best == nil || e.preferred && !best.preferred || e.preferred == best.preferred && e.roundTrip < best.roundTrip {
 			best = e
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // Finalized returns the newest block that is agreed to have the "finalized" tag, or to lie below one that
 // has. It does not wait for a slow endpoint, whose earlier report stands in.
 func (c *Client) Finalized(ctx context.Context) (order.BlockRef, error) {
-	q, state := c.inquire(agree.Finality, anyEndpoint), empty
+	q, state := c.newFanOut(agree.Finality, anyEndpoint), empty
 	q.judge = func(time.Time) progress { return state }
 	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
 		if err := c.askFinal(ctx, e); err != nil {

@@ -139,7 +139,7 @@ func (h *heads) newest(now time.Time) (head chain.Head, expires time.Time, ok bo
 // A hard fork that adds a field looks like that until the others have its first block.
 func (h *heads) garbled(v *view) bool {
 	return v.wasIntact && !v.intact && slices.ContainsFunc(h.views, func(w *view) bool {
-		return w.intact && w.reachable && w.record.Standing(agree.Heads) == agree.Sound
+		return w.intact && w.reachable && w.record.Reputation(agree.Heads) == agree.Sound
 	})
 }
 
@@ -152,7 +152,7 @@ func (h *heads) mayBeIdle(v *view) bool {
 	if h.profile.Idling == chain.NeverIdles || h.sawEmpty || len(h.views) == 1 {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(h.views), func(w *view) bool { return w == v || w.record.Standing(agree.Heads) != agree.Sound })
+	others := slices.DeleteFunc(slices.Clone(h.views), func(w *view) bool { return w == v || w.record.Reputation(agree.Heads) != agree.Sound })
 	return len(others) == 0 || slices.ContainsFunc(others, func(w *view) bool { return w.highest.BlockRef == v.highest.BlockRef })
 }
 

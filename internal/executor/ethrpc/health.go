@@ -22,8 +22,8 @@ const (
 type health struct {
 	roundTrip time.Duration
 	answered  time.Time
-	// An ill endpoint is a last resort until its penalty is over and it has passed a poll.
-	ill        bool
+	// A penalised endpoint is a last resort until its penalty is over and it has passed a poll.
+	penalised  bool
 	penalty    time.Duration
 	penaltyEnd time.Time
 	backoff    time.Duration
@@ -39,21 +39,21 @@ func smooth(average, sample time.Duration) time.Duration {
 	return average + (min(sample, 8*average)-average)/8
 }
 
-// strike makes the endpoint ill. Requests that fail together count once.
-func (h *health) strike(now time.Time) {
-	if h.ill {
+// penalise makes the endpoint a last resort. Requests that fail together count once.
+func (h *health) penalise(now time.Time) {
+	if h.penalised {
 		return
 	}
 	if now.Sub(h.penaltyEnd) > forgiveAfter {
 		h.penalty = 0
 	}
 	h.penalty = min(max(2*h.penalty, minPenalty), maxPenalty)
-	h.ill, h.penaltyEnd = true, now.Add(h.penalty)
+	h.penalised, h.penaltyEnd = true, now.Add(h.penalty)
 }
 
 // fail records an error that is the endpoint's fault.
 func (h *health) fail(err error, now time.Time) {
-	h.strike(now)
+	h.penalise(now)
 	if !errors.Is(err, errRateLimited) || h.backingOff(now) {
 		return
 	}
@@ -68,4 +68,4 @@ func (h *health) fail(err error, now time.Time) {
 func (h *health) backingOff(now time.Time) bool { return now.Before(h.backoffEnd) }
 
 // pass records a poll that was answered promptly.
-func (h *health) pass(now time.Time) { h.ill = h.ill && now.Before(h.penaltyEnd) }
+func (h *health) pass(now time.Time) { h.penalised = h.penalised && now.Before(h.penaltyEnd) }

@@ -111,7 +111,7 @@ func (c *Client) advance(r *race, overdue bool) (*attempt, <-chan struct{}) {
 		return !slices.ContainsFunc(r.attempts, func(a *attempt) bool { return a.endpoint == e })
 	}
 	waiting := slices.ContainsFunc(r.attempts, func(a *attempt) bool { return !a.ended })
-	hopeful := slices.ContainsFunc(r.attempts, func(a *attempt) bool { return !a.ended && a.well })
+	hopeful := slices.ContainsFunc(r.attempts, func(a *attempt) bool { return !a.ended && a.preferred })
 	if hopeful && !overdue {
 		return nil, c.changed
 	}
@@ -119,9 +119,9 @@ func (c *Client) advance(r *race, overdue bool) (*attempt, <-chan struct{}) {
 	e := c.best(func(e *endpoint) bool { return untried(e) && r.suits(e) })
 	var changed <-chan struct{}
 	for _, other := range c.endpoints {
-		if untried(other) && (other.well || len(r.attempts) == 0) {
+		if untried(other) && (other.preferred || len(r.attempts) == 0) {
 			changed = c.changed
-			if (e == nil || !e.well) && other.well {
+			if (e == nil || !e.preferred) && other.preferred {
 				signal(other.nudges) // It may have the block, and not have told us yet.
 			}
 		}
@@ -131,7 +131,7 @@ func (c *Client) advance(r *race, overdue bool) (*attempt, <-chan struct{}) {
 		return nil, changed
 	case !waiting:
 		c.hedging.budget.earn()
-	case !hopeful && e.well: // Leaving a bad endpoint for a good one is not overload.
+	case !hopeful && e.preferred: // Leaving a bad endpoint for a good one is not overload.
 		e.metrics.hedges.Inc()
 	case overdue && c.hedging.budget.spend():
 		e.metrics.hedges.Inc()
@@ -146,11 +146,11 @@ func (c *Client) advance(r *race, overdue bool) (*attempt, <-chan struct{}) {
 	return a, c.changed
 }
 
-// won learns from a job's winner, and strikes the endpoints that it overtook.
+// won learns from a job's winner, and penalises the endpoints that it overtook.
 func (c *Client) won(r *race, winner *attempt) {
 	for _, a := range r.attempts {
 		if !a.ended && a.began.Before(winner.began) {
-			c.update(a.strike)
+			c.update(a.penalise)
 		}
 	}
 	c.mu.Lock()

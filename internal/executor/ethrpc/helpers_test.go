@@ -88,7 +88,7 @@ func (r *running) headAt(t testing.TB, number uint64) (head chain.Head) {
 }
 
 // Blocks takes agreed and tentative blocks alike.
-func (r *running) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal Journal) ([]wire.Block, error) {
+func (r *running) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal AttemptLookup) ([]wire.Block, error) {
 	blocks, _, err := r.BlocksSoFar(ctx, from, count, signers, journal)
 	return blocks, err
 }
@@ -102,4 +102,4 @@ func (r *running) holds(i int, condition func(*endpoint) bool) func() bool {
 	}
 }
 
-func isWell(e *endpoint) bool { return e.well }
+func isPreferred(e *endpoint) bool { return e.preferred }

@@ -125,7 +125,7 @@ func TestNoLieIsAgreedAndTheLiarIsNamed(t *testing.T) {
 					return (trader.step() || want.stops) && c.warns(want.kind, want.words)
 				})
 				must.Do(t, control.Heal(t.Context()))
-				eventually(t, "it is used again", func() bool { return trader.step() && len(c.raised.List()) == 0 && c.holds(0, isWell)() })
+				eventually(t, "it is used again", func() bool { return trader.step() && len(c.raised.List()) == 0 && c.holds(0, isPreferred)() })
 			})
 		}
 	}

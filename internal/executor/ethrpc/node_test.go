@@ -227,14 +227,14 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 			t.Errorf("receipts of strangers: %+v", block)
 		}
 		hashes := []common.Hash{crypto.Keccak256Hash(raws[1]), crypto.Keccak256Hash(raws[0])}
-		txs := must.Get(c.Strangers(ctx, head.BlockRef, hashes))
+		txs := must.Get(c.OutsideTxs(ctx, head.BlockRef, hashes))
 		if txs[0].Nonce != 1 || !txs[1].Call.Equal(order.Call{To: echo, Data: []byte{7}}) {
 			t.Errorf("transactions %+v", txs)
 		}
-		if byIndex, err := c.strangersByIndex(ctx, c.endpoints[0], head.BlockRef, hashes); err != nil || compareStrangers(txs, byIndex) != agree.Same {
+		if byIndex, err := c.outsideTxsByIndex(ctx, c.endpoints[0], head.BlockRef, hashes); err != nil || compareOutsideTxs(txs, byIndex) != agree.Same {
 			t.Errorf("by index: %+v, %v", byIndex, err)
 		}
-		if _, err := c.Strangers(ctx, head.BlockRef, []common.Hash{{1}}); err == nil {
+		if _, err := c.OutsideTxs(ctx, head.BlockRef, []common.Hash{{1}}); err == nil {
 			t.Error("a transaction that is not in the block was found")
 		}
 		eventually(t, "a transaction is found by its hash, and an unknown one is not", func() bool {

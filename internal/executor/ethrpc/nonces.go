@@ -16,7 +16,7 @@ import (
 func (c *Client) Nonces(ctx context.Context, signers []common.Address) ([]chain.Nonces, error) {
 	var votes []agree.Vote[[]chain.Nonces]
 	var result []chain.Nonces
-	q := c.inquire(agree.State, anyEndpoint)
+	q := c.newFanOut(agree.State, anyEndpoint)
 	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
 		nonces, err := c.noncesOn(ctx, e, signers)
 		if err != nil {

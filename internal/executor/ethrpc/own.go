@@ -21,8 +21,8 @@ const (
 	ownPatience = 5 * time.Second
 )
 
-// Journal returns the hashes of the attempts in each lane's unmined slots below the one given. It may leave any out.
-type Journal func(ctx context.Context, below []order.Slot) ([]common.Hash, error)
+// AttemptLookup returns the hashes of the attempts in each lane's unmined slots below the one given. It may leave any out.
+type AttemptLookup func(ctx context.Context, below []order.Slot) ([]common.Hash, error)
 
 var errUnaccounted = errors.New("the journal's attempts do not account for the nonces that the block used")
 

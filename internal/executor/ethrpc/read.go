@@ -88,23 +88,23 @@ func (c *Client) readPart(ctx context.Context, at order.BlockRef, queries []chai
 
 // reading is one batch of queries, and what each endpoint has said to them. It needs the client's lock.
 type reading struct {
-	*inquiry
+	*fanOut
 	queries []chain.Query
 	strict  bool
-	// compared indexes the queries that the inquiry puts to every endpoint.
-	compared []int
-	opinions []opinion
+	// compared indexes the queries that the fan-out puts to every endpoint.
+	compared  []int
+	responses []response
 }
 
-// opinion is an endpoint's answers, by query. Tested ones came with a canary.
-type opinion struct {
+// response is an endpoint's answers, by query. Tested ones came with a canary.
+type response struct {
 	by      *agree.Record
 	answers []chain.Answer
 	tested  []bool
 }
 
 func (c *Client) newReading(at order.BlockRef, queries []chain.Query, strict bool) *reading {
-	r := &reading{inquiry: c.inquire(agree.State, func(e *endpoint) bool { return e.has(at) }), queries: queries, strict: strict}
+	r := &reading{fanOut: c.newFanOut(agree.State, func(e *endpoint) bool { return e.has(at) }), queries: queries, strict: strict}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
@@ -175,7 +175,7 @@ func (r *reading) canaries(indexes []int) (canaries []canary) {
 // unanswered indexes the queries to which there is no tested answer.
 func (r *reading) unanswered() (open []int) {
 	for i := range r.queries {
-		if !slices.ContainsFunc(r.opinions, func(o opinion) bool { return o.tested[i] && o.answers[i].Status != chain.Unknown }) {
+		if !slices.ContainsFunc(r.responses, func(o response) bool { return o.tested[i] && o.answers[i].Status != chain.Unknown }) {
 			open = append(open, i)
 		}
 	}
@@ -183,11 +183,11 @@ func (r *reading) unanswered() (open []int) {
 }
 
 func (r *reading) enter(e *endpoint, indexes []int, answers []chain.Answer, tested bool) {
-	at := slices.IndexFunc(r.opinions, func(o opinion) bool { return o.by == &e.record })
+	at := slices.IndexFunc(r.responses, func(o response) bool { return o.by == &e.record })
 	if at < 0 {
-		at, r.opinions = len(r.opinions), append(r.opinions, opinion{&e.record, make([]chain.Answer, len(r.queries)), make([]bool, len(r.queries))})
+		at, r.responses = len(r.responses), append(r.responses, response{&e.record, make([]chain.Answer, len(r.queries)), make([]bool, len(r.queries))})
 	}
-	o := r.opinions[at]
+	o := r.responses[at]
 	for k, i := range indexes {
 		if o.answers[i].Status == chain.Unknown || tested && answers[k].Status != chain.Unknown {
 			o.answers[i], o.tested[i] = answers[k], tested
@@ -198,7 +198,7 @@ func (r *reading) enter(e *endpoint, indexes []int, answers []chain.Answer, test
 func (r *reading) count(i int, now time.Time) (chain.Answer, agree.Outcome) {
 	var room [4]agree.Vote[*chain.Answer]
 	votes := room[:0]
-	for _, o := range r.opinions {
+	for _, o := range r.responses {
 		votes = append(votes, agree.Vote[*chain.Answer]{By: o.by, Value: &o.answers[i], Untested: !o.tested[i]})
 	}
 	return chain.CountAnswers(r.panel, &r.queries[i], votes, now)

@@ -185,7 +185,7 @@ func (r *refusal) class() chain.Class {
 	return chain.Unanswered
 }
 
-// printable makes a stranger's text safe for logs and replies.
+// printable makes untrusted text safe for logs and replies.
 func printable(s string) string {
 	s = strings.Map(func(r rune) rune {
 		if r == unicode.ReplacementChar || !unicode.IsPrint(r) {

@@ -207,7 +207,7 @@ func TestRepliesAreMatchedByIDAndCompletedElsewhere(t *testing.T) {
 	for i := range queries {
 		queries[i] = chain.Query{Kind: chain.Balance, From: common.Address{19: byte(i)}}
 	}
-	eventually(t, "both endpoints are well", func() bool { return c.holds(0, isWell)() && c.holds(1, isWell)() })
+	eventually(t, "both endpoints are well", func() bool { return c.holds(0, isPreferred)() && c.holds(1, isPreferred)() })
 	for i, a := range c.Read(t.Context(), genesis, queries) {
 		if a.Status != chain.Answered || a.Number.Uint64() != uint64(i) {
 			t.Fatalf("answer %d: %+v", i, a)
@@ -430,7 +430,7 @@ func TestRetryOvertakesAHungSend(t *testing.T) {
 		for range 10 {
 			c.Send(t.Context(), testSigner, [][]byte{{1}}, false)
 		}
-		if got, want := scripts[home].requests.Load(), int64(13-endpoints); got != want || !c.holds(home, isWell)() {
+		if got, want := scripts[home].requests.Load(), int64(13-endpoints); got != want || !c.holds(home, isPreferred)() {
 			t.Errorf("with %d endpoints the signer's own got %d sends, want %d, and should stay well", endpoints, got, want)
 		}
 	}
@@ -439,7 +439,7 @@ func TestRetryOvertakesAHungSend(t *testing.T) {
 func TestOverloadIsNotDoubled(t *testing.T) {
 	c := New(profileOf(scriptedID), []string{"http://127.0.0.1", "http://127.0.0.1"}, slog.New(slog.DiscardHandler), nil, nil) // Never run.
 	for _, e := range c.endpoints {
-		e.reachable, e.well = true, true
+		e.reachable, e.preferred = true, true
 	}
 	const jobs = 1000
 	hedges := 0

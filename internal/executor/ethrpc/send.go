@@ -118,14 +118,14 @@ func (c *Client) pickRoute(signer common.Address, retry bool, tried []*endpoint)
 	if e == nil {
 		return nil
 	}
-	if home := c.best(func(e *endpoint) bool { return e == r.home }); home == nil || !home.well && e.well {
+	if home := c.best(func(e *endpoint) bool { return e == r.home }); home == nil || !home.preferred && e.preferred {
 		r.home, r.overtaken = e, 0
 	} else if untried(home) {
 		e = home
 	}
 	if retry && len(tried) == 0 && r.last != nil {
 		signal(r.last.nudges)
-		if other := c.best(func(e *endpoint) bool { return e != r.last }); other != nil && (other.well || !r.last.well) {
+		if other := c.best(func(e *endpoint) bool { return e != r.last }); other != nil && (other.preferred || !r.last.preferred) {
 			e = other
 		}
 		if r.overtaken++; r.overtaken >= maxOvertaken {

@@ -28,7 +28,7 @@ func startEndpoints(t testing.TB, chainID uint64, count int) (*running, *simchai
 	for i := range count {
 		eventually(t, "each endpoint is well", func() bool {
 			head, _ := c.Current()
-			return head.Number > 4 && c.holds(i, isWell)()
+			return head.Number > 4 && c.holds(i, isPreferred)()
 		})
 	}
 	return c, sim.Control()
@@ -75,7 +75,7 @@ func TestOneBadEndpointIsAvoidedUntilWell(t *testing.T) {
 				if !ok || c.Read(t.Context(), head.BlockRef, nonceQueries(50))[49].Status != chain.Answered {
 					return false
 				}
-				return head.Number > fault.Number+4 && c.favourite() != bad && !c.holds(bad, isWell)()
+				return head.Number > fault.Number+4 && c.favourite() != bad && !c.holds(bad, isPreferred)()
 			})
 			eventually(t, "a send gets through", func() bool {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -83,7 +83,7 @@ func TestOneBadEndpointIsAvoidedUntilWell(t *testing.T) {
 				return c.Send(ctx, testSigner, [][]byte{signed(9001, priced(0, echo, nil))}, false).Classes[0] == chain.Acknowledged
 			})
 			must.Do(t, control.Heal(t.Context()))
-			eventually(t, "the endpoint is well again", c.holds(bad, isWell))
+			eventually(t, "the endpoint is well again", c.holds(bad, isPreferred))
 		})
 	}
 }

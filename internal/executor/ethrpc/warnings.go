@@ -45,7 +45,7 @@ func (c *Client) warnings(now time.Time) (all []wire.Warning) {
 
 func (e *endpoint) silentOn() (agree.Subject, bool) {
 	for subject := range agree.Subjects {
-		if e.record.Standing(subject) == agree.Silent {
+		if e.record.Reputation(subject) == agree.Silent {
 			return subject, true
 		}
 	}
@@ -56,7 +56,7 @@ func (e *endpoint) silentOn() (agree.Subject, bool) {
 // amounts, or nils. It needs the lock.
 func (c *Client) finalityApart(now time.Time) (early, late *endpoint) {
 	for _, e := range c.endpoints {
-		if _, reported := e.record.Final(); !reported || e.record.Standing(agree.Finality) != agree.Sound {
+		if _, reported := e.record.Final(); !reported || e.record.Reputation(agree.Finality) != agree.Sound {
 			continue
 		}
 		if early == nil || e.unfinal < early.unfinal {

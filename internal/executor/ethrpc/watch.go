@@ -77,14 +77,14 @@ func (c *Client) nextPoll(e *endpoint, nudged bool) time.Time {
 	default:
 		gap = time.Second
 	}
-	if e.ill && e.reachable {
+	if e.penalised && e.reachable {
 		gap = min(gap, max(minPenalty/2, e.penaltyEnd.Sub(e.lastPoll)))
 	}
 	return e.lastPoll.Add(max(gap, e.backoffEnd.Sub(e.lastPoll)))
 }
 
 // poll asks for the chain ID and the head. It alone decides whether an endpoint is reachable, and
-// whether an ill one is well again.
+// whether a penalised one is preferred again.
 func (c *Client) poll(ctx context.Context, e *endpoint) {
 	c.mu.Lock()
 	prompt, timeout := 2*c.promptness(), agree.SilenceLimit
@@ -97,7 +97,7 @@ func (c *Client) poll(ctx context.Context, e *endpoint) {
 	overdue := time.AfterFunc(prompt, func() {
 		c.update(func(now time.Time) {
 			if e.polled && e.answered.Before(began) {
-				e.strike(now)
+				e.penalise(now)
 			}
 		})
 	})
@@ -146,7 +146,7 @@ func (c *Client) pollAnswered(e *endpoint, head chain.Head, intact bool, began, 
 	if wasPrompt {
 		e.pass(now)
 	} else if e.polled {
-		e.strike(now)
+		e.penalise(now)
 	}
 	if e.pushed.After(began) && head.Number <= e.last.Number {
 		return // The subscription's news is newer.

@@ -26,13 +26,13 @@ const (
 	accountsPeriod = 2 * time.Second
 )
 
-// Source is a chain, as ethrpc.Client reads it. Confirm, ConfirmBlocks and Strangers give only what
+// Source is a chain, as ethrpc.Client reads it. Confirm, ConfirmBlocks and OutsideTxs give only what
 // endpoints agree on, and may wait long for that.
 type Source interface {
 	// BlocksSoFar and ConfirmBlocks may return fewer than count, but always one.
 	BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, agreed int, err error)
 	ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error)
-	Strangers(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error)
+	OutsideTxs(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error)
 	Read(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
 	Confirm(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
 	// Try starts a Read and returns at once. Its answers come within ProbesTimeout, and need not be taken.
@@ -182,7 +182,7 @@ func (f *Follower) explain(ctx context.Context, blocks []wire.Block) ([]wire.Blo
 		for j := range b.Receipts {
 			hashes[j] = b.Receipts[j].Hash
 		}
-		txs, err := f.source.Strangers(ctx, b.Ref, hashes)
+		txs, err := f.source.OutsideTxs(ctx, b.Ref, hashes)
 		if err != nil {
 			return blocks[:i], fmt.Errorf("the transactions of block %d: %w", b.Ref.Number, err)
 		}

@@ -120,17 +120,17 @@ func (r *rig) Finalized(context.Context) (order.BlockRef, error) {
 	return *cmp.Or(r.final, new(ref(r.head+2))), r.finalErr
 }
 
-func (r *rig) Strangers(_ context.Context, block order.BlockRef, hashes []common.Hash) (strangers []wire.Stranger, _ error) {
+func (r *rig) OutsideTxs(_ context.Context, block order.BlockRef, hashes []common.Hash) (outsideTxs []wire.OutsideTx, _ error) {
 	if block == r.late {
 		return nil, errTimeout
 	}
 	data := make([]byte, 127<<10)
 	for i, hash := range hashes {
-		if strangers = append(strangers, wire.Stranger{Hash: hash}); i < 100 {
-			strangers[i].Call.Data = data
+		if outsideTxs = append(outsideTxs, wire.OutsideTx{Hash: hash}); i < 100 {
+			outsideTxs[i].Call.Data = data
 		}
 	}
-	return strangers, nil
+	return outsideTxs, nil
 }
 
 func (r *rig) answer(queries []chain.Query) (answers []chain.Answer) {
@@ -291,7 +291,7 @@ func TestABlockOfAnySizeIsReportedInBoundedParts(t *testing.T) {
 	}
 }
 
-func TestMoreBlocksOfStrangersThanOnePassCanFetchAreReported(t *testing.T) {
+func TestMoreBlocksOfOutsideTxsThanOnePassCanFetchAreReported(t *testing.T) {
 	r := newRig(t)
 	r.receipts, r.state.Explain, r.head, r.late = make([]wire.Receipt, 1), []common.Hash{{}}, 5, ref(4)
 	if seen := must.Get(r.observe()); len(seen.Blocks) != 2 || seen.At != (order.BlockRef{}) {

@@ -17,7 +17,7 @@ import (
 const (
 	// ProbesTimeout keeps slow trigger calls from holding up blocks for long.
 	ProbesTimeout = time.Second
-	// trialParts is the most reads that one ward has in flight.
+	// trialParts is the most reads that one quarantine has in flight.
 	trialParts = 16
 	// partGrowth is how much larger parts get after a trial that most passed, or smaller if not.
 	partGrowth = 4
@@ -33,7 +33,7 @@ type probes struct {
 	prompt []*probe
 	// doubted went unanswered among others, and slow went unanswered alone. They are kept apart
 	// so that many slow calls do not stand in the way of one that only met a passing fault.
-	doubted, slow ward
+	doubted, slow quarantine
 }
 
 type probe struct {
@@ -43,8 +43,8 @@ type probe struct {
 	trouble string
 }
 
-// ward holds probes that are set aside. They take turns at its trials, of which it runs one at a time.
-type ward struct {
+// quarantine holds probes that are set aside. They take turns at its trials, of which it runs one at a time.
+type quarantine struct {
 	waiting []*probe
 	parts   []part
 	// size is how many probes each part of the last trial had, and lead by how many the parts that
@@ -92,7 +92,7 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 			}
 		}
 	}
-	for _, w := range []*ward{&p.doubted, &p.slow} {
+	for _, w := range []*quarantine{&p.doubted, &p.slow} {
 		w.report(seen)
 		w.try(source, seen.At)
 	}
@@ -121,8 +121,8 @@ func (one *probe) reportUnreadable(why string, seen *wire.Observation) {
 	seen.Unreadable = append(seen.Unreadable, wire.Unreadable{Probe: one.digest, Detail: why})
 }
 
-// collect takes the parts of a ward's trial that have ended, and returns the probes that were answered.
-func (p *probes) collect(w *ward) (answered []*probe) {
+// collect takes the parts of a quarantine's trial that have ended, and returns the probes that were answered.
+func (p *probes) collect(w *quarantine) (answered []*probe) {
 	w.parts = slices.DeleteFunc(w.parts, func(tried part) bool {
 		var answers []chain.Answer
 		select {
@@ -152,12 +152,12 @@ func (p *probes) collect(w *ward) (answered []*probe) {
 	return answered
 }
 
-func (w *ward) admit(one *probe, answer *chain.Answer) {
+func (w *quarantine) admit(one *probe, answer *chain.Answer) {
 	one.trouble = "its call was not answered: " + answer.Detail
 	w.waiting = append(w.waiting, one)
 }
 
-func (w *ward) report(seen *wire.Observation) {
+func (w *quarantine) report(seen *wire.Observation) {
 	for _, one := range w.waiting {
 		one.reportUnreadable(one.trouble, seen)
 	}
@@ -169,8 +169,8 @@ func (w *ward) report(seen *wire.Observation) {
 }
 
 // try starts a trial unless one is running. Parts shrink until the slow calls stand alone, and grow
-// again while they are answered, so that the ward empties quickly after an outage.
-func (w *ward) try(source Source, at order.BlockRef) {
+// again while they are answered, so that the quarantine empties quickly after an outage.
+func (w *quarantine) try(source Source, at order.BlockRef) {
 	if len(w.parts) > 0 {
 		return
 	}

@@ -32,7 +32,7 @@ func (l *Lane) hindrance(s *slot, lastUnheld order.Nonce) string {
 	case l.held(s) && s.order.Nonce < lastUnheld:
 		return "it was held by a pause, and later nonces were waiting"
 	case l.held(s):
-	case s.doubt.Standing == evidence.Senders:
+	case s.doubt.Strength == evidence.Senders:
 		return fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)
 	case s.attempt.Fees.Gas > l.head.GasLimit:
 		return fmt.Sprintf("its gas limit is %d, and a block holds %d", s.attempt.Fees.Gas, l.head.GasLimit)

@@ -46,9 +46,9 @@ type intake struct {
 
 // Work takes a batch of due orders, or some whose failed checks are to be confirmed.
 func (l *Lane) Work(work *wire.Work, now time.Duration) {
-	if work.Hearing {
+	if work.CrossCheck {
 		for _, item := range work.Items {
-			l.hearings.ask(hearingCase{item: item, failedAt: work.MinBlock})
+			l.crossChecks.ask(crossCheckCase{item: item, failedAt: work.MinBlock})
 		}
 		return
 	}
@@ -198,7 +198,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 // gasLimit returns the ith item's gas limit, and whether it has been tried enough to be signed.
 func (in *intake) gasLimit(i int, estimate uint64, answers []chain.Answer) (uint64, bool) {
 	item := &in.work.Items[i]
-	trial := check.Trial{Data: item.Spec.Call.Data, Estimate: estimate, Thrifty: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
+	trial := check.Trial{Data: item.Spec.Call.Data, Estimate: estimate, HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
 	if in.places[i] >= 0 {
 		in.sizing.Fill(&trial, in.places[i], answers)
 	}

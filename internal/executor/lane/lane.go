@@ -6,7 +6,7 @@
 // a nonce or ends an order; the ledger does that when a block is final.
 //
 // Four activities run side by side, each with at most one request in flight: intake (new orders),
-// repair (rechecks, fee bumps and no-ops), hearings (which confirm failed checks) and broadcast.
+// repair (rechecks, fee bumps and no-ops), cross-checks (which confirm failed checks) and broadcast.
 //
 // A Lane has no goroutines, sockets or clocks, and is not safe for concurrent use. Every time is a
 // reading of the caller's monotonic clock, and is above zero.
@@ -86,14 +86,14 @@ type Lane struct {
 	// policySince is the first step under the present policy.
 	policySince time.Duration
 
-	market    market
-	signing   signing
-	intake    intake
-	repair    repair
-	broadcast broadcast
-	blocking  blocking
-	hearings  hearings
-	fence     fence
+	market      market
+	signing     signing
+	intake      intake
+	repair      repair
+	broadcast   broadcast
+	blocking    blocking
+	crossChecks crossChecks
+	fence       fence
 }
 
 // slot is an unmined slot. Only State makes one, from the journal's stream.
@@ -127,7 +127,7 @@ type slot struct {
 func New(cfg Config, world World) *Lane {
 	return &Lane{
 		cfg: cfg, world: world, slots: map[order.Nonce]*slot{}, batchLimit: maxBatch,
-		market: market{noopGas: plainGas}, broadcast: broadcast{window: maxWindow}, hearings: hearings{listed: map[order.ID]bool{}},
+		market: market{noopGas: plainGas}, broadcast: broadcast{window: maxWindow}, crossChecks: crossChecks{listed: map[order.ID]bool{}},
 	}
 }
 
@@ -147,7 +147,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.stepRepair()
 	l.fence.step(l)
 	l.stepIntake()
-	l.stepHearings()
+	l.stepCrossChecks()
 	switch {
 	case l.intake.work != nil || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
 		return busyPeriod
@@ -232,7 +232,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 		l.rechecked(j, answers)
 	} else if j := l.fence.job; j != nil && j.id == id {
 		l.fence.priced(l, answers)
-	} else if l.hearings.id == id {
+	} else if l.crossChecks.id == id {
 		l.heard(answers)
 	}
 }

@@ -255,7 +255,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (gas uint
 		s.doubt, s.restUntil = evidence.Doubt{}, l.now+restPeriod
 	default:
 		s.doubt = evidence.Doubt{}
-		return l.gas(&j.head).Blind(need, spec.Call.Data, !spec.MaxFee.IsZero()), true
+		return l.gas(&j.head).Unsimulated(need, spec.Call.Data, !spec.MaxFee.IsZero()), true
 	}
 	return gas, false
 }

@@ -47,7 +47,7 @@ func (j *judge) checkNeighbours(lane Lane, before, after claim) {
 		j.violate(staleEpoch, slotName(lane, after.nonce), "epoch %d opened it after epoch %d opened the one before", b, a)
 	}
 	chain := j.chains[lane.ChainID]
-	// Only a stranger's use of the key may be skipped.
+	// Only an outside use of the key may be skipped.
 	if after.nonce > before.nonce+1 && chain.nonceAt(lane.Signer, chain.head()) < after.nonce {
 		j.violate(journalHole, slotName(lane, before.nonce+1), "the journal skips to nonce %d", after.nonce)
 	}

@@ -56,7 +56,7 @@ func forPairs(signed []*story, visit func(before, after *story)) {
 
 func (j *judge) checkExclusive(before, after *story) {
 	if before.chain != after.chain {
-		// A stranger may have used a nonce before the order was given it. The order's turn then came later.
+		// An outside transaction may have used a nonce before the order was given it. The order's turn then came later.
 		if _, _, own := before.mined(); !own && before.last.Attempts[0].SignedAt >= after.firstUsed()-int64(j.Setup.ClockError) {
 			return
 		}

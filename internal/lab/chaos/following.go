@@ -5,8 +5,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 )
 
-// strayAtRestart uses a key while every store is down, which is how a journal that lost data would look.
-func strayAtRestart(t *trial) {
+// outsideTxAtRestart uses a key while every store is down, which is how a journal that lost data would look.
+func outsideTxAtRestart(t *trial) {
 	t.tolerated = []string{"nonce_taken"}
 	stores, signer := t.cluster.Names(devnet.RoleStore), t.info.Addresses[0]
 	t.fault(blocking("use a nonce of %s while every store is down", signer), func() {

@@ -46,7 +46,7 @@ func (t *trial) expectHalt(chosen func(client.Lane) bool) {
 			continue
 		}
 		t.expect(lane.Health == halted, "lane %s halted, and is now %s", idOf(lane), lane.Health)
-		// Its next nonce may move on, past those that a stranger used.
+		// Its next nonce may move on, past those that an outside transaction used.
 		t.await("a halted lane has no new slot", func(ctx context.Context) error {
 			for order, err := range t.api.Journal(ctx, lane.ChainID, lane.Signer, before[i].NextNonce) {
 				if err != nil {
@@ -79,7 +79,7 @@ func (t *trial) resumeLane(chainID uint64, signer common.Address) {
 	})
 }
 
-// stealNonce has a stranger use a key, and resumes the lane once it has halted.
+// stealNonce sends an outside transaction, and resumes the lane once it has halted.
 func (t *trial) stealNonce(chainID uint64, signer common.Address, byDelegation bool) {
 	t.fault(onChain(chainID, true, "use a nonce of %s, by delegation=%t", signer, byDelegation), func() {
 		t.useKey(chainID, signer, byDelegation)

@@ -68,7 +68,7 @@ var Scenarios = []Scenario{
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},
 	{Name: "outside-tx-twice", About: "strangers use two keys, which pauses the chain until it is resumed", play: haltTwoLanes, chainID: 9001},
 	{Name: "deep-reorg", About: "a final block is orphaned, which pauses the chain until it is resumed", play: orphanFinalBlock, chainID: 9001},
-	{Name: "outside-tx-at-restart", About: "a stranger uses a key while every store is down, which pauses every chain until it is resumed", play: strayAtRestart},
+	{Name: "outside-tx-at-restart", About: "a stranger uses a key while every store is down, which pauses every chain until it is resumed", play: outsideTxAtRestart},
 }
 
 func (s Scenario) rateFor(short bool) int {

@@ -70,22 +70,22 @@ func (r *rpcClient) serveConfirm(at order.BlockRef, queries []chain.Query) []cha
 func (r *rpcClient) serveQueries(at order.BlockRef, queries []chain.Query, strict bool) []chain.Answer {
 	c, now := r.chain, r.clock()
 	b, whole := c.blocks[at.Hash], strict || r.panel().InDispute(now)
-	type opinion struct {
+	type response struct {
 		*node
 		agree.Vote[*chain.Answer]
 	}
-	var opinions []opinion
+	var responses []response
 	r.consult(whole, func(n *node) bool { return n.head.descendsFrom(b) }, func(n *node, record *agree.Record, leads bool) {
 		if tested := leads || strict; tested && n.failsCanary() {
 			record.Refute("it failed a canary", now)
 		} else {
-			opinions = append(opinions, opinion{n, agree.Vote[*chain.Answer]{By: record, Untested: !tested}})
+			responses = append(responses, response{n, agree.Vote[*chain.Answer]{By: record, Untested: !tested}})
 		}
 	})
 	// A firing or a passing check may rest on one node that passes its canary, so there a lie that no canary
 	// shows needs a second fault to be caught out: that the others are slow. Such lies wait for company.
 	company := strict || slices.ContainsFunc(queries, func(q chain.Query) bool { return q.Kind == chain.Balance }) ||
-		slices.ContainsFunc(opinions, func(o opinion) bool { return o.lie == "" })
+		slices.ContainsFunc(responses, func(o response) bool { return o.lie == "" })
 	answers := make([]chain.Answer, len(queries))
 	for i := range queries {
 		q := &queries[i]
@@ -94,7 +94,7 @@ func (r *rpcClient) serveQueries(at order.BlockRef, queries []chain.Query, stric
 		}
 		truth, compared := c.answer(b, q), whole || q.Kind == chain.Nonce || q.Kind == chain.Estimate || q.Decisive || q.Kind == chain.Call && q.From == common.Address{}
 		var votes []agree.Vote[*chain.Answer]
-		for _, o := range opinions {
+		for _, o := range responses {
 			if compared || !o.Untested {
 				o.Value = o.falsify(q, truth, company && compared)
 				votes = append(votes, o.Vote)
@@ -163,15 +163,15 @@ func (r *rpcClient) serveNonces(signers []common.Address) ([]chain.Nonces, bool)
 	return extremes, extremes != nil
 }
 
-func (r *rpcClient) serveStrangers(at order.BlockRef, hashes []common.Hash) (strangers []wire.Stranger, ok bool) {
+func (r *rpcClient) serveOutsideTxs(at order.BlockRef, hashes []common.Hash) (outsideTxs []wire.OutsideTx, ok bool) {
 	var votes []agree.Vote[bool]
 	r.consult(true, func(n *node) bool { return n.head.descendsFrom(r.chain.blocks[at.Hash]) }, func(_ *node, record *agree.Record, _ bool) {
 		votes = append(votes, agree.Vote[bool]{By: record})
 	})
 	for _, hash := range hashes {
 		tx := r.chain.transactions[hash]
-		strangers = append(strangers, wire.Stranger{Hash: hash, Nonce: tx.nonce, Call: tx.call})
+		outsideTxs = append(outsideTxs, wire.OutsideTx{Hash: hash, Nonce: tx.nonce, Call: tx.call})
 	}
 	_, outcome := agree.Count(r.panel(), agree.Blocks, votes, func(_, _ bool) agree.Relation { return agree.Same }, r.clock())
-	return strangers, outcome == agree.Agreed
+	return outsideTxs, outcome == agree.Agreed
 }

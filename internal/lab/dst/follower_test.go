@@ -199,6 +199,6 @@ func (f *follower) Nonces(_ context.Context, signers []common.Address) ([]chain.
 	return fetch(f, func() ([]chain.Nonces, bool) { return f.serveNonces(signers) })
 }
 
-func (f *follower) Strangers(_ context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error) {
-	return fetch(f, func() ([]wire.Stranger, bool) { return f.serveStrangers(block, hashes) })
+func (f *follower) OutsideTxs(_ context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
+	return fetch(f, func() ([]wire.OutsideTx, bool) { return f.serveOutsideTxs(block, hashes) })
 }

@@ -232,7 +232,7 @@ func TestABalanceThatCannotBeReadIsNotSpentTwice(t *testing.T) {
 	})
 }
 
-func TestAReorgThatAddsAStrangerDoesNotStopTheFollower(t *testing.T) {
+func TestAReorgThatAddsAnOutsideTxDoesNotStopTheFollower(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.meddle(0, order.Call{})
 		w.await("the question about it", func() bool {

@@ -117,7 +117,7 @@ func TestLanesAreNotComparedAtTheParentOfAnUnfinishedBlock(t *testing.T) {
 	}, inParts)
 }
 
-func TestStrangersInAnyPartsOfABlockAreFound(t *testing.T) {
+func TestOutsideTxsInAnyPartsOfABlockAreFound(t *testing.T) {
 	for name, keys := range map[string][]int{"first": {0}, "middle": {1}, "last": {2}, "first and last": {0, 2}} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, publicPool, func(w *world, c *modelChain) {

@@ -191,7 +191,7 @@ func featuresOf(log releasedLog) map[string]bool {
 	for i, e := range log.Effects {
 		orders, _ := decodeAll[order.Order](e.Orders)
 		for _, o := range orders {
-			features[fmt.Sprint(states[o.ID], o.State, o.HasSlot(), o.Early, o.LastCheck != nil, o.Inclusion != nil && o.Inclusion.Outcome == order.TakenByStranger)] = true
+			features[fmt.Sprint(states[o.ID], o.State, o.HasSlot(), o.Scheduled, o.LastCheck != nil, o.Inclusion != nil && o.Inclusion.Outcome == order.TakenByOutsideTx)] = true
 			if states[o.ID] = o.State; o.Failure != nil {
 				add(o.State, o.HasSlot(), o.Failure.Reason, o.Failure.Reason == order.NonceTaken && o.Inclusion.Hash == [32]byte{})
 			}

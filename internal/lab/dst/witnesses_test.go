@@ -97,7 +97,7 @@ func TestOneWitnessKeepsCancelledStopsFromFiringAfterARollback(t *testing.T) {
 }
 
 // One voter never stops, but is cut off from the others while they go on. Their disks then go back
-// further than its own, so it leads, on connections whose testimonies are older than the loss.
+// further than its own, so it leads, on connections whose attestations are older than the loss.
 func TestALeaderThatNeverRestartedHearsWhatItLacks(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		stop := w.newOrder(c, 0)
@@ -208,7 +208,7 @@ func TestADeposedLeaderThatHearsOfLaterCommitsRaisesNoAlarm(t *testing.T) {
 		old.pause(3 * time.Second)
 		w.await("a later commit", func() bool { return signer.witnessed.Term > old.running.term })
 		w.confirms(w.submitPlain(c, 1)...)
-		// It wakes to this testimony before it hears of the new term.
+		// It wakes to this attestation before it hears of the new term.
 		old.running.witnesses.Hear(signer.Identity, signer.witnessed, old.running.monotonic())
 		require(old.running.leader == deposed && old.running.ledger.Lacks(signer.witnessed.TermID, signer.witnessed.Index), "the old leader knows better")
 		old.running.lead(func(dispatch.Clock) {})

@@ -183,7 +183,7 @@ func TestLessCapacityAndHalts(t *testing.T) {
 	r.eventually("the rest", func() bool { return r.receipt(behind) != nil })
 }
 
-func TestStrangersAtTheSignersKey(t *testing.T) {
+func TestOutsideTxsAtTheSignersKey(t *testing.T) {
 	r := newRig(t, gethLike)
 	ours := r.send(alice, 0)
 	outside := r.tx(alice, 0, data(nil), to(&bob.address))

@@ -28,10 +28,10 @@ func NewMemory() *Memory {
 	return m
 }
 
-// Last returns the node's testimony, which nobody may change.
+// Last returns the node's attestation, which nobody may change.
 func (m *Memory) Last() *wire.Commit { return m.last.Load() }
 
-// Remember replaces the commit. A leader shows one only once it has dealt with the node's testimony.
+// Remember replaces the commit. A leader shows one only once it has dealt with the node's attestation.
 func (m *Memory) Remember(commit *wire.Commit) {
 	m.last.Store(commit)
 	select {

@@ -2,7 +2,7 @@
 //
 // A leader shows them its newest commit, signed with its certificate's key. Each remembers the last
 // that it was shown. It names that when it connects to a store, and again when a store begins to lead,
-// so a leader has its testimony before any request or signature from it.
+// so a leader has its attestation before any request or signature from it.
 package witness
 
 import (
@@ -23,8 +23,8 @@ const (
 	blindPatience = 6 * time.Second
 )
 
-// Testimony is the newest commit that a witness has named. Its index is zero if it has named none.
-type Testimony struct {
+// Attestation is the newest commit that a witness has named. Its index is zero if it has named none.
+type Attestation struct {
 	Name   string
 	Commit wire.Commit
 }
@@ -39,7 +39,7 @@ type Panel struct {
 	// Sign makes a commit one that stores will believe.
 	Sign func(*wire.Commit)
 
-	heard []Testimony
+	heard []Attestation
 	// deadline is when the wait for the others ends, or zero while it has no end. An executor that
 	// names no commit may only have restarted with the stores, so it starts no countdown.
 	deadline time.Duration
@@ -57,7 +57,7 @@ func (p *Panel) Hear(who pki.Identity, commit wire.Commit, now time.Duration) {
 	name := who.Name
 	i := p.find(name)
 	if i < 0 {
-		p.heard = append(p.heard, Testimony{name, commit})
+		p.heard = append(p.heard, Attestation{name, commit})
 		return
 	}
 	// An executor that restarts has forgotten what it said, and that may not have been judged yet.
@@ -67,14 +67,14 @@ func (p *Panel) Hear(who pki.Identity, commit wire.Commit, now time.Duration) {
 }
 
 func (p *Panel) find(name string) int {
-	return slices.IndexFunc(p.heard, func(t Testimony) bool { return t.Name == name })
+	return slices.IndexFunc(p.heard, func(t Attestation) bool { return t.Name == name })
 }
 
 // Heard reports whether a node has testified.
 func (p *Panel) Heard(name string) bool { return p.find(name) >= 0 }
 
-// Testimonies returns them all, and a number that changes when they may have.
-func (p *Panel) Testimonies() (all []Testimony, changes uint64) { return p.heard, p.changes }
+// Attestations returns them all, and a number that changes when they may have.
+func (p *Panel) Attestations() (all []Attestation, changes uint64) { return p.heard, p.changes }
 
 // Complete reports whether every witness has been heard, or has had the time to be.
 func (p *Panel) Complete(now time.Duration) bool {

@@ -71,12 +71,12 @@ func TestAPanelWaitsOnlyBrieflyOnceAWitnessCouldRemember(t *testing.T) {
 	}
 }
 
-func TestAWitnessThatForgetsDoesNotWithdrawItsTestimony(t *testing.T) {
+func TestAWitnessThatForgetsDoesNotWithdrawItsAttestation(t *testing.T) {
 	var p Panel
 	for _, commit := range []wire.Commit{{Index: 9}, {Generation: 1, Index: 5}, {Index: 20}, {}} {
 		p.Hear(executor, commit, 0)
 	}
-	if all, _ := p.Testimonies(); len(all) != 1 || all[0].Commit.Index != 5 {
+	if all, _ := p.Attestations(); len(all) != 1 || all[0].Commit.Index != 5 {
 		t.Errorf("the panel holds %+v", all)
 	}
 }

@@ -94,7 +94,7 @@ func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
 // observationOps gives each block or part an operation of its own, so that orders can pass between them.
 func observationOps(seen *wire.Observation) (ops []ledger.Op) {
 	rest := *seen
-	rest.Unreadable, rest.Strangers = nil, nil
+	rest.Unreadable, rest.OutsideTxs = nil, nil
 	for len(rest.Blocks) > 1 {
 		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1]}})
 		rest.Blocks = rest.Blocks[1:]
@@ -142,26 +142,26 @@ func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {
 	}
 }
 
-// blindSpots holds each chain's unreadable trigger calls. Any goroutine may read it.
-type blindSpots map[uint64]map[common.Hash]*order.LastCheck
+// unreadableTriggers holds each chain's unreadable trigger calls. Any goroutine may read it.
+type unreadableTriggers map[uint64]map[common.Hash]*order.LastCheck
 
-func (l *Leader) blindSpots() blindSpots {
-	spots := blindSpots{}
+func (l *Leader) unreadableTriggers() unreadableTriggers {
+	byChain := unreadableTriggers{}
 	for _, c := range l.chains {
 		if len(c.unreadable) > 0 {
-			spots[c.state.ID] = c.unreadable
+			byChain[c.state.ID] = c.unreadable
 		}
 	}
-	return spots
+	return byChain
 }
 
 // shown returns an order as a client reads it. One whose trigger cannot be read says so as its last
 // check. That is not in the ledger, since a million orders may rest on one call.
-func (spots blindSpots) shown(o *order.Order) order.Redacted {
-	if o.State != order.Waiting || o.Early {
+func (byChain unreadableTriggers) shown(o *order.Order) order.Redacted {
+	if o.State != order.Waiting || o.Scheduled {
 		return order.Redact(o)
 	}
-	if unreadable := spots[o.Spec.ChainID]; unreadable != nil {
+	if unreadable := byChain[o.Spec.ChainID]; unreadable != nil {
 		if check := unreadable[o.Spec.Trigger.Probe.Digest()]; check != nil {
 			marked := *o
 			marked.LastCheck = check
@@ -174,7 +174,7 @@ func (spots blindSpots) shown(o *order.Order) order.Redacted {
 // lister is a peer that is being sent a listing from the disk.
 type lister struct {
 	Peer
-	blindSpots
+	unreadableTriggers
 }
 
 func (p lister) Send(m *wire.Message) {

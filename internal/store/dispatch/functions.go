@@ -124,8 +124,8 @@ func (f *functions) gas(spec *order.Spec) uint64 {
 	return 0
 }
 
-// witness returns an address other than the lane's that has passed a check of an order's function since a time, or zero.
-func (f *functions) witness(spec *order.Spec, ln *laneState, since time.Duration) common.Address {
+// otherSender returns an address other than the lane's that has passed a check of an order's function since a time, or zero.
+func (f *functions) otherSender(spec *order.Spec, ln *laneState, since time.Duration) common.Address {
 	if known := f.known[functionOf(spec)]; known != nil {
 		for _, other := range ln.chain.lanes {
 			if other != ln && known.signedAt[other.id.Signer] > since {

@@ -101,7 +101,7 @@ func (l *Leader) sendProposal() time.Duration {
 	}
 	// An entry in flight may do what is due.
 	idle := p.pendingBytes == 0 && len(p.paced) == 0
-	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledger.Due(l.timerMargin().Around(l.now.Wall).Earliest)) {
+	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledger.HasWork(l.timerMargin().Around(l.now.Wall).Earliest)) {
 		return never
 	}
 	if at := p.lastSent + proposalInterval; l.now.Monotonic < at {

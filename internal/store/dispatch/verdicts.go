@@ -26,13 +26,13 @@ const shownFor = 10 * time.Second
 type rulings struct {
 	list    []ledger.Ruling
 	tickets []*ticket
-	// hearing lists the orders whose failures the lane is to confirm.
-	hearing wire.Work
+	// crossCheck lists the orders whose failures the lane is to confirm.
+	crossCheck wire.Work
 }
 
 func (r *rulings) add(t *ticket, verdict *wire.Verdict, failure order.Failure) {
 	r.list = append(r.list, ledger.Ruling{
-		Order: t.order.ID, Revision: t.order.Spec.Revision, Block: verdict.Block, Failure: failure, Wick: verdict.Wick,
+		Order: t.order.ID, Revision: t.order.Spec.Revision, Block: verdict.Block, Failure: failure, TriggerFalse: verdict.TriggerFalse,
 	})
 }
 
@@ -77,8 +77,8 @@ func (l *Leader) counts(ln *laneState, t *ticket, item *wire.Item, verdict *wire
 	case standing == evidence.Own:
 		return true
 	case standing >= evidence.Unconfirmed && verdict.Support == wire.OneView:
-		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, Witness: l.queue.of(spec.ChainID).functions.witness(spec, ln, t.doubt.Since)}
-		ruled.hearing.MinBlock, ruled.hearing.Items = verdict.Block, append(ruled.hearing.Items, item)
+		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, OtherSender: l.queue.of(spec.ChainID).functions.otherSender(spec, ln, t.doubt.Since)}
+		ruled.crossCheck.MinBlock, ruled.crossCheck.Items = verdict.Block, append(ruled.crossCheck.Items, item)
 	}
 	if delay := (order.Failure{Reason: order.Undecided, Detail: unproven[standing] + verdict.Failure.Detail}); now-t.doubt.Since > shownFor && l.worthShowing(t.order, delay) {
 		ruled.add(t, verdict, delay)
@@ -88,7 +88,7 @@ func (l *Leader) counts(ln *laneState, t *ticket, item *wire.Item, verdict *wire
 }
 
 // unproven tells clients why a failed check has not ended their order.
-var unproven = map[evidence.Standing]string{
+var unproven = map[evidence.Strength]string{
 	evidence.Lone:        "its check failed, and has yet to be repeated: ",
 	evidence.Old:         "its check fails on a block that may be older than the order: ",
 	evidence.Unconfirmed: "its check fails, but no second endpoint confirms that: ",
@@ -105,12 +105,12 @@ func (l *Leader) noteRevert(ln *laneState, t *ticket, verdict *wire.Verdict) boo
 	return true
 }
 
-// heard takes the findings of a lane's hearing. One for an order that has moved on meanwhile is dropped.
+// heard takes the findings of a lane's cross-check. One for an order that has moved on meanwhile is dropped.
 func (l *Leader) heard(ln *laneState, findings []wire.Verdict) {
 	var ruled rulings
 	for i := range findings {
 		finding, t := &findings[i], l.queue.tickets[findings[i].Order]
-		if t == nil || t.in == nil || t.doubt.Standing < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+		if t == nil || t.in == nil || t.doubt.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
 			continue
 		}
 		if item, blockedBy := l.item(t); blockedBy == "" && item.Turn == finding.Turn {
@@ -155,8 +155,8 @@ func (l *Leader) provedPrompt(t *ticket) {
 }
 
 func (l *Leader) proposeRulings(ln *laneState, ruled rulings) {
-	if work := ruled.hearing; len(work.Items) > 0 {
-		work.Lane, work.Epoch, work.Hearing = ln.id, ln.state.Epoch, true
+	if work := ruled.crossCheck; len(work.Items) > 0 {
+		work.Lane, work.Epoch, work.CrossCheck = ln.id, ln.state.Epoch, true
 		ln.holder.Send(&wire.Message{Work: &work})
 	}
 	if len(ruled.list) == 0 {

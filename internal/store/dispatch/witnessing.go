@@ -15,7 +15,7 @@ const requestPatience = 2 * time.Second
 
 // witnessing is a leader's dealings with the witnesses of its shard.
 type witnessing struct {
-	// judged is the panel's count of changes when its testimonies were last held against the ledger.
+	// judged is the panel's count of changes when its attestations were last held against the ledger.
 	judged uint64
 	// accused means that a witness knows of a commit that the ledger lacks. Either the shard has gone
 	// back in time, or this leader has been deposed.
@@ -53,11 +53,11 @@ func (l *Leader) hearWitnesses() {
 	if l.cfg.Witnesses == nil || w.accused {
 		return
 	}
-	testimonies, changes := l.cfg.Witnesses.Testimonies()
+	attestations, changes := l.cfg.Witnesses.Attestations()
 	if w.judged == changes {
 		return
 	}
-	for _, t := range testimonies {
+	for _, t := range attestations {
 		if c := &t.Commit; l.lacks(c) {
 			w.accused = true
 			cause := fmt.Sprintf("the stores have gone back in time: %s saw entry %d of term %d committed, and they lack it", t.Name, c.Index, c.Term)

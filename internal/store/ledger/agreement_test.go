@@ -75,10 +75,10 @@ func TestAnAgreedBlockProvesNoGapWhileTheOneBeforeIsNotAgreed(t *testing.T) {
 	})
 }
 
-func TestStrangersThatOneEndpointShowsHaltUntilTheyAreRefutedOrAgreed(t *testing.T) {
+func TestOutsideTxsThatOneEndpointShowsHaltUntilTheyAreRefutedOrAgreed(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec("a"), wire.Saved)
-		b := r.block(firstBlock+1, stranger(laneA, 0, spec("a").Call))
+		b := r.block(firstBlock+1, outsideTx(laneA, 0, spec("a").Call))
 		r.showAlone(b, wrongDigest)
 		r.expectHalt(r.lane(laneA).Halt, true)
 		r.expectHalt(r.Chain(1).Halt, true)

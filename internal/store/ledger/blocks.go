@@ -79,7 +79,7 @@ func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
 	b.Moves[i].To, ln.Mined = end, end
 	c.unsavedFrom = min(c.unsavedFrom, b.Ref.Number)
 	if b.Ref.Number <= c.Final {
-		ln.Due, l.unsettled = end, true
+		ln.SettleTo, l.unsettled = end, true
 	}
 }
 
@@ -98,7 +98,7 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 			for nonce := m.From; nonce < min(m.To, ln.Next); nonce++ {
 				l.include(ln, nonce, nil)
 			}
-			ln.Mined, ln.Due, ln.Final = m.From, min(ln.Due, m.From), min(ln.Final, m.From)
+			ln.Mined, ln.SettleTo, ln.Final = m.From, min(ln.SettleTo, m.From), min(ln.Final, m.From)
 		}
 		if c.blocks = c.blocks[:last]; last > 0 {
 			c.Cursor = c.blocks[last-1].Ref
@@ -110,7 +110,7 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 func (l *Ledger) finalize(c *chain, final uint64) {
 	for number := max(c.Final+1, c.blocks[0].Ref.Number); number <= final; number++ {
 		for _, m := range c.block(number).Moves {
-			c.lane(m.Signer).Due, l.unsettled = m.To, true
+			c.lane(m.Signer).SettleTo, l.unsettled = m.To, true
 		}
 	}
 	c.Final = max(c.Final, final)
@@ -133,7 +133,7 @@ func (l *Ledger) settle(created int) {
 }
 
 func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
-	for ; ln.Final < ln.Due && used < budget; used++ {
+	for ; ln.Final < ln.SettleTo && used < budget; used++ {
 		if ln.Final == ln.Next && l.version >= 3 {
 			ln.skipFinal()
 			break
@@ -153,14 +153,14 @@ func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 	return used
 }
 
-// skipFinal passes a stranger's nonces beyond the journal. That waits until they are final: while a
+// skipFinal passes nonces that were used outside, beyond the journal. That waits until they are final: while a
 // reorg could free them, it might leave a gap that no slot fills.
 func (ln *lane) skipFinal() {
-	if ln.Due-ln.Next > maxUnseen*2 {
-		ln.Due = ln.Next // Only format 2 believed so many. The lane takes no more orders.
+	if ln.SettleTo-ln.Next > maxUnseen*2 {
+		ln.SettleTo = ln.Next // Only format 2 believed so many. The lane takes no more orders.
 	}
-	ln.ids = append(ln.ids, make([]order.ID, ln.Due-ln.Next)...)
-	ln.Next, ln.Final = ln.Due, ln.Due
+	ln.ids = append(ln.ids, make([]order.ID, ln.SettleTo-ln.Next)...)
+	ln.Next, ln.Final = ln.SettleTo, ln.SettleTo
 }
 
 func (l *Ledger) end(o *order.Order) {
@@ -171,7 +171,7 @@ func (l *Ledger) end(o *order.Order) {
 			o.State, o.Failure = order.Confirmed, nil
 		case order.CallReverted:
 			o.Failure = &order.Failure{Reason: order.Reverted, Detail: in.Revert}
-		case order.TakenByStranger:
+		case order.TakenByOutsideTx:
 			o.Failure = &order.Failure{Reason: order.NonceTaken, Detail: "its nonce was used without a transaction from the signer"}
 			if in.Hash != (common.Hash{}) {
 				o.Failure.Detail = "its nonce was used by outside transaction " + in.Hash.Hex()

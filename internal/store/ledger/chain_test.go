@@ -147,44 +147,44 @@ func TestATagWaitsAgainForAnOrderWhoseFinalBlockIsReorged(t *testing.T) {
 	})
 }
 
-// stranger returns the explained receipt of an outside transaction.
-func stranger(id order.LaneID, nonce order.Nonce, call order.Call) wire.Receipt {
-	tx := wire.Stranger{Hash: common.Hash{0xee, id.Signer[0], byte(nonce)}, Nonce: nonce, Call: call}
+// outsideTx returns the explained receipt of an outside transaction.
+func outsideTx(id order.LaneID, nonce order.Nonce, call order.Call) wire.Receipt {
+	tx := wire.OutsideTx{Hash: common.Hash{0xee, id.Signer[0], byte(nonce)}, Nonce: nonce, Call: call}
 	return wire.Receipt{Signer: id.Signer, Hash: tx.Hash, Tx: tx.Summary(id.Signer)}
 }
 
-func (r *rig) mineStranger(id order.LaneID, call order.Call) {
-	hash := stranger(id, 0, call).Hash
+func (r *rig) mineOutsideTx(id order.LaneID, call order.Call) {
+	hash := outsideTx(id, 0, call).Hash
 	seen := wire.Observation{Blocks: []wire.Block{r.block(r.Chain(1).Cursor.Number+1, wire.Receipt{Signer: id.Signer, Hash: hash})}}
 	if explain := r.observe(seen).Explain; !slices.Equal(explain, []common.Hash{hash}) {
 		r.Fatalf("asked to explain %v", explain)
 	}
-	seen.Blocks[0].Receipts[0] = stranger(id, 0, call)
+	seen.Blocks[0].Receipts[0] = outsideTx(id, 0, call)
 	r.observe(seen)
 }
 
-func TestStrangerTakesASlotOnlyOnceFinal(t *testing.T) {
+func TestOutsideTxTakesASlotOnlyOnceFinal(t *testing.T) {
 	run(t, func(r *rig) {
 		receipt := r.sent(laneA, "a")
-		r.mineStranger(laneA, order.Call{})
+		r.mineOutsideTx(laneA, order.Call{})
 		r.expect("a", order.Sent, "")
 		r.mineAt(firstBlock+1, receipt)
 		r.sent(laneB, "b")
 		if r.lane(laneA).Halt == "" || r.Chain(1).Halt != "" {
 			r.Fatal("one stranger halts its lane and no more")
 		}
-		r.mineStranger(laneB, order.Call{})
+		r.mineOutsideTx(laneB, order.Call{})
 		r.finalize()
 		r.expect("a", order.Confirmed, "")
 		r.expect("b", order.Failed, order.NonceTaken)
 	})
 }
 
-func TestStrangersOnTwoLanesAtOnceHaltEveryChain(t *testing.T) {
+func TestOutsideTxsOnTwoLanesAtOnceHaltEveryChain(t *testing.T) {
 	run(t, func(r *rig) {
 		r.do(ledger.Op{AddLanes: []order.LaneID{{ChainID: 2, Signer: laneA.Signer}}})
-		r.mineStranger(laneA, order.Call{})
-		r.mineStranger(laneB, order.Call{})
+		r.mineOutsideTx(laneA, order.Call{})
+		r.mineOutsideTx(laneB, order.Call{})
 		if r.finalize(); r.Chain(1).Halt == "" || r.Chain(2).Halt == "" {
 			r.Fatalf("%+v %+v", r.Chain(1), r.Chain(2))
 		}
@@ -193,20 +193,20 @@ func TestStrangersOnTwoLanesAtOnceHaltEveryChain(t *testing.T) {
 
 func TestALaneLeftHaltedDoesNotMakeALaterHaltTheChains(t *testing.T) {
 	run(t, func(r *rig) {
-		r.mineStranger(laneA, order.Call{})
+		r.mineOutsideTx(laneA, order.Call{})
 		r.finalize()
-		r.mineStranger(laneB, order.Call{})
+		r.mineOutsideTx(laneB, order.Call{})
 		if r.lane(laneA).Halt == "" || r.lane(laneB).Halt == "" || r.Chain(1).Halt != "" {
 			r.Fatalf("%+v", r.Chain(1))
 		}
 	})
 }
 
-func TestTheFirstStrangerWithAnOpenOrdersCallIsNamed(t *testing.T) {
+func TestTheFirstOutsideTxWithAnOpenOrdersCallIsNamed(t *testing.T) {
 	run(t, func(r *rig) {
 		var receipts []wire.Receipt
 		for i, key := range []string{"none", "b", "a", "b"} {
-			receipts = append(receipts, stranger(laneA, order.Nonce(i), spec(key).Call))
+			receipts = append(receipts, outsideTx(laneA, order.Nonce(i), spec(key).Call))
 		}
 		r.submit(spec("a"), wire.Saved)
 		r.submit(spec("b"), wire.Saved)
@@ -222,7 +222,7 @@ func TestAnOrderThatAWalletSpedUpEndsByThatTransaction(t *testing.T) {
 		r.sent(laneA, "a")
 		r.sent(laneA, "b")
 		r.submit(spec("twin", func(s *order.Spec) { s.Call = spec("a").Call }), wire.Saved)
-		ran, reverted := stranger(laneA, 0, spec("a").Call), stranger(laneA, 1, spec("b").Call)
+		ran, reverted := outsideTx(laneA, 0, spec("a").Call), outsideTx(laneA, 1, spec("b").Call)
 		reverted.Reverted = true
 		r.mine(ran, reverted)
 		r.finalize()
@@ -237,8 +237,8 @@ func TestAnOrderThatAWalletSpedUpEndsByThatTransaction(t *testing.T) {
 func TestOutsideTransactionsAreRecordedUntilAReorgUndoesThem(t *testing.T) {
 	run(t, func(r *rig) {
 		call := spec("forgotten").Call
-		r.mine(stranger(laneA, 0, call), stranger(laneA, 1, order.Call{To: laneA.Signer}))
-		r.mine(stranger(laneA, 2, call))
+		r.mine(outsideTx(laneA, 0, call), outsideTx(laneA, 1, order.Call{To: laneA.Signer}))
+		r.mine(outsideTx(laneA, 2, call))
 		if got := r.Outside(1); len(got) != 2 || got[1].Slot.Nonce != 2 || got[1].Call != call.Digest() || got[1].Inclusion.Block != r.Chain(1).Cursor {
 			r.Fatalf("%+v", got)
 		}
@@ -249,10 +249,10 @@ func TestOutsideTransactionsAreRecordedUntilAReorgUndoesThem(t *testing.T) {
 	})
 }
 
-func TestStrangerWithAnOpenOrdersCallPausesTheChain(t *testing.T) {
+func TestOutsideTxWithAnOpenOrdersCallPausesTheChain(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec("a"), wire.Saved)
-		r.mineStranger(laneA, spec("a").Call)
+		r.mineOutsideTx(laneA, spec("a").Call)
 		r.journal(r.write(laneB, "a", order.Original), ledger.ErrMode)
 	})
 }

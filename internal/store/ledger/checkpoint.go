@@ -119,7 +119,7 @@ func writeSorted(to Batch, writes []write) {
 func (cp *Checkpoint) index(written, o *order.Order) {
 	id := encodeID(o.ID)
 	if written == nil {
-		cp.set(keyKey(o.Spec.Key), id)
+		cp.set(indexKey(o.Spec.Key), id)
 	}
 	if o.HasSlot() && (written == nil || !written.HasSlot()) {
 		cp.set(slotKey(o.Slot()), id)

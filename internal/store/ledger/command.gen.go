@@ -670,7 +670,7 @@ func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Failure")
 		return
 	}
-	o = msgp.AppendBool(o, z.Wick)
+	o = msgp.AppendBool(o, z.TriggerFalse)
 	return
 }
 
@@ -715,9 +715,9 @@ func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Wick, bts, err = msgp.ReadBoolBytes(bts)
+		z.TriggerFalse, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Wick")
+			err = msgp.WrapError(err, "TriggerFalse")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

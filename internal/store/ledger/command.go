@@ -72,8 +72,8 @@ type Ruling struct {
 	Revision uint64
 	Block    uint64
 	Failure  order.Failure
-	// Wick means that the failure is the trigger's own.
-	Wick bool
+	// TriggerFalse means that it is the trigger that no longer holds, as after a brief move in price.
+	TriggerFalse bool
 }
 
 // Outcome is what came of one Op.

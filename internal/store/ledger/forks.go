@@ -82,7 +82,7 @@ func (l *Ledger) restartLane(ln *lane, nonce order.Nonce) {
 	for reopened := nonce; reopened < ln.Mined; reopened++ {
 		l.include(ln, reopened, nil)
 	}
-	ln.Mined, ln.Due, ln.Final = nonce, nonce, nonce
+	ln.Mined, ln.SettleTo, ln.Final = nonce, nonce, nonce
 }
 
 // forgottenSlots returns the orders in a lane's slots from a nonce up to its base.

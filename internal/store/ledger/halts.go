@@ -11,8 +11,8 @@ import (
 // Every halt from following begins as a doubt, and lifts when the doubt ends. It stays for an
 // operator only once it is proved: by agreed receipts, or by a final block.
 
-// waryBlocks is how long after a restart of every store a forgotten signature may still be mined unnoticed.
-const waryBlocks = 256
+// restartWindowBlocks is how long after a restart of every store a forgotten signature may still be mined unnoticed.
+const restartWindowBlocks = 256
 
 // haltable is a lane or a chain.
 type haltable struct {
@@ -41,8 +41,8 @@ func (h haltable) suspect(why string) {
 	*h.doubt = doubt{Why: why, Lifts: lifts && why != ""}
 }
 
-// convict halts until an operator resumes, unless one has done so from the same doubt.
-func (h haltable) convict(why string) {
+// haltUntilResumed halts until an operator resumes, unless one has done so from the same doubt.
+func (h haltable) haltUntilResumed(why string) {
 	switch {
 	case h.held():
 	case why == h.Why:
@@ -86,14 +86,14 @@ func (l *Ledger) prove(c *chain, b *block, inferred bool) {
 		}
 		a.Proved = true
 		c.changed(b)
-		ln.haltable().convict(a.Why)
+		ln.haltable().haltUntilResumed(a.Why)
 		why := a.Shard
-		if why == "" && ln.Halt != "" && c.otherLaneStrayed(a.Signer) {
+		if why == "" && ln.Halt != "" && c.otherLaneUsedOutside(a.Signer) {
 			why = fmt.Sprintf("two lanes of chain %d have nonces that the journal cannot explain, so it may have lost data", c.ID)
 		}
 		if why != "" {
 			for _, each := range l.chains { // They share the journal.
-				each.haltable().convict(why)
+				each.haltable().haltUntilResumed(why)
 			}
 		}
 	}
@@ -106,9 +106,9 @@ func (l *Ledger) proveInferred(c *chain, final uint64) {
 	}
 }
 
-// otherLaneStrayed reports whether another lane is halted for a block that is not final yet. One
-// stranger may be a person with the key, but two at once suggest a journal that lost data.
-func (c *chain) otherLaneStrayed(signer common.Address) bool {
+// otherLaneUsedOutside reports whether another lane is halted for a block that is not final yet. One
+// outside transaction may come from a person with the key, but two at once suggest a journal that lost data.
+func (c *chain) otherLaneUsedOutside(signer common.Address) bool {
 	blocks := c.unfinal()
 	for i := range blocks {
 		if slices.ContainsFunc(blocks[i].Alarms, func(a alarm) bool { return a.Proved && a.Signer != signer && c.lane(a.Signer).Halt != "" }) {

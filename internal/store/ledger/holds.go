@@ -11,7 +11,7 @@ import (
 // The chain shows the first, and only its client knows the second. An order whose call an outside
 // transaction has made may have run too, until that is adopted, dismissed or reorganised away.
 
-func hold(o *order.Order, why order.Hold) { o.State, o.Early, o.Hold = order.Waiting, true, why }
+func hold(o *order.Order, why order.Hold) { o.State, o.Scheduled, o.Hold = order.Waiting, true, why }
 
 func heldInDoubt(o *order.Order) bool { return o.Hold == order.InDoubt || o.Hold == order.Wanted }
 
@@ -53,9 +53,9 @@ func (l *Ledger) release(o *order.Order) *order.Order {
 }
 
 func (l *Ledger) unhold(o *order.Order) {
-	o.State, o.Early, o.Hold = startState(o.Spec), false, 0
+	o.State, o.Scheduled, o.Hold = startState(o.Spec), false, 0
 	if o.Spec.NotBefore > l.time.Earliest {
-		o.State, o.Early = order.Waiting, true
+		o.State, o.Scheduled = order.Waiting, true
 	}
 }
 
@@ -73,7 +73,7 @@ func (l *Ledger) endDoubt(o *order.Order) {
 	l.update(o, func(o *order.Order) {
 		switch {
 		case o.Failure != nil:
-			o.State, o.Early, o.Hold = order.Failed, false, 0
+			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
 		case o.Hold == order.Wanted && !l.recovery.revised(o.Spec):
 			l.unhold(o)
 		default:

@@ -79,7 +79,7 @@ type chain struct {
 // lane is a lane's state with its recent slots.
 type lane struct {
 	laneRecord
-	// ids[i] is the order at nonce Base+i, or zero where a stranger had the nonce. It ends at Next.
+	// ids[i] is the order at nonce Base+i, or zero where an outside transaction had the nonce. It ends at Next.
 	ids []order.ID
 }
 

@@ -40,7 +40,7 @@ func (c *chain) compare(account *wire.Account, pools bool) {
 	ln.Balance = account.Balance
 	if !ln.Started {
 		if n := account.Nonce; account.Quiet {
-			ln.Started, ln.First, ln.Base, ln.Final, ln.Due, ln.Mined, ln.Next = true, n, n, n, n, n, n
+			ln.Started, ln.First, ln.Base, ln.Final, ln.SettleTo, ln.Mined, ln.Next = true, n, n, n, n, n, n
 		}
 		return
 	}
@@ -120,7 +120,7 @@ func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
 func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
 	l.recovery.noteUnseen(ln.ID)
 	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
-		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByStranger})
+		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByOutsideTx})
 	}
 	l.advance(c, ln, end)
 }

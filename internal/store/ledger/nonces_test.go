@@ -72,7 +72,7 @@ func TestAHaltForANonceLiftsWhenTheNonceIsTakenBack(t *testing.T) {
 func TestAnAbsurdNonceStopsOnlyItsLaneEvenIfResumed(t *testing.T) {
 	run(t, func(r *rig) {
 		r.sent(laneA, "a")
-		r.mine(r.sent(laneB, "b"), stranger(laneA, 1<<40, order.Call{}))
+		r.mine(r.sent(laneB, "b"), outsideTx(laneA, 1<<40, order.Call{}))
 		for range 3 {
 			r.sight(laneA, 1<<40, many)
 			r.finalize()
@@ -86,7 +86,7 @@ func TestAnAbsurdNonceStopsOnlyItsLaneEvenIfResumed(t *testing.T) {
 	})
 }
 
-func TestResumedLaneSkipsAStrangersNonceOnlyOnceFinal(t *testing.T) {
+func TestResumedLaneSkipsAnOutsideTxsNonceOnlyOnceFinal(t *testing.T) {
 	run(t, func(r *rig) {
 		const used = 100_000
 		r.sight(laneA, used, 1)
@@ -131,7 +131,7 @@ func TestNonceReadFromALaterBlockTakesNoSlotWhateverTheClock(t *testing.T) {
 		if r.Order("c").Ended() {
 			r.Fatal("a few readings ended an order")
 		}
-		// A nonce that no receipt ever accounts for was a stranger's after all.
+		// A nonce that no receipt ever accounts for was used outside after all.
 		r.sight(laneA, 3, few)
 		r.expect("c", order.Failed, order.NonceTaken)
 		r.expectHalt(r.lane(laneA).Halt, true)
@@ -181,14 +181,14 @@ func (r *rig) restartEveryStore() {
 func TestOneUnexplainedNonceAfterATotalRestartHaltsEveryChain(t *testing.T) {
 	forgotten := spec("forgotten").Call
 	for name, show := range map[string]func(*rig){
-		"mined":   func(r *rig) { r.mineStranger(laneA, forgotten); r.compare(1, 0) },
+		"mined":   func(r *rig) { r.mineOutsideTx(laneA, forgotten); r.compare(1, 0) },
 		"pending": func(r *rig) { r.compare(1, 0); r.compare(1, 0) },
 		"pending, then mined": func(r *rig) {
 			r.compare(1, 0)
-			r.mineStranger(laneA, order.Call{})
+			r.mineOutsideTx(laneA, order.Call{})
 			r.compare(1, 0)
 		},
-		"mined from a private pool": func(r *rig) { r.compare(0, 0); r.mineStranger(laneA, forgotten) },
+		"mined from a private pool": func(r *rig) { r.compare(0, 0); r.mineOutsideTx(laneA, forgotten) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			run(t, func(r *rig) {

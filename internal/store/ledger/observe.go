@@ -47,7 +47,7 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	followed := l.believe(c, seen)
 	l.reviewHalts(c)
 	if followed.Compared && c.Restarted {
-		c.Restarted, c.WaryUntil = false, c.Cursor.Number+waryBlocks
+		c.Restarted, c.RestartWindowEnd = false, c.Cursor.Number+restartWindowBlocks
 	}
 	return followed
 }

@@ -15,7 +15,7 @@ import (
 // These replay the observations in log entries of formats 1 and 2, which believed one endpoint.
 // Their effect must never change.
 
-// receiptPatience is how long a used nonce may lack a receipt before it counts as a stranger's.
+// receiptPatience is how long a used nonce may lack a receipt before it counts as used outside.
 const receiptPatience = 3 * time.Second
 
 // observe2 brings a chain up to what its follower saw. It returns nil for a fenced follower.
@@ -32,13 +32,13 @@ func (l *Ledger) observe2(seen *wire.Observation) *Followed {
 		c.Final = min(seen.Final.Number, seen.Blocks[0].Ref.Number)
 		c.push(seen.Blocks[0].Ref, true)
 	}
-	next, strangers := c.Cursor.Number+1, seen.Strangers
+	next, outsideTxs := c.Cursor.Number+1, seen.OutsideTxs
 	for i := range seen.Blocks {
-		if stopped := l.follow2(c, &seen.Blocks[i], strangers); stopped != nil {
+		if stopped := l.follow2(c, &seen.Blocks[i], outsideTxs); stopped != nil {
 			stopped.Stopped = true
 			return stopped
 		}
-		next, strangers = seen.Blocks[i].Ref.Number+1, nil // They are all of the first block.
+		next, outsideTxs = seen.Blocks[i].Ref.Number+1, nil // They are all of the first block.
 	}
 	// While the next block lacks parts, some lanes are past the cursor.
 	atCursor := seen.At == c.Cursor && c.newest().Ref == c.Cursor
@@ -58,7 +58,7 @@ func (l *Ledger) observe2(seen *wire.Observation) *Followed {
 
 // follow2 makes b the cursor unless it is remembered already, or is a part with more to come. If it
 // cannot, it says what it needs.
-func (l *Ledger) follow2(c *chain, b *wire.Block, strangers []wire.Stranger) *Followed {
+func (l *Ledger) follow2(c *chain, b *wire.Block, outsideTxs []wire.OutsideTx) *Followed {
 	number := b.Ref.Number
 	if known := c.block(number); known != nil && known.Ref == b.Ref {
 		return nil
@@ -76,7 +76,7 @@ func (l *Ledger) follow2(c *chain, b *wire.Block, strangers []wire.Stranger) *Fo
 		}
 	}
 	begun.Parts, c.unsavedFrom = 0, min(c.unsavedFrom, number) // No later part may follow one that fails.
-	uses, unexplained := l.explain2(c, b.Receipts, strangers, begun)
+	uses, unexplained := l.explain2(c, b.Receipts, outsideTxs, begun)
 	if len(unexplained) > 0 {
 		return &Followed{Next: number, Explain: unexplained}
 	}
@@ -91,7 +91,7 @@ func (l *Ledger) follow2(c *chain, b *wire.Block, strangers []wire.Stranger) *Fo
 	} else {
 		c.Cursor = b.Ref
 	}
-	l.suspectLostJournal2(c, strangers)
+	l.suspectLostJournal2(c, outsideTxs)
 	return nil
 }
 
@@ -120,14 +120,14 @@ func (l *Ledger) link2(c *chain, b *wire.Block) *Followed {
 	return nil
 }
 
-// explain2 finds each receipt's nonce, from the journal or else from strangers. If strangers lacks
+// explain2 finds each receipt's nonce, from the journal or else from outside transactions. If outsideTxs lacks
 // any, it asks for all of the block's: the follower's next answer holds only what it was asked for.
 // It skips the lanes that have moved in begun, since a new follower starts a block from its first part.
-func (l *Ledger) explain2(c *chain, receipts []wire.Receipt, strangers []wire.Stranger, begun *block) (uses []use, unexplained []common.Hash) {
+func (l *Ledger) explain2(c *chain, receipts []wire.Receipt, outsideTxs []wire.OutsideTx, begun *block) (uses []use, unexplained []common.Hash) {
 	expected, complete := map[*lane]order.Nonce{}, true
-	nonceOf := make(map[common.Hash]order.Nonce, len(strangers))
-	for i := range strangers {
-		nonceOf[strangers[i].Hash] = strangers[i].Nonce
+	nonceOf := make(map[common.Hash]order.Nonce, len(outsideTxs))
+	for i := range outsideTxs {
+		nonceOf[outsideTxs[i].Hash] = outsideTxs[i].Nonce
 	}
 	var ln *lane
 	for i := range receipts {
@@ -169,7 +169,7 @@ func (l *Ledger) consume2(c *chain, u use) {
 	inclusion := &order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee}
 	switch {
 	case u.attempt == nil:
-		inclusion = &order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, Outcome: order.TakenByStranger}
+		inclusion = &order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, Outcome: order.TakenByOutsideTx}
 		c.halt2(ln, fmt.Sprintf("nonce %d was used by transaction %s, which the journal does not hold", u.nonce, receipt.Hash))
 	case u.attempt.Kind == order.Noop:
 		inclusion.Outcome = order.NoopMined
@@ -195,7 +195,7 @@ func (l *Ledger) consumeUnseen2(c *chain, ln *lane, end order.Nonce) {
 		c.haltForUnseen(ln, ln.Mined)
 	}
 	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
-		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByStranger})
+		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByOutsideTx})
 	}
 	l.advance(c, ln, end)
 }
@@ -213,7 +213,7 @@ func (l *Ledger) compare2(c *chain, account *wire.Account) {
 	ln.Balance = account.Balance
 	if !ln.Started {
 		if n := account.Nonce; account.Quiet {
-			ln.Started, ln.First, ln.Base, ln.Final, ln.Due, ln.Mined, ln.Next = true, n, n, n, n, n, n
+			ln.Started, ln.First, ln.Base, ln.Final, ln.SettleTo, ln.Mined, ln.Next = true, n, n, n, n, n, n
 		}
 		return
 	}
@@ -248,7 +248,7 @@ func (ln *lane) believed(nonce order.Nonce, now order.Time) order.Nonce {
 	return ln.Mined
 }
 
-// halt2 stops a lane. One stranger may be a person with the key; two suggest a journal that lost data.
+// halt2 stops a lane. One outside transaction may come from a person with the key; two suggest a journal that lost data.
 func (c *chain) halt2(ln *lane, why string) {
 	if ln.Halt != "" {
 		return
@@ -259,10 +259,10 @@ func (c *chain) halt2(ln *lane, why string) {
 	ln.Halt = why
 }
 
-// suspectLostJournal2 pauses the chain if a stranger made the very call of an order that we may
+// suspectLostJournal2 pauses the chain if an outside transaction made the very call of an order that we may
 // still send: that is how a forgotten slot would look.
-func (l *Ledger) suspectLostJournal2(c *chain, strangers []wire.Stranger) {
-	if c.Halt != "" || len(strangers) == 0 {
+func (l *Ledger) suspectLostJournal2(c *chain, outsideTxs []wire.OutsideTx) {
+	if c.Halt != "" || len(outsideTxs) == 0 {
 		return
 	}
 	type call struct {
@@ -270,11 +270,11 @@ func (l *Ledger) suspectLostJournal2(c *chain, strangers []wire.Stranger) {
 		value uint256.Int
 		data  string
 	}
-	made := make(map[call]int, len(strangers))
-	for i, s := range slices.Backward(strangers) {
+	made := make(map[call]int, len(outsideTxs))
+	for i, s := range slices.Backward(outsideTxs) {
 		made[call{s.Call.To, s.Call.Value, string(s.Call.Data)}] = i
 	}
-	first := len(strangers) // The first stranger is named, whatever the order of the scan.
+	first := len(outsideTxs) // The first outside transaction is named, whatever the order of the scan.
 	for o := range l.orders.byID.all {
 		if !resident(o) || o.Spec.ChainID != c.ID {
 			continue
@@ -283,8 +283,8 @@ func (l *Ledger) suspectLostJournal2(c *chain, strangers []wire.Stranger) {
 			first = min(first, i)
 		}
 	}
-	if first < len(strangers) {
-		c.Halt = fmt.Sprintf("transaction %s is not in the journal but makes an open order's call, so the journal may have lost data", strangers[first].Hash)
+	if first < len(outsideTxs) {
+		c.Halt = fmt.Sprintf("transaction %s is not in the journal but makes an open order's call, so the journal may have lost data", outsideTxs[first].Hash)
 	}
 }
 

@@ -20,11 +20,11 @@ func (r *rig) replay(seen wire.Observation) {
 func TestAnObservationOfFormat2KeepsItsEffect(t *testing.T) {
 	run(t, func(r *rig) {
 		r.sent(laneA, "a")
-		receipt := stranger(laneA, 0, spec("a").Call)
+		receipt := outsideTx(laneA, 0, spec("a").Call)
 		receipt.Tx = nil
 		b := r.block(firstBlock+1, receipt)
 		r.replay(wire.Observation{
-			Blocks: []wire.Block{b}, Strangers: []wire.Stranger{{Hash: receipt.Hash, Call: spec("a").Call}},
+			Blocks: []wire.Block{b}, OutsideTxs: []wire.OutsideTx{{Hash: receipt.Hash, Call: spec("a").Call}},
 			At: b.Ref, Accounts: []wire.Account{{Signer: laneB.Signer, Nonce: 1}}, Final: &b.Ref,
 		})
 		r.expect("a", order.Failed, order.NonceTaken)

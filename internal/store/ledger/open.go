@@ -64,12 +64,12 @@ func (l *Ledger) loadLanes() (included []order.ID) {
 		mustDecode(value, &ln.laneRecord)
 		c := l.chains[ln.ID.ChainID]
 		c.lanes = append(c.lanes, ln)
-		l.unsettled = l.unsettled || ln.Final < ln.Due
+		l.unsettled = l.unsettled || ln.Final < ln.SettleTo
 		ln.ids = make([]order.ID, ln.Next-ln.Base)
 		for key, id := range l.disk.Scan(slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Base}), slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Next})) {
 			ln.ids[order.Nonce(lastNumber(key))-ln.Base] = decodeID(id)
 		}
-		if ln.Strayed <= ln.Final {
+		if ln.TakenBelow <= ln.Final {
 			included = append(included, ln.ids[ln.Final-ln.Base:min(ln.Mined, ln.Next)-ln.Base]...)
 		}
 	}

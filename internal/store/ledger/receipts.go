@@ -17,7 +17,7 @@ type use struct {
 	lane    *lane
 	nonce   order.Nonce
 	receipt *wire.Receipt
-	// attempt is nil for a stranger's transaction.
+	// attempt is nil for an outside transaction.
 	attempt *order.Attempt
 	// position is how many of the lane's receipts come before it in its block.
 	position int
@@ -112,13 +112,13 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		if outside = !tx.Noop; outside {
 			c.recordOutside(&Outside{Slot: order.Slot{Lane: ln.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call})
 		}
-		inclusion = order.Inclusion{Block: inclusion.Block, Hash: receipt.Hash, Outcome: order.TakenByStranger}
+		inclusion = order.Inclusion{Block: inclusion.Block, Hash: receipt.Hash, Outcome: order.TakenByOutsideTx}
 	case !receipt.Reverted: // The order's own call has run, even if a wallet signed it again.
 		ln.debit(&o.Spec.Call.Value)
 	}
 	if u.attempt == nil {
 		raised := alarm{Signer: ln.ID.Signer, Why: outsideUse(u), End: u.nonce + 1}
-		if receipt.Tx.Size > 0 && inclusion.Block.Number <= c.WaryUntil {
+		if receipt.Tx.Size > 0 && inclusion.Block.Number <= c.RestartWindowEnd {
 			raised.Shard = c.lostInRestart()
 		}
 		c.alarm(raised)
@@ -156,8 +156,8 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 		return
 	}
 	state := order.Sent
-	if inclusion != nil && inclusion.Outcome == order.TakenByStranger {
-		ln.Strayed = max(ln.Strayed, nonce+1)
+	if inclusion != nil && inclusion.Outcome == order.TakenByOutsideTx {
+		ln.TakenBelow = max(ln.TakenBelow, nonce+1)
 	} else if inclusion != nil {
 		state = order.Included
 	}

@@ -388,7 +388,7 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 8
 	o = append(o, 0x98)
 	o = msgp.AppendBool(o, z.Restarted)
-	o = msgp.AppendUint64(o, z.WaryUntil)
+	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
 	o = msgp.AppendBool(o, z.Unlinked)
 	o = msgp.AppendUint64(o, z.Confirm)
@@ -418,9 +418,9 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.WaryUntil, bts, err = msgp.ReadUint64Bytes(bts)
+		z.RestartWindowEnd, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "WaryUntil")
+			err = msgp.WrapError(err, "RestartWindowEnd")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -672,14 +672,14 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Base")
 		return
 	}
-	o, err = z.Due.MarshalMsg(o)
+	o, err = z.SettleTo.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Due")
+		err = msgp.WrapError(err, "SettleTo")
 		return
 	}
-	o, err = z.Strayed.MarshalMsg(o)
+	o, err = z.TakenBelow.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Strayed")
+		err = msgp.WrapError(err, "TakenBelow")
 		return
 	}
 	o, err = z.Ahead.MarshalMsg(o)
@@ -738,17 +738,17 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Due.UnmarshalMsg(bts)
+		bts, err = z.SettleTo.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Due")
+			err = msgp.WrapError(err, "SettleTo")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Strayed.UnmarshalMsg(bts)
+		bts, err = z.TakenBelow.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Strayed")
+			err = msgp.WrapError(err, "TakenBelow")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -866,7 +866,7 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.Due.Msgsize() + z.Strayed.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + msgp.StringPrefixSize + len(z.Behind) + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize()
+	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + msgp.StringPrefixSize + len(z.Behind) + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize()
 	return
 }
 

@@ -34,8 +34,8 @@ type meta struct {
 type chainRecord struct {
 	// Restarted means that every store has restarted, and the lanes have not been found to match the chain since.
 	Restarted bool
-	// WaryUntil is the last block in which a signature from before that restart is still expected.
-	WaryUntil uint64
+	// RestartWindowEnd is the last block in which a signature from before that restart is still expected.
+	RestartWindowEnd uint64
 	// Fork is the first final block that the endpoints no longer show, or zero.
 	// Unlinked means that it is the oldest one remembered.
 	Fork     uint64
@@ -67,12 +67,12 @@ type doubt struct {
 
 type laneRecord struct {
 	order.Lane
-	// Base is the first nonce of a remembered block. Due is the first that is in no final block;
+	// Base is the first nonce of a remembered block. SettleTo is the first that is in no final block;
 	// Final catches up with it as orders are ended.
-	Base order.Nonce
-	Due  order.Nonce
-	// Strayed is above every nonce at which a stranger took an order's slot.
-	Strayed order.Nonce
+	Base     order.Nonce
+	SettleTo order.Nonce
+	// TakenBelow is above every nonce at which an outside transaction took an order's slot.
+	TakenBelow order.Nonce
 	// Ahead is a nonce that the chain reported before receipts accounted for it. Only format 2 uses AheadAt.
 	Ahead   order.Nonce
 	AheadAt order.Time

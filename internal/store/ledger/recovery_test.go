@@ -28,7 +28,7 @@ func (r *rig) step(step wire.Recover) *wire.Recovery {
 
 // ranOutside mines a lost transaction on lane A, and returns its hash.
 func (r *rig) ranOutside(s *order.Spec) common.Hash {
-	receipt := stranger(laneA, r.lane(laneA).Mined, s.Call)
+	receipt := outsideTx(laneA, r.lane(laneA).Mined, s.Call)
 	r.mine(receipt)
 	return receipt.Hash
 }
@@ -274,9 +274,9 @@ func TestAnAdoptedKeyWinsTheSetOfEachRevisionThatMayHaveRun(t *testing.T) {
 func TestNoncesThatWereUsedUnseenMakeALaneUnwatched(t *testing.T) {
 	run(t, func(r *rig) {
 		r.restore()
-		r.mine(stranger(laneA, 2, spec("lost").Call))
+		r.mine(outsideTx(laneA, 2, spec("lost").Call))
 		r.fence()
-		r.step(wire.Recover{Dismiss: []common.Hash{stranger(laneA, 2, order.Call{}).Hash}})
+		r.step(wire.Recover{Dismiss: []common.Hash{outsideTx(laneA, 2, order.Call{}).Hash}})
 		r.endRecovery("unwatched")
 	})
 }
@@ -287,7 +287,7 @@ func TestAdoptionWithoutARestoreRecordsWhatHappened(t *testing.T) {
 		r.submit(byHand, wire.Saved)
 		r.submit(signed, wire.Saved)
 		r.sign(laneB, "signed", order.Original)
-		receipt := stranger(laneA, 0, byHand.Call)
+		receipt := outsideTx(laneA, 0, byHand.Call)
 		receipt.Reverted = true
 		r.mine(receipt)
 		second := r.ranOutside(signed)

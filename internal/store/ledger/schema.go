@@ -78,7 +78,7 @@ func bucketKey(table byte, name string) []byte {
 	return append(binary.BigEndian.AppendUint16(key, order.Bucket(name)), name...)
 }
 
-func keyKey(key string) []byte    { return bucketKey(tableKey, key) }
+func indexKey(key string) []byte  { return bucketKey(tableKey, key) }
 func groupKey(name string) []byte { return bucketKey(tableGroup, name) }
 func openKey(key string) []byte   { return append([]byte{tableOpen}, key...) }
 func orderKey(id order.ID) []byte { return numberKey(tableOrder, uint64(id)) }
@@ -105,7 +105,7 @@ func decodeID(value []byte) order.ID {
 	return order.ID(id)
 }
 
-func readID(disk Disk, key string) order.ID { return decodeID(disk.Get(keyKey(key))) }
+func readID(disk Disk, key string) order.ID { return decodeID(disk.Get(indexKey(key))) }
 
 func readOrders(disk Disk, ids []order.ID) []*order.Order {
 	keys := make([][]byte, len(ids))

@@ -84,7 +84,7 @@ func (l *Ledger) accept(spec *order.Spec) order.Order {
 	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
 		o.State, o.Failure = order.Failed, superseded
 	case spec.NotBefore > l.time.Earliest:
-		o.State, o.Early = order.Waiting, true
+		o.State, o.Scheduled = order.Waiting, true
 	}
 	return o
 }
@@ -130,7 +130,7 @@ func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
 	return l.update(o, func(o *order.Order) {
 		o.Failure = why
 		if !o.HasSlot() && !heldInDoubt(o) {
-			o.State, o.Early, o.Hold = order.Failed, false, 0
+			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
 		}
 	})
 }
@@ -147,7 +147,7 @@ func (l *Ledger) rule(r *Ruling) {
 		l.update(o, func(o *order.Order) { o.LastCheck = check })
 	case mayPass && r.Block < o.MinBlock: // The check is older than the order's reason to act.
 	case mayPass && o.Spec.Trigger != nil:
-		if !r.Wick {
+		if !r.TriggerFalse {
 			check.RestUntil = restUntil(o.LastCheck, l.now)
 		}
 		l.update(o, func(o *order.Order) { o.State, o.LastCheck = order.Waiting, check })

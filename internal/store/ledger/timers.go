@@ -23,7 +23,7 @@ func timerOf(o *order.Order) timer {
 		return timer{}
 	case lacksDeadline(o):
 		return timer{1, o.ID} // As soon as the time is agreed.
-	case o.Early && o.Hold == 0:
+	case o.Scheduled && o.Hold == 0:
 		return timer{o.Spec.NotBefore, o.ID}
 	case o.Deadline != 0 && o.Deadline < math.MaxInt64:
 		return timer{o.Deadline + 1, o.ID}
@@ -54,13 +54,13 @@ func (l *Ledger) runTimers() {
 		case o.ExpiredAt(l.time.Earliest):
 			l.stop(o, o.Expiry())
 		default:
-			l.update(o, func(o *order.Order) { o.State, o.Early = startState(o.Spec), false })
+			l.update(o, func(o *order.Order) { o.State, o.Scheduled = startState(o.Spec), false })
 		}
 	}
 }
 
-// Due reports whether a command whose earliest time is now would have work to do, even without operations.
-func (l *Ledger) Due(now order.Time) bool {
+// HasWork reports whether a command whose earliest time is now would have work to do, even without operations.
+func (l *Ledger) HasWork(now order.Time) bool {
 	if next, ok := l.timers.Min(); ok && next.at <= now {
 		return true
 	}

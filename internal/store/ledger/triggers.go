@@ -66,7 +66,7 @@ func (a threshold) before(b threshold) bool {
 	return cmp.Or(cmp.Compare(a.class(), b.class()), order.Compare(&a.Value, &b.Value, a.Signed), cmp.Compare(a.id, b.id)) < 0
 }
 
-func resting(o *order.Order) bool { return o != nil && o.State == order.Waiting && !o.Early }
+func resting(o *order.Order) bool { return o != nil && o.State == order.Waiting && !o.Scheduled }
 
 // mayRest reports whether an order rests, or could yet.
 func mayRest(o *order.Order) bool {

@@ -65,7 +65,7 @@ func TestAFullStoreTakesOnlyRevisionsThatDoNotGrow(t *testing.T) {
 
 func TestAnOrderThatKeepsFailingIsFiredLessOftenUnlessItsTriggerIsTheCause(t *testing.T) {
 	const blocks, blockTime = 240, 250 * time.Millisecond
-	for wick, want := range map[bool][2]int{true: {blocks, blocks}, false: {12, 30}} {
+	for triggerFalse, want := range map[bool][2]int{true: {blocks, blocks}, false: {12, 30}} {
 		run(t, func(r *rig) {
 			r.submit(spec("stop", func(s *order.Spec) { s.Trigger = &order.Condition{Op: order.Eq} }), wire.Saved)
 			var fired []int
@@ -74,11 +74,11 @@ func TestAnOrderThatKeepsFailingIsFiredLessOftenUnlessItsTriggerIsTheCause(t *te
 				if r.read(new(uint256.Int)); r.Order("stop").State == order.Queued {
 					fired = append(fired, i)
 					failure := order.Failure{Reason: order.PreconditionFailed}
-					r.do(ledger.Op{Rulings: []ledger.Ruling{{Order: 1, Block: r.Chain(1).Cursor.Number, Failure: failure, Wick: wick}}})
+					r.do(ledger.Op{Rulings: []ledger.Ruling{{Order: 1, Block: r.Chain(1).Cursor.Number, Failure: failure, TriggerFalse: triggerFalse}}})
 				}
 			}
 			if len(fired) < want[0] || len(fired) > want[1] || fired[3] != 3 || fired[len(fired)-1] < blocks-21 {
-				r.Fatalf("wick %v: fired at blocks %v", wick, fired)
+				r.Fatalf("wick %v: fired at blocks %v", triggerFalse, fired)
 			}
 		})
 	}

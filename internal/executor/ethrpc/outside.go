@@ -13,25 +13,25 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Strangers returns some of a block's transactions, in the order of hashes, once they are agreed. It reads
+// OutsideTxs returns some of a block's transactions, in the order of hashes, once they are agreed. It reads
 // them from the block, since a node may index none by hash. It waits for a slow endpoint until ctx ends.
-func (c *Client) Strangers(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error) {
-	var votes []agree.Vote[[]wire.Stranger]
-	var result []wire.Stranger
+func (c *Client) OutsideTxs(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
+	var votes []agree.Vote[[]wire.OutsideTx]
+	var result []wire.OutsideTx
 	var outcome agree.Outcome
-	q := c.inquire(agree.Blocks, func(e *endpoint) bool { return e.has(block) })
+	q := c.newFanOut(agree.Blocks, func(e *endpoint) bool { return e.has(block) })
 	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
-		strangers, err := c.strangersInBody(ctx, e, block, hashes)
+		outsideTxs, err := c.outsideTxsInBody(ctx, e, block, hashes)
 		if err != nil && responded(err) {
-			strangers, err = c.strangersByIndex(ctx, e, block, hashes)
+			outsideTxs, err = c.outsideTxsByIndex(ctx, e, block, hashes)
 		}
 		if err != nil {
 			return nil, err
 		}
-		return func() { votes = append(votes, agree.Vote[[]wire.Stranger]{By: &e.record, Value: strangers}) }, nil
+		return func() { votes = append(votes, agree.Vote[[]wire.OutsideTx]{By: &e.record, Value: outsideTxs}) }, nil
 	}
 	q.judge = func(now time.Time) progress {
-		switch result, outcome = agree.Count(c.panel, agree.Blocks, votes, compareStrangers, now); outcome {
+		switch result, outcome = agree.Count(c.panel, agree.Blocks, votes, compareOutsideTxs, now); outcome {
 		case agree.Agreed:
 			return settled
 		case agree.Unanswered:
@@ -48,29 +48,29 @@ func (c *Client) Strangers(ctx context.Context, block order.BlockRef, hashes []c
 	return result, nil
 }
 
-func compareStrangers(a, b []wire.Stranger) agree.Relation {
-	if slices.EqualFunc(a, b, func(x, y wire.Stranger) bool { return x.Nonce == y.Nonce && x.Call.Equal(y.Call) }) {
+func compareOutsideTxs(a, b []wire.OutsideTx) agree.Relation {
+	if slices.EqualFunc(a, b, func(x, y wire.OutsideTx) bool { return x.Nonce == y.Nonce && x.Call.Equal(y.Call) }) {
 		return agree.Same
 	}
 	return agree.Contradictory
 }
 
-func (c *Client) strangersInBody(ctx context.Context, e *endpoint, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error) {
+func (c *Client) outsideTxsInBody(ctx context.Context, e *endpoint, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
 	return fetchFrom(ctx, c, e, true, func(r *request) { r.method("eth_getBlockByHash").hex(block.Hash[:]).text(",true") },
-		func(d *decoder, v *fastjson.Value) (strangers []wire.Stranger) {
+		func(d *decoder, v *fastjson.Value) (outsideTxs []wire.OutsideTx) {
 			byHash := map[common.Hash]*fastjson.Value{}
 			for _, tx := range v.GetArray("transactions") {
 				byHash[d.hash(tx.Get("hash"))] = tx
 			}
 			for _, hash := range hashes {
-				strangers = append(strangers, d.transaction(byHash[hash], hash).Stranger)
+				outsideTxs = append(outsideTxs, d.transaction(byHash[hash], hash).OutsideTx)
 			}
-			return strangers
+			return outsideTxs
 		})
 }
 
-// strangersByIndex is for a block whose transactions do not fit one reply.
-func (c *Client) strangersByIndex(ctx context.Context, e *endpoint, block order.BlockRef, hashes []common.Hash) ([]wire.Stranger, error) {
+// outsideTxsByIndex is for a block whose transactions do not fit one reply.
+func (c *Client) outsideTxsByIndex(ctx context.Context, e *endpoint, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
 	o, err := fetchFrom(ctx, c, e, true, func(r *request) { r.method("eth_getBlockByHash").hex(block.Hash[:]).text(",false") }, (*decoder).outline)
 	if err != nil {
 		return nil, err
@@ -79,19 +79,19 @@ func (c *Client) strangersByIndex(ctx context.Context, e *endpoint, block order.
 	for i, hash := range o.hashes {
 		indexes[hash] = uint64(i)
 	}
-	strangers := make([]wire.Stranger, len(hashes))
-	return strangers, c.exchange(ctx, e, batch{
+	outsideTxs := make([]wire.OutsideTx, len(hashes))
+	return outsideTxs, c.exchange(ctx, e, batch{
 		size:  len(hashes),
 		bulky: true,
 		write: func(r *request, i int) {
 			r.method("eth_getTransactionByBlockHashAndIndex").hex(block.Hash[:]).text(",").quantity(indexes[hashes[i]])
 		},
-		read: decoding(func(d *decoder, i int, v *fastjson.Value) { strangers[i] = d.transaction(v, hashes[i]).Stranger }),
+		read: decoding(func(d *decoder, i int, v *fastjson.Value) { outsideTxs[i] = d.transaction(v, hashes[i]).OutsideTx }),
 	})
 }
 
 type transaction struct {
-	wire.Stranger
+	wire.OutsideTx
 	from common.Address
 	gas  uint64
 }
@@ -117,7 +117,7 @@ func (c *Client) transaction(ctx context.Context, hash common.Hash) (transaction
 }
 
 // Transaction returns a transaction and its sender, or ErrNotFound, on one endpoint's word.
-func (c *Client) Transaction(ctx context.Context, hash common.Hash) (from common.Address, tx wire.Stranger, err error) {
+func (c *Client) Transaction(ctx context.Context, hash common.Hash) (from common.Address, tx wire.OutsideTx, err error) {
 	t, err := c.transaction(ctx, hash)
-	return t.from, t.Stranger, err
+	return t.from, t.OutsideTx, err
 }

@@ -8,23 +8,23 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Hearing is a check that looks for any cause of failure but the order. Its plan must be read from
+// CrossCheck is a check that looks for any cause of failure but the order. Its plan must be read from
 // two endpoints that agree.
-type Hearing struct {
+type CrossCheck struct {
 	check Check
 	// estimate is the index of an estimate beside a simulation with a gas limit, or -1.
-	estimate  int
-	witnesses []witness
+	estimate     int
+	otherSenders []otherSender
 }
 
-// witness is the same call from another address.
-type witness struct {
+// otherSender is the same call from another address.
+type otherSender struct {
 	run, balance int
 }
 
-// Hearing adds the reads that check an order as sent by signer, and as sent by each of others.
-func (p *Plan) Hearing(spec *order.Spec, signer common.Address, others []common.Address) Hearing {
-	h := Hearing{check: p.Order(spec, signer, spec.GasLimit, nil), estimate: -1}
+// CrossCheck adds the reads that check an order as sent by signer, and as sent by each of others.
+func (p *Plan) CrossCheck(spec *order.Spec, signer common.Address, others []common.Address) CrossCheck {
+	h := CrossCheck{check: p.Order(spec, signer, spec.GasLimit, nil), estimate: -1}
 	if h.check.run < 0 {
 		return h
 	}
@@ -34,16 +34,16 @@ func (p *Plan) Hearing(spec *order.Spec, signer common.Address, others []common.
 	for _, other := range others {
 		query := p.Queries[h.check.run]
 		query.From = other
-		h.witnesses = append(h.witnesses, witness{run: p.Add(query), balance: -1})
+		h.otherSenders = append(h.otherSenders, otherSender{run: p.Add(query), balance: -1})
 		if !spec.Call.Value.IsZero() {
-			h.witnesses[len(h.witnesses)-1].balance = p.share(sharedRead{kind: chain.Balance, address: other}, chain.Query{Kind: chain.Balance, From: other})
+			h.otherSenders[len(h.otherSenders)-1].balance = p.share(sharedRead{kind: chain.Balance, address: other}, chain.Query{Kind: chain.Balance, From: other})
 		}
 	}
 	return h
 }
 
-// Result reads the hearing's part of the plan's answers. A failure is Confirmed or Refuted.
-func (h *Hearing) Result(answers []chain.Answer) Result {
+// Result reads the cross-check's part of the plan's answers. A failure is Confirmed or Refuted.
+func (h *CrossCheck) Result(answers []chain.Answer) Result {
 	result := h.check.Result(answers)
 	if result.Failure.Reason != order.SimulationReverted {
 		result.Support = wire.Confirmed
@@ -57,7 +57,7 @@ func (h *Hearing) Result(answers []chain.Answer) Result {
 		}
 	}
 	result.Support = wire.Confirmed
-	for _, w := range h.witnesses {
+	for _, w := range h.otherSenders {
 		switch run := &answers[w.run]; {
 		case run.Status == chain.Answered:
 			result.Support = wire.Refuted

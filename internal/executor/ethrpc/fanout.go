@@ -20,7 +20,7 @@ const (
 
 var errNotAgreed = errors.New("no two RPC endpoints agree")
 
-// progress is how far an inquiry's replies go.
+// progress is how far a fan-out's replies go.
 type progress uint8
 
 const (
@@ -42,9 +42,9 @@ type pace struct {
 	sampling  bool
 }
 
-// inquiry puts one question to every endpoint at once. Requests that are still out when the caller goes
+// fanOut puts one question to every endpoint at once. Requests that are still out when the caller goes
 // on run to their end, since a late contradiction is worth knowing. All but ask need the client's lock.
-type inquiry struct {
+type fanOut struct {
 	*Client
 	subject agree.Subject
 	// suits reports whether an endpoint can answer yet.
@@ -65,15 +65,15 @@ type inquiry struct {
 	replied  chan struct{}
 }
 
-func (c *Client) inquire(subject agree.Subject, suits func(*endpoint) bool) *inquiry {
-	q := &inquiry{Client: c, subject: subject, suits: suits, ended: map[*endpoint]bool{}, replied: make(chan struct{}, 1)}
+func (c *Client) newFanOut(subject agree.Subject, suits func(*endpoint) bool) *fanOut {
+	q := &fanOut{Client: c, subject: subject, suits: suits, ended: map[*endpoint]bool{}, replied: make(chan struct{}, 1)}
 	q.note = q.noteReply
 	return q
 }
 
 // await returns, with the lock held, when the replies are as good as they will get in good time. Its
 // error says why they may not be enough.
-func (q *inquiry) await(ctx context.Context) error {
+func (q *fanOut) await(ctx context.Context) error {
 	timer := time.NewTimer(patience)
 	defer timer.Stop()
 	q.mu.Lock()
@@ -114,10 +114,10 @@ func (q *inquiry) await(ctx context.Context) error {
 }
 
 // worthWaiting also notes which endpoints have outlasted the caller's patience.
-func (q *inquiry) worthWaiting(state progress, overdue bool, now time.Time) (wait bool) {
+func (q *fanOut) worthWaiting(state progress, overdue bool, now time.Time) (wait bool) {
 	for _, e := range q.endpoints {
 		ended, asked := q.ended[e]
-		standing := e.record.Standing(q.subject)
+		standing := e.record.Reputation(q.subject)
 		likely := (e.reachable || !e.polled) && !e.backingOff(now)
 		switch {
 		case ended || standing == agree.Wrong || state == settled:
@@ -139,16 +139,16 @@ func (q *inquiry) worthWaiting(state progress, overdue bool, now time.Time) (wai
 
 // recruit asks each endpoint that can be asked now, bar one. Unless pressed, it only samples those
 // that nobody waits for.
-func (q *inquiry) recruit(ctx context.Context, bar *endpoint, pressed bool, now time.Time) {
+func (q *fanOut) recruit(ctx context.Context, bar *endpoint, pressed bool, now time.Time) {
 	for _, e := range q.endpoints {
 		if _, asked := q.ended[e]; asked || e == bar || !e.reachable || e.backingOff(now) {
 			continue
 		}
 		pace := &e.paces[q.subject]
-		wanted := e.record.Standing(q.subject) == agree.Sound && pace.lateSince.IsZero() || pressed && !e.record.Wrong()
+		wanted := e.record.Reputation(q.subject) == agree.Sound && pace.lateSince.IsZero() || pressed && !e.record.Wrong()
 		switch {
 		case !q.suits(e):
-			if wanted && e.well {
+			if wanted && e.preferred {
 				signal(e.nudges) // It may have the block, and not have told us yet.
 			}
 		case wanted:
@@ -160,7 +160,7 @@ func (q *inquiry) recruit(ctx context.Context, bar *endpoint, pressed bool, now 
 	}
 }
 
-func (q *inquiry) start(ctx context.Context, e *endpoint, sample bool, began time.Time) {
+func (q *fanOut) start(ctx context.Context, e *endpoint, sample bool, began time.Time) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	q.ended[e], q.cancels, q.running = false, append(q.cancels, cancel), q.running+1
 	e.spawn(func(life context.Context) {
@@ -189,7 +189,7 @@ func (q *inquiry) start(ctx context.Context, e *endpoint, sample bool, began tim
 	})
 }
 
-func (q *inquiry) noteReply(e *endpoint, answered bool, err error, began, now time.Time) {
+func (q *fanOut) noteReply(e *endpoint, answered bool, err error, began, now time.Time) {
 	if answered || errors.Is(err, errRateLimited) {
 		e.record.Heard(q.subject, now)
 		return

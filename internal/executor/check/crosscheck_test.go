@@ -11,12 +11,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestAHearingLooksForAnyOtherCause(t *testing.T) {
+func TestACrossCheckLooksForAnyOtherCause(t *testing.T) {
 	number := func(n uint64) chain.Answer { return chain.Answer{Status: chain.Answered, Number: uint256.Int{n}} }
 	var unknown chain.Answer
 	reverts, short := chain.Answer{Status: chain.Reverted}, chain.Answer{Limit: chain.OutOfGas}
 	for name, c := range map[string]struct {
-		// The answers are of the call, its estimate, the witness's call and the witness's balance.
+		// The answers are of the call, its estimate, and the other sender's call and balance.
 		answers []chain.Answer
 		fails   bool
 		support wire.Support
@@ -30,8 +30,8 @@ func TestAHearingLooksForAnyOtherCause(t *testing.T) {
 		"its gas_limit would do":   {[]chain.Answer{short, number(90_000), short, number(9)}, false, 0},
 	} {
 		var plan Plan
-		hearing := plan.Hearing(&order.Spec{GasLimit: 100_000, Call: order.Call{Value: uint256.Int{5}}}, common.Address{1}, []common.Address{{2}})
-		if got := hearing.Result(c.answers); (got.Failure.Reason != "") != c.fails || got.Support != c.support {
+		crossCheck := plan.CrossCheck(&order.Spec{GasLimit: 100_000, Call: order.Call{Value: uint256.Int{5}}}, common.Address{1}, []common.Address{{2}})
+		if got := crossCheck.Result(c.answers); (got.Failure.Reason != "") != c.fails || got.Support != c.support {
 			t.Errorf("%s: %+v", name, got)
 		}
 	}

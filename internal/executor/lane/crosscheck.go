@@ -14,59 +14,59 @@ import (
 )
 
 const (
-	// maxHeard is the most orders in one hearing. Past maxUnheard more are dropped, to be asked for again.
-	maxHeard, maxUnheard = 64, 1024
-	// slotWitnesses is how many other addresses try a signed call. Its own could send it a moment ago.
-	slotWitnesses = 2
+	// maxCrossChecked is the most orders in one cross-check. Past maxAwaitingCrossCheck more are dropped, to be asked for again.
+	maxCrossChecked, maxAwaitingCrossCheck = 64, 1024
+	// slotOtherSenders is how many other addresses try a signed call. Its own could send it a moment ago.
+	slotOtherSenders = 2
 )
 
-// hearings confirm failed checks. They wait for a second endpoint, so nothing else waits for them.
-type hearings struct {
-	waiting []hearingCase
+// crossChecks confirm failed checks. They wait for a second endpoint, so nothing else waits for them.
+type crossChecks struct {
+	waiting []crossCheckCase
 	listed  map[order.ID]bool
 	// open are being read as id, at head.
-	open []hearingCase
+	open []crossCheckCase
 	id   uint64
 	head chain.Head
 }
 
-type hearingCase struct {
+type crossCheckCase struct {
 	item wire.Item
 	// slot is nil for an unsigned order.
 	slot *slot
 	// failedAt is the block of the failed check. No older one may confirm it.
-	failedAt uint64
-	hearing  check.Hearing
+	failedAt   uint64
+	crossCheck check.CrossCheck
 	// nonce is the index of the signer's nonce, for a slot.
 	nonce int
 }
 
-func (h *hearings) ask(c hearingCase) {
-	if !h.listed[c.item.Order] && len(h.waiting) < maxUnheard {
+func (h *crossChecks) ask(c crossCheckCase) {
+	if !h.listed[c.item.Order] && len(h.waiting) < maxAwaitingCrossCheck {
 		h.listed[c.item.Order], h.waiting = true, append(h.waiting, c)
 	}
 }
 
-func (l *Lane) stepHearings() {
-	h := &l.hearings
+func (l *Lane) stepCrossChecks() {
+	h := &l.crossChecks
 	if len(h.waiting) == 0 || len(h.open) > 0 || !l.current {
 		return
 	}
-	signer, count := l.state.ID.Signer, min(len(h.waiting), maxHeard)
+	signer, count := l.state.ID.Signer, min(len(h.waiting), maxCrossChecked)
 	others := slices.DeleteFunc(l.world.Addresses(), func(a common.Address) bool { return a == signer })
 	var plan check.Plan
 	for _, c := range h.waiting[:count] {
-		witnesses := others
+		otherSenders := others
 		switch {
 		case l.head.Number < c.failedAt:
 			delete(h.listed, c.item.Order)
 			continue
 		case c.slot != nil:
-			c.nonce, witnesses = plan.Nonce(signer), others[:min(len(others), slotWitnesses)]
-		case c.item.Witness != common.Address{}:
-			witnesses = []common.Address{c.item.Witness}
+			c.nonce, otherSenders = plan.Nonce(signer), others[:min(len(others), slotOtherSenders)]
+		case c.item.OtherSender != common.Address{}:
+			otherSenders = []common.Address{c.item.OtherSender}
 		}
-		c.hearing = plan.Hearing(c.item.Spec, signer, witnesses)
+		c.crossCheck = plan.CrossCheck(c.item.Spec, signer, otherSenders)
 		h.open = append(h.open, c)
 	}
 	if h.waiting = slices.Delete(h.waiting, 0, count); len(h.open) > 0 {
@@ -76,15 +76,15 @@ func (l *Lane) stepHearings() {
 }
 
 func (l *Lane) heard(answers []chain.Answer) {
-	h := &l.hearings
+	h := &l.crossChecks
 	var findings []wire.Verdict
 	for _, c := range h.open {
 		delete(h.listed, c.item.Order)
-		switch result := c.hearing.Result(answers); {
+		switch result := c.crossCheck.Result(answers); {
 		case result.Failure.Reason == order.Undecided:
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
-		case c.slot.doubt.Standing < evidence.Unconfirmed: // It has passed a check since.
+		case c.slot.doubt.Strength < evidence.Unconfirmed: // It has passed a check since.
 		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.order.Nonce:
 			l.weigh(c.slot, &result, &h.head, l.now)
 		}
@@ -97,7 +97,7 @@ func (l *Lane) heard(answers []chain.Answer) {
 func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head) wire.Verdict {
 	return wire.Verdict{
 		Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Block: head.Number, Made: head.Time,
-		Failure: result.Failure, Wick: result.Wick, Support: result.Support,
+		Failure: result.Failure, TriggerFalse: result.TriggerFalse, Support: result.Support,
 		BlockTime: l.cfg.Profile.BlockTime, MaxHeadAge: l.cfg.Profile.MaxHeadAge,
 	}
 }
@@ -114,6 +114,6 @@ func (l *Lane) weigh(s *slot, result *check.Result, head *chain.Head, began time
 	case standing == evidence.Own:
 		s.doom, l.repair.nextAt = &result.Failure, 0
 	case standing >= evidence.Unconfirmed && result.Support == wire.OneView:
-		l.hearings.ask(hearingCase{item: item, slot: s, failedAt: head.Number})
+		l.crossChecks.ask(crossCheckCase{item: item, slot: s, failedAt: head.Number})
 	}
 }
