@@ -45,7 +45,7 @@ groups:
       - alert: KestrelNonceGap
         # A no-op goes out within 30 s, and a gap must close within 60 s.
         expr: max by (chain, signer) (kestrel_lane_gap_seconds) > 45
-        # A new leader counts the gap from zero.
+        # Only a leader reports the gap, so the alert must outlast an election.
         keep_firing_for: 90s
         labels: {severity: page}
         annotations:

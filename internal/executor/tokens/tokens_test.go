@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -53,12 +54,12 @@ type followed struct {
 	t      *testing.T
 	path   string
 	set    *Set
-	damage error
+	damage atomic.Pointer[error]
 }
 
 func follow(t *testing.T, path string) *followed {
 	f := &followed{t: t, path: path, set: must.Get(Open(path))}
-	go f.set.Run(t.Context(), func(_ uint64, damage error) { f.damage = damage })
+	go f.set.Run(t.Context(), func(_ uint64, damage error) { f.damage.Store(&damage) })
 	time.Sleep(reloadPeriod / 2)
 	return f
 }
@@ -85,7 +86,7 @@ func TestRotationNeedsNoRestart(t *testing.T) {
 		write(t, path, "")
 		f.expect(1, "while the file is being copied", fresh, true)
 		write(t, path, good)
-		if f.expect(1, "once it is copied", fresh, true); f.damage != nil {
+		if f.expect(1, "once it is copied", fresh, true); *f.damage.Load() != nil {
 			t.Error(f.damage)
 		}
 		must.Do(t, Remove(path, "fresh"))
@@ -104,7 +105,7 @@ func TestADamagedFileKeepsNoRevokedTokenAlive(t *testing.T) {
 		write(t, path, "pasted admin "+revoked+"\n"+good)
 		f.expect(2, "a bad line", revoked, false)
 		f.expect(0, "a bad line", kept, true)
-		if text := fmt.Sprint(f.damage); !strings.Contains(text, "tokens:1") || strings.Contains(text, revoked) {
+		if text := fmt.Sprint(*f.damage.Load()); !strings.Contains(text, "tokens:1") || strings.Contains(text, revoked) {
 			t.Errorf("the damage must name the line, without its text: %s", text)
 		}
 		for name, damage := range map[string]func(){
@@ -113,7 +114,7 @@ func TestADamagedFileKeepsNoRevokedTokenAlive(t *testing.T) {
 			"half written": func() { write(t, path, good[:len(good)-9]) },
 		} {
 			damage()
-			if f.expect(2, name, kept, false); f.damage == nil {
+			if f.expect(2, name, kept, false); *f.damage.Load() == nil {
 				t.Errorf("%s: no damage is told", name)
 			}
 			write(t, path, good)
