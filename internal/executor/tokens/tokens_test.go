@@ -87,7 +87,7 @@ func TestRotationNeedsNoRestart(t *testing.T) {
 		f.expect(1, "while the file is being copied", fresh, true)
 		write(t, path, good)
 		if f.expect(1, "once it is copied", fresh, true); *f.damage.Load() != nil {
-			t.Error(f.damage)
+			t.Error(*f.damage.Load())
 		}
 		must.Do(t, Remove(path, "fresh"))
 		f.expect(2, "the last one removed", fresh, false)
