@@ -55,6 +55,18 @@ Wrong guesses: the first rule for exclusive orders accepted any earlier false ch
 passed the second bug. Revisions at first always changed the call, so the ledger's hash check hid
 the removal of its revision check.
 
+## Where the simulation was wrong
+
+Three of 100,000 seeds at commit 3ede62b failed where the product did as documented. Each now has a scenario.
+
+- **212678** seemed to commit two entries at one index. A rollback ends every store, but it found twins by their connections, and missed one that was
+  frozen before it had any. That process woke and replayed its own disk, from the lost history, behind its gate. Twins are now listed when they are made.
+- **203663** failed an order as `superseded` by a revision that the lost history had refused. A client had sent that revision again during the recovery,
+  and the store cannot tell it from the one that ran. The checker now allows this only for a revision that the recovery was given.
+- **298433** had an order refused while two voters were split on a chain that had no lanes yet. The API answers that with 503, but the simulated client took
+  it as final. It now retries. The checker allows the refusal only if a store's file has lacked the chain, and the key was first sent before the chain had a lane.
+  A first fix changed the leader's answer to `overloaded`, and was dropped: clients retry both, and that one names the wrong cause.
+
 ## The long run
 
 Seeds 1 to 100,000 at commit 9066d05: none failed. They took 10 min 38 s on 7 cores of a shared

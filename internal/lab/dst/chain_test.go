@@ -145,6 +145,8 @@ type modelChain struct {
 	conditions
 	callFaults
 	index int
+	// unlisted means that some store has run on a file that lacks the chain.
+	unlisted bool
 
 	head, final  *block
 	blocks       map[common.Hash]*block

@@ -57,6 +57,8 @@ type laneRecord struct {
 	mode  order.Mode
 	// firstFollowed is a chain's first cursor.
 	firstFollowed uint64
+	// added is when a chain got its first lane.
+	added time.Duration
 	// alarmed means that a chain has halted for a reorg of a final block.
 	alarmed bool
 }
@@ -77,6 +79,8 @@ type record struct {
 	// abandoned were refused in a history that is lost. eventsFrom is the first version of this generation.
 	abandoned  []*order.Spec
 	eventsFrom int
+	// claimed were submitted during a recovery of this history, so the store must reckon that they ran.
+	claimed []*order.Spec
 }
 
 func (r *record) order() *order.Order {
@@ -254,6 +258,9 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 	case wire.Conflict, wire.StaleRevision, wire.TooLate:
 		r.refused = append(r.refused, spec)
 		require(r.order() != nil && !r.order().Spec.Equal(spec), "%s is refused with status %d, though nothing else is saved", r.key, result.Status)
+	case wire.Forbidden: // The API answers 503, since the executor itself has refused nothing.
+		c := k.w.chain(spec.ChainID)
+		require(c.unlisted && r.firstSent <= cmp.Or(k.lane(order.LaneID{ChainID: c.ID}).added, k.w.now), "%s is refused, though its chain is in service", r.key)
 	case wire.AlreadyExpired, wire.Overloaded, wire.DiskFull:
 	default:
 		require(false, "%s is answered with status %d", r.key, result.Status)

@@ -3,6 +3,7 @@ package dst
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
@@ -161,6 +162,36 @@ func TestOneOddFile(t *testing.T) {
 				w.confirms(specs...)
 			})
 		}
+	}
+}
+
+// The shard has no lane of the chain yet, one voter lacks it, and neither the third voter nor a signer can settle that.
+func TestVotersThatAreSplitOnANewChainOnlyDelayItsOrders(t *testing.T) {
+	t.Parallel()
+	w := tracedWorld(*firstSeed)
+	if failure := w.play(func() {
+		w.addChain(publicPool, blockTime, 1, true)
+		w.files.usual = w.writeFile(missingChain.make)
+		w.found()
+		elected := func(s *storeHost) bool { return s.running.core.Status().Leader == s.Name }
+		w.await("an election", func() bool { return slices.ContainsFunc(w.stores, elected) })
+		i := slices.IndexFunc(w.stores, elected)
+		w.files.oddHost, w.files.odd = w.stores[i].host, w.files.usual
+		w.run(time.Second)
+		w.stores[(i+1)%len(w.stores)].kill()
+		for _, h := range w.signers {
+			h.kill()
+		}
+		w.files.usual = nil
+		w.run(10 * time.Second)
+		require(len(w.checker.lanes) == 0, "the chain has lanes already")
+		specs := w.submitPlain(w.chains[0], 1)
+		w.run(3 * time.Second)
+		w.startAll()
+		w.confirms(specs...)
+		w.settle()
+	}); failure != "" {
+		t.Error(failure)
 	}
 }
 

@@ -38,3 +38,19 @@ func TestFourStoresOfFiveServeAfterAnOutage(t *testing.T) {
 		require(w.until(3*time.Second, func() bool { return w.leader() != nil }), "they still wait for the fifth")
 	}, func(w *world) { w.storeCount = 5 })
 }
+
+// The first process is frozen before it has a connection, and its disk holds commits that the restore loses.
+func TestARestoreEndsAFrozenTwin(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		lost := w.submitPlain(c, 5)
+		w.confirms(lost...)
+		w.stores[1].kill()
+		w.run(time.Second)
+		w.stores[1].start()
+		first := w.startTwin(1, 10*time.Second)
+		w.goBack(m, true)
+		require(first.dead, "a store of the lost history still runs")
+		w.awaitResumed()
+	}, smallWindow)
+}

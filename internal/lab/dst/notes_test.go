@@ -32,6 +32,9 @@ func (s *store) clock() dispatch.Clock {
 
 func (s *store) startNotes() {
 	s.notes = notes{clock.New(s.Name), map[string]*wire.Report{}}
+	for _, c := range s.w.chains {
+		c.unlisted = c.unlisted || s.file().Chain(c.ID) == nil
+	}
 	s.after(0, s.askVoters)
 }
 

@@ -188,6 +188,34 @@ func TestAStopThatWasCancelledAfterTheBackupDoesNotFire(t *testing.T) {
 	}, smallWindow)
 }
 
+// The revision came too late, which only the lost history knew. The store cannot tell it from one that ran.
+func TestARefusedRevisionWinsItsSetOnlyIfItIsReplayed(t *testing.T) {
+	for _, replayed := range []bool{false, true} {
+		t.Run(fmt.Sprint(replayed), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				m := w.mark()
+				ran := w.send(c)
+				late := *ran
+				late.Revision, late.OCO = 1, "set"
+				w.submit(&late)
+				w.confirms(ran)
+				if w.goBack(m, true); replayed {
+					w.await("the recovery", func() bool { return w.checker.recovering })
+					w.submit(&late)
+				}
+				w.awaitResumed()
+				rival := w.newOrder(c, 0)
+				rival.OCO = late.OCO
+				if w.submit(rival); replayed {
+					w.fails(order.Superseded, rival)
+				} else {
+					w.confirms(rival)
+				}
+			}, smallWindow)
+		})
+	}
+}
+
 // No node holds the lost signatures, and the pending nonce shows none. A miner has kept all but the
 // first, and takes each as soon as its nonce comes up.
 func TestLostSignaturesBehindAGapRunOnce(t *testing.T) {

@@ -117,6 +117,7 @@ func (k *checker) rewind(m *moment) {
 		was := m.records[r]
 		r.versions, r.saved, r.ruledAt, r.eventsFrom = slices.Clip(was.versions), slices.Clip(was.saved), was.ruledAt, was.eventsFrom
 		r.abandoned, r.refused = append(r.abandoned, r.refused...), slices.Clip(was.refused)
+		r.claimed = slices.Clip(was.claimed)
 	}
 }
 
@@ -130,6 +131,11 @@ func (k *checker) setLost(signed *signature, lost bool) {
 // auditRecovery follows the recovery through one command, before its changes are audited.
 func (k *checker) auditRecovery(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome) {
 	for i, op := range command.Ops {
+		for j, submission := range op.Submit {
+			if r := k.record(submission.Spec.Key); outcomes[i].Results[j].Status == wire.Recovering && !slices.ContainsFunc(r.claimed, submission.Spec.Equal) {
+				r.claimed = append(r.claimed, submission.Spec)
+			}
+		}
 		for j := 0; op.Journal != nil && j < outcomes[i].Committed; j++ {
 			tx := &op.Journal.Txs[j]
 			signed := k.w.signatureAt(tx.Signature[:])
@@ -166,8 +172,9 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		if !old.Ended() {
 			k.open--
 		}
-		for _, spec := range r.sent { // The chain does not show which of these ran, but one that was refused did not.
-			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !spec.Equal(k.ranAs(o))
+		// The chain does not show which of these ran. One that was refused did not, but if it is replayed the store cannot know that.
+		for _, spec := range r.sent {
+			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !spec.Equal(k.ranAs(o)) && !slices.ContainsFunc(r.claimed, spec.Equal)
 			if spec.OCO != "" && spec.Call.Equal(o.Spec.Call) && !refused {
 				k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
 			}

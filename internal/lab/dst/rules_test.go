@@ -38,7 +38,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		whole := k.lane(order.LaneID{ChainID: chain.ID})
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
-		whole.alarmed = whole.alarmed || alarm
+		whole.alarmed, whole.added = whole.alarmed || alarm, cmp.Or(whole.added, k.w.now)
 		if k.doubting() {
 			continue
 		}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
 )
 
@@ -56,6 +55,7 @@ func (w *world) startTwin(i int, frozen time.Duration) *store {
 	}
 	w.logf("%s starts on another machine", home.Name)
 	old.host = &host{Identity: home.Identity, w: w, skew: home.skew, cutFrom: map[*host]bool{}, process: first.process}
+	w.formerHosts = append(w.formerHosts, old.host)
 	old.boot = func(*process) { old.powerOff() } // Nobody runs the name there again.
 	first.host, home.process, home.boot, w.stores[i] = old.host, nil, fresh.bootStore, fresh
 	for _, other := range w.stores[:i] {
@@ -82,10 +82,8 @@ func (w *world) wakeTwin() {
 
 // endTwins cuts the power to every process whose name has been started on another machine.
 func (w *world) endTwins() {
-	for _, e := range w.ends {
-		if !slices.Contains(w.hosts, e.owner.host) && e.owner.Role == pki.Store {
-			e.owner.powerOff()
-		}
+	for _, h := range w.formerHosts {
+		h.powerOff()
 	}
 }
 

@@ -57,6 +57,8 @@ type world struct {
 	planned uint64
 	trace   io.Writer
 
+	// formerHosts are the machines of stores whose names have been started elsewhere.
+	formerHosts []*host
 	// partSizes are taken in turn by a chain's followers, so that one cuts a block otherwise than the last.
 	partSizes []int
 	tuning    config.Tuning
