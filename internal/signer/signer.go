@@ -53,7 +53,8 @@ func Run(ctx context.Context, node *config.Node, backend Backend) error {
 	s.log.Info("signer serving", "listen", self.Listen, "keys", len(node.Cluster.Keys), "chains", len(node.Cluster.Chains))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return ops.Serve(ctx, self.Ops, s.metrics.registry, s.ready) })
-	group.Go(func() error { node.KeepReloading(ctx, s.keys.load); return nil })
+	// Decrypting takes seconds for each new key and cannot be interrupted, so a stop does not wait for a reload.
+	go node.KeepReloading(ctx, s.keys.load)
 	group.Go(func() error { node.Watch(ctx, func(*config.Cluster) { s.tellPlacement() }); return nil })
 	group.Go(func() error { s.stores.Run(ctx); return nil })
 	link.Serve(ctx, s.log, listener, node.TLS, func(conn *link.Conn) { s.serve(ctx, conn) })
