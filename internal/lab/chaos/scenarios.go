@@ -223,9 +223,13 @@ func restartWithPending(t *trial) {
 	}
 	t.fault(survivable("2%% of sends hang"), func() {
 		t.fault(blocking("mine nothing until %d are pending, and kill every executor", pending), func() {
-			setFaults(simchain.Faults{Send: ambiguous, HaltInclusion: true})
-			// A lane stops signing once it sees that it is stuck, so the orders must come before that.
+			// A lane stops signing once it sees that it is stuck, so the orders must all be queued before that.
+			signers := t.cluster.Names(devnet.RoleSigner)
+			t.check(t.cluster.Terminate(signers...))
 			t.burst(pending * 6 / 5)
+			t.awaitStatus("none is pending", func(s *client.Status) error { return unless(s.Counts.Sent == 0, "%+v", s.Counts) })
+			setFaults(simchain.Faults{Send: ambiguous, HaltInclusion: true})
+			t.check(t.cluster.Restart(signers...))
 			t.awaitStatus("enough are pending", func(s *client.Status) error { return unless(s.Counts.Sent >= uint64(pending), "%+v", s.Counts) })
 			t.restart(false, 0, t.cluster.Names(devnet.RoleExecutor)...)
 			setFaults(simchain.Faults{Send: ambiguous})
