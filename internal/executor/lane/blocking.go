@@ -77,7 +77,7 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 		}
 		return
 	}
-	if b.stalled && (s.attempt.Kind == order.FeeBump || s.bumpedFence()) {
+	if b.stalled && (s.attempt.Kind == order.FeeBump || l.bumpedFence(s)) {
 		b.climbed = s.attempt.Fees.Tip
 	}
 	// A chain without empty blocks may be waiting for this very slot. That shows if nodes refuse it. The call of

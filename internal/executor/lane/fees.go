@@ -62,8 +62,8 @@ func (l *Lane) prices() prices {
 }
 
 // pricesFor raises the tip to the proven one if that holds for a slot. The evidence for it is thin,
-// so it never pushes a call past its ceiling and into a no-op. A no-op that is running out of time
-// offers all that it may.
+// so it never pushes a call past its ceiling and into a no-op. A no-op follows it up to its own ceiling,
+// and one that is running out of time offers all that it may.
 func (l *Lane) pricesFor(s *slot) prices {
 	usual, last := l.prices(), s.attempt.Fees
 	raised, ceiling := usual, uint64(0)
@@ -71,7 +71,11 @@ func (l *Lane) pricesFor(s *slot) prices {
 	case l.needsLastOffer(s):
 		ceiling = l.noopCeiling(last.Gas, lastCallCap(s.order))
 		raised.tip = ceiling - min(usual.base, ceiling)
-	case s.order.Nonce < l.market.provenBelow:
+	case s.order.Nonce >= l.market.provenBelow:
+	case s.attempt.Kind == order.Noop:
+		ceiling = l.noopCeiling(last.Gas, lastCallCap(s.order))
+		raised.tip = min(l.market.proven, ceiling-min(usual.base, ceiling))
+	default:
 		ceiling, raised.tip = l.callCeiling(s.order.Spec, last.Gas), l.market.proven
 	}
 	if raised.tip <= usual.tip {

@@ -68,7 +68,8 @@ func (l *Lane) noteNoopGas(estimate *chain.Answer) {
 	}
 }
 
-// bumpedFence reports whether a slot is a no-op of the fence whose fees have been raised.
-func (s *slot) bumpedFence() bool {
-	return len(s.order.Attempts) > 1 && s.order.Attempts[0].Kind == order.Noop
+// bumpedFence reports whether a slot holds a no-op whose fees have been raised on the way to a fence.
+func (l *Lane) bumpedFence(s *slot) bool {
+	attempts := s.order.Attempts
+	return s.order.Nonce < l.state.Fence && len(attempts) > 1 && attempts[len(attempts)-2].Kind == order.Noop
 }
