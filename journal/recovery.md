@@ -74,3 +74,16 @@ without the lost transaction. The lane was reported as unwatched, and the simula
 Watching every lane during a recovery had fixed one case of this kind. The kind is that a block is read once, while the list of keys can be wrong for a
 moment. A lane is now left out only if no node's file lists its key. The leader also remembers whom it had left out, and refuses the observation if it has
 since learnt otherwise, or has yet to hear the voters and the witnesses.
+
+## Found by 100,000 seeds
+
+Four recoveries did not end within 60 s, for three reasons. Each has a scenario in `internal/lab/dst/fence_test.go`.
+
+In seeds 229346 and 277625, pools held lost attempts with high caps and tips too low to be mined. The no-op that replaced one offered 87 gwei, but a proven
+tip was held to the calls' ceiling of 50, even for a no-op. So each slot climbed by itself, for 12 s. A no-op now follows the proven tip up to its own
+ceiling, and one that replaces a kept call can prove a tip too.
+
+In seed 266647 the fence started while the store still took three calls for mined. A reorg had undone them, so nothing stopped them, and the halt kept them
+from being sent. A call that a reorg undoes on a fenced lane is now stopped as well.
+
+In seed 292085 one endpoint left out a receipt. The block was corrected, but the lane stayed unwatched. It now becomes so only when that alarm is proved.

@@ -98,6 +98,7 @@ func (l *Ledger) rewind(c *chain, from uint64) {
 			for nonce := m.From; nonce < min(m.To, ln.Next); nonce++ {
 				l.include(ln, nonce, nil)
 			}
+			l.stopFenced(ln, m.From, min(m.To, ln.Next))
 			ln.Mined, ln.SettleTo, ln.Final = m.From, min(ln.SettleTo, m.From), min(ln.Final, m.From)
 		}
 		if c.blocks = c.blocks[:last]; last > 0 {

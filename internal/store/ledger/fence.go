@@ -29,14 +29,22 @@ func (l *Ledger) startFences(lanes []wire.LaneWindow) {
 			}
 			*was = fence.Window
 		}
-		// The lost history may have been stopping these calls.
-		for nonce := ln.Mined; nonce < ln.Next; nonce++ {
-			if o := l.order(ln.orderAt(nonce)); o != nil {
-				l.stop(o, &order.Failure{Reason: order.Fenced, Detail: "it was signed but not mined when the store went back in time"})
-			}
-		}
+		l.stopFenced(ln, ln.Mined, ln.Next)
 	}
 	l.extendFences()
+}
+
+// stopFenced stops the calls in a range of unmined slots, if their lane has a fence. The lost history
+// may have been stopping them, and the halt would keep those that no node has in the fence's way.
+func (l *Ledger) stopFenced(ln *lane, from, to order.Nonce) {
+	if findWindow(l.recovery.Fences, ln.ID) < 0 {
+		return
+	}
+	for nonce := from; nonce < to; nonce++ {
+		if o := l.order(ln.orderAt(nonce)); o != nil {
+			l.stop(o, &order.Failure{Reason: order.Fenced, Detail: "it was signed but not mined when the store went back in time"})
+		}
+	}
 }
 
 func findWindow(windows []wire.LaneWindow, id order.LaneID) int {

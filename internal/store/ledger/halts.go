@@ -70,7 +70,7 @@ func (c *chain) alarm(raised alarm) {
 	}
 	a := &b.Alarms[i]
 	a.Proved = a.Proved && (a.Shard != "" || raised.Shard == "")
-	a.End, a.Shard = max(a.End, raised.End), cmp.Or(a.Shard, raised.Shard)
+	a.End, a.Shard, a.Unseen = max(a.End, raised.End), cmp.Or(a.Shard, raised.Shard), a.Unseen || raised.Unseen
 }
 
 // prove acts on a block's alarms: those from receipts, or those that were inferred.
@@ -81,6 +81,9 @@ func (l *Ledger) prove(c *chain, b *block, inferred bool) {
 			continue
 		}
 		ln := c.lane(a.Signer)
+		if a.Unseen {
+			l.recovery.noteUnseen(ln.ID)
+		}
 		if ln.Outside = max(ln.Outside, a.End); a.Proved {
 			continue
 		}

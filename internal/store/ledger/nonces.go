@@ -109,7 +109,7 @@ func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
 		end = min(end, ln.Next)
 	}
 	if end > ln.Mined {
-		c.alarm(alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: end, Inferred: true})
+		c.alarm(alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: end, Inferred: true, Unseen: true})
 		l.consumeUnseen(c, ln, end)
 		l.proveInferred(c, c.Final)
 	}
@@ -118,7 +118,6 @@ func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
 // consumeUnseen records that the nonces below end were used without a transaction from the signer.
 // Every block so far has been scanned in full for the lane, so none of their attempts was mined.
 func (l *Ledger) consumeUnseen(c *chain, ln *lane, end order.Nonce) {
-	l.recovery.noteUnseen(ln.ID)
 	for nonce := ln.Mined; nonce < min(end, ln.Next); nonce++ {
 		l.include(ln, nonce, &order.Inclusion{Block: c.newest().Ref, Outcome: order.TakenByOutsideTx})
 	}

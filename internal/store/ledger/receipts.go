@@ -97,7 +97,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		c.alarm(alarm{Signer: ln.ID.Signer, Why: outsideUse(u)})
 		return false
 	case u.nonce > ln.Mined:
-		c.alarm(alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: u.nonce})
+		c.alarm(alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: u.nonce, Unseen: true})
 		l.consumeUnseen(c, ln, u.nonce)
 	}
 	inclusion := order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee, Outcome: order.CallSucceeded}

@@ -98,8 +98,8 @@ func (z *Outside) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *alarm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
@@ -114,6 +114,7 @@ func (z *alarm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Shard)
 	o = msgp.AppendBool(o, z.Inferred)
 	o = msgp.AppendBool(o, z.Proved)
+	o = msgp.AppendBool(o, z.Unseen)
 	return
 }
 
@@ -174,6 +175,14 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unseen, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unseen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -188,7 +197,7 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *alarm) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.Why) + z.End.Msgsize() + msgp.StringPrefixSize + len(z.Shard) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.Why) + z.End.Msgsize() + msgp.StringPrefixSize + len(z.Shard) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -114,6 +114,8 @@ type alarm struct {
 	// Inferred means that it rests on readings of the nonce, not on receipts.
 	Inferred bool
 	Proved   bool
+	// Unseen means that one of those nonces was used without a receipt.
+	Unseen bool
 }
 
 type move struct {
