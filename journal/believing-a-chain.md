@@ -40,6 +40,9 @@ holds, and lifts with it. It stays only when proved, by an agreed receipt or a f
 calls its own blocks final, so it is the *return* to the true chain that looks like the reorg. Now a sole endpoint may replace final blocks that used none of our nonces.
 With two endpoints that agreed on both forks, the chain really broke its finality, and it halts as before.
 
+**An agreed block proved too much.** One endpoint hid a receipt, and a later block was agreed before the one that lacked it. The gap in the nonces then counted as
+proved, and the lane stayed halted. Four of 100,000 seeds at 3ede62b ended so. Since bd070fa an alarm is proved only once every block before it is agreed too.
+
 ## A reorg past the remembered blocks
 
 | Option | Verdict |

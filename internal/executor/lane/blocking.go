@@ -31,6 +31,8 @@ type blocking struct {
 	// rounds counts those that ended with the slot unmined. stalled means that one has.
 	rounds  int
 	stalled bool
+	// raises counts the rounds in which it got a new attempt. It had so many attempts when this round began.
+	raises, attempts int
 	// escalate asks for a higher tip.
 	escalate bool
 	// climbed is the slot's tip if it has had to be raised. lastClimbed is that of the slot just before.
@@ -73,7 +75,7 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 		}
 		*b = blocking{nonce: l.state.Mined, lastClimbed: b.climbed, cursor: cursor, cursorAt: b.cursorAt}
 		if s != nil {
-			b.block, b.since = max(cursor, s.seenBlock), l.now
+			b.block, b.since, b.attempts = max(cursor, s.seenBlock), l.now, len(s.order.Attempts)
 		}
 		return
 	}
@@ -95,12 +97,16 @@ func (l *Lane) watchBlocking(elapsed time.Duration) {
 	}
 	b.block, b.since, b.stalled = cursor, l.now, true
 	b.rounds++
+	// A round in which nothing could be checked or signed uses up no raise.
+	if attempts := len(s.order.Attempts); attempts > b.attempts {
+		b.raises, b.attempts = b.raises+1, attempts
+	}
 	if !profile.PendingNonce {
 		l.resendFrom(b.nonce)
 	}
 	// A higher tip helps only a transaction that nodes have seen and could pay for.
 	seen := !s.due && profile.PendingNonce || b.rounds > 1
-	mayRaise := b.rounds <= maxEscalations || s.attempt.Kind == order.Noop
+	mayRaise := b.raises < maxEscalations || s.attempt.Kind == order.Noop
 	b.escalate = seen && mayRaise && l.broadcast.answering && s.complaint != chain.NoFunds
 	// One slot was mined only at a raised tip, and the next is passed over by blocks that have room:
 	// miners want more than nodes suggest. In full blocks, lanes would only be outbidding each other.
