@@ -5,6 +5,7 @@ overloaded machine, so nobody knew what it cost the main job.
 
 **Result.** T1's median p99 went from 16.5 to 17.1 ms, its cores from 5.75 to 6.51, and its RPC calls from 4.26 to 6.93 an order. So T1 is still
 worse than at the release. A hung endpoint costs about 250 ms, where it cost 40 to 145. `triggers` misses its goal for reads, by design.
+Short runs of T10 missed its p99 three times in four, and the release never did. We did not profile that.
 
 Runs are from fresh virtual machines with 32 AMD EPYC cores, after 16 to 24 GiB of memory had been touched. Commits took turns, and every run had a new
 seed. Every audit that finished was clean. *Withheld* is the seconds that the cores waited for the host's. Times are in ms.
@@ -30,7 +31,7 @@ None was switched off and measured alone. The CPU shares are from profiles, and 
 
 c2b87a7 parses the configuration only when its text has changed. 23065f9 hashes a header from fields that are already parsed; before, a polled block
 and all its transaction hashes went through a second JSON parser. Their separate gains are known only from the profiles above. Together they took
-T1's cores from 1.19 to 1.39 times the release's in the same turn, to 1.08 to 1.17 times. The earlier runs had more withheld, which flatters that.
+T1's cores from 1.19 to 1.39 times the release's in the same turn, to 1.08 to 1.17 times in the runs of 60 s (1.01 to 1.34 in those of 15 s). The earlier runs had more withheld, which flatters that.
 Idle cores did not fall in the one run made (1.09, then 1.07).
 
 ## What we left, and what did not work
@@ -121,3 +122,6 @@ Cases marked † ran on 16 cores beside T3.
 | `triggers --resting 100000`, 10 s | All ready; reads a block | 355; 200 (2106747849) | 23065f9: 556; **401** (1562257917) |
 | `idle`, 10 s † and 8 s | Cores; calls a second | 0.63; 98 (3141593882) | d82a5b9: 1.09; 237 (4257079044). 23065f9: 1.07; 133 (3005256237) |
 | T10, 10 s | p99; orders/s per core; withheld | 56; 2,608; 6 (1632442998) | 7efa92b: **828**; 2,352; 41 (4206131814) |
+| T10, 10 s, another machine | p99 | 79, 50, 67 (1958195802, 3662020514, 3265223774) | 7efa92b: **173**, 88, **121** (2320373414, 469575478, 2192639830) |
+| | Orders/s per core | 2,500, 2,564, 2,626 | 2,323, 2,338, 2,270 |
+| | Withheld | 21, 2, 2 | 23, 1, 3 |
