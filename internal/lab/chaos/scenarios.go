@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/partition"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 )
 
@@ -223,15 +224,21 @@ func restartWithPending(t *trial) {
 	}
 	t.fault(survivable("2%% of sends hang"), func() {
 		t.fault(blocking("mine nothing until %d are pending, and kill every executor", pending), func() {
-			// A lane stops signing once it sees that it is stuck, so the orders must all be queued before that.
-			signers := t.cluster.Names(devnet.RoleSigner)
-			t.check(t.cluster.Terminate(signers...))
-			t.burst(pending * 6 / 5)
-			t.awaitStatus("none is pending", func(s *client.Status) error { return unless(s.Counts.Sent == 0, "%+v", s.Counts) })
+			// A lane stops signing once a block passes it over, which would leave a slow machine too few pending.
+			// So the executors that are killed wait for more blocks. Their successors have the usual file.
+			executors := t.cluster.Names(devnet.RoleExecutor)
+			restartWith := func(gracefully bool, change func(*config.File)) {
+				for _, name := range executors {
+					t.check(t.cluster.SetApart(name, change))
+				}
+				t.restart(gracefully, 0, executors...)
+			}
+			restartWith(true, onEveryChain(func(c *config.ChainFile) { c.InclusionBlocks = new(uint64(1000)) }))
+			t.awaitLanes("every lane has started", func(lane client.Lane) error { return unless(lane.Health == client.Healthy, "it should be healthy") })
 			setFaults(simchain.Faults{Send: ambiguous, HaltInclusion: true})
-			t.check(t.cluster.Restart(signers...))
+			t.burst(pending * 6 / 5)
 			t.awaitStatus("enough are pending", func(s *client.Status) error { return unless(s.Counts.Sent >= uint64(pending), "%+v", s.Counts) })
-			t.restart(false, 0, t.cluster.Names(devnet.RoleExecutor)...)
+			restartWith(false, nil)
 			setFaults(simchain.Faults{Send: ambiguous})
 		})
 		t.awaitRecovery()
