@@ -174,12 +174,16 @@ func noops(n *node) *dev {
 
 // reorg takes away included orders. The node forgets them, so only Kestrel can send them again.
 func reorg(n *node) *dev {
-	d := startFunded(n, n.url, "--confirmations", "3")
+	const confirmations = 12
+	d := startFunded(n, n.url, "--confirmations", fmt.Sprint(confirmations))
 	keys, keep := d.submit(append(d.trades("trade", 30), d.payments("pay", 10)...)...), n.head().Number.Uint64()
+	d.signed(keys...)
 	d.delivered("", keys...)
 	n.mine()
 	orphan := d.reach(client.Included, keys...).BlockHash
-	n.mine()
+	for n.head().Number.Uint64() < keep+confirmations-1 {
+		n.mine()
+	}
 	n.reorg(keep)
 	eventually(n.t, "the reorg shows", func() bool { return d.order(keys[len(keys)-1]).BlockHash != orphan })
 	n.keepMining()
@@ -293,7 +297,7 @@ func outage(n *node) *dev {
 
 	endpoint.down.Store(false)
 	d := startFunded(n, endpoint.URL, "--confirmations", "1")
-	d.reach(client.Sent, d.submit(d.trades("before", 40)...)...)
+	d.signed(d.submit(d.trades("before", 40)...)...)
 	endpoint.down.Store(true)
 	d.lanesSay("chain_unreachable")
 	during := d.submit(d.trades("during", 40)...)

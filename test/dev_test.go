@@ -85,6 +85,27 @@ func (d *dev) kill(name string) {
 	d.killed++
 }
 
+// signed waits until orders are sent. A lane signs no more while its first call has long gone
+// unmined, so on a slow machine this mines a block for each such stall, and otherwise none.
+func (d *dev) signed(keys ...string) {
+	d.t.Helper()
+	var lastStall *client.Lane
+	for _, key := range keys {
+		eventually(d.t, key+" is signed", func() bool {
+			lanes := d.lanes()
+			if len(d.order(key).Attempts) > 0 {
+				return true
+			}
+			stalled := !slices.ContainsFunc(lanes, func(l client.Lane) bool { return !strings.Contains(l.Detail, "it is not being mined") })
+			if stalled && (lastStall == nil || lanes[0].MinedNonce > lastStall.MinedNonce) {
+				lastStall = &lanes[0]
+				d.node.mine()
+			}
+			return false
+		})
+	}
+}
+
 // delivered waits until the node has an attempt of each order: of this kind, unless it is empty.
 func (d *dev) delivered(kind string, keys ...string) {
 	d.t.Helper()

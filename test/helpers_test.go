@@ -91,10 +91,9 @@ func (u *user) order(key string) *client.Order {
 // reach waits until orders have reached or passed a state, and none of them has failed unasked.
 func (u *user) reach(state client.State, keys ...string) (last *client.Order) {
 	u.t.Helper()
-	ctx := u.ctx()
 	for _, key := range keys {
 		var err error
-		if last, err = u.api.Wait(ctx, key, state); err != nil {
+		if last, err = u.api.Wait(u.ctx(), key, state); err != nil {
 			u.t.Fatalf("%s is not %s: %v\n%+v\n%+v", key, state, err, u.order(key), u.lanes())
 		}
 		if last.State.Ended() && (last.State == client.Failed) != (state == client.Failed) {

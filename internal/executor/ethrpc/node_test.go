@@ -210,7 +210,7 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 	onRealNodes(t, func(t *testing.T, node realNode, c *running) {
 		ctx := t.Context()
 		raws := [][]byte{signed(node.chainID, priced(0, echo, []byte{7})), signed(node.chainID, priced(1, reverter, errorData("too late")))}
-		c.Send(ctx, testSigner, raws, false)
+		eventually(t, "the node has pooled both", func() bool { return c.Send(ctx, testSigner, raws, false).Pending == 2 })
 		node.mine()
 		head := c.headAt(t, 2)
 		blocks := must.Get(c.Blocks(ctx, 1, 10, ours, nil))
