@@ -63,3 +63,8 @@ pause, and never running them would keep a cancellation's no-op out until the re
 
 A reorg could mine an exclusive order ahead of the one that it had waited for, when two addresses sent them. Waiting for finality would cost minutes an order. Sending both from one
 address costs nothing while its lane works, and the chain then keeps their order (`TestAReorgCannotMineExclusiveOrdersOutOfTurn`).
+
+One seed in 100,000 found a false check that counted too early. A slow commit outlasted its batch, so the leader handed out the tag's next order as if none were ahead of it.
+That check could see the first order's effect, which a reorg could still undo. The ledger already refused a *passing* check from an earlier turn. The leader now drops a
+*failing* one too, and checks the order again (`TestAnExclusiveOrderDoesNotFailOnOneThatCommittedDuringItsCheck`). The ledger needs no new rule: a write that the leader has not
+applied has not been sent, so no check can have seen it.

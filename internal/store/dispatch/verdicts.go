@@ -45,6 +45,11 @@ func (l *Leader) judge(ln *laneState, t *ticket, item *wire.Item, verdict *wire.
 			return
 		}
 	case order.PreconditionFailed, order.SimulationReverted:
+		// A write can outlast its batch, so another order of the tag or set may have got a slot during the check.
+		if current, blockedBy := l.ledger.Item(t.order); blockedBy != "" || current.Turn != item.Turn {
+			l.queue.makeReady(t)
+			return
+		}
 		if !l.counts(ln, t, item, verdict, began, ruled) {
 			return
 		}
