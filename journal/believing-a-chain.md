@@ -62,6 +62,10 @@ for 256 more blocks an outside call to a contract counts too.
 
 The rule for two lanes now asks that the first one's block is not final yet. Before, a lane left halted for a week made the next halt the chain's.
 
+**A recovery suspected its own journal.** A lost transaction proves that the journal lost data, which a recovery knows already. Only the recovery's own halt kept that second halt out.
+In seed 242745 an operator's resume shared a command with the transaction's block, so the chain had no halt for a moment. It took the second one, which outlasted the recovery.
+Halting again after each operation would have mended the seed, but not the same gap when a fork's halt lifts. Now a proved alarm halts no chain during a recovery.
+
 ## Bounds
 
 An outside transaction enters the log as a digest, a part has at most 1,024 receipts, and an observation about 16,000. [Parts](block-parts.md) may therefore divide a signer's receipts: each lane

@@ -315,3 +315,27 @@ func TestOneVoterWithoutTheKeyMissesNoLostTransaction(t *testing.T) {
 		})
 	}
 }
+
+// The operator tries so often that an attempt shares a command with the lost transaction's block.
+func TestResumingAChainDuringARecoveryLeavesNoHalt(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		m := w.mark()
+		w.confirms(w.submitPlain(c, 1)...)
+		w.goBack(m, true)
+		w.await("the recovery", func() bool { return w.checker.recovering })
+		found := func() bool {
+			leader := w.leader()
+			return leader != nil && len(leader.running.ledger.Outside(c.ID)) > 0
+		}
+		whole := order.LaneID{ChainID: c.ID}
+		for end := w.now + recoveryLimit; !w.until(200*time.Microsecond, found); {
+			require(w.now < end, "the lost transaction is not found")
+			w.configure(wire.Configure{Lane: whole, Mode: order.Active})
+		}
+		// An attempt that is still on its way would clear a second halt.
+		halt := w.leader().running.ledger.Chain(c.ID).Halt
+		require(strings.HasSuffix(halt, wire.RecoveryHint), "a halt would outlast the recovery: %s", halt)
+		w.awaitResumed()
+		w.confirms(w.submitPlain(c, 1)...)
+	}, smallWindow)
+}

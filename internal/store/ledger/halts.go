@@ -94,7 +94,8 @@ func (l *Ledger) prove(c *chain, b *block, inferred bool) {
 		if why == "" && ln.Halt != "" && c.otherLaneUsedOutside(a.Signer) {
 			why = fmt.Sprintf("two lanes of chain %d have nonces that the journal cannot explain, so it may have lost data", c.ID)
 		}
-		if why != "" {
+		// A recovery knows that the journal lost data, and accounts for the nonce. This halt would outlast it.
+		if why != "" && !l.Recovering() {
 			for _, each := range l.chains { // They share the journal.
 				each.haltable().haltUntilResumed(why)
 			}

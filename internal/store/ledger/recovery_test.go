@@ -389,3 +389,36 @@ func TestAnOrderWhoseCallAnOutsideTransactionMadeDoesNotEndUntilThatIsResolved(t
 		r.expect("dismissed", order.Failed, order.Cancelled)
 	})
 }
+
+// At both moments the chain lacks the recovery's own halt, which otherwise keeps a second one out.
+func TestALostTransactionLeavesNoHaltAfterItsRecovery(t *testing.T) {
+	for name, show := range map[string]func(*rig, wire.Receipt){
+		"in the command that resumes the chain": func(r *rig, lost wire.Receipt) {
+			seen := wire.Observation{ChainID: 1, Epoch: r.Chain(1).Epoch, Blocks: []wire.Block{r.block(r.Chain(1).Cursor.Number+1, lost)}}
+			resume := wire.Configure{Lane: order.LaneID{ChainID: 1}, Mode: order.Active}
+			r.Apply(r.Applied()+1, &ledger.Command{Time: r.now, Ops: []ledger.Op{{Configure: &resume}, {Observation: &seen}}})
+		},
+		"as a fork's halt lifts": func(r *rig, lost wire.Receipt) {
+			next := r.block(firstBlock+2, lost)
+			r.show(r.block(firstBlock + 1))
+			r.says(r.Chain(1).Halt, "reorganised")
+			r.show(next)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				r.mine()
+				r.finalize()
+				r.restore()
+				r.do(ledger.Op{Restarted: true})
+				lost := outsideTx(laneA, 0, spec("lost").Call)
+				show(r, lost)
+				r.says(r.Chain(1).Halt, "kestrel recover")
+				r.fence()
+				r.step(wire.Recover{Dismiss: []common.Hash{lost.Hash}})
+				r.endRecovery("")
+				r.says(r.Chain(1).Halt+r.lane(laneA).Halt, "")
+			})
+		})
+	}
+}
