@@ -138,15 +138,14 @@ func startDev(t *testing.T, env []string, binary, dir string, flags ...string) (
 // trading submits orders until its stop function is called, which returns their keys.
 func trading(t *testing.T, api *client.Client, prefix string) (stop func() []string) {
 	const traders, pause = 4, 20 * time.Millisecond
-	ctx := patient(t)
-	stopping, cancel := context.WithCancel(ctx)
+	stopping, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	var keys [traders][]string
 	for trader := range traders {
 		running.Go(func() {
 			for n := 0; stopping.Err() == nil; n++ {
 				key := fmt.Sprintf("%s-%d-%d", prefix, trader, n)
-				if _, err := api.Submit(ctx, trade(key)); err != nil {
+				if _, err := api.Submit(patient(t), trade(key)); err != nil {
 					t.Errorf("%s: %v", key, err)
 					return
 				}
