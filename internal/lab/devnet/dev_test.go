@@ -102,10 +102,12 @@ func TestDevOnAChainThatWeDidNotWrite(t *testing.T) {
 
 	// The order waits while no key has funds, and leaves once a funded one is imported.
 	must.Do(t, dev.stop())
+	release := devnet.HoldPorts(t, info)
 	keyFile := dir + "/rich.key"
 	must.Do(t, crypto.SaveECDSA(keyFile, rich))
 	kestrel(t, binary, "key", "import", keyFile, "--config", info.Config)
 	must.Do(t, os.Remove(keyFile))
+	release()
 	startDev(t, nil, binary, dir)
 	confirmed(t, api, payment.Key)
 	if paid := must.Get(geth.Client.BalanceAt(t.Context(), payee, nil)); paid.Int64() != 7 {
