@@ -54,7 +54,8 @@ func (t *trial) drill(lose func()) {
 	}
 	t.drilled = <-done
 	t.expect(len(t.drilled.Findings) == 0, "the drill failed")
-	t.expect(t.drilled.Adopted > 0 && t.drilled.LostCancellations > 0, "the stores lost too little to show anything")
+	t.expect(t.drilled.Adopted > 0 && t.drilled.LostCancellations > 0,
+		"the stores lost too little to show anything: %d adopted transactions and %d cancellations", t.drilled.Adopted, t.drilled.LostCancellations)
 	t.awaitRecovery()
 }
 

@@ -82,9 +82,12 @@ func (d *drill) live(ctx context.Context, o *order, kind int, rest time.Duration
 	giveUp()
 	o.acknowledged = err == nil
 	if kind == 0 && load.Sleep(ctx, rest) == nil || kind == kinds-1 {
-		try, giveUp := context.WithTimeout(ctx, patience)
-		defer giveUp()
-		_ = d.cancel(try, o) // It is replayed in any case.
+		// A saved stop's cancellation outlasts any fault, or the stores might have no acknowledged one to lose.
+		if kind != 0 || !o.acknowledged {
+			ctx, giveUp = context.WithTimeout(ctx, patience)
+			defer giveUp()
+		}
+		_ = d.cancel(ctx, o) // It is replayed in any case.
 	}
 }
 
