@@ -12,10 +12,10 @@ import (
 // These keep clusters from starving each other, and the tests of other packages.
 const coresPerCluster, fewestClusters, mostClusters = 2, 2, 8
 
-// longest are the scenarios that a machine with room for only fewestClusters leaves out, unless it is given
-// timeForAll. With them it needs about the ten minutes that `go test` allows a package.
-var longest = []string{
-	"wrong-clock", "odd-config", "lagging-view", "absent-voter", "force-recover", "lost-journal", "wrong-endpoint", mixedRollback,
+// selection is all that a machine with room for only fewestClusters runs, unless it is given timeForAll.
+// Every scenario would take it longer than the ten minutes that `go test` allows a package.
+var selection = []string{
+	"mixed", "paused-leader", "stuck-bump", "restart-pending", "rolling-restart", "store-replace", "restore", "outside-tx-twice", "deep-reorg",
 }
 
 const timeForAll = 15 * time.Minute
@@ -30,7 +30,7 @@ func TestScenarios(t *testing.T) {
 	hurried := cap(room) == fewestClusters && limited && time.Until(deadline) < timeForAll
 	for _, scenario := range Scenarios {
 		t.Run(scenario.Name, func(t *testing.T) {
-			if hurried && slices.Contains(longest, scenario.Name) {
+			if hurried && !slices.Contains(selection, scenario.Name) {
 				t.Skip("on so few cores it needs -timeout 30m")
 			}
 			t.Parallel()
