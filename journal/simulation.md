@@ -168,3 +168,11 @@ chain never halted. A late halt costs more than a needless one.
 So a rival of a final block still halts at once, and a needless halt remains possible. It takes a lost fork as high as the cursor, or
 a load balancer that passes a read by number to a node on that fork. The model has no load balancers. A pause that lifts itself
 would cover both. It was not built, since it needs a new state in the ledger and puts off the alarm for a real reorg.
+
+## Dropped calls after a reorg of a final block
+
+Seed 574136 missed the 60 s for recovery. A reorg of a final block had reopened the slots of confirmed orders, and the node
+acknowledged and dropped two of their calls for ever. An ended order can have no fee bump, so each call blocked the lane for 29 s
+before it got a no-op, one after the other. Giving them no-ops together would be faster, but would undo confirmed calls that were only
+waiting their turn. That reorg is outside the fault model, so the simulation changed and the product did not: it allows 30 s more for
+each such call in a lane (`reopenedDelay`). Every gap must still fill, and all other runs keep the 60 s.

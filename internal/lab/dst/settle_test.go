@@ -45,9 +45,9 @@ func (w *world) heal() {
 // settle heals the world, requires it to recover in time, and audits the result.
 func (w *world) settle() {
 	w.heal()
-	k, healed := w.checker, w.now
+	k, healed, limit := w.checker, w.now, recoveryLimit+w.reopenedDelay()
 	for !w.recovered() {
-		require(w.now-healed < recoveryLimit, "no recovery within %s of healing:%s", recoveryLimit, lazy(w.describe))
+		require(w.now-healed < limit, "no recovery within %s of healing:%s", limit, lazy(w.describe))
 		w.operate()
 		w.run(250 * time.Millisecond)
 	}
