@@ -68,3 +68,10 @@ One seed in 100,000 found a false check that counted too early. A slow commit ou
 That check could see the first order's effect, which a reorg could still undo. The ledger already refused a *passing* check from an earlier turn. The leader now drops a
 *failing* one too, and checks the order again (`TestAnExclusiveOrderDoesNotFailOnOneThatCommittedDuringItsCheck`). The ledger needs no new rule: a write that the leader has not
 applied has not been sent, so no check can have seen it.
+
+## Clocks that are behind alike
+
+Seed 585066 failed an order on a block made 0.4 s before the order came. Two of three stores' clocks had jumped back, and the time that they agreed on was 1.45 s behind. That is more than
+the second allowed for a chain's clock, so the block looked newer than the order. A majority of wrong clocks is beyond the fault model, and the checker allowed for it in expiry
+and `not_before` but not here. It now excuses only what a *majority* has been behind by, less that second. One wrong clock excuses nothing. The product is unchanged: ignoring timestamps
+would make every false order without `min_block` wait for `max_head_age` plus a second.

@@ -86,6 +86,9 @@ func (k *checker) ownFailure(r *record, came time.Duration) bool {
 		return true
 	}
 	c := k.w.chain(o.Spec.ChainID)
+	// Stores that are behind alike date the order too early. The second allowed for a chain's clock makes up
+	// for as much, since the model's is exact.
+	came -= max(k.w.majorityBehind()-time.Second, 0)
 	overtaken := slices.ContainsFunc(c.atHeight[r.ruledAt+1], func(b *block) bool { return b.minedAt < came })
 	return slices.ContainsFunc(c.atHeight[r.ruledAt], func(b *block) bool { return !b.market.permits(o.Spec) && (!overtaken || b.minedAt >= came) })
 }

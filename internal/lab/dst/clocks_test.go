@@ -20,6 +20,8 @@ func (w *world) jumpClock() {
 	if h.skew = w.upTo(2*maxSkew) - maxSkew; h.Role == pki.Store {
 		w.timeError = max(w.timeError, h.skew.Abs())
 	}
+	h.slowest = max(h.slowest, -h.skew)
+	w.logf("the clock of %s is off by %s", h.Name, h.skew)
 }
 
 // breakClock sets a clock wrong by hours or days, for a while or for good. Of the stores, only the
@@ -32,6 +34,7 @@ func (w *world) breakClock() {
 	by := pick(w, 2*time.Hour, -2*time.Hour, 240*time.Hour, -240*time.Hour, 20*time.Second, -20*time.Second)
 	w.logf("the clock of %s is off by %s", h.Name, by)
 	change(w, &h.skew, by, pick(w, 0, by))
+	h.slowest = max(h.slowest, -by)
 }
 
 // mendClocks leaves all but a bare majority of the stores' clocks as wrong as they are.
@@ -46,6 +49,17 @@ func (w *world) surelyPast(now, t order.Time) bool { return now.Add(-w.timeError
 
 // maybePast reports whether such a majority could say that t has come.
 func (w *world) maybePast(t order.Time) bool { return w.wall().Add(w.timeError) >= t }
+
+// majorityBehind is the most by which a majority of the stores' clocks have each been behind.
+// It is zero inside the fault model.
+func (w *world) majorityBehind() time.Duration {
+	var behind []time.Duration
+	for _, s := range w.stores {
+		behind = append(behind, s.slowest)
+	}
+	slices.Sort(behind)
+	return behind[(len(behind)-1)/2]
+}
 
 func (w *world) warned(kind wire.WarningKind, node string) bool {
 	leader := w.leader()

@@ -74,6 +74,8 @@ type host struct {
 	pki.Identity
 	w    *world
 	skew time.Duration
+	// slowest is the most by which a drawn fault has set that clock back.
+	slowest time.Duration
 	// witnessed is the last commit that a leader showed. Only a signer keeps it across a restart.
 	witnessed wire.Commit
 	// cutFrom holds the hosts that nothing from this one reaches.
