@@ -87,3 +87,11 @@ In seed 266647 the fence started while the store still took three calls for mine
 from being sent. A call that a reorg undoes on a fenced lane is now stopped as well.
 
 In seed 292085 one endpoint left out a receipt. The block was corrected, but the lane stayed unwatched. It now becomes so only when that alarm is proved.
+
+## A key can have had another slot
+
+In seed 589834 no key was suggested for a lost transaction, so an order that had run would have stayed `nonce_taken`. Suggestions left out signed orders, on
+the belief that a signed key had the same slot in the lost history. But a snapshot of the disks held a signature that was not yet committed. The lost history
+dropped it and ran the order on another lane, and after the rollback that entry was committed. A signed order is now suggested unless its own call is mined.
+Ended orders are not in memory, so the recovery notes the call of one that fails in its slot, or that had failed there and is replayed. Answering those replays
+with `recovering` would have missed the orders that were still open when they were replayed.

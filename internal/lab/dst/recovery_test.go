@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -338,4 +339,47 @@ func TestResumingAChainDuringARecoveryLeavesNoHalt(t *testing.T) {
 		w.awaitResumed()
 		w.confirms(w.submitPlain(c, 1)...)
 	}, smallWindow)
+}
+
+// The snapshot catches a signature on the disk of a leader that is cut off. The lost history drops
+// it, and runs the order on another lane. After the rollback that store leads again, and commits it.
+func TestAKeyIsAdoptedThoughTheRollbackRevivesAnotherSignature(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		old := w.leader()
+		others := slices.DeleteFunc(slices.Clone(w.stores), func(s *storeHost) bool { return s == old })
+		w.ambush(beforeSign, func(*host) {
+			w.cut(old.host, others[0].host)
+			w.cut(old.host, others[1].host)
+		})
+		spec := w.submitPlain(c, 1)[0]
+		w.await("the proposal", func() bool { return len(w.signatures) > 0 && w.signatures[0].proposed > 0 })
+		w.run(50 * time.Millisecond)
+		m := w.mark()
+		for _, signer := range w.signers {
+			signer.kill()
+		}
+		w.await("another leader", func() bool { return w.leader() != nil && w.leader() != old })
+		w.mendNetwork()
+		first := order.LaneID{ChainID: c.ID, Signer: w.signatures[0].signer}
+		w.configure(wire.Configure{Lane: first, Mode: order.Paused})
+		w.await("the pause", func() bool {
+			return slices.ContainsFunc(w.leader().running.ledger.Lanes(), func(ln *order.Lane) bool { return ln.Mode == order.Paused })
+		})
+		w.startAll()
+		w.confirms(spec)
+		require(w.order(spec).Slot().Lane != first, "the order keeps its lane")
+		w.rollBack(m)
+		w.await("open gates", func() bool {
+			return !slices.ContainsFunc(others, func(s *storeHost) bool {
+				return s.process == nil || s.running.core.View().Gate != consensus.GateOpen
+			})
+		})
+		w.cut(others[0].host, others[1].host)
+		w.awaitAttempts(spec, 1)
+		require(w.order(spec).Slot().Lane == first, "the dropped signature is not revived")
+		w.mendNetwork()
+		w.awaitResumed()
+		w.confirms(spec)
+		require(w.order(spec).Adoption != nil, "%s is not adopted", spec.Key)
+	}, smallWindow, func(w *world) { w.keys = 2 })
 }

@@ -180,6 +180,7 @@ func (l *Ledger) end(o *order.Order) {
 		case order.NoopMined: // The failure was recorded with the first no-op.
 		}
 	})
+	l.claimIfSignedInVain(o)
 	if o.State == order.Confirmed && o.Spec.OCO != "" {
 		l.winOCO(o)
 	}

@@ -27,6 +27,19 @@ func (l *Ledger) mayHaveRun(o *order.Order) bool {
 	return l.recovery.Rollback.ServedSince != 0 && o.State == order.Failed && !o.HasSlot() && o.Adoption == nil
 }
 
+// signedInVain reports whether a client's order has failed in its slot without running. The lost history may
+// still have run it in another: a disk can hold a signature that was never committed there, and is now.
+func signedInVain(o *order.Order) bool {
+	return o != nil && o.Ended() && o.HasSlot() && o.Attempts[0].Kind != order.Noop && !callRan(o)
+}
+
+// claimIfSignedInVain has a recovery suggest such an order's key for an outside transaction that made its call.
+func (l *Ledger) claimIfSignedInVain(o *order.Order) {
+	if l.version >= 3 && l.Recovering() && signedInVain(o) {
+		l.recovery.addClaim(o.Spec)
+	}
+}
+
 // replay answers the submission of a key that may have run. Every call that the key is known with
 // is kept, to suggest the key for an outside transaction that made it.
 func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {

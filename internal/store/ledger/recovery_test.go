@@ -422,3 +422,34 @@ func TestALostTransactionLeavesNoHaltAfterItsRecovery(t *testing.T) {
 		})
 	}
 }
+
+// The disks held a signature that the lost history never committed. That history ran the key on another lane.
+func TestAKeyThatRanInAnotherSlotIsSuggested(t *testing.T) {
+	for _, failedFirst := range []bool{false, true} {
+		run(t, func(r *rig) {
+			s := spec("moved")
+			r.submit(s, wire.Saved)
+			r.sign(laneB, "moved", order.Original)
+			loseSlot := func() {
+				r.mine(outsideTx(laneB, 0, spec("other").Call))
+				r.finalize()
+				r.expect("moved", order.Failed, order.NonceTaken)
+			}
+			if failedFirst {
+				loseSlot()
+			}
+			r.restore()
+			hash := r.ranOutside(s)
+			if failedFirst {
+				r.submit(s, wire.AlreadySaved)
+			} else {
+				r.suggests(hash, true, "moved")
+				loseSlot()
+			}
+			r.fence()
+			r.suggests(hash, true, "moved")
+			r.adopt("moved", hash, "")
+			r.expect("moved", order.Confirmed, "")
+		})
+	}
+}

@@ -23,6 +23,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 		return wire.Result{Status: wire.WrongShard}
 	}
 	saved := l.Order(spec.Key)
+	l.claimIfSignedInVain(saved)
 	switch {
 	case l.mayHaveRun(saved):
 		return l.replay(saved, spec)

@@ -55,8 +55,8 @@ func (l *Ledger) match(outside []*Outside) (matches map[chainCall]*match, calls 
 		return matches, calls
 	}
 	for o := range l.orders.byID.all {
-		// In a recovery, a key with a slot had the same one in the history that was lost.
-		if resident(o) && (!o.HasSlot() || !l.Recovering()) {
+		// In a recovery, a key whose call is mined in its own slot had that slot in the history that was lost.
+		if resident(o) && (!callRan(o) || !l.Recovering()) {
 			if m := matches[callOf(o.Spec)]; m != nil {
 				m.keys = append(m.keys, o.Spec.Key)
 			}
@@ -64,7 +64,7 @@ func (l *Ledger) match(outside []*Outside) (matches map[chainCall]*match, calls 
 	}
 	for key, claims := range l.recovery.claims {
 		for _, c := range claims {
-			if m := matches[c.call]; m != nil && l.mayHaveRun(l.Order(key)) {
+			if m := matches[c.call]; m != nil && (l.mayHaveRun(l.Order(key)) || signedInVain(l.Order(key))) {
 				m.keys = append(m.keys, key)
 			}
 		}
