@@ -70,6 +70,9 @@ func (k canary) judge(at order.BlockRef, result *fastjson.Value, refused *refusa
 	if k == failingCanary && refused != nil {
 		return "", refused.limit() // Each client words this failure differently.
 	}
+	if k == passingCanary && refused != nil && refused.outOfGas() {
+		return "", nil // That is the node's own cap on gas, which is no lie.
+	}
 	var a chain.Answer
 	if err := decodeAnswer(&a, k.query(at), result, refused); err != nil {
 		return "", err

@@ -11,6 +11,7 @@ import (
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 func refusalOf(code int, message, data string) *refusal {
@@ -120,5 +121,14 @@ func TestReasonsAreBoundedAndPrintable(t *testing.T) {
 	reason := refusalOf(3, "execution reverted", hexutil.Encode(errorData("a\n\x1b\xff\u202e"+strings.Repeat("é", 5000)))).reason()
 	if !strings.HasPrefix(reason, "a????é") || len(reason) > maxDetail+3 || !utf8.ValidString(reason) {
 		t.Errorf("%q", reason)
+	}
+}
+
+func TestANodesCapOnGasIsNoEvidenceAgainstIt(t *testing.T) {
+	for message, wrong := range map[string]bool{"gas required exceeds allowance (30000)": false, "execution reverted": true} {
+		evidence, err := passingCanary.judge(order.BlockRef{}, nil, newRefusal(fastjson.MustParse(`{"code":-32000,"message":"`+message+`"}`), strings.NewReplacer()))
+		if err != nil || (evidence != "") != wrong {
+			t.Errorf("%q gives evidence %q and error %v", message, evidence, err)
+		}
 	}
 }
