@@ -36,14 +36,16 @@ func TestOneWrongClockChangesNoOrdersFate(t *testing.T) {
 		status, err := c.api.Status(c.ctx())
 		return err == nil && slices.ContainsFunc(status.Warnings, func(w client.Warning) bool { return w.Kind == "clock_wrong" && w.Node == name })
 	}
-	for _, name := range c.Names(devnet.RoleStore) {
-		c.skewClock(name, 240*time.Hour)
+	for i, name := range c.Names(devnet.RoleStore) {
+		// The others remember a mended clock until they next ask it, and two that are wrong alike are a majority.
+		more := time.Duration(i) * time.Hour
+		c.skewClock(name, 240*time.Hour+more)
 		eventually(t, "status names "+name, func() bool { return warned(name) })
 		timed := c.trade("timed-" + name)
 		timed.ExpiresAt = time.Now().Add(time.Hour)
 		c.confirm(timed)
 
-		c.skewClock(name, -2*time.Hour)
+		c.skewClock(name, -2*time.Hour-more)
 		late := c.trade("late-" + name)
 		late.ExpiresAt = time.Now().Add(-time.Minute)
 		if result, err := c.api.Submit(c.ctx(), &late); err == nil {
