@@ -6,4 +6,5 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 )
 
-func TestMain(m *testing.M) { devnettest.Main(m) }
+// Three clusters at once keep two cores well within the ten minutes that `go test` allows.
+func TestMain(m *testing.M) { devnettest.Main(m, 3) }

@@ -6,4 +6,5 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 )
 
-func TestMain(m *testing.M) { devnettest.Main(m) }
+// On two cores this package runs beside the chaos scenarios, which a third cluster here would starve.
+func TestMain(m *testing.M) { devnettest.Main(m, 2) }
