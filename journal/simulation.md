@@ -176,3 +176,18 @@ acknowledged and dropped two of their calls for ever. An ended order can have no
 before it got a no-op, one after the other. Giving them no-ops together would be faster, but would undo confirmed calls that were only
 waiting their turn. That reorg is outside the fault model, so the simulation changed and the product did not: it allows 30 s more for
 each such call in a lane (`reopenedDelay`). Every gap must still fill, and all other runs keep the 60 s.
+
+## Four sweeps of 100,000 seeds, with parts that are wrong
+
+These drew woken twins, clocks wrong by hours, one wrong endpoint, one odd configuration, restores and whole-cluster rollbacks. Each took under five
+minutes on 128 or 160 cores.
+
+| Commit | Seeds from | Failed | The product's fault | The simulation's |
+|---|---|---|---|---|
+| 3ede62b | 200,000 | 12 | 9 | 3 |
+| edad766 | 200,000 | 2 | 2 | 0 |
+| 86a0e60 | 200,000 | 0 | | |
+| 86a0e60 | 500,000 | 3 | 1 | 2 |
+
+Runs of a few thousand seeds had passed before the first. The clean third sweep says less than it seems to, since its seeds had been mended against twice:
+new seeds on the same code found three more. So about one seed in 100,000 still met a fault of the product, each time through several faults at once.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,9 +76,12 @@ func mainJob(n *node) *dev {
 	d.fails("untrue", "precondition_failed")
 	contains(n.t, d.fails("reverts", "simulation_reverted").Failure.Detail, "zero size")
 	d.fails("trapped", "reverted")
-	for _, again := range must.Get(d.api.SubmitBatch(d.ctx(), good)) {
-		if again.Status != 200 || again.Order.State != client.Confirmed {
-			n.t.Fatalf("a repeat was answered %+v", again)
+	// Under the race detector, reading all 500 back from disk takes longer than an executor waits for its store.
+	for batch := range slices.Chunk(good, 50) {
+		for _, again := range must.Get(d.api.SubmitBatch(d.ctx(), batch)) {
+			if again.Status != 200 || again.Order.State != client.Confirmed {
+				n.t.Fatalf("a repeat was answered %+v", again)
+			}
 		}
 	}
 
