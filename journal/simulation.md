@@ -177,7 +177,7 @@ before it got a no-op, one after the other. Giving them no-ops together would be
 waiting their turn. That reorg is outside the fault model, so the simulation changed and the product did not: it allows 30 s more for
 each such call in a lane (`reopenedDelay`). Every gap must still fill, and all other runs keep the 60 s.
 
-## Four sweeps of 100,000 seeds, with parts that are wrong
+## Five sweeps of 100,000 seeds, with parts that are wrong
 
 These drew woken twins, clocks wrong by hours, one wrong endpoint, one odd configuration, restores and whole-cluster rollbacks. Each took under five
 minutes on 128 or 160 cores.
@@ -188,6 +188,11 @@ minutes on 128 or 160 cores.
 | edad766 | 200,000 | 2 | 2 | 0 |
 | 86a0e60 | 200,000 | 0 | | |
 | 86a0e60 | 500,000 | 3 | 1 | 2 |
+| aadc59a | 800,000 | 2 | Not traced | |
 
 Runs of a few thousand seeds had passed before the first. The clean third sweep says less than it seems to, since its seeds had been mended against twice:
 new seeds on the same code found three more. So about one seed in 100,000 still met a fault of the product, each time through several faults at once.
+
+Neither of the last two gave a wrong answer. Each is a recovery that has not finished 60 s after healing. In seed 809574 an order is still held, after several
+restores and rollbacks. In seed 839365 a fence's first no-op is not mined after ten attempts, on a chain without empty blocks. A lost no-op that is already
+at the ceiling would explain that, but it has not been shown.
