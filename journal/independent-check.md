@@ -248,3 +248,6 @@ of lying endpoint, odd files, rollbacks, restores and an upgrade from 1bfdfe9. O
 The last is the price of going on after 200 ms without a second answer. Waiting longer would make each hung endpoint cost the main job as much.
 
 At 86a0e60 the other assertions of all 64 cases held, over 87,325 orders and 552 faults. It had no partitions, and about 60 orders a second.
+
+At aadc59a, with another seed, 63 of 64 held, over 83,145 orders and 574 faults. The case of the liar beside a slow endpoint failed: an order was signed
+after its precondition had lapsed, in the same millisecond as others that the liar passed. That is the unfixed fault above, in a form that the recorder did not excuse.
