@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -22,23 +23,27 @@ func gwei(call, noop uint64) order.Ceilings {
 // A batch of 100 is the most that Erigon and proxyd take.
 const providerBatch = 100
 
+// usualFeeLift is for a chain whose market is not known.
+const usualFeeLift = 4
+
 var (
 	// A pool guarantees each sender 16 places, and keeps 64 behind a gap.
 	ethereum = preset{Profile{
 		BlockTime: 12 * time.Second, EmptyBlocks: true, Replacement: true, PendingNonce: true,
 		MaxHeadAge: 40 * time.Second, InclusionBlocks: 2, MaxInFlight: 1024, MaxInFlightPerSigner: 16,
-		MaxBatch: providerBatch, MinTip: params.GWei / 100, FeeHeadroom: 8,
+		MaxBatch: providerBatch, MinTip: params.GWei / 100, FeeHeadroom: 8, MaxFeeLift: 16,
 	}, gwei(500, 1000)}
 	// Sends go to the sequencer's private pool, which the pending nonce of other nodes omits.
 	opStack = preset{Profile{
 		BlockTime: 2 * time.Second, EmptyBlocks: true, Replacement: true,
 		MaxHeadAge: 10 * time.Second, InclusionBlocks: 2, MaxInFlight: 2048, MaxInFlightPerSigner: 64,
 		MaxBatch: providerBatch, MinTip: params.GWei / 1000, FeeHeadroom: 50, L1FeeReserve: params.Ether / 10_000,
+		Window: 128, MaxFeeLift: 64,
 	}, gwei(20, 50)}
 	// There is no pool, only the sequencer's queue of 1,024, and no block without a transaction. Yet it is never idle.
 	arbitrum = preset{Profile{
 		BlockTime: 250 * time.Millisecond, Idling: NeverIdles, MaxHeadAge: 10 * time.Second, InclusionBlocks: 4,
-		MaxInFlight: 900, MaxInFlightPerSigner: 64, MaxBatch: providerBatch, FeeHeadroom: 100,
+		MaxInFlight: 900, MaxInFlightPerSigner: 64, MaxBatch: providerBatch, FeeHeadroom: 100, MaxFeeLift: 64,
 	}, gwei(20, 50)}
 	polygon = preset{Profile{
 		BlockTime: 2 * time.Second, EmptyBlocks: true, Replacement: true, PendingNonce: true,
@@ -100,6 +105,7 @@ func DefaultProfile(chainID uint64) (Profile, order.Ceilings, bool) {
 	if !known {
 		p = generic
 	}
-	p.ID = chainID
+	p.ID, p.MinEndpoints = chainID, 1
+	p.Window, p.MaxFeeLift = cmp.Or(p.Window, p.MaxInFlightPerSigner), cmp.Or(p.MaxFeeLift, usualFeeLift)
 	return p.Profile, p.ceilings, known
 }

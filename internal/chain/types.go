@@ -52,6 +52,15 @@ type Profile struct {
 	FeeHeadroom uint64
 	// L1FeeReserve is the wei set aside for each transaction's L1 fee, on rollups that add one.
 	L1FeeReserve uint64
+
+	// Version 3 lacks the fields below. They are left out of the JSON while zero, so that its builds and later ones can compare profiles.
+
+	// Window takes the place of MaxInFlightPerSigner once the ledger enforces it.
+	Window int `json:",omitempty"`
+	// MaxFeeLift is how many times Kestrel's own gas may lift the base fee for normal orders.
+	MaxFeeLift float64 `json:",omitempty"`
+	// MinEndpoints is how many endpoints must pass a check before a call is signed.
+	MinEndpoints int `json:",omitempty"`
 }
 
 // Idling tells an idle chain from a stalled node, both of which show an old head.

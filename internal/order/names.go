@@ -8,18 +8,26 @@ import (
 
 // The names that the API, logs and metrics use, indexed by value.
 var (
-	opNames      = []string{"", "eq", "ne", "lt", "lte", "gt", "gte"}
-	stateNames   = []string{"", "waiting", "queued", "sent", "included", "confirmed", "failed"}
-	kindNames    = []string{"", "original", "fee_bump", "noop"}
-	outcomeNames = []string{"", "succeeded", "reverted", "noop", "nonce_taken"}
-	modeNames    = []string{"", "active", "draining", "paused"}
+	opNames       = []string{"", "eq", "ne", "lt", "lte", "gt", "gte"}
+	stateNames    = []string{"", "waiting", "queued", "sent", "included", "confirmed", "failed"}
+	kindNames     = []string{"", "original", "fee_bump", "noop"}
+	outcomeNames  = []string{"", "succeeded", "reverted", "noop", "nonce_taken"}
+	priorityNames = []string{"normal", "urgent", "low"}
+	modeNames     = []string{"", "active", "draining", "paused"}
 )
 
-func (o Op) String() string      { return name(opNames, o) }
-func (s State) String() string   { return name(stateNames, s) }
-func (k Kind) String() string    { return name(kindNames, k) }
-func (o Outcome) String() string { return name(outcomeNames, o) }
-func (m Mode) String() string    { return name(modeNames, m) }
+func (o Op) String() string       { return name(opNames, o) }
+func (s State) String() string    { return name(stateNames, s) }
+func (k Kind) String() string     { return name(kindNames, k) }
+func (o Outcome) String() string  { return name(outcomeNames, o) }
+func (m Mode) String() string     { return name(modeNames, m) }
+func (p Priority) String() string { return name(priorityNames, p) }
+
+// ParsePriority returns the priority with this name.
+func ParsePriority(s string) (Priority, bool) {
+	i := slices.Index(priorityNames, s)
+	return Priority(max(i, 0)), i >= 0
+}
 
 // ParseOp returns the comparison with this name.
 func ParseOp(s string) (Op, bool) { return parse[Op](opNames, s) }

@@ -453,8 +453,8 @@ func (z Ceilings) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint64(o, uint64(z.Epoch))
 	o = msgp.AppendString(o, z.Follower)
@@ -478,6 +478,17 @@ func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Final)
 	o = msgp.AppendUint64(o, z.SettingsVersion)
+	o = msgp.AppendUint64(o, z.Window)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Debt.Gas)
+	o = msgp.AppendUint64(o, z.Debt.Anchor)
+	o = msgp.AppendUint64(o, z.Debt.Since)
+	o, err = (*packedAmount)(&z.Spent).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Spent")
+		return
+	}
 	return
 }
 
@@ -660,6 +671,64 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Window, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Debt")
+			return
+		}
+		for zb0008 > 0 {
+			z.Debt.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Debt", "Gas")
+				return
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			z.Debt.Anchor, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Debt", "Anchor")
+				return
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			z.Debt.Since, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Debt", "Since")
+				return
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			for ; zb0008 > 0; zb0008-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.Spent).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -674,7 +743,7 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Chain) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Spent).Msgsize()
 	return
 }
 
@@ -853,6 +922,68 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
 	s = 1 + 1 + (*packedAddress)(&z.Probe.To).Msgsize() + msgp.BytesPrefixSize + len(z.Probe.Data) + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Debt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Gas)
+	o = msgp.AppendUint64(o, z.Anchor)
+	o = msgp.AppendUint64(o, z.Since)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Debt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Anchor, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Anchor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Debt) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -1941,8 +2072,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -2009,6 +2140,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, int64(z.DueAt))
 	return
 }
 
@@ -2275,6 +2407,18 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0012 int64
+			zb0012, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DueAt")
+				return
+			}
+			z.DueAt = Time(zb0012)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2321,6 +2465,7 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += z.Adoption.Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -2348,6 +2493,34 @@ func (z *Outcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Outcome) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Priority) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Priority) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Priority(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Priority) Msgsize() (s int) {
 	s = msgp.Uint8Size
 	return
 }
@@ -2539,8 +2712,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -2586,6 +2759,8 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendInt64(o, int64(z.NotBefore))
 	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
+	o = msgp.AppendUint8(o, uint8(z.Priority))
+	o = msgp.AppendUint8(o, z.Rearm)
 	return
 }
 
@@ -2776,6 +2951,26 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint8
+			zb0006, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Priority")
+				return
+			}
+			z.Priority = Priority(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rearm, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rearm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2790,7 +2985,7 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + 1 + (*packedAddress)(&z.Call.To).Msgsize() + (*packedAmount)(&z.Call.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Call.Data) + msgp.Uint64Size + (*packedAmount)(&z.MaxFee).Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint64Size + 1 + (*packedAddress)(&z.Call.To).Msgsize() + (*packedAmount)(&z.Call.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Call.Data) + msgp.Uint64Size + (*packedAmount)(&z.MaxFee).Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Preconditions {
 		s += z.Preconditions[za0001].Msgsize()
 	}
@@ -2799,7 +2994,7 @@ func (z *Spec) Msgsize() (s int) {
 	} else {
 		s += z.Trigger.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size
 	return
 }
 

@@ -20,7 +20,7 @@ import (
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
-//msgp:vartuple LaneID Slot BlockRef Fees Call Probe
+//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe
 
 type (
 	packedAddress [20]byte
@@ -69,7 +69,22 @@ type Spec struct {
 	Revision      uint64
 	NotBefore     Time
 	ExpiresAt     Time
+	Priority      Priority
+	// Rearm is how many successors the order may have.
+	Rearm uint8
 }
+
+// Priority says which orders go first when a chain is full.
+type Priority uint8
+
+// The priorities. Normal is zero, so an order that spells it out equals one that does not.
+const (
+	Normal Priority = iota
+	Urgent
+	Low
+	// Priorities is how many there are.
+	Priorities = 3
+)
 
 // Probe names one 32-byte word of an eth_call's result.
 type Probe struct {
@@ -170,6 +185,8 @@ type Order struct {
 	Hold Hold
 	// Adoption is set if the order ended by an outside transaction, which Inclusion then describes.
 	Adoption *Adoption
+	// DueAt is when the order joined the queue. A revision that stays queued keeps it. It is zero before version 4.
+	DueAt Time
 }
 
 // Hold is why an order that was open when its store went back in time does not go on.
@@ -347,6 +364,19 @@ type Chain struct {
 	Final uint64
 	// SettingsVersion rises with each change of settings, and with each halt.
 	SettingsVersion uint64
+	// Window is the most unmined slots that a lane may have. It is zero before version 4.
+	Window uint64
+	// Debt is as of Cursor, and lets a new leader go on with the last one's budget.
+	Debt Debt
+	// Spent is the wei that the shard's final transactions have paid in fees.
+	Spent uint256.Int
+}
+
+// Debt is the gas that Kestrel has added to a chain, as far as the base fee still shows it.
+type Debt struct {
+	Gas uint64
+	// Anchor is the base fee when there was no debt, and Since that block's time in Unix seconds.
+	Anchor, Since uint64
 }
 
 // Event is one change of an order's state.

@@ -111,6 +111,8 @@ type Reply struct {
 	Overview *Overview
 	Hashes   []common.Hash
 	Recovery *Recovery
+	// Place goes with the answer to a Get of a queued order.
+	Place *Place
 }
 
 // Problem is why a whole request has no answer.
@@ -198,6 +200,7 @@ type ChainView struct {
 	Chain  order.Chain
 	Health Health
 	Queued int
+	Queue  QueueView
 }
 
 // LaneView is one lane.

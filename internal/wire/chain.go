@@ -75,6 +75,9 @@ type Observation struct {
 	Agreed []AgreedBlock
 	// Nonces answers ChainState.Doubted, and Base answers ChainState.Settled.
 	Nonces, Base *Nonces
+	// Loads describe new blocks, oldest first. The leader keeps them out of the log, and sets Debt instead.
+	Loads []Load
+	Debt  *order.Debt
 }
 
 // AgreedBlock is a block on which endpoints agree, with the digest of its receipts.

@@ -19,7 +19,8 @@ type LaneState struct {
 	// Write, if not zero, is a Sign of the holder's that has been dealt with, whatever came of it.
 	Write uint64
 	// Stale means that the write was refused for the age of its check.
-	Stale bool
+	Stale  bool
+	Prices Prices
 }
 
 // Ready says how much work a lane has room for, and ends the batch that it was last given.
@@ -68,6 +69,9 @@ type Verdict struct {
 	Revision, Turn uint64
 	// BlockTime and MaxHeadAge are from the holder's configuration, by which it took Block for the head.
 	BlockTime, MaxHeadAge time.Duration
+	// Needs, unless zero, means that the order's own max_fee prices it out: it is not worth another check
+	// until the base fee and the tip together are at most this.
+	Needs uint64
 }
 
 // Work is a batch of due orders for one lane.
@@ -81,6 +85,7 @@ type Work struct {
 	Items    []Item
 	// CrossCheck means that this is no batch: its items' checks have failed, and are to be confirmed.
 	CrossCheck bool
+	Prices     Prices
 }
 
 // Item is one due order.

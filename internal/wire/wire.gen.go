@@ -237,6 +237,59 @@ func (z *AgreedBlock) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Bid) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Tip)
+	o = msgp.AppendUint64(o, z.Gas)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Bid) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Tip, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Gas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Bid) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -843,8 +896,8 @@ func (z *ChainState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -852,6 +905,11 @@ func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, string(z.Health))
 	o = msgp.AppendInt(o, z.Queued)
+	o, err = z.Queue.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Queue")
+		return
+	}
 	return
 }
 
@@ -892,6 +950,14 @@ func (z *ChainView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Queue.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Queue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -906,7 +972,7 @@ func (z *ChainView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChainView) Msgsize() (s int) {
-	s = 1 + z.Chain.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.IntSize
+	s = 1 + z.Chain.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.IntSize + z.Queue.Msgsize()
 	return
 }
 
@@ -2253,8 +2319,8 @@ func (z *LaneRecovery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -2279,6 +2345,13 @@ func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Write)
 	o = msgp.AppendBool(o, z.Stale)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Prices.Block)
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0002 := range z.Prices.Tip {
+		o = msgp.AppendUint64(o, z.Prices.Tip[za0002])
+	}
 	return
 }
 
@@ -2359,6 +2432,52 @@ func (z *LaneState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prices")
+			return
+		}
+		for zb0003 > 0 {
+			z.Prices.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prices", "Block")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prices", "Tip")
+				return
+			}
+			if zb0004 != uint32(3) {
+				err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
+				return
+			}
+			for za0002 := range z.Prices.Tip {
+				z.Prices.Tip[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Prices", "Tip", za0002)
+					return
+				}
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2381,7 +2500,7 @@ func (z *LaneState) Msgsize() (s int) {
 			s += z.Orders[za0001].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size))
 	return
 }
 
@@ -2751,6 +2870,162 @@ func (z *ListOutside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListOutside) Msgsize() (s int) {
 	s = 1 + z.From.Msgsize() + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Load) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendUint64(o, z.Time)
+	o = msgp.AppendUint64(o, z.BaseFee)
+	o = msgp.AppendUint64(o, z.GasLimit)
+	o = msgp.AppendUint64(o, z.GasUsed)
+	o = msgp.AppendUint64(o, z.OurGas)
+	o = msgp.AppendInt(o, z.OtherShards)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bids)))
+	for za0001 := range z.Bids {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Bids[za0001].Tip)
+		o = msgp.AppendUint64(o, z.Bids[za0001].Gas)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Load) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BaseFee, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BaseFee")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasLimit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasUsed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasUsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OurGas, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OurGas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OtherShards, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OtherShards")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bids")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Bids) >= int(zb0002) {
+			z.Bids = (z.Bids)[:zb0002]
+		} else {
+			z.Bids = make([]Bid, zb0002)
+		}
+		for za0001 := range z.Bids {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bids", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Bids[za0001].Tip, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bids", za0001, "Tip")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Bids[za0001].Gas, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Bids", za0001, "Gas")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Load) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Bids) * (9 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -3895,8 +4170,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -4033,6 +4308,23 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Base", "Slots", za0008)
 				return
 			}
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Loads)))
+	for za0009 := range z.Loads {
+		o, err = z.Loads[za0009].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Loads", za0009)
+			return
+		}
+	}
+	if z.Debt == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Debt.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Debt")
+			return
 		}
 	}
 	return
@@ -4500,6 +4792,50 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loads")
+			return
+		}
+		if zb0016 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Loads) >= int(zb0016) {
+			z.Loads = (z.Loads)[:zb0016]
+		} else {
+			z.Loads = make([]Load, zb0016)
+		}
+		for za0009 := range z.Loads {
+			bts, err = z.Loads[za0009].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Loads", za0009)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Debt = nil
+		} else {
+			if z.Debt == nil {
+				z.Debt = new(order.Debt)
+			}
+			bts, err = z.Debt.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Debt")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4514,7 +4850,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Observation) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.Epoch.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + z.Epoch.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Blocks {
 		s += z.Blocks[za0001].Msgsize()
 	}
@@ -4559,6 +4895,43 @@ func (z *Observation) Msgsize() (s int) {
 			s += z.Base.Slots[za0008].Msgsize()
 		}
 	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.Loads {
+		s += z.Loads[za0009].Msgsize()
+	}
+	if z.Debt == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Debt.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Obstacle) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendString(o, string(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Obstacle) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 string
+		zb0001, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Obstacle(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Obstacle) Msgsize() (s int) {
+	s = msgp.StringPrefixSize + len(string(z))
 	return
 }
 
@@ -5172,6 +5545,72 @@ func (z Part) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Place) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendInt(o, z.Ahead)
+	o = msgp.AppendDuration(o, z.ETA)
+	o = msgp.AppendString(o, string(z.WaitingFor))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Place) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Ahead, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ahead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ETA, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ETA")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 string
+			zb0002, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "WaitingFor")
+				return
+			}
+			z.WaitingFor = Obstacle(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Place) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.DurationSize + msgp.StringPrefixSize + len(string(z.WaitingFor))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Placement) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -5290,6 +5729,74 @@ func (z *Placement) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0001 := range z.Tip {
+		o = msgp.AppendUint64(o, z.Tip[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tip")
+			return
+		}
+		if zb0002 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Tip {
+			z.Tip[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tip", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Prices) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Problem) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -5314,6 +5821,137 @@ func (z *Problem) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Problem) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *QueueView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0001 := range z.Orders {
+		o = msgp.AppendInt(o, z.Orders[za0001])
+	}
+	o = msgp.AppendInt(o, z.Forbidden)
+	o = msgp.AppendInt(o, z.PricedOut)
+	o = msgp.AppendDuration(o, z.Drain)
+	o = msgp.AppendUint64(o, z.BaseFee)
+	o = msgp.AppendUint64(o, z.OwnFee)
+	o = msgp.AppendUint64(o, z.Tip)
+	o = msgp.AppendUint64(o, z.Budget)
+	o = msgp.AppendUint64(o, z.GasLimit)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *QueueView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if zb0002 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Orders {
+			z.Orders[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Forbidden, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forbidden")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.PricedOut, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PricedOut")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Drain, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Drain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BaseFee, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BaseFee")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OwnFee, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnFee")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tip, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Budget, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Budget")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasLimit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *QueueView) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (3 * (msgp.IntSize)) + msgp.IntSize + msgp.IntSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -6686,8 +7324,8 @@ func (z *Replace) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Problem))
 	o = msgp.AppendString(o, z.Detail)
@@ -6743,6 +7381,15 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Recovery.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Recovery")
+			return
+		}
+	}
+	if z.Place == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Place.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Place")
 			return
 		}
 	}
@@ -6970,6 +7617,25 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Place = nil
+		} else {
+			if z.Place == nil {
+				z.Place = new(Place)
+			}
+			bts, err = z.Place.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Place")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7010,6 +7676,11 @@ func (z *Reply) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Recovery.Msgsize()
+	}
+	if z.Place == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Place.Msgsize()
 	}
 	return
 }
@@ -9302,8 +9973,8 @@ func (z Upgrade) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -9323,6 +9994,7 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Turn)
 	o = msgp.AppendDuration(o, z.BlockTime)
 	o = msgp.AppendDuration(o, z.MaxHeadAge)
+	o = msgp.AppendUint64(o, z.Needs)
 	return
 }
 
@@ -9427,6 +10099,14 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Needs, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Needs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9441,7 +10121,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize
+	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size
 	return
 }
 
@@ -9665,8 +10345,8 @@ func (z WarningKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -9693,6 +10373,13 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.CrossCheck)
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Prices.Block)
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0002 := range z.Prices.Tip {
+		o = msgp.AppendUint64(o, z.Prices.Tip[za0002])
+	}
 	return
 }
 
@@ -9778,6 +10465,52 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prices")
+			return
+		}
+		for zb0003 > 0 {
+			z.Prices.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prices", "Block")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Prices", "Tip")
+				return
+			}
+			if zb0004 != uint32(3) {
+				err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
+				return
+			}
+			for za0002 := range z.Prices.Tip {
+				z.Prices.Tip[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Prices", "Tip", za0002)
+					return
+				}
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9796,7 +10529,7 @@ func (z *Work) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size))
 	return
 }
 

@@ -27,6 +27,7 @@ const (
 	// noopMargin is how far the no-op's ceiling follows a call's ceiling that is raised alone.
 	noopMargin   = 2
 	maxEndpoints = 16
+	maxFeeLift   = 1_000_000
 
 	fromEnv  = "env:"
 	fromFile = "file:"
@@ -70,6 +71,12 @@ func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
 	positive(c, place, "inclusion_blocks", &p.InclusionBlocks, f.InclusionBlocks)
 	positive(c, place, "max_in_flight", &p.MaxInFlight, f.MaxInFlight)
 	positive(c, place, "max_in_flight_per_signer", &p.MaxInFlightPerSigner, f.MaxInFlightPerSigner)
+	set(&p.Window, f.MaxInFlightPerSigner)
+	set(&p.MaxFeeLift, f.MaxFeeLift)
+	c.require(p.MaxFeeLift >= 1 && p.MaxFeeLift <= maxFeeLift, place, "max_fee_lift: expected a number from 1 to %d", maxFeeLift)
+	set(&p.MinEndpoints, f.MinEndpoints)
+	c.require(p.MinEndpoints == 1 || p.MinEndpoints == 2, place, "min_endpoints: expected 1 or 2")
+	c.require(p.MinEndpoints <= max(len(f.RPC), 1), place, "min_endpoints: is %d, but rpc lists only %d", p.MinEndpoints, len(f.RPC))
 	positive(c, place, "max_batch", &p.MaxBatch, f.MaxBatch)
 	positive(c, place, "fee_headroom", &p.FeeHeadroom, f.FeeHeadroom)
 	c.wei(place, "min_tip", &p.MinTip, f.MinTip, maxPrice)

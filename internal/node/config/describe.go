@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -28,16 +29,28 @@ func (c *Cluster) Describe() wire.Configuration {
 		chain := &c.Chains[i]
 		whole, _ := json.Marshal(chain.Profile) // Plain values always encode.
 		told.Chains = append(told.Chains, wire.ChainRules{ID: chain.ID, Finality: chain.Finality(), Profile: whole})
-		profile := chain.Profile
-		profile.FinalByDepth, profile.Confirmations, profile.MaxBatch = false, 0, 0
 		told.Parts = append(told.Parts,
 			part(wire.PartAllow, chain.ID, permissions(chain.Policy.Allow)),
 			part(wire.PartCeilings, chain.ID, []any{chain.Policy.Ceilings, chain.Policy.MaxGas}),
 			part(wire.PartFinality, chain.ID, chain.Finality()),
-			part(wire.PartProfile, chain.ID, profile),
+			part(wire.PartProfile, chain.ID, compared(chain.Profile)),
 		)
 	}
 	return told
+}
+
+// compared returns what of a profile must be the same on every node. A setting that version 3 lacks
+// counts only where the file changes it, so that builds of both versions agree on one file.
+func compared(p chain.Profile) chain.Profile {
+	preset, _, _ := chain.DefaultProfile(p.ID)
+	p.FinalByDepth, p.Confirmations, p.MaxBatch, p.Window = false, 0, 0, 0
+	if p.MaxFeeLift == preset.MaxFeeLift {
+		p.MaxFeeLift = 0
+	}
+	if p.MinEndpoints == preset.MinEndpoints {
+		p.MinEndpoints = 0
+	}
+	return p
 }
 
 func (c *Cluster) placement() wire.Placement {

@@ -66,12 +66,14 @@ type ChainFile struct {
 	ID  uint64   `toml:"id"`
 	RPC []string `toml:"rpc"`
 
-	FeeCeiling     *Amount `toml:"fee_ceiling,omitempty"`
-	NoopFeeCeiling *Amount `toml:"noop_fee_ceiling,omitempty"`
-	MaxGas         *uint64 `toml:"max_gas,omitempty"`
-	MinTip         *Amount `toml:"min_tip,omitempty"`
-	FeeHeadroom    *uint64 `toml:"fee_headroom,omitempty"`
-	L1FeeReserve   *Amount `toml:"l1_fee_reserve,omitempty"`
+	FeeCeiling     *Amount  `toml:"fee_ceiling,omitempty"`
+	NoopFeeCeiling *Amount  `toml:"noop_fee_ceiling,omitempty"`
+	MaxGas         *uint64  `toml:"max_gas,omitempty"`
+	MinTip         *Amount  `toml:"min_tip,omitempty"`
+	FeeHeadroom    *uint64  `toml:"fee_headroom,omitempty"`
+	L1FeeReserve   *Amount  `toml:"l1_fee_reserve,omitempty"`
+	MaxFeeLift     *float64 `toml:"max_fee_lift,omitempty"`
+	MinEndpoints   *int     `toml:"min_endpoints,omitempty"`
 
 	Confirmations        *uint64   `toml:"confirmations,omitempty"`
 	BlockTime            *Duration `toml:"block_time,omitempty"`

@@ -94,7 +94,7 @@ func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
 // observationOps gives each block or part an operation of its own, so that orders can pass between them.
 func observationOps(seen *wire.Observation) (ops []ledger.Op) {
 	rest := *seen
-	rest.Unreadable, rest.OutsideTxs = nil, nil
+	rest.Unreadable, rest.OutsideTxs, rest.Loads = nil, nil, nil
 	for len(rest.Blocks) > 1 {
 		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1]}})
 		rest.Blocks = rest.Blocks[1:]

@@ -124,7 +124,7 @@ func (l *Leader) learnProfiles(nodes []*file) {
 				rules = node.Chains[at]
 			}
 		}
-		var profile chain.Profile
+		profile, _, _ := chain.DefaultProfile(id) // An older build leaves out the settings that it lacks.
 		if json.Unmarshal(rules.Profile, &profile) != nil {
 			continue
 		}

@@ -1,0 +1,76 @@
+package wire
+
+import "time"
+
+//msgp:vartuple Load Bid Prices Place QueueView
+
+// Load is how full a block was, and at what prices. Prices are in wei per gas.
+type Load struct {
+	// Time is the block's timestamp, in Unix seconds.
+	Block, Time       uint64
+	BaseFee           uint64
+	GasLimit, GasUsed uint64
+	// OurGas is what the signer addresses of every shard used. OtherShards counts the shards that used any, besides this one.
+	OurGas      uint64
+	OtherShards int
+	// Bids are everyone else's transactions, the highest tip first. Neighbours may be merged under their lowest tip.
+	// They may be left out if others used under a twentieth of the block.
+	Bids []Bid
+}
+
+// Bid is gas that paid at least a tip.
+type Bid struct {
+	Tip, Gas uint64
+}
+
+// Prices are what every lane of a chain offers, so that none outbids another. They are zero until
+// the leader has seen a block's load.
+type Prices struct {
+	// Block is the newest that they take account of.
+	Block uint64
+	// Tip is in wei per gas, indexed by order.Priority.
+	Tip [3]uint64
+}
+
+// Place is where a queued order stands.
+type Place struct {
+	// Ahead is how many orders will be served first, as things stand, and ETA how long they should take.
+	Ahead      int
+	ETA        time.Duration
+	WaitingFor Obstacle
+}
+
+// Obstacle is what a queued order waits for.
+type Obstacle string
+
+// The obstacles.
+const (
+	// ForRoom means that the chain's gas budget is spent on the orders ahead.
+	ForRoom Obstacle = "room"
+	// ForLane means that no lane that could send it is taking orders.
+	ForLane Obstacle = "lane"
+	// ForCheck means that it is being checked and signed, or that its check is to be repeated.
+	ForCheck Obstacle = "check"
+	// ForFees means that the chain's price is above its max_fee or the ceiling.
+	ForFees Obstacle = "fees"
+	// ForPolicy means that the policy has come to forbid it.
+	ForPolicy Obstacle = "policy"
+	// ForSibling means that an exclusive order of its tag, or a member of its oco set, has the turn.
+	ForSibling Obstacle = "sibling"
+	// ForBlock means that the chain has not reached its min_block.
+	ForBlock Obstacle = "block"
+)
+
+// QueueView is one shard's queue for a chain, and the market that it waits on.
+type QueueView struct {
+	// Orders is indexed by order.Priority.
+	Orders [3]int
+	// Forbidden of them wait for the policy, and PricedOut for lower fees.
+	Forbidden, PricedOut int
+	// Drain is how long the rest should take.
+	Drain time.Duration
+	// BaseFee and Tip are in wei per gas. OwnFee is the part of BaseFee that Kestrel's gas has caused.
+	BaseFee, OwnFee, Tip uint64
+	// Budget is the gas that normal orders may use in a block, which holds GasLimit.
+	Budget, GasLimit uint64
+}
