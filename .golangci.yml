@@ -156,13 +156,14 @@ linters:
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the public client stands alone }
         judges:
-          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "**/internal/lab/perps/**", "!$test"]
+          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "**/internal/lab/perps/**", "**/internal/lab/market/**", "!$test"]
           list-mode: lax
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the simulator and the audit share no logic with what they judge }
           allow:
             - github.com/kestrel-perps/kestrel/internal/node/ops
             - github.com/kestrel-perps/kestrel/internal/lab/perps
+            - github.com/kestrel-perps/kestrel/internal/lab/market
             - github.com/kestrel-perps/kestrel/internal/lab/simchain
     forbidigo:
       analyze-types: true

@@ -43,7 +43,7 @@ contract Perps {
     }
 
     /// Buys (sizeDelta > 0) or sells at the market's price. A limitPrice of 0 takes any price.
-    function execute(bytes32 keyHash, address trader, uint256 market, int128 sizeDelta, uint256 limitPrice) external {
+    function execute(bytes32 keyHash, address trader, uint256 market, int128 sizeDelta, uint256 limitPrice) public {
         uint256 mark = price[market];
         require(mark != 0 && mark <= type(uint128).max, "market has no price");
         require(sizeDelta != 0, "zero size");
@@ -55,6 +55,23 @@ contract Perps {
         int256 cost = sizeDelta * int256(mark);
         collateral[trader] -= cost + (cost < 0 ? -cost : cost) / FEE_DIVISOR;
         emit Executed(keyHash, trader, market, sizeDelta, mark, p.size);
+    }
+
+    /// Trades as execute does, and uses `work` gas in doing so, as a real venue's order would.
+    function executeHeavy(bytes32 keyHash, address trader, uint256 market, int128 sizeDelta, uint256 limitPrice, uint256 work)
+        external
+    {
+        uint256 before = gasleft();
+        execute(keyHash, trader, market, sizeDelta, limitPrice);
+        uint256 used = before - gasleft();
+        if (used >= work) return;
+        assembly ("memory-safe") {
+            let rest := sub(work, used)
+            // A call keeps back a 64th of the gas. Without enough for that, fail as a call that ran out would.
+            if lt(gas(), add(add(rest, div(rest, 63)), 500)) { invalid() }
+            // The BLAKE2 precompile burns all that it is given, at once, when it has no input.
+            pop(staticcall(rest, 9, 0, 0, 0, 0))
+        }
     }
 
     /// Succeeds in a simulation that names no fees, and fails in every real transaction.

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	_ "embed" // for the bytecode
 	"encoding/binary"
+	"slices"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -24,8 +25,9 @@ const (
 	// OrderGas covers the dearest execute call, a trader's first, on every default chain.
 	OrderGas = 80_000
 
-	selectorSize = 4
-	wordSize     = 32
+	selectorSize  = 4
+	wordSize      = 32
+	heavyOverhead = 1000
 )
 
 var (
@@ -41,6 +43,7 @@ var (
 	setPriceSelector   = selector("setPrice(uint256,uint256)")
 	setPricesSelector  = selector("setPrices(uint256,uint256[])")
 	executeSelector    = selector("execute(bytes32,address,uint256,int128,uint256)")
+	heavySelector      = selector("executeHeavy(bytes32,address,uint256,int128,uint256,uint256)")
 	trapSelector       = selector("trap(bytes32,bool)")
 )
 
@@ -101,6 +104,15 @@ func Execute(keyHash common.Hash, trader common.Address, market uint64, sizeDelt
 	return call(executeSelector, keyHash, common.BytesToHash(trader[:]), unsigned(market), signed(sizeDelta), unsigned(limitPrice))
 }
 
+// Heavy turns Execute's calldata into that of the same order, in a transaction that uses this much gas to within 100,
+// or what Execute uses if that is more. Its gas limit must be 3% higher.
+func Heavy(execute []byte, gas uint64) []byte {
+	// The contract cannot meter the transaction's 21,000 and its calldata, nor its own first and last steps.
+	unmetered := uint64(21_000 + heavyOverhead + 16*len(execute) - 12*bytes.Count(execute, []byte{0}))
+	work := unsigned(gas - min(gas, unmetered))
+	return slices.Concat(heavySelector, execute[selectorSize:], work[:])
+}
+
 // Trap is the calldata of an order that passes any simulation that names no fees, and then reverts on chain:
 // with the reason "trapped", or by using all its gas.
 func Trap(keyHash common.Hash, burnGas bool) []byte {
@@ -111,9 +123,9 @@ func Trap(keyHash common.Hash, burnGas bool) []byte {
 	return call(trapSelector, keyHash, unsigned(burn))
 }
 
-// KeyHashOf returns the key's hash from calldata that Execute or Trap made.
+// KeyHashOf returns the key's hash from calldata that Execute, Heavy or Trap made.
 func KeyHashOf(data []byte) (common.Hash, bool) {
-	isOrder := bytes.HasPrefix(data, executeSelector) || bytes.HasPrefix(data, trapSelector)
+	isOrder := bytes.HasPrefix(data, executeSelector) || bytes.HasPrefix(data, heavySelector) || bytes.HasPrefix(data, trapSelector)
 	if !isOrder || len(data) < selectorSize+wordSize {
 		return common.Hash{}, false
 	}

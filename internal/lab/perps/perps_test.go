@@ -24,14 +24,15 @@ func TestHelpersMatchTheCompiledABI(t *testing.T) {
 		got  []byte
 		args []any
 	}{
-		"price":      {Price(3), []any{n(3)}},
-		"position":   {Position(trader, 3), []any{trader, n(3)}},
-		"fills":      {Fills(trader, 3), []any{trader, n(3)}},
-		"collateral": {Collateral(trader), []any{trader}},
-		"setPrice":   {SetPrice(3, 9), []any{n(3), n(9)}},
-		"setPrices":  {SetPrices(3, []uint64{8, 9}), []any{n(3), []*big.Int{n(8), n(9)}}},
-		"execute":    {Execute(key, trader, 3, -5, 9), []any{key, trader, n(3), n(-5), n(9)}},
-		"trap":       {Trap(key, true), []any{key, true}},
+		"price":        {Price(3), []any{n(3)}},
+		"position":     {Position(trader, 3), []any{trader, n(3)}},
+		"fills":        {Fills(trader, 3), []any{trader, n(3)}},
+		"collateral":   {Collateral(trader), []any{trader}},
+		"setPrice":     {SetPrice(3, 9), []any{n(3), n(9)}},
+		"setPrices":    {SetPrices(3, []uint64{8, 9}), []any{n(3), []*big.Int{n(8), n(9)}}},
+		"execute":      {Execute(key, trader, 3, -5, 9), []any{key, trader, n(3), n(-5), n(9)}},
+		"executeHeavy": {Heavy(Execute(key, trader, 3, -5, 9), 0), []any{key, trader, n(3), n(-5), n(9), n(0)}},
+		"trap":         {Trap(key, true), []any{key, true}},
 	} {
 		if want, err := compiled.Pack(name, c.args...); err != nil || !bytes.Equal(c.got, want) {
 			t.Errorf("%s: got %x, want %x, %v", name, c.got, want, err)

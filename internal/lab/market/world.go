@@ -1,0 +1,146 @@
+package market
+
+import (
+	"math"
+	"math/rand/v2"
+)
+
+const (
+	// warmUp is how many slots are played before the shape's event, at least.
+	warmUp = 100
+	// spikeBlocks is how long a spike stays above the ceiling.
+	spikeBlocks = 10
+	// queuedBlocks is the most that others keep in a first-come queue.
+	queuedBlocks = 4
+)
+
+// World is a market during one run. A copy runs on by itself. Each slot takes one Open and then, if it has a block,
+// one Seal.
+type World struct {
+	Rules
+	Spec
+	price
+	// Slot is the next to be opened.
+	Slot int
+	// Bids are the outside bids for the block that is open.
+	Bids Bids
+
+	demand
+	event     int // the slot of the shape's event, in which a spike begins too
+	spikeEnds int // slots after the event
+	wander    float64
+	waiting   [bands]float64
+	edge      float64 // the base fee, as a place among the bands
+	heat      float64 // others tip more while blocks leave them out
+}
+
+// New returns a market that has run for a while without the sender, and is about to open slot -spec.Lead.
+// The spec must be valid.
+func New(rules Rules, spec Spec) World {
+	r := rand.New(rand.NewPCG(spec.Seed, 1))
+	w := World{Rules: rules, heat: 1, Slot: -warmUp}
+	w.demand = draw(&rules, &spec, r)
+	w.Spec, w.BaseFee = spec, uint64(w.firstFee)
+	if spec.Spike {
+		drain := float64(rules.Stops) * float64(rules.OrderGas) / float64(rules.Limit)
+		passes, ends := w.trySpike()
+		w.event, w.spikeEnds = int(r.Float64()*drain)-passes, ends
+	}
+	for w.Slot = min(w.event-warmUp, -spec.Lead); w.Slot < -spec.Lead; {
+		if w.Open() {
+			w.Seal(0)
+		}
+	}
+	return w
+}
+
+// trySpike plays a spike on a copy, and returns how many slots after its start it passes the ceiling, and ends.
+func (w World) trySpike() (passes, ends int) {
+	w.spikeEnds = math.MaxInt
+	for above := 0; above < spikeBlocks; {
+		if !w.Open() {
+			continue
+		}
+		if w.Slot > 0 && w.BaseFee > w.Ceiling {
+			if above++; above == 1 {
+				passes = w.Slot - 1
+			}
+		}
+		w.Seal(0)
+	}
+	return passes, w.Slot
+}
+
+// Open lets the next slot's outside demand arrive, and reports whether the slot has a block.
+func (w *World) Open() bool {
+	const scatter = 0x9e3779b97f4a7c15
+	since := w.Slot - w.event
+	w.Slot++
+	r := rand.New(rand.NewPCG(w.Seed^scatter, uint64(since)*scatter))
+	blockTime := w.BlockTime.Seconds()
+	fading := math.Exp(-blockTime / w.span)
+	w.wander = w.wander*fading + 0.2*math.Sqrt(1-fading*fading)*r.NormFloat64()
+	careful, gas := w.level(w.Shape, float64(since)*blockTime, w.wander)
+	careful *= math.Exp(w.noise*r.NormFloat64() - w.noise*w.noise/2)
+	if since >= 0 && since < w.spikeEnds {
+		gas = 1.5 * float64(w.Limit)
+	}
+
+	w.edge = min(bands-1, math.Log(float64(w.BaseFee)/float64(w.Floor))/math.Log(bandRatio))
+	for i := range w.waiting {
+		w.waiting[i] = w.waiting[i]*w.keep + careful*w.mix[i]
+		gas += w.waiting[i] * w.able(i)
+	}
+	w.Bids = Bids{Gas: uint64(min(gas, maxFee)), Median: w.MinTip + uint64(w.tipShare*w.heat*float64(w.BaseFee))}
+	return r.Float64() >= w.Missed
+}
+
+// able is the part of a band that can pay the base fee.
+func (w *World) able(band int) float64 { return min(1, max(0, float64(band+1)-w.edge)) }
+
+// Rest is the outside gas that the open block takes beside this much of the sender's.
+func (w *World) Rest(ours uint64) uint64 {
+	const leastTx = 21_000
+	if others := min(w.Bids.Gas, w.Limit-min(ours, w.Limit)); others >= leastTx {
+		return others
+	}
+	return 0
+}
+
+// Seal fills the rest of the open block with outside gas, returns how much, and moves the base fee.
+func (w *World) Seal(ours uint64) (others uint64) {
+	others = w.Rest(ours)
+	for i := range w.waiting {
+		w.waiting[i] *= 1 - w.able(i)*float64(others)/float64(max(1, w.Bids.Gas))
+	}
+	if ours+w.Bids.Gas > w.Limit {
+		w.heat = min(4, w.heat*1.2)
+	} else {
+		w.heat = max(1, w.heat*0.7)
+	}
+	w.price = w.after(&w.Rules, ours+others)
+	return others
+}
+
+// FeeAfter is the base fee that would follow the open block, if it held this much gas in all.
+func (w *World) FeeAfter(used uint64) uint64 { return w.after(&w.Rules, used).BaseFee }
+
+// Turn is the gas that a first-come block gives to a sender who has queued this much.
+func (w *World) Turn(queued uint64) uint64 {
+	share := float64(queued) / float64(queued+min(w.Bids.Gas, queuedBlocks*w.Limit)+1)
+	return max(w.Limit-min(w.Bids.Gas, w.Limit), uint64(float64(w.Limit)*share))
+}
+
+// Bids is the outside gas that can pay a block's base fee. Its tips are spread around a median.
+type Bids struct{ Gas, Median uint64 }
+
+// Ahead is the outside gas that tips more than tip.
+func (b Bids) Ahead(tip uint64) uint64 {
+	ratio := float64(tip) / float64(max(1, b.Median))
+	return uint64(float64(b.Gas) / (1 + ratio*ratio))
+}
+
+// TipAt is the tip that leaves this much outside gas ahead.
+func (b Bids) TipAt(depth uint64) uint64 {
+	return uint64(min(float64(b.Median)*math.Sqrt(max(0, float64(b.Gas)/float64(max(1, depth))-1)), maxFee))
+}
