@@ -20,6 +20,7 @@ const (
 	usualGasLimit  = 30_000_000
 	usualFunds     = 10 * params.Ether
 	finalityBlocks = 4
+	slowBlockTime  = 12 * time.Second
 )
 
 // flavour is a kind of chain.
@@ -59,6 +60,8 @@ type transaction struct {
 	fees  order.Fees
 	// outside means that Kestrel did not sign it.
 	outside bool
+	// arrived is when a node first had it.
+	arrived time.Duration
 }
 
 func (tx *transaction) noop() bool { return tx.call.Equal(order.Call{To: tx.from}) }
@@ -82,6 +85,9 @@ type block struct {
 	nonces     [maxKeys]order.Nonce
 	spent      [maxKeys]uint64
 	receipts   []*receipt
+	// bids are the crowd's transactions, in their order, and lift is how many times the lowest base fee the block costs.
+	bids []bid
+	lift float64
 }
 
 func (b *block) balance(key int) uint64 {
@@ -134,6 +140,7 @@ func (b *block) include(tx *transaction) {
 	r.fee = r.gas * (b.BaseFee + b.tip(tx))
 	b.spent[key] += r.fee
 	b.nonces[key]++
+	b.GasUsed += r.gas
 	b.receipts = append(b.receipts, r)
 }
 
@@ -147,6 +154,14 @@ type modelChain struct {
 	index int
 	// unlisted means that some store has run on a file that lacks the chain.
 	unlisted bool
+
+	// capacity is the usual gas limit. crowd is nil on a chain that only Kestrel uses.
+	capacity uint64
+	crowd    *crowd
+	// perSender, unless zero, is how many of a key's transactions a pool keeps. It drops the rest in silence.
+	perSender order.Nonce
+	// finality is how many blocks make one final.
+	finality uint64
 
 	head, final  *block
 	blocks       map[common.Hash]*block
@@ -176,20 +191,24 @@ type modelChain struct {
 	onceFinal []*block
 }
 
-func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth bool) {
+func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth bool, reshape ...func(*modelChain)) {
 	c := &modelChain{
 		flavour: f, index: len(w.chains), blocks: map[common.Hash]*block{}, atHeight: map[uint64][]*block{},
-		transactions: map[common.Hash]*transaction{}, seen: map[order.Slot][]*transaction{},
+		transactions: map[common.Hash]*transaction{}, seen: map[order.Slot][]*transaction{}, capacity: usualGasLimit, finality: finalityBlocks,
 		Profile: chain.Profile{
 			ID: uint64(len(w.chains) + 1), BlockTime: blockTime, EmptyBlocks: f.emptyBlocks, Replacement: !f.sequencer,
 			PendingNonce: f.pendingNonce, MaxHeadAge: 2*time.Second + 3*blockTime, InclusionBlocks: 2,
 			FinalByDepth: byDepth && f.emptyBlocks, Confirmations: finalityBlocks,
 			MaxInFlight: w.inFlight * w.keys, MaxInFlightPerSigner: w.inFlight, MaxBatch: 100, MinTip: gwei / 1000, FeeHeadroom: 8,
+			Window: w.inFlight, MaxFeeLift: 4, MinEndpoints: 1,
 		},
 	}
 	c.host = &host{w: w, cutFrom: map[*host]bool{}}
+	for _, change := range reshape {
+		change(c)
+	}
 	c.calm()
-	genesis := &block{}
+	genesis := c.open(nil)
 	for key := range w.keys {
 		genesis.nonces[key] = order.Nonce(7 * key)
 		w.lanes = append(w.lanes, order.LaneID{ChainID: c.ID, Signer: keyAddress(key)})
@@ -204,31 +223,42 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 
 // calm ends every fault of the chain but a raised tip floor, which is only the market.
 func (c *modelChain) calm() {
-	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: usualGasLimit, funds: [...]uint64{usualFunds, usualFunds, usualFunds}}
+	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [...]uint64{usualFunds, usualFunds, usualFunds}}
 	c.halted, c.shunned, c.favoured, c.delegated = false, nil, nil, [maxKeys]bool{}
 	c.suggestedTip = max(c.tipFloor, usualTip)
 	for _, n := range c.nodes {
 		n.lag = 0
 		n.tell("")
 	}
-	c.lateness = 0
+	if c.lateness = 0; c.crowd != nil {
+		c.crowd.rush = 1
+	}
 	for _, r := range c.clients {
 		r.hidden = nil
 	}
 	clear(c.cutFrom)
 }
 
+// open begins an empty block, or without a parent the first.
+func (c *modelChain) open(parent *block) *block {
+	b := &block{parent: parent, conditions: c.conditions, lift: c.liftAfter(parent)}
+	if parent != nil {
+		b.Number, b.Parent, b.market, b.nonces, b.spent = parent.Number+1, parent.Hash, parent.market, parent.nonces, parent.spent
+	}
+	b.BaseFee, b.GasLimit, b.market.price = c.feeAfter(parent), c.gasLimit, c.price
+	return b
+}
+
 func (c *modelChain) seal(b *block) *block {
-	b.conditions, b.minedAt, b.market.price = c.conditions, c.w.now, c.price
-	b.BaseFee, b.GasLimit, b.Time = c.baseFee, c.gasLimit, uint64(c.w.wall().Std().Unix())
+	b.minedAt, b.Time = c.w.now, uint64(c.w.wall().Std().Unix())
 	binary.BigEndian.PutUint64(b.Hash[:], c.ID<<32+uint64(len(c.blocks)))
 	c.blocks[b.Hash], c.atHeight[b.Number] = b, append(c.atHeight[b.Number], b)
 	return b
 }
 
 func (c *modelChain) tick() {
-	if !c.halted {
-		c.mine(c.EmptyBlocks || c.conditions != c.head.conditions)
+	if !c.halted && !(c.BlockTime >= slowBlockTime && c.w.chance(c.w.rates.missedSlot)) {
+		c.mine(c.EmptyBlocks || c.conditions != c.head.conditions || c.feeAfter(c.head) != c.head.BaseFee)
 		c.finalize()
 		c.publish()
 	}
@@ -236,9 +266,9 @@ func (c *modelChain) tick() {
 
 // finalize goes by depth, or by age where blocks need transactions.
 func (c *modelChain) finalize() {
-	final := c.head.ancestor(c.head.Number - min(c.head.Number, finalityBlocks))
+	final := c.head.ancestor(c.head.Number - min(c.head.Number, c.finality))
 	for b := c.head; !c.EmptyBlocks && b != final; b = b.parent {
-		if c.w.now-b.minedAt >= finalityBlocks*c.BlockTime {
+		if c.w.now-b.minedAt >= time.Duration(c.finality)*c.BlockTime {
 			final = b
 			break
 		}
@@ -249,19 +279,15 @@ func (c *modelChain) finalize() {
 }
 
 func (c *modelChain) mine(evenIfEmpty bool) {
-	parent := c.head
-	b := &block{parent: parent, conditions: c.conditions, market: parent.market, nonces: parent.nonces, spent: parent.spent}
-	b.Number, b.Parent, b.BaseFee, b.GasLimit, b.market.price = parent.Number+1, parent.Hash, c.baseFee, c.gasLimit, c.price
-	for _, key := range c.w.rand.Perm(c.w.keys) {
-		for tx := c.choose(b, key); tx != nil; tx = c.choose(b, key) {
-			b.include(tx)
-		}
+	b := c.open(c.head)
+	c.fill(b)
+	for key := range c.w.keys {
 		if c.delegating[key] {
 			b.nonces[key]++
 			c.delegating[key], c.delegated[key] = false, !c.w.healed
 		}
 	}
-	if evenIfEmpty || b.nonces != parent.nonces {
+	if evenIfEmpty || b.GasUsed > 0 || b.nonces != c.head.nonces {
 		c.head = c.seal(b)
 	}
 }
@@ -326,7 +352,7 @@ func (c *modelChain) fork(number uint64, kept bool) {
 	}
 	if final != c.final {
 		// Whoever counts confirmations takes new blocks for final at once, and a reorg may still reach those.
-		c.onceFinal = append(c.onceFinal, final, c.head.ancestor(c.head.Number-min(c.head.Number, finalityBlocks)))
+		c.onceFinal = append(c.onceFinal, final, c.head.ancestor(c.head.Number-min(c.head.Number, c.finality)))
 	}
 	c.publish()
 }
@@ -358,7 +384,7 @@ func (c *modelChain) meddle(key int, call order.Call) *transaction {
 
 func (c *modelChain) see(tx *transaction) {
 	slot := order.Slot{Lane: order.LaneID{ChainID: c.ID, Signer: tx.from}, Nonce: tx.nonce}
-	c.transactions[tx.hash], c.seen[slot] = tx, append(c.seen[slot], tx)
+	c.transactions[tx.hash], c.seen[slot], tx.arrived = tx, append(c.seen[slot], tx), c.w.now
 }
 
 func (c *modelChain) emptyPools() {

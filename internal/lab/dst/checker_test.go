@@ -59,8 +59,15 @@ type laneRecord struct {
 	firstFollowed uint64
 	// added is when a chain got its first lane.
 	added time.Duration
+	// cursors are the blocks that a chain has been followed to, oldest first.
+	cursors []followed
 	// alarmed means that a chain has halted for a reorg of a final block.
 	alarmed bool
+}
+
+type followed struct {
+	order.BlockRef
+	at time.Duration
 }
 
 // record is all that is known of one key.
@@ -210,7 +217,7 @@ func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) mad
 	for i := range spec.Preconditions {
 		needs(spec.Preconditions[i].Probe.Data)
 	}
-	if spec.Trigger != nil {
+	if spec.Trigger != nil && tx.Kind == order.Original {
 		needs(spec.Trigger.Probe.Data)
 	}
 	if simulates(spec) && (tx.Kind == order.Original || !spec.SkipSimulate) {

@@ -92,3 +92,7 @@ func callData(function, position byte, floor int8) []byte {
 }
 
 func positionOf(call order.Call) byte { return call.Data[4] }
+
+func isForbidden(spec *order.Spec) bool {
+	return len(spec.Call.Data) > 0 && spec.Call.Data[0] == forbidden
+}

@@ -77,6 +77,7 @@ var faults = append([]fault{
 	{"base fee spike", 3, onChain(func(w *world, c *modelChain) {
 		change(w, &c.baseFee, pick[uint64](w, 3, 20, 200, 2000)*usualBaseFee, usualBaseFee)
 	})},
+	{"rush", 4, onChain(rushIn)},
 	{"tip floor", 3, onChain(func(w *world, c *modelChain) {
 		c.tipFloor = pick[uint64](w, 0, 2, 10, 100) * usualTip
 		c.suggestedTip = pick(w, c.tipFloor, usualTip)
@@ -87,7 +88,7 @@ var faults = append([]fault{
 		w.configure(wire.Configure{Lane: id, CallCeiling: new(pick[uint64](w, 1, 2, 10) * usualBaseFee), NoopCeiling: new(pick[uint64](w, 0, gwei))})
 	}},
 	{"low gas limit", 1, onChain(func(w *world, c *modelChain) {
-		change(w, &c.gasLimit, pick[uint64](w, 80_000, 1_000_000), usualGasLimit)
+		change(w, &c.gasLimit, pick[uint64](w, 80_000, min(1_000_000, c.capacity)), c.capacity)
 	})},
 	{"low balance", 1, onChain(func(w *world, c *modelChain) {
 		key := w.rand.IntN(w.keys)

@@ -86,11 +86,9 @@ func (n *node) failsCanary() bool { return slices.Contains(plainLies, n.lie) }
 // ownFork returns the head and final block of a node that makes empty blocks of its own, as many as the chain.
 func (n *node) ownFork(height uint64) (head, final *block) {
 	for head = n.head; head.Number < height; {
-		b := &block{parent: head, market: head.market, nonces: head.nonces, spent: head.spent}
-		b.Number, b.Parent = head.Number+1, head.Hash
-		head = n.chain.seal(b)
+		head = n.chain.seal(n.chain.open(head))
 	}
-	return head, head.ancestor(head.Number - min(head.Number, finalityBlocks))
+	return head, head.ancestor(head.Number - min(head.Number, n.chain.finality))
 }
 
 func (n *node) falseNonce(nonce order.Nonce) order.Nonce {

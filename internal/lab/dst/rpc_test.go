@@ -138,11 +138,12 @@ func (n *node) accept(tx *transaction) chain.Class {
 		return chain.NoFunds
 	case c.sequencer && tx.nonce > pending:
 		return chain.NonceGap
-	case c.sequencer && tx.fees.Cap < c.baseFee:
+	case c.sequencer && tx.fees.Cap < c.feeAfter(c.head):
 		return chain.Cheap
 	case held != nil && held != tx && (tx.fees.Tip*10 < held.fees.Tip*11 || tx.fees.Cap*10 < held.fees.Cap*11):
 		return chain.SlotHeld
-	case n.ghosts[tx], tx.nonce > pending+gappedKept, c.delegated[key] && tx.nonce > n.head.nonces[key]:
+	case n.ghosts[tx], tx.nonce > pending+gappedKept, c.delegated[key] && tx.nonce > n.head.nonces[key],
+		c.perSender != 0 && !c.sequencer && tx.nonce >= n.head.nonces[key]+c.perSender:
 		return chain.Acknowledged // And dropped.
 	case c.w.chance(c.w.rates.droppedSend):
 		n.ghosts[tx] = held != tx && c.w.chance(c.w.rates.ghost)

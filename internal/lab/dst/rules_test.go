@@ -5,11 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+// firedFor is how long a signed stop's bumps may skip its trigger.
+const firedFor = 60 * time.Second
 
 // audit holds one committed command to the rules.
 func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome, changes []ledger.Change) {
@@ -39,6 +43,9 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
 		whole.alarmed, whole.added = whole.alarmed || alarm, cmp.Or(whole.added, k.w.now)
+		if n := len(whole.cursors); n == 0 || whole.cursors[n-1].BlockRef != chain.Cursor {
+			whole.cursors = append(whole.cursors, followed{chain.Cursor, k.w.now})
+		}
 		if k.doubting() {
 			continue
 		}
@@ -135,19 +142,41 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	require(k.w.signatureAt(attempt.Signature[:]).check.spec.Equal(spec), "%s is signed on the check of other content", r.key)
 	require(checked.Number >= spec.MinBlock, "%s is checked before its min_block", r.key)
 	rechecked := *spec
-	rechecked.GasLimit = attempt.Fees.Gas
+	if rechecked.GasLimit = attempt.Fees.Gas; attempt.Kind == order.FeeBump && k.hasFired(old, k.w.signatureAt(attempt.Signature[:]).check.began) {
+		rechecked.Trigger = nil
+	}
 	require(checked.market.permits(&rechecked), "%s is signed, though its check is false at block %d", r.key, checked.Number)
 	require(!old.Ended() && old.Failure == nil && (!old.HasSlot() || old.Newest().Kind != order.Noop), "%s gets a call after it was stopped", r.key)
 	proposed := wallOrigin.Add(k.w.signatureAt(attempt.Signature[:]).proposed)
 	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(proposed, spec.ExpiresAt), "%s is signed after its expiry", r.key)
 	require(spec.MaxFee.IsZero() || !fee.Gt(&spec.MaxFee), "%s is signed above its max_fee", r.key)
-	require(spec.Call.Data[0] != forbidden, "%s is signed against policy", r.key)
+	require(!isForbidden(spec), "%s is signed against policy", r.key)
 	if attempt.Kind == order.Original {
 		require(k.w.maybePast(spec.NotBefore), "%s is signed before its time", r.key)
 		require(k.slots[o.Slot()] == nil, "slot %v has two orders", o.Slot())
 		k.slots[o.Slot()] = r
 		k.takeTurn(r, checked)
 	}
+}
+
+// hasFired reports whether a bump that was checked at this time may skip its order's trigger: the first signature is
+// at most firedFor old, and as far as the stores knew, a block in which a signature found the trigger true still stood.
+func (k *checker) hasFired(o *order.Order, checked time.Duration) bool {
+	c, cursors := k.w.chain(o.Spec.ChainID), k.lane(order.LaneID{ChainID: o.Spec.ChainID}).cursors
+	// The age is by the stores' clocks, and a holder's news is as old as its stamp may be.
+	age, heard := checked-k.w.signatureAt(o.Attempts[0].Signature[:]).proposed, checked-time.Second
+	return o.Spec.Trigger != nil && age <= firedFor+time.Second+2*k.w.timeError && slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool {
+		fired := c.blocks[a.Checked.Hash]
+		for i := len(cursors) - 1; i >= 0 && fired.market.satisfies(o.Spec.Trigger); i-- {
+			if cursor := c.blocks[cursors[i].Hash]; cursor == nil || cursor.Number < fired.Number || cursor.descendsFrom(fired) {
+				return true
+			}
+			if cursors[i].at <= heard {
+				break
+			}
+		}
+		return false
+	})
 }
 
 func tagOf(spec *order.Spec) string { return order.Tag(spec.Key) }
@@ -227,7 +256,7 @@ func (k *checker) justified(r *record, now order.Time) bool {
 	case order.Superseded:
 		return slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
 	case order.Policy:
-		return o.Spec.Call.Data[0] == forbidden
+		return isForbidden(o.Spec)
 	case order.PreconditionFailed, order.SimulationReverted:
 		return k.checkWasFalse(r)
 	default:

@@ -80,10 +80,16 @@ func (w *world) operate() {
 		}
 	}
 	for _, r := range w.checker.records {
-		if o := r.order(); o != nil && !o.Ended() && !o.HasSlot() && o.Spec.Trigger != nil && !w.chain(o.Spec.ChainID).head.market.permits(o.Spec) {
+		if o := r.order(); o != nil && !o.Ended() && w.restsOn(o) {
 			w.cancel(r.key)
 		}
 	}
+}
+
+// restsOn reports whether an open order may wait for ever: for its trigger, or for a policy that allows it.
+func (w *world) restsOn(o *order.Order) bool {
+	untriggered := o.Spec.Trigger != nil && !w.chain(o.Spec.ChainID).head.market.permits(o.Spec)
+	return !o.HasSlot() && (untriggered || isForbidden(o.Spec))
 }
 
 func (w *world) recovered() bool {

@@ -33,6 +33,8 @@ type rates struct {
 	// slowInclusion leaves a key out of the rest of a block. oldAttempt mines any attempt ever seen.
 	slowInclusion, oldAttempt float64
 	shorterFork               float64
+	// missedSlot is the chance that a slow chain skips a block.
+	missedSlot float64
 }
 
 var calmRates = rates{latency: time.Millisecond, diskLatency: time.Millisecond, signLatency: time.Millisecond}
