@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -47,21 +48,36 @@ type source struct {
 	executor *executor
 	followerID
 	lease context.Context
+	// shared means that the last block had outsiders' transactions.
+	shared *atomic.Bool
 }
 
 func (s source) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
-	return s.Client.BlocksSoFar(ctx, from, count, signers, s.journal())
+	blocks, agreed, err := s.Client.BlocksSoFar(ctx, from, count, signers, s.shards())
+	if err == nil {
+		s.shared.Store(len(blocks[len(blocks)-1].Load.Bids) > 0)
+	}
+	return blocks, agreed, err
 }
 
 func (s source) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
-	return s.Client.ConfirmBlocks(ctx, from, count, signers, s.journal())
+	return s.Client.ConfirmBlocks(ctx, from, count, signers, s.shards())
 }
 
-func (s source) journal() ethrpc.AttemptLookup {
+func (s source) shards() *ethrpc.Shards {
 	if len(s.executor.store.Shards) == 1 {
-		return nil // One call for a block is cheaper than one for each order.
+		return nil
 	}
-	return s.attempts
+	shards := &ethrpc.Shards{Of: map[common.Address]int{}}
+	for _, key := range s.executor.node.Current().Keys {
+		if key.Shard != s.shard {
+			shards.Of[key.Address] = key.Shard
+		}
+	}
+	if !s.shared.Load() { // Outsiders' tips are in their receipts, so such a block is read whole.
+		shards.Journal = s.attempts
+	}
+	return shards
 }
 
 func (s source) Sole() bool {
@@ -146,7 +162,7 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 }
 
 func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
-	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id, ctx}, follow.PartSize)
+	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id, ctx, new(atomic.Bool)}, follow.PartSize)
 	last := &wire.ChainState{}
 	unreadable := e.unreadable.WithLabelValues(strconv.FormatUint(id.chainID, 10), strconv.Itoa(id.shard))
 	defer unreadable.Set(0)

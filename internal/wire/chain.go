@@ -108,6 +108,8 @@ type Block struct {
 	Digest    common.Hash
 	// Sole means that the chain has no other endpoint, so the block counts as agreed.
 	Sole bool
+	// Load stays with the follower, which reports it in Observation.Loads.
+	Load *Load `msg:"-"`
 }
 
 // Receipt is the result of one mined transaction.

@@ -78,7 +78,7 @@ func BenchmarkRead(b *testing.B) {
 
 // fullReceipts returns a block of 2,500 transactions and its receipts as geth writes them, each with one log.
 func fullReceipts() (outline, string) {
-	o := outline{BlockRef: genesis}
+	o := outline{Head: chain.Head{BlockRef: genesis}}
 	var receipts []string
 	for i := range uint64(2500) {
 		o.hashes = append(o.hashes, hashOf(i))

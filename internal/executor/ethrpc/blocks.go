@@ -13,7 +13,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/agree"
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -23,14 +22,12 @@ const maxScanned = 16_000
 
 // outline is a block with only the hashes of its transactions.
 type outline struct {
-	order.BlockRef
-	parent  common.Hash
-	gasUsed uint64
-	hashes  []common.Hash
+	chain.Head
+	hashes []common.Hash
 }
 
 func (d *decoder) outline(block *fastjson.Value) outline {
-	o := outline{BlockRef: d.ref(block), parent: d.hash(block.Get("parentHash")), gasUsed: d.uint64(block.Get("gasUsed"))}
+	o := outline{Head: d.header(block)}
 	list := block.Get("transactions")
 	d.require(list != nil && list.Type() == fastjson.TypeArray) // A missing list is not an empty block.
 	o.hashes = make([]common.Hash, len(list.GetArray()))
@@ -42,19 +39,18 @@ func (d *decoder) outline(block *fastjson.Value) outline {
 
 // BlocksSoFar returns up to count consecutive canonical blocks, and at least one, each with all of its
 // receipts from signers, and how many of them are agreed. The others rest on one endpoint, because no
-// second was prompt. It returns ErrNotFound if from is past the head. A journal may be given where
-// most of a large block is likely to be others'.
-func (c *Client) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal AttemptLookup) ([]wire.Block, int, error) {
-	return c.blocks(ctx, from, count, signers, journal, false)
+// second was prompt. It returns ErrNotFound if from is past the head. shards is nil if there is only one.
+func (c *Client) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool, shards *Shards) ([]wire.Block, int, error) {
+	return c.blocks(ctx, from, count, signers, shards, false)
 }
 
 // ConfirmBlocks is BlocksSoFar, but returns only agreed blocks. It waits for a slow endpoint until ctx ends.
-func (c *Client) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal AttemptLookup) ([]wire.Block, error) {
-	blocks, _, err := c.blocks(ctx, from, count, signers, journal, true)
+func (c *Client) ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, shards *Shards) ([]wire.Block, error) {
+	blocks, _, err := c.blocks(ctx, from, count, signers, shards, true)
 	return blocks, err
 }
 
-func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal AttemptLookup, strict bool) ([]wire.Block, int, error) {
+func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, shards *Shards, strict bool) ([]wire.Block, int, error) {
 	// A halted chain's head is too old for checks, but its blocks must still be followed.
 	head := c.current.Load()
 	if head == nil {
@@ -72,7 +68,7 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 	// An endpoint that is behind may be left on an orphan, so only a caller that can wait consults it.
 	q := c.newFanOut(agree.Blocks, func(e *endpoint) bool { return e.highest.Number >= last || strict && e.highest.Number >= from })
 	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
-		list, itsFlaws, err := scanner{c, e, signers, journal}.blocks(ctx, from, int(last-from+1))
+		list, itsFlaws, err := scanner{c, e, signers, *cmp.Or(shards, &Shards{})}.blocks(ctx, from, int(last-from+1))
 		if len(list) == 0 {
 			return nil, err
 		}
@@ -112,12 +108,12 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 	return blocks, sure, nil
 }
 
-// scanner reads blocks from one endpoint. journal may be nil.
+// scanner reads blocks from one endpoint.
 type scanner struct {
 	*Client
 	e       *endpoint
 	signers map[common.Address]bool
-	journal AttemptLookup
+	shards  Shards
 }
 
 // blocks returns as many of the blocks as it can, with how each contradicts itself, and why
@@ -146,7 +142,7 @@ func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]wire.Blo
 	}
 	_ = scans.Wait() // Failures are in errs.
 	if errs[0] != nil && !s.readsByHash(outlines[0]) && s.e.cannotReadWhole(outlines[0], errs[0]) {
-		s.journal = nil
+		s.shards.Journal = nil
 		found[0], errs[0] = s.scan(ctx, outlines[0], true)
 	}
 	var blocks []wire.Block
@@ -155,7 +151,8 @@ func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]wire.Blo
 		if errs[i] != nil {
 			return blocks, flaws, errs[i]
 		}
-		blocks = append(blocks, wire.Block{Ref: outlines[i].BlockRef, Parent: outlines[i].parent, Receipts: found[i].receipts})
+		load := chain.LoadOf(outlines[i].Head, found[i].payments, s.signers, s.shards.Of)
+		blocks = append(blocks, wire.Block{Ref: outlines[i].BlockRef, Parent: outlines[i].Parent, Receipts: found[i].receipts, Load: load})
 		flaws = append(flaws, found[i].flaw)
 	}
 	return blocks, flaws, nil
@@ -174,7 +171,7 @@ func (c *Client) outlines(ctx context.Context, e *endpoint, from uint64, count i
 		}),
 	})
 	linked := 0
-	for linked < count && whole[linked] && (linked == 0 || outlines[linked].parent == outlines[linked-1].Hash) {
+	for linked < count && whole[linked] && (linked == 0 || outlines[linked].Parent == outlines[linked-1].Hash) {
 		linked++
 	}
 	if linked == 0 {

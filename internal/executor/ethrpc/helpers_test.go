@@ -88,8 +88,8 @@ func (r *running) headAt(t testing.TB, number uint64) (head chain.Head) {
 }
 
 // Blocks takes agreed and tentative blocks alike.
-func (r *running) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, journal AttemptLookup) ([]wire.Block, error) {
-	blocks, _, err := r.BlocksSoFar(ctx, from, count, signers, journal)
+func (r *running) Blocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool, shards *Shards) ([]wire.Block, error) {
+	blocks, _, err := r.BlocksSoFar(ctx, from, count, signers, shards)
 	return blocks, err
 }
 

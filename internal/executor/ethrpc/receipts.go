@@ -37,15 +37,16 @@ const (
 	loggedFailure  = "it gave a failed receipt that has its contract's logs"
 )
 
-// scan is a block's receipts from signers, and their flaw, if they have one.
+// scan is a block's receipts from signers, what everyone paid, and the receipts' flaw, if they have one.
 type scan struct {
 	receipts []wire.Receipt
+	payments []chain.Payment
 	flaw     string
 }
 
 func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, err error) {
 	if len(o.hashes) == 0 {
-		if o.gasUsed > 0 {
+		if o.GasUsed > 0 {
 			found.flaw = gasUnaccounted
 		}
 		return found, nil
@@ -54,7 +55,7 @@ func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, 
 	if byHash {
 		read = s.receiptsByHash
 	}
-	shared := s.journal != nil && len(o.hashes) >= minShared
+	shared := s.shards.Journal != nil && len(o.hashes) >= minShared
 	if shared {
 		found, err = s.ownReceipts(ctx, o)
 	}
@@ -129,7 +130,7 @@ func (s scanner) complete(ctx context.Context, partial *partialScan) (whole scan
 		return scan{}, err
 	}
 	for _, part := range partial.parts {
-		whole = scan{append(whole.receipts, part.receipts...), cmp.Or(whole.flaw, part.flaw)}
+		whole = scan{append(whole.receipts, part.receipts...), append(whole.payments, part.payments...), cmp.Or(whole.flaw, part.flaw)}
 	}
 	return whole, nil
 }
@@ -153,13 +154,14 @@ func (s scanner) someReceipts(ctx context.Context, block common.Hash, hashes []c
 	if err := ctx.Err(); err != nil {
 		return scan{}, err
 	}
-	found := scan{receipts: make([]wire.Receipt, len(hashes))}
+	found := scan{receipts: make([]wire.Receipt, len(hashes)), payments: make([]chain.Payment, len(hashes))}
 	err := s.exchange(ctx, s.e, batch{
 		size:  len(hashes),
 		bulky: true,
 		write: func(r *request, i int) { r.method("eth_getTransactionReceipt").hex(hashes[i][:]) },
 		read: decoding(func(d *decoder, i int, result *fastjson.Value) {
 			found.receipts[i] = d.receipt(result, d.sender(result, block, hashes[i]), hashes[i])
+			found.payments[i] = payment(result, found.receipts[i].Signer)
 			found.noteLogs(&found.receipts[i], result)
 		}),
 	})
@@ -175,17 +177,25 @@ func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common
 	list := result.GetArray()
 	d.require(len(list) == len(o.hashes))
 	var gas uint64
+	found.payments = make([]chain.Payment, len(list))
 	for i := 0; i < len(list) && d.err == nil; i++ {
-		gas += new(decoder).uint64(list[i].Get("gasUsed"))
-		if from := d.sender(list[i], o.Hash, o.hashes[i]); signers[from] {
+		from := d.sender(list[i], o.Hash, o.hashes[i])
+		found.payments[i] = payment(list[i], from)
+		if gas += found.payments[i].Gas; signers[from] {
 			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(list[i], from, o.hashes[i]))
 			found.noteLogs(&found.receipts[len(found.receipts)-1], list[i])
 		}
 	}
-	if found.flaw == "" && gas != o.gasUsed {
+	if found.flaw == "" && gas != o.GasUsed {
 		found.flaw = gasUnaccounted
 	}
 	return found
+}
+
+// payment reads a missing field as zero, as in the receipts of some chains' own transactions.
+func payment(receipt *fastjson.Value, from common.Address) chain.Payment {
+	var lenient decoder
+	return chain.Payment{From: from, Gas: lenient.uint64(receipt.Get("gasUsed")), Price: lenient.uint64(receipt.Get("effectiveGasPrice"))}
 }
 
 // noteLogs looks only at the called contract's logs, since some chains log the fee of a failed transaction.

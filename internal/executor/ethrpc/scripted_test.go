@@ -499,7 +499,7 @@ func FuzzReply(f *testing.F) {
 			var a chain.Answer
 			d.header(result)
 			d.outline(result)
-			d.receipts(result, outline{BlockRef: genesis, hashes: []common.Hash{hashOf(1)}}, ours)
+			d.receipts(result, outline{Head: chain.Head{BlockRef: genesis}, hashes: []common.Hash{hashOf(1)}}, ours)
 			return errors.Join(decodeAnswer(&a, &chain.Query{Kind: chain.Call}, result, refused), decodeAnswer(&a, &chain.Query{Kind: chain.Estimate}, result, refused))
 		}}, 0, 2)
 		if reads > 2 || err == nil && reads != 2 {

@@ -142,6 +142,11 @@ func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.O
 		f.rest = inParts(blocks, f.partSize)
 	}
 	seen.Blocks, f.rest = oneObservation(f.rest)
+	for i := range seen.Blocks {
+		if b := &seen.Blocks[i]; !b.More && b.Load != nil {
+			seen.Loads = append(seen.Loads, *b.Load)
+		}
+	}
 	return nil
 }
 

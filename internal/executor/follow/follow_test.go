@@ -111,7 +111,7 @@ func (r *rig) BlocksSoFar(ctx context.Context, from uint64, count int, signers m
 
 func (r *rig) ConfirmBlocks(_ context.Context, from uint64, count int, _ map[common.Address]bool) (blocks []wire.Block, _ error) {
 	for i := range uint64(count) {
-		blocks = append(blocks, wire.Block{Ref: ref(from + i), Receipts: r.receipts})
+		blocks = append(blocks, wire.Block{Ref: ref(from + i), Receipts: r.receipts, Load: &wire.Load{Block: from + i}})
 	}
 	return blocks, nil
 }
@@ -285,8 +285,8 @@ func TestABlockOfAnySizeIsReportedInBoundedParts(t *testing.T) {
 			}
 			reported += len(part.Receipts)
 		}
-		if (seen.At == ref(2)) != (reported == len(r.receipts)) {
-			t.Fatalf("after %d receipts it is at %v", reported, seen.At)
+		if whole := reported == len(r.receipts); (seen.At == ref(2)) != whole || (len(seen.Loads) == 1) != whole {
+			t.Fatalf("after %d receipts it is at %v, with the loads %v", reported, seen.At, seen.Loads)
 		}
 	}
 }

@@ -183,7 +183,7 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 // blocks returns those that the node has from one number to another.
 func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (blocks []wire.Block) {
 	for b := n.head.ancestor(last); b != nil && b.Number >= from; b = b.parent {
-		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent}
+		out := wire.Block{Ref: b.BlockRef, Parent: b.Parent, Load: b.load(signers)}
 		for _, r := range b.receipts {
 			if signers[r.from] {
 				out.Receipts = append(out.Receipts, wire.Receipt{Signer: r.from, Hash: r.hash, Reverted: r.reverted, GasUsed: r.gas, Fee: uint256.Int{r.fee}})
@@ -194,6 +194,16 @@ func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (block
 	}
 	slices.Reverse(blocks)
 	return blocks
+}
+
+// load is what a follower of the keys measures in the block.
+func (b *block) load(signers map[common.Address]bool) *wire.Load {
+	header, payments := b.Head, make([]chain.Payment, len(b.receipts))
+	for i, r := range b.receipts {
+		header.GasUsed += r.gas
+		payments[i] = chain.Payment{From: r.from, Gas: r.gas, Price: r.fee / max(r.gas, 1)}
+	}
+	return chain.LoadOf(header, payments, signers, nil)
 }
 
 // rpcClient stands in for ethrpc.Client in one executor.

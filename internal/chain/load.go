@@ -1,0 +1,59 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// maxBids is how many steps others' tips are merged into. A tip read from them at some depth
+// of gas is then one that was paid at most a step deeper.
+const maxBids = 32
+
+// Payment is the gas that a mined transaction used, and the wei that it paid for each.
+type Payment struct {
+	From       common.Address
+	Gas, Price uint64
+}
+
+// LoadOf measures a block. signers are this shard's keys, and shardOf has those of the other shards.
+func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, shardOf map[common.Address]int) *wire.Load {
+	load := &wire.Load{Block: block.Number, Time: block.Time, BaseFee: block.BaseFee, GasLimit: block.GasLimit, GasUsed: block.GasUsed}
+	var bids []wire.Bid
+	var shards []int
+	for _, p := range payments {
+		switch shard, ours := shardOf[p.From]; {
+		case signers[p.From]:
+			load.OurGas += p.Gas
+		case ours:
+			if load.OurGas += p.Gas; !slices.Contains(shards, shard) {
+				shards = append(shards, shard)
+			}
+		case p.Gas > 0:
+			bids = append(bids, wire.Bid{Tip: p.Price - min(p.Price, block.BaseFee), Gas: p.Gas})
+		}
+	}
+	// Under some forks, receipts add up to more than the header shows.
+	load.OurGas, load.OtherShards, load.Bids = min(load.OurGas, load.GasUsed), len(shards), merged(bids)
+	return load
+}
+
+// merged sorts bids, the highest first, and joins neighbours under their lowest tip.
+func merged(bids []wire.Bid) (steps []wire.Bid) {
+	slices.SortFunc(bids, func(a, b wire.Bid) int { return cmp.Compare(b.Tip, a.Tip) })
+	var total uint64
+	for _, bid := range bids {
+		total += bid.Gas
+	}
+	for _, bid := range bids {
+		if last := len(steps) - 1; last >= 0 && (steps[last].Tip == bid.Tip || steps[last].Gas <= total/maxBids) {
+			steps[last] = wire.Bid{Tip: bid.Tip, Gas: steps[last].Gas + bid.Gas}
+		} else {
+			steps = append(steps, bid)
+		}
+	}
+	return steps
+}
