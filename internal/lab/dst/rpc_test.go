@@ -198,12 +198,14 @@ func (n *node) blocks(from, last uint64, signers map[common.Address]bool) (block
 
 // load is what a follower of the keys measures in the block.
 func (b *block) load(signers map[common.Address]bool) *wire.Load {
-	header, payments := b.Head, make([]chain.Payment, len(b.receipts))
-	for i, r := range b.receipts {
-		header.GasUsed += r.gas
-		payments[i] = chain.Payment{From: r.from, Gas: r.gas, Price: r.fee / max(r.gas, 1)}
+	var payments []chain.Payment
+	for _, r := range b.receipts {
+		payments = append(payments, chain.Payment{From: r.from, Gas: r.gas, Price: b.BaseFee + b.tip(r.transaction)})
 	}
-	return chain.LoadOf(header, payments, signers, nil)
+	for _, outside := range b.bids {
+		payments = append(payments, chain.Payment{Gas: outside.gas, Price: b.BaseFee + outside.tip})
+	}
+	return chain.LoadOf(b.Head, payments, signers, nil)
 }
 
 // rpcClient stands in for ethrpc.Client in one executor.
