@@ -131,6 +131,47 @@ func TestBlockingFaultExcusesAGapOnlyWhileItLasts(t *testing.T) {
 	}
 }
 
+// takeProfit fires until the crash.
+func takeProfit(q *client.Request) { q.Trigger, q.Preconditions = new(priceIs(client.Gte, 2000)), nil }
+
+func TestABumpSkipsItsTriggerForAMinute(t *testing.T) {
+	const minute = uint64(firedFor / blockTime)
+	for bumpedIn, want := range map[uint64]int{crashBlock: 0, crashBlock + minute - 2: 0, crashBlock + minute + 4: 1} {
+		w := new(world)
+		o := w.accept("k", crashBlock-1, takeProfit)
+		w.sign(o, original, crashBlock-1)
+		w.sign(o, feeBump, bumpedIn)
+		o.mine(bumpedIn+1, client.Confirmed, "")
+		if report := must.Get(Check(w.record(t))); report.ByRule[falseCondition.name] != want {
+			t.Errorf("bumped in block %d: want %d false conditions:\n%s", bumpedIn, want, report)
+		}
+	}
+}
+
+func TestABumpNeedsItsTriggerOnceTheFiringBlockIsGone(t *testing.T) {
+	for bumpedIn, want := range map[uint64]int{12: 0, 40: 1} {
+		w := &world{wickIn: 10}
+		o := w.accept("k", 9, stopLoss)
+		w.sign(o, original, 10)
+		w.sign(o, feeBump, bumpedIn)
+		o.final.Attempts[0].CheckedBlockHash = orphanHash
+		o.mine(bumpedIn+1, client.Confirmed, "")
+		if report := must.Get(Check(w.record(t))); report.ByRule[falseCondition.name] != want || report.Violations != want {
+			t.Errorf("bumped in block %d: want %d false conditions:\n%s", bumpedIn, want, report)
+		}
+	}
+}
+
+func TestAPolicyHoldsAnOrderOnlyWhileItForbidsIt(t *testing.T) {
+	for undone, want := range map[uint64]int{lastBlock: 0, 20: 1} {
+		w := &world{faults: []Fault{{Start: moment(1, 0), End: moment(undone, 0), Forbids: true}}}
+		w.accept("k", 2)
+		if report := must.Get(Check(w.record(t))); report.Violations != want {
+			t.Errorf("allowed again at block %d: want %d violations:\n%s", undone, want, report)
+		}
+	}
+}
+
 var planted = []struct {
 	name  string
 	rule  rule

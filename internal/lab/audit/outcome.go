@@ -148,10 +148,12 @@ func (j *judge) checkFailed(s *story, tag []*story) Verdict {
 // checkOpen lets an order stay open only while it has a reason to wait.
 func (j *judge) checkOpen(s *story) Verdict {
 	due := j.CollectedAt - int64(restingLimit)
-	switch {
+	switch expired := s.last.Deadline != 0 && s.last.Deadline < due; {
+	case !s.signed() && !expired && j.forbidden(s, due, j.CollectedAt):
+		return Resting
 	case s.signed() || s.spec.Trigger == nil && s.spec.NotBefore < due:
 		j.violate(neverEnded, s.key, "it is still %s, %s after it was sent%s", s.last.State, between(s.sentAt, j.CollectedAt), s.where())
-	case s.last.Deadline != 0 && s.last.Deadline < due:
+	case expired:
 		j.violate(neverEnded, s.key, "it is still %s, %s after its expiry", s.last.State, between(s.last.Deadline, j.CollectedAt))
 	case s.spec.NotBefore < due && j.couldRunSince(s, due):
 		j.violate(missedTrigger, s.key, "it is still %s, and its trigger and checks have passed for %s", s.last.State, restingLimit)
@@ -159,6 +161,13 @@ func (j *judge) checkOpen(s *story) Verdict {
 		return Resting
 	}
 	return Lost
+}
+
+// forbidden reports whether a policy forbade an order's call at some time in a span.
+func (j *judge) forbidden(s *story, from, until int64) bool {
+	return slices.ContainsFunc(j.Faults, func(f Fault) bool {
+		return f.Forbids && (f.ChainID == 0 || f.ChainID == s.chain.ID) && f.Start.UnixNano() <= until && f.End.UnixNano() >= from
+	})
 }
 
 func (s *story) where() string {
@@ -187,7 +196,12 @@ func (s *story) conditionsHold(at place) truth {
 
 // passes says whether an order's trigger, preconditions and simulation all pass at a block.
 func (s *story) passes(at place) truth {
-	all := s.conditionsHold(at)
+	return min(s.chain.holds(s.spec.Trigger, at), s.passesUntriggered(at))
+}
+
+// passesUntriggered is passes without the trigger.
+func (s *story) passesUntriggered(at place) truth {
+	all := s.chain.holds(s.spec.Preconditions, at)
 	if s.spec.Simulate {
 		all = min(all, s.chain.succeeds(s.spec, at))
 	}
@@ -228,7 +242,7 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		dear := j.inSight(s, decided, func(b block) bool { return b.least > s.chain.blocks[0].least })
 		return unless(dear || s.spec.MaxFee != common.Hash{} || s.blocked(decided), "fees never rose")
 	case "policy":
-		return unless(s.spec.To != perps.Address || s.blocked(decided), "it calls the allowed contract")
+		return unless(s.spec.To != perps.Address || j.forbidden(s, s.sentAt, decided) || s.blocked(decided), "it calls the allowed contract")
 	case "unincludable":
 		tooBig := j.inSight(s, decided, func(b block) bool { return b.gasLimit < s.gas() })
 		return unless(tooBig || s.blocked(decided), "its call fits every block, and the chain neither refused it nor left it waiting")

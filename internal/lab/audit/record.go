@@ -70,6 +70,8 @@ type Fault struct {
 	// ChainID narrows that to one chain.
 	Blocking bool   `json:"blocking,omitempty"`
 	ChainID  uint64 `json:"chain_id,omitempty"`
+	// Forbids means that the policy in force forbade the load's calls meanwhile, on ChainID or on every chain.
+	Forbids bool `json:"forbids,omitempty"`
 	// Skew is how far it moved a node's clock.
 	Skew time.Duration `json:"skew,omitempty"`
 }

@@ -126,7 +126,11 @@ func (j *judge) checkSignature(s *story, a attempt) {
 	if latest+j.slack(s.spec.NotBefore) < s.spec.NotBefore {
 		j.violate(outsideItsTime, s.key, "%s was signed at %s, before %s", a.Hash, clock(a.SignedAt), clock(s.spec.NotBefore))
 	}
-	switch s.passes(at) {
+	passes := s.passes(at)
+	if a.Kind == feeBump && j.hasFired(s, at, earliest) {
+		passes = s.passesUntriggered(at)
+	}
+	switch passes {
 	case isFalse:
 		j.violate(falseCondition, s.key, "%s %s was checked at block %d of chain %d, where its trigger, a precondition or its simulation fails",
 			a.Kind, a.Hash, b.number, s.chain.ID)
@@ -135,4 +139,23 @@ func (j *judge) checkSignature(s *story, a attempt) {
 	case isTrue:
 		j.Checks++
 	}
+}
+
+// firedFor is how long after its first signature a stop may be bumped without its trigger.
+const firedFor = 60 * time.Second
+
+// hasFired reports whether a bump that was checked at a block, and signed no sooner than a time, may skip its trigger:
+// the first signature is recent, and no reorg has removed every block at which a signature found the trigger true.
+func (j *judge) hasFired(s *story, at place, signed int64) bool {
+	first := s.last.Attempts[0].SignedAt
+	recent := signed-first <= int64(firedFor+j.Setup.MaxCheckAge)+j.slack(first)
+	return recent && slices.ContainsFunc(s.last.Attempts, func(a attempt) bool {
+		fired, exists := s.chain.byHash[a.CheckedHash]
+		if !exists || a.Kind == noop || s.chain.holds(s.spec.Trigger, fired) == isFalse {
+			return false
+		}
+		// Kestrel may hear of a reorg as late as of any block.
+		removed := s.chain.blocks[fired].orphanedBy
+		return at < removed || signed-s.chain.blocks[removed].made <= j.staleLimit(s.chain)
+	})
 }

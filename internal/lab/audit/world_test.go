@@ -30,6 +30,7 @@ const (
 var (
 	genesis    = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
 	testSigner = common.Address{0x51}
+	orphanHash = numbered('o', 0)
 )
 
 // moment is some milliseconds after a block was made.
@@ -51,6 +52,8 @@ type world struct {
 	txs    []*fakeTx
 	faults []Fault
 	nonce  uint64
+	// wickIn is the height of a block that halves the price and is replaced at once, or 0.
+	wickIn uint64
 }
 
 // fakeOrder is what clients were told of one key.
@@ -199,6 +202,11 @@ func (w *world) writeChain(dir string) {
 		b.Txs = append(b.Txs, receipt)
 		b.Writes = slices.DeleteFunc(b.Writes, func(w history.Write) bool { return w.Field == history.Nonce })
 		b.Writes = append(b.Writes, history.Write{Address: tx.From, Field: history.Nonce, Value: numbered(0, tx.Nonce+1)})
+	}
+	if w.wickIn > 0 {
+		orphan := *blocks[w.wickIn]
+		orphan.Hash, orphan.Writes = orphanHash, blocks[crashBlock].Writes
+		blocks = slices.Insert(blocks, int(w.wickIn), &orphan)
 	}
 	log, _, err := history.OpenBlockLog(dir)
 	must.Get(0, err)
