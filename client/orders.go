@@ -58,7 +58,22 @@ type Request struct {
 	NotBefore time.Time `json:"not_before,omitzero"`
 	// ExpiresAt is the last moment for signing. It defaults to an hour after acceptance, or to never with a trigger.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// Priority says which orders go first when a chain is full. It is Normal if it is left out.
+	Priority Priority `json:"priority,omitzero"`
+	// Rearm is how many successors the order may have. One takes over if the order is signed, but then ends by a
+	// no-op because a check failed or the chain would not take it.
+	Rearm uint8 `json:"rearm,omitzero" jsonschema:"maximum=100,default=0"`
 }
+
+// Priority is an order's class in its chain's queue.
+type Priority string
+
+// The priorities.
+const (
+	Urgent Priority = "urgent"
+	Normal Priority = "normal"
+	Low    Priority = "low"
+)
 
 // Condition compares one 32-byte word of an eth_call's result with Value.
 type Condition struct {
@@ -115,6 +130,10 @@ type Order struct {
 	Stopping *Failure `json:"stopping,omitzero"`
 	// Held means that the order was open when its store went back in time, and waits to be submitted again or released.
 	Held bool `json:"held,omitzero"`
+	// Queue is where a Queued order stands. Only a read of that one order shows it.
+	Queue *Place `json:"queue,omitzero"`
+	// Successor is the key of the order that took over when this one failed.
+	Successor string `json:"successor,omitzero"`
 	// AdoptedBy is the token that recorded an outside transaction as this order's.
 	AdoptedBy string `json:"adopted_by,omitzero"`
 	// LastCheck is the check that last sent a triggered order back to rest, or why a queued one is Delayed.
@@ -135,6 +154,16 @@ type Order struct {
 	FeePaid      Amount    `json:"fee_paid,omitzero"`
 	RevertReason string    `json:"revert_reason,omitzero"`
 	Attempts     []Attempt `json:"attempts"`
+}
+
+// Place is where a queued order stands.
+type Place struct {
+	// Ahead is how many orders will be served first, as things stand.
+	Ahead uint64 `json:"ahead"`
+	// ETA is when it should be signed. It is left out while the order waits for something that takes an unknown time.
+	ETA time.Time `json:"eta,omitzero"`
+	// WaitingFor is "room", "lane", "check", "fees", "policy", "sibling" or "block". Expect others.
+	WaitingFor string `json:"waiting_for"`
 }
 
 // Failure is a reason, from an open set, with its detail for people.

@@ -64,6 +64,7 @@ const (
 	CodeUnknownChain     = "unknown_chain"
 	CodePolicy           = "policy"
 	CodeExpired          = "expired"
+	CodeNeedsUpgrade     = "needs_upgrade"
 	CodeOverloaded       = "overloaded"
 	CodeUnavailable      = "unavailable"
 	CodeDiskFull         = "disk_full"
@@ -93,6 +94,7 @@ var statusOf = map[string]int{
 	CodeUnknownChain:     http.StatusUnprocessableEntity,
 	CodePolicy:           http.StatusUnprocessableEntity,
 	CodeExpired:          http.StatusUnprocessableEntity,
+	CodeNeedsUpgrade:     http.StatusUnprocessableEntity,
 	CodeOverloaded:       http.StatusTooManyRequests,
 	CodeUnavailable:      http.StatusServiceUnavailable,
 	CodeDiskFull:         http.StatusServiceUnavailable,

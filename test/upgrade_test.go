@@ -192,7 +192,7 @@ func TestANodeOfAnotherClusterIsRefusedByName(t *testing.T) {
 	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Executors: 2}})
 	editTOML(t, c.Paths().Config(), func(f *config.File) { f.ID = "staging" })
 	must.Do(t, cmp.Or(c.Kill("executor-2"), c.Restart("executor-2")))
-	refusal := fmt.Sprintf(`executor-2 speaks version %d in cluster \"staging\"`, thisVersion)
+	refusal := fmt.Sprintf(`executor-2 speaks versions %d to %d in cluster \"staging\"`, version.Oldest, thisVersion)
 	eventually(t, "every end logs the refusal", func() bool {
 		return c.logged("executor-2", refusal) && c.logged("store-1", refusal) && c.logged("signer-1", refusal)
 	})

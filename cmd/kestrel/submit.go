@@ -31,6 +31,8 @@ type orderFlags struct {
 	GasLimit  *string `json:"gas_limit,omitzero" placeholder:"GAS" help:"Estimated when absent."`
 	MaxFee    *string `json:"max_fee,omitzero" placeholder:"WEI" help:"The most wei to spend on gas."`
 	ExpiresAt *string `json:"expires_at,omitzero" placeholder:"TIME" help:"An RFC 3339 time after which nothing is signed."`
+	Priority  *string `json:"priority,omitzero" placeholder:"CLASS" help:"urgent, normal or low: which orders go first when the chain is full."`
+	Rearm     *string `json:"rearm,omitzero" placeholder:"N" help:"How many successors may take over if the order ends by a no-op."`
 }
 
 func (c *submitCommand) orders() ([]client.Encoded, error) {

@@ -34,6 +34,24 @@ func Tombstone(key string) *Spec { return &Spec{Key: key} }
 // IsTombstone reports whether the spec only bars its key.
 func (s *Spec) IsTombstone() bool { return s.ChainID == 0 }
 
+// NeedsVersion returns the oldest version that can hold the spec, and a field that earlier ones lack.
+func (s *Spec) NeedsVersion() (version uint8, field string) {
+	switch {
+	case s.Priority != Normal:
+		return 4, "priority"
+	case s.Rearm != 0:
+		return 4, "rearm"
+	}
+	return 0, ""
+}
+
+// Plain returns a copy of the spec that every version can hold.
+func (s *Spec) Plain() *Spec {
+	plain := *s
+	plain.Priority, plain.Rearm = Normal, 0
+	return &plain
+}
+
 // ExpiredAt reports whether the call may no longer be signed at time now.
 func (o *Order) ExpiredAt(now Time) bool { return o.Deadline != 0 && now > o.Deadline }
 

@@ -6,6 +6,6 @@
 // before it. docs/upgrade.md says what a change of format needs.
 package version
 
-// Oldest is the version at which this build runs a cluster until an operator raises it. Data of
-// earlier versions is read as it is, but their nodes cannot connect.
+// Oldest is the version at which this build runs an existing cluster until an operator raises it. A new one
+// starts at Newest. Data of earlier versions is read as it is, but their nodes cannot connect.
 const Oldest = 3

@@ -2,6 +2,11 @@
 import type { Address, Condition, Hex } from "./types.ts";
 
 /**
+ * An order's class in its chain's queue.
+ */
+export type Priority = "urgent" | "normal" | "low";
+
+/**
  * An order to submit. Only `key`, `chainId` and `to` are required.
  */
 export interface NewOrder {
@@ -63,6 +68,14 @@ export interface NewOrder {
    * `expiresAt` is the last moment for signing. It defaults to an hour after acceptance, or to never with a trigger.
    */
   expiresAt?: Date;
+  /**
+   * `priority` says which orders go first when a chain is full. It is `normal` if it is left out.
+   */
+  priority?: Priority;
+  /**
+   * `rearm` is how many successors the order may have. One takes over if the order is signed, but then ends by a no-op because a check failed or the chain would not take it.
+   */
+  rearm?: number;
 }
 
 /**
@@ -121,6 +134,24 @@ export type Reason =
 export interface Failure {
   reason: Reason;
   detail: string;
+}
+
+/**
+ * Where a queued order stands.
+ */
+export interface Place {
+  /**
+   * `ahead` is how many orders will be served first, as things stand.
+   */
+  ahead: number;
+  /**
+   * `eta` is when it should be signed. It is left out while the order waits for something that takes an unknown time.
+   */
+  eta?: Date;
+  /**
+   * `waitingFor` is "room", "lane", "check", "fees", "policy", "sibling" or "block". Expect others.
+   */
+  waitingFor: string;
 }
 
 /**
@@ -219,6 +250,14 @@ export interface Order {
    * `expiresAt` is the last moment for signing. It defaults to an hour after acceptance, or to never with a trigger.
    */
   expiresAt?: Date;
+  /**
+   * `priority` says which orders go first when a chain is full. It is `normal` if it is left out.
+   */
+  priority?: Priority;
+  /**
+   * `rearm` is how many successors the order may have. One takes over if the order is signed, but then ends by a no-op because a check failed or the chain would not take it.
+   */
+  rearm?: number;
   state: State;
   /**
    * `outcome` is "succeeded", "reverted" or "noop". It is provisional while the order is `included`.
@@ -236,6 +275,14 @@ export interface Order {
    * `held` means that the order was open when its store went back in time, and waits to be submitted again or released.
    */
   held?: boolean;
+  /**
+   * `queue` is where a `queued` order stands. Only a read of that one order shows it.
+   */
+  queue?: Place;
+  /**
+   * `successor` is the key of the order that took over when this one failed.
+   */
+  successor?: string;
   /**
    * `adoptedBy` is the token that recorded an outside transaction as this order's.
    */

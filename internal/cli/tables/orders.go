@@ -59,6 +59,10 @@ func (t table) request(r *client.Request) {
 	t.field("data", abridge(r.Data))
 	t.field("value", r.Value+" wei")
 	t.field("max fee", r.MaxFee)
+	t.field("priority", r.Priority)
+	if r.Rearm != 0 {
+		t.field("rearm", r.Rearm)
+	}
 	t.field("oco", r.OCO)
 	if r.Exclusive {
 		t.field("exclusive", "yes")

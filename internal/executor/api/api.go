@@ -46,10 +46,11 @@ type Deps struct {
 type server struct {
 	Deps
 	// life ends when the server starts to shut down.
-	life    context.Context
-	tokens  *tokens.Set
-	metrics metrics
-	limits  *limits
+	life     context.Context
+	tokens   *tokens.Set
+	metrics  metrics
+	limits   *limits
+	versions shardVersions
 }
 
 // Serve listens on the executor's endpoint until ctx ends. It then ends waits and streams, finishes

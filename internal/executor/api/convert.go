@@ -30,7 +30,9 @@ func specOf(r *client.Request) *order.Spec {
 		Revision:      r.Revision,
 		NotBefore:     storedTime(r.NotBefore),
 		ExpiresAt:     storedTime(r.ExpiresAt),
+		Rearm:         r.Rearm,
 	}
+	s.Priority, _ = order.ParsePriority(string(r.Priority))
 	if r.Trigger != nil {
 		s.Trigger = new(storedCondition(r.Trigger))
 	}
@@ -66,6 +68,12 @@ func (o *object) spec(s *order.Spec) {
 	}
 	if s.OCO != "" {
 		o.text("oco", s.OCO)
+	}
+	if s.Priority != order.Normal {
+		o.text("priority", s.Priority.String())
+	}
+	if s.Rearm != 0 {
+		o.number("rearm", uint64(s.Rearm))
 	}
 	o.time("not_before", s.NotBefore)
 	o.time("expires_at", s.ExpiresAt)

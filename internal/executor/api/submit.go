@@ -96,16 +96,28 @@ func fitting(entries []*entry) int {
 // save answers entries, which all belong to shard.
 func (s *server) save(shard *storeclient.Shard, entries []*entry) {
 	cluster := s.Node.Current()
+	version, refusal := s.versionFor(shard, entries)
 	submissions := make([]wire.Submission, len(entries))
 	for i, e := range entries {
-		e.refusal = forbids(cluster, e.spec)
-		submissions[i] = wire.Submission{Spec: e.spec, Refused: e.refusal != nil}
+		spec := e.spec
+		if e.refusal = tooNew(spec, version); e.refusal != nil {
+			spec = spec.Plain() // Its key is still looked up: it may have run in a later history, which was lost.
+		} else {
+			e.refusal = forbids(cluster, spec)
+		}
+		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil}
 	}
-	reply, unsure, refusal := write(shard, wire.Request{Submit: submissions})
+	var reply *wire.Reply
+	var unsure bool
+	if refusal == nil {
+		reply, unsure, refusal = write(shard, wire.Request{Submit: submissions})
+	}
 	for i, e := range entries {
 		switch {
 		case refusal != nil:
 			e.refusal = refusal
+		case submissions[i].Spec != e.spec:
+			e.answer = answerToPlain(reply.Results[i], e.refusal)
 		case reply.Results[i].Status != wire.Forbidden:
 			e.answer = answerTo(reply.Results[i], unsure)
 		case e.refusal != nil && s.Node.Current() == cluster && s.Node.SharesPolicy(shard.Number, e.spec.ChainID): // The refusal stands.

@@ -60,6 +60,13 @@ func (s *Shard) HasLeader() bool {
 	return s.leader != nil
 }
 
+// LeaderSince returns when the leader last changed.
+func (s *Shard) LeaderSince() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.since
+}
+
 // Send queues a message for the leader, and reports whether there is one.
 func (s *Shard) Send(m *wire.Message) bool {
 	s.mu.Lock()

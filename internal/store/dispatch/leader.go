@@ -114,6 +114,9 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
 		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
+	if state.Blank() {
+		l.propose(ledger.Op{Raise: ledger.Format}, func(ledger.Outcome) {})
+	}
 	l.trackLanes()
 	l.beginWitnessing()
 	if cfg.Cold {

@@ -180,6 +180,9 @@ func (l *Ledger) end(o *order.Order) {
 		case order.NoopMined: // The failure was recorded with the first no-op.
 		}
 	})
+	if spent := &l.chains[o.Spec.ChainID].Spent; l.version >= 4 {
+		spent.Add(spent, &o.Inclusion.Fee)
+	}
 	l.claimIfSignedInVain(o)
 	if o.State == order.Confirmed && o.Spec.OCO != "" {
 		l.winOCO(o)

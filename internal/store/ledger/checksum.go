@@ -36,10 +36,15 @@ func (l *Ledger) sumChanges() {
 	b := summand(s.buf[:0]).numbers(l.lineage.Checksum, m.Applied, m.LastEvent)
 	for _, change := range l.changes {
 		b = b[:0].numbers(xxhash.Sum64(b)).order(change.New)
+		if l.version >= 4 {
+			b = b.orderSince4(change.New)
+		}
 	}
 	if m.Applied%entriesPerLaneSum == 0 {
 		for _, c := range l.sortedChains() {
-			b = b.chain(&c.Chain)
+			if b = b.chain(&c.Chain); l.version >= 4 {
+				b = b.chainSince4(c)
+			}
 			for _, ln := range c.lanes {
 				b = b.lane(&ln.Lane)
 			}
@@ -96,4 +101,12 @@ func (b summand) chain(c *order.Chain) summand {
 func (b summand) lane(ln *order.Lane) summand {
 	b = append(b.settings(ln.Epoch, ln.Holder, ln.Mode, ln.Ceilings, ln.Halt), ln.ID.Signer[:]...)
 	return b.numbers(uint64(ln.First), uint64(ln.Final), uint64(ln.Mined), uint64(ln.Next)).numbers(ln.Balance[:]...)
+}
+
+func (b summand) orderSince4(o *order.Order) summand {
+	return b.numbers(uint64(o.Spec.Priority), uint64(o.Spec.Rearm), uint64(o.DueAt), uint64(o.Hold))
+}
+
+func (b summand) chainSince4(c *chain) summand {
+	return b.numbers(c.Window, c.Debt.Gas, c.Debt.Anchor, c.Debt.Since).numbers(c.Spent[:]...)
 }

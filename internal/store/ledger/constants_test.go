@@ -62,8 +62,8 @@ func constantsOf(pkg string, block *ast.GenDecl) (lines []string) {
 }
 
 // sampleChecksum is the sum after an order's whole life, a failed one's, and some idle entries.
-func sampleChecksum(t *testing.T) (line string) {
-	run(t, func(r *rig) {
+func sampleChecksum(t *testing.T, version uint8, name string) (line string) {
+	runAt(t, version, func(r *rig) {
 		r.submit(spec("a"), wire.Saved)
 		r.cancel("b", wire.NeverExecutes)
 		r.mine(r.sign(laneA, "a", order.Original))
@@ -72,7 +72,7 @@ func sampleChecksum(t *testing.T) (line string) {
 			r.pass(time.Second)
 		}
 		r.Apply(41, &ledger.Command{Time: r.now})
-		line = fmt.Sprintf("the sample's checksum = %x", r.Checksum().Sum)
+		line = fmt.Sprintf("%s = %x", name, r.Checksum().Sum)
 	})
 	return line
 }
@@ -80,7 +80,9 @@ func sampleChecksum(t *testing.T) (line string) {
 // Many of these look like tuning. But two builds run side by side in an upgrade, and would fork on
 // the first entry that reached a limit on which they differ.
 func TestWhatReplicasAgreeOnChangesOnlyWithTheVersion(t *testing.T) {
-	now := slices.Concat(constants("ledger", "."), constants("order", "../../order"), constants("wire", "../../wire"), []string{sampleChecksum(t)})
+	now := slices.Concat(constants("ledger", "."), constants("order", "../../order"), constants("wire", "../../wire"), []string{
+		sampleChecksum(t, 3, "the sample's checksum"), sampleChecksum(t, 4, "the sample's checksum at version 4"),
+	})
 	slices.Sort(now)
 	own := fmt.Sprintf("testdata/constants-%d.txt", ledger.Format)
 	if *recordConstants {

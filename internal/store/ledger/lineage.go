@@ -12,6 +12,11 @@ const termsKept = 256
 // Version returns the version at which the shard runs. Nothing newer may be written or sent.
 func (l *Ledger) Version() uint8 { return max(build.Oldest, l.lineage.Raised) }
 
+// Blank reports whether the shard has had no chain, no order and no version of its own, so that it may start at the newest.
+func (l *Ledger) Blank() bool {
+	return len(l.chains) == 0 && l.meta.LastOrder == 0 && l.lineage.Raised == 0 && len(l.lineage.Terms) == 0
+}
+
 // oldestReader returns the format of a command's entry. Only one that raises the version needs the
 // new number: an older build stops there, and so reads none that follows.
 func (c *Command) oldestReader() uint8 {

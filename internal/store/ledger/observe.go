@@ -44,6 +44,9 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	if len(c.blocks) == 0 && !c.begin(seen) {
 		return &Followed{}
 	}
+	if l.version >= 4 && seen.Debt != nil {
+		c.Debt = *seen.Debt
+	}
 	followed := l.believe(c, seen)
 	l.reviewHalts(c)
 	if followed.Compared && c.Restarted {

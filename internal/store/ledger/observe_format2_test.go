@@ -18,7 +18,7 @@ func (r *rig) replay(seen wire.Observation) {
 }
 
 func TestAnObservationOfFormat2KeepsItsEffect(t *testing.T) {
-	run(t, func(r *rig) {
+	runAt(t, 3, func(r *rig) {
 		r.sent(laneA, "a")
 		receipt := outsideTx(laneA, 0, spec("a").Call)
 		receipt.Tx = nil

@@ -76,6 +76,9 @@ func (l *Ledger) update(old *order.Order, edit func(*order.Order)) *order.Order 
 // put is the one way in which an order is created or changed.
 func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	mustBeLegal(old, fresh)
+	if l.version >= 4 && fresh.State <= order.Queued {
+		fresh.DueAt = l.dueAt(old, fresh)
+	}
 	e := l.orders.byID.get(fresh.ID)
 	if e == nil {
 		e = l.orders.add(fresh)
@@ -100,6 +103,17 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	l.reindex(e, old)
 	l.changes = append(l.changes, Change{Old: old, New: fresh})
 	return fresh
+}
+
+// dueAt returns since when an unsigned order has been queued without a break.
+func (l *Ledger) dueAt(old, fresh *order.Order) order.Time {
+	switch {
+	case fresh.State != order.Queued:
+		return 0
+	case old != nil && old.State == order.Queued:
+		return old.DueAt
+	}
+	return l.now
 }
 
 func (c *orderCache) add(o *order.Order) *entry {

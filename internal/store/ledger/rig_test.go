@@ -34,11 +34,16 @@ type rig struct {
 	hashes byte
 }
 
-func run(t *testing.T, test func(*rig)) {
+func run(t *testing.T, test func(*rig)) { runAt(t, ledger.Format, test) }
+
+// runAt starts the ledger at a version.
+func runAt(t *testing.T, version uint8, test func(*rig)) {
 	for name, restarts := range map[string]bool{"in memory": false, "restarting": true} {
 		t.Run(name, func(t *testing.T) {
 			r := &rig{T: t, disk: &memdisk.Disk{}, restarts: restarts, now: order.TimeOf(time.Unix(1e9, 0)), blocks: map[uint64]common.Hash{}}
-			r.reopen()
+			if r.reopen(); version > r.Version() {
+				r.do(ledger.Op{Raise: version})
+			}
 			r.do(ledger.Op{AddLanes: []order.LaneID{laneA, laneB}})
 			for _, id := range []order.LaneID{laneA, laneB, {ChainID: 1}} {
 				r.do(ledger.Op{Grant: &ledger.Grant{Lane: id, Holder: "executor"}})

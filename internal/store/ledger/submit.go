@@ -19,6 +19,9 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	if spec == nil || spec.IsTombstone() {
 		return wire.Result{Status: wire.Forbidden}
 	}
+	if needed, _ := spec.NeedsVersion(); needed > l.version || spec.Priority >= order.Priorities {
+		return wire.Result{Status: wire.Forbidden}
+	}
 	if !l.owns(spec.Key) {
 		return wire.Result{Status: wire.WrongShard}
 	}
