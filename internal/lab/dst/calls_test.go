@@ -36,7 +36,7 @@ var verdictFaults = []fault{
 
 // sendTo is node.send, unless the node's own cap refuses.
 func (c *modelChain) sendTo(n *node, id order.LaneID, raws [][]byte) chain.Sent {
-	if n != c.feeCapped || c.w.healed {
+	if n != c.feeCapped {
 		return n.send(id.Signer, raws)
 	}
 	sent := n.send(id.Signer, nil)
@@ -46,6 +46,9 @@ func (c *modelChain) sendTo(n *node, id order.LaneID, raws [][]byte) chain.Sent 
 
 // serveCalls completes the answers that serve gives a lane with what only lanes ask.
 func (h *heldLane) serveCalls(serve func(order.BlockRef, []chain.Query) []chain.Answer, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	if h.failsChecks {
+		return make([]chain.Answer, len(queries))
+	}
 	answers, b := serve(at, queries), h.chain.blocks[at.Hash]
 	for i := range queries {
 		q := &queries[i]
@@ -56,7 +59,7 @@ func (h *heldLane) serveCalls(serve func(order.BlockRef, []chain.Query) []chain.
 			answers[i].Number.SetUint64(params.SstoreSetGas)
 		case q.Kind == chain.Simulate:
 			answers[i].Runs = b.simulate(q.Series.Calls)
-		case trades && h.chain.gasCapped && !h.w.healed:
+		case trades && h.chain.gasCapped:
 			answers[i] = chain.Answer{Detail: "out of gas", Limit: chain.OutOfGas}
 		case trades && b.conditions.denied[keyOf(q.From)]:
 			h.w.counts["calls denied"]++

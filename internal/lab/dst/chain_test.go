@@ -162,6 +162,8 @@ type modelChain struct {
 	perSender order.Nonce
 	// finality is how many blocks make one final.
 	finality uint64
+	// standstills are the checker's.
+	standstills [maxKeys]standstill
 
 	head, final  *block
 	blocks       map[common.Hash]*block
@@ -224,7 +226,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 // calm ends every fault of the chain but a raised tip floor, which is only the market.
 func (c *modelChain) calm() {
 	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [...]uint64{usualFunds, usualFunds, usualFunds}}
-	c.halted, c.shunned, c.favoured, c.delegated = false, nil, nil, [maxKeys]bool{}
+	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [maxKeys]bool{}, callFaults{}
 	c.suggestedTip = max(c.tipFloor, usualTip)
 	for _, n := range c.nodes {
 		n.lag = 0
@@ -257,11 +259,16 @@ func (c *modelChain) seal(b *block) *block {
 }
 
 func (c *modelChain) tick() {
-	if !c.halted && !(c.BlockTime >= slowBlockTime && c.w.chance(c.w.rates.missedSlot)) {
+	if c.halted {
+		return
+	}
+	before := c.head
+	if c.BlockTime < slowBlockTime || !c.w.chance(c.w.rates.missedSlot) {
 		c.mine(c.EmptyBlocks || c.conditions != c.head.conditions || c.feeAfter(c.head) != c.head.BaseFee)
 		c.finalize()
 		c.publish()
 	}
+	c.w.checker.timeGaps(c, before)
 }
 
 // finalize goes by depth, or by age where blocks need transactions.
@@ -330,6 +337,9 @@ func (c *modelChain) reorg(depth uint64, kept bool) {
 func (c *modelChain) fork(number uint64, kept bool) {
 	c.w.logf("chain %d forks after block %d", c.ID, number)
 	height := c.head.Number
+	for key := range c.standstills { // What the lanes gained in these blocks is lost.
+		c.standstills[key].total += time.Duration(height-number) * c.BlockTime
+	}
 	for ; c.head.Number > number; c.head = c.head.parent {
 		for _, r := range c.head.receipts {
 			c.w.counts["transactions reorged"]++

@@ -166,7 +166,7 @@ func (w *world) randomOrder() *order.Spec {
 		spec.Call = w.call(pick(w, trade, trade, trade, broken, trap, forbidden), position, int8(seen.market.price)-int8(w.rand.IntN(3)))
 	}
 	if w.chance(0.3) {
-		spec.GasLimit, spec.SkipSimulate = pick[uint64](w, tradeGas-1, tradeGas, 100_000, 2_000_000), w.chance(0.3)
+		spec.GasLimit, spec.SkipSimulate = pick[uint64](w, tradeGas-1, tradeGas, 100_000, min(2_000_000, c.capacity/2)), w.chance(0.3)
 	}
 	if w.chance(0.1) {
 		spec.Call.Value = uint256.Int{pick[uint64](w, 1, 1e16)}
@@ -174,6 +174,7 @@ func (w *world) randomOrder() *order.Spec {
 	if w.chance(0.3) {
 		spec.MinBlock = seen.Number
 	}
+	spec.Priority = pick(w, order.Normal, order.Normal, order.Normal, order.Urgent, order.Low)
 	w.addConditions(spec, position, seen.market)
 	w.addLimits(spec)
 	return spec
@@ -204,8 +205,8 @@ func (w *world) addLimits(spec *order.Spec) {
 	if w.chance(0.1) {
 		spec.MaxFee = uint256.Int{pick[uint64](w, 1, 3, 30) * usualBaseFee * 120_000}
 	}
-	if spec.NotBefore != 0 || !spec.MaxFee.IsZero() || w.chance(0.2) {
-		spec.ExpiresAt = max(w.wall(), spec.NotBefore).Add(w.upTo(pick(w, 300*time.Millisecond, 5*time.Second)))
+	if spec.NotBefore != 0 || !spec.MaxFee.IsZero() && w.chance(0.5) || w.chance(0.2) {
+		spec.ExpiresAt = max(w.wall(), spec.NotBefore).Add(w.upTo(w.pace * pick(w, 300*time.Millisecond, 5*time.Second)))
 	}
 }
 
@@ -236,6 +237,9 @@ func (w *world) revise(spec *order.Spec) {
 	if w.chance(0.5) {
 		changed.Call = w.call(trade, position, anyPrice)
 	}
+	if w.chance(0.2) {
+		changed.Priority = pick(w, order.Normal, order.Urgent, order.Low)
+	}
 	if w.chance(0.7) {
 		changed.Trigger, changed.Exclusive, changed.OCO, changed.Preconditions = nil, false, "", nil
 		w.addConditions(&changed, position, w.chain(spec.ChainID).head.market)
@@ -261,7 +265,7 @@ func (w *world) submitSome() {
 // cascade submits more orders at once than one batch or one send holds.
 func (w *world) cascade() {
 	if c := pick(w, w.chains...); w.inFlight > 100 && w.tuning.MaxQueued > 100 {
-		w.submitPlain(c, 600)
+		w.submitPlain(c, min(600, 6*int(c.capacity/tradeGas)))
 	}
 }
 

@@ -118,7 +118,7 @@ func (r *rpcClient) serveConfirmBlocks(from uint64, count int, signers map[commo
 }
 
 func (r *rpcClient) serveBlocks(from uint64, count int, signers map[common.Address]bool, strict bool) ([]wire.Block, int) {
-	if r.head == nil || from > r.head.Number || r.w.chance(r.w.rates.failedBlocks) {
+	if r.head == nil || from > r.head.Number || r.failsBlocks || r.w.chance(r.w.rates.failedBlocks) {
 		return nil, 0
 	}
 	last := min(from+uint64(count)-1, r.head.Number)

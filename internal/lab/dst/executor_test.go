@@ -263,6 +263,12 @@ func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
 	signer := h.w.lanes[h.index].Signer
 	send := func() {
 		node := h.route(signer, again)
+		if h.losesSends && len(raws) > 0 {
+			h.after(sendTimeout, func() {
+				h.step(func(now time.Duration) { h.core.Sent(id, chain.Sent{Classes: make([]chain.Class, len(raws))}, now) })
+			})
+			return
+		}
 		h.call(sendTimeout, h.w.rates.hungSend, func() { sent = h.chain.sendTo(node, h.w.lanes[h.index], raws) }, func(answered bool) {
 			if !answered {
 				sent = chain.Sent{Classes: make([]chain.Class, len(raws))}

@@ -119,7 +119,7 @@ func change[T any](w *world, value *T, to, back T) {
 }
 
 func (w *world) outage() time.Duration {
-	return w.upTo(pick(w, 100*time.Millisecond, 600*time.Millisecond, 600*time.Millisecond, 2*time.Second, 6*time.Second))
+	return w.upTo(w.pace * pick(w, 100*time.Millisecond, 600*time.Millisecond, 600*time.Millisecond, 2*time.Second, 6*time.Second))
 }
 
 func (w *world) anyHost() *host {
@@ -217,14 +217,37 @@ func (w *world) drawWorld() {
 	}
 	w.tuning.MaxQueued = pick(w, 10, 1000, 1000)
 	for range pick(w, 1, 1, 2) {
-		w.addChain(pick(w, flavours...), pick(w, 100*ms, 250*ms, 250*ms, 500*ms), pick(w, 1, 2, 3), w.chance(0.5))
+		blockTime, reshape := pick(w, 100*ms, 250*ms, 250*ms, 500*ms), func(*modelChain) {}
+		if w.chance(*fullShare) {
+			blockTime, reshape = w.drawBlockTime(*slowShare), w.drawCrowd
+		}
+		w.addChain(pick(w, flavours...), blockTime, pick(w, 1, 2, 3), w.chance(0.5), reshape)
+		if blockTime == slowBlockTime {
+			w.pace = 6
+		}
 	}
 	rate := func(most float64) float64 { return pick(w, 0, 0, most/10, most) }
 	w.rates = rates{
 		latency: pick(w, ms, ms, 5*ms, 20*ms), diskLatency: pick(w, ms, 5*ms, 20*ms), signLatency: pick(w, ms, 30*ms, 300*ms),
 		slowPacket: rate(0.005), keyFailure: rate(0.2), hungRead: rate(0.05), failedRead: rate(0.1), failedBlocks: rate(0.2),
 		hungSend: rate(0.2), droppedSend: rate(0.2), rerouting: rate(1), slowInclusion: rate(0.4), oldAttempt: rate(0.5),
-		earlyNonce: rate(0.5), shorterFork: rate(0.5), ghost: rate(0.5),
+		earlyNonce: rate(0.5), shorterFork: rate(0.5), ghost: rate(0.5), missedSlot: rate(0.1),
+	}
+}
+
+func (w *world) drawBlockTime(slowShare float64) time.Duration {
+	if w.chance(slowShare) {
+		return slowBlockTime
+	}
+	return pick(w, 250*time.Millisecond, 250*time.Millisecond, 250*time.Millisecond, 500*time.Millisecond, 500*time.Millisecond, 2*time.Second)
+}
+
+// drawCrowd makes a chain one that fills.
+func (w *world) drawCrowd(c *modelChain) {
+	c.crowded(pick[uint64](w, 16, 30, 50), pick(w, 0, 0.5, 0.9), pick(w, 0.2, 0.5, 1.5))
+	c.perSender = pick[order.Nonce](w, 0, 16)
+	if c.BlockTime < time.Second && w.chance(0.3) {
+		c.finality, c.Confirmations = 32, 32
 	}
 }
 
@@ -242,9 +265,9 @@ func (w *world) drawFaults() (deck []fault) {
 func (w *world) storm() {
 	w.drawWorld()
 	w.found()
-	deck, end := w.drawFaults(), pick(w, 4*time.Second, 8*time.Second, 8*time.Second, 16*time.Second)
+	deck, end := w.drawFaults(), w.pace*pick(w, 4*time.Second, 8*time.Second, 8*time.Second, 16*time.Second)
 	if w.chance(0.02) {
-		end = 45 * time.Second // Long enough to give up on a slot, and to forget old blocks.
+		end, w.pace = 80*time.Second, pick[time.Duration](w, 1, 12) // Long enough to give up on a slot, and to forget old blocks.
 	}
 	repeat := func(meanGap time.Duration, act func()) {
 		var again func()
@@ -260,11 +283,11 @@ func (w *world) storm() {
 	if w.chance(0.03) {
 		w.after(w.upTo(end), w.cascade)
 	}
-	repeat(pick(w, 200*time.Millisecond, time.Second), func() {
+	repeat(w.pace*pick(w, 200*time.Millisecond, time.Second), func() {
 		c := pick(w, w.chains...)
 		c.price = min(max(c.price+w.rand.Int64N(5)-2, -20), 20)
 	})
-	repeat(pick(w, 150*time.Millisecond, 400*time.Millisecond, time.Second), func() {
+	repeat(w.pace*pick(w, 150*time.Millisecond, 400*time.Millisecond, time.Second), func() {
 		if len(deck) > 0 {
 			f := pick(w, deck...)
 			w.logf("fault: %s", f.name)

@@ -72,6 +72,7 @@ func (w *world) wall() order.Time { return wallOrigin.Add(w.now) }
 // host is a machine. It outlives its processes.
 type host struct {
 	pki.Identity
+	defects
 	w    *world
 	skew time.Duration
 	// slowest is the most by which a drawn fault has set that clock back.

@@ -32,6 +32,8 @@ type node struct {
 	// ghosts were dropped, and are "already known" for ever.
 	ghosts map[*transaction]bool
 	lie    lie
+	// swallows acknowledges every transaction and keeps none. stuckFinal never moves its final block.
+	swallows, stuckFinal bool
 }
 
 func (c *modelChain) addNode() {
@@ -58,7 +60,10 @@ func (n *node) importBlock(head, final *block) {
 	if n.lie == losingFork {
 		head, final = n.ownFork(head.Number)
 	}
-	if n.final = final; n.head == head {
+	if !n.stuckFinal {
+		n.final = final
+	}
+	if n.head == head {
 		return
 	}
 	n.head = head
@@ -93,6 +98,10 @@ func (n *node) reportedPending(key int) order.Nonce {
 func (n *node) send(signer common.Address, raws [][]byte) chain.Sent {
 	sent := chain.Sent{HasPending: true}
 	for _, raw := range raws {
+		if n.swallows {
+			sent.Classes = append(sent.Classes, chain.Acknowledged)
+			continue
+		}
 		tx := n.chain.decode(raw)
 		class := n.accept(tx)
 		n.chain.w.logf("chain %d gets %x/%d %.4x: class %d", n.chain.ID, tx.from[0], tx.nonce, tx.hash[:], class)

@@ -71,7 +71,7 @@ func (k *checker) auditWrite(write *wire.Journal, outcome ledger.Outcome) {
 	mode := max(lane.mode, k.lane(order.LaneID{ChainID: write.Lane.ChainID}).mode)
 	for _, tx := range write.Txs[:outcome.Committed] {
 		signed := k.w.signatureAt(tx.Signature[:])
-		signed.committed, signed.revision = true, tx.Tx.Revision
+		signed.committed, signed.revision, signed.standstill = true, tx.Tx.Revision, k.w.standstill(write.Lane).total
 		require(write.Epoch == lane.epoch, "lane %s commits a write of epoch %d in epoch %d", write.Lane, write.Epoch, lane.epoch)
 		if tx.Tx.Kind == order.Noop {
 			continue
@@ -111,6 +111,9 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	}
 	if len(o.Attempts) > len(old.Attempts) {
 		k.auditAttempt(r, old, now)
+	}
+	if o.State == order.Queued && (old.State != order.Queued || !o.Spec.Equal(old.Spec)) {
+		r.queuedAt = k.w.now
 	}
 	if old.State == order.Waiting && o.State == order.Queued && o.Spec.Trigger != nil {
 		k.w.counts["triggers fired"]++

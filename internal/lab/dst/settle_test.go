@@ -3,6 +3,7 @@ package dst
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +19,7 @@ const recoveryLimit = 60 * time.Second
 // heal ends every fault. Only a minority of the stores' clocks stays wrong.
 func (w *world) heal() {
 	w.logf("everything heals")
-	w.rates, w.healed = calmRates, true
+	w.rates, w.healed, w.healedAt = calmRates, true, w.now
 	clear(w.ambushes)
 	for _, c := range w.chains {
 		if c.finalReorged() { // A confirmed order's call is sent again as it was, since it can have no bump.
@@ -42,10 +43,37 @@ func (w *world) heal() {
 	}
 }
 
-// settle heals the world, requires it to recover in time, and audits the result.
 func (w *world) settle() {
 	w.heal()
-	k, healed, limit := w.checker, w.now, recoveryLimit+w.reopenedDelay()
+	w.recover(w.reopenedDelay())
+}
+
+// drainTime is how much longer than recoveryLimit the open orders may take on full chains. They are sure of a
+// quarter of a block's target, and each that takes turns with others may have to wait for a final block.
+// The limit on gaps is never lengthened.
+func (w *world) drainTime() (most time.Duration) {
+	for _, c := range w.chains {
+		if c.crowd == nil {
+			continue
+		}
+		// A lifted fee falls by an eighth a block at best, and a recovery waits for finality twice.
+		blocks := 3*float64(c.finality) + 2*feeDenominator*math.Log(c.head.lift)
+		for _, r := range w.checker.records {
+			if slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return spec.ChainID == c.ID }) && (r.order() == nil || !r.order().Ended()) {
+				blocks += max(float64(8*tradeGas)/float64(c.capacity), 2/float64(w.inFlight))
+				if spec := r.sent[len(r.sent)-1]; spec.Exclusive || spec.OCO != "" || spec.Rearm > 0 {
+					blocks += float64(c.finality + 2)
+				}
+			}
+		}
+		most += time.Duration(blocks) * c.BlockTime
+	}
+	return most
+}
+
+// recover requires every order to end in time, and audits the result.
+func (w *world) recover(grace time.Duration) {
+	k, healed, limit := w.checker, w.now, recoveryLimit+grace+w.drainTime()
 	for !w.recovered() {
 		require(w.now-healed < limit, "no recovery within %s of healing:%s", limit, lazy(w.describe))
 		w.operate()
@@ -86,10 +114,17 @@ func (w *world) operate() {
 	}
 }
 
-// restsOn reports whether an open order may wait for ever: for its trigger, or for a policy that allows it.
+// restsOn reports whether an open order may wait for ever: for its trigger, for a policy that allows it, or for
+// a price that its max_fee covers. A signed one may only if no other waits behind it.
 func (w *world) restsOn(o *order.Order) bool {
-	untriggered := o.Spec.Trigger != nil && !w.chain(o.Spec.ChainID).head.market.permits(o.Spec)
-	return !o.HasSlot() && (untriggered || isForbidden(o.Spec))
+	if o.Spec.ChainID == 0 || o.HasSlot() && o.Nonce+1 < w.checker.lane(o.Slot().Lane).Next {
+		return false
+	}
+	c := w.chain(o.Spec.ChainID)
+	untriggered := o.Spec.Trigger != nil && !c.head.market.permits(o.Spec)
+	// It leaves room for a margin on the gas, and for a tip that outbids the crowd.
+	price := max(o.Spec.GasLimit, 2*tradeGas) * (2*c.head.BaseFee + 16*max(c.tipFloor, usualTip))
+	return !o.HasSlot() && (untriggered || isForbidden(o.Spec)) || !o.Spec.MaxFee.IsZero() && o.Spec.MaxFee.LtUint64(price)
 }
 
 func (w *world) recovered() bool {

@@ -28,6 +28,8 @@ type signature struct {
 	// arrived is when it reached a store, and proposed when it entered the log. The leader may hold it back between.
 	arrived, proposed time.Duration
 	committed         bool
+	// standstill is its lane's clock when it was committed.
+	standstill time.Duration
 	// revision is that of the order when it was checked.
 	revision uint64
 	// tx is set once the chain has seen it.
@@ -41,13 +43,13 @@ func (w *world) signatureAt(data []byte) *signature {
 
 // fakeKey signs for one request.
 type fakeKey struct {
-	w       *world
+	*host
 	address common.Address
 	checks  []madeCheck
 }
 
 func (k fakeKey) Sign(_ context.Context, digests []common.Hash) ([]keys.Signature, error) {
-	if k.w.chance(k.w.rates.keyFailure) {
+	if k.failsToSign || k.w.chance(k.w.rates.keyFailure) {
 		return nil, errors.New("unavailable")
 	}
 	signatures := make([]keys.Signature, len(digests))
@@ -90,8 +92,11 @@ func (s *signerProcess) tellReach(e *end) {
 }
 
 func (s *signerProcess) sign(from *end, f *frame) {
+	if s.neverSigns {
+		return
+	}
 	w, request := s.w, f.message().Sign
-	journal, refusal := signer.Decide(context.Background(), request, fakeKey{w, request.Lane.Signer, f.checks}, s.rules(request.Lane.ChainID, &w.signerPolicy))
+	journal, refusal := signer.Decide(context.Background(), request, fakeKey{s.host, request.Lane.Signer, f.checks}, s.rules(request.Lane.ChainID, &w.signerPolicy))
 	s.after(w.upTo(w.rates.signLatency), func() {
 		s.reach(afterSign, func() {
 			if journal != nil && !s.store.send(&wire.Message{Journal: journal}) {

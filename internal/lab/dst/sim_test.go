@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +19,8 @@ var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
 	seedCount   = flag.Uint64("seeds", 300, "how many seeds to run")
 	maxFailures = flag.Int("failures", 5, "how many seeds may fail before the rest are skipped")
+	fullShare   = flag.Float64("full", 0.3, "the share of TestSeeds' chains that fill")
+	slowShare   = flag.Float64("slow", 0.02, "the share of those that have 12 s blocks")
 	tracing     = flag.Bool("story", false, "print what happens")
 )
 
@@ -59,18 +62,19 @@ func (all *tally) add(seed uint64, w *world, failed bool) bool {
 	return all.failures < *maxFailures
 }
 
-func TestSeeds(t *testing.T) {
+// sweep plays a story once for each of so many seeds, and at least once.
+func sweep(t *testing.T, count uint64, story func(*world)) *tally {
 	all := &tally{counts: map[string]int{}}
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := taken.Add(1); n <= *seedCount; n = taken.Add(1) {
+			for n := taken.Add(1); n <= max(count, 1); n = taken.Add(1) {
 				seed := *firstSeed + n - 1
 				w := tracedWorld(seed)
-				failure := w.play(w.storm)
+				failure := w.play(func() { story(w) })
 				if failure != "" {
-					t.Errorf("go test ./internal/lab/dst -run TestSeeds -seed %d -seeds 1 -story\n%s", seed, failure)
+					t.Errorf("go test ./internal/lab/dst -run %s -seed %d -seeds 1 -story\n%s", strings.ReplaceAll(t.Name(), "'", "."), seed, failure)
 				}
 				if !all.add(seed, w, failure != "") {
 					return
@@ -80,6 +84,11 @@ func TestSeeds(t *testing.T) {
 	}
 	workers.Wait()
 	t.Logf("%d of %d seeds failed; %s simulated; the longest recovery took %s (seed %d)", all.failures, all.runs, all.simulated.Round(time.Second), all.recovery, all.slowest)
+	return all
+}
+
+func TestSeeds(t *testing.T) {
+	all := sweep(t, *seedCount, (*world).storm)
 	for _, name := range slices.Sorted(maps.Keys(all.counts)) {
 		t.Logf("%12d %s", all.counts[name], name)
 	}

@@ -99,7 +99,6 @@ func TestARecheckStopsACallOnlyForItsOwnFailure(t *testing.T) {
 				spec.GasLimit = 100_000
 				w.dropped(c, spec, func(key int) { fault(c, key) })
 				w.run(8 * time.Second)
-				c.callFaults = callFaults{}
 				c.calm()
 				w.confirms(spec)
 			}, threeKeys)

@@ -84,7 +84,11 @@ type world struct {
 	checker *checker
 	files   files
 	counts  map[string]int
-	healed  bool
+	// healed means that no fault is to come, and that the promises of progress hold. They have since healedAt.
+	healed   bool
+	healedAt time.Duration
+	// pace stretches outages and the orders' times, to suit slow blocks.
+	pace time.Duration
 	// timeError is the most by which a majority of the stores' clocks may have been wrong.
 	timeError time.Duration
 	// recovery is how long settle took.
@@ -94,7 +98,7 @@ type world struct {
 func newWorld(seed uint64) *world {
 	w := &world{
 		shape: shape{storeCount: 3, signerCount: 2, executorCount: 2, keys: 1, inFlight: 5000, savePeriod: time.Second},
-		rand:  rand.New(rand.NewPCG(seed, 0)), rates: calmRates, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
+		rand:  rand.New(rand.NewPCG(seed, 0)), rates: calmRates, pace: 1, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
 		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, counts: map[string]int{},
 	}
 	allow := policy.Allow{To: exchange, MaxValue: uint256.Int{params.Ether}}
