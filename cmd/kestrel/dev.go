@@ -15,7 +15,8 @@ type devCmd struct {
 	Dir   string `type:"path" default:".kestrel" env:"KESTREL_DIR" placeholder:"DIR" help:"Where the cluster lives (default: ${default}). It resumes if it exists."`
 	Shape string `placeholder:"small|brief" help:"small (the default): 3 stores, 2 signers, 3 executors, 4 keys. brief: 5, 3, 24 and 16."`
 	countFlags
-	RPC []string `name:"rpc" sep:"none" placeholder:"URL[,URL…]" help:"Use this chain in place of the simulated ones, and fund the keys yourself. Repeat it for each chain. Write env:NAME or file:PATH to keep a URL's secret out of the process list."`
+	Models []string `name:"chain-model" placeholder:"NAME" help:"Run this model of a real chain, with its room and its other users, in place of the default three: ethereum, base, arbitrum, arbitrum-async or 9001-cut. Repeatable."`
+	RPC    []string `name:"rpc" sep:"none" placeholder:"URL[,URL…]" help:"Use this chain in place of the simulated ones, and fund the keys yourself. Repeat it for each chain. Write env:NAME or file:PATH to keep a URL's secret out of the process list."`
 	policyFlags
 }
 
@@ -26,7 +27,7 @@ func (c *devCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "%v\nTo start %s again, run its argv from cluster.json.\n", err, name)
 		},
 	}
-	options.Confirmations, options.Allow = c.Confirmations, c.allowed()
+	options.Models, options.Confirmations, options.Allow = c.Models, c.Confirmations, c.allowed()
 	cluster, err := devnet.Start(ctx, options)
 	if errors.Is(err, context.Canceled) {
 		return nil // Asked to stop, and did.

@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -27,6 +28,7 @@ type faultCmd struct {
 	Send      faultSendCmd      `cmd:"" help:"Make a share of sends hang, fail or vanish."`
 	Endpoint  faultEndpointCmd  `cmd:"" help:"Make an RPC endpoint go down, slow, fall behind or lie."`
 	Fees      faultFeesCmd      `cmd:"" help:"Start a fee spike."`
+	Market    faultMarketCmd    `cmd:"" help:"Change the demand of a model chain's other users."`
 	Capacity  faultCapacityCmd  `cmd:"" help:"Shrink the blocks."`
 	Halt      faultHaltCmd      `cmd:"" help:"Stop making blocks."`
 	Reorg     faultReorgCmd     `cmd:"" help:"Replace the latest blocks, once or again and again."`
@@ -95,6 +97,9 @@ func (*faultStatusCmd) Run(ctx context.Context, on *faultCmd) error {
 				status.Head, status.Finalized, status.BaseFee, status.Pending, status.Gapped, status.Reorgs),
 			"faults: " + compactJSON(status.Faults),
 		}
+		if status.Market != nil {
+			lines = append(lines, "market: "+compactJSON(status.Market.Spec))
+		}
 		for _, hold := range status.Holds {
 			lines = append(lines, "hold: "+compactJSON(hold))
 		}
@@ -127,22 +132,32 @@ func (c *faultSendCmd) Run(ctx context.Context, on *faultCmd) error {
 }
 
 type faultEndpointCmd struct {
-	Number         *int          `arg:"" optional:"" help:"The endpoint, counted from 0 (default: all). With no flags it is healed."`
-	Down           bool          `help:"Reset every connection."`
-	Paused         bool          `help:"Stall every request."`
-	Delay          time.Duration `help:"Add this to each round trip."`
-	RateLimit      float64       `placeholder:"CALLS" help:"Answer 429 beyond this many calls a second."`
-	Lag            uint64        `placeholder:"BLOCKS" help:"Hide the latest blocks."`
-	NullReceipts   float64       `placeholder:"CHANCE" help:"From 0 to 1: a receipt comes back null."`
-	PartialBatches float64       `placeholder:"CHANCE" help:"A batch is answered in part."`
-	ShuffleBatches bool          `help:"Answer batches out of order."`
-	Lie            simchain.Lie  `placeholder:"HOW" help:"Answer wrongly: zero, double, revert, contracts, succeeds, estimate, final, next-nonce, used-nonce, huge-nonce, fork, ahead, base-fee, frozen, status, omit or unindexed. docs/simulator.md explains them."`
+	Number         *int             `arg:"" optional:"" help:"The endpoint, counted from 0 (default: all). With no flags it is healed."`
+	Down           bool             `help:"Reset every connection."`
+	Paused         bool             `help:"Stall every request."`
+	Delay          time.Duration    `help:"Add this to each round trip."`
+	RateLimit      float64          `placeholder:"CALLS" help:"Answer 429 beyond this many calls a second."`
+	WeightedLimit  float64          `placeholder:"UNITS" help:"Refuse calls beyond this many units a second. A send counts 250."`
+	BatchLimit     int              `placeholder:"CALLS" help:"Refuse larger batches."`
+	SwallowSends   bool             `help:"Acknowledge every send, and forget it."`
+	FinalStuck     bool             `help:"Keep 'finalized' where it is."`
+	SuggestedTip   uint64           `placeholder:"WEI" help:"Suggest this tip."`
+	Dialect        simchain.Dialect `placeholder:"HOW" help:"Differ as some honest nodes do: words, socket-ahead, no-pending, few-methods, no-price, base-fee or legacy."`
+	Lag            uint64           `placeholder:"BLOCKS" help:"Hide the latest blocks."`
+	NullReceipts   float64          `placeholder:"CHANCE" help:"From 0 to 1: a receipt comes back null."`
+	PartialBatches float64          `placeholder:"CHANCE" help:"A batch is answered in part."`
+	ShuffleBatches bool             `help:"Answer batches out of order."`
+	Lie            simchain.Lie     `placeholder:"HOW" help:"Answer wrongly: zero, double, revert, contracts, succeeds, estimate, final, next-nonce, used-nonce, huge-nonce, fork, ahead, base-fee, frozen, status, omit or unindexed. docs/simulator.md explains them."`
 }
 
 func (c *faultEndpointCmd) Run(ctx context.Context, on *faultCmd) error {
 	faults := simchain.EndpointFaults{
 		Down: c.Down, Paused: c.Paused, Delay: simchain.Duration(c.Delay), RateLimit: c.RateLimit, Lag: c.Lag,
 		NullReceipts: c.NullReceipts, PartialBatches: c.PartialBatches, ShuffleBatches: c.ShuffleBatches, Lie: c.Lie,
+		WeightedLimit: c.WeightedLimit, BatchLimit: c.BatchLimit, FinalStuck: c.FinalStuck, SuggestedTip: c.SuggestedTip, Dialect: c.Dialect,
+	}
+	if c.SwallowSends {
+		faults.Send.Drop = 1
 	}
 	index := countOr(c.Number, simchain.AllEndpoints)
 	return on.each(ctx, func(ctx context.Context, chain *simchain.Control) (string, error) {
@@ -162,6 +177,20 @@ func (c *faultFeesCmd) Run(ctx context.Context, on *faultCmd) error {
 		f.FeeSpike = simchain.FeeSpike{
 			BaseFeeFactor: c.BaseFee, TipFloorFactor: c.TipFloor, Ramp: simchain.Duration(c.Ramp), Hold: simchain.Duration(c.For),
 		}
+	})
+}
+
+type faultMarketCmd struct {
+	Shape      market.Shape `arg:"" optional:"" help:"empty, steady (the default), drift, surge, fade, waves, cliff, patient or rival."`
+	Seed       uint64       `help:"Draws the level of demand, the first base fee and the tips."`
+	Elasticity float64      `help:"How readily others leave as the price rises (default: drawn from 0.03 to 1.5)."`
+	Spike      bool         `help:"Others lift the base fee past Kestrel's default ceiling for ten blocks, and leave."`
+}
+
+func (c *faultMarketCmd) Run(ctx context.Context, on *faultCmd) error {
+	return on.each(ctx, func(ctx context.Context, chain *simchain.Control) (string, error) {
+		now, err := chain.SetMarket(ctx, market.Spec{Seed: c.Seed, Shape: c.Shape, Elasticity: c.Elasticity, Spike: c.Spike})
+		return "the market is now " + compactJSON(now.Spec), err
 	})
 }
 

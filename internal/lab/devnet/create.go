@@ -15,7 +15,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
-	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
@@ -53,6 +52,9 @@ func (l Layout) flags() map[string]string {
 	if len(l.RPC) > 0 {
 		flags["rpc"] = fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, l.RPC)))
 	}
+	if len(l.Models) > 0 {
+		flags["chain-model"] = fmt.Sprint(slices.Sorted(slices.Values(l.Models)))
+	}
 	if l.Confirmations != nil {
 		flags["confirmations"] = fmt.Sprint(*l.Confirmations)
 	}
@@ -70,13 +72,14 @@ func (c *Cluster) create(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	chains, err := c.options.simulated()
+	if err != nil {
+		return err
+	}
 	plan := setup.Plan{
 		Stores: layout.Stores, Signers: layout.Signers, Executors: layout.Executors, Keys: layout.Keys, Shards: layout.Shards,
 		Port: c.ports.next, Allow: layout.Allow, Confirmations: layout.Confirmations,
-		Simulated: Simulators(c.options.Chains), Development: true, Strength: keys.Light, Configure: c.options.Configure,
-	}
-	if len(layout.RPC) == 0 && len(plan.Simulated) == 0 {
-		plan.Simulated = Simulators(simchain.Defaults())
+		Simulated: Simulators(chains), Development: true, Strength: keys.Light, Configure: c.options.Configure,
 	}
 	var files map[string]string
 	if plan.Chains, files, err = externalChains(ctx, layout.RPC); err != nil {

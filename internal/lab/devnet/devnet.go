@@ -61,6 +61,8 @@ type Layout struct {
 	Shape string
 	// Stores counts the voters of each shard.
 	Stores, Signers, Executors, Keys, Shards int
+	// Models names the model chains to run in place of the default ones. See simchain.Model.
+	Models []string
 	// RPC holds the endpoints of chains to use in place of simulated ones, one list to a chain.
 	RPC           [][]string
 	Confirmations *uint64

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -19,6 +20,25 @@ func Simulators(chains []simchain.Config) (simulators []setup.Simulator) {
 		simulators = append(simulators, &simulator{chain})
 	}
 	return simulators
+}
+
+// simulated returns the simulated chains that the options ask for.
+func (o *Options) simulated() ([]simchain.Config, error) {
+	chains := slices.Clone(o.Chains)
+	for _, name := range o.Models {
+		model, err := simchain.Model(name)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(chains, func(other simchain.Config) bool { return other.ChainID == model.ChainID }) {
+			return nil, fmt.Errorf("the model %s is chain %d, which the cluster already has", name, model.ChainID)
+		}
+		chains = append(chains, model)
+	}
+	if len(chains) == 0 && len(o.RPC) == 0 {
+		return simchain.Defaults(), nil
+	}
+	return chains, nil
 }
 
 type simulator struct{ config simchain.Config }
@@ -45,10 +65,13 @@ func (s *simulator) Settings(signers []common.Address) any {
 	return settings
 }
 
-// describe declares, as an operator would, the rules in which a simulated chain departs from its default.
+// describe declares, as an operator would, the rules in which a simulated chain departs from its model or default.
 func describe(simulated *simchain.Config) config.ChainFile {
 	file := config.ChainFile{ID: simulated.ChainID, Allow: []config.AllowFile{{To: config.Address(perps.Address)}}}
-	usual := simchain.Default(simulated.ChainID)
+	usual, err := simchain.Model(simulated.Model)
+	if err != nil {
+		usual = simchain.Default(simulated.ChainID)
+	}
 	profile, _, _ := chain.DefaultProfile(simulated.ChainID)
 	if simulated.BlockTime != usual.BlockTime {
 		const headsMissed = 4

@@ -61,6 +61,14 @@ var (
 // FirstCome reports whether blocks take transactions in order of arrival, and charge no tip.
 func (r Rules) FirstCome() bool { return r.Denominator == 0 }
 
+// Sized returns the rules with another limit, and the target in proportion.
+func (r Rules) Sized(limit uint64) Rules {
+	high, low := bits.Mul64(r.Target, limit)
+	r.Target, _ = bits.Div64(high, low, r.Limit)
+	r.Limit = limit
+	return r
+}
+
 // backlogs are Arbitrum One's targets, in gas a second, and their windows in seconds.
 var backlogs = [...]struct{ rate, window float64 }{
 	{60e6, 9}, {41e6, 52}, {29e6, 329}, {20e6, 2105}, {14e6, 13485}, {10e6, 86400},

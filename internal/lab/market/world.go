@@ -10,6 +10,10 @@ const (
 	warmUp = 100
 	// spikeBlocks is how long a spike stays above the ceiling.
 	spikeBlocks = 10
+	// longestSpike ends one on a chain whose full blocks cannot lift the fee that far.
+	longestSpike = 100_000
+	// leastTx is the gas of the smallest transaction.
+	leastTx = 21_000
 	// queuedBlocks is the most that others keep in a first-come queue.
 	queuedBlocks = 4
 )
@@ -57,7 +61,7 @@ func New(rules Rules, spec Spec) World {
 // trySpike plays a spike on a copy, and returns how many slots after its start it passes the ceiling, and ends.
 func (w World) trySpike() (passes, ends int) {
 	w.spikeEnds = math.MaxInt
-	for above := 0; above < spikeBlocks; {
+	for above := 0; above < spikeBlocks && w.Slot < longestSpike; {
 		if !w.Open() {
 			continue
 		}
@@ -98,18 +102,12 @@ func (w *World) Open() bool {
 // able is the part of a band that can pay the base fee.
 func (w *World) able(band int) float64 { return min(1, max(0, float64(band+1)-w.edge)) }
 
-// Rest is the outside gas that the open block takes beside this much of the sender's.
-func (w *World) Rest(ours uint64) uint64 {
-	const leastTx = 21_000
-	if others := min(w.Bids.Gas, w.Limit-min(ours, w.Limit)); others >= leastTx {
-		return others
-	}
-	return 0
-}
-
 // Seal fills the rest of the open block with outside gas, returns how much, and moves the base fee.
 func (w *World) Seal(ours uint64) (others uint64) {
-	others = w.Rest(ours)
+	others = min(w.Bids.Gas, w.Limit-min(ours, w.Limit))
+	if others < leastTx {
+		others = 0
+	}
 	for i := range w.waiting {
 		w.waiting[i] *= 1 - w.able(i)*float64(others)/float64(max(1, w.Bids.Gas))
 	}

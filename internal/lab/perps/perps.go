@@ -27,7 +27,7 @@ const (
 
 	selectorSize  = 4
 	wordSize      = 32
-	heavyOverhead = 1000
+	heavyOverhead = 850
 )
 
 var (

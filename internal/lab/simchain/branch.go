@@ -21,9 +21,10 @@ type branch struct {
 	sealed []archive.Sealed
 
 	// The block being built.
-	block *history.Block
-	terms pool.Terms
-	env   evm.Env
+	block    *history.Block
+	terms    pool.Terms
+	env      evm.Env
+	crowdGas uint64
 
 	mined    []*pool.Tx
 	repooled []*pool.Tx
@@ -39,13 +40,13 @@ func (m *miner) branchFrom(tip history.Header, state *evm.State) *branch {
 }
 
 func (b *branch) begin(terms pool.Terms) {
-	b.terms = terms
+	b.terms, b.crowdGas = terms, 0
 	b.block = &history.Block{Header: history.Header{
 		Number: terms.Number, Parent: b.tip.Hash, BaseFee: terms.BaseFee, TipFloor: terms.TipFloor, GasLimit: terms.GasLimit,
 	}}
 	b.env = evm.Env{
 		Number: terms.Number, Seconds: uint64(max(time.Now().UnixNano(), b.tip.Time) / int64(time.Second)),
-		GasLimit: terms.GasLimit, BaseFee: terms.BaseFee, ExtraGas: terms.ExtraGas, Random: b.tip.Hash, HashOf: b.hashOf,
+		GasLimit: b.m.cfg.headerGas(terms.GasLimit), BaseFee: terms.BaseFee, ExtraGas: terms.ExtraGas, Random: b.tip.Hash, HashOf: b.hashOf,
 	}
 	b.m.machine.Begin(b.state, b.env)
 }
@@ -67,10 +68,13 @@ func (b *branch) include(tx *pool.Tx) error {
 	case tx.Gas > b.block.GasLimit-b.block.GasUsed:
 		return core.ErrGasLimitReached
 	}
-	msg := tx.Message(b.terms.BaseFee)
+	msg := tx.Message(b.terms)
 	result, logs, err := b.m.machine.Apply(msg)
 	if err != nil {
 		return err
+	}
+	if fee := b.m.cfg.L1FeePerByte * uint64(len(tx.Raw)); fee > 0 {
+		b.m.machine.Charge(tx.From, fee)
 	}
 	b.block.GasUsed += result.UsedGas
 	b.block.Txs = append(b.block.Txs, history.Receipt{

@@ -21,6 +21,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/archive"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/evm"
@@ -51,6 +52,8 @@ type Chain struct {
 
 	faults atomic.Pointer[Faults]
 	terms  atomic.Pointer[pool.Terms]
+	// usualTip is what the last blocks of a model chain suggest.
+	usualTip atomic.Uint64
 
 	// mu guards the pool, and makes a new head and the pool's move to it one step. miner.mining is taken before it.
 	mu   sync.Mutex
@@ -73,21 +76,25 @@ func Start(cfg Config, dataDir string) (*Chain, error) {
 	}
 	rules := evm.ChainConfig(cfg.ChainID)
 	c := &Chain{
-		cfg: cfg, decoder: pool.NewDecoder(rules, min(cfg.TipFloor, 1)),
+		cfg: cfg, decoder: pool.NewDecoder(rules, min(cfg.TipFloor, 1), cfg.L1FeePerByte),
 		rendered: lru.NewCache[common.Hash, *rendering](renderedBlocks),
 	}
 	c.machines.New = func() any { return evm.NewMachine(rules) }
 	c.pool = pool.New(pool.Rules{
-		Size: cfg.Pool.Size, Gapped: cfg.Pool.Gapped, GappedPerSender: cfg.Pool.GappedPerSender,
+		Size: cfg.Pool.Size, PerSender: cfg.Pool.PerSender, Gapped: cfg.Pool.Gapped, GappedPerSender: cfg.Pool.GappedPerSender,
 		Sequencer: cfg.Pool.Sequencer, InclusionBlocks: cfg.InclusionBlocks,
 	}, c.random(poolStream))
 	c.miner = &miner{Chain: c, machine: evm.NewMachine(rules), rand: c.random(minerStream), edits: map[uint64][]edit{}}
+	if cfg.Model != "" {
+		c.miner.world = new(market.New(cfg.Rules(), cfg.Market))
+	}
 	c.ctx, c.stop = context.WithCancelCause(context.Background())
 	c.close = sync.OnceValue(c.shutDown)
 
 	if err := c.open(dataDir); err != nil {
 		return nil, fmt.Errorf("chain %d: %w", cfg.ChainID, errors.Join(err, c.Close()))
 	}
+	c.miner.nextSlot = time.Now().Add(time.Duration(cfg.BlockTime))
 	for _, e := range c.endpoints {
 		c.tasks.Go(e.serve)
 	}
@@ -143,6 +150,10 @@ func (c *Chain) openGenesis(dataDir string) error {
 	if found := binary.BigEndian.Uint64(header.Extra); found != c.cfg.ChainID {
 		return fmt.Errorf("%s holds chain %d", dataDir, found)
 	}
+	if w := c.miner.world; w != nil {
+		w.BaseFee = c.blocks.Head(0).BaseFee
+		w.BaseFee = w.FeeAfter(c.blocks.Head(0).GasUsed)
+	}
 	return nil
 }
 
@@ -151,6 +162,9 @@ func (c *Chain) createGenesis() error {
 		return new(uint256.Int).Mul(uint256.NewInt(n), uint256.NewInt(params.Ether))
 	}
 	terms := pool.Terms{BaseFee: c.cfg.BaseFee, TipFloor: c.cfg.TipFloor, GasLimit: c.cfg.GasLimit}
+	if w := c.miner.world; w != nil {
+		terms.BaseFee = w.BaseFee
+	}
 	genesis := c.miner.branchFrom(history.Header{}, evm.Empty())
 	genesis.begin(terms)
 	c.miner.machine.Install(perps.Address, perps.Code(), perps.Storage())
@@ -158,6 +172,7 @@ func (c *Chain) createGenesis() error {
 	for _, address := range c.cfg.Fund {
 		c.miner.machine.SetBalance(address, coins(c.cfg.FundCoins))
 	}
+	genesis.steady()
 	if err := genesis.seal(); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 )
 
@@ -36,8 +37,15 @@ type Config struct {
 	// BaseFee is the first base fee and the lowest.
 	BaseFee uint64 `json:"base_fee" toml:"base_fee"`
 	// TipFloor is the lowest effective tip that is mined.
-	TipFloor uint64     `json:"tip_floor" toml:"tip_floor"`
-	Pool     PoolConfig `json:"pool" toml:"pool"`
+	TipFloor uint64 `json:"tip_floor" toml:"tip_floor"`
+	// L1FeePerByte is taken from a sender's balance for each byte of a transaction, beside its gas.
+	L1FeePerByte uint64     `json:"l1_fee_per_byte,omitempty" toml:"l1_fee_per_byte,omitempty"`
+	Pool         PoolConfig `json:"pool" toml:"pool"`
+
+	// Model names the rules in package market by which blocks are filled and priced, and Market the other users'
+	// demand. Without one the chain has no other users, and Ethereum's fee rule.
+	Model  string      `json:"model,omitempty" toml:"model,omitempty"`
+	Market market.Spec `json:"market,omitzero" toml:"market,omitempty"`
 
 	// Fund lists the addresses that hold FundCoins whole coins at genesis.
 	Fund      []common.Address `json:"fund" toml:"fund"`
@@ -58,6 +66,10 @@ type Config struct {
 type PoolConfig struct {
 	// Size is the most transactions with no gap ahead of them.
 	Size int `json:"size" toml:"size"`
+	// PerSender, unless it is 0, is the most of those from one sender. The rest are acknowledged and dropped.
+	PerSender int `json:"per_sender,omitempty" toml:"per_sender,omitempty"`
+	// Private hides the pool: the pending nonce is the mined one, and no waiting transaction is found by its hash.
+	Private bool `json:"private,omitempty" toml:"private,omitempty"`
 	// Gapped and GappedPerSender bound the transactions behind a gap.
 	Gapped          int `json:"gapped" toml:"gapped"`
 	GappedPerSender int `json:"gapped_per_sender" toml:"gapped_per_sender"`
@@ -65,6 +77,8 @@ type PoolConfig struct {
 	// the gap closes, and refuses it after GapWait.
 	Sequencer bool     `json:"sequencer" toml:"sequencer"`
 	GapWait   Duration `json:"gap_wait" toml:"gap_wait"`
+	// Answer is when a sequencer answers a send.
+	Answer Answer `json:"answer,omitempty" toml:"answer,omitempty"`
 }
 
 // EndpointConfig describes one RPC endpoint, which serves HTTP and WebSocket on one port.
@@ -132,7 +146,13 @@ func (c Config) Validate() error {
 		require(c.BaseFee > 0 && c.BaseFee <= maxPrice, "base_fee must be from 1 to 10^15 wei"),
 		require(c.TipFloor <= maxPrice, "tip_floor must be at most 10^15 wei"),
 		require(c.Pool.Size > 0, "pool.size must be at least 1"),
-		require(c.Pool.Gapped >= 0 && c.Pool.GappedPerSender >= 0 && c.Pool.GapWait >= 0, "pool limits must not be negative"),
+		require(c.Pool.Gapped >= 0 && c.Pool.PerSender >= 0 && c.Pool.GappedPerSender >= 0 && c.Pool.GapWait >= 0, "pool limits must not be negative"),
+		require(c.Pool.Answer == AnswerQueued || c.Pool.Sequencer && (c.Pool.Answer == AnswerMined || c.Pool.Answer == AnswerAtOnce),
+			"pool.answer is for a sequencer: use mined or at-once, or leave it out"),
+		require(c.L1FeePerByte <= maxL1FeePerByte, "l1_fee_per_byte must be at most 10^13 wei"),
+		require(c.Model == c.Rules().Name, fmt.Sprintf("model is %q: use ethereum, base, arbitrum or 9001-cut, or leave it out", c.Model)),
+		require(c.Model != "" || c.Market == market.Spec{}, "a market needs a model"),
+		c.Market.Validate(),
 		require(c.BatchLimit > 0, "batch_limit must be at least 1"),
 		require(c.Control != "", "control must be a host:port"),
 		require(len(c.Endpoints) > 0 && len(c.Endpoints) <= maxEndpoints, fmt.Sprintf("there must be 1 to %d endpoints", maxEndpoints)),
@@ -147,6 +167,8 @@ func (c Config) Validate() error {
 const (
 	// maxPrice keeps sums of prices within 64 bits.
 	maxPrice = 1e15
+	// maxL1FeePerByte does the same for the largest transaction.
+	maxL1FeePerByte = 1e13
 	// maxEndpoints lets a transaction note in one word which endpoints, the control one too, have seen it.
 	maxEndpoints = 63
 )

@@ -7,6 +7,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/rpc"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
 )
 
 // AllEndpoints stands for every endpoint in Control.SetEndpointFaults.
@@ -29,6 +31,17 @@ type Status struct {
 	Endpoints []EndpointStatus `json:"endpoints"`
 	// Calls counts the calls that the endpoints ran, by method. The control endpoint's are left out.
 	Calls map[string]uint64 `json:"calls"`
+	// Market is set on a model chain.
+	Market *MarketStatus `json:"market,omitempty"`
+}
+
+// MarketStatus says where a model chain is in its market.
+type MarketStatus struct {
+	// Spec has what the seed drew filled in.
+	Spec market.Spec `json:"spec"`
+	// Slot is the next. Slot s is due s block times after ZeroAt, which is in Unix nanoseconds. Only Control.Mine moves it.
+	Slot   int   `json:"slot"`
+	ZeroAt int64 `json:"zero_at"`
 }
 
 // HoldStatus describes a sender's latest hold. Times are Unix nanoseconds, and 0 until they come.
@@ -47,6 +60,8 @@ type EndpointStatus struct {
 	// Requests counts HTTP requests and WebSocket messages, so a batch is one.
 	Requests uint64            `json:"requests"`
 	Calls    map[string]uint64 `json:"calls"`
+	// Refused counts the calls that a rate limit refused, which are not among Calls.
+	Refused uint64 `json:"refused"`
 }
 
 // Control calls a chain's sim_* methods. They work on the control endpoint always, and on any other unless it is down.
@@ -74,6 +89,11 @@ func (c *Control) Status(ctx context.Context) (Status, error) {
 // SetFaults replaces the chain's standing faults.
 func (c *Control) SetFaults(ctx context.Context, faults Faults) error {
 	return c.client.CallContext(ctx, nil, "sim_setFaults", faults)
+}
+
+// SetMarket starts a model chain's market afresh. The next slot is -spec.Lead, and the base fee jumps to the new market's.
+func (c *Control) SetMarket(ctx context.Context, spec market.Spec) (MarketStatus, error) {
+	return ask[MarketStatus](ctx, c, "sim_setMarket", spec)
 }
 
 // SetEndpointFaults replaces the standing faults of one endpoint, counted from 0, or of AllEndpoints.
@@ -114,7 +134,7 @@ func (c *Control) Reorg(ctx context.Context, reorg Reorg) (uint64, error) {
 	return ask[uint64](ctx, c, "sim_reorg", reorg)
 }
 
-// MineOutside mines a transaction at once, in a block of its own, and returns its hash.
+// MineOutside mines a transaction, and returns its hash. Unless tx.InSlot, it does so at once, in a block of its own.
 func (c *Control) MineOutside(ctx context.Context, tx Outside) (common.Hash, error) {
 	return ask[common.Hash](ctx, c, "sim_mineOutside", tx)
 }

@@ -35,6 +35,7 @@ type endpoint struct {
 
 	condition atomic.Pointer[condition]
 	requests  atomic.Uint64
+	refused   atomic.Uint64
 	calls     map[string]*atomic.Uint64
 
 	local sync.Mutex // guards conns, draw, and changes of condition
@@ -45,9 +46,9 @@ type endpoint struct {
 // condition is an endpoint's faults, and what goes with them, until they next change.
 type condition struct {
 	EndpointFaults
-	limiter *rate.Limiter
-	ended   chan struct{}
-	onset   onset
+	limiter, units *rate.Limiter
+	ended          chan struct{}
+	onset          onset
 }
 
 // newEndpoint listens as endpoint i of the configuration, or as the control endpoint if i is past the last.
@@ -125,6 +126,9 @@ func (e *endpoint) setFaults(faults EndpointFaults) {
 	}
 	if faults.RateLimit > 0 {
 		next.limiter = rate.NewLimiter(rate.Limit(faults.RateLimit), max(1, int(faults.RateLimit)))
+	}
+	if faults.WeightedLimit > 0 {
+		next.units = rate.NewLimiter(rate.Limit(faults.WeightedLimit), max(heaviest, int(faults.WeightedLimit)))
 	}
 	e.local.Lock()
 	defer e.local.Unlock()

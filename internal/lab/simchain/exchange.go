@@ -2,6 +2,7 @@ package simchain
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -15,8 +16,6 @@ import (
 const maxBatchReplyBytes = 25_000_000
 
 var (
-	errRateLimited    = &ethjson.Error{Code: ethjson.CodeRateLimited, Message: "over rate limit"}
-	errBatchTooLarge  = &ethjson.Error{Code: ethjson.CodeInvalidRequest, Message: "batch too large"}
 	errReplyTooLarge  = &ethjson.Error{Code: ethjson.CodeTooLarge, Message: "response too large"}
 	errInvalidRequest = &ethjson.Error{Code: ethjson.CodeInvalidRequest, Message: "invalid request"}
 )
@@ -79,14 +78,15 @@ func (x *exchange) serve(client context.Context) bool {
 	if x.lag = x.fault.hidden(x.blocks.Head(0).Number); x.fault.LagVaries {
 		x.lag = uint64(x.chance() * float64(x.lag+1))
 	}
-	x.inPieces = x.socket == nil && len(calls) == 1 && calls[0].ID != nil && x.fault.PartialBatches == 0 && !x.fault.ShuffleBatches && x.fault.Lie == ""
+	x.inPieces = x.socket == nil && len(calls) == 1 && calls[0].ID != nil && x.fault.PartialBatches == 0 && !x.fault.ShuffleBatches && !x.fault.rewrites()
 	switch limiter := x.fault.limiter; {
 	case err != nil:
 		x.out = ethjson.AppendError(x.out, nil, err)
 	case limiter != nil && !limiter.AllowN(time.Now(), min(len(calls), limiter.Burst())):
-		x.status, x.out = http.StatusTooManyRequests, ethjson.AppendError(x.out, calls[0].ID, errRateLimited)
+		x.refused.Add(uint64(len(calls)))
+		x.overLimit(calls, batch)
 	case batch:
-		x.batch(calls)
+		x.batch(client, calls)
 	default:
 		x.call(calls)
 	}
@@ -97,17 +97,20 @@ func (x *exchange) serve(client context.Context) bool {
 	return x.travel()
 }
 
-func (x *exchange) batch(calls []ethjson.Call) {
-	x.out = append(x.out, '[')
-	if len(calls) > x.cfg.BatchLimit || x.fault.BatchLimit > 0 && len(calls) > x.fault.BatchLimit {
-		x.out = append(ethjson.AppendError(x.out, calls[0].ID, errBatchTooLarge), ']')
+func (x *exchange) batch(client context.Context, calls []ethjson.Call) {
+	if limit := min(x.cfg.BatchLimit, cmp.Or(x.fault.BatchLimit, x.cfg.BatchLimit)); len(calls) > limit {
+		x.tooLarge(calls, limit)
 		return
 	}
+	x.out = append(x.out, '[')
 	partial := x.happens(x.fault.PartialBatches)
 	if partial {
 		calls = calls[:x.below(len(calls))+1]
 	}
 	for i := range calls {
+		if i > 0 && x.cfg.Pool.Answer == AnswerMined && client.Err() != nil {
+			break // The rest would wait for blocks that nobody waits for.
+		}
 		start := len(x.out)
 		if start > maxBatchReplyBytes && len(x.sent) == 0 {
 			x.out = ethjson.AppendError(x.out, calls[i].ID, errReplyTooLarge)
@@ -148,6 +151,11 @@ func (x *exchange) call(calls []ethjson.Call) {
 		x.out = ethjson.AppendError(x.out, call.ID, errInvalidRequest)
 		return
 	}
+	if units := x.fault.units; units != nil && !units.AllowN(time.Now(), Weight(string(call.Method))) {
+		x.refused.Add(1)
+		x.out = ethjson.AppendError(x.out, call.ID, errOverUnits)
+		return
+	}
 	if string(call.Method) == sendMethod && len(x.sent) == 0 {
 		x.sent = x.sendAll(calls)
 	}
@@ -164,7 +172,7 @@ func (x *exchange) call(calls []ethjson.Call) {
 
 func (x *exchange) run(call *ethjson.Call, out []byte) ([]byte, error) {
 	m, known := methods[string(call.Method)]
-	if !known {
+	if !known || x.fault.Dialect.lacks(string(call.Method)) {
 		return nil, &ethjson.Error{Code: ethjson.CodeNoMethod, Message: fmt.Sprintf("the method %s does not exist/is not available", call.Method)}
 	}
 	x.calls[string(call.Method)].Add(1)
@@ -172,7 +180,7 @@ func (x *exchange) run(call *ethjson.Call, out []byte) ([]byte, error) {
 	if err := call.Params.Expect(m.least, m.most); err != nil && len(x.sent) == 0 {
 		return nil, err
 	}
-	if x.fault.Lie != "" {
+	if x.fault.rewrites() {
 		return x.lie(string(call.Method), m, &call.Params, out)
 	}
 	return m.run(x, &call.Params, out)

@@ -101,6 +101,8 @@ type EndpointFaults struct {
 	Delay Duration `json:"delay,omitempty" toml:"delay,omitempty"`
 	// RateLimit is the calls a second, counting each in a batch, beyond which requests get HTTP 429.
 	RateLimit float64 `json:"rate_limit,omitempty" toml:"rate_limit,omitempty"`
+	// WeightedLimit is the units a second beyond which calls are refused one by one, under HTTP 200. See Weight.
+	WeightedLimit float64 `json:"weighted_limit,omitempty" toml:"weighted_limit,omitempty"`
 	// Lag hides this many of the latest blocks.
 	Lag uint64 `json:"lag,omitempty" toml:"lag,omitempty"`
 	// LagVaries gives each request its own lag from 0 to Lag, as a load balancer does.
@@ -119,6 +121,12 @@ type EndpointFaults struct {
 	BatchLimit  int        `json:"batch_limit,omitempty" toml:"batch_limit,omitempty"`
 	StateBlocks uint64     `json:"state_blocks,omitempty" toml:"state_blocks,omitempty"`
 	Send        SendFaults `json:"send,omitzero" toml:"send,omitempty"`
+	// FinalStuck keeps "finalized" and "safe" where they were.
+	FinalStuck bool `json:"final_stuck,omitempty" toml:"final_stuck,omitempty"`
+	// SuggestedTip replaces the tip in eth_maxPriorityFeePerGas, eth_gasPrice and eth_feeHistory.
+	SuggestedTip uint64 `json:"suggested_tip,omitempty" toml:"suggested_tip,omitempty"`
+	// Dialect makes it differ from geth as some honest nodes do.
+	Dialect Dialect `json:"dialect,omitempty" toml:"dialect,omitempty"`
 	// Lie makes some of its answers wrong.
 	Lie Lie `json:"lie,omitempty" toml:"lie,omitempty"`
 }
@@ -152,6 +160,8 @@ type Outside struct {
 	From common.Address `json:"from,omitzero" toml:"from,omitempty"`
 	To   common.Address `json:"to,omitzero" toml:"to,omitempty"`
 	Data hexutil.Bytes  `json:"data,omitempty" toml:"data,omitempty"`
+	// InSlot puts it first in the next block that the chain makes anyway, and waits for that.
+	InSlot bool `json:"in_slot,omitempty" toml:"in_slot,omitempty"`
 }
 
 // maxFactor bounds the fee multipliers.
@@ -186,10 +196,11 @@ func (f SendFaults) validate() error {
 
 func (f EndpointFaults) validate() error {
 	return errors.Join(
-		f.Send.validate(), f.Lie.validate(),
+		f.Send.validate(), f.Lie.validate(), f.Dialect.validate(),
+		require(f.SuggestedTip <= maxPrice, "suggested_tip must be at most 10^15 wei"),
 		require(f.Lag <= math.MaxUint32, "lag is too great"),
 		within(1, "null_receipts and partial_batches", f.NullReceipts, f.PartialBatches),
-		require(f.Delay >= 0 && f.RateLimit >= 0 && f.BatchLimit >= 0, "delay, rate_limit and batch_limit must not be negative"),
+		require(f.Delay >= 0 && f.RateLimit >= 0 && f.WeightedLimit >= 0 && f.BatchLimit >= 0, "delay, rate_limit, weighted_limit and batch_limit must not be negative"),
 	)
 }
 

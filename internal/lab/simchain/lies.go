@@ -72,7 +72,23 @@ func (c *condition) hidden(head uint64) uint64 {
 	if c.Lie == LieFrozen {
 		return max(c.Lag, head-min(head, c.onset.number))
 	}
+	if c.Dialect == DialectSocketAhead {
+		return max(c.Lag, 1)
+	}
 	return c.Lag
+}
+
+// rewrites reports whether the endpoint changes any of the chain's answers.
+func (c *condition) rewrites() bool {
+	return c.Lie != "" || c.Dialect == DialectLegacy || c.Dialect == DialectNoPrice
+}
+
+// unannounced returns how many of the latest blocks its subscribers cannot see.
+func (c *condition) unannounced(head uint64) uint64 {
+	if c.Dialect == DialectSocketAhead {
+		return 0
+	}
+	return c.hidden(head)
 }
 
 // forked reports whether the endpoint has a block of its own in place of the chain's.
@@ -174,6 +190,9 @@ func (c *condition) falseReceipt(receipt map[string]any) map[string]any {
 	if c.forked(hexutil.MustDecodeUint64(receipt["blockNumber"].(string))) {
 		return nil
 	}
+	if c.Dialect == DialectNoPrice {
+		delete(receipt, "effectiveGasPrice")
+	}
 	if c.Lie == LieStatus {
 		receipt["status"] = hexutil.Uint64(1 - hexutil.MustDecodeUint64(receipt["status"].(string)))
 	}
@@ -184,6 +203,9 @@ func (c *condition) falseReceipt(receipt map[string]any) map[string]any {
 func (c *condition) falsifyBlock(block map[string]any, asHead bool) {
 	number := hexutil.MustDecodeUint64(block["number"].(string))
 	disguise := func(field string) { block[field] = twin(common.HexToHash(block[field].(string))) }
+	if c.Dialect == DialectLegacy {
+		delete(block, "baseFeePerGas")
+	}
 	transactions, listed := block["transactions"].([]any)
 	switch {
 	case c.Lie == LieOmit:
@@ -207,7 +229,7 @@ func (c *condition) falsifyBlock(block map[string]any, asHead bool) {
 
 // announced returns a header as the endpoint's subscribers get it.
 func (c *condition) announced(header []byte) ([]byte, error) {
-	if c.Lie == "" {
+	if !c.rewrites() {
 		return header, nil
 	}
 	var fields map[string]any

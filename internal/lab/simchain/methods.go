@@ -23,8 +23,8 @@ var methods = map[string]method{
 	"eth_chainId":        {0, 0, quantity(func(x *exchange) uint64 { return x.cfg.ChainID })},
 	"eth_blockNumber":    {0, 0, quantity(func(x *exchange) uint64 { return x.head().Number })},
 
-	"eth_gasPrice":             {0, 0, quantity(func(x *exchange) uint64 { return x.suggest(x.head().BaseFee + x.head().TipFloor) })},
-	"eth_maxPriorityFeePerGas": {0, 0, quantity(func(x *exchange) uint64 { return x.suggest(x.head().TipFloor) })},
+	"eth_gasPrice":             {0, 0, quantity(func(x *exchange) uint64 { return x.suggest(x.head().BaseFee + x.tip()) })},
+	"eth_maxPriorityFeePerGas": {0, 0, quantity(func(x *exchange) uint64 { return x.suggest(x.tip()) })},
 	"eth_feeHistory":           {2, 3, (*exchange).feeHistory},
 
 	"eth_call":                {1, 2, (*exchange).ethCall},
@@ -56,7 +56,8 @@ var methods = map[string]method{
 	"sim_drop":              control1((*miner).drop),
 	"sim_mine":              control1((*miner).mineNow),
 	"sim_reorg":             control1((*miner).reorgNow),
-	"sim_mineOutside":       control1((*miner).mineOutside),
+	"sim_mineOutside":       {1, 1, (*exchange).mineOutside},
+	"sim_setMarket":         control1((*miner).setMarket),
 	"sim_setEndpointFaults": control2((*miner).replaceEndpointFaults),
 	"sim_setBalance":        control2((*miner).setBalance),
 	"sim_delegate":          control2((*miner).delegate),

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/evm"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/pool"
@@ -29,31 +31,43 @@ type miner struct {
 	nextReorg time.Time
 	edits     map[uint64][]edit // by block number, so that a reorg can make them again
 	reorgs    uint64
+	nextSlot  time.Time
+	openers   []*opener
+
+	world   *market.World // nil unless the chain has a model
+	lowTips [][]uint64    // of the last blocks
 }
 
 // edit changes the state with no transaction.
 type edit func(*evm.Machine)
 
 func (m *miner) run() {
-	ticker := time.NewTicker(time.Duration(m.cfg.BlockTime))
-	defer ticker.Stop()
-	for {
-		select {
-		case <-m.ctx.Done():
+	for wait := time.Duration(m.cfg.BlockTime); sleep(m.ctx, wait) && m.ctx.Err() == nil; {
+		m.mining.Lock()
+		err := m.tick()
+		wait = m.schedule()
+		m.mining.Unlock()
+		if m.fatal(err) != nil {
 			return
-		case <-ticker.C:
-			if m.fatal(m.tick()) != nil {
-				return
-			}
 		}
 	}
 }
 
+// schedule moves on to the next slot, and returns the time until it. A model chain that is late catches up, so that
+// its slots keep their times. Any other skips slots.
+func (m *miner) schedule() time.Duration {
+	blockTime := time.Duration(m.cfg.BlockTime)
+	m.nextSlot = m.nextSlot.Add(blockTime)
+	if late := time.Since(m.nextSlot); m.world == nil && late > 0 {
+		m.nextSlot = m.nextSlot.Add(late.Truncate(blockTime))
+	}
+	return time.Until(m.nextSlot)
+}
+
 func (m *miner) tick() error {
-	m.mining.Lock()
-	defer m.mining.Unlock()
 	faults := m.faults.Load()
 	if faults.Halt {
+		m.openSlot()
 		return nil
 	}
 	if faults.ReorgEvery > 0 && time.Now().After(m.nextReorg) && m.checkDepth(faults.Reorg.Depth) == nil {
@@ -62,23 +76,34 @@ func (m *miner) tick() error {
 			return err
 		}
 	}
+	if !m.openSlot() {
+		return nil
+	}
 	return m.mine(!m.cfg.NoEmptyBlocks)
 }
 
-// mine makes a block from the pool.
+// mine makes a block from the pool, in the slot that is open.
 func (m *miner) mine(evenEmpty bool) error {
 	b, terms, faults := m.extend(), *m.terms.Load(), m.faults.Load()
 	b.begin(terms)
+	defer b.open()()
 	m.mu.Lock()
 	queue := m.pool.Queue(func(tx *pool.Tx) *pool.Tx { return m.pick(faults.Winner, tx, terms) })
 	waiting, _ := m.pool.Size()
 	m.mu.Unlock()
-	if !faults.HaltInclusion {
-		b.block.Txs = make([]history.Receipt, 0, min(uint64(queue.Len()), terms.GasLimit/params.TxGas))
+	switch {
+	case faults.HaltInclusion && m.world != nil:
+		m.world.Bids.Gas = 0
+		m.world.Seal(b.block.GasUsed)
+	case faults.HaltInclusion:
+	case m.world != nil:
+		b.auction(queue)
+	default:
+		b.block.Txs = slices.Grow(b.block.Txs, min(queue.Len(), int(terms.GasLimit/params.TxGas)))
 		queue.Drain(func(tx *pool.Tx) bool { return b.include(tx) == nil })
 	}
 	// Slow inclusion is counted in blocks, so waiting transactions need them even when they are empty.
-	if !evenEmpty && len(b.mined) == 0 && (waiting == 0 || m.cfg.InclusionBlocks == 1) {
+	if !evenEmpty && len(b.block.Txs) == 0 && (waiting == 0 || m.cfg.InclusionBlocks == 1) {
 		return m.movePool(nil, nil, nil)
 	}
 	return b.finish()
@@ -138,11 +163,16 @@ func (m *miner) termsAfter(parent history.Header) pool.Terms {
 		TipFloor: raise(m.cfg.TipFloor, spike.TipFloorFactor),
 		GasLimit: cmp.Or(faults.GasLimit, m.cfg.GasLimit),
 		ExtraGas: m.cfg.ExtraGas + faults.ExtraGas,
+		NoTips:   m.world != nil && m.world.FirstCome(),
 	}
 }
 
-// baseFeeAfter is the base fee that EIP-1559 gives the child of a block, within the chain's bounds.
+// baseFeeAfter is the base fee that EIP-1559 gives the child of a block, within the chain's bounds. On a model
+// chain the block must be the head.
 func (m *miner) baseFeeAfter(parent history.Header) uint64 {
+	if m.world != nil {
+		return m.world.BaseFee
+	}
 	fee := eip1559.CalcBaseFee(evm.ChainConfig(m.cfg.ChainID), &types.Header{
 		Number: new(big.Int).SetUint64(parent.Number), BaseFee: new(big.Int).SetUint64(parent.BaseFee),
 		GasLimit: parent.GasLimit, GasUsed: parent.GasUsed,

@@ -2,6 +2,7 @@ package simchain
 
 import (
 	"cmp"
+	"context"
 	"math/big"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/ethjson"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/pool"
 )
@@ -20,6 +22,52 @@ const (
 	controlEndpoint = -1
 )
 
+// opener is a transaction that waits to open the next slot's block.
+type opener struct {
+	Outside
+	hash common.Hash
+	err  error
+	done chan struct{}
+}
+
+// mineOutside is sim_mineOutside. It cannot hold the miner's lock while it waits for a slot.
+func (x *exchange) mineOutside(p *ethjson.Params, out []byte) ([]byte, error) {
+	o := &opener{done: make(chan struct{})}
+	if p.Strict(0, &o.Outside); p.Err() != nil {
+		return nil, p.Err()
+	}
+	m := x.miner
+	m.mining.Lock()
+	if o.InSlot {
+		m.openers = append(m.openers, o)
+	} else {
+		o.hash, o.err = m.mineOutside(o.Outside)
+		close(o.done)
+	}
+	m.mining.Unlock()
+	select {
+	case <-o.done:
+		return ethjson.AppendData(out, o.hash[:]), o.err
+	case <-x.ctx.Done():
+		return nil, errClosed
+	}
+}
+
+// open includes the openers. What it returns tells them, once the block is served.
+func (b *branch) open() (tell func()) {
+	openers := b.m.openers
+	b.m.openers = nil
+	for _, o := range openers {
+		o.hash, o.err = b.includeOutside(o.Outside)
+	}
+	return func() {
+		for _, o := range openers {
+			o.err = cmp.Or(o.err, context.Cause(b.m.ctx))
+			close(o.done)
+		}
+	}
+}
+
 // mineOutside mines one transaction, in a block of its own.
 func (m *miner) mineOutside(outside Outside) (common.Hash, error) {
 	b := m.extend()
@@ -28,6 +76,7 @@ func (m *miner) mineOutside(outside Outside) (common.Hash, error) {
 	if err != nil {
 		return hash, err
 	}
+	b.steady()
 	return hash, b.finish()
 }
 
@@ -37,6 +86,7 @@ func (m *miner) mineEdit(change edit) error {
 	b.begin(*m.terms.Load())
 	change(m.machine)
 	m.edits[b.terms.Number] = append(m.edits[b.terms.Number], change)
+	b.steady()
 	return b.finish()
 }
 

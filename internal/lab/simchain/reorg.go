@@ -24,7 +24,7 @@ func (m *miner) reorg(r Reorg) error {
 	for number := range r.Depth {
 		replaced = append(replaced, m.blocks.ByNumber(fork.Number+1+number))
 	}
-	orphans, err := m.orphansOf(replaced, r.Winner)
+	orphans, counts, err := m.orphansOf(replaced, r.Winner)
 	if err != nil {
 		return err
 	}
@@ -34,6 +34,9 @@ func (m *miner) reorg(r Reorg) error {
 	for i, old := range replaced {
 		terms := m.termsAfter(b.tip)
 		terms.BaseFee, terms.TipFloor = max(m.baseFeeAfter(b.tip), old.BaseFee), old.TipFloor
+		if m.world != nil {
+			terms.BaseFee = old.BaseFee
+		}
 		b.begin(terms)
 		for _, change := range m.edits[old.Number] {
 			change(m.machine)
@@ -43,33 +46,41 @@ func (m *miner) reorg(r Reorg) error {
 				return fmt.Errorf("the reorg's first transaction %d: %w", j, err)
 			}
 		}
-		share := min(old.TxCount, len(orphans))
+		share := min(counts[i], len(orphans))
 		for _, tx := range orphans[:share] {
 			if b.include(tx) != nil {
 				b.repooled = append(b.repooled, tx)
 			}
 		}
 		orphans = orphans[share:]
+		b.padTo(min(old.GasUsed, terms.GasLimit))
 		if err := b.seal(); err != nil {
 			return err
 		}
 	}
 	m.reorgs++
 	b.begin(m.termsAfter(b.tip))
+	b.steady()
 	return b.finish()
 }
 
-// orphansOf returns the blocks' transactions in order, each swapped for the attempt that is to win this time.
-func (m *miner) orphansOf(refs []*archive.Ref, winner Winner) (orphans []*pool.Tx, err error) {
-	for _, ref := range refs {
+// orphansOf returns the blocks' transactions in order, each swapped for the attempt that is to win this time,
+// and how many each block had. The crowd's are left out.
+func (m *miner) orphansOf(refs []*archive.Ref, winner Winner) (orphans []*pool.Tx, counts []int, err error) {
+	counts = make([]int, len(refs))
+	for at, ref := range refs {
 		block, err := m.blocks.Load(ref)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		for i := range block.Txs {
+			if fromCrowd(&block.Txs[i]) {
+				continue
+			}
+			counts[at]++
 			tx, err := pool.Restore(block.Txs[i].Raw, block.Txs[i].From)
 			if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			tx.Outside = block.Txs[i].Outside
 			m.mu.Lock()
@@ -77,7 +88,7 @@ func (m *miner) orphansOf(refs []*archive.Ref, winner Winner) (orphans []*pool.T
 			m.mu.Unlock()
 		}
 	}
-	return orphans, nil
+	return orphans, counts, nil
 }
 
 // sortOrphans decides, sender by sender, which orphans are mined again and in what order, and which are repooled.

@@ -32,7 +32,7 @@ func (c *Chain) render(block *history.Block) *rendering {
 		header:     sync.OnceValues(func() ([]byte, error) { return ethjson.AppendHeader(nil, block) }),
 		withHashes: sync.OnceValues(func() ([]byte, error) { return ethjson.AppendBlock(nil, block, false) }),
 		receipts: sync.OnceValues(func() ([]byte, error) {
-			receipts, err := ethjson.NewReceipts(block)
+			receipts, err := ethjson.NewReceipts(block, c.cfg.L1FeePerByte)
 			if err != nil {
 				return nil, err
 			}
@@ -136,7 +136,7 @@ func (x *exchange) getReceipt(p *ethjson.Params, out []byte) ([]byte, error) {
 		return ethjson.AppendNull(out), err
 	}
 	if !x.receipts.Serves(block) {
-		if x.receipts, err = ethjson.NewReceipts(block); err != nil {
+		if x.receipts, err = ethjson.NewReceipts(block, x.cfg.L1FeePerByte); err != nil {
 			return nil, err
 		}
 	}

@@ -24,6 +24,10 @@ func (x *exchange) suggest(price uint64) uint64 {
 	return uint64(min(float64(price)*cmp.Or(x.faults.Load().SuggestedFeeFactor, 1), maxPrice))
 }
 
+func (x *exchange) tip() uint64 {
+	return cmp.Or(x.fault.SuggestedTip, max(x.head().TipFloor, x.usualTip.Load()))
+}
+
 type feeHistory struct {
 	OldestBlock  hexutil.Uint64     `json:"oldestBlock"`
 	Reward       [][]hexutil.Uint64 `json:"reward,omitempty"`
@@ -73,8 +77,8 @@ func (x *exchange) feeHistory(p *ethjson.Params, out []byte) ([]byte, error) {
 // tipsAt returns the tips that a block's transactions paid, at percentiles of its gas. An empty block's are zero.
 func (x *exchange) tipsAt(ref *archive.Ref, percentiles []float64) ([]hexutil.Uint64, error) {
 	tips := make([]hexutil.Uint64, len(percentiles))
-	if ref.TxCount == 0 {
-		return tips, nil
+	if x.fault.SuggestedTip > 0 || ref.TxCount == 0 {
+		return slices.Repeat([]hexutil.Uint64{hexutil.Uint64(x.fault.SuggestedTip)}, len(tips)), nil
 	}
 	block, err := x.blocks.Load(ref)
 	if err != nil {

@@ -75,7 +75,7 @@ func (x *exchange) getLogs(p *ethjson.Params, out []byte) ([]byte, error) {
 }
 
 func (f *logFilter) appendLogs(out []byte, found int, block *history.Block) ([]byte, int, error) {
-	receipts, err := ethjson.NewReceipts(block)
+	receipts, err := ethjson.NewReceipts(block, 0)
 	if err != nil {
 		return nil, 0, err
 	}

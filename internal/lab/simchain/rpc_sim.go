@@ -24,6 +24,7 @@ func (m *miner) status() (Status, error) {
 	status := Status{
 		ChainID: m.cfg.ChainID, Head: m.blocks.Head(0).Number, Finalized: m.blocks.Head(m.cfg.FinalityDepth).Number,
 		BaseFee: terms.BaseFee, TipFloor: terms.TipFloor, Reorgs: m.reorgs, Faults: *m.faults.Load(), Calls: map[string]uint64{},
+		Market: m.marketStatus(),
 	}
 	for _, e := range m.public() {
 		calls := map[string]uint64{}
@@ -33,7 +34,7 @@ func (m *miner) status() (Status, error) {
 				status.Calls[name] += n
 			}
 		}
-		status.Endpoints = append(status.Endpoints, EndpointStatus{e.url(), e.condition.Load().EndpointFaults, e.requests.Load(), calls})
+		status.Endpoints = append(status.Endpoints, EndpointStatus{e.url(), e.condition.Load().EndpointFaults, e.requests.Load(), calls, e.refused.Load()})
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -121,6 +122,9 @@ func (m *miner) drop(drop Drop) (nonce uint64, err error) {
 func (m *miner) mineNow(blocks int) (head uint64, err error) {
 	err = require(blocks >= 0 && blocks <= maxBlocksAtOnce, fmt.Sprintf("mine 0 to %d blocks at once", maxBlocksAtOnce))
 	for ; err == nil && blocks > 0; blocks-- {
+		for made := false; !made; {
+			made = m.openSlot()
+		}
 		err = m.mine(true)
 	}
 	return m.blocks.Head(0).Number, err

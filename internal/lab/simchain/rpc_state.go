@@ -29,6 +29,14 @@ var (
 // head is the newest block that this request can see.
 func (x *exchange) head() *archive.Ref { return x.blocks.Head(x.lag) }
 
+// behind is the block that trails this request's head by depth, or trailed it when finality stuck.
+func (x *exchange) behind(depth uint64) *archive.Ref {
+	if at := x.fault.onset.number; x.fault.FinalStuck {
+		return x.blocks.ByNumber(at - min(at, x.lag+depth))
+	}
+	return x.blocks.Head(x.lag + depth)
+}
+
 // find returns the block that id names, or nil if this request cannot see it.
 func (x *exchange) find(id ethjson.BlockID) (*archive.Ref, error) {
 	var ref *archive.Ref
@@ -40,9 +48,9 @@ func (x *exchange) find(id ethjson.BlockID) (*archive.Ref, error) {
 	case id.Number == rpc.EarliestBlockNumber:
 		return x.blocks.ByNumber(0), nil
 	case id.Number == rpc.FinalizedBlockNumber && x.fault.Lie != LieFinal:
-		return x.blocks.Head(x.lag + x.cfg.FinalityDepth), nil
+		return x.behind(x.cfg.FinalityDepth), nil
 	case id.Number == rpc.SafeBlockNumber:
-		return x.blocks.Head(x.lag + x.cfg.FinalityDepth/2), nil
+		return x.behind(x.cfg.FinalityDepth / 2), nil
 	default:
 		return x.head(), nil
 	}
@@ -115,7 +123,7 @@ func (x *exchange) getTransactionCount(p *ethjson.Params, out []byte) ([]byte, e
 		return nil, err
 	}
 	nonce := state.Nonce(address)
-	if p.Block(1).Number == rpc.PendingBlockNumber {
+	if p.Block(1).Number == rpc.PendingBlockNumber && x.poolView() != 0 {
 		x.mu.Lock()
 		// A separate pool that is blocks behind has a gap where the hidden blocks' transactions should be.
 		if !x.fault.SeparatePool || nonce == x.blocks.Head(0).State().Nonce(address) {
@@ -128,7 +136,10 @@ func (x *exchange) getTransactionCount(p *ethjson.Params, out []byte) ([]byte, e
 
 // poolView is the set of endpoints whose transactions this request can see.
 func (x *exchange) poolView() uint64 {
-	if x.fault.SeparatePool {
+	switch {
+	case x.cfg.Pool.Private || x.fault.Dialect == DialectNoPending:
+		return 0
+	case x.fault.SeparatePool:
 		return x.bit
 	}
 	return pool.Everywhere
@@ -143,8 +154,8 @@ func (x *exchange) beginCall(p *ethjson.Params) (*evm.Machine, *core.Message, er
 	}
 	machine := x.machines.Get().(*evm.Machine)
 	machine.Begin(state, evm.Env{
-		Number: ref.Number, Seconds: ref.Seconds, GasLimit: ref.GasLimit, BaseFee: ref.BaseFee,
-		ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent,
+		Number: ref.Number, Seconds: ref.Seconds, GasLimit: x.cfg.headerGas(ref.GasLimit), BaseFee: ref.BaseFee,
+		ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent, ShowsBaseFee: x.fault.Dialect == DialectBaseFee,
 		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, number) },
 	})
 	return machine, message.Priced(ref.BaseFee), nil

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/ethjson"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
@@ -43,7 +44,7 @@ type sendFault struct {
 // in order, under one lock.
 func (x *exchange) sendAll(calls []ethjson.Call) []sendResult {
 	count := 1
-	for count < len(calls) && string(calls[count].Method) == sendMethod {
+	for count < len(calls) && string(calls[count].Method) == sendMethod && !x.sendsInTurn() {
 		count++
 	}
 	sends, faults := make([]sendResult, count), x.sendFaults()
@@ -72,14 +73,17 @@ func (x *exchange) sendAll(calls []ethjson.Call) []sendResult {
 	deadline := time.Now().Add(time.Duration(x.cfg.Pool.GapWait))
 	for i := range sends {
 		s := &sends[i]
-		if s.Wait != nil {
-			s.Err = x.awaitGap(s, deadline)
-		}
+		x.await(s, deadline)
 		if s.fault.fail || err != nil {
 			s.Err = errSendTimedOut
 		}
 	}
 	return sends
+}
+
+// sendsInTurn reports whether each send of a batch must be answered before the next one runs.
+func (x *exchange) sendsInTurn() bool {
+	return x.cfg.Pool.Answer == AnswerMined || x.fault.units != nil
 }
 
 func (x *exchange) sendFaults() SendFaults {
@@ -116,6 +120,9 @@ func (x *exchange) decodeAll(sends []sendResult) {
 		for i := first; i < len(sends); i += workers {
 			if s := &sends[i]; s.Err == nil {
 				s.tx, s.Err = x.decoder.Decode(s.raw, terms)
+				if x.fault.Dialect == DialectLegacy && s.Err == nil && s.raw[0] == types.DynamicFeeTxType {
+					s.Err = core.ErrTxTypeNotSupported
+				}
 			}
 		}
 	}
@@ -142,6 +149,9 @@ func (x *exchange) offer(s *sendResult, now int64) history.Arrival {
 		if x.fault.SeparatePool && !seenHere {
 			x.answerAlone(s)
 		}
+		if x.cfg.Pool.Answer == AnswerAtOnce {
+			x.keepSilent(s)
+		}
 	}
 	arrival := history.Arrival{Tx: s.tx.Tx, At: x.arrived, Endpoint: x.number, Verdict: s.Verdict}
 	if s.Err != nil {
@@ -157,20 +167,6 @@ func (x *exchange) answerAlone(s *sendResult) {
 	} else if state := x.head().State(); errors.Is(s.Err, core.ErrNonceTooLow) && state != nil && state.Nonce(s.tx.From) <= s.tx.Nonce {
 		s.Verdict, s.Err = history.Dropped, nil
 	}
-}
-
-// awaitGap returns a sequencer's answer to a send that it parked behind a gap.
-func (x *exchange) awaitGap(s *sendResult, deadline time.Time) error {
-	select {
-	case err := <-s.Wait:
-		return err
-	case <-time.After(time.Until(deadline)):
-	case <-x.ctx.Done():
-	}
-	x.mu.Lock()
-	x.pool.Expire(s.tx)
-	x.mu.Unlock()
-	return <-s.Wait
 }
 
 // sendRawTransaction answers a send that sendAll has run.

@@ -115,7 +115,7 @@ func (x *exchange) subscribe(p *ethjson.Params, out []byte) ([]byte, error) {
 	if len(s.subscriptions) == maxSubscriptions {
 		return nil, errors.New("too many subscriptions")
 	}
-	id, last := rpc.NewID(), x.blocks.Head(x.fault.hidden(x.blocks.Head(0).Number))
+	id, last := rpc.NewID(), x.blocks.Head(x.fault.unannounced(x.blocks.Head(0).Number))
 	ctx, cancel := context.WithCancel(s.open)
 	s.subscriptions[id] = cancel
 	x.after = append(x.after, func() {
@@ -147,7 +147,7 @@ func (x *exchange) unsubscribe(p *ethjson.Params, out []byte) ([]byte, error) {
 func (s *socket) follow(ctx context.Context, id rpc.ID, last *archive.Ref) {
 	for ctx.Err() == nil && s.awake() {
 		changed, now := s.blocks.Changed(), s.condition.Load()
-		next := s.blocks.Head(now.hidden(s.blocks.Head(0).Number))
+		next := s.blocks.Head(now.unannounced(s.blocks.Head(0).Number))
 		if next.Number <= last.Number {
 			select {
 			case <-changed:

@@ -20,7 +20,7 @@ func Seal(block *history.Block, chainID uint64, env evm.Env) error {
 	header := &types.Header{
 		ParentHash: block.Parent, UncleHash: types.EmptyUncleHash, Coinbase: evm.Coinbase, MixDigest: env.Random,
 		TxHash: types.EmptyTxsHash, ReceiptHash: types.EmptyReceiptsHash, Difficulty: common.Big0,
-		Number: new(big.Int).SetUint64(block.Number), GasLimit: block.GasLimit, GasUsed: block.GasUsed, Time: env.Seconds,
+		Number: new(big.Int).SetUint64(block.Number), GasLimit: env.GasLimit, GasUsed: block.GasUsed, Time: env.Seconds,
 		Extra: binary.BigEndian.AppendUint64(nil, chainID), BaseFee: new(big.Int).SetUint64(block.BaseFee),
 		WithdrawalsHash: &types.EmptyWithdrawalsHash, BlobGasUsed: new(uint64), ExcessBlobGas: new(uint64),
 		ParentBeaconRoot: &common.Hash{}, RequestsHash: &types.EmptyRequestsHash,

@@ -93,20 +93,21 @@ func AppendTx(out []byte, tx *history.Tx, block *history.Block, index int) ([]by
 
 // Receipts writes the receipts and logs of one block. It is not safe for concurrent use.
 type Receipts struct {
-	block  *history.Block
-	blooms *archive.Blooms
-	place  []byte // the fields that every receipt and log of the block shares
-	time   uint64
+	block        *history.Block
+	blooms       *archive.Blooms
+	place        []byte // the fields that every receipt and log of the block shares
+	time         uint64
+	l1FeePerByte uint64
 }
 
 // NewReceipts returns a writer for a block's receipts.
-func NewReceipts(block *history.Block) (*Receipts, error) {
+func NewReceipts(block *history.Block, l1FeePerByte uint64) (*Receipts, error) {
 	header, err := archive.EthereumHeader(block)
 	if err != nil {
 		return nil, err
 	}
 	place := quantityField(dataField(nil, `{"blockHash":`, block.Hash[:]), `,"blockNumber":`, block.Number)
-	return &Receipts{block: block, blooms: archive.NewBlooms(), place: place, time: header.Time}, nil
+	return &Receipts{block: block, blooms: archive.NewBlooms(), place: place, time: header.Time, l1FeePerByte: l1FeePerByte}, nil
 }
 
 // Serves reports whether r, which may be nil, is the writer for a block.
@@ -136,6 +137,9 @@ func (r *Receipts) Append(out []byte, i int) []byte {
 	out = quantityField(out, `,"gasUsed":`, tx.GasUsed)
 	out = quantityField(out, `,"cumulativeGasUsed":`, tx.GasBefore+tx.GasUsed)
 	out = quantityField(out, `,"effectiveGasPrice":`, tx.Price)
+	if r.l1FeePerByte > 0 {
+		out = quantityField(out, `,"l1Fee":`, r.l1FeePerByte*uint64(len(tx.Raw)))
+	}
 	var bloom types.Bloom
 	r.blooms.Add(&bloom, tx.Logs)
 	out = append(dataField(out, `,"logsBloom":`, bloom[:]), `,"logs":`...)

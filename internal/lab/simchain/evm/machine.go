@@ -35,6 +35,8 @@ type Env struct {
 	BaseFee  uint64
 	ExtraGas uint64      // charged to each message before it runs
 	Random   common.Hash // PREVRANDAO
+	// ShowsBaseFee lets a call that names no fees see the base fee.
+	ShowsBaseFee bool
 	// HashOf returns the hash of an earlier block.
 	HashOf func(number uint64) common.Hash
 }
@@ -68,7 +70,7 @@ func (m *Machine) Begin(state *State, env Env) {
 func (m *Machine) run(msg *core.Message) (*core.ExecutionResult, error) {
 	// As in geth, a call that names no fees sees a base fee of zero.
 	m.evm.Context.BaseFee.SetUint64(m.env.BaseFee)
-	if msg.GasPrice.IsZero() {
+	if msg.GasPrice.IsZero() && !m.env.ShowsBaseFee {
 		m.evm.Context.BaseFee.SetUint64(0)
 	}
 	extra := m.env.ExtraGas
@@ -115,6 +117,15 @@ func (m *Machine) Nonce(address common.Address) uint64 { return m.db.GetNonce(ad
 func (m *Machine) SetBalance(address common.Address, balance *uint256.Int) {
 	m.db.edit(address).balance = *balance
 	m.db.keep()
+}
+
+// Charge takes wei from a balance with no transaction, or all that it has if that is less.
+func (m *Machine) Charge(address common.Address, wei uint64) {
+	var left uint256.Int
+	if balance := m.db.GetBalance(address); balance.GtUint64(wei) {
+		left.SubUint64(balance, wei)
+	}
+	m.SetBalance(address, &left)
 }
 
 // Install puts a contract at an address with no transaction.

@@ -187,6 +187,14 @@ func (p *Pool) Expire(tx *Tx) {
 	s.gapped = p.filter(s.gapped, func(other *Tx) bool { return other != parked })
 }
 
+// Abandon forgets a transaction that has waited too long, and so leaves a gap ahead of its sender's later ones.
+func (p *Pool) Abandon(tx *Tx, now int64) {
+	if own := p.find(tx); own != nil {
+		own.abandoned, p.bySender[tx.From].misfit = true, true
+		p.Reset(p.state, p.terms, nil, nil, now)
+	}
+}
+
 func (t *Tx) wait() <-chan error {
 	answer := make(chan error, 1)
 	t.waiters = append(t.waiters, answer)

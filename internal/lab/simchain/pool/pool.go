@@ -25,14 +25,16 @@ const (
 
 // Rules are fixed for a chain's life.
 type Rules struct {
-	Size, Gapped, GappedPerSender int
-	Sequencer                     bool
-	InclusionBlocks               uint64
+	Size, PerSender, Gapped, GappedPerSender int
+	Sequencer                                bool
+	InclusionBlocks                          uint64
 }
 
 // Terms are what the next block demands.
 type Terms struct {
 	Number, BaseFee, TipFloor, GasLimit, ExtraGas uint64
+	// NoTips means that a transaction pays only the base fee, whatever it offers.
+	NoTips bool
 }
 
 // State is the state after the head block.
@@ -242,7 +244,7 @@ func (p *Pool) rebuild(s *sender, now int64) {
 	slices.SortStableFunc(all, func(a, b *Tx) int { return cmp.Compare(a.Nonce, b.Nonce) })
 	s.pending, s.cost, s.includable, s.reported, s.misfit = nil, uint256.Int{}, 0, 0, false
 	s.gapped = p.filter(all, func(tx *Tx) bool {
-		return tx.Nonce >= s.nonce && !tx.cost.Gt(&s.balance) && tx.fits(p.terms) &&
+		return tx.Nonce >= s.nonce && !tx.abandoned && !tx.cost.Gt(&s.balance) && tx.fits(p.terms) &&
 			(!p.rules.Sequencer || tx.Pays(p.terms))
 	})
 	p.advance(s, now)
@@ -287,6 +289,11 @@ func (p *Pool) advance(s *sender, now int64) {
 // settle enforces the pool's limits, and only then reports what has become includable: a transaction that is dropped
 // as it arrives never was.
 func (p *Pool) settle(now int64, changed ...*sender) {
+	for _, s := range changed {
+		for p.rules.PerSender > 0 && len(s.pending) > p.rules.PerSender {
+			p.dropLast(s)
+		}
+	}
 	p.trim()
 	for _, s := range changed {
 		for ; s.reported < s.includable; s.reported++ {
@@ -309,17 +316,21 @@ func (p *Pool) trim() {
 		if len(s.pending) <= guaranteedPerSender && p.pending <= 2*p.rules.Size {
 			break
 		}
-		last := len(s.pending) - 1
-		s.cost.Sub(&s.cost, &s.pending[last].cost)
-		p.evict(s.pending[last])
-		s.pending = s.pending[:last]
-		s.recheckFrom(last)
-		p.pending--
+		p.dropLast(s)
 	}
 	for p.size-p.pending > p.rules.Gapped {
 		s := slices.MaxFunc(p.senders, func(a, b *sender) int { return cmp.Compare(len(a.gapped), len(b.gapped)) })
 		p.trimGapped(s, len(s.gapped)-1)
 	}
+}
+
+func (p *Pool) dropLast(s *sender) {
+	last := len(s.pending) - 1
+	s.cost.Sub(&s.cost, &s.pending[last].cost)
+	p.evict(s.pending[last])
+	s.pending = s.pending[:last]
+	s.recheckFrom(last)
+	p.pending--
 }
 
 func (p *Pool) trimGapped(s *sender, keep int) {

@@ -42,6 +42,16 @@ func (q *Queue) Len() (count int) {
 	return count
 }
 
+// Gas adds up their gas limits, and counts none as more than most.
+func (q *Queue) Gas(most uint64) (gas uint64) {
+	for _, txs := range q.senders {
+		for _, tx := range txs {
+			gas += min(tx.Gas, most)
+		}
+	}
+	return gas
+}
+
 // Drain offers each transaction in turn. Once one is not taken, the rest from its sender are skipped.
 func (q *Queue) Drain(take func(*Tx) bool) {
 	for h := (*senderHeap)(q); h.Len() > 0; {

@@ -34,7 +34,7 @@ type Tx struct {
 
 	accessList types.AccessList
 	auths      []types.SetCodeAuthorization
-	cost       uint256.Int // gas limit × fee cap + value
+	cost       uint256.Int // gas limit × fee cap + value, and any L1 fee
 	leastGas   uint64      // the lowest valid gas limit, before any extra gas
 
 	// The pool owns these.
@@ -43,6 +43,7 @@ type Tx struct {
 	seenBy    uint64 // one bit for each endpoint
 	pooled    bool   // it is counted in the pool's size
 	witnessed bool   // it has been reported includable
+	abandoned bool   // it is to leave the pool
 	waiters   []chan error
 }
 
@@ -55,8 +56,11 @@ func (t *Tx) Pays(terms Terms) bool {
 }
 
 // Message is the transaction as the EVM takes it.
-func (t *Tx) Message(baseFee uint64) *core.Message {
-	amounts := &[...]uint256.Int{{baseFee + t.EffectiveTip(baseFee)}, {t.FeeCap}, {t.TipCap}, {}}
+func (t *Tx) Message(terms Terms) *core.Message {
+	amounts := &[...]uint256.Int{{terms.BaseFee + t.EffectiveTip(terms.BaseFee)}, {t.FeeCap}, {t.TipCap}, {}}
+	if terms.NoTips {
+		amounts[0], amounts[2] = uint256.Int{terms.BaseFee}, uint256.Int{}
+	}
 	return &core.Message{
 		From: t.From, To: t.recipient(), Nonce: t.Nonce, GasLimit: t.Gas, Data: t.Data(), AccessList: t.accessList, SetCodeAuthorizations: t.auths,
 		GasPrice: &amounts[0], GasFeeCap: &amounts[1], GasTipCap: &amounts[2], Value: amounts[3].SetBytes32(t.Value[:]),
@@ -97,15 +101,17 @@ func (t *Tx) outbids(old *Tx, percent uint64) bool {
 
 // Decoder makes the checks that need no state. It is safe for concurrent use.
 type Decoder struct {
-	signer  types.Signer
-	options txpool.ValidationOptions
+	signer       types.Signer
+	options      txpool.ValidationOptions
+	l1FeePerByte uint64
 }
 
-// NewDecoder returns a decoder that refuses tips under minTip.
-func NewDecoder(config *params.ChainConfig, minTip uint64) *Decoder {
+// NewDecoder returns a decoder that refuses tips under minTip, and adds the L1 fee to what a transaction may cost.
+func NewDecoder(config *params.ChainConfig, minTip, l1FeePerByte uint64) *Decoder {
 	return &Decoder{
-		signer:  types.LatestSigner(config),
-		options: txpool.ValidationOptions{Config: config, Accept: acceptedTypes, MaxSize: maxTxSize, MinTip: new(big.Int).SetUint64(minTip)},
+		l1FeePerByte: l1FeePerByte,
+		signer:       types.LatestSigner(config),
+		options:      txpool.ValidationOptions{Config: config, Accept: acceptedTypes, MaxSize: maxTxSize, MinTip: new(big.Int).SetUint64(minTip)},
 	}
 }
 
@@ -118,6 +124,9 @@ func (d *Decoder) Decode(raw []byte, terms Terms) (*Tx, error) {
 	}
 	from, _ := types.Sender(d.signer, signed) // validate meets the same error, at the point where geth does
 	tx := newTx(signed, raw, from)
+	if _, overflow := tx.cost.AddOverflow(&tx.cost, uint256.NewInt(d.l1FeePerByte*uint64(len(raw)))); overflow {
+		tx.cost.SetAllOne()
+	}
 	return tx, d.validate(signed, tx, terms)
 }
 
