@@ -21,6 +21,8 @@ type LaneState struct {
 	// Stale means that the write was refused for the age of its check.
 	Stale  bool
 	Prices Prices
+	// Progress is nil unless there is news. A leader of version 3 sends none.
+	Progress *Progress
 }
 
 // Ready says how much work a lane has room for, and ends the batch that it was last given.
@@ -131,6 +133,8 @@ type Unsigned struct {
 	Call order.Call
 	// Why is the reason for a slot's first no-op.
 	Why *order.Failure
+	// Replaces lets a no-op outbid a call that was signed under a higher ceiling. It is blank in a Journal.
+	Replaces *Replaced
 }
 
 // Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.

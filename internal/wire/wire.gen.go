@@ -2319,8 +2319,8 @@ func (z *LaneRecovery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -2351,6 +2351,15 @@ func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0002 := range z.Prices.Tip {
 		o = msgp.AppendUint64(o, z.Prices.Tip[za0002])
+	}
+	if z.Progress == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Progress.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Progress")
+			return
+		}
 	}
 	return
 }
@@ -2478,6 +2487,25 @@ func (z *LaneState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Progress = nil
+		} else {
+			if z.Progress == nil {
+				z.Progress = new(Progress)
+			}
+			bts, err = z.Progress.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Progress")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2501,6 +2529,11 @@ func (z *LaneState) Msgsize() (s int) {
 		}
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size))
+	if z.Progress == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Progress.Msgsize()
+	}
 	return
 }
 
@@ -5825,6 +5858,189 @@ func (z Problem) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Cursor)
+	o = msgp.AppendUint64(o, z.Mined)
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0001 := range z.Served {
+		o = msgp.AppendUint64(o, z.Served[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unfired)))
+	for za0002 := range z.Unfired {
+		o, err = z.Unfired[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfired", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Behind)))
+	for za0003 := range z.Behind {
+		o, err = z.Behind[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind", za0003)
+			return
+		}
+	}
+	if z.Previous == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Previous.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Previous")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Cursor, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Mined, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mined")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Served")
+			return
+		}
+		if zb0002 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0002}
+			return
+		}
+		for za0001 := range z.Served {
+			z.Served[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Served", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfired")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Unfired) >= int(zb0003) {
+			z.Unfired = (z.Unfired)[:zb0003]
+		} else {
+			z.Unfired = make([]order.Nonce, zb0003)
+		}
+		for za0002 := range z.Unfired {
+			bts, err = z.Unfired[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unfired", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Behind) >= int(zb0004) {
+			z.Behind = (z.Behind)[:zb0004]
+		} else {
+			z.Behind = make([]order.Nonce, zb0004)
+		}
+		for za0003 := range z.Behind {
+			bts, err = z.Behind[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Behind", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Previous = nil
+		} else {
+			if z.Previous == nil {
+				z.Previous = new(order.Order)
+			}
+			bts, err = z.Previous.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Previous")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Progress) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Unfired {
+		s += z.Unfired[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Behind {
+		s += z.Behind[za0003].Msgsize()
+	}
+	if z.Previous == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Previous.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *QueueView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -7318,6 +7534,76 @@ func (z *Replace) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Replace) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Old) + 1 + msgp.StringPrefixSize + len(z.Fresh.Name) + msgp.StringPrefixSize + len(z.Fresh.Address)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Replaced) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Call.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Call")
+		return
+	}
+	o, err = z.Fees.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Fees")
+		return
+	}
+	o = msgp.AppendBytes(o, (z.Signature)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Replaced) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Call.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Fees.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fees")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = msgp.ReadExactBytes(bts, (z.Signature)[:])
+		if err != nil {
+			err = msgp.WrapError(err, "Signature")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Replaced) Msgsize() (s int) {
+	s = 1 + z.Call.Msgsize() + z.Fees.Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize))
 	return
 }
 
@@ -9760,8 +10046,8 @@ func (z *Unreadable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -9796,6 +10082,15 @@ func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Why.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Why")
+			return
+		}
+	}
+	if z.Replaces == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Replaces.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Replaces")
 			return
 		}
 	}
@@ -9894,6 +10189,25 @@ func (z *Unsigned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Replaces = nil
+		} else {
+			if z.Replaces == nil {
+				z.Replaces = new(Replaced)
+			}
+			bts, err = z.Replaces.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replaces")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9913,6 +10227,11 @@ func (z *Unsigned) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Why.Msgsize()
+	}
+	if z.Replaces == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Replaces.Msgsize()
 	}
 	return
 }

@@ -43,9 +43,10 @@ type leaseUser interface {
 
 type chainState struct {
 	lease
-	state   *order.Chain
-	profile chain.Profile
-	lanes   []*laneState
+	state    *order.Chain
+	profile  chain.Profile
+	lanes    []*laneState
+	progress progress
 	following
 	pacing
 }

@@ -22,7 +22,9 @@ type stream struct {
 	toldLane  order.Lane
 	toldChain order.Chain
 	touched   bool
-	orders    []*order.Order
+	// attached means that the holder is new, and has been told nothing yet.
+	attached bool
+	orders   []*order.Order
 	// done are the holder's writes that have been applied.
 	done     []uint64
 	proposed [writesRemembered]uint64
@@ -41,12 +43,7 @@ func (l *Leader) inheritGap(ln *laneState) {
 }
 
 func (ln *laneState) attach(l *Leader) {
-	ln.orders, ln.done, ln.proposed = nil, nil, [writesRemembered]uint64{}
-	for nonce := ln.state.Mined; nonce < ln.state.Next; nonce++ {
-		if o := l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce}); o != nil {
-			ln.orders = append(ln.orders, o)
-		}
-	}
+	ln.orders, ln.done, ln.proposed, ln.attached = slices.Collect(l.unmined(ln)), nil, [writesRemembered]uint64{}, true
 	ln.demand = demand{health: wire.Reconciling}
 	l.touch(ln)
 }
@@ -111,7 +108,8 @@ func (l *Leader) streamChange(o *order.Order) {
 	if !o.HasSlot() {
 		return
 	}
-	if ln := l.lanes[o.Slot().Lane]; o.Nonce >= ln.state.Mined {
+	ln := l.lanes[o.Slot().Lane]
+	if ln.chain.progress.note(o); o.Nonce >= ln.state.Mined {
 		ln.orders = append(ln.orders, o)
 		l.touch(ln)
 	}
@@ -138,7 +136,7 @@ func (l *Leader) flushStreams() {
 			ln.blocking, ln.blockedAt = ln.state.Mined, l.now.Monotonic
 		}
 		if ln.holder != nil {
-			ln.flush()
+			ln.flush(l.progressOf(ln))
 		}
 		ln.touched, ln.orders, ln.done = false, nil, nil
 	}
@@ -147,10 +145,11 @@ func (l *Leader) flushStreams() {
 
 // flush sends every order before it reports any write as done, so that the holder never takes a
 // committed slot for a free one.
-func (ln *laneState) flush() {
-	ln.toldLane, ln.toldChain = *ln.state, *ln.chain.state
+func (ln *laneState) flush(progress *wire.Progress) {
+	ln.toldLane, ln.toldChain, ln.attached = *ln.state, *ln.chain.state, false
 	for more := true; more; more = len(ln.orders) > 0 || len(ln.done) > 0 {
 		m := ln.header()
+		m.Progress, progress = progress, nil
 		m.Orders = takeBytes(ln.orders, maxMessageBytes, (*order.Order).Msgsize)
 		ln.orders = ln.orders[len(m.Orders):]
 		if len(ln.orders) == 0 && len(ln.done) > 0 {

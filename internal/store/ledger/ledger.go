@@ -161,6 +161,12 @@ func (l *Ledger) At(slot order.Slot) *order.Order {
 	return nil
 }
 
+// Orphaned reports whether the followed chain is known to have another block at that height.
+func (l *Ledger) Orphaned(chainID uint64, ref order.BlockRef) bool {
+	b := l.chains[chainID].block(ref.Number)
+	return b != nil && b.Ref != ref
+}
+
 // Queued returns the due orders that have no slot, oldest first.
 func (l *Ledger) Queued() []*order.Order {
 	queued := make([]*order.Order, 0, l.meta.Counts[order.Queued])
