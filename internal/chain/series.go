@@ -5,7 +5,7 @@ import "time"
 // Series is calls to run one after another, each alone in a block that is not yet made.
 type Series struct {
 	Calls []Query
-	// Start is the first block's timestamp. Each later one is a second on.
+	// Start is the next block's timestamp. Each later one is a second on.
 	Start uint64
 }
 
@@ -29,4 +29,6 @@ const (
 	OutOfGas Limit = iota + 1
 	// NoMethod means that the node does not serve such queries.
 	NoMethod
+	// BadSeries means that the node would not run a series. One invalid call is enough for that.
+	BadSeries
 )

@@ -5,7 +5,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
@@ -21,6 +21,8 @@ const (
 	climb = 4
 	// seriesLength bounds a simulation, whose calls share a node's cap on gas and lie a second apart.
 	seriesLength = 16
+	// seriesGas is go-ethereum's cap. It silently gives a later call only what the earlier ones left.
+	seriesGas = 50_000_000
 )
 
 // Gas chooses gas limits for the block after Head.
@@ -66,18 +68,23 @@ type Trial struct {
 	Estimate  uint64
 	HasMaxFee bool
 	// Tried is a limit that the call was simulated with, or zero. Own means that it was chosen for this
-	// very order, and not for the last one that called the same function.
+	// very order, and not for the last one that called the same function. Such a call is simulated alone.
 	Tried uint64
 	Own   bool
 	// Ample and Limited are the call's runs in a coming block, with all the gas there is and with Tried.
-	// Either is nil if it is unknown.
+	// Both are nil if the endpoints cannot simulate.
 	Ample, Limited *chain.Run
+	// Unanswered means that they can, but did not.
+	Unanswered bool
 }
 
 // Limit returns a call's gas limit, and whether it may be signed. If not, the limit is the one to try next.
 func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
-	// A call may fail only because of those before it in its series. A chain that charges the limit reports that as used.
-	if t.Ample == nil || !t.Ample.Succeeded || t.Ample.GasUsed >= g.ample()/2 && t.Estimate < g.ample()/4 || t.Tried != 0 && t.Limited == nil {
+	switch {
+	case t.Unanswered, t.Ample != nil && !t.Ample.Succeeded && !t.Own: // That may be the doing of another call in its series.
+		return max(g.Margin(t.Estimate, t.Data), g.ownTried(t)), false
+	case t.Ample == nil || !t.Ample.Succeeded,
+		t.Ample.GasUsed >= g.ample()/2 && t.Estimate < g.ample()/4: // A chain that charges the limit reports that as used.
 		return max(g.Unsimulated(t.Estimate, t.Data, t.HasMaxFee), g.ownTried(t)), true
 	}
 	need := max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
@@ -109,8 +116,9 @@ func (g Gas) ownTried(t Trial) uint64 {
 // Sizing is the simulations that choose the gas limits of a batch. They share the check's round trip.
 type Sizing struct {
 	Gas
-	series []series
-	count  int
+	places []place
+	// shared is the series that calls with a guessed limit join.
+	shared *series
 }
 
 // series is some calls, and the indexes of the answers for their two simulations.
@@ -119,39 +127,61 @@ type series struct {
 	ampleAt, limitedAt int
 }
 
-// Add simulates a call with all the gas there is, and with the limit tried, in blocks from the timestamp start on.
-// It returns the call's place.
-func (s *Sizing) Add(p *Plan, from common.Address, call order.Call, tried, start uint64) int {
-	if s.count%seriesLength == 0 {
-		next := series{ample: &chain.Series{Start: start}, limited: &chain.Series{Start: start}}
-		next.ampleAt = p.Add(chain.Query{Kind: chain.Simulate, Series: next.ample})
-		next.limitedAt = p.Add(chain.Query{Kind: chain.Simulate, Series: next.limited})
-		s.series = append(s.series, next)
+type place struct {
+	*series
+	index int
+}
+
+// Add simulates an item's call with all the gas there is, and with the limit tried, in blocks from the
+// timestamp start on. It returns the call's place.
+func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item, start uint64) int {
+	in := s.shared
+	if item.OwnGas || in == nil || len(in.ample.Calls) == seriesLength {
+		in = &series{ample: &chain.Series{Start: start}, limited: &chain.Series{Start: start}}
+		in.ampleAt = p.Add(chain.Query{Kind: chain.Simulate, Series: in.ample})
+		in.limitedAt = p.Add(chain.Query{Kind: chain.Simulate, Series: in.limited})
 	}
-	last, query := &s.series[len(s.series)-1], chain.Query{From: from, Call: call, Gas: s.ample()}
-	last.ample.Calls = append(last.ample.Calls, query)
-	if tried != 0 {
-		query.Gas = min(tried, query.Gas)
+	if !item.OwnGas {
+		s.shared = in
 	}
-	last.limited.Calls = append(last.limited.Calls, query)
-	s.count++
-	return s.count - 1
+	s.places = append(s.places, place{in, len(in.ample.Calls)})
+	query := chain.Query{From: from, Call: item.Spec.Call, Gas: s.ample()}
+	in.ample.Calls = append(in.ample.Calls, query)
+	if item.Gas != 0 {
+		query.Gas = min(item.Gas, query.Gas)
+	}
+	in.limited.Calls = append(in.limited.Calls, query)
+	return len(s.places) - 1
 }
 
 // Fill completes a trial from the answers for the call at a place.
 func (s *Sizing) Fill(t *Trial, place int, answers []chain.Answer) {
-	at := place % seriesLength
-	ample, limited := answers[s.series[place/seriesLength].ampleAt].Runs, answers[s.series[place/seriesLength].limitedAt].Runs
-	if ample != nil {
-		t.Ample = &ample[at]
-	}
-	if limited != nil {
-		t.Limited = &limited[at]
-	}
+	at := s.places[place]
 	t.Tried = min(t.Tried, s.ample())
+	switch ample, limited := &answers[at.ampleAt], &answers[at.limitedAt]; {
+	case ample.Limit == chain.NoMethod:
+	case ample.Runs == nil && ample.Limit == 0, limited.Runs == nil && limited.Limit == 0:
+		t.Unanswered = true
+	default:
+		t.Ample, t.Limited = s.run(ample, at.index), s.run(limited, at.index)
+	}
+}
+
+// run returns what one call of a series did. It failed if the series was refused, or left it short of gas.
+func (s *Sizing) run(answer *chain.Answer, index int) *chain.Run {
+	if answer.Runs == nil {
+		return &chain.Run{}
+	}
+	needed := s.ample()
+	for _, earlier := range answer.Runs[:index] {
+		if needed += earlier.GasUsed; needed > seriesGas {
+			return &chain.Run{}
+		}
+	}
+	return &answer.Runs[index]
 }
 
 // Unsupported reports whether the endpoints cannot simulate at all.
 func (s *Sizing) Unsupported(answers []chain.Answer) bool {
-	return len(s.series) > 0 && answers[s.series[0].ampleAt].Limit == chain.NoMethod
+	return len(s.places) > 0 && answers[s.places[0].ampleAt].Limit == chain.NoMethod
 }

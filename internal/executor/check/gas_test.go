@@ -3,7 +3,11 @@ package check
 import (
 	"testing"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func TestGasLimits(t *testing.T) {
@@ -26,14 +30,52 @@ func TestGasLimits(t *testing.T) {
 		"no limit does the same":        {Trial{Tried: ample, Own: true, Ample: usual, Limited: used(30_000)}, ample, true},
 		"nothing could be simulated":    {Trial{}, 340_000, true},
 		"the same, with a max_fee":      {Trial{HasMaxFee: true}, 140_000, true},
-		"an earlier call made it fail":  {Trial{Tried: 140_000, Ample: &chain.Run{}, Limited: &chain.Run{}}, 340_000, true},
+		"it failed among others":        {Trial{Tried: 200_000, Ample: &chain.Run{}, Limited: &chain.Run{}}, 140_000, false},
+		"it failed alone":               {Trial{Tried: 140_000, Own: true, Ample: &chain.Run{}, Limited: &chain.Run{}}, 340_000, true},
 		"the chain charges the limit":   {Trial{Tried: 140_000, Ample: used(ample), Limited: used(140_000)}, 340_000, true},
-		"the tried limit was not shown": {Trial{Tried: 560_000, Own: true, Ample: usual}, 560_000, true},
+		"the tried limit was not shown": {Trial{Tried: 560_000, Own: true, Unanswered: true}, 560_000, false},
 	} {
 		c.Data, c.Estimate = []byte{1}, 80_000
 		if limit, sign := (Gas{Head: &chain.Head{GasLimit: 3 * ample}, Most: ample}).Limit(c.Trial); limit != c.limit || sign != c.sign {
 			t.Errorf("%s: %d and %v, want %d and %v", name, limit, sign, c.limit, c.sign)
 		}
+	}
+}
+
+func TestNoCallIsSignedOnASimulationThatAnotherSpoilt(t *testing.T) {
+	const ample, guess = 16_000_000, 140_000
+	usual, burner := chain.Run{Succeeded: true, GasUsed: 80_000}, chain.Run{GasUsed: ample}
+	for name, c := range map[string]struct {
+		answer chain.Answer
+		sign   bool
+	}{
+		"nothing spoilt it":        {chain.Answer{Runs: []chain.Run{burner, burner, usual, usual}}, true},
+		"it was refused":           {chain.Answer{Limit: chain.BadSeries}, false},
+		"it was not answered":      {chain.Answer{}, false},
+		"others used up the gas":   {chain.Answer{Runs: []chain.Run{burner, burner, burner, usual}}, false},
+		"no endpoint can simulate": {chain.Answer{Limit: chain.NoMethod}, true},
+	} {
+		var plan Plan
+		sizing, last := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: ample}, Most: ample}}, 0
+		for range 4 {
+			last = sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: guess}, 0)
+		}
+		trial := Trial{Data: []byte{1}, Estimate: usual.GasUsed, Tried: guess}
+		sizing.Fill(&trial, last, []chain.Answer{c.answer, c.answer})
+		if _, sign := sizing.Limit(trial); sign != c.sign {
+			t.Errorf("%s: signing it is %v", name, sign)
+		}
+	}
+}
+
+func TestACallThatComesBackIsSimulatedAlone(t *testing.T) {
+	var plan Plan
+	sizing := Sizing{Gas: Gas{Head: &chain.Head{}}}
+	for _, own := range []bool{false, true, false} {
+		sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, OwnGas: own}, 0)
+	}
+	if q := plan.Queries; len(q) != 4 || len(q[0].Series.Calls) != 2 || len(q[2].Series.Calls) != 1 {
+		t.Errorf("%+v", q)
 	}
 }
 

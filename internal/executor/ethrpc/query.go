@@ -38,7 +38,10 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 	switch {
 	case refused != nil:
 		*a = chain.Answer{Detail: refused.reason()}
-		if a.Status, a.Limit = refused.meaning(q); a.Status == chain.Unknown {
+		if a.Status, a.Limit = refused.meaning(q); q.Kind == chain.Simulate && a.Limit == 0 && refused.limit() == nil {
+			a.Limit = chain.BadSeries
+			return nil // The endpoint is not at fault.
+		} else if a.Status == chain.Unknown {
 			return refused
 		}
 	case q.Kind == chain.Call:
@@ -49,7 +52,9 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 		*a = chain.Answer{Status: chain.Answered, Number: d.amount(result)}
 	}
 	if d.err != nil {
-		*a = chain.Answer{Detail: d.err.Error()}
+		if *a = (chain.Answer{Detail: d.err.Error()}); q.Kind == chain.Simulate {
+			a.Limit = chain.BadSeries
+		}
 	}
 	return d.err
 }

@@ -8,15 +8,20 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
+// series leaves the next block empty. While anvil adds that block it answers for its parent from its
+// state, in which work that a contract does once a block is already done.
 func (r *request) series(s *chain.Series, at order.BlockRef) {
 	r.method("eth_simulateV1").text(`{"blockStateCalls":[`)
-	for i := range s.Calls {
+	for i := range uint64(len(s.Calls) + 1) {
 		if i > 0 {
 			r.text(",")
 		}
 		// Unless it is told the number, anvil runs the first in the block that it starts from.
-		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + uint64(i)).text(`,"time":`).quantity(s.Start + uint64(i))
-		r.text(`},"calls":[`).call(&s.Calls[i]).text("]}")
+		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + i).text(`,"time":`).quantity(s.Start + i).text(`},"calls":[`)
+		if i > 0 {
+			r.call(&s.Calls[i-1])
+		}
+		r.text("]}")
 	}
 	r.text("]}").pin(at.Hash)
 }
@@ -30,9 +35,9 @@ func (r *request) slotPrice(at order.BlockRef) {
 	r.method("eth_call").text(`{"data":`).hex(slotPricer).text(`,"gas":`).quantity(gas).text("}").pin(at.Hash)
 }
 
-func (d *decoder) runs(blocks *fastjson.Value, count int) []chain.Run {
-	runs := make([]chain.Run, 0, count)
-	for _, block := range blocks.GetArray() {
+func (d *decoder) runs(result *fastjson.Value, count int) []chain.Run {
+	runs, blocks := make([]chain.Run, 0, count), result.GetArray()
+	for _, block := range blocks[min(1, len(blocks)):] {
 		call := block.Get("calls", "0")
 		runs = append(runs, chain.Run{Succeeded: d.uint64(call.Get("status")) == 1, GasUsed: d.uint64(call.Get("gasUsed"))})
 	}

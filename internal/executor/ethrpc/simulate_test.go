@@ -5,8 +5,13 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
+	"github.com/ethereum/go-ethereum/ethclient"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 func TestTheSlotPricerMatchesItsSource(t *testing.T) {
@@ -15,5 +20,23 @@ func TestTheSlotPricerMatchesItsSource(t *testing.T) {
 		Push(0).Op(vm.MSTORE).Return(0, common.HashLength).Bytes()
 	if !bytes.Equal(slotPricer, want) {
 		t.Errorf("slotPricer should be %x", want)
+	}
+}
+
+// Asked for the newest block while it adds the next, anvil answers from the state of the next. A node
+// whose contract already holds the next block's number is in that state for good.
+func TestASimulationShowsWorkThatIsDoneOnceABlock(t *testing.T) {
+	node, upkeep := startAnvil(t), common.Address{0xcc}
+	control := must.Get(ethclient.Dial(node.url)).Client()
+	must.Do(t, control.Call(nil, "anvil_setCode", upkeep, hexutil.Bytes(program.New().Op(vm.NUMBER).Push(0).Op(vm.SSTORE).Bytes())))
+	node.mine()
+	must.Do(t, control.Call(nil, "anvil_setStorageAt", upkeep, common.Hash{}, common.Hash{31: 2}))
+	c := start(t, profileOf(node.chainID), node.url)
+	head := c.headAt(t, 1)
+	series := &chain.Series{Start: head.Time + 1, Calls: []chain.Query{{From: testSigner, Gas: 100_000}}}
+	series.Calls[0].Call.To = upkeep
+	const withAWrite = 26_000
+	if got := c.Read(t.Context(), head.BlockRef, []chain.Query{{Kind: chain.Simulate, Series: series}})[0]; len(got.Runs) != 1 || got.Runs[0].GasUsed < withAWrite {
+		t.Fatalf("%+v", got)
 	}
 }

@@ -150,7 +150,7 @@ func (l *Lane) check(work *wire.Work) {
 	for i, item := range work.Items {
 		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
 		if item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
-			in.places[i] = in.sizing.Add(&j.plan, l.state.ID.Signer, item.Spec.Call, item.Gas, l.cfg.Profile.NextTime(j.head.Time))
+			in.places[i] = in.sizing.Add(&j.plan, l.state.ID.Signer, &item, l.cfg.Profile.NextTime(j.head.Time))
 		}
 	}
 	l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
