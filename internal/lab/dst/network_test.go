@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -192,10 +193,11 @@ type leaderLink struct {
 	report  func()
 	lastID  uint64
 	waiting map[uint64]func(*wire.Reply)
+	memory  *witness.Memory
 }
 
 func newLeaderLink(p *process, listen func(*wire.Message)) *leaderLink {
-	l := &leaderLink{listen: listen, waiting: map[uint64]func(*wire.Reply){}}
+	l := &leaderLink{listen: listen, waiting: map[uint64]func(*wire.Reply){}, memory: witness.NewMemory()}
 	l.report = func() { l.send(&wire.Message{Report: p.report()}) }
 	p.every(wire.ReportPeriod, l.report)
 	for _, s := range p.w.stores {
@@ -216,7 +218,8 @@ func (l *leaderLink) receive(from *end, m *wire.Message) {
 	case m.Leader != nil:
 		l.announce(from, m.Leader)
 	case from == l.leader && m.Commit != nil:
-		from.owner.witnessed = *m.Commit
+		l.memory.Remember(m.Commit)
+		from.owner.witnessed = *l.memory.Last()
 	case from == l.leader:
 		l.listen(m)
 	}

@@ -216,3 +216,33 @@ func TestADeposedLeaderThatHearsOfLaterCommitsRaisesNoAlarm(t *testing.T) {
 		w.confirms(w.submitPlain(c, 1)...)
 	})
 }
+
+// A partition holds up all that one leader says to a signer, until a later leader has come and gone.
+func TestADeposedLeadersLateMessagesMakeNoWitnessForget(t *testing.T) {
+	scenario(t, publicPool, func(w *world, _ *modelChain) {
+		signer := w.signers[0]
+		for _, s := range w.followers() {
+			s.cutFrom[signer] = true
+		}
+		first := w.leader()
+		first.kill()
+		w.await("a second leader", func() bool { return w.leader() != nil })
+		deposed := w.leader()
+		first.start()
+		w.run(1500 * time.Millisecond)
+		m := w.mark()
+		deposed.powerOff()
+		for _, s := range w.stores {
+			s.cutFrom[signer] = s == deposed
+		}
+		for _, e := range w.ends {
+			w.after(0, e.flush)
+		}
+		w.await("a commit of a third", func() bool { return w.witnessedSince(m) })
+		w.leader().kill()
+		w.run(10 * time.Millisecond)
+		w.mendNetwork()
+		w.run(10 * time.Millisecond)
+		require(w.witnessedSince(m), "the signer has gone back to entry %d", signer.witnessed.Index)
+	}, func(w *world) { w.signerCount = 1 })
+}

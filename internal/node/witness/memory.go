@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -15,10 +16,16 @@ import (
 // syncPeriod is how much of a signer's memory a power cut can take. A crash of its process takes none.
 const syncPeriod = time.Second
 
-// Memory is the last commit that one shard's leaders showed a node. It is safe for concurrent use.
+// Memory is the latest commit that one shard's leaders showed a node. It is safe for concurrent use.
 type Memory struct {
 	last    atomic.Pointer[wire.Commit]
 	changed chan struct{}
+	// shown means that last came from a leader, not from the disk.
+	shown bool
+}
+
+func precedes(a, b *wire.Commit) bool {
+	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Index, b.Index)) < 0
 }
 
 // NewMemory returns an empty memory.
@@ -31,8 +38,15 @@ func NewMemory() *Memory {
 // Last returns the node's attestation, which nobody may change.
 func (m *Memory) Last() *wire.Commit { return m.last.Load() }
 
-// Remember replaces the commit. A leader shows one only once it has dealt with the node's attestation.
+// Remember keeps a commit that a leader has shown, unless it has been shown a later one: a deposed leader's
+// messages may arrive after its successor's. Any commit replaces one that was loaded, which may be torn or of
+// another cluster, since a leader shows one only once it has dealt with the node's attestation.
+// Calls must not overlap.
 func (m *Memory) Remember(commit *wire.Commit) {
+	if m.shown && precedes(commit, m.Last()) {
+		return
+	}
+	m.shown = true
 	m.last.Store(commit)
 	select {
 	case m.changed <- struct{}{}:

@@ -61,7 +61,7 @@ func (p *Panel) Hear(who pki.Identity, commit wire.Commit, now time.Duration) {
 		return
 	}
 	// An executor that restarts has forgotten what it said, and that may not have been judged yet.
-	if former := &p.heard[i].Commit; cmp.Or(cmp.Compare(commit.Generation, former.Generation), cmp.Compare(commit.Index, former.Index)) >= 0 {
+	if former := &p.heard[i].Commit; !precedes(&commit, former) {
 		*former = commit
 	}
 }

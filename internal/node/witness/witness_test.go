@@ -105,3 +105,13 @@ func TestAMemoryOutlastsItsProcess(t *testing.T) {
 		t.Errorf("a spoilt file gave %+v", m.Last())
 	}
 }
+
+func TestAMemoryNeverGoesBack(t *testing.T) {
+	m := NewMemory()
+	for _, commit := range []wire.Commit{{Index: 9}, {Generation: 1, Index: 5}, {Index: 20}, {Generation: 1, Index: 4}} {
+		m.Remember(&commit)
+	}
+	if last := m.Last(); last.Generation != 1 || last.Index != 5 {
+		t.Errorf("it holds %+v", last)
+	}
+}
