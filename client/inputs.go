@@ -28,6 +28,8 @@ type AdoptInput struct {
 // DismissInput is the body of POST /v1/recovery/dismiss.
 type DismissInput struct {
 	TxHashes []common.Hash `json:"tx_hashes" jsonschema:"required,maxItems=1000"`
+	// AcceptRisk must be how many of them are risky, unless none is. If one was an order's, that order can trade twice.
+	AcceptRisk uint64 `json:"accept_risk,omitzero" jsonschema:"maximum=1000000000"`
 }
 
 // ResumeInput is the body of POST /v1/recovery/resume.
@@ -40,4 +42,6 @@ type ResumeInput struct {
 type ReleaseInput struct {
 	Prefix *string `json:"prefix,omitzero" jsonschema:"format=name"`
 	All    bool    `json:"all,omitzero"`
+	// AcceptRisk must be how many orders it frees, unless none. One whose cancellation was lost will run.
+	AcceptRisk uint64 `json:"accept_risk,omitzero" jsonschema:"maximum=1000000000"`
 }

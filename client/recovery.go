@@ -49,6 +49,8 @@ type ShardRecovery struct {
 	// KnownUntil is when the newest order that it kept was accepted. Later orders are lost.
 	KnownUntil time.Time      `json:"known_until,omitzero"`
 	Lanes      []LaneRecovery `json:"lanes"`
+	// Generation changes if the shard goes back in time again. Clients must then replay again.
+	Generation uint64 `json:"generation"`
 }
 
 // LaneRecovery is one lane's part in a recovery.
@@ -74,10 +76,17 @@ type Outside struct {
 	BlockNumber uint64         `json:"block_number"`
 	Final       bool           `json:"final"`
 	Reverted    bool           `json:"reverted"`
-	// Keys are the first few whose call it made.
-	Keys []string `json:"keys" jsonschema:"format=key"`
+	// Keys are the likeliest few whose call it made, those that were due first. MoreKeys counts the rest.
+	Keys     []string `json:"keys" jsonschema:"format=key"`
+	MoreKeys int      `json:"more_keys"`
 	// Unique means that one key has this call, and no other outside transaction could be that key's.
 	Unique bool `json:"unique"`
+	// InTurn means that the keys differ only in their times, as a TWAP's slices do, and that it was the first one's turn.
+	InTurn bool `json:"in_turn"`
+	// Unreplayed means that no client has replayed some of its keys, so the right one may be missing too.
+	Unreplayed bool `json:"unreplayed"`
+	// Risky means that it succeeded and could be an order's, which would trade twice if it were dismissed.
+	Risky bool `json:"risky"`
 }
 
 // OutsidePage answers GET /v1/recovery/transactions.
@@ -89,8 +98,9 @@ type OutsidePage struct {
 
 // Adoption says that an outside transaction was a key's.
 type Adoption struct {
-	Key    string      `json:"key" jsonschema:"required,format=key"`
-	TxHash common.Hash `json:"tx_hash" jsonschema:"required"`
+	Key string `json:"key" jsonschema:"required,format=key"`
+	// TxHash may be left out. The key then gets a transaction that made its call while it was due.
+	TxHash common.Hash `json:"tx_hash,omitzero"`
 	// OtherCall allows it although the key is only known with other calls.
 	OtherCall bool `json:"other_call,omitzero"`
 }
@@ -135,9 +145,10 @@ func (c *Client) Adopt(ctx context.Context, adoptions []Adoption) (*Resolutions,
 	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/adopt", AdoptInput{Adoptions: adoptions})
 }
 
-// Dismiss declares that transactions were no order's. It takes up to MaxBatch.
-func (c *Client) Dismiss(ctx context.Context, hashes []common.Hash) (*Resolutions, error) {
-	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/dismiss", DismissInput{TxHashes: hashes})
+// Dismiss declares that transactions were no order's. It takes up to MaxBatch. The error is ErrConflict
+// unless acceptRisk is the number of them that are Risky.
+func (c *Client) Dismiss(ctx context.Context, hashes []common.Hash, acceptRisk int) (*Resolutions, error) {
+	return change[Resolutions](ctx, c, http.MethodPost, "/v1/recovery/dismiss", DismissInput{TxHashes: hashes, AcceptRisk: uint64(acceptRisk)})
 }
 
 // Resume ends the recovery. The error is ErrConflict, with the reason, while that is not safe.
@@ -145,14 +156,15 @@ func (c *Client) Resume(ctx context.Context, acceptUnwatched bool) (*Recovery, e
 	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/resume", ResumeInput{AcceptUnwatched: acceptUnwatched})
 }
 
-// Release frees the held orders whose keys start with prefix, which must not be empty.
-func (c *Client) Release(ctx context.Context, prefix string) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", ReleaseInput{Prefix: &prefix})
+// Release frees the held orders whose keys start with prefix, which must not be empty. Any of them may have
+// been cancelled in the lost history, so the error is ErrConflict unless acceptRisk is their number.
+func (c *Client) Release(ctx context.Context, prefix string, acceptRisk int) (*Recovery, error) {
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", ReleaseInput{Prefix: &prefix, AcceptRisk: uint64(acceptRisk)})
 }
 
-// ReleaseAll frees every held order.
-func (c *Client) ReleaseAll(ctx context.Context) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", ReleaseInput{All: true})
+// ReleaseAll is Release for every held order.
+func (c *Client) ReleaseAll(ctx context.Context, acceptRisk int) (*Recovery, error) {
+	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", ReleaseInput{All: true, AcceptRisk: uint64(acceptRisk)})
 }
 
 // recovering reports whether a problem will last until an operator ends a recovery. Asking again at

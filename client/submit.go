@@ -120,16 +120,24 @@ func (c *Client) SubmitBatch(ctx context.Context, orders []Request) ([]Result, e
 // SubmitEncodedBatch is SubmitBatch for orders that are already JSON.
 func (c *Client) SubmitEncodedBatch(ctx context.Context, orders []Encoded) ([]Result, error) {
 	results := make([]Result, len(orders))
-	var part []*item
-	var size int
+	open := make([]*item, len(orders))
 	for i, order := range orders {
-		results[i].Key = order.Key
-		part, size = append(part, &item{Encoded: order, result: &results[i]}), size+len(order.JSON)
-		if i+1 == len(orders) || len(part) == MaxBatch || size+len(orders[i+1].JSON) > maxBatchBytes {
-			for batch := (&call{Client: c}); len(part) > 0; {
-				part = batch.submit(ctx, part)
+		results[i].Key, open[i] = order.Key, &item{Encoded: order, result: &results[i]}
+	}
+	// Every order is sent before any is sent again, so that a lasting refusal keeps no other from being heard.
+	for retries := (&call{Client: c}); len(open) > 0; {
+		var again []*item
+		var last *Try
+		for start, size, i := 0, 0, 0; i < len(open); i++ {
+			if size += len(open[i].JSON); i+1 == len(open) || i+1-start == MaxBatch || size+len(open[i+1].JSON) > maxBatchBytes {
+				left, answer := retries.sendPart(ctx, open[start:i+1])
+				if again, start, size = append(again, left...), i+1, 0; len(left) > 0 {
+					last = answer
+				}
 			}
-			size = 0
+		}
+		if open = again; last != nil {
+			retries.failed(last)
 		}
 	}
 	var first error
@@ -150,7 +158,15 @@ type item struct {
 }
 
 // submit sends items as one request, and returns those that must be sent again.
-func (c *call) submit(ctx context.Context, items []*item) (again []*item) {
+func (c *call) submit(ctx context.Context, items []*item) []*item {
+	again, answer := c.sendPart(ctx, items)
+	if len(again) > 0 {
+		c.failed(answer)
+	}
+	return again
+}
+
+func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answer *Try) {
 	keys := make([]string, len(items))
 	bodies := make([][]byte, len(items))
 	for i, it := range items {
@@ -177,10 +193,7 @@ func (c *call) submit(ctx context.Context, items []*item) (again []*item) {
 			close(it.done)
 		}
 	}
-	if len(again) > 0 {
-		c.failed(end.answer)
-	}
-	return again
+	return again, end.answer
 }
 
 func (it *item) settle(result Result) bool {

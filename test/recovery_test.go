@@ -7,8 +7,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
@@ -109,7 +112,7 @@ func TestAKeyThatRanAfterASnapshotDoesNotRunAgain(t *testing.T) {
 	c.step(false, "fence has not been started", "resume")
 	c.step(true, "Wait until", "fence")
 	c.awaitAdvice("adopt --unique")
-	c.step(true, "ambiguous", "list")
+	c.step(true, "in turn", "list")
 	c.step(true, "20 done", "adopt", "--unique")
 	c.step(true, "0 done", "dismiss", "--unmatched")
 	c.step(false, "no such outside transaction", "adopt", "typo", hashes[c.keys[0]])
@@ -157,7 +160,8 @@ func TestAStopThatWasCancelledAfterASnapshotDoesNotTrade(t *testing.T) {
 	c.step(true, "Wait until", "fence")
 	c.awaitAdvice("recover resume")
 	c.step(true, "recover release", "resume")
-	c.step(true, "Released", "release", "--prefix", "rel")
+	c.step(false, "--accept-risk 2", "release", "--all")
+	c.step(true, "Released", "release", "--prefix", "rel", "--accept-risk", "1")
 	c.finish()
 	c.fails("replayed", "cancelled")
 	if o := c.order("forgotten"); !o.Held || o.State != client.Waiting {
@@ -187,4 +191,58 @@ func TestAnOperatorAdoptsAnOutsideTransactionAndBeginsARecovery(t *testing.T) {
 	c.crashPrice()
 	c.confirm(c.trade("after"))
 	c.finish()
+}
+
+// The operator takes every step that asks no question, first with nothing replayed and then by the book.
+func TestNoDefaultStepDoublesATradeOrRunsACancelledOrder(t *testing.T) {
+	t.Parallel()
+	c := startToRollBack(t, 2)
+	stop, kept := c.stopAtZero("cancelled"), c.stopAtZero("kept")
+	must.Get(c.api.Submit(c.ctx(), &stop))
+	c.submit(kept)
+	rollBack := c.snapshot()
+	must.Get(c.api.Cancel(c.ctx(), stop.Key))
+	twap := c.trades("{twap}", 60)
+	for i := range twap {
+		// The last three in the order of their keys are due, and the others never will be.
+		twap[i].Data, twap[i].NotBefore = twap[0].Data, time.Now().Add(time.Duration(57-i)*time.Hour)
+		twap[i].ExpiresAt = twap[i].NotBefore.Add(24 * time.Hour)
+	}
+	must.Get(c.api.SubmitBatch(c.ctx(), twap[:57]))
+	lost := append(c.trades("lost", 5), twap[57:]...)
+	c.confirm(lost...)
+	fills := c.fills()
+	rollBack()
+	c.crashPrice()
+
+	c.awaitAdvice("Shard 1 is halted")
+	c.step(true, "adopt --unique", "fence", "--wait")
+	c.step(true, "0 done", "adopt", "--unique", "--in-turn")
+	c.step(false, "--accept-risk 8", "dismiss", "--unmatched")
+	c.step(false, "outside transactions", "resume")
+	c.step(false, "would run", "release", "--all")
+
+	heard, done := make(chan struct{}), make(chan []client.Result)
+	history := client.History{Orders: slices.Concat(lost, twap[:57], []client.Request{stop, kept}), Cancelled: []string{stop.Key}}
+	history.OnHeard = sync.OnceFunc(func() { close(heard) })
+	go func() {
+		results, err := c.api.Replay(t.Context(), history)
+		if history.OnHeard(); err != nil {
+			t.Error(err)
+		}
+		done <- results
+	}()
+	<-heard
+	c.step(true, "(and 52 more)", "list")
+	c.step(true, "8 done", "adopt", "--unique", "--in-turn")
+	c.step(true, "", "resume")
+	for i, result := range <-done {
+		if result.Err != nil || (result.Order.AdoptedBy != "") != (i < len(lost)) {
+			t.Errorf("%s: got %+v, %v", result.Key, result.Order, result.Err)
+		}
+	}
+	c.fails(stop.Key, "cancelled")
+	if c.confirm(kept); c.fills() != fills+1 {
+		t.Errorf("there were %d trades, and now are %d", fills, c.fills())
+	}
 }

@@ -88,7 +88,7 @@ func TestCancelledStopsDoNotTradeAfterARollback(t *testing.T) {
 
 	cancel()
 	c.recover()
-	must.Get(c.api.ReleaseAll(c.ctx()))
+	must.Get(c.api.ReleaseAll(c.ctx(), must.Get(c.api.Recovery(c.ctx())).Held))
 	c.keys = []string{kept}
 	c.confirm(c.trade("new"))
 	c.finish()

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -46,13 +48,39 @@ func (c *recoverBeginCommand) Run(ctx context.Context) error {
 
 type recoverFenceCommand struct {
 	Window uint64 `placeholder:"N" help:"Give this if max_in_flight_per_signer was higher in the lost history than it is now."`
+	Wait   bool   `help:"Return only once the no-ops are final."`
 	apiFlags
 }
 
+// fencePoll is how often fence --wait looks.
+const fencePoll = 500 * time.Millisecond
+
 func (c *recoverFenceCommand) Run(ctx context.Context) error {
-	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
-		return api.Fence(ctx, c.Window)
+	return c.withClient(func(api *client.Client) error {
+		for {
+			try, cancel := c.trying(ctx)
+			r, err := api.Fence(try, c.Window)
+			for cancel(); err == nil && c.Wait && r.Next == client.StepSettle; {
+				time.Sleep(fencePoll)
+				r, err = api.Recovery(ctx) // It outlasts an election, or a restart of the cluster.
+			}
+			if err != nil {
+				return err
+			}
+			if !c.Wait || r.Next != client.StepFence {
+				return printAnswer(&c.apiFlags, tables.Recovery, r)
+			}
+			time.Sleep(fencePoll) // The stores have gone back in time again.
+		}
 	})
+}
+
+// plainly leaves only the reason of a step that was refused.
+func plainly[T any](answer *T, err error) (*T, error) {
+	if problem, ok := errors.AsType[*client.Problem](err); ok && errors.Is(err, client.ErrConflict) {
+		return nil, errors.New(problem.Detail)
+	}
+	return answer, err
 }
 
 type recoverResumeCommand struct {
@@ -62,26 +90,23 @@ type recoverResumeCommand struct {
 
 func (c *recoverResumeCommand) Run(ctx context.Context) error {
 	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
-		r, err := api.Resume(ctx, c.AcceptUnwatched)
-		if problem, ok := errors.AsType[*client.Problem](err); ok && errors.Is(err, client.ErrConflict) {
-			return nil, errors.New(problem.Detail)
-		}
-		return r, err
+		return plainly(api.Resume(ctx, c.AcceptUnwatched))
 	})
 }
 
 type recoverReleaseCommand struct {
-	Prefix string `xor:"which" required:"" help:"Release the held orders whose keys start with this."`
-	All    bool   `xor:"which" required:"" help:"Release them all. One whose cancellation was lost, and not replayed, will run."`
+	Prefix     string `xor:"which" required:"" help:"Release the held orders whose keys start with this."`
+	All        bool   `xor:"which" required:"" help:"Release them all."`
+	AcceptRisk uint32 `placeholder:"N" help:"How many there are. One whose cancellation was lost, and not replayed, will run."`
 	apiFlags
 }
 
 func (c *recoverReleaseCommand) Run(ctx context.Context) error {
 	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
 		if c.All {
-			return api.ReleaseAll(ctx)
+			return plainly(api.ReleaseAll(ctx, int(c.AcceptRisk)))
 		}
-		return api.Release(ctx, c.Prefix)
+		return plainly(api.Release(ctx, c.Prefix, int(c.AcceptRisk)))
 	})
 }
 
@@ -129,9 +154,10 @@ func resolveAll[T any](ctx context.Context, f *apiFlags, items []T, send func(co
 
 type recoverAdoptCommand struct {
 	Key       string      `arg:"" optional:"" help:"The order's key."`
-	Hash      common.Hash `arg:"" optional:"" help:"The transaction that ran it."`
-	File      string      `type:"existingfile" placeholder:"CSV" help:"Adopt from your own records: a key and a transaction hash on each line."`
-	Unique    bool        `help:"Adopt every final transaction whose match is unique. Clients must first have submitted all their keys again."`
+	Hash      common.Hash `arg:"" optional:"" help:"The transaction that ran it (default: one that made its call while it was due)."`
+	File      string      `type:"existingfile" placeholder:"CSV" help:"Adopt from your own records: on each line a key that ran, and its transaction's hash if you have it."`
+	Unique    bool        `help:"Adopt every final transaction whose match is unique. Clients must first have replayed."`
+	InTurn    bool        `help:"Adopt for keys that differ only in their times, such as a TWAP's slices, in the order in which they were due. Slices that were due together may swap hashes."`
 	OtherCall bool        `help:"Adopt even if the key is only known with another call, as when a lost revision ran."`
 	apiFlags
 }
@@ -151,10 +177,10 @@ func (c *recoverAdoptCommand) Run(ctx context.Context) error {
 
 func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client) (adoptions []client.Adoption, err error) {
 	switch {
-	case c.Hash != (common.Hash{}) && c.File == "" && !c.Unique:
+	case c.Key != "" && c.File == "" && !c.Unique && !c.InTurn:
 		return []client.Adoption{{Key: c.Key, TxHash: c.Hash}}, nil
-	case c.Key != "" || c.Unique == (c.File != ""):
-		return nil, errors.New("give a key and a transaction hash, or --file, or --unique")
+	case c.Key != "" || (c.Unique || c.InTurn) == (c.File != ""):
+		return nil, errors.New("give a key, or --file, or one or both of --unique and --in-turn")
 	case c.File != "":
 		text, err := textfile.Read(c.File)
 		if err != nil {
@@ -164,16 +190,20 @@ func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client)
 	}
 	all, err := listOutside(ctx, &c.apiFlags, api)
 	for _, tx := range all {
-		if tx.Unique && tx.Final {
+		if tx.Final && (c.Unique && tx.Unique || c.InTurn && tx.InTurn) {
 			adoptions = append(adoptions, client.Adoption{Key: tx.Keys[0], TxHash: tx.TxHash})
 		}
+	}
+	if left := len(all) - len(adoptions); left > 0 && err == nil {
+		fmt.Fprintf(os.Stderr, "%d transactions are left alone; `kestrel recover list` says why.\n", left)
 	}
 	return adoptions, err
 }
 
 type recoverDismissCommand struct {
-	Hashes    []common.Hash `arg:"" optional:"" name:"hash" help:"The transactions. If one did run a key, that key can run again."`
-	Unmatched bool          `help:"Dismiss every final transaction for which no key is suggested."`
+	Hashes     []common.Hash `arg:"" optional:"" name:"hash" help:"The transactions. If one did run a key, that key can run again."`
+	Unmatched  bool          `help:"Dismiss every final transaction for which no key is suggested."`
+	AcceptRisk uint32        `placeholder:"N" help:"How many of them succeeded and could be orders'. Such an order can then trade twice."`
 	apiFlags
 }
 
@@ -182,17 +212,30 @@ func (c *recoverDismissCommand) Run(ctx context.Context) error {
 		return errors.New("give either transaction hashes or --unmatched")
 	}
 	return c.withClient(func(api *client.Client) error {
-		if c.Unmatched {
-			all, err := listOutside(ctx, &c.apiFlags, api)
-			if err != nil {
-				return err
-			}
-			for _, tx := range all {
-				if len(tx.Keys) == 0 && tx.Final {
-					c.Hashes = append(c.Hashes, tx.TxHash)
-				}
+		all, err := listOutside(ctx, &c.apiFlags, api)
+		if err != nil {
+			return err
+		}
+		risky := map[common.Hash]bool{}
+		for _, tx := range all {
+			if risky[tx.TxHash] = tx.Risky; c.Unmatched && len(tx.Keys) == 0 && tx.Final {
+				c.Hashes = append(c.Hashes, tx.TxHash)
 			}
 		}
-		return resolveAll(ctx, &c.apiFlags, c.Hashes, api.Dismiss)
+		slices.SortFunc(c.Hashes, common.Hash.Cmp)
+		c.Hashes = slices.Compact(c.Hashes)
+		atRisk := func(hashes []common.Hash) int {
+			return len(slices.DeleteFunc(slices.Clone(hashes), func(hash common.Hash) bool { return !risky[hash] }))
+		}
+		if n := atRisk(c.Hashes); n > 0 {
+			risk := fmt.Sprintf("%d of these transactions succeeded, and could be orders'. Any such order trades twice if its key is submitted again.", n)
+			if n != int(c.AcceptRisk) {
+				return fmt.Errorf("%s Have every client call replay, and adopt them. If you know that they were no order's, add --accept-risk %d", risk, n)
+			}
+			fmt.Fprintln(os.Stderr, "Warning:", risk)
+		}
+		return resolveAll(ctx, &c.apiFlags, c.Hashes, func(ctx context.Context, batch []common.Hash) (*client.Resolutions, error) {
+			return plainly(api.Dismiss(ctx, batch, atRisk(batch)))
+		})
 	})
 }

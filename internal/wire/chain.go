@@ -108,6 +108,8 @@ type Block struct {
 	Digest    common.Hash
 	// Sole means that the chain has no other endpoint, so the block counts as agreed.
 	Sole bool
+	// Time is its timestamp, in Unix seconds, or zero. Only suggestions for an operator rest on it.
+	Time uint64
 	// Load stays with the follower, which reports it in Observation.Loads.
 	Load *Load `msg:"-"`
 }

@@ -32,6 +32,8 @@ type Recover struct {
 	// Lanes are the configured lanes. The leader sets them.
 	Lanes []LaneWindow
 	By    string
+	// HeldPrefix limits the answer's count of held orders to the keys that have it.
+	HeldPrefix string
 }
 
 // Rollback says that a store has gone back in time.
@@ -51,7 +53,8 @@ type LaneWindow struct {
 
 // Adopt says that an outside transaction was a key's.
 type Adopt struct {
-	Key  string
+	Key string
+	// Hash, if a request leaves it zero, is chosen by the leader among those that made the key's call.
 	Hash common.Hash
 	// OtherCall allows it although the key is only known with other calls.
 	OtherCall bool
@@ -61,6 +64,8 @@ type Adopt struct {
 type ListOutside struct {
 	From  order.Slot
 	Limit int
+	// Hashes, if there are any, are the only ones wanted.
+	Hashes []common.Hash
 }
 
 // Recovery answers a Recover.
@@ -83,6 +88,8 @@ type Recovery struct {
 	Released    int
 	Suggestions []Suggestion
 	More        bool
+	// Generation tells one recovery of a shard from the next.
+	Generation uint64
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.
@@ -120,10 +127,15 @@ type Suggestion struct {
 	Final    bool
 	Reverted bool
 	To       common.Address
-	// Keys holds the first few.
+	// Keys holds the likeliest few, and MoreKeys counts the rest.
 	Keys []string
 	// Unique means that one key has this call, and no other outside transaction could be that key's.
-	Unique bool
+	Unique   bool
+	MoreKeys int
+	// InTurn means that the keys differ only in their times, and that it was the first one's turn.
+	InTurn bool
+	// Unheard means that some of the keys have not been replayed, so it is neither Unique nor InTurn.
+	Unheard bool
 }
 
 // Resolution is what came of adopting or dismissing one transaction.

@@ -292,8 +292,8 @@ func (z Bid) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Ref.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ref")
@@ -322,6 +322,7 @@ func (z *Block) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Sole)
+	o = msgp.AppendUint64(o, z.Time)
 	return
 }
 
@@ -423,6 +424,14 @@ func (z *Block) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Time, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -441,7 +450,7 @@ func (z *Block) Msgsize() (s int) {
 	for za0001 := range z.Receipts {
 		s += z.Receipts[za0001].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize() + msgp.BoolSize
+	s += msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + (*packedHash)(&z.Digest).Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -2852,14 +2861,22 @@ func (z List) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ListOutside) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.From.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "From")
 		return
 	}
 	o = msgp.AppendInt(o, z.Limit)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
+	for za0001 := range z.Hashes {
+		o, err = (*packedHash)(&z.Hashes[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -2888,6 +2905,31 @@ func (z *ListOutside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hashes")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Hashes) >= int(zb0002) {
+			z.Hashes = (z.Hashes)[:zb0002]
+		} else {
+			z.Hashes = make([]common.Hash, zb0002)
+		}
+		for za0001 := range z.Hashes {
+			bts, err = (*packedHash)(&z.Hashes[za0001]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2902,7 +2944,10 @@ func (z *ListOutside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ListOutside) Msgsize() (s int) {
-	s = 1 + z.From.Msgsize() + msgp.IntSize
+	s = 1 + z.From.Msgsize() + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Hashes {
+		s += (*packedHash)(&z.Hashes[za0001]).Msgsize()
+	}
 	return
 }
 
@@ -6607,8 +6652,8 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	if z.Begin == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -6653,14 +6698,11 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.List == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.List.From.MarshalMsg(o)
+		o, err = z.List.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "List", "From")
+			err = msgp.WrapError(err, "List")
 			return
 		}
-		o = msgp.AppendInt(o, z.List.Limit)
 	}
 	o = msgp.AppendUint64(o, z.Window)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lanes)))
@@ -6675,6 +6717,7 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Lanes[za0003].Window)
 	}
 	o = msgp.AppendString(o, z.By)
+	o = msgp.AppendString(o, z.HeldPrefix)
 	return
 }
 
@@ -6877,36 +6920,10 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.List == nil {
 				z.List = new(ListOutside)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.List.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "List")
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = z.List.From.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "List", "From")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.List.Limit, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "List", "Limit")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -6920,35 +6937,35 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lanes")
 			return
 		}
-		if zb0007 > z120873c7limitArrays {
+		if zb0006 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Lanes) >= int(zb0007) {
-			z.Lanes = (z.Lanes)[:zb0007]
+		if cap(z.Lanes) >= int(zb0006) {
+			z.Lanes = (z.Lanes)[:zb0006]
 		} else {
-			z.Lanes = make([]LaneWindow, zb0007)
+			z.Lanes = make([]LaneWindow, zb0006)
 		}
 		for za0003 := range z.Lanes {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lanes", za0003)
 				return
 			}
-			for zb0008 > 0 {
+			for zb0007 > 0 {
 				bts, err = z.Lanes[za0003].Lane.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lanes", za0003, "Lane")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Lanes[za0003].Window, bts, err = msgp.ReadUint64Bytes(bts)
@@ -6956,10 +6973,10 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Lanes", za0003, "Window")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -6974,6 +6991,14 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.By, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "By")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.HeldPrefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "HeldPrefix")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7016,21 +7041,21 @@ func (z *Recover) Msgsize() (s int) {
 	if z.List == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + z.List.From.Msgsize() + msgp.IntSize
+		s += z.List.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0003 := range z.Lanes {
 		s += 1 + z.Lanes[za0003].Lane.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.StringPrefixSize + len(z.By)
+	s += msgp.StringPrefixSize + len(z.By) + msgp.StringPrefixSize + len(z.HeldPrefix)
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendBool(o, z.Active)
 	o = msgp.AppendString(o, z.Cause)
 	o, err = z.BeganAt.MarshalMsg(o)
@@ -7073,6 +7098,7 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.More)
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -7278,6 +7304,14 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7304,7 +7338,7 @@ func (z *Recovery) Msgsize() (s int) {
 	for za0003 := range z.Suggestions {
 		s += z.Suggestions[za0003].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -9717,8 +9751,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Suggestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -9742,6 +9776,9 @@ func (z *Suggestion) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Keys[za0001])
 	}
 	o = msgp.AppendBool(o, z.Unique)
+	o = msgp.AppendInt(o, z.MoreKeys)
+	o = msgp.AppendBool(o, z.InTurn)
+	o = msgp.AppendBool(o, z.Unheard)
 	return
 }
 
@@ -9835,6 +9872,30 @@ func (z *Suggestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.MoreKeys, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MoreKeys")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.InTurn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InTurn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unheard, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unheard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9853,7 +9914,7 @@ func (z *Suggestion) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

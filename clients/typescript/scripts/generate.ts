@@ -9,7 +9,17 @@ const described: Record<string, JSONSchema> = JSON.parse(readFileSync("internal/
   .components.schemas;
 
 /** What the client sends and returns. The types within these follow. */
-const roots = ["OrderInput", "ConditionInput", "Problem", "Event", "CancelSummary", "SettingsInput", "Lane", "Status"];
+const roots = [
+  "OrderInput",
+  "ConditionInput",
+  "Problem",
+  "Event",
+  "CancelSummary",
+  "SettingsInput",
+  "Lane",
+  "Status",
+  "Recovery",
+];
 const renamed: Record<string, string> = { OrderInput: "NewOrder", SettingsInput: "Settings", Event: "OrderEvent" };
 /** The schemas that are not generated: plain values, and those that types.ts declares. */
 const given: Record<string, string> = {

@@ -1,8 +1,9 @@
-import { type BatchResult, type Item, split, submitPart } from "./batch.ts";
+import { type BatchResult, type Item, submitAll } from "./batch.ts";
 import { ConflictError, KestrelError, NotSavedError, UnknownOutcomeError, writeError } from "./errors.ts";
 import { follow } from "./events.ts";
 import { type Ending, Executors, type Request } from "./executors.ts";
 import { encode } from "./json.ts";
+import { type History, replay } from "./replay.ts";
 import { Deadline } from "./time.ts";
 import type {
   Address,
@@ -13,6 +14,7 @@ import type {
   Operated,
   Order,
   OrderEvent,
+  Recovery,
   Settings,
   State,
   Status,
@@ -30,7 +32,7 @@ export interface KestrelConfig {
   token: string;
   /** How long a try may go unanswered before another executor is asked too. Default 250. */
   hedgeAfterMs?: number;
-  /** How long a call keeps retrying. Default 30,000. `wait` and `events` end only with their signal. */
+  /** How long a call keeps retrying. Default 30,000. `wait`, `events` and `replay` end only with their signal. */
   timeoutMs?: number;
 }
 
@@ -59,12 +61,27 @@ export class Kestrel {
   }
 
   /** Saves each order on its own merits. Check every result: it throws only if it could send nothing. */
-  async submitBatch(orders: readonly NewOrder[], { signal }: CallOptions = {}): Promise<BatchResult[]> {
-    const items: Item[] = orders.map((order) => ({ key: order.key, json: encodeOrder(order) }));
-    const deadline = new Deadline(this.#timeoutMs, signal);
-    for (const part of split(items)) await submitPart(this.#executors, part, deadline.signal);
-    deadline.end();
-    return items.flatMap((item) => item.result ?? []);
+  submitBatch(orders: readonly NewOrder[], { signal }: CallOptions = {}): Promise<BatchResult[]> {
+    return this.#submitBatch(orders, this.#timeoutMs, signal);
+  }
+
+  /**
+   * Does a client's whole part in a recovery. It gives the stores the history, waits until the operator has resumed,
+   * and saves the orders that turned out not to have run. There is one result for each order, which for a cancelled or
+   * failed key is that of its cancellation. If it throws, it has not finished: call it again, which is always safe.
+   */
+  replay(history: History, { signal }: CallOptions = {}): Promise<BatchResult[]> {
+    const send = <T>(request: Request) => this.#executors.send<T>(request, signal);
+    return replay(
+      {
+        recovery: async () =>
+          replyOf(await send<Recovery>({ method: "GET", path: "/v1/recovery", patienceMs: bulkPatienceMs })),
+        cancel: async (key) => orderOf(key, await send<Order>({ method: "POST", path: `${orderPath(key)}/cancel` })),
+        submitBatch: (orders) => this.#submitBatch(orders, Infinity, signal),
+      },
+      history,
+      signal,
+    );
   }
 
   /** Returns the order as it is now. An unknown key throws with `problem.code` `not_found`. */
@@ -163,9 +180,13 @@ export class Kestrel {
   }
 
   async #writeOrder(key: string, request: Request, options?: CallOptions): Promise<Order> {
-    const order = replyOf(await this.#send<Order>(request, options), writeError);
-    if (order.key !== key) throw new UnknownOutcomeError({ cause: "the reply is not about this order" });
-    return order;
+    return orderOf(key, await this.#send<Order>(request, options));
+  }
+
+  async #submitBatch(orders: readonly NewOrder[], timeoutMs: number, signal?: AbortSignal): Promise<BatchResult[]> {
+    const items: Item[] = orders.map((order) => ({ key: order.key, json: encodeOrder(order) }));
+    await submitAll(this.#executors, items, timeoutMs, signal);
+    return items.flatMap((item) => item.result ?? []);
   }
 
   #send<T>(request: Request, { signal }: CallOptions = {}): Promise<Ending<T>> {
@@ -177,6 +198,12 @@ export class Kestrel {
 function replyOf<T>(ending: Ending<T>, toError = (fault: Ending<T>) => new KestrelError(fault)): T {
   if (!ending.reply) throw toError(ending);
   return ending.reply;
+}
+
+function orderOf(key: string, ending: Ending<Order>): Order {
+  const order = replyOf(ending, writeError);
+  if (order.key !== key) throw new UnknownOutcomeError({ cause: "the reply is not about this order" });
+  return order;
 }
 
 function encodeOrder(order: NewOrder): string {

@@ -42,9 +42,10 @@ export function writeError(fault: Fault): KestrelError {
   return fault.unsure ? new UnknownOutcomeError(fault) : new NotSavedError(fault);
 }
 
-/** Whether asking again would be pointless. */
+/** Whether asking again would be pointless. `recovering` lasts until an operator ends the recovery. */
 export const isFinal = (problem?: Problem): boolean =>
-  problem !== undefined && problem.status < 500 && problem.status !== 408 && problem.status !== 429;
+  problem !== undefined &&
+  (problem.code === "recovering" || (problem.status < 500 && problem.status !== 408 && problem.status !== 429));
 
 /** A 503 without a code is not believed: a proxy sends one when it loses its backend in the middle of a request. */
 export const mayHaveApplied = ({ status, code }: Problem): boolean => status >= 500 && !(status === 503 && code);

@@ -667,3 +667,77 @@ export interface Status {
    */
   history: Second[];
 }
+
+/**
+ * What a recovery waits for.
+ */
+export type Step = "fence" | "settle" | "adopt" | "resume" | "release" | "none";
+
+/**
+ * One lane's part in a recovery.
+ */
+export interface LaneRecovery {
+  chainId: number;
+  signer: Address;
+  /**
+   * `window` is how many nonces the fence uses up.
+   */
+  window: number;
+  /**
+   * `finalNonce` has to reach `fenceNonce`, which is zero until the fence is started.
+   */
+  finalNonce: number;
+  fenceNonce: number;
+  /**
+   * `unwatched` is why some of the lane's lost transactions cannot be listed, if they cannot.
+   */
+  unwatched?: string;
+}
+
+/**
+ * One shard that has gone back in time.
+ */
+export interface ShardRecovery {
+  shard: number;
+  cause: string;
+  /**
+   * `knownUntil` is when the newest order that it kept was accepted. Later orders are lost.
+   */
+  knownUntil?: Date;
+  lanes: LaneRecovery[];
+  /**
+   * `generation` changes if the shard goes back in time again. Clients must then replay again.
+   */
+  generation: number;
+}
+
+/**
+ * Answers GET /v1/recovery.
+ */
+export interface Recovery {
+  /**
+   * `next` is the step of the least advanced shard, and `advice` says how to take it.
+   */
+  next: Step;
+  advice: string;
+  /**
+   * `shards` are those that have gone back in time and have not resumed.
+   */
+  shards: ShardRecovery[];
+  /**
+   * `outside` counts the outside transactions that are neither adopted nor dismissed.
+   */
+  outside: number;
+  /**
+   * `held` counts the orders that wait to be submitted again or released.
+   */
+  held: number;
+  /**
+   * `replayed` counts the refused submissions, from which keys are suggested.
+   */
+  replayed: number;
+  /**
+   * `released` is how many orders this request released.
+   */
+  released?: number;
+}

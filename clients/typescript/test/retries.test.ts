@@ -198,3 +198,59 @@ test("events resume after the last whole message, from a cut or a silent stream"
     ["", "c0", "c1", "c2"],
   );
 });
+
+const many = Array.from({ length: 1200 }, (_, i) => ({ ...order, key: `k${i}` }));
+const keysOf = ({ body }: Seen): string[] => JSON.parse(body).orders.map(({ key }: NewOrder) => key);
+const answerEach =
+  (answer: (key: string) => object): Step =>
+  (response, request) =>
+    reply(200, { results: keysOf(request).map(answer) })(response, request);
+const recovering = { error: { status: 504, code: "recovering" } };
+
+test("a batch during a recovery is heard whole, and none of it is called unsaved", async (t) => {
+  const { kestrel, seen } = await cluster(t, [answerEach(() => recovering)], { timeoutMs: 5000 });
+  const results = await kestrel.submitBatch(many);
+  assert.equal(results.filter(({ error }) => error instanceof UnknownOutcomeError).length, many.length);
+  assert.equal(seen.flatMap(keysOf).length, many.length);
+});
+
+test("an order that keeps being refused holds up no later part of its batch", async (t) => {
+  let lastHeard = false;
+  const step = answerEach((key) => {
+    lastHeard ||= key === many.at(-1)?.key;
+    return key === "k0" && !lastHeard ? { error: { status: 429, code: "overloaded" } } : { order: { key } };
+  });
+  const { kestrel } = await cluster(t, [step], { timeoutMs: 5000 });
+  for (const { error } of await kestrel.submitBatch(many)) assert.ifError(error);
+});
+
+test("a replay cancels first, starts again with each recovery, and submits only what is wanted at its end", async (t) => {
+  const generations = [1, 1, 1, 2, 2];
+  let generation: number | undefined;
+  const step: Step = (response, request) => {
+    if (request.url === "/v1/recovery") {
+      generation = generations.shift();
+      return reply(200, { shards: generation ? [{ shard: 0, generation }] : [] })(response, request);
+    }
+    if (request.url.endsWith("/cancel")) return reply(200, { key: request.url.split("/")[3] })(response, request);
+    answerEach((key) => (generation ? recovering : { order: { key, state: "queued" } }))(response, request);
+  };
+  const { kestrel, seen } = await cluster(t, [step]);
+  const orders = ["stop", "wanted"].map((key) => ({ ...order, key }));
+  let heard = 0;
+  const results = await kestrel.replay({ orders, cancelled: ["stop"], failed: ["stop"], onHeard: () => heard++ });
+  assert.deepEqual(
+    results.map((result) => result.order),
+    [{ key: "stop" }, { key: "wanted", state: "queued" }],
+  );
+  const writes = seen.filter(({ url }) => url !== "/v1/recovery").map((s) => (s.body ? keysOf(s).join() : "cancel"));
+  assert.equal(writes.join(" "), "cancel wanted stop cancel wanted stop cancel wanted");
+  assert.equal(heard, 2);
+});
+
+test("a replay submits nothing unless its cancellations were taken", async (t) => {
+  const { kestrel, seen } = await cluster(t, [reply(200, { shards: [] }), refuse(403, "forbidden")]);
+  await assert.rejects(kestrel.replay({ orders: [order], cancelled: ["other"], failed: [] }), /forbidden/);
+  await assert.rejects(kestrel.replay({ orders: [order], failed: [] } as never), TypeError);
+  assert.equal(seen.length, 2);
+});

@@ -9,10 +9,12 @@ import (
 	"io"
 	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/client"
 )
 
-// Parse reads CSV with a key and a transaction hash on each line. The first line may be a heading.
+// Parse reads CSV with a key on each line, and its transaction's hash if that is known. The first line may be a heading.
 func Parse(text []byte) (adoptions []client.Adoption, err error) {
 	reader := csv.NewReader(bytes.NewReader(text))
 	reader.FieldsPerRecord = -1
@@ -29,16 +31,18 @@ func Parse(text []byte) (adoptions []client.Adoption, err error) {
 			continue
 		}
 		line, _ := reader.FieldPos(0)
-		if len(fields) != 2 {
-			return nil, fmt.Errorf("line %d: expected a key and a transaction hash, with one comma between them", line)
+		if len(fields) > 2 {
+			return nil, fmt.Errorf("line %d: expected a key, or a key and a transaction hash with one comma between them", line)
 		}
 		// Spaces are a key's own.
-		adoption, hash := client.Adoption{Key: fields[0]}, strings.TrimSpace(fields[1])
-		switch err := adoption.TxHash.UnmarshalText([]byte(hash)); {
-		case err == nil && hash != "":
-			adoptions = append(adoptions, adoption)
-		case !first || !strings.EqualFold(strings.TrimSpace(fields[0]), "key"):
+		adoption, hash := client.Adoption{Key: fields[0]}, strings.TrimSpace(strings.Join(fields[1:], ""))
+		bad := hash != "" && (adoption.TxHash.UnmarshalText([]byte(hash)) != nil || adoption.TxHash == common.Hash{})
+		switch heading := first && strings.EqualFold(strings.TrimSpace(fields[0]), "key") && (bad || hash == ""); {
+		case heading:
+		case bad:
 			return nil, fmt.Errorf("line %d: %q is not a transaction hash, which is 0x and 64 hex digits", line, hash)
+		default:
+			adoptions = append(adoptions, adoption)
 		}
 	}
 }

@@ -26,14 +26,20 @@ func TestParseTakesWhatSpreadsheetsSave(t *testing.T) {
 func TestParseNamesTheLineAtFault(t *testing.T) {
 	good := "k," + common.Hash{1}.Hex() + "\n"
 	for text, want := range map[string]string{
-		"":                  "no transaction",
-		"k,0x12\n":          "line 1",
-		good + "j;0x12\n":   "line 2: expected",
-		good + "j,\n":       "line 2",
-		good + "key,hash\n": "line 2",
+		"":                                "no transaction",
+		"k,0x12\n":                        "line 1",
+		good + "j,0x12,3\n":               "line 2: expected",
+		good + "j," + common.Hash{}.Hex(): "line 2",
+		good + "key,hash\n":               "line 2",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", text, err, want)
 		}
+	}
+}
+
+func TestParseTakesKeysWithoutHashes(t *testing.T) {
+	if got, err := Parse([]byte("key\na\nb,\n")); err != nil || !slices.Equal(got, []client.Adoption{{Key: "a"}, {Key: "b"}}) {
+		t.Errorf("got %v, %v", got, err)
 	}
 }

@@ -31,7 +31,7 @@ func Recovery(w io.Writer, r *client.Recovery) error {
 			t.row()
 		}
 		if r.Released > 0 {
-			t.row("Released", r.Released)
+			t.row("Released", fmt.Sprint(r.Released, ", of which any that was cancelled in the lost history will run"))
 		}
 		t.row("Outside transactions", r.Outside)
 		t.row("Held orders", r.Held)
@@ -58,10 +58,18 @@ func Outside(w io.Writer, transactions []client.Outside) error {
 			switch {
 			case tx.Unique:
 				match = "unique"
+			case tx.InTurn:
+				match = "in turn"
+			case tx.Unreplayed:
+				match = "not replayed"
 			case len(tx.Keys) == 0:
 				match = "none"
 			}
-			t.row(tx.TxHash, tx.ChainID, tx.Signer, tx.Nonce, tx.To, outcome, match, strings.Join(tx.Keys, " / "))
+			keys := strings.Join(tx.Keys, " / ")
+			if tx.MoreKeys > 0 {
+				keys += fmt.Sprintf(" (and %d more)", tx.MoreKeys)
+			}
+			t.row(tx.TxHash, tx.ChainID, tx.Signer, tx.Nonce, tx.To, outcome, match, keys)
 		}
 	})
 }

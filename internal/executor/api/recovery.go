@@ -10,6 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -28,15 +29,17 @@ var steps = map[wire.RecoveryStep]struct {
 	name   client.Step
 	advice string
 }{
-	wire.StepFence: {client.StepFence, "Make sure that no store of the lost history still runs. Have clients replay their cancellations, cancel the keys that they saw fail, and then submit all their keys again. " +
-		"Run `kestrel recover fence`: it sends no-ops until no lost signature can be mined."},
+	wire.StepFence: {client.StepFence, "Make sure that no store of the lost history still runs, and have every client call `replay`. " +
+		"Run `kestrel recover fence --wait`: it sends no-ops until no lost signature can be mined."},
 	wire.StepSettle: {client.StepSettle, "Wait until every lane is final up to its fence. If one does not advance, check its balance and fee ceilings in `kestrel lanes`. " +
-		"Meanwhile, have clients replay their cancellations, cancel the keys that they saw fail, and then submit all their keys again."},
-	wire.StepAdopt: {client.StepAdopt, "Give each outside transaction to its key; `kestrel recover list` shows them. Use `kestrel recover adopt --file` with your own records, or " +
-		"`kestrel recover adopt --unique` once clients have submitted all their keys again. Use `kestrel recover dismiss` only for one that was no order's."},
-	wire.StepResume:  {client.StepResume, "No key can run twice now. Once clients have replayed their cancellations, run `kestrel recover resume`."},
-	wire.StepRelease: {client.StepRelease, "Orders that were open are held, since their cancellation may have been lost. Have clients submit or cancel each again, or run `kestrel recover release`."},
-	wire.StepNone:    {client.StepNone, "There is nothing to recover."},
+		"Meanwhile, have every client call `replay`."},
+	wire.StepAdopt: {client.StepAdopt, "Once every client's `replay` has been heard, run `kestrel recover adopt --unique --in-turn`. `kestrel recover list` shows what is left. " +
+		"Name its keys with `kestrel recover adopt --file`, and use `kestrel recover dismiss` only for a transaction that was no order's."},
+	wire.StepResume: {client.StepResume, "No lost signature can be mined any more, and no outside transaction is left. Kestrel cannot tell whether every client has replayed. " +
+		"Run `kestrel recover resume`; an open order that nobody has replayed stays held."},
+	wire.StepRelease: {client.StepRelease, "Orders that nobody has replayed are held, since their cancellation may have been lost. " +
+		"Have their clients call `replay`. `kestrel recover release` frees them without that, and then a cancelled one runs."},
+	wire.StepNone: {client.StepNone, "There is nothing to recover."},
 }
 
 const outsideAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
@@ -44,7 +47,7 @@ const outsideAdvice = "If the stores' disks may have been rolled back, run `kest
 
 func recovering() *client.Problem {
 	return problem(client.CodeRecovering, "this key may have run in a transaction that the store does not hold; never use a new key for this order, "+
-		"replay your cancellations, cancel the keys that you saw fail, and send the same request again once the operator has ended the recovery")
+		"and call your client's replay, or send the same request again once the operator has ended the recovery")
 }
 
 // stepShards takes a step on every shard. It fails if any does, since a part would pass for the whole.
@@ -96,7 +99,7 @@ func (x *exchange) sendRecovery(views []*wire.Recovery, refusal *client.Problem)
 }
 
 func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
-	r := client.ShardRecovery{Shard: shard, Cause: view.Cause}
+	r := client.ShardRecovery{Shard: shard, Cause: view.Cause, Generation: view.Generation}
 	if view.KnownUntil != 0 {
 		r.KnownUntil = view.KnownUntil.Std()
 	}
@@ -140,7 +143,20 @@ func (s *server) release(x *exchange) *client.Problem {
 	case input.All == (input.Prefix != nil):
 		return problem(client.CodeMissingField, "give either a prefix or all")
 	}
-	return x.sendRecovery(s.changeShards(x, wire.Recover{Release: cmp.Or(input.Prefix, new(""))}))
+	prefix := cmp.Or(input.Prefix, new(""))
+	views, refusal := s.stepShards(x, wire.Recover{HeldPrefix: *prefix})
+	if refusal != nil {
+		return refusal
+	}
+	held := 0
+	for _, view := range views {
+		held += view.Held
+	}
+	if held > 0 && uint64(held) != input.AcceptRisk {
+		return problem(client.CodeConflict, "no client has replayed %d of these orders. Any that was cancelled in the lost history would run. "+
+			"Have their clients call replay, or take the risk with --accept-risk %[1]d (accept_risk in the API)", held)
+	}
+	return x.sendRecovery(s.changeShards(x, wire.Recover{Release: prefix}))
 }
 
 func (s *server) adopt(x *exchange) *client.Problem {
@@ -151,7 +167,7 @@ func (s *server) adopt(x *exchange) *client.Problem {
 	step := wire.Recover{Adopt: convertEach(input.Adoptions, func(a *client.Adoption) wire.Adopt {
 		return wire.Adopt{Key: a.Key, Hash: a.TxHash, OtherCall: a.OtherCall}
 	})}
-	return s.resolve(x, step, "the key's shard has no such outside transaction", func(i int) client.Unresolved {
+	return s.resolve(x, step, "the key's shard has no such outside transaction, or none that only this key's known call explains", func(i int) client.Unresolved {
 		return client.Unresolved{Key: step.Adopt[i].Key, TxHash: step.Adopt[i].Hash}
 	})
 }
@@ -161,10 +177,33 @@ func (s *server) dismiss(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
+	views, refusal := s.stepShards(x, wire.Recover{List: &wire.ListOutside{Hashes: input.TxHashes, Limit: outsidePage}})
+	if refusal != nil {
+		return refusal
+	}
+	risky := map[common.Hash]bool{}
+	for _, view := range views {
+		for _, tx := range view.Suggestions {
+			if s.risky(&tx) && slices.Contains(input.TxHashes, tx.Hash) {
+				risky[tx.Hash] = true
+			}
+		}
+	}
+	if len(risky) > 0 && uint64(len(risky)) != input.AcceptRisk {
+		return problem(client.CodeConflict, "%d of these transactions succeeded, and could be orders'. Any such order would trade twice. "+
+			"Have every client call replay and adopt them, or take the risk with accept_risk = %[1]d", len(risky))
+	}
 	step := wire.Recover{Dismiss: input.TxHashes}
 	return s.resolve(x, step, "there is no such outside transaction; it may have been dealt with already", func(i int) client.Unresolved {
 		return client.Unresolved{TxHash: step.Dismiss[i]}
 	})
+}
+
+// risky reports whether a transaction could be an order's trade. The store keeps only its address, so the policy is not asked about its data.
+func (s *server) risky(tx *wire.Suggestion) bool {
+	chain := s.Node.Current().Chain(tx.Slot.Lane.ChainID)
+	allowed := chain == nil || slices.ContainsFunc(chain.Policy.Allow, func(a policy.Allow) bool { return a.To == tx.To })
+	return !tx.Reverted && (allowed || len(tx.Keys) > 0)
 }
 
 // resolve reports for each transaction what the shard that knows it did.
@@ -220,7 +259,8 @@ func (s *server) outside(x *exchange) *client.Problem {
 		last = tx.Slot
 		page.Transactions = append(page.Transactions, client.Outside{
 			TxHash: tx.Hash, ChainID: last.Lane.ChainID, Signer: last.Lane.Signer, Nonce: uint64(last.Nonce), To: tx.To,
-			BlockNumber: tx.Block, Final: tx.Final, Reverted: tx.Reverted, Keys: tx.Keys, Unique: tx.Unique,
+			BlockNumber: tx.Block, Final: tx.Final, Reverted: tx.Reverted, Keys: tx.Keys, MoreKeys: tx.MoreKeys,
+			Unique: tx.Unique, InTurn: tx.InTurn, Unreplayed: tx.Unheard, Risky: s.risky(&tx),
 		})
 	}
 	if more || len(all) > outsidePage {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -93,5 +95,76 @@ func TestAReplayOfManyBatchesIsHeardWhole(t *testing.T) {
 	}
 	if heard.Load() <= int64(len(orders)) {
 		t.Errorf("the store heard %d submissions", heard.Load())
+	}
+}
+
+func TestARiskyStepMustNameHowManyItConcerns(t *testing.T) {
+	r := newRig(t, 2)
+	var taken atomic.Int64
+	allowed := common.HexToAddress(contract)
+	slot := order.Slot{Lane: order.LaneID{ChainID: 9001}}
+	trade, reverted, foreign, matched := common.Hash{1}, common.Hash{2}, common.Hash{3}, common.Hash{4}
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		step := request.Recover
+		view := &wire.Recovery{Next: wire.StepRelease, Held: 2 - len(step.HeldPrefix), Resolutions: make([]wire.Resolution, len(step.Dismiss))}
+		if step.Release != nil || step.Dismiss != nil {
+			taken.Add(1)
+		}
+		if step.List != nil && shard == 1 {
+			view.Suggestions = []wire.Suggestion{
+				{Slot: slot, Hash: trade, To: allowed}, {Slot: slot, Hash: reverted, To: allowed, Reverted: true},
+				{Slot: slot, Hash: foreign}, {Slot: slot, Hash: matched, Keys: []string{"k"}},
+			}
+		}
+		return &wire.Reply{Recovery: view}
+	})
+	dismiss := func(a, b common.Hash, risk int) string {
+		return fmt.Sprintf(`{"tx_hashes":["%s","%s"],"accept_risk":%d}`, a, b, risk)
+	}
+	for _, c := range []struct{ step, body, refusal string }{
+		{"release", `{"all":true}`, "--accept-risk 4"},
+		{"release", `{"all":true,"accept_risk":5}`, "would run"},
+		{"release", `{"all":true,"accept_risk":4}`, ""},
+		{"release", `{"prefix":"a","accept_risk":2}`, ""},
+		{"release", `{"prefix":"ab"}`, ""},
+		{"dismiss", dismiss(trade, matched, 0), "accept_risk = 2"},
+		{"dismiss", dismiss(trade, foreign, 2), "trade twice"},
+		{"dismiss", dismiss(trade, foreign, 1), ""},
+		{"dismiss", dismiss(reverted, foreign, 0), ""},
+	} {
+		if taken.Store(0); c.refusal == "" {
+			r.expect("POST /v1/recovery/"+c.step, c.body, http.StatusOK, "")
+		} else if got := r.expect("POST /v1/recovery/"+c.step, c.body, http.StatusConflict, client.CodeConflict).problem; !strings.Contains(got.Detail, c.refusal) {
+			t.Errorf("%s: got %+v", c.body, got)
+		}
+		if (taken.Load() > 0) != (c.refusal == "") {
+			t.Errorf("%s was taken on %d shards", c.body, taken.Load())
+		}
+	}
+}
+
+func TestARefusedOrderHoldsUpNoLaterPartOfItsBatch(t *testing.T) {
+	r := newRig(t, 1)
+	var lastHeard atomic.Bool
+	orders := make([]client.Encoded, client.MaxBatch+1)
+	for i := range orders {
+		key := fmt.Sprint("k", i)
+		orders[i] = client.Encoded{Key: key, JSON: []byte(orderJSON(key))}
+	}
+	r.play(func(_ int, request *wire.Request) *wire.Reply {
+		results := slices.Repeat([]wire.Result{{Status: wire.Recovering}}, len(request.Submit))
+		for i, s := range request.Submit {
+			if s.Spec.Key == orders[client.MaxBatch].Key {
+				lastHeard.Store(true)
+			} else if s.Spec.Key == "k0" && !lastHeard.Load() {
+				results[i].Status = wire.Overloaded
+			}
+		}
+		return &wire.Reply{Results: results}
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if results, _ := r.client().SubmitEncodedBatch(ctx, orders); results[0].Problem.Code != client.CodeRecovering {
+		t.Errorf("got %+v", results[0])
 	}
 }

@@ -21,6 +21,9 @@ const (
 // inParts cuts each block that has more than size receipts into parts, between signers where it can.
 func inParts(blocks []wire.Block, size int) (parts []wire.Block) {
 	for _, b := range blocks {
+		if b.Load != nil {
+			b.Time = b.Load.Time
+		}
 		all := b.Receipts
 		if len(all) > size {
 			all = slices.SortedStableFunc(slices.Values(all), func(a, b wire.Receipt) int { return a.Signer.Cmp(b.Signer) })

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
@@ -27,7 +26,6 @@ const (
 	restTime = 6 * time.Second
 	tick     = 20 * time.Millisecond
 	traders  = 1000
-	maxCalls = 64
 )
 
 // order is what the exchange knows of one key.
@@ -102,17 +100,6 @@ func (d *drill) cancel(ctx context.Context, o *order) error {
 	return err
 }
 
-func (d *drill) each(ctx context.Context, chosen func(*order) bool, do func(context.Context, *order) error) error {
-	calls, ctx := errgroup.WithContext(ctx)
-	calls.SetLimit(maxCalls)
-	for _, o := range d.orders {
-		if chosen(o) {
-			calls.Go(func() error { return do(ctx, o) })
-		}
-	}
-	return calls.Wait()
-}
-
 // countLost counts the orders that are open again although their cancellation was acknowledged.
 func (d *drill) countLost(ctx context.Context) error {
 	open := map[string]bool{}
@@ -130,8 +117,24 @@ func (d *drill) countLost(ctx context.Context) error {
 	return nil
 }
 
-func (d *drill) replayCancellations(ctx context.Context) error {
-	return d.each(ctx, func(o *order) bool { return o.cancelled }, d.cancel)
+// replay is the exchange's one call. heard is called once only the operator's steps are left.
+func (d *drill) replay(ctx context.Context, heard func()) error {
+	history := client.History{OnHeard: heard}
+	for _, o := range d.orders {
+		if history.Orders = append(history.Orders, o.Request); o.cancelled {
+			history.Cancelled = append(history.Cancelled, o.Key)
+		}
+	}
+	results, err := d.api.Replay(ctx, history)
+	for i, result := range results {
+		o := d.orders[i]
+		o.never = o.never || o.cancelled && result.Status == http.StatusOK
+		d.expect(result.Err == nil || o.cancelled && result.Status == http.StatusConflict, "replaying %s: %v", o.Key, result.Err)
+		if o.acknowledged && !o.cancelled && result.Order != nil && result.Order.AcceptedAt.After(d.restoredAt) {
+			d.Lost++
+		}
+	}
+	return err
 }
 
 // submit sends orders again, and shows each result to note.
@@ -145,14 +148,6 @@ func (d *drill) submit(ctx context.Context, orders []*order, note func(*order, c
 		note(orders[i], result)
 	}
 	return ctx.Err()
-}
-
-func (d *drill) replayKeys(ctx context.Context) error {
-	return d.submit(ctx, d.orders, func(o *order, result client.Result) {
-		if result.Problem != nil && result.Problem.Code == client.CodeRecovering && o.acknowledged && !o.cancelled {
-			d.Lost++
-		}
-	})
 }
 
 // finish submits every key, the cancelled ones too, until its order has ended.

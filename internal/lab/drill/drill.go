@@ -1,8 +1,8 @@
 // Package drill plays an exchange through the loss of its stores' latest history, and judges the
 // outcome from the chains.
 //
-// It trades until something else restores the stores. Its clients then replay their cancellations
-// and all their keys, and its operator takes the steps of the recovery. At last it fires every stop,
+// It trades until something else restores the stores. Its client then makes its one call, Replay,
+// and its operator takes the steps of the recovery. At last it fires every stop,
 // so that one whose cancellation was forgotten would run.
 package drill
 
@@ -12,7 +12,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
@@ -74,6 +77,8 @@ type drill struct {
 	Result
 	api    *client.Client
 	orders []*order
+	// restoredAt is when the recovery was first seen. An acknowledged order that is accepted later had been lost.
+	restoredAt time.Time
 }
 
 // Run trades until the cluster is restored, and returns once every order has ended after that. The
@@ -95,7 +100,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	d.logf("trading: restore the stores now")
 	stop := d.trade(ctx)
 	err = d.await(ctx, func(r *client.Recovery) bool { return len(r.Shards) > 0 })
-	began := time.Now()
+	d.restoredAt = time.Now()
 	stop()
 	if err != nil {
 		return nil, err
@@ -103,7 +108,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := d.recover(ctx); err != nil {
 		return nil, err
 	}
-	d.Seconds = time.Since(began).Seconds()
+	d.Seconds = time.Since(d.restoredAt).Seconds()
 	d.expectGone(ctx, cursor)
 	d.logf("resumed: submitting every key again, and firing the stops")
 	if err := errors.Join(d.setPrice(ctx, crashPrice), d.finish(ctx)); err != nil {
@@ -152,15 +157,19 @@ func (d *drill) await(ctx context.Context, done func(*client.Recovery) bool) err
 }
 
 func (d *drill) recover(ctx context.Context) error {
-	d.logf("the stores have gone back in time: replaying cancellations, then %d keys", len(d.orders))
-	if err := errors.Join(d.countLost(ctx), d.replayCancellations(ctx), d.replayKeys(ctx)); err != nil {
+	d.logf("the stores have gone back in time: replaying %d keys", len(d.orders))
+	if err := d.countLost(ctx); err != nil {
 		return err
 	}
-	if d.Manual {
-		d.logf("replayed: follow `kestrel recover` now")
-		return d.await(ctx, func(r *client.Recovery) bool { return len(r.Shards) == 0 })
-	}
-	return Operate(ctx, d.api, d.logf)
+	parts, ctx := errgroup.WithContext(ctx)
+	parts.Go(func() error {
+		return d.replay(ctx, sync.OnceFunc(func() {
+			if d.logf("replayed: `kestrel recover` comes next"); !d.Manual {
+				parts.Go(func() error { return Operate(ctx, d.api, d.logf) })
+			}
+		}))
+	})
+	return parts.Wait()
 }
 
 func (d *drill) expectGone(ctx context.Context, cursor string) {

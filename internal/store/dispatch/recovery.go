@@ -28,7 +28,7 @@ func (l *Leader) streamChains() {
 // stepRecovery takes an operator's step, and answers with where the recovery then stands.
 func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	step := *r.Recover
-	step.Begin, step.List, step.Lanes = nil, nil, nil
+	step.Begin, step.List, step.Lanes, step.Adopt = nil, nil, nil, l.ledger.Pair(step.Adopt)
 	if r.Recover.Begin != nil && !l.ledger.Recovering() {
 		step.Begin = ledger.BeginRecovery("an operator found that the store has lost data", l.now.Wall, l.began.Wall).Recover.Begin
 	}
@@ -42,6 +42,9 @@ func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	l.proposeRequest(ledger.Op{Recover: &step}, func(out ledger.Outcome) {
 		l.streamChains()
 		view := l.ledger.Recovery(step.Lanes)
+		if step.HeldPrefix != "" {
+			view.Held = l.ledger.Held(step.HeldPrefix)
+		}
 		view.Refused, view.Resolutions, view.Released = out.Recovery.Refused, out.Recovery.Resolutions, out.Recovery.Released
 		if list := r.Recover.List; list != nil {
 			view.Suggestions, view.More = l.ledger.Suggest(list)

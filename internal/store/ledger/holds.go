@@ -126,3 +126,13 @@ func (l *Ledger) clearSuspects() {
 		}
 	}
 }
+
+// Held counts the orders with a prefix that wait to be submitted again or released.
+func (l *Ledger) Held(prefix string) (count int) {
+	for o := range l.orders.byID.all {
+		if o.Failure == nil && (o.Hold == order.InDoubt || o.Hold == order.Unclaimed) && (prefix == "" || strings.HasPrefix(o.Spec.Key, prefix)) {
+			count++
+		}
+	}
+	return count
+}

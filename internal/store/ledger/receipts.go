@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -17,6 +18,8 @@ type use struct {
 	lane    *lane
 	nonce   order.Nonce
 	receipt *wire.Receipt
+	// minedAt is zero if the follower did not say.
+	minedAt order.Time
 	// attempt is nil for an outside transaction.
 	attempt *order.Attempt
 	// position is how many of the lane's receipts come before it in its block.
@@ -47,7 +50,7 @@ func (l *Ledger) explain(c *chain, b *wire.Block, begun *block) (uses []use, une
 		if ln == nil || !ln.Started {
 			continue
 		}
-		u := use{lane: ln, receipt: receipt, position: p.position}
+		u := use{lane: ln, receipt: receipt, position: p.position, minedAt: order.TimeOf(time.Unix(int64(b.Time), 0))}
 		if p.position++; u.position < p.taken {
 			continue
 		}
@@ -110,7 +113,11 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		inclusion.Outcome, inclusion.Revert = order.NoopMined, ""
 	case u.attempt == nil && (o == nil || o.Spec.Call.Digest() != tx.Call):
 		if outside = !tx.Noop; outside {
-			c.recordOutside(&Outside{Slot: order.Slot{Lane: ln.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call})
+			record := &Outside{Slot: order.Slot{Lane: ln.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call}
+			if l.version >= 4 {
+				record.MinedAt, record.Checksum, record.Summed = u.minedAt, tx.Checksum, true
+			}
+			c.recordOutside(record)
 		}
 		inclusion = order.Inclusion{Block: inclusion.Block, Hash: receipt.Hash, Outcome: order.TakenByOutsideTx}
 	case !receipt.Reverted: // The order's own call has run, even if a wallet signed it again.

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -33,6 +33,13 @@ func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Call")
 		return
 	}
+	o, err = z.MinedAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "MinedAt")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Checksum)
+	o = msgp.AppendBool(o, z.Summed)
 	return
 }
 
@@ -77,6 +84,30 @@ func (z *Outside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.MinedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MinedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Summed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Summed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -91,7 +122,7 @@ func (z *Outside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outside) Msgsize() (s int) {
-	s = 1 + z.Slot.Msgsize() + z.Inclusion.Msgsize() + (*packedAddress)(&z.To).Msgsize() + (*packedHash)(&z.Call).Msgsize()
+	s = 1 + z.Slot.Msgsize() + z.Inclusion.Msgsize() + (*packedAddress)(&z.To).Msgsize() + (*packedHash)(&z.Call).Msgsize() + z.MinedAt.Msgsize() + msgp.Uint32Size + msgp.BoolSize
 	return
 }
 

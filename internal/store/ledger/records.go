@@ -56,6 +56,10 @@ type Outside struct {
 	To        common.Address
 	// Call is the digest of its call.
 	Call common.Hash
+	// These only serve suggestions, and are zero before version 4. Checksum is the CRC-32 of the call's data, if Summed.
+	MinedAt  order.Time
+	Checksum uint32
+	Summed   bool
 }
 
 // doubt is a reason to halt that may yet turn out wrong.

@@ -159,6 +159,7 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	if !r.Active {
 		return view
 	}
+	view.Generation = l.Generation()
 	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)
 	for _, ln := range l.Lanes() {
 		lane, next := l.fenceProgress(ln, configured)
@@ -173,12 +174,7 @@ func (l *Ledger) Recovery(configured []wire.LaneWindow) *wire.Recovery {
 	if l.Generation() == 0 {
 		return &view
 	}
-	for o := range l.orders.byID.all {
-		if o.Failure == nil && (o.Hold == order.InDoubt || o.Hold == order.Unclaimed) {
-			view.Held++
-		}
-	}
-	if view.Held > 0 {
+	if view.Held = l.Held(""); view.Held > 0 {
 		view.Next = min(view.Next, wire.StepRelease)
 	}
 	return &view

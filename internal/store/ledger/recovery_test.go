@@ -182,6 +182,8 @@ func TestAnOrderThatRanIsNeverCalledCancelledOrExpired(t *testing.T) {
 			r.cancel(key, wire.MayExecute)
 		}
 		r.submit(unknown, wire.Recovering)
+		r.submit(open, wire.Recovering)
+		r.submit(expiring, wire.AlreadySaved)
 		r.pass(2 * time.Hour)
 		r.fence()
 		for i, key := range []string{"open", "expiring", "unknown"} {

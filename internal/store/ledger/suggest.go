@@ -2,79 +2,226 @@ package ledger
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// maxSuggestedKeys is how many keys one suggestion names.
-const maxSuggestedKeys = 8
+// Matching outside transactions with keys is a read. Only the pairs that an operator adopts enter the log.
+
+const (
+	// maxSuggestedKeys is how many keys one suggestion names.
+	maxSuggestedKeys = 8
+	// blockTimeSlack is how far a block's timestamp may be from the moment at which it took a transaction.
+	blockTimeSlack = 5 * time.Second
+)
+
+// candidate is a key whose call an outside transaction made.
+type candidate struct {
+	*order.Spec
+	// stopped means that it was cancelled or has failed.
+	stopped bool
+	// unheard means that no client has replayed it. Nor, then, need the key that really ran have been.
+	unheard bool
+}
 
 // match is the outside transactions and the keys that share a call.
 type match struct {
-	transactions int
-	keys         []string
+	transactions []*Outside
+	keys         []candidate
 }
 
 // Suggest returns a page of outside transactions, each with the keys whose call it made.
 func (l *Ledger) Suggest(list *wire.ListOutside) (page []wire.Suggestion, more bool) {
-	var all []*Outside
+	all := l.allOutside()
+	chosen := all
+	if len(list.Hashes) > 0 {
+		chosen = nil
+		for _, hash := range list.Hashes {
+			if tx := l.findOutside(hash); tx != nil {
+				chosen = append(chosen, tx)
+			}
+		}
+	}
+	chosen = slices.DeleteFunc(slices.Clone(chosen), func(tx *Outside) bool {
+		return cmp.Or(tx.Slot.Lane.Compare(list.From.Lane), cmp.Compare(tx.Slot.Nonce, list.From.Nonce)) < 0
+	})
+	if size := PageSize(list.Limit); len(chosen) > size {
+		chosen, more = chosen[:size], true
+	}
+	matches, calls := l.match(all, func(string) bool { return true })
+	suggestions := map[*Outside]wire.Suggestion{}
+	for _, tx := range chosen {
+		if _, done := suggestions[tx]; !done {
+			l.suggest(matches[tx.call()], calls, suggestions)
+		}
+		page = append(page, suggestions[tx])
+	}
+	return page, more
+}
+
+// suggest adds a suggestion for each transaction of a match.
+func (l *Ledger) suggest(m *match, calls map[string]int, to map[*Outside]wire.Suggestion) {
+	unheard := slices.ContainsFunc(m.keys, func(c candidate) bool { return c.unheard })
+	sure := !unheard && !l.recovery.Overflowed && !slices.ContainsFunc(m.keys, func(c candidate) bool { return calls[c.Key] > 1 })
+	unique := sure && len(m.transactions) == 1 && len(m.keys) == 1
+	turns := m.takeTurns()
+	inTurn := sure && !unique && m.alike() && !slices.ContainsFunc(turns, func(t turn) bool { return !t.taken }) &&
+		!slices.ContainsFunc(m.transactions, func(tx *Outside) bool { return tx.MinedAt == 0 })
+	for i, tx := range m.transactions {
+		to[tx] = wire.Suggestion{
+			Slot: tx.Slot, Hash: tx.Inclusion.Hash, Block: tx.Inclusion.Block.Number, Final: l.isFinal(tx), To: tx.To,
+			Reverted: tx.Inclusion.Outcome == order.CallReverted, Keys: turns[i].keys, MoreKeys: len(m.keys) - len(turns[i].keys),
+			Unique: unique, InTurn: inTurn, Unheard: unheard,
+		}
+	}
+}
+
+// Pair gives each adoption that names no transaction one that made its key's call, if there is any.
+func (l *Ledger) Pair(adoptions []wire.Adopt) []wire.Adopt {
+	hashes := map[string]common.Hash{}
+	for _, a := range adoptions {
+		if a.Hash == (common.Hash{}) {
+			hashes[a.Key] = a.Hash
+		}
+	}
+	if len(hashes) == 0 {
+		return adoptions
+	}
+	matches, calls := l.match(l.allOutside(), func(key string) bool { _, named := hashes[key]; return named })
+	for _, m := range matches {
+		for i, t := range m.takeTurns() {
+			if t.taken && calls[t.keys[0]] == 1 {
+				hashes[t.keys[0]] = m.transactions[i].Inclusion.Hash
+			}
+		}
+	}
+	paired := slices.Clone(adoptions)
+	for i, a := range paired {
+		if o := l.Order(a.Key); o != nil && o.Adoption != nil {
+			hashes[a.Key] = o.Inclusion.Hash // A repeat.
+		}
+		paired[i].Hash = cmp.Or(a.Hash, hashes[a.Key])
+	}
+	return paired
+}
+
+func (l *Ledger) allOutside() (all []*Outside) {
 	for _, c := range l.sortedChains() {
 		all = append(all, l.Outside(c.ID)...)
 	}
-	matches, calls := l.match(all)
-	for _, tx := range all {
-		if cmp.Or(tx.Slot.Lane.Compare(list.From.Lane), cmp.Compare(tx.Slot.Nonce, list.From.Nonce)) < 0 {
-			continue
-		}
-		if len(page) == PageSize(list.Limit) {
-			return page, true
-		}
-		m := matches[chainCall{tx.Slot.Lane.ChainID, tx.Call}]
-		page = append(page, wire.Suggestion{
-			Slot: tx.Slot, Hash: tx.Inclusion.Hash, Block: tx.Inclusion.Block.Number, Final: l.isFinal(tx), To: tx.To,
-			Reverted: tx.Inclusion.Outcome == order.CallReverted, Keys: m.keys[:min(len(m.keys), maxSuggestedKeys)],
-			Unique: m.transactions == 1 && len(m.keys) == 1 && calls[m.keys[0]] == 1 && !l.recovery.Overflowed,
-		})
-	}
-	return page, false
+	return all
 }
 
-// match finds keys among the open orders and the claims. It also counts how many of the calls each key has.
-func (l *Ledger) match(outside []*Outside) (matches map[chainCall]*match, calls map[string]int) {
+func (tx *Outside) call() chainCall { return chainCall{tx.Slot.Lane.ChainID, tx.Call} }
+
+// match finds the chosen keys among the open orders and the claims. It also counts how many of the calls each key has.
+func (l *Ledger) match(outside []*Outside, chosen func(key string) bool) (matches map[chainCall]*match, calls map[string]int) {
 	matches, calls = map[chainCall]*match{}, map[string]int{}
+	// A million orders may be open, so a checksum rules out nearly all before any digest is made.
+	checksums, summed := map[uint32]bool{}, true
 	for _, tx := range outside {
-		call := chainCall{tx.Slot.Lane.ChainID, tx.Call}
-		if matches[call] == nil {
-			matches[call] = new(match)
+		if matches[tx.call()] == nil {
+			matches[tx.call()] = new(match)
 		}
-		matches[call].transactions++
+		matches[tx.call()].transactions = append(matches[tx.call()].transactions, tx)
+		checksums[tx.Checksum], summed = true, summed && tx.Summed
 	}
 	if len(matches) == 0 {
 		return matches, calls
 	}
 	for o := range l.orders.byID.all {
 		// In a recovery, a key whose call is mined in its own slot had that slot in the history that was lost.
-		if resident(o) && (!callRan(o) || !l.Recovering()) {
-			if m := matches[callOf(o.Spec)]; m != nil {
-				m.keys = append(m.keys, o.Spec.Key)
-			}
+		if !resident(o) || callRan(o) && l.Recovering() || summed && !checksums[crc32.ChecksumIEEE(o.Spec.Call.Data)] {
+			continue
+		}
+		if m := matches[callOf(o.Spec)]; m != nil && chosen(o.Spec.Key) {
+			unheard := l.Recovering() && !o.HasSlot() && o.Hold != order.Wanted && l.recovery.claims[o.Spec.Key] == nil
+			m.keys = append(m.keys, candidate{o.Spec, o.Failure != nil, unheard})
 		}
 	}
 	for key, claims := range l.recovery.claims {
 		for _, c := range claims {
-			if m := matches[c.call]; m != nil && (l.mayHaveRun(l.Order(key)) || signedInVain(l.Order(key))) {
-				m.keys = append(m.keys, key)
+			if m := matches[c.call]; m != nil && chosen(key) {
+				if o := l.Order(key); l.mayHaveRun(o) || signedInVain(o) {
+					m.keys = append(m.keys, candidate{Spec: c.Spec, stopped: o != nil && o.Failure != nil})
+				}
 			}
 		}
 	}
 	for _, m := range matches {
-		slices.Sort(m.keys)
-		m.keys = slices.Compact(m.keys)
-		for _, key := range m.keys {
-			calls[key]++
+		slices.SortStableFunc(m.keys, func(a, b candidate) int {
+			return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Revision, a.Revision))
+		})
+		m.keys = slices.CompactFunc(m.keys, func(a, b candidate) bool { return a.Key == b.Key })
+		for _, c := range m.keys {
+			calls[c.Key]++
 		}
+		slices.SortStableFunc(m.keys, func(a, b candidate) int { return cmp.Compare(a.NotBefore, b.NotBefore) })
+		slices.SortStableFunc(m.transactions, func(a, b *Outside) int { return cmp.Compare(a.Inclusion.Block.Number, b.Inclusion.Block.Number) })
 	}
 	return matches, calls
+}
+
+// alike reports whether the keys differ only in when they run, so that it matters how many ran, and not which.
+func (m *match) alike() bool {
+	timeless := func(c candidate) *order.Spec {
+		s := *c.Spec
+		s.Key, s.Revision, s.NotBefore, s.ExpiresAt = "", 0, 0, 0
+		return &s
+	}
+	return !slices.ContainsFunc(m.keys, func(c candidate) bool { return c.OCO != "" || !timeless(c).Equal(timeless(m.keys[0])) })
+}
+
+// turn is the likeliest keys for one transaction. If taken, the first was due, and is no other transaction's first.
+type turn struct {
+	keys  []string
+	taken bool
+}
+
+// takeTurns gives each transaction, as they were mined, the key that had been due longest and had not expired. A key
+// that can still run goes before one that cannot: if that is wrong, it costs a trade, where the opposite would add one.
+func (m *match) takeTurns() []turn {
+	var open, stopped, expired []candidate
+	for _, c := range m.keys {
+		if c.stopped {
+			stopped = append(stopped, c)
+		} else {
+			open = append(open, c)
+		}
+	}
+	turns := make([]turn, len(m.transactions))
+	for i, tx := range m.transactions {
+		for _, line := range []*[]candidate{&open, &stopped} {
+			for len(*line) > 0 && (*line)[0].ExpiresAt != 0 && (*line)[0].ExpiresAt < tx.MinedAt {
+				expired, *line = append(expired, (*line)[0]), (*line)[1:]
+			}
+		}
+		// A signed call can be mined after its expiry, so the key that expired last comes after those that were due.
+		var likely []candidate
+		switch due := func(line []candidate) bool {
+			return len(line) > 0 && (tx.MinedAt == 0 || line[0].NotBefore <= tx.MinedAt.Add(blockTimeSlack))
+		}; {
+		case due(open):
+			likely, open = open[:1:1], open[1:]
+		case due(stopped):
+			likely, stopped = stopped[:1:1], stopped[1:]
+		case len(expired) > 0:
+			likely, expired = []candidate{expired[len(expired)-1]}, expired[:len(expired)-1]
+		}
+		turns[i].taken = len(likely) > 0
+		for _, line := range [][]candidate{likely, open, stopped, m.keys} {
+			for _, c := range line[:min(len(line), maxSuggestedKeys)] {
+				if len(turns[i].keys) < maxSuggestedKeys && !slices.Contains(turns[i].keys, c.Key) {
+					turns[i].keys = append(turns[i].keys, c.Key)
+				}
+			}
+		}
+	}
+	return turns
 }

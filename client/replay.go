@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// replayCancels is how many cancellations of a replay are under way at once.
+	replayCancels = 64
+	// replayPoll is how often a replay asks whether the recovery has ended.
+	replayPoll = 500 * time.Millisecond
+)
+
+// History is what a client did in the time that the stores may have lost. Too long a time does no harm.
+type History struct {
+	// Orders are all that were open at any moment of that time, whatever became of them, each in its last
+	// revision that was not refused.
+	Orders []Request
+	// Cancelled are the keys that were cancelled, singly or by a prefix, and Failed those that were seen to fail.
+	// None of either will run.
+	Cancelled, Failed []string
+	// OnHeard, unless nil, is called once the recovery has heard all of it, and only waits for its operator.
+	OnHeard func()
+}
+
+// Replay does a client's whole part in a recovery. It gives the stores the history, waits until the operator
+// has resumed, and saves the orders that turned out not to have run. So ctx must outlast the recovery.
+//
+// It returns one result for each order, which for a cancelled or failed key is that of its cancellation.
+// With an error it has not finished, and must be called again. That is always safe.
+func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
+	stopped := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.Cancelled, h.Failed))))
+	var wanted, unwanted []Request
+	for _, order := range h.Orders {
+		if _, found := slices.BinarySearch(stopped, order.Key); found {
+			unwanted = append(unwanted, order)
+		} else {
+			wanted = append(wanted, order)
+		}
+	}
+	now, err := c.recoveries(ctx)
+	for err == nil {
+		before := now
+		var cancels, submits []Result
+		// Cancellations go first, since a held order is freed by its submission.
+		if cancels, err = c.cancelAll(ctx, stopped); err != nil {
+			break
+		}
+		submits, _ = c.SubmitBatch(ctx, wanted)
+		if err = unanswered(submits); err == nil && len(before) > 0 {
+			// One of these may have been mined before its cancellation. They go last, so that none is taken for
+			// the only key with its call while a wanted one is unheard.
+			heard, _ := c.SubmitBatch(ctx, unwanted)
+			if err = unanswered(heard); err == nil && h.OnHeard != nil {
+				h.OnHeard()
+			}
+		}
+		if err != nil {
+			break
+		}
+		// The stores may go back in time again at any moment, and then need everything once more.
+		if now, err = c.recoveries(ctx); err == nil && len(before)+len(now) == 0 && !slices.ContainsFunc(submits, Result.recovering) {
+			return inOrder(h.Orders, stopped, cancels, submits), nil
+		}
+		for err == nil && slices.Equal(now, before) {
+			select {
+			case <-time.After(replayPoll):
+			case <-ctx.Done():
+			}
+			if now, err = c.recoveries(ctx); len(before) == 0 {
+				break
+			}
+		}
+	}
+	return nil, fmt.Errorf("the replay has not finished: %w", err)
+}
+
+// recoveries names those that are under way.
+func (c *Client) recoveries(ctx context.Context) (generations []uint64, err error) {
+	r, err := c.Recovery(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range r.Shards {
+		generations = append(generations, shard.Generation)
+	}
+	return generations, nil
+}
+
+func (c *Client) cancelAll(ctx context.Context, keys []string) ([]Result, error) {
+	results := make([]Result, len(keys))
+	var calls errgroup.Group
+	calls.SetLimit(replayCancels)
+	for i, key := range keys {
+		calls.Go(func() error {
+			results[i], _ = c.Cancel(ctx, key)
+			if err := results[i].Err; err != nil && !errors.Is(err, ErrConflict) {
+				return fmt.Errorf("cancelling %q: %w", key, err)
+			}
+			return nil
+		})
+	}
+	return results, calls.Wait()
+}
+
+func (r Result) recovering() bool { return r.Problem.recovering() }
+
+// unanswered returns the error of a result that says nothing about its order.
+func unanswered(results []Result) error {
+	for _, r := range results {
+		judged := r.Status == http.StatusBadRequest || r.Status == http.StatusConflict || r.Status == http.StatusUnprocessableEntity
+		if r.Err != nil && !judged && !r.recovering() {
+			return fmt.Errorf("submitting %q: %w", r.Key, r.Err)
+		}
+	}
+	return nil
+}
+
+// inOrder merges the results of the stopped keys with those of the other orders.
+func inOrder(orders []Request, stopped []string, cancels, submits []Result) []Result {
+	results := make([]Result, len(orders))
+	for i := range orders {
+		if at, found := slices.BinarySearch(stopped, orders[i].Key); found {
+			results[i] = cancels[at]
+		} else {
+			results[i], submits = submits[0], submits[1:]
+		}
+	}
+	return results
+}

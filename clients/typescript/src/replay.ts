@@ -1,0 +1,94 @@
+// A client's whole part in a recovery: see docs/recovery.md.
+import type { BatchResult } from "./batch.ts";
+import { ConflictError, type KestrelError, UnknownOutcomeError } from "./errors.ts";
+import { pause } from "./time.ts";
+import type { NewOrder, Order, Recovery } from "./types.ts";
+
+/** How many cancellations are under way at once. */
+const cancelsAtOnce = 64;
+/** How often a replay asks whether the recovery has ended. */
+const pollMs = 500;
+
+/** What a client did in the time that the stores may have lost. Too long a time does no harm. */
+export interface History {
+  /** All that were open at any moment of that time, whatever became of them, each in its last revision that was not refused. */
+  orders: readonly NewOrder[];
+  /** The keys that were cancelled, singly or by a prefix. None of them will run. */
+  cancelled: readonly string[];
+  /** The keys that were seen to fail. None of them will run either. */
+  failed: readonly string[];
+  /** Called once the recovery has heard all of it, and only waits for its operator. */
+  onHeard?: () => void;
+}
+
+/** The calls that a replay makes. Each retries until the replay's signal aborts. */
+export interface Calls {
+  recovery(): Promise<Recovery>;
+  cancel(key: string): Promise<Order>;
+  submitBatch(orders: readonly NewOrder[]): Promise<BatchResult[]>;
+}
+
+export async function replay(calls: Calls, history: History, signal?: AbortSignal): Promise<BatchResult[]> {
+  const { orders, cancelled, failed, onHeard } = history;
+  // A list that is left out, or is one key, would let cancelled orders run.
+  if (![orders, cancelled, failed].every(Array.isArray)) {
+    throw new TypeError("orders, cancelled and failed must each be an array, even if it is empty");
+  }
+  const stopped = new Set([...cancelled, ...failed]);
+  const wanted = orders.filter(({ key }) => !stopped.has(key));
+  const unwanted = orders.filter(({ key }) => stopped.has(key));
+  const recoveries = async () => (await calls.recovery()).shards.map((s) => `${s.shard}:${s.generation}`).join();
+
+  for (let now = await recoveries(); ; ) {
+    const before = now;
+    // Cancellations go first, since a held order is freed by its submission.
+    const cancels = await cancelAll(calls, stopped);
+    const submits = answered(await calls.submitBatch(wanted));
+    if (before) {
+      // One of these may have been mined before its cancellation. They go last, so that none is taken for
+      // the only key with its call while a wanted one is unheard.
+      answered(await calls.submitBatch(unwanted));
+      onHeard?.();
+    }
+    // The stores may go back in time again at any moment, and then need everything once more.
+    now = await recoveries();
+    if (!before && !now && !submits.some(({ error }) => isRecovering(error))) {
+      const rest = submits.values();
+      return orders.flatMap(({ key }) => cancels.get(key) ?? rest.next().value ?? []);
+    }
+    while (now === before) {
+      await pause(pollMs, signal);
+      now = await recoveries();
+      if (!before) break;
+    }
+  }
+}
+
+async function cancelAll(calls: Calls, keys: Set<string>): Promise<Map<string, BatchResult>> {
+  const [results, left] = [new Map<string, BatchResult>(), keys.values()];
+  const work = async () => {
+    for (const key of left) {
+      try {
+        results.set(key, { key, order: await calls.cancel(key) });
+      } catch (error) {
+        if (!(error instanceof ConflictError)) throw error;
+        results.set(key, { key, error });
+      }
+    }
+  };
+  const ends = await Promise.allSettled(Array.from({ length: cancelsAtOnce }, work));
+  for (const end of ends) if (end.status === "rejected") throw end.reason;
+  return results;
+}
+
+const isRecovering = (error?: KestrelError) => error?.problem?.code === "recovering";
+
+/** Throws if a result says nothing about its order. That order may have run, whatever became of this try. */
+function answered(results: BatchResult[]): BatchResult[] {
+  for (const { error } of results) {
+    if (error && !isRecovering(error) && ![400, 409, 422].includes(error.problem?.status ?? 0)) {
+      throw new UnknownOutcomeError({ problem: error.problem, cause: error });
+    }
+  }
+  return results;
+}

@@ -1,0 +1,103 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The stop was cancelled in the lost history, and another key made its call. Adopting it would let that one run again.
+func TestAKeyThatNobodyHasReplayedIsNoUniqueMatch(t *testing.T) {
+	run(t, func(r *rig) {
+		stop := spec("stop")
+		r.submit(stop, wire.Saved)
+		r.restore()
+		hash := r.ranOutside(stop)
+		r.suggests(hash, false, "stop")
+		r.cancel("stop", wire.MayExecute)
+		r.suggests(hash, false, "stop")
+		r.submit(spec("successor", calling(stop)), wire.Recovering)
+		r.submit(stop, wire.Recovering)
+		r.suggests(hash, false, "successor", "stop")
+	})
+}
+
+const (
+	slices60    = 60
+	slicePeriod = time.Minute
+)
+
+// twap replays slices that each have five periods to run, and mines a lost transaction in each of some periods.
+func (r *rig) twap(edit func(int, *order.Spec), cancelled []int, minedIn ...int) []wire.Suggestion {
+	r.restore()
+	for _, i := range cancelled {
+		r.cancel(fmt.Sprint("twap-", i), wire.MayExecute)
+	}
+	for i := range slices60 {
+		s := spec(fmt.Sprint("twap-", i), calling(spec("slice")))
+		s.NotBefore = r.now.Add(time.Duration(i) * slicePeriod)
+		if s.ExpiresAt = s.NotBefore.Add(5 * slicePeriod); edit != nil {
+			edit(i, s)
+		}
+		r.submit(s, wire.Recovering)
+	}
+	for _, period := range minedIn {
+		b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, r.lane(laneA).Mined, spec("slice").Call))
+		b.Time = uint64(r.now.Add(time.Duration(period)*slicePeriod + time.Second).Std().Unix())
+		r.observe(wire.Observation{Blocks: []wire.Block{b}})
+	}
+	r.finalize()
+	page, _ := r.Suggest(&wire.ListOutside{Limit: 100})
+	return page
+}
+
+func TestEqualSlicesAreSuggestedInTheOrderInWhichTheyWereDue(t *testing.T) {
+	for name, c := range map[string]struct {
+		edit             func(int, *order.Spec)
+		cancelled, mined []int
+		want             []int
+		inTurn           bool
+	}{
+		"each in its period":                 {mined: []int{0, 1, 2}, want: []int{0, 1, 2}, inTurn: true},
+		"a backlog":                          {mined: []int{3, 3, 4}, want: []int{0, 1, 2}, inTurn: true},
+		"the first have expired":             {mined: []int{20, 20}, want: []int{16, 17}, inTurn: true},
+		"one that can run goes first":        {cancelled: []int{0}, mined: []int{1}, want: []int{1}, inTurn: true},
+		"only a cancelled one was due":       {cancelled: []int{0}, mined: []int{0, 1}, want: []int{0, 1}, inTurn: true},
+		"mined after the last expiry":        {mined: []int{70}, want: []int{59}, inTurn: true},
+		"more transactions than were due":    {mined: []int{0, 0}, want: []int{0, 1}},
+		"keys that differ in more than time": {edit: func(i int, s *order.Spec) { s.MinBlock = uint64(i) }, mined: []int{0}, want: []int{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				page := r.twap(c.edit, c.cancelled, c.mined...)
+				for i, want := range c.want {
+					if got := page[i]; got.Keys[0] != fmt.Sprint("twap-", want) || got.InTurn != c.inTurn || got.Unique || len(got.Keys)+got.MoreKeys != slices60 {
+						r.Errorf("transaction %d: got %+v, want slice %d", i, got, want)
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestAKeyIsAdoptedWithoutItsHash(t *testing.T) {
+	run(t, func(r *rig) {
+		page := r.twap(nil, nil, 1, 3)
+		named := []wire.Adopt{{Key: "twap-3"}, {Key: "twap-1"}, {Key: "twap-40"}, {Key: "typo"}}
+		for range 2 {
+			resolutions := r.step(wire.Recover{Adopt: r.Pair(named)}).Resolutions
+			if !slices.Equal(resolutions, []wire.Resolution{{}, {}, {Unknown: true}, {Unknown: true}}) {
+				r.Fatalf("got %+v", resolutions)
+			}
+		}
+		if got := []common.Hash{r.Order("twap-1").Inclusion.Hash, r.Order("twap-3").Inclusion.Hash}; got[0] != page[0].Hash || got[1] != page[1].Hash {
+			r.Errorf("they got %v", got)
+		}
+	})
+}
