@@ -55,7 +55,7 @@ func permit(request *wire.Sign, rules *policy.Rules) ([]wire.Unsigned, *wire.Ref
 		tx := &request.Txs[i]
 		if err := rules.Tx(tx.Kind, tx.Call, tx.Fees); err != nil {
 			refusal := decline(request, err.Error())
-			refusal.Order, refusal.Fees = tx.Order, errors.Is(err, policy.ErrFees)
+			refusal.Forbidden, refusal.Order, refusal.Fees = true, tx.Order, errors.Is(err, policy.ErrFees)
 			return request.Txs[:i], refusal
 		}
 	}

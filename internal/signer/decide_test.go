@@ -125,3 +125,14 @@ func BenchmarkDecide(b *testing.B) {
 		})
 	}
 }
+
+func TestARefusedNoopOfAFenceIsNotTakenForAnOutage(t *testing.T) {
+	sign := request(1, 1)
+	sign.Txs[0] = wire.Unsigned{Kind: order.Noop, Fees: order.Fees{Gas: 21_000, Cap: 1000}}
+	if _, refusal := Decide(t.Context(), sign, keys.Local(private), rules); refusal.Kind() != wire.PolicyForbids {
+		t.Errorf("above the ceiling, the refusal is %+v", refusal)
+	}
+	if _, refusal := Decide(t.Context(), sign, nil, rules); refusal.Kind() != wire.SignerAbstains {
+		t.Errorf("without the key, the refusal is %+v", refusal)
+	}
+}

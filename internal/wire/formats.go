@@ -1,6 +1,6 @@
 package wire
 
-//msgp:vartuple Upgrade Versions NodeVersion Checksum Commit
+//msgp:vartuple Upgrade Versions NodeVersion Checksum Commit ChainWindow
 
 // Upgrade raises a shard's version, for good. Only an operator's certificate may ask. It is answered
 // with Overview, or is Denied with the nodes that cannot follow.
@@ -37,6 +37,13 @@ type Commit struct {
 	Index        uint64
 	// Signature is by the store whose certificate this is, so that no witness can make a commit up.
 	Certificate, Signature []byte
+	// Widest has the widest window that each chain is known to have had, in this history or a lost one. It is empty before version 4.
+	Widest []ChainWindow
+}
+
+// ChainWindow is the most unmined slots that each lane of a chain may have.
+type ChainWindow struct {
+	ChainID, Window uint64
 }
 
 // The warnings about replicas and witnesses.

@@ -18,12 +18,12 @@ const (
 // Kind reads the fields in which a refusal's kind is sent.
 func (r *Refusal) Kind() RefusalKind {
 	switch {
-	case r.Order == 0:
-		return SignerUnavailable
 	case r.Abstains:
 		return SignerAbstains
+	case r.Forbidden || r.Order != 0:
+		return PolicyForbids
 	}
-	return PolicyForbids
+	return SignerUnavailable
 }
 
 // FillsFence reports whether the transaction is a no-op of a recovery's fence, which has no order yet.

@@ -152,6 +152,8 @@ type Refusal struct {
 	Signer string
 	// Abstains means that the signer's configuration lacks the key or the chain. Order is the request's first.
 	Abstains bool
+	// Forbidden means that policy forbids the transaction. Order cannot say so of a fence's no-op, which has none.
+	Forbidden bool
 }
 
 // Journal is a signer's write. The ledger commits its longest valid prefix.

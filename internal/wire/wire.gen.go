@@ -986,6 +986,59 @@ func (z *ChainView) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z ChainWindow) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendUint64(o, z.Window)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChainWindow) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z ChainWindow) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Checksum) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -1098,14 +1151,21 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.TermID)
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendBytes(o, z.Certificate)
 	o = msgp.AppendBytes(o, z.Signature)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Widest)))
+	for za0001 := range z.Widest {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Widest[za0001].ChainID)
+		o = msgp.AppendUint64(o, z.Widest[za0001].Window)
+	}
 	return
 }
 
@@ -1198,6 +1258,57 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Widest")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Widest) >= int(zb0004) {
+			z.Widest = (z.Widest)[:zb0004]
+		} else {
+			z.Widest = make([]ChainWindow, zb0004)
+		}
+		for za0001 := range z.Widest {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Widest", za0001)
+				return
+			}
+			for zb0005 > 0 {
+				z.Widest[za0001].ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Widest", za0001, "ChainID")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Widest[za0001].Window, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Widest", za0001, "Window")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1212,7 +1323,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Certificate) + msgp.BytesPrefixSize + len(z.Signature)
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Certificate) + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Widest) * (16 + msgp.Uint64Size + msgp.Uint64Size))
 	return
 }
 
@@ -7373,8 +7484,8 @@ func (z RecoveryStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -7395,6 +7506,7 @@ func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Fees)
 	o = msgp.AppendString(o, z.Signer)
 	o = msgp.AppendBool(o, z.Abstains)
+	o = msgp.AppendBool(o, z.Forbidden)
 	return
 }
 
@@ -7471,6 +7583,14 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Forbidden, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Forbidden")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7485,7 +7605,7 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Refusal) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Order.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize + msgp.StringPrefixSize + len(z.Signer) + msgp.BoolSize
+	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Order.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize + msgp.StringPrefixSize + len(z.Signer) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -22,7 +22,11 @@ type Notary struct {
 }
 
 func (n Notary) statement(c *wire.Commit) []byte {
-	return fmt.Appendf(nil, "kestrel commit: cluster %q, shard %d, generation %d, term %d/%d, index %d", n.Cluster, n.Shard, c.Generation, c.Term, c.TermID, c.Index)
+	text := fmt.Appendf(nil, "kestrel commit: cluster %q, shard %d, generation %d, term %d/%d, index %d", n.Cluster, n.Shard, c.Generation, c.Term, c.TermID, c.Index)
+	for _, w := range c.Widest {
+		text = fmt.Appendf(text, ", chain %d window %d", w.ChainID, w.Window)
+	}
+	return text
 }
 
 // Sign fills in a commit's certificate and signature.

@@ -40,6 +40,7 @@ func TestOnlyAStoreOfTheShardCanMakeACommit(t *testing.T) {
 		"of another shard":      signed(Notary{leader.Credentials, "ours", 0}),
 		"with a later index":    edited(func(c *wire.Commit) { c.Index++ }),
 		"with another term":     edited(func(c *wire.Commit) { c.TermID++ }),
+		"with a wider window":   edited(func(c *wire.Commit) { c.Widest = []wire.ChainWindow{{ChainID: 1, Window: 2}} }),
 		"of a later generation": edited(func(c *wire.Commit) { c.Generation++ }),
 	} {
 		if judge.Verify(&commit) == nil {

@@ -32,6 +32,8 @@ type shard struct {
 	lease, maxCheckAge time.Duration
 	witnesses          *witness.Panel
 	stores             []wire.StoreView
+	// window, unless zero, is the configured one.
+	window int
 }
 
 type peer struct{ heard []*wire.Message }
@@ -64,6 +66,7 @@ func (s *shard) restart(t testing.TB) {
 		t.Fatal(err)
 	}
 	profile, _, _ := chain.DefaultProfile(lane.ChainID)
+	profile.Window = cmp.Or(s.window, profile.Window)
 	cfg := dispatch.Config{Shards: 1, Lanes: []order.LaneID{lane}, Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
 	cfg.Witnesses = s.witnesses
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)

@@ -89,6 +89,8 @@ type Leader struct {
 	waits      waits
 	history    history
 	witnessing witnessing
+	// windowsProposed counts the changes of window that are on their way.
+	windowsProposed int
 
 	// reports is sorted by name.
 	reports  []*report
@@ -229,6 +231,7 @@ func (l *Leader) tick() {
 	l.endWaits()
 	l.forgetSilentNodes()
 	l.compareFiles()
+	l.reviewWindows()
 	l.reviewClocks()
 	l.reviewWitnesses()
 	l.showCommit()

@@ -5,7 +5,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// windowsFenced is how many times max_in_flight_per_signer a fence is long. The lost journal signed up
+// windowsFenced is how many windows a fence is long. The lost journal signed up
 // to one past what it had seen mined, and a reorg may since have undone as many again: all that one block holds.
 const windowsFenced = 2
 
@@ -35,7 +35,7 @@ func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	for _, c := range l.chains {
 		for _, ln := range c.lanes {
 			if ln.configured {
-				step.Lanes = append(step.Lanes, wire.LaneWindow{Lane: ln.id, Window: windowsFenced * max(uint64(c.profile.MaxInFlightPerSigner), step.Window)})
+				step.Lanes = append(step.Lanes, wire.LaneWindow{Lane: ln.id, Window: windowsFenced * max(l.windowToFence(c), step.Window)})
 			}
 		}
 	}

@@ -144,7 +144,7 @@ func (l *Leader) showCommit() {
 		return
 	}
 	if w.shown == nil || w.shown.Index != index {
-		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index}
+		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index, Widest: l.widestWindows()}
 		w.shownAt = l.now.Monotonic
 		panel.Sign(w.shown)
 		clear(w.shownTo)

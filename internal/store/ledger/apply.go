@@ -91,6 +91,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		for i := range op.Rulings {
 			l.rule(&op.Rulings[i])
 		}
+	case op.Window != nil:
+		l.setWindow(op.Window)
 	case op.Restarted:
 		l.restarted()
 	case op.Term != 0:

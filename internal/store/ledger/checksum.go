@@ -108,5 +108,5 @@ func (b summand) orderSince4(o *order.Order) summand {
 }
 
 func (b summand) chainSince4(c *chain) summand {
-	return b.numbers(c.Window, c.Debt.Gas, c.Debt.Anchor, c.Debt.Since).numbers(c.Spent[:]...)
+	return b.numbers(c.Window, c.Widest, c.Debt.Gas, c.Debt.Anchor, c.Debt.Since).numbers(c.Spent[:]...)
 }

@@ -6,8 +6,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// maxClaimBytes bounds the memory of claims.
-const maxClaimBytes = 512 << 20
+const (
+	// maxClaimBytes bounds the memory of claims.
+	maxClaimBytes = 512 << 20
+	// claimOverhead is what a claim takes besides its key and specSize: the spec, and its place in two maps.
+	claimOverhead = 512
+)
 
 // tableRecovery holds the recovery's record under recoveryKey, and then: key → its claims' specs, one after another.
 const tableRecovery = 'r'
@@ -17,21 +21,34 @@ var recoveryKey = []byte{tableRecovery}
 func callOf(spec *order.Spec) chainCall { return chainCall{spec.ChainID, spec.Call.Digest()} }
 
 // addClaim keeps a key's highest revision for each call and oco set.
-func (r *recovery) addClaim(spec *order.Spec) {
+func (l *Ledger) addClaim(spec *order.Spec) {
+	r := &l.recovery
 	fresh, claims := claim{spec, callOf(spec)}, r.claims[spec.Key]
 	i := slices.IndexFunc(claims, func(c claim) bool { return c.call == fresh.call && c.OCO == spec.OCO })
 	switch {
 	case i >= 0 && claims[i].Revision >= spec.Revision:
 		return
-	case r.claimBytes > maxClaimBytes:
+	case l.claimMemory() > maxClaimBytes:
 		r.Overflowed = true
 		return
 	case i >= 0:
-		r.claimBytes -= specSize(claims[i].Spec)
+		r.count(claims[i].Spec, -1)
 		claims = slices.Delete(claims, i, i+1)
 	}
 	r.claims[spec.Key], r.unsaved[spec.Key] = append(claims, fresh), struct{}{}
-	r.claimBytes += specSize(spec)
+	r.count(spec, 1)
+}
+
+func (r *recovery) count(spec *order.Spec, times int) {
+	r.claimBytes += times * specSize(spec)
+	r.overheadBytes += times * (claimOverhead + len(spec.Key))
+}
+
+func (l *Ledger) claimMemory() int {
+	if l.version < 4 {
+		return l.recovery.claimBytes
+	}
+	return l.recovery.claimBytes + l.recovery.overheadBytes
 }
 
 // revised reports whether a client has a later revision of a spec.
@@ -44,7 +61,7 @@ func (r *recovery) dropClaims() {
 		r.unsaved[key] = struct{}{}
 	}
 	clear(r.claims)
-	r.claimBytes, r.Overflowed = 0, false
+	r.claimBytes, r.overheadBytes, r.Overflowed = 0, 0, false
 }
 
 func (cp *Checkpoint) takeRecovery(r *recovery) {
@@ -72,7 +89,8 @@ func (r *recovery) load(disk Disk) {
 		for len(value) > 0 {
 			spec := new(order.Spec)
 			value = mustDecode(value, spec)
-			r.claims[spec.Key], r.claimBytes = append(r.claims[spec.Key], claim{spec, callOf(spec)}), r.claimBytes+specSize(spec)
+			r.claims[spec.Key] = append(r.claims[spec.Key], claim{spec, callOf(spec)})
+			r.count(spec, 1)
 		}
 	}
 }

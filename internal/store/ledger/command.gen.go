@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -268,6 +268,15 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint8(o, z.Raise)
 	o = msgp.AppendBool(o, z.Restarted)
+	if z.Window == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Window.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+	}
 	return
 }
 
@@ -583,6 +592,25 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Window = nil
+		} else {
+			if z.Window == nil {
+				z.Window = new(wire.ChainWindow)
+			}
+			bts, err = z.Window.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Window")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -597,7 +625,7 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Op) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
+	s = 3 + msgp.ArrayHeaderSize
 	for za0001 := range z.Submit {
 		s += 1
 		if z.Submit[za0001].Spec == nil {
@@ -650,6 +678,11 @@ func (z *Op) Msgsize() (s int) {
 		s += z.Cede[za0005].Msgsize()
 	}
 	s += z.CancelRefusal.Msgsize() + msgp.Uint64Size + msgp.Uint8Size + msgp.BoolSize
+	if z.Window == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Window.Msgsize()
+	}
 	return
 }
 

@@ -46,6 +46,8 @@ type Op struct {
 	Raise uint8
 	// Restarted means that every store may have restarted since the last command.
 	Restarted bool
+	// Window sets a chain's window, from version 4.
+	Window *wire.ChainWindow
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

@@ -36,7 +36,7 @@ func signedInVain(o *order.Order) bool {
 // claimIfSignedInVain has a recovery suggest such an order's key for an outside transaction that made its call.
 func (l *Ledger) claimIfSignedInVain(o *order.Order) {
 	if l.version >= 3 && l.Recovering() && signedInVain(o) {
-		l.recovery.addClaim(o.Spec)
+		l.addClaim(o.Spec)
 	}
 }
 
@@ -48,7 +48,7 @@ func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
 	}
 	// A revision waits too, since it is too late if the order has run.
 	if l.Recovering() {
-		l.recovery.addClaim(spec)
+		l.addClaim(spec)
 	}
 	return wire.Result{Status: wire.Recovering}
 }

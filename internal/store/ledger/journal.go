@@ -13,6 +13,7 @@ var (
 	ErrFenced   = errors.New("not the lane's current epoch")
 	ErrMode     = errors.New("the lane's mode forbids it")
 	ErrNonce    = errors.New("not the lane's next nonce")
+	ErrWindow   = errors.New("the lane has a whole window of unmined slots")
 	ErrOrder    = errors.New("the order is not as it was when checked")
 	ErrGroup    = errors.New("another order of its tag or oco set came first")
 	ErrSlot     = errors.New("the slot is not as it was when checked")
@@ -89,6 +90,8 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 		return ErrMode
 	case tx.Nonce != ln.Next || !ln.nextFree():
 		return ErrNonce
+	case c.Window != 0 && uint64(ln.Unmined()) >= c.Window:
+		return ErrWindow
 	case o.State != order.Queued:
 		return ErrOrder
 	}

@@ -7,6 +7,7 @@
 //  3. A nonce is allocated by the write that journals its transaction, and in no other way.
 //  4. Every write for a lane or chain carries its current epoch.
 //  5. Only a final block ends an order that has a slot, and an ended order never changes its end.
+//  6. A lane signs no call beyond its chain's window of unmined nonces. A recovery's fence rests on that.
 //
 // Apply is deterministic: it depends on the state and the command alone, never on what happens to
 // be cached, and a bad command gets a refusal, never a panic. Open orders without a block live in

@@ -425,8 +425,8 @@ func (z *block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -438,6 +438,7 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Doubt.Why)
 	o = msgp.AppendBool(o, z.Doubt.Lifts)
 	o = msgp.AppendUint64(o, z.Unrecorded)
+	o = msgp.AppendUint64(o, z.Widest)
 	return
 }
 
@@ -540,6 +541,14 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Widest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Widest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -554,7 +563,7 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chainRecord) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Suspicion) + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Suspicion) + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

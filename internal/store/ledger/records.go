@@ -47,6 +47,8 @@ type chainRecord struct {
 	Doubt     doubt
 	// Unrecorded counts the outside transactions for which there was no room.
 	Unrecorded uint64
+	// Widest is the widest window that the chain has had.
+	Widest uint64
 }
 
 // Outside is a mined transaction from one of our keys that belongs to no order in the journal.

@@ -32,9 +32,10 @@ type recoveryRecord struct {
 // recovery is what a ledger knows of its last rollback.
 type recovery struct {
 	recoveryRecord
-	// claims holds, by key, the submissions that were refused during the recovery, and claimBytes their size.
-	claims     map[string][]claim
-	claimBytes int
+	// claims holds, by key, the submissions that were refused during the recovery.
+	claims map[string][]claim
+	// claimBytes sums their specSize, and overheadBytes the rest of their memory.
+	claimBytes, overheadBytes int
 	// unsaved are the keys whose claims have changed since the last checkpoint was taken.
 	unsaved map[string]struct{}
 }

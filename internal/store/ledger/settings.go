@@ -16,6 +16,15 @@ func (l *Ledger) addLanes(ids []order.LaneID) {
 	}
 }
 
+func (l *Ledger) setWindow(w *wire.ChainWindow) {
+	if c := l.chains[w.ChainID]; c != nil && l.version >= 4 && w.Window != 0 {
+		c.Window, c.Widest = w.Window, max(c.Widest, w.Window)
+	}
+}
+
+// WidestWindow returns the widest window that a chain has had in this history.
+func (l *Ledger) WidestWindow(chainID uint64) uint64 { return l.chains[chainID].Widest }
+
 // grant raises the epoch, which fences every write of the former holder.
 func (l *Ledger) grant(g *Grant) {
 	switch c, ln := l.lane(g.Lane); {
