@@ -156,7 +156,7 @@ linters:
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the public client stands alone }
         judges:
-          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "**/internal/lab/perps/**", "**/internal/lab/market/**", "!$test"]
+          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "**/internal/lab/perps/**", "**/internal/lab/market/**", "**/internal/lab/ideal/**", "!$test"]
           list-mode: lax
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the simulator and the audit share no logic with what they judge }

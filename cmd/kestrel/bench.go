@@ -27,7 +27,7 @@ type benchCmd struct {
 	Rate       *int   `group:"Load" placeholder:"N" help:"Orders a second."`
 	Requests   string `group:"Load" enum:",separate,gathered" default:"" placeholder:"separate|gathered" help:"One HTTP request for each order, or for each millisecond's orders (the default from 30,000/s)."`
 	Batch      int    `group:"Load" placeholder:"N" help:"Orders arrive N at a time, in one request."`
-	Orders     *int   `group:"Load" placeholder:"N" help:"The size of the burst in T2, T6 and triggers."`
+	Orders     *int   `group:"Load" placeholder:"N" help:"The size of the burst in T2, T6 and triggers, and of each chain's cascade in the C cases."`
 	Resting    *int   `group:"Load" placeholder:"N" help:"Resting orders in triggers."`
 	StoredKeys *int   `group:"Load" placeholder:"N" help:"Ended orders that the stores start with."`
 	Bare       bool   `group:"Load" help:"Send orders without preconditions or simulation."`
@@ -36,7 +36,12 @@ type benchCmd struct {
 	countFlags `group:"Cluster"`
 	CPUs       map[string]int    `group:"Cluster" name:"cpus" placeholder:"ROLE=N" help:"Threads for each node of a role. Repeatable."`
 	Set        map[string]string `group:"Cluster" placeholder:"NAME=VALUE" help:"Change a setting, such as tuning.lease=300ms or chain.fee_headroom=2. Repeatable."`
+	Nodes      string            `group:"Cluster" type:"existingfile" placeholder:"FILE" help:"Run the stores, signers and executors from another build."`
 	RPC        []string          `group:"Cluster" name:"rpc" sep:"none" placeholder:"URL" help:"A fresh anvil node for --case anvil. Repeat it for each chain."`
+
+	ChainModel []string `group:"Full chains" placeholder:"NAME" help:"The model chains of C1 to C7: ethereum, base, arbitrum or arbitrum-async (default: the first three). Repeatable."`
+	Elasticity float64  `group:"Full chains" placeholder:"E" help:"How readily others leave as fees rise, such as 0.03 or 1.5 (default: drawn from the seed)."`
+	Market     string   `group:"Full chains" placeholder:"SHAPE" help:"The shape of outside demand, such as steady or surge (default: drawn from the seed)."`
 
 	Cluster string   `group:"Separate machines" type:"existingfile" placeholder:"FILE" help:"Use the running cluster of this cluster.toml or cluster.json."`
 	Witness []string `group:"Separate machines" placeholder:"HOST:PORT" help:"Sidecars on the chains' machines."`
@@ -61,6 +66,7 @@ func (c *benchCmd) options() bench.Options {
 		Case: c.Case, Only: c.Only, Seed: c.Seed, Seconds: countOr(c.Seconds, 0), Rate: countOr(c.Rate, 0), Batch: c.Batch, Requests: c.Requests,
 		Orders: countOr(c.Orders, 0), Resting: countOr(c.Resting, 0), StoredKeys: countOr(c.StoredKeys, 0), Bare: c.Bare,
 		Layout: c.layout(c.Shape, c.RPC), CPUs: c.CPUs, Set: c.Set, Dir: c.Dir, Keep: c.Keep, Profile: c.Profile,
+		Models: c.ChainModel, Elasticity: c.Elasticity, Market: c.Market, Nodes: c.Nodes,
 		Cluster: c.Cluster, Witnesses: c.Witness, Loaders: c.Loader, Progress: os.Stderr,
 	}
 }

@@ -100,7 +100,7 @@ func TestHonestRunPassesAfterSavingAndLoading(t *testing.T) {
 	got := report.Orders[slices.IndexFunc(report.Orders, func(o Order) bool { return o.Key == "bumped" })]
 	want := Order{
 		Key: "bumped", ChainID: testChain, Verdict: Confirmed, Meant: moment(6, 10).UnixNano(), Accepted: moment(6, 15).UnixNano(),
-		Includable: moment(6, 30).UnixNano(), Included: moment(9, 0).UnixNano(), Fee: 5_500_000, LeastFee: 5_050_000,
+		Includable: moment(6, 30).UnixNano(), Included: moment(9, 0).UnixNano(), Fee: 5_500_000, LeastFee: 5_050_000, Gas: 50_000,
 		Lane: Lane{testChain, testSigner}, Nonce: 4, Bumps: 1, Ended: moment(17, 5).UnixNano(),
 	}
 	if got != want {

@@ -45,7 +45,13 @@ var (
 	positionCall   = perps.Position(common.Address{}, 0)
 	fillsCall      = perps.Fills(common.Address{}, 0)
 	executeCall    = perps.Execute(common.Hash{}, common.Address{}, 0, 0, 0)
+	heavyCall      = perps.Heavy(executeCall, 0)
 )
+
+// trades reports whether an order executes a trade. Both calls that do begin with the same arguments.
+func (s *spec) trades() bool {
+	return s.To == perps.Address && (shapedLike(s.Data, executeCall) || shapedLike(s.Data, heavyCall))
+}
 
 func shapedLike(data, call []byte) bool {
 	return len(data) == len(call) && bytes.HasPrefix(data, call[:selectorSize])
@@ -111,7 +117,7 @@ func satisfies(op string, order int) bool {
 
 // succeeds says whether an order's call would run to its end at a block, given enough gas.
 func (f *chainFacts) succeeds(s *spec, at place) truth {
-	if s.To != perps.Address || !shapedLike(s.Data, executeCall) {
+	if !s.trades() {
 		return unknowable
 	}
 	var zero common.Hash

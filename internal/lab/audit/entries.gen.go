@@ -369,8 +369,8 @@ func (z *hashBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*addressBytes)(&z.To).MarshalMsg(o)
 	if err != nil {
@@ -412,6 +412,8 @@ func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendInt64(o, z.NotBefore)
 	o = msgp.AppendInt64(o, z.ExpiresAt)
+	o = msgp.AppendString(o, z.Priority)
+	o = msgp.AppendUint8(o, z.Rearm)
 	return
 }
 
@@ -423,8 +425,8 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 15 {
-		err = msgp.ArrayError{Wanted: 15, Got: zb0001}
+	if zb0001 != 17 {
+		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
 		return
 	}
 	z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -528,13 +530,23 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "ExpiresAt")
 		return
 	}
+	z.Priority, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
+	}
+	z.Rearm, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Rearm")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *spec) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + (*addressBytes)(&z.To).Msgsize() + (*hashBytes)(&z.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint64Size + (*hashBytes)(&z.MaxFee).Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + (*addressBytes)(&z.To).Msgsize() + (*hashBytes)(&z.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint64Size + (*hashBytes)(&z.MaxFee).Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Preconditions {
 		s += z.Preconditions[za0001].Msgsize()
 	}
@@ -542,7 +554,7 @@ func (z *spec) Msgsize() (s int) {
 	for za0002 := range z.Trigger {
 		s += z.Trigger[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size
 	return
 }
 
@@ -577,8 +589,8 @@ func (z state) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -606,6 +618,7 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.Successor)
 	return
 }
 
@@ -617,8 +630,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 12 {
-		err = msgp.ArrayError{Wanted: 12, Got: zb0001}
+	if zb0001 != 13 {
+		err = msgp.ArrayError{Wanted: 13, Got: zb0001}
 		return
 	}
 	{
@@ -698,6 +711,11 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Successor, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Successor")
+		return
+	}
 	o = bts
 	return
 }
@@ -708,5 +726,6 @@ func (z *view) Msgsize() (s int) {
 	for za0001 := range z.Attempts {
 		s += z.Attempts[za0001].Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.Successor)
 	return
 }

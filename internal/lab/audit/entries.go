@@ -55,6 +55,8 @@ type spec struct {
 	Revision      uint64
 	NotBefore     int64
 	ExpiresAt     int64
+	Priority      string
+	Rearm         uint8
 }
 
 type condition struct {
@@ -88,14 +90,15 @@ type view struct {
 	ChangedAt int64
 
 	// Content is the fingerprint of the order shown, or 0 for a key that was cancelled in advance.
-	Content  uint64
-	Deadline int64
-	ChainID  uint64
-	Signer   common.Address
-	Nonce    uint64
-	TxHash   common.Hash
-	Block    uint64
-	Attempts []attempt
+	Content   uint64
+	Deadline  int64
+	ChainID   uint64
+	Signer    common.Address
+	Nonce     uint64
+	TxHash    common.Hash
+	Block     uint64
+	Attempts  []attempt
+	Successor string
 }
 
 type attempt struct {

@@ -166,6 +166,7 @@ func specOf(q *client.Request) *spec {
 		ChainID: q.ChainID, To: q.To, Value: wordOf(q.Value), Data: q.Data, GasLimit: q.GasLimit, MaxFee: wordOf(q.MaxFee),
 		MinBlock: q.MinBlock, Simulate: q.Simulate == nil || *q.Simulate, Exclusive: q.Exclusive, OCO: q.OCO, Revision: q.Revision,
 		NotBefore: nanos(q.NotBefore.Truncate(time.Microsecond)), ExpiresAt: nanos(q.ExpiresAt.Truncate(time.Microsecond)),
+		Priority: string(cmp.Or(q.Priority, client.Normal)), Rearm: q.Rearm,
 	}
 	for i := range q.Preconditions {
 		s.Preconditions = append(s.Preconditions, conditionOf(&q.Preconditions[i]))
@@ -205,7 +206,7 @@ func (s *spec) fingerprint() uint64 {
 func viewOf(o *client.Order) *view {
 	v := &view{
 		State: stateOf(o.State), Revision: o.Revision, ChangedAt: nanos(o.EndedAt), Deadline: nanos(o.Deadline),
-		ChainID: o.ChainID, Signer: o.Signer, TxHash: o.TxHash, Block: o.BlockNumber,
+		ChainID: o.ChainID, Signer: o.Signer, TxHash: o.TxHash, Block: o.BlockNumber, Successor: o.Successor,
 	}
 	if o.ChainID != 0 {
 		v.Content = specOf(&o.Request).fingerprint()

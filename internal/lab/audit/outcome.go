@@ -105,7 +105,7 @@ func (s *story) mined() (r receipt, isNoop, ok bool) {
 
 func (j *judge) checkConfirmed(s *story) {
 	r, isNoop, ok := s.mined()
-	emits := s.spec.To == perps.Address && shapedLike(s.spec.Data, executeCall) && argument(s.spec.Data, 0) == perps.KeyHash(s.key)
+	emits := s.spec.trades() && argument(s.spec.Data, 0) == perps.KeyHash(s.key)
 	switch {
 	case !ok || isNoop || !r.succeeded:
 		j.violate(falseConfirm, s.key, "no canonical block holds a successful call of its own")

@@ -30,7 +30,7 @@ const (
 
 	defaultMaxCheckAge = 500 * time.Millisecond
 
-	recordFormat = 1
+	recordFormat = 2
 	runFile      = "run.json"
 )
 
@@ -44,9 +44,15 @@ type Chain struct {
 	MaxHeadAge time.Duration `json:"max_head_age"`
 }
 
+// realHeadAges holds the documented max_head_age of the chains that have models.
+var realHeadAges = map[uint64]time.Duration{1: 40 * time.Second, 8453: 10 * time.Second, 42161: 10 * time.Second}
+
 // ChainOf describes a simulated chain that Kestrel knows by its default profile.
 func ChainOf(c simchain.Config, dir string) Chain {
-	return Chain{ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth, MaxHeadAge: 2*time.Second + 3*time.Duration(c.BlockTime)}
+	return Chain{
+		ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth,
+		MaxHeadAge: cmp.Or(realHeadAges[c.ChainID], 2*time.Second+3*time.Duration(c.BlockTime)),
+	}
 }
 
 // Setup is what the audit needs to know about the cluster.

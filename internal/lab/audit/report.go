@@ -72,6 +72,8 @@ type Order struct {
 	// Meant is the time given to Intend, or else that of the first try.
 	Meant    int64
 	Accepted int64
+	// NotBefore and ExpiresAt are as its client set them.
+	NotBefore, ExpiresAt int64
 	// Includable is when the chain first held an includable transaction with the order's call.
 	Includable int64
 	// Included is when the canonical block with that call was made.
@@ -80,6 +82,8 @@ type Order struct {
 	Ended int64
 	// Fee is the wei that the mined transaction paid, and LeastFee the least for which its block would have mined it.
 	Fee, LeastFee uint64
+	// Gas is what its call used, or 0 if that was never mined.
+	Gas uint64
 	// Lane and Nonce are its slot, if it has one.
 	Lane         Lane
 	Nonce        uint64

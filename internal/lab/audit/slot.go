@@ -66,7 +66,7 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 		b := s.chain.blocks[r.at]
 		facts.Fee, facts.LeastFee = r.gasUsed*r.price, r.gasUsed*b.least
 		if !isNoop {
-			facts.Included = b.made
+			facts.Included, facts.Gas = b.made, r.gasUsed
 			j.checkFee(s, facts.Fee)
 		}
 	}

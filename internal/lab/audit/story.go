@@ -166,6 +166,7 @@ func (j *judge) tally(s *story) (facts Order, asked bool) {
 		if e.Spec != nil {
 			facts.Meant = cmp.Or(facts.Meant, e.Start)
 			facts.ChainID, facts.Exclusive, facts.Triggered = e.Spec.ChainID, e.Spec.Exclusive, e.Spec.Trigger != nil
+			facts.NotBefore, facts.ExpiresAt = e.Spec.NotBefore, e.Spec.ExpiresAt
 		}
 		if e.Kind == submitted && succeeded(e.Status) && (facts.Accepted == 0 || e.End < facts.Accepted) {
 			facts.Accepted = e.End

@@ -13,9 +13,17 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 )
+
+// stagger keeps runs that share the machine from all starting at once.
+const stagger = 5 * time.Second
 
 // How orders that arrive one by one become HTTP requests.
 const (
@@ -48,8 +56,16 @@ type Options struct {
 	// Set changes cluster.toml. Its keys are "tuning.NAME" and "chain.NAME".
 	Set map[string]string
 
+	// Models are the model chains of a case on full chains, and Elasticity how readily others leave them as fees rise.
+	Models     []string
+	Elasticity float64
+	// Market is the shape of their outside demand.
+	Market string
+
 	// Binary is the kestrel executable. The default is the running one.
 	Binary string
+	// Nodes, if it is set, is another build for the stores, signers and executors.
+	Nodes string
 	// Dir is where clusters are made. The default is the system's temporary directory.
 	Dir string
 	// Keep leaves each cluster's logs, chains and record. A run that fails keeps them anyway.
@@ -96,6 +112,8 @@ type benchCase struct {
 	// compare adds the figures that need several scenarios, which goals then judge.
 	compare func(*Result)
 	goals   []goal
+	// together runs the scenarios side by side.
+	together bool
 }
 
 // scenario is one load on one cluster.
@@ -108,6 +126,8 @@ type scenario struct {
 	// episodes take turns while the load runs.
 	episodes []episode
 	goals    []goal
+	// contest, if it is set, fills the chains, and holds the result against the ideal sender's.
+	contest *contest
 }
 
 // measure adds figures once the audit is done.
@@ -115,8 +135,9 @@ type measure func(*run, Figures)
 
 func (c benchCase) partNames() (names []string) {
 	for _, s := range c.scenarios {
-		if len(s.episodes) == 0 {
+		if len(s.episodes) == 0 || s.contest != nil {
 			names = append(names, s.name)
+			continue
 		}
 		for _, e := range s.episodes {
 			names = append(names, e.name)
@@ -132,28 +153,21 @@ func (c benchCase) run(ctx context.Context, o Options) (*Result, error) {
 	if o.Progress == nil {
 		o.Progress = io.Discard
 	}
-	scenarios := c.selected(o.Only)
+	for _, name := range o.Models {
+		if !slices.Contains(simchain.Models, name) {
+			return nil, fmt.Errorf("--chain-model %s: the models are %s", name, strings.Join(simchain.Models, ", "))
+		}
+	}
+	scenarios := c.selected(o.Only, o.Models)
 	if len(scenarios) == 0 {
-		return nil, fmt.Errorf("--only matches no part of %s; it has: %s", c.name, strings.Join(c.partNames(), ", "))
+		return nil, fmt.Errorf("the choice of --only and --chain-model matches no part of %s; it has: %s", c.name, strings.Join(c.partNames(), ", "))
 	}
 	if len(scenarios) > 1 && o.Cluster != "" {
 		return nil, fmt.Errorf("the runs of %s need different clusters, so choose with --only among: %s", c.name, strings.Join(c.partNames(), ", "))
 	}
-	var runs []*Result
-	for _, s := range scenarios {
-		p, err := makePlan(c.name, s, o)
-		if err != nil {
-			return nil, err
-		}
-		result, err := execute(ctx, p)
-		if ctx.Err() != nil {
-			return nil, errors.New("interrupted")
-		}
-		if err != nil {
-			return nil, err
-		}
-		result.Title = c.title
-		runs = append(runs, result)
+	runs, err := c.execute(ctx, scenarios, o)
+	if err != nil {
+		return nil, err
 	}
 	top := combine(runs)
 	if c.compare != nil && len(runs) == len(c.scenarios) {
@@ -164,15 +178,49 @@ func (c benchCase) run(ctx context.Context, o Options) (*Result, error) {
 	return top, nil
 }
 
-func (c benchCase) selected(only []string) (kept []scenario) {
+func (c benchCase) execute(ctx context.Context, scenarios []scenario, o Options) ([]*Result, error) {
+	plans, runs := make([]*plan, len(scenarios)), make([]*Result, len(scenarios))
+	for i, s := range scenarios {
+		var err error
+		if plans[i], err = makePlan(c.name, s, o); err != nil {
+			return nil, err
+		}
+	}
+	work, working := errgroup.WithContext(ctx)
+	if !c.together {
+		work.SetLimit(1)
+	}
+	for i, p := range plans {
+		if p.company = c.together && len(plans) > 1; p.company && i > 0 {
+			_ = load.Sleep(working, stagger) // The run reports it.
+		}
+		work.Go(func() (err error) {
+			if runs[i], err = execute(working, p); err != nil {
+				return fmt.Errorf("%s: %w", p.label(), err)
+			}
+			runs[i].Title = c.title
+			return nil
+		})
+	}
+	err := work.Wait()
+	if ctx.Err() != nil {
+		err = errors.New("interrupted")
+	}
+	return runs, err
+}
+
+func (c benchCase) selected(only, models []string) (kept []scenario) {
 	wanted := func(name string) bool {
 		return len(only) == 0 || slices.ContainsFunc(only, func(part string) bool {
 			return strings.Contains(name, strings.ToLower(strings.TrimSpace(part)))
 		})
 	}
 	for _, s := range c.scenarios {
-		whole := len(s.episodes) == 0 && wanted(s.name)
-		s.episodes = slices.DeleteFunc(slices.Clone(s.episodes), func(e episode) bool { return !wanted(e.name) })
+		if s.contest != nil && len(s.contest.chosen(models)) == 0 {
+			continue
+		}
+		whole := (len(s.episodes) == 0 || s.contest != nil) && wanted(s.name)
+		s.episodes = slices.DeleteFunc(slices.Clone(s.episodes), func(e episode) bool { return !whole && !wanted(e.name) })
 		if whole || len(s.episodes) > 0 {
 			kept = append(kept, s)
 		}

@@ -24,6 +24,9 @@ import (
 func runSmall(t *testing.T, o Options) *Result {
 	t.Helper()
 	o.Seed, o.Rate, o.Seconds, o.Dir, o.Progress = new(uint64(1)), 60, 3, t.TempDir(), t.Output()
+	if strings.HasPrefix(o.Case, "C") {
+		o.Rate, o.Seconds = 0, 10
+	}
 	if o.Cluster == "" {
 		o.Binary, o.Layout.Shape = devnettest.Binary(t), "small"
 	}
@@ -66,6 +69,15 @@ func TestACutOffLeaderIsReplaced(t *testing.T) {
 	t.Parallel()
 	r := runSmall(t, Options{Case: "T3", Only: []string{"store-leader-cut-off"}})
 	if len(r.Parts) != 1 || r.Parts[0].Elections == 0 || r.Parts[0].Figures["whole_again_ms"] == Forever {
+		t.Errorf("%s", r)
+	}
+}
+
+func TestAFloodIsHeldAgainstTheIdealSender(t *testing.T) {
+	t.Parallel()
+	r := runSmall(t, Options{Case: "C2", Only: []string{"async"}, Orders: 25, Market: "steady"})
+	s := r.Standings[0]
+	if len(r.Standings) != 1 || s.Lost > 0 || s.UrgentOrders == 0 || s.IdealWait <= 0 || s.CostRatio <= 0 || r.Figures["time_ratio"] != s.TimeRatio {
 		t.Errorf("%s", r)
 	}
 }

@@ -22,7 +22,9 @@ func p99(limit float64) goal { return atMost("ready_p99_ms", limit) }
 
 func one(s scenario) []scenario { return []scenario{s} }
 
-var cases = []benchCase{
+var cases = append(roomyCases, fullCases()...)
+
+var roomyCases = []benchCase{
 	{name: "T1", title: "Steady load", scenarios: one(scenario{goals: steady})},
 	{name: "T2", title: "12,000 more orders at one instant", scenarios: one(scenario{
 		plan:     func(p *plan) { p.Orders = 12_000 },
@@ -78,6 +80,10 @@ var cases = []benchCase{
 		scenarios: []scenario{shards("one-shard", 1), shards("four-shards", 4)},
 		compare:   compareShards, goals: []goal{atLeast("shard_gain", 3.2)},
 	},
+	{name: "T12", title: "A small cluster at a small rate", scenarios: one(scenario{
+		plan:  func(p *plan) { p.Rate, p.Bare, p.Layout.Shape = 200, true, "small" },
+		goals: []goal{p99(6), atMost("kestrel_cores", 0.7), keptPace},
+	})},
 	{name: "overload", title: "The highest rate, then twice it, then a tenth of it", scenarios: one(scenario{
 		plan: func(p *plan) { tenfold(p); p.Seconds, p.stages, p.patience = 45, overloadStages, time.Second },
 		episodes: []episode{{

@@ -73,6 +73,9 @@ func (r *run) begin(part *Part, subject string, blocking bool) (undone func() ti
 	start := time.Now()
 	part.Subject, part.At, part.Undone = subject, r.since(start), r.since(start)
 	r.say("        >> %s: %s", part.Name, subject)
+	if r.atFault != nil {
+		r.atFault()
+	}
 	return func() time.Time {
 		end := time.Now()
 		if part.Undone = r.since(end); r.record != nil {

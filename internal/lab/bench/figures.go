@@ -135,6 +135,7 @@ func (r *run) result(measured measure) *Result {
 		}
 		result.Goals = append(result.Goals, judge(part.Name, part, part.goals)...)
 	}
+	result.addStandings(r)
 	if measured != nil {
 		measured(r, result.Figures)
 	}

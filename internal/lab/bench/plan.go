@@ -50,6 +50,10 @@ type plan struct {
 	// replyLoss is the chance that a send to an outside chain gets no reply.
 	replyLoss float64
 	outside   bool
+	// models are the chains of a contest.
+	models []model
+	// company means that other runs share the machine.
+	company bool
 	// changed lists every departure from the standard load and the default settings.
 	changed []string
 }
@@ -67,6 +71,9 @@ func makePlan(caseName string, s scenario, o Options) (*plan, error) {
 	}
 	p := standardPlan()
 	p.caseName, p.scenario = caseName, s
+	if s.contest != nil {
+		s.contest.plan(&p)
+	}
 	if s.plan != nil {
 		s.plan(&p)
 	}
@@ -74,6 +81,9 @@ func makePlan(caseName string, s scenario, o Options) (*plan, error) {
 		return nil, err
 	}
 	p.override(o)
+	if err := p.chooseModels(); err != nil {
+		return nil, err
+	}
 	p.listChanges()
 	return &p, p.configure(&config.File{Chains: []config.ChainFile{{}}})
 }
@@ -88,15 +98,17 @@ func (p *plan) accepts(o Options) error {
 	l := o.Layout
 	shaped := l.Shape != "" || l.Stores+l.Signers+l.Executors+l.Keys+l.Shards+len(o.CPUs)+len(o.Set)+o.StoredKeys != 0
 	switch {
-	case o.Orders > 0 && p.Orders == 0, o.Resting > 0 && p.Resting == 0:
+	case o.Orders > 0 && p.Orders == 0 && (p.contest == nil || p.contest.cascades == 0), o.Resting > 0 && p.Resting == 0:
 		return fmt.Errorf("%s has no burst for --orders, or no book for --resting", p.caseName)
+	case p.contest == nil && (len(o.Models) > 0 || o.Elasticity != 0 || o.Market != ""):
+		return errors.New("--chain-model, --elasticity and --market go with the cases on full chains, C1 to C7")
 	case p.outside != (len(l.RPC) > 0):
 		return errors.New("--rpc goes with --case anvil, which needs it")
 	case o.Cluster == "" && len(o.Witnesses)+len(o.Loaders) > 0:
 		return errors.New("--witness and --loader need --cluster")
 	case o.Cluster != "" && shaped:
 		return errors.New("--cluster is used as it is, so its shape, settings and stored keys cannot be given")
-	case o.Cluster != "" && (p.routed || p.outside || p.finality != nil || len(p.Set)+p.StoredKeys > 0):
+	case o.Cluster != "" && (p.routed || p.outside || p.contest != nil || o.Nodes != "" || p.finality != nil || len(p.Set)+p.StoredKeys > 0):
 		return fmt.Errorf("%s needs a cluster of its own, so it cannot use --cluster", p.label())
 	}
 	return nil
@@ -112,7 +124,7 @@ func (p *plan) override(o Options) {
 	l := &p.Layout
 	l.Shape, l.Keys, l.Shards = cmp.Or(l.Shape, own.Layout.Shape), cmp.Or(l.Keys, own.Layout.Keys), cmp.Or(l.Shards, own.Layout.Shards)
 	l.Confirmations = cmp.Or(l.Confirmations, own.Layout.Confirmations)
-	p.Set = own.Set
+	p.Bare, p.Set = o.Bare || own.Bare, own.Set
 	maps.Copy(p.Set, o.Set)
 }
 
@@ -122,8 +134,8 @@ func (p *plan) listChanges() {
 			p.changed = append(p.changed, fmt.Sprintf(format, args...))
 		}
 	}
-	note(p.Rate != standardRate, "%d orders/s", p.Rate)
-	note(p.Seconds != standardSeconds, "%d s", p.Seconds)
+	note(p.Rate != standardRate && (p.Rate > 0 || p.contest == nil), "%d orders/s", p.Rate)
+	note(p.Seconds != standardSeconds && p.Seconds > 0, "%d s", p.Seconds)
 	note(p.traders != load.DefaultTraders, "%d traders", p.traders)
 	note(p.Batch > 1, "orders arrive and are submitted in batches of %d", p.Batch)
 	note(p.Requests == Gathered, "the client gathers each millisecond's orders into one request")
@@ -143,9 +155,11 @@ func (p *plan) listChanges() {
 		note(count != 0, "%s: %d", names[i], count)
 	}
 	note(p.StoredKeys > 0, "%d keys already stored", p.StoredKeys)
+	note(p.Nodes != "", "the nodes run %s", p.Nodes)
+	note(p.contest != nil, "full chains, hurried to finality once the orders have landed")
 	note(p.routed, "every link passes through a proxy in the load's process")
 	note(p.outside, "outside chains, behind a recording proxy")
-	note(!p.outside && p.chainRate() > simchain.DefaultOrderRate, "each chain's blocks and pool fit %d orders/s", p.chainRate())
+	note(!p.outside && p.contest == nil && p.chainRate() > simchain.DefaultOrderRate, "each chain's blocks and pool fit %d orders/s", p.chainRate())
 	note(p.finality != nil, "blocks are final only after the load ends")
 	note(len(p.CPUs) > 0, "threads per node: %v", p.CPUs)
 	for _, name := range slices.Sorted(maps.Keys(p.Set)) {
@@ -166,6 +180,9 @@ func (p *plan) chains() []simchain.Config {
 	if p.outside {
 		return nil
 	}
+	if p.contest != nil {
+		return p.modelChains()
+	}
 	chains := simchain.Defaults()
 	for i := range chains {
 		c := &chains[i]
@@ -181,10 +198,13 @@ func (p *plan) chains() []simchain.Config {
 
 func (p *plan) load(chains []uint64) load.Config {
 	c := load.Config{Seed: *p.Seed, Chains: chains, Traders: p.traders, Mix: p.mix, Batch: p.Batch, Bare: p.Bare, Patience: p.patience}
+	if i := slices.IndexFunc(p.models, func(m model) bool { return m.config.ChainID == chains[0] }); i >= 0 {
+		c.Gas = p.models[i].rules.OrderGas - p.models[i].config.ExtraGas
+	}
 	switch {
 	case p.stages != nil:
 		c.Stages = p.stages(p)
-	case len(p.episodes) > 0:
+	case len(p.episodes) > 0 && p.contest == nil:
 		c.Stages = []load.Stage{{Rate: p.Rate, Duration: p.duration() + overtime}}
 	default:
 		c.Stages = []load.Stage{{Rate: p.Rate, Duration: p.duration()}}

@@ -123,6 +123,8 @@ type Result struct {
 	Worst string    `json:"worst,omitzero"`
 	Parts []*Part   `json:"parts,omitzero"`
 	Runs  []*Result `json:"runs,omitzero"`
+	// Standings has one entry for each full chain of each run.
+	Standings []*Standing `json:"standings,omitzero"`
 	// Transactions is how many the audit saw.
 	Transactions int `json:"transactions"`
 	// Verdicts, Reasons and Examples are the audit's.
@@ -202,10 +204,11 @@ func combine(runs []*Result) *Result {
 	top := *worst
 	top.Figures = Figures{}
 	if maps.Copy(top.Figures, worst.Figures); len(runs) > 1 {
-		top.Runs, top.Worst, top.Goals, top.Parts = runs, worst.Run, nil, nil
+		top.Runs, top.Worst, top.Goals, top.Parts, top.Standings = runs, worst.Run, nil, nil, nil
 		for _, run := range runs {
 			run.conclude()
 			top.Goals, top.Parts = append(top.Goals, run.Goals...), append(top.Parts, run.Parts...)
+			top.Standings = append(top.Standings, run.Standings...)
 			if top.worsen(run.Waits); run != worst {
 				top.addTrouble(run)
 			}
@@ -220,6 +223,7 @@ func combine(runs []*Result) *Result {
 			top.Worst = part.Name
 		}
 	}
+	top.sumUpStandings()
 	return &top
 }
 

@@ -54,6 +54,9 @@ type run struct {
 	endSampled time.Time
 	parts      []*Part
 	report     *audit.Report
+	// races holds a contest's chains, and atFault is told when each episode begins.
+	races   []*race
+	atFault func()
 
 	mu sync.Mutex
 	// crashes are the nodes that ended unasked.
@@ -89,6 +92,9 @@ func execute(ctx context.Context, p *plan) (result *Result, err error) {
 func (r *run) say(format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.company {
+		format = fmt.Sprintf("%-18s %s", r.name, format)
+	}
 	_, _ = fmt.Fprintf(r.Progress, format+"\n", args...) // Progress that nobody reads does not spoil a run.
 }
 
@@ -96,6 +102,11 @@ func (r *run) onClose(cleanup func()) { r.cleanups = append(r.cleanups, cleanup)
 
 func (r *run) perform(ctx context.Context) (*Result, error) {
 	var measured measure
+	if r.contest != nil {
+		if err := r.enter(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if r.prepare != nil {
 		var err error
 		if measured, err = r.prepare(ctx, r); err != nil {
@@ -111,7 +122,7 @@ func (r *run) perform(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	r.watch.stop()
-	return r.result(measured), nil
+	return r.result(measured), r.writeBlocks()
 }
 
 // drive sends the load while the episodes take their turns.
@@ -130,10 +141,13 @@ func (r *run) drive(ctx context.Context) error {
 	work.Go(func() error { return send(ctx, sending.Done()) })
 	work.Go(func() error {
 		var err error
-		if len(r.episodes) > 0 {
+		switch {
+		case r.contest != nil:
+			err = r.compete(ctx)
+		case len(r.episodes) > 0:
 			err = r.playEpisodes(ctx)
 			finish()
-		} else {
+		default:
 			err = r.sleepUntil(ctx, r.loadConfig().Duration())
 		}
 		r.end = time.Now()
@@ -228,6 +242,7 @@ func (r *run) checkRecord(ctx context.Context) (*audit.Report, error) {
 	}
 	limited, cancel := context.WithTimeout(ctx, patience+overtime)
 	defer cancel()
+	defer r.hurryFinality(ctx)()
 	if err := r.record.Collect(limited, r.api, patience); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -101,6 +102,13 @@ func (r *run) startLocal(ctx context.Context, rpc [][]string) (err error) {
 	options := devnet.Options{
 		Dir: filepath.Join(r.dir, "net"), Binary: r.Binary, Layout: r.Layout, Chains: chains, CPUs: r.CPUs, OnExit: r.noteCrash,
 		Configure: func(file *config.File) { _ = r.configure(file) }, // makePlan has tried it.
+	}
+	if r.Nodes != "" {
+		self, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		options.Binary, options.ChainBinary = r.Nodes, cmp.Or(r.Binary, self)
 	}
 	if options.RPC = rpc; r.routed {
 		s.network = partition.New()

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -100,7 +101,7 @@ func (r *Result) String() string {
 			}
 			p.row("%s\t%s\t%s\t%s", verdict, g.Goal, value, g.Of)
 		}
-	})
+	}) + r.standingsTable()
 }
 
 func (r *Result) writeRun(p page) {
@@ -132,5 +133,52 @@ func (r *Result) writeRun(p page) {
 		}
 		p.row("%s\tp99 %s, max %s; %d elections, %d lease moves  %s", part.Name, ms(part.ReadyP99), ms(part.ReadyMax), part.Elections, part.LeaseMoves, figures)
 	}
+	for _, s := range r.Standings {
+		p.row("%s\t%s", s.Model, s)
+	}
 	r.writeAudit(p)
+}
+
+// shortNames are the figures that the table of standings shows only where a goal names them.
+var shortNames = map[string]string{
+	"noops": "no-ops", "noop_fee_share": "no-op share", "urgent_late_ms": "late", "slowest_urgent_late_ms": "late",
+	"rate_share": "rate", "rpc_calls_per_order": "calls", "idle_rpc_calls_per_s": "idle",
+}
+
+// standingsTable is one short line for each chain of each run. A star marks a figure that misses its goal.
+func (r *Result) standingsTable() string {
+	if len(r.Standings) == 0 {
+		return ""
+	}
+	var b strings.Builder
+	fmt.Fprintf(&b, "\n%-18s lost time cost (* missed; %d violations)\n", fmt.Sprint("seed ", r.Seed), r.Violations)
+	for _, s := range slices.SortedStableFunc(slices.Values(r.Standings), func(a, b *Standing) int { return strings.Compare(a.Run, b.Run) }) {
+		cells, more := map[string]string{"time_ratio": "-", "cost_ratio": "-"}, ""
+		for _, g := range s.goals {
+			figure, _, _ := strings.Cut(g.Goal, " ")
+			if cells[figure] = g.brief(); shortNames[figure] != "" && (!g.Met || *g.Value != 0) {
+				more += " " + shortNames[figure] + " " + g.brief()
+			}
+		}
+		name := strings.TrimSuffix(strings.TrimSuffix(s.Run, "-preset"), "-async") + " " + strings.TrimPrefix(s.Model, "arbitrum-")
+		fmt.Fprintf(&b, "%-18s %-4s %-4s %s%s\n", name, cells["lost"], cells["time_ratio"], cells["cost_ratio"], more)
+	}
+	return b.String()
+}
+
+func (g Goal) brief() (text string) {
+	switch {
+	case g.Value == nil:
+		text = "?"
+	case *g.Value >= Forever:
+		text = "inf"
+	case *g.Value == math.Round(*g.Value) || math.Abs(*g.Value) >= 100:
+		text = fmt.Sprintf("%.0f", *g.Value)
+	default:
+		text = fmt.Sprintf("%.2f", *g.Value)
+	}
+	if !g.Met {
+		text += "*"
+	}
+	return text
 }

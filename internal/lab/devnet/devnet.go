@@ -10,6 +10,7 @@
 package devnet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,8 @@ type Options struct {
 	Dir string
 	// Binary is the kestrel executable. The default is the running one.
 	Binary string
+	// ChainBinary runs the simulated chains. The default is Binary.
+	ChainBinary string
 	Layout
 
 	// Chains are the simulated chains, by default simchain.Defaults. They are given their ports,
@@ -119,7 +122,8 @@ func open(options Options) (c *Cluster, err error) {
 		}
 	}
 	// A node's argv must work from any directory.
-	for _, path := range []*string{&options.Dir, &options.Binary} {
+	options.ChainBinary = cmp.Or(options.ChainBinary, options.Binary)
+	for _, path := range []*string{&options.Dir, &options.Binary, &options.ChainBinary} {
 		if *path, err = filepath.Abs(*path); err != nil {
 			return nil, err
 		}

@@ -197,6 +197,9 @@ func (c *Cluster) node(role, name string, count int, listens ...string) Node {
 		c.options.Binary, role, "--config", c.configOf(node), "--name", name,
 		"--cpus", strconv.Itoa(cmp.Or(c.options.CPUs[role], cpus(count))), "--lock-file", c.lockFile(name),
 	}
+	if role == RoleChain {
+		node.Argv[0] = c.options.ChainBinary
+	}
 	if role != RoleExecutor {
 		node.Argv = append(node.Argv, "--data-dir", node.DataDir)
 	}

@@ -19,6 +19,9 @@ const (
 // Crash returns the call to the perps contract that fires every Near order on a chain, and no Far one.
 func Crash() []byte { return setPrices(0, Markets, crashTo) }
 
+// Rebound returns the call that undoes Crash.
+func Rebound() []byte { return setPrices(0, Markets, 1) }
+
 // Rest submits total stop-losses, of which near are Near and the others Far, as fast as the cluster takes them.
 func (g *Generator) Rest(ctx context.Context, total, near int) error {
 	writers, ctx := errgroup.WithContext(ctx)

@@ -41,6 +41,14 @@ type Config struct {
 	Stages []Stage
 	Bursts []Burst
 	Mix    Mix
+	// Tag, if it is set, replaces the position in every key's tag, so that all orders are one account's.
+	Tag string
+	// Gas, if it is set, is what each call uses, in place of what the trade alone needs.
+	Gas uint64
+	// Unranked leaves out the priority of Urgent orders, for builds that have none.
+	Unranked bool
+	// Life is how long a Slice stays valid.
+	Life time.Duration
 	// Bare leaves out preconditions and simulation, for comparison with systems that have neither.
 	Bare bool
 	// Batch, if above 1, makes orders arrive that many at a time, in one request. It suits only the kinds of Standard.
@@ -82,6 +90,12 @@ const (
 	// Near and Far are the resting orders of Generator.Rest.
 	Near Kind = "near"
 	Far  Kind = "far"
+	// Urgent is a liquidation.
+	Urgent Kind = "urgent"
+	// Stop has a trigger that is already true.
+	Stop Kind = "stop"
+	// Slice is one part of a TWAP: it is due a moment after it is submitted, and expires.
+	Slice Kind = "slice"
 )
 
 // The kinds that race with the cluster or with themselves.

@@ -182,7 +182,7 @@ func TestEveryStoryIsToldAndRecorded(t *testing.T) {
 	var moves sync.Map
 	mix := Mix{}
 	for kind := range stories {
-		mix[kind] = 0.07
+		mix[kind] = 0.95 / float64(len(stories))
 	}
 	s, g := start(t, Config{Seed: 4, Stages: []Stage{{200, time.Second}}, Mix: mix, Mine: func(_ context.Context, chainID uint64, _ []byte) error {
 		moves.Store(chainID, true)

@@ -62,8 +62,9 @@ func (e *Exchange) Order(n uint64) *client.Request { return e.draw(n).order() }
 // ticket is one arrival: who trades what, where and how.
 type ticket struct {
 	*rand.Rand
+	config                  *Config
 	kind                    Kind
-	estimated, bare         bool
+	estimated               bool
 	seed, number            uint64
 	chainID, trader, market uint64
 }
@@ -71,7 +72,7 @@ type ticket struct {
 func (e *Exchange) draw(n uint64) *ticket {
 	// PCG's first outputs for consecutive seeds are alike unless the seeds are spread first.
 	const spread = 0x9e3779b97f4a7c15
-	t := &ticket{Rand: rand.New(rand.NewPCG(e.config.Seed, n*spread)), kind: Plain, seed: e.config.Seed, number: n, bare: e.config.Bare}
+	t := &ticket{Rand: rand.New(rand.NewPCG(e.config.Seed, n*spread)), kind: Plain, seed: e.config.Seed, number: n, config: &e.config}
 	t.chainID = e.config.Chains[n%uint64(len(e.config.Chains))]
 	t.trader, t.market = e.traders.draw(t.Rand), e.markets.draw(t.Rand)
 	roll := t.Float64()
@@ -90,6 +91,9 @@ func (e *Exchange) draw(n uint64) *ticket {
 
 // key is tagged with the position, as in "{acct-17:9001:m4}plain-2a-1093".
 func (t *ticket) key() string {
+	if t.config.Tag != "" {
+		return fmt.Sprintf("{%s}%s-%x-%d", t.config.Tag, t.kind, t.seed, t.number)
+	}
 	return fmt.Sprintf("{acct-%d:%d:m%d}%s-%x-%d", t.trader, t.chainID, t.market, t.kind, t.seed, t.number)
 }
 
@@ -118,13 +122,16 @@ func (t *ticket) orderNamed(key string) *client.Request {
 			{To: perps.Address, Data: perps.Position(t.address(), t.market), Op: client.Gte, Signed: true, Value: client.Int(-positionLimit)},
 		},
 	}
+	if gas := t.config.Gas; gas != 0 {
+		order.Data, order.GasLimit = perps.Heavy(order.Data, gas), gas+gas/25
+	}
 	if t.estimated {
 		order.GasLimit = 0
 	}
 	if t.kind == Doomed {
 		order.Preconditions[0].Op = client.Lt
 	}
-	if t.bare {
+	if t.config.Bare {
 		order.Preconditions, order.Simulate = nil, new(false)
 	}
 	return order

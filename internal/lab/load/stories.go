@@ -22,6 +22,8 @@ const (
 	longestRace = 3 * time.Second
 	// window is how long a delayed order stays valid.
 	window = 20 * time.Second
+	// sliceNotice is how long before its time a Slice is submitted.
+	sliceNotice = 2 * time.Second
 )
 
 // story is one arrival being acted out. Its steps ignore their answers: judging those is the audit's job.
@@ -35,7 +37,7 @@ var stories = map[Kind]func(*story, context.Context){
 	Cancelled: (*story).cancel, Watched: (*story).watch, Duplicated: (*story).duplicate,
 	Conflicting: (*story).conflict, Expiring: (*story).expire, Delayed: (*story).delay, Sliced: (*story).slice,
 	Rivals: (*story).compete, Trapped: (*story).trap, Marginal: (*story).gamble, Triggered: (*story).rest,
-	Bracket: (*story).bracket, Trailing: (*story).trail,
+	Bracket: (*story).bracket, Trailing: (*story).trail, Urgent: (*story).liquidate, Stop: (*story).stop, Slice: (*story).schedule,
 }
 
 func (g *Generator) play(ctx context.Context, meant time.Time, t *ticket) {
@@ -144,6 +146,26 @@ func (s *story) slice(ctx context.Context) {
 	if s.submitAtOnce(ctx, orders...); s.pause(ctx) {
 		_, _ = s.g.client.CancelPrefix(ctx, s.key()+".")
 	}
+}
+
+func (s *story) schedule(ctx context.Context) {
+	order := s.begin("")
+	order.NotBefore, order.ExpiresAt = s.after(sliceNotice), s.after(sliceNotice+s.g.config.Life)
+	s.g.submit(ctx, order)
+}
+
+func (s *story) stop(ctx context.Context) {
+	order := s.begin("")
+	order.Trigger = new(s.price(client.Lte, s.between(1.1, 1.2)))
+	s.g.submit(ctx, order)
+}
+
+func (s *story) liquidate(ctx context.Context) {
+	order := s.begin("")
+	if !s.g.config.Unranked {
+		order.Priority = client.Urgent
+	}
+	s.g.submit(ctx, order)
 }
 
 func (s *story) compete(ctx context.Context) {

@@ -1,0 +1,304 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/ideal"
+	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+)
+
+const (
+	// drainLimit is how long orders may take to land after the last was due. The rest are cancelled, and count as lost.
+	drainLimit = 10 * time.Minute
+	floodTag   = "flood"
+	// urgentShare of the other tags' orders are urgent, but at least leastUrgent a second, so that slow chains have some.
+	urgentShare, leastUrgent = 0.02, 0.2
+	// wickEvery is how often a choppy price is back above the stops: for one second or block in so many.
+	wickEvery = 5
+)
+
+// race is one chain of a contest.
+type race struct {
+	model
+	run     *run
+	control *simchain.Control
+	dir     string
+	// zero is when slot 0 is sealed, and firedIn the slot of the price move.
+	zero    time.Time
+	firedIn int
+	// calls holds the chain's count of RPC calls, each second from the start.
+	calls []callCount
+	// withdrawn is when what was left of the flood was cancelled.
+	withdrawn time.Time
+	// landings are the ideal sender's, by its reference.
+	landings [2][]ideal.Landing
+}
+
+// callCount is what each of a chain's endpoints had served at a time.
+type callCount struct {
+	at     time.Time
+	served []uint64
+}
+
+// sealed returns when a slot's block is made.
+func (c *race) sealed(slot int) time.Time { return c.zero.Add(time.Duration(slot) * c.rules.BlockTime) }
+
+// slotAt returns the slot whose block was made nearest to a time.
+func (c *race) slotAt(t time.Time) int {
+	return int(t.Sub(c.zero).Round(c.rules.BlockTime) / c.rules.BlockTime)
+}
+
+// enter rests the stops, restarts every market so that their slots -1 fall together, and returns just before those.
+func (r *run) enter(ctx context.Context) error {
+	for i, m := range r.models {
+		r.races = append(r.races, &race{model: m, run: r, control: r.controls[i], dir: r.info.Chains[i].DataDir, firedIn: -1})
+	}
+	if err := r.everyRace(ctx, (*race).rest); err != nil {
+		return err
+	}
+	slowest := slices.MaxFunc(r.races, func(a, b *race) int { return cmp.Compare(a.rules.BlockTime, b.rules.BlockTime) })
+	// Kestrel sees each market for two seconds, or a block, before the price moves.
+	if err := slowest.restart(ctx, time.Now().Add(2*time.Second)); err != nil {
+		return err
+	}
+	for _, c := range r.races {
+		if c != slowest {
+			if err := c.restart(ctx, slowest.sealed(-1)); err != nil {
+				return err
+			}
+		}
+	}
+	first := slices.MinFunc(r.races, func(a, b *race) int { return a.sealed(-1).Compare(b.sealed(-1)) })
+	return load.Sleep(ctx, time.Until(first.sealed(-1))-2*headStart)
+}
+
+func (r *run) everyRace(ctx context.Context, do func(*race, context.Context) error) error {
+	work, ctx := errgroup.WithContext(ctx)
+	for _, c := range r.races {
+		work.Go(func() error {
+			if err := do(c, ctx); err != nil {
+				return fmt.Errorf("%s: %w", c.name, err)
+			}
+			return nil
+		})
+	}
+	return work.Wait()
+}
+
+// restart begins the market anew, with slot -1 the first after a time that has a slot before it.
+func (c *race) restart(ctx context.Context, after time.Time) error {
+	c.spec.Spike, c.spec.Lead = c.run.contest.spike, 2+int(time.Until(after)/c.rules.BlockTime)
+	status, err := c.control.SetMarket(ctx, c.spec)
+	c.zero = time.Unix(0, status.ZeroAt)
+	return err
+}
+
+// load describes orders for this chain alone.
+func (c *race) load() load.Config {
+	config := c.run.load([]uint64{c.config.ChainID})
+	config.Stages, config.Mix, config.Unranked = nil, nil, c.run.Nodes != ""
+	return config
+}
+
+func (c *race) rest(ctx context.Context) error {
+	contest, config := c.run.contest, c.load()
+	if contest.flood {
+		config.Tag = floodTag
+	}
+	generator, err := c.run.generator(config)
+	if count := contest.cascades * cmp.Or(c.run.Orders, c.rules.Stops); err == nil && count > 0 {
+		c.run.say("resting %d stops on %s", count, c.name)
+		err = generator.Rest(ctx, count, count)
+	}
+	if err == nil && contest.quota > 0 {
+		err = c.control.SetEndpointFaults(ctx, simchain.AllEndpoints, simchain.Provider(contest.quota))
+	}
+	return err
+}
+
+// compete fires the stops, plays the other tags and the faults, and returns once every order has landed.
+func (r *run) compete(ctx context.Context) error {
+	running, finish := context.WithCancel(ctx)
+	var aside sync.WaitGroup
+	defer func() { finish(); aside.Wait() }()
+	for _, c := range r.races {
+		aside.Go(func() { c.countCalls(running) })
+	}
+	r.atFault = func() { aside.Go(func() { _ = r.everyRace(running, (*race).liquidate) }) } // The audit reports a lost one.
+
+	work, working := errgroup.WithContext(ctx)
+	played := make(chan struct{})
+	work.Go(func() error {
+		defer close(played)
+		if len(r.episodes) > 0 {
+			return r.playEpisodes(working)
+		}
+		return r.sleepUntil(working, r.duration())
+	})
+	work.Go(func() error {
+		return r.everyRace(working, func(c *race, ctx context.Context) error {
+			if err := c.fire(ctx); err != nil {
+				return err
+			}
+			if r.contest.spike {
+				aside.Go(func() { c.chop(running) })
+			}
+			return c.trade(ctx, played)
+		})
+	})
+	if err := work.Wait(); err != nil {
+		return err
+	}
+	return r.awaitLanding(ctx)
+}
+
+func (c *race) movePrice(ctx context.Context, call []byte) error {
+	_, err := c.control.MineOutside(ctx, simchain.Outside{To: perps.Address, Data: call, InSlot: true})
+	return err
+}
+
+// during waits until a slot is the next, and safely so.
+func (c *race) during(ctx context.Context, slot int) error {
+	return load.Sleep(ctx, time.Until(c.sealed(slot-1).Add(c.rules.BlockTime/4)))
+}
+
+func (c *race) fire(ctx context.Context) error {
+	if c.run.contest.cascades == 0 {
+		return nil
+	}
+	err := cmp.Or(c.during(ctx, -1), c.movePrice(ctx, load.Crash()))
+	c.firedIn = c.slotAt(time.Now())
+	return err
+}
+
+// wick reports whether a choppy price is above the stops once a slot is sealed.
+func (c *race) wick(slot int) bool {
+	span := max(1, int(time.Second/c.rules.BlockTime))
+	return c.run.contest.spike && slot >= 0 && slot/span%wickEvery == wickEvery-1
+}
+
+func (c *race) chop(ctx context.Context) {
+	for slot, up := c.firedIn+1, false; c.during(ctx, slot) == nil; slot++ {
+		call := load.Crash()
+		if c.wick(slot) {
+			call = load.Rebound()
+		}
+		// A move that fails is tried again in the next slot.
+		if c.wick(slot) != up && c.movePrice(ctx, call) == nil {
+			up = !up
+		}
+	}
+}
+
+// idleSpell is the first part of a run with a trickle, in which nothing is sent.
+func (c *race) idleSpell() time.Duration { return c.run.duration() / 3 }
+
+// trade sends the orders that come one by one, until played closes.
+func (c *race) trade(ctx context.Context, played <-chan struct{}) error {
+	config := c.load()
+	switch contest := c.run.contest; {
+	case contest.trickle > 0:
+		config.Stages = []load.Stage{{Duration: c.idleSpell()}, {Rate: contest.trickle, Duration: c.run.duration() - c.idleSpell()}}
+	case contest.flood:
+		// They use 5 to 20% of the target.
+		part := 0.05 + 0.15*rand.New(rand.NewPCG(c.spec.Seed, 0)).Float64()
+		rate := max(1, int(part*float64(c.rules.Target/c.rules.OrderGas)/c.rules.BlockTime.Seconds()))
+		urgent := max(urgentShare, leastUrgent/float64(rate))
+		config.Mix = load.Mix{load.Urgent: urgent, load.Stop: 0.499 * (1 - urgent), load.Slice: 0.499 * (1 - urgent)}
+		config.Stages = []load.Stage{{Rate: rate, Duration: c.run.duration() + overtime}}
+		config.Life = max(time.Minute, 10*c.rules.BlockTime)
+	default:
+		return nil
+	}
+	generator, err := c.run.generator(config)
+	if err != nil {
+		return err
+	}
+	return runUntil(ctx, generator, time.Now(), played)
+}
+
+// liquidate sends one urgent order, so that every fault meets some.
+func (c *race) liquidate(ctx context.Context) error {
+	config := c.load()
+	config.Mix, config.Stages = load.Mix{load.Urgent: 1}, []load.Stage{{Rate: 1000, Duration: time.Millisecond}}
+	generator, err := c.run.generator(config)
+	if err != nil {
+		return err
+	}
+	return generator.Run(ctx, time.Now())
+}
+
+func (c *race) countCalls(ctx context.Context) {
+	for {
+		if status, err := c.control.Status(ctx); err == nil {
+			count := callCount{at: time.Now(), served: make([]uint64, len(status.Endpoints))}
+			for i, endpoint := range status.Endpoints {
+				for _, calls := range endpoint.Calls {
+					count.served[i] += calls
+				}
+			}
+			c.calls = append(c.calls, count)
+		}
+		if load.Sleep(ctx, samplePeriod) != nil {
+			return
+		}
+	}
+}
+
+// awaitLanding waits for every order to land. A flood need not: it is withdrawn once the other tags' orders have.
+func (r *run) awaitLanding(ctx context.Context) error {
+	landed := func(ctx context.Context) bool {
+		status, err := r.probe.Status(ctx)
+		return load.Sleep(ctx, samplePeriod/4) == nil && err == nil && status.Counts.Waiting+status.Counts.Queued+status.Counts.Sent == 0
+	}
+	if r.contest.flood {
+		await(ctx, drainLimit/5, r.othersLanded)
+		for _, c := range r.races {
+			c.withdrawn = time.Now()
+		}
+	} else if await(ctx, drainLimit, landed) {
+		return nil
+	}
+	limited, cancel := context.WithTimeout(ctx, settleLimit)
+	defer cancel()
+	_, err := r.sender.CancelPrefix(limited, "{")
+	return err
+}
+
+func (r *run) othersLanded(ctx context.Context) bool {
+	for o, err := range r.probe.Orders(ctx, "{acct-") {
+		if err != nil || o.State != client.Included && !o.State.Ended() {
+			_ = load.Sleep(ctx, samplePeriod) // The caller reports it.
+			return false
+		}
+	}
+	return true
+}
+
+// hurryFinality makes blocks quickly on a contest's chains, until stop is called. Finality would take 20 minutes.
+func (r *run) hurryFinality(ctx context.Context) (stop func()) {
+	const steps, period = 20, 250 * time.Millisecond
+	ctx, cancel := context.WithCancel(ctx)
+	var miners sync.WaitGroup
+	for _, c := range r.races {
+		miners.Go(func() {
+			// A chain that fails these leaves orders open, which the audit reports.
+			_ = c.control.Heal(ctx)
+			for load.Sleep(ctx, period) == nil {
+				_, _ = c.control.Mine(ctx, 1+int(c.config.FinalityDepth/steps))
+			}
+		})
+	}
+	return func() { cancel(); miners.Wait() }
+}
