@@ -95,7 +95,11 @@ func rewritten(key []byte) bool { return !bytes.ContainsAny(key[:1], "bgo") }
 func diskDifference(released [][]byte, replayed *memdisk.Disk) []byte {
 	saved := new(memdisk.Disk)
 	for record := range slices.Chunk(released, 2) {
-		saved.Set(record[0], append([]byte{}, record[1]...))
+		value := append([]byte{}, record[1]...)
+		if key := record[0]; key[0] == 'd' && len(key) > 1+8 { // No checkpoint writes an outside transaction again.
+			_, value = decodeAll[ledger.Outside]([][]byte{value})
+		}
+		saved.Set(record[0], value)
 	}
 	must.Get(ledger.Open(saved, 0, 1)).Checkpoint().Write(saved)
 	for record := range slices.Chunk(append(records(saved), records(replayed)...), 2) {
