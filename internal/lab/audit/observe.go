@@ -101,6 +101,10 @@ func (r *Record) addResult(e entry, result *client.Result) {
 	if result.Problem != nil {
 		e.Code = result.Problem.Code
 	}
+	// Cancelling a key answers for its newest successor.
+	if result.Order != nil && e.Kind == cancelled && firstKey(result.Order.Key) == firstKey(e.Key) {
+		e.Key = result.Order.Key
+	}
 	if result.Order != nil && result.Order.Key == e.Key {
 		e.View = viewOf(result.Order)
 	} else if succeeded(e.Status) || e.Status == http.StatusConflict {

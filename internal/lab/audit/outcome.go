@@ -105,7 +105,7 @@ func (s *story) mined() (r receipt, isNoop, ok bool) {
 
 func (j *judge) checkConfirmed(s *story) {
 	r, isNoop, ok := s.mined()
-	emits := s.spec.trades() && argument(s.spec.Data, 0) == perps.KeyHash(s.key)
+	emits := s.spec.trades() && argument(s.spec.Data, 0) == perps.KeyHash(firstKey(s.key))
 	switch {
 	case !ok || isNoop || !r.succeeded:
 		j.violate(falseConfirm, s.key, "no canonical block holds a successful call of its own")
@@ -138,6 +138,7 @@ func (j *judge) checkFailed(s *story, tag []*story) Verdict {
 	if s.signed() {
 		j.checkFinal(s)
 	}
+	j.checkSuccessor(s)
 	if objection := j.objectToReason(s, tag); objection != "" {
 		j.violate(falseReason, s.key, "it failed with %s by %s, but %s", s.last.Reason, clock(s.endedBy), objection)
 		return WronglyFailed
@@ -209,7 +210,8 @@ func (s *story) passesUntriggered(at place) truth {
 }
 
 func (j *judge) cancelAsked(s *story) bool {
-	return slices.ContainsFunc(s.replies, func(e *entry) bool { return e.Kind == cancelled && !e.refused() && e.Start <= s.endedBy }) ||
+	asks := func(e *entry) bool { return e.Kind == cancelled && !e.refused() && e.Start <= s.endedBy }
+	return slices.ContainsFunc(s.replies, asks) || slices.ContainsFunc(s.first().replies, asks) ||
 		slices.ContainsFunc(j.sweepsOver(s.key), func(w sweep) bool { return w.Start <= s.endedBy })
 }
 
@@ -268,7 +270,7 @@ func (s *story) deadline() int64 {
 	case s.spec.Trigger != nil:
 		return never
 	}
-	return s.replies[0].Start + int64(defaultLife)
+	return s.first().replies[0].Start + int64(defaultLife)
 }
 
 // objectToCheck looks for a block at which the failed check was really false, and which was the head at

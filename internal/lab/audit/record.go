@@ -166,7 +166,7 @@ func tagOf(key string) string {
 }
 
 func (r *Record) shardOf(key string) *shard {
-	return &r.shards[crc32.ChecksumIEEE([]byte(cmp.Or(tagOf(key), key)))%shardCount]
+	return &r.shards[crc32.ChecksumIEEE([]byte(cmp.Or(tagOf(key), firstKey(key))))%shardCount]
 }
 
 func (r *Record) add(e *entry) {

@@ -29,7 +29,10 @@ type story struct {
 	chain   *chainFacts
 	// sightings is what the chain saw of the slot's journaled attempts.
 	sightings []sighting
-	effects   int
+	// effects counts those of its call, unless a successor carries that on.
+	effects int
+
+	predecessor, successor *story
 }
 
 func (s *story) signed() bool { return s.last != nil && len(s.last.Attempts) > 0 }
@@ -50,9 +53,16 @@ func (j *judge) checkShard(from *shard) error {
 		s.add(e)
 	})
 	tags := map[string][]*story{}
-	for _, key := range slices.Sorted(maps.Keys(stories)) {
+	// A successor's key sorts after its predecessor's.
+	shorterFirst := func(a, b string) int { return cmp.Or(len(a)-len(b), cmp.Compare(a, b)) }
+	for _, key := range slices.SortedFunc(maps.Keys(stories), shorterFirst) {
 		s := stories[key]
 		j.piece(s)
+		if s.last != nil && s.last.Successor != "" {
+			if s.successor = stories[s.last.Successor]; s.successor != nil {
+				s.successor.predecessor, s.effects = s, 0
+			}
+		}
 		if s.spec != nil && (s.spec.Exclusive || s.spec.OCO != "") {
 			tags[tagOf(key)] = append(tags[tagOf(key)], s)
 		}
@@ -95,7 +105,7 @@ func (j *judge) piece(s *story) {
 			s.endedBy = min(s.endedBy, e.End+int64(j.Setup.ClockError), cmp.Or(at, e.End)+j.slack(at))
 		}
 	}
-	keyHash := perps.KeyHash(s.key)
+	keyHash := perps.KeyHash(firstKey(s.key))
 	for _, chain := range j.chains {
 		s.effects += chain.countEffects(keyHash)
 	}
@@ -109,6 +119,7 @@ func (j *judge) piece(s *story) {
 			break
 		}
 	}
+	s.inherit()
 	if s.inLane() {
 		for _, seen := range s.chain.lanes[s.last.Signer].sent[s.last.Nonce] {
 			if slices.ContainsFunc(s.last.Attempts, func(a attempt) bool { return a.Hash == seen.hash }) {
@@ -125,7 +136,9 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	}
 	j.claimSlots(s)
 	facts, asked := j.tally(s)
-	if !asked && s.meant == 0 && j.Setup.Used {
+	if s.predecessor != nil && s.spec != nil {
+		facts.Meant, facts.ChainID, facts.Exclusive, facts.Triggered = s.sentAt, s.spec.ChainID, s.spec.Exclusive, s.spec.Trigger != nil
+	} else if !asked && s.meant == 0 && j.Setup.Used {
 		return
 	}
 	j.checkViews(s)
