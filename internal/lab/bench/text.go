@@ -104,10 +104,7 @@ func (r *Result) String() string {
 	}) + r.standingsTable()
 }
 
-func (r *Result) writeRun(p page) {
-	if len(r.Changed) > 0 {
-		p.row("Changed\t%s", strings.Join(r.Changed, "; "))
-	}
+func (r *Result) writeWaits(p page) {
 	p.row("Rate\t%.0f/s offered and %.0f/s confirmed, for %.0f s", r.OfferedPerS, r.ConfirmedPerS, r.Seconds)
 	p.row("Ready wait\tp50 %s, p99 %s, p99.9 %s, max %s; %d never", ms(r.ReadyP50), ms(r.ReadyP99), ms(r.ReadyP999), ms(r.ReadyMax), r.Never)
 	p.row("Accepted\tp50 %s, p99 %s", ms(r.AcceptP50), ms(r.AcceptP99))
@@ -116,6 +113,17 @@ func (r *Result) writeRun(p page) {
 	p.row("Fees\t%.2f times the least, p90 %.2f; %d bumps, %d no-ops", r.FeeRatio, r.FeeRatioP90, r.Bumps, r.Noops)
 	p.row("Failed\t%d rightly, of which %d unplanned; %d refusals", r.RightlyFailed, r.FailedUnplanned, r.Refusals)
 	p.row("Cost\t%.2f cores, %.0f orders/s per core; %.2f RPC calls an order, %.0f/s", r.KestrelCores, r.OrdersPerCore, r.RPCCallsPerOrder, r.RPCCallsPerS)
+}
+
+func (r *Result) writeRun(p page) {
+	if len(r.Changed) > 0 {
+		p.row("Changed\t%s", strings.Join(r.Changed, "; "))
+	}
+	if len(r.Standings) == 0 {
+		r.writeWaits(p)
+	} else {
+		p.row("Cost\t%.2f cores", r.KestrelCores)
+	}
 	for _, name := range slices.Sorted(maps.Keys(r.Roles)) {
 		role := r.Roles[name]
 		p.row("  %s\t%d using %.2f cores; at most %.2f cores and %.0f MiB in one", name, role.Nodes, role.Cores, role.BusiestCores, role.PeakMiB)
@@ -123,7 +131,7 @@ func (r *Result) writeRun(p page) {
 	p.row("Needless\t%d elections, %d lease moves", r.NeedlessElections, r.NeedlessLeaseMoves)
 	p.row("Longest gap\t%s, or %s outside blocking faults", ms(r.LongestGap), ms(r.GapAfterFault))
 	p.row("Load late\tp99 %s, max %s", ms(r.LateP99), ms(r.LateMax))
-	if len(r.Figures) > 0 && len(r.Parts) != 1 {
+	if len(r.Figures) > 0 && len(r.Parts) != 1 && len(r.Standings) == 0 {
 		p.row("Also\t%s", r.Figures)
 	}
 	for _, part := range r.Parts {
