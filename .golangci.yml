@@ -98,6 +98,7 @@ linters:
             - "**/internal/store/ledger/*.go"
             - "**/internal/store/clock/*.go"
             - "**/internal/store/dispatch/*.go"
+            - "**/internal/store/schedule/*.go"
             - "**/internal/store/replica/consensus/*.go"
             - "**/internal/executor/lane/*.go"
             - "**/internal/executor/check/*.go"
@@ -144,6 +145,7 @@ linters:
             - github.com/kestrel-perps/kestrel/internal/version
             - github.com/kestrel-perps/kestrel/internal/store/ledger
             - github.com/kestrel-perps/kestrel/internal/store/clock
+            - github.com/kestrel-perps/kestrel/internal/store/schedule
             - github.com/kestrel-perps/kestrel/internal/executor/check
             # The leader takes types from these. It opens nothing through them.
             - github.com/kestrel-perps/kestrel/internal/node/config
@@ -181,7 +183,7 @@ linters:
     paths: [node_modules]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(order|wire|policy|chain|store/(ledger|clock|dispatch|replica/consensus)|executor/(lane|check|follow))/
+        path-except: ^internal/(order|wire|policy|chain|store/(ledger|clock|dispatch|schedule|replica/consensus)|executor/(lane|check|follow))/
       - linters: [forbidigo]
         path: _test\.go$
 formatters:

@@ -479,11 +479,11 @@ func (z *Chain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Final)
 	o = msgp.AppendUint64(o, z.SettingsVersion)
 	o = msgp.AppendUint64(o, z.Window)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendUint64(o, z.Debt.Gas)
-	o = msgp.AppendUint64(o, z.Debt.Anchor)
-	o = msgp.AppendUint64(o, z.Debt.Since)
+	o, err = z.Debt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Debt")
+		return
+	}
 	o, err = (*packedAmount)(&z.Spent).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spent")
@@ -679,44 +679,10 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Debt.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Debt")
 			return
-		}
-		for zb0008 > 0 {
-			z.Debt.Gas, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Debt", "Gas")
-				return
-			}
-			if zb0008--; zb0008 == 0 {
-				break
-			}
-			z.Debt.Anchor, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Debt", "Anchor")
-				return
-			}
-			if zb0008--; zb0008 == 0 {
-				break
-			}
-			z.Debt.Since, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Debt", "Since")
-				return
-			}
-			if zb0008--; zb0008 == 0 {
-				break
-			}
-			for ; zb0008 > 0; zb0008-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -743,7 +709,7 @@ func (z *Chain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Chain) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedAmount)(&z.Spent).Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Follower) + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.StringPrefixSize + len(z.Changed.By) + msgp.Int64Size + msgp.StringPrefixSize + len(z.Halt) + 1 + msgp.Uint64Size + (*packedHash)(&z.Cursor.Hash).Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + z.Debt.Msgsize() + (*packedAmount)(&z.Spent).Msgsize()
 	return
 }
 
@@ -926,13 +892,18 @@ func (z *Condition) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Debt) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Debt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Gas)
 	o = msgp.AppendUint64(o, z.Anchor)
 	o = msgp.AppendUint64(o, z.Since)
+	o = msgp.AppendUint64(o, z.BaseFee)
+	o = msgp.AppendUint64(o, z.GasLimit)
+	o = msgp.AppendUint64(o, z.Tip)
+	o = msgp.AppendUint64(o, z.UrgentTip)
+	o = msgp.AppendUint64(o, z.TipFloor)
 	return
 }
 
@@ -969,6 +940,46 @@ func (z *Debt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.BaseFee, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BaseFee")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GasLimit, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GasLimit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Tip, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Tip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.UrgentTip, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UrgentTip")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.TipFloor, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TipFloor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -982,8 +993,8 @@ func (z *Debt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Debt) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+func (z *Debt) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -377,6 +377,9 @@ type Debt struct {
 	Gas uint64
 	// Anchor is the base fee when there was no debt, and Since that block's time in Unix seconds.
 	Anchor, Since uint64
+	// The rest is the market as the leader last saw it, so that the next need not wait for a block.
+	BaseFee, GasLimit        uint64
+	Tip, UrgentTip, TipFloor uint64
 }
 
 // Event is one change of an order's state.

@@ -189,6 +189,8 @@ func TestField11TheNodeReturnsAHashAndDropsTheTransaction(t *testing.T) {
 
 func TestField12EvictedTransactionsAreResent(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.gasLimit = 4 * usualGasLimit // Only a second of the chain's capacity is signed ahead.
+		w.run(time.Second)
 		c.halted = true
 		specs := w.submitPlain(c, 2400)
 		w.await("2,400 in the pool", func() bool { return len(c.nodes[0].pool[0]) == 2400 })

@@ -141,7 +141,9 @@ func TestOneSignersPolicyIsNoVerdict(t *testing.T) {
 		w.confirms(w.flow(c, 10, 3*time.Second)...)
 		require(!w.order(spec).Ended(), "one signer's word ended it")
 		w.signers[1].start()
-		w.fails(order.Policy, spec)
+		w.await("its being held", func() bool { return strings.HasPrefix(w.order(spec).LastCheck.Failure.Detail, "the policy now forbids it") })
+		w.confirms(w.flow(c, 10, 3*time.Second)...)
+		require(w.order(spec).State == order.Queued, "it is %s", w.order(spec).State)
 	})
 }
 

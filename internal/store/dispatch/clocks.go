@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/clock"
+	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -13,19 +14,8 @@ import (
 // A report that was held up looks like a clock that is behind, but the ones after it do not.
 const clockPatience = 2 * wire.ReportPeriod
 
-// timeRetry is how long an order waits when it may have expired, or the time is disputed.
-const timeRetry = 100 * time.Millisecond
-
-// Clock is a reading of the leader's monotonic clock, and of the time that the voters agree on.
-type Clock struct {
-	Monotonic time.Duration
-	// Wall is the best guess, which dates records. Whatever decides an order's fate uses Interval.
-	Wall   order.Time
-	Margin order.Margin
-}
-
-// Interval returns the bounds on the true time.
-func (c Clock) Interval() order.Interval { return c.Margin.Around(c.Wall) }
+// Clock is a reading of the leader's clocks.
+type Clock = schedule.Clock
 
 // skew is how a node's clock has stood against the agreed time.
 type skew struct {

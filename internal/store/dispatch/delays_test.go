@@ -15,7 +15,7 @@ import (
 const maxCheckAge = 500 * time.Millisecond
 
 // refused is a verdict that ends an order, and so shows that its batch was checked.
-var refused = order.Failure{Reason: order.Policy}
+var refused = order.Failure{Reason: order.Unincludable}
 
 func startedShard(t *testing.T) *shard {
 	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, maxCheckAge: maxCheckAge}

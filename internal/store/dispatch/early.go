@@ -1,47 +1,34 @@
 package dispatch
 
 import (
-	"slices"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// A plain new order is checked and signed while its acceptance is still being committed. Until then it
-// has no ID, so lanes know it by an alias. Its write waits here, and enters the log only under the ID
-// that the ledger gave to that very submission. Aliases begin again in each term, and so rely on the
-// refusal of a write whose stamp is from another.
+// Orders go early only while a commit takes under this share of max_check_age, since waiting for
+// two commits ages their checks.
+const earlyShare = 8
 
-const (
-	// firstAlias is above every ID, so the ledger takes an alias for no order at all.
-	firstAlias order.ID = 1 << 63
-	// Orders go early only while a commit takes under this share of max_check_age, since waiting for
-	// two commits ages their checks.
-	earlyShare = 8
-)
-
+// early follows the new orders that are checked and signed while their acceptance is being committed.
 type early struct {
-	aliases order.ID
 	// keys are those of the tickets whose submissions are not yet applied.
 	keys map[string]struct{}
-	// waiting are the batches that hold a write back.
-	waiting []*batch
+	// held are the writes that wait for such a submission.
+	held []*wire.Journal
 }
 
-func (t *ticket) unsaved() bool { return t.order.ID >= firstAlias }
-
 // queueEarly returns a ticket, or nil, for each submission.
-func (l *Leader) queueEarly(submissions []ledger.Submission) []*ticket {
+func (l *Leader) queueEarly(submissions []ledger.Submission) []*schedule.Ticket {
 	if p := &l.proposals; p.pendingBytes >= maxProposalBytes || p.took > l.cfg.Tuning.MaxCheckAge/earlyShare {
 		return nil
 	}
-	tickets := make([]*ticket, len(submissions))
+	tickets := make([]*schedule.Ticket, len(submissions))
 	for i, s := range submissions {
 		if s.Refusal == 0 && l.likelyDue(s.Spec) {
-			l.early.aliases++
 			l.early.keys[s.Spec.Key] = struct{}{}
-			tickets[i] = l.queue.line(&order.Order{ID: firstAlias + l.early.aliases, Spec: s.Spec, MinBlock: s.Spec.MinBlock}, l.now.Monotonic)
+			tickets[i] = l.schedule.QueueEarly(s.Spec, l.now)
 		}
 	}
 	return tickets
@@ -57,59 +44,20 @@ func (l *Leader) likelyDue(spec *order.Spec) bool {
 	return plain && inTime && !pending && l.ledger.Order(spec.Key) == nil
 }
 
-// confirmEarly gives each ticket the order that its submission made, or else voids it. At revision
-// zero, Saved always means a new order.
-func (l *Leader) confirmEarly(tickets []*ticket, results []wire.Result) {
+func (l *Leader) confirmEarly(tickets []*schedule.Ticket, results []wire.Result) {
 	for i, t := range tickets {
-		if t == nil {
-			continue
-		}
-		delete(l.early.keys, t.order.Spec.Key)
-		if o := results[i].Order.Order(); results[i].Status == wire.Saved && o.State == order.Queued {
-			t.order, l.queue.tickets[o.ID] = o, t
-		} else {
-			l.queue.remove(t)
+		if t != nil {
+			delete(l.early.keys, t.Key())
+			l.schedule.ConfirmEarly(t, results[i])
 		}
 	}
-}
-
-// named returns a write with IDs for its aliases, ending before the first order that was not saved.
-// It returns nil, and holds the write back, while that is not yet known of one.
-func (l *Leader) named(b *batch, write *wire.Journal) *wire.Journal {
-	named := *write
-	named.Txs = slices.Clone(write.Txs)
-	at := 0
-	for i := range named.Txs {
-		tx := &named.Txs[i].Tx
-		if tx.Order < firstAlias {
-			continue
-		}
-		for b != nil && at < len(b.items) && b.items[at].Order != tx.Order {
-			at++
-		}
-		switch {
-		case b == nil || at == len(b.items) || b.tickets[at].void:
-			named.Txs = named.Txs[:i]
-			return &named
-		case b.tickets[at].unsaved():
-			if b.held == nil {
-				l.early.waiting = append(l.early.waiting, b)
-			}
-			b.held = write
-			return nil
-		}
-		tx.Order = b.tickets[at].order.ID
-	}
-	return &named
 }
 
 // retryHeld offers the writes that were held back to the journal again.
 func (l *Leader) retryHeld() {
-	waiting := l.early.waiting
-	l.early.waiting = nil
-	for _, b := range waiting {
-		write := b.held
-		b.held = nil
+	held := l.early.held
+	l.early.held = nil
+	for _, write := range held {
 		l.journal(write)
 	}
 }

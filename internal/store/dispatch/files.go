@@ -56,6 +56,7 @@ func (l *Leader) compareFiles() {
 	if !f.takeReports(l.reports) && f.settled {
 		return
 	}
+	l.schedule.PolicyChanged()
 	quorate := l.heardMostVoters()
 	f.settled = f.settled || quorate
 	placement := l.ledger.Placement()

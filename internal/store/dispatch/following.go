@@ -56,7 +56,9 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	if seen.At != (order.BlockRef{}) {
 		c.noteUnreadable(seen, l.now.Wall)
 	}
-	ops, propose := observationOps(l.underFinality(seen)), l.propose
+	ruled, from := l.underFinality(seen), c.state.Cursor.Number
+	ruled.Debt = c.queue.DebtAfter(seen.Loads)
+	ops, propose := observationOps(ruled), l.propose
 	if l.mayLackReceipts(c) || slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1, Stopped: true})
 		return
@@ -71,6 +73,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 				answer = out.Followed
 			}
 			if i == len(ops)-1 && out.Followed != nil {
+				l.schedule.Followed(c.queue, seen.Loads, from, l.now)
 				l.observed(c, s, *answer)
 			}
 		})
@@ -108,7 +111,6 @@ func (l *Leader) observed(c *chainState, follower *session, answer ledger.Follow
 	for _, each := range l.chains { // One chain can halt them all.
 		l.streamChain(each)
 	}
-	l.queue.reached(c.state.ID, c.state.Cursor.Number)
 	if c.holder == follower {
 		l.tellFollower(c, answer)
 	}

@@ -126,7 +126,7 @@ func story() []*wire.Message {
 		}}),
 		{Ready: &wire.Ready{Lane: lane, Epoch: 1, Room: 10, Health: wire.Healthy}},
 		{Journal: &wire.Journal{Lane: lane, Epoch: 1, Write: 1, Stamp: wire.Stamp{Term: 1}, Txs: []wire.Signed{signed}}},
-		{Ready: &wire.Ready{Lane: lane, Epoch: 1, Batch: 1, Room: 10, Verdicts: []wire.Verdict{{Order: 4, Failure: order.Failure{Reason: order.Policy}}}}},
+		{Ready: &wire.Ready{Lane: lane, Epoch: 1, Batch: 1, Room: 10, Verdicts: []wire.Verdict{{Order: 4, Failure: refused}}}},
 		ask(wire.Request{Attempts: []order.Slot{{Lane: lane, Nonce: 1}}}),
 		ask(wire.Request{Get: &wire.Get{Key: "{t}a", Wait: order.Confirmed, Timeout: time.Second}}),
 		observe(block(3, wire.Receipt{Signer: lane.Signer, Hash: signed.Hash}), 1),

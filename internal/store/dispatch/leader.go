@@ -1,5 +1,5 @@
 // Package dispatch is what a shard's leader does besides replicating: it batches requests into
-// commands, leases lanes to executors, hands due orders to lanes that have room, and streams the
+// commands, leases lanes to executors, has package schedule give them due orders, and streams the
 // committed journal to each lane's holder.
 //
 // All of its state is soft. It is built from the ledger when a term begins and dropped when it
@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -80,11 +81,10 @@ type Leader struct {
 	chains   []*chainState
 	lanes    map[order.LaneID]*laneState
 	// touched are the lanes whose holder has something to hear.
-	touched   []*laneState
-	lastBatch uint64
+	touched []*laneState
 
 	proposals  proposals
-	queue      queue
+	schedule   *schedule.Scheduler
 	early      early
 	waits      waits
 	history    history
@@ -114,20 +114,18 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l := &Leader{
 		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic, agreedAt: now.Monotonic,
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
-		queue: newQueue(), early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
+		early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 	}
 	if state.Blank() {
 		l.propose(ledger.Op{Raise: ledger.Format}, func(ledger.Outcome) {})
 	}
+	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, state.Queued(), now)
 	l.trackLanes()
 	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true}, func(ledger.Outcome) {})
 	}
 	l.addOwnLanes()
-	for _, o := range state.Queued() {
-		l.queue.add(o, now.Monotonic)
-	}
 	return l
 }
 
@@ -184,7 +182,7 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 	}
 	for _, change := range changes {
 		l.history.count(change)
-		l.requeue(change)
+		l.schedule.Changed(change, now)
 		l.streamChange(change.New)
 		l.answerReached(change.New)
 	}
@@ -203,7 +201,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 	if now.Monotonic >= l.lastTick+tickPeriod {
 		l.tick()
 	}
-	next := min(l.lastTick+tickPeriod, l.queue.wake(now.Monotonic))
+	next := min(l.lastTick+tickPeriod, l.schedule.Wake(now))
 	for _, c := range l.chains {
 		if !l.witnessesAgree() {
 			break
@@ -211,7 +209,9 @@ func (l *Leader) Step(now Clock) time.Duration {
 		if c.deferred && c.holder != nil {
 			c.attach(l)
 		}
-		next = min(next, l.handOut(c))
+		if c.compared {
+			next = min(next, l.schedule.HandOut(c.queue, now))
+		}
 	}
 	return min(next, l.sendProposal())
 }
@@ -227,7 +227,7 @@ func (l *Leader) tick() {
 	}
 	l.lastTick = l.now.Monotonic
 	l.reviewLeases()
-	l.reclaimBatches()
+	l.reviewQueues()
 	l.endWaits()
 	l.forgetSilentNodes()
 	l.compareFiles()

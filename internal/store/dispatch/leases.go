@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -48,7 +49,7 @@ type chainState struct {
 	lanes    []*laneState
 	progress progress
 	following
-	pacing
+	queue *schedule.Chain
 }
 
 type laneState struct {
@@ -58,7 +59,7 @@ type laneState struct {
 	// configured means that this leader's configuration has the lane's key and chain.
 	configured bool
 	stream
-	demand
+	queue *schedule.Lane
 }
 
 // trackLanes starts to track the ledger's lanes that are new.
@@ -69,12 +70,14 @@ func (l *Leader) trackLanes() {
 		}
 		c := l.chain(state.ID.ChainID)
 		if c == nil {
-			c = &chainState{state: l.ledger.Chain(state.ID.ChainID), profile: l.cfg.Chains[state.ID.ChainID], pacing: pacing{window: firstWindow}}
+			c = &chainState{state: l.ledger.Chain(state.ID.ChainID), profile: l.cfg.Chains[state.ID.ChainID]}
+			c.queue = l.schedule.Track(c.state, &c.profile)
 			c.lease = lease{id: order.WholeChain(c.state.ID), recorded: &c.state.Follower, inherited: true, user: c}
 			l.chains = append(l.chains, c)
 		}
 		ln := &laneState{state: state, chain: c, configured: slices.Contains(l.cfg.Lanes, state.ID)}
 		ln.lease = lease{id: state.ID, recorded: &state.Holder, inherited: true, user: ln}
+		ln.queue = c.queue.AddLane(state, slices.Collect(l.unmined(ln)), ln.open)
 		l.inheritGap(ln)
 		c.lanes, l.lanes[state.ID] = append(c.lanes, ln), ln
 	}

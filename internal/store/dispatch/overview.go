@@ -27,7 +27,7 @@ func (l *Leader) Overview() *wire.Overview {
 	slices.Sort(view.Executors)
 	slices.Sort(view.Signers)
 	for _, c := range l.chains {
-		view.Chains = append(view.Chains, wire.ChainView{Chain: *c.state, Health: l.chainHealth(c), Queued: l.queue.of(c.state.ID).tickets})
+		view.Chains = append(view.Chains, wire.ChainView{Chain: *c.state, Health: l.chainHealth(c), Queued: c.queue.Queued(), Queue: c.queue.View()})
 		for _, ln := range c.lanes {
 			view.Lanes = append(view.Lanes, l.laneView(ln))
 		}
@@ -89,7 +89,7 @@ func (l *Leader) laneView(ln *laneState) wire.LaneView {
 	case !ln.chain.compared:
 		view.Health = wire.Reconciling
 	default:
-		view.Health, view.Detail = ln.health, ln.detail
+		view.Health, view.Detail = ln.queue.Health, ln.queue.Detail
 	}
 	if o := l.ledger.At(order.Slot{Lane: ln.id, Nonce: state.Mined}); o != nil {
 		view.Blocking = o.Spec.Key

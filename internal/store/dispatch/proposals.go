@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -62,7 +63,7 @@ type proposal struct {
 	at   time.Duration
 	then func(ledger.Outcome)
 	// early may hold a ticket for each of op's submissions.
-	early []*ticket
+	early []*schedule.Ticket
 }
 
 // propose queues an operation. then is called once it is applied.
@@ -75,7 +76,7 @@ func (l *Leader) proposeRequest(op ledger.Op, then func(ledger.Outcome)) {
 	l.enqueue(&l.proposals.requests, op, nil, then)
 }
 
-func (l *Leader) enqueue(list *[]proposal, op ledger.Op, early []*ticket, then func(ledger.Outcome)) {
+func (l *Leader) enqueue(list *[]proposal, op ledger.Op, early []*schedule.Ticket, then func(ledger.Outcome)) {
 	size := op.Msgsize()
 	*list = append(*list, proposal{op, size, l.now.Monotonic, then, early})
 	l.proposals.pendingBytes += size

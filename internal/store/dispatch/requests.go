@@ -70,7 +70,7 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 	out = make([]ledger.Submission, len(in))
 	for i, submission := range in {
 		out[i].Spec = submission.Spec
-		if submission.Refused || submission.Spec == nil {
+		if submission.Refused || submission.Spec == nil || submission.Spec.Priority >= order.Priorities {
 			out[i].Refusal = wire.Forbidden
 		} else if out[i].Refusal = l.room(submission.Spec); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
 			refused = append(refused, wire.Result{Status: out[i].Refusal})
@@ -85,9 +85,9 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 // room returns why there is no room for a new order, or zero.
 func (l *Leader) room(spec *order.Spec) wire.Status {
 	counts := l.ledger.Counts()
-	full := l.queue.of(spec.ChainID).tickets >= l.cfg.Tuning.MaxQueued
+	full := !l.schedule.HasRoom(spec)
 	if spec.Trigger != nil || spec.NotBefore > l.now.Interval().Earliest {
-		full = counts[order.Waiting] >= uint64(l.cfg.Tuning.MaxWaiting)
+		full = int(counts[order.Waiting])+l.schedule.Forbidden() >= l.cfg.Tuning.MaxWaiting
 	}
 	if spec.Trigger != nil {
 		full = full || !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)

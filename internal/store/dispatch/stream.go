@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxMessageBytes is the size past which a LaneState or a Work takes no more orders.
+	// maxMessageBytes is the size past which a LaneState takes no more orders.
 	maxMessageBytes = 1 << 20
 	// writesRemembered is how many of a holder's latest writes are known when a hedge repeats them.
 	writesRemembered = 4
@@ -44,18 +44,17 @@ func (l *Leader) inheritGap(ln *laneState) {
 
 func (ln *laneState) attach(l *Leader) {
 	ln.orders, ln.done, ln.proposed, ln.attached = slices.Collect(l.unmined(ln)), nil, [writesRemembered]uint64{}, true
-	ln.demand = demand{health: wire.Reconciling}
+	l.schedule.Reset(ln.queue, wire.Reconciling, l.now)
 	l.touch(ln)
 }
 
 func (ln *laneState) detach(l *Leader) {
-	l.release(ln, nil)
-	ln.demand = demand{}
+	l.schedule.Reset(ln.queue, "", l.now)
 	ln.holder.Send(&wire.Message{LaneState: ln.header()})
 }
 
 func (ln *laneState) header() *wire.LaneState {
-	return &wire.LaneState{Lane: *ln.state, Chain: *ln.chain.state}
+	return &wire.LaneState{Lane: *ln.state, Chain: *ln.chain.state, Prices: ln.chain.queue.Prices()}
 }
 
 // journal admits a signer's write. What it refuses never reaches the log or anyone else.
@@ -67,13 +66,18 @@ func (l *Leader) journal(write *wire.Journal) {
 	if l.refuseLate(ln, write) {
 		return
 	}
-	if write = l.named(ln.batch, write); write == nil {
+	named := ln.queue.Named(write)
+	if named == nil {
+		l.early.held = append(l.early.held, write)
 		return
 	}
+	write = named
+	applied := l.schedule.Writing(ln.queue, write, l.now)
 	failpoint.Reach(failpoint.BeforePropose)
 	ln.proposed[write.Write%writesRemembered] = write.Write
 	l.propose(ledger.Op{Journal: write}, func(ledger.Outcome) {
 		failpoint.Reach(failpoint.AfterApply)
+		applied(l.now)
 		if ln.state.Epoch == write.Epoch {
 			ln.done = append(ln.done, write.Write)
 			l.touch(ln)
@@ -121,6 +125,7 @@ func (l *Leader) streamChain(c *chainState) {
 		chain := *c.state
 		if ln.state.Unmined() == 0 {
 			chain.Cursor, chain.Final = ln.toldChain.Cursor, ln.toldChain.Final
+			chain.Debt, chain.Spent = ln.toldChain.Debt, ln.toldChain.Spent
 		}
 		if ln.toldLane != *ln.state || ln.toldChain != chain {
 			l.touch(ln)

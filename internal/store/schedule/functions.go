@@ -1,4 +1,4 @@
-package dispatch
+package schedule
 
 import (
 	"cmp"
@@ -22,6 +22,10 @@ const (
 	proofBlocks = 3
 	// shunFor is how long such an address is passed over before it is tried again, and warnFor how long it is named.
 	shunFor, warnFor = 10 * time.Second, 10 * time.Minute
+	// gasSmoothing is how many orders an estimate of their gas spans.
+	gasSmoothing = 16
+	// guessedGas stands in until a chain's first order has been signed.
+	guessedGas = 200_000
 )
 
 // functionID names a contract's function.
@@ -41,11 +45,14 @@ type functions struct {
 	known map[functionID]*function
 	// suspects holds the addresses from which a function has reverted while it passed from others.
 	suspects map[caller]*suspicion
+	// mean is the gas that recent orders were expected to use, or zero.
+	mean float64
 }
 
 type function struct {
-	// gas is the last limit that was chosen for it.
-	gas uint64
+	// limit is the last gas limit that was chosen for it. used is what its mined calls have taken, or zero.
+	limit uint64
+	used  float64
 	// signedAt is when each address last passed a check of it.
 	signedAt map[common.Address]time.Duration
 }
@@ -74,14 +81,15 @@ func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) 
 	known := f.known[id]
 	if known == nil {
 		if f.known == nil || len(f.known) == maxFunctions {
-			*f = functions{known: map[functionID]*function{}, suspects: map[caller]*suspicion{}}
+			f.known, f.suspects = map[functionID]*function{}, map[caller]*suspicion{}
 		}
 		known = &function{signedAt: map[common.Address]time.Duration{}}
 		f.known[id] = known
 	}
 	if o.Spec.GasLimit == 0 {
-		known.gas = attempt.Fees.Gas
-	} else if o.Spec.SkipSimulate {
+		known.limit = attempt.Fees.Gas
+	}
+	if smooth(&f.mean, f.expected(o.Spec)); o.Spec.GasLimit != 0 && o.Spec.SkipSimulate {
 		return // It shows nothing of rights.
 	}
 	known.signedAt[o.Signer] = now
@@ -117,40 +125,61 @@ func (f *functions) shuns(spec *order.Spec, from common.Address, now time.Durati
 	return s != nil && s.blocks >= proofBlocks && now-s.last.at < shunFor
 }
 
-func (f *functions) gas(spec *order.Spec) uint64 {
+// mined learns the gas of a call from its receipt.
+func (f *functions) mined(o *order.Order) {
+	if known := f.known[functionOf(o.Spec)]; known != nil {
+		smooth(&known.used, float64(o.Inclusion.GasUsed))
+		smooth(&f.mean, float64(o.Inclusion.GasUsed))
+	}
+}
+
+func smooth(mean *float64, sample float64) {
+	*mean = cmp.Or(*mean, sample)
+	*mean += (sample - *mean) / gasSmoothing
+}
+
+func (f *functions) gasLimit(spec *order.Spec) uint64 {
 	if known := f.known[functionOf(spec)]; known != nil {
-		return known.gas
+		return known.limit
 	}
 	return 0
 }
 
+// expected is the gas that an order will likely use. Limits are often far above that, and would leave blocks half empty.
+func (f *functions) expected(spec *order.Spec) float64 {
+	known, limit := f.known[functionOf(spec)], float64(spec.GasLimit)
+	if known == nil {
+		return cmp.Or(limit, f.typical())
+	}
+	gas := cmp.Or(known.used, limit, float64(known.limit), f.typical())
+	return min(gas, cmp.Or(limit, gas))
+}
+
+// typical is the gas of an order on this chain.
+func (f *functions) typical() float64 { return max(cmp.Or(f.mean, guessedGas), 1) }
+
 // otherSender returns an address other than the lane's that has passed a check of an order's function since a time, or zero.
-func (f *functions) otherSender(spec *order.Spec, ln *laneState, since time.Duration) common.Address {
+func (f *functions) otherSender(spec *order.Spec, ln *Lane, since time.Duration) common.Address {
 	if known := f.known[functionOf(spec)]; known != nil {
 		for _, other := range ln.chain.lanes {
-			if other != ln && known.signedAt[other.id.Signer] > since {
-				return other.id.Signer
+			if other != ln && known.signedAt[other.state.ID.Signer] > since {
+				return other.state.ID.Signer
 			}
 		}
 	}
 	return common.Address{}
 }
 
-// warnOfRights names the addresses that lack rights.
-func (l *Leader) warnOfRights() {
-	var warnings []wire.Warning
-	for _, c := range l.chains {
-		suspects := l.queue.of(c.state.ID).functions.suspects
-		maps.DeleteFunc(suspects, func(_ caller, s *suspicion) bool { return l.now.Monotonic-s.last.at > warnFor })
-		for who, s := range suspects {
-			if s.blocks >= proofBlocks {
-				warnings = append(warnings, wire.Warning{Kind: wire.AddressLacksRights, ChainID: c.state.ID, Detail: fmt.Sprintf(
-					"calls of %s on %s revert from %s, and run from other addresses", hexutil.Encode(who.selector[:]), who.to, who.from)})
-			}
+// LackingRights names the addresses from which a function reverts while it runs from others.
+func (c *Chain) LackingRights(now time.Duration) (warnings []wire.Warning) {
+	suspects := c.functions.suspects
+	maps.DeleteFunc(suspects, func(_ caller, s *suspicion) bool { return now-s.last.at > warnFor })
+	for who, s := range suspects {
+		if s.blocks >= proofBlocks {
+			warnings = append(warnings, wire.Warning{Kind: wire.AddressLacksRights, ChainID: c.id, Detail: fmt.Sprintf(
+				"calls of %s on %s revert from %s, and run from other addresses", hexutil.Encode(who.selector[:]), who.to, who.from)})
 		}
 	}
-	slices.SortFunc(warnings, func(a, b wire.Warning) int {
-		return cmp.Or(cmp.Compare(a.ChainID, b.ChainID), cmp.Compare(a.Detail, b.Detail))
-	})
-	l.warnings.Set("rights", warnings...)
+	slices.SortFunc(warnings, func(a, b wire.Warning) int { return cmp.Compare(a.Detail, b.Detail) })
+	return warnings
 }

@@ -1,0 +1,48 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// scheduleHost is the leader as its scheduler sees it.
+type scheduleHost struct{ *Leader }
+
+func (l scheduleHost) Hand(work *wire.Work) {
+	work.Stamp = l.stamp()
+	l.lanes[work.Lane].holder.Send(&wire.Message{Work: work})
+}
+
+func (l scheduleHost) Rule(rulings []ledger.Ruling, applied func()) {
+	l.propose(ledger.Op{Rulings: rulings}, func(ledger.Outcome) { applied() })
+}
+
+func (l scheduleHost) Waited(wait time.Duration) {
+	l.history.waited(wait)
+	l.host.Waited(wait)
+}
+
+func (ln *laneState) busy() bool { return ln.queue.Busy() }
+
+// open reports whether a lane may be given new orders, once its next nonce is free.
+func (ln *laneState) open() bool {
+	return ln.holder != nil && !ln.granting && ln.configured && ln.state.Started && ln.state.ModeOn(ln.chain.state) == order.Active
+}
+
+func (l *Leader) ready(s *session, r *wire.Ready) {
+	if ln := l.lanes[r.Lane]; ln != nil && ln.holder == s && ln.state.Epoch == r.Epoch {
+		l.schedule.Ready(ln.queue, r, l.now)
+	}
+}
+
+func (l *Leader) reviewQueues() {
+	var warnings []wire.Warning
+	for _, c := range l.chains {
+		l.schedule.Tick(c.queue, l.now)
+		warnings = append(warnings, c.queue.LackingRights(l.now.Monotonic)...)
+	}
+	l.warnings.Set("rights", warnings...)
+}

@@ -1,0 +1,104 @@
+package schedule
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Our own gas raises the base fee, so it is rationed. Nobody can know what the fee would be without
+// us. So the market counts the gas that we have added as a debt, and forgives whatever the fee does
+// not show. journal/own-lift.md has the rules that lost to this one.
+
+const (
+	// ownShare of a block's target is ours at any price, so that others' demand cannot starve us.
+	ownShare = 0.25
+	// debtLifetime lets a lasting load through.
+	debtLifetime = time.Hour
+)
+
+// market is what a chain's blocks have shown of its room and prices. It is a value, so that a copy can
+// look ahead of the log.
+type market struct {
+	profile *chain.Profile
+	// Debt is the part that outlasts a term.
+	order.Debt
+	// last is the newest load, unless that was in an earlier term.
+	last wire.Load
+	chain.Capacity
+}
+
+func newMarket(profile *chain.Profile, saved order.Debt) market {
+	return market{profile: profile, Debt: saved, Capacity: profile.FeeRule().Capacity(saved.GasLimit)}
+}
+
+// known reports whether any block's load has been seen. Until then nothing is held back.
+func (m *market) known() bool { return m.GasLimit != 0 }
+
+func (m *market) firstCome() bool { return m.profile.FeeRule().Backlog != nil }
+
+// see takes the next block.
+func (m *market) see(load *wire.Load) {
+	// A fee that does not fall after a block under its target is at a floor, where we lift nothing.
+	floored := !m.firstCome() && m.last.Block+1 == load.Block && float64(m.last.GasUsed) < m.Target && load.BaseFee >= m.last.BaseFee
+	if floored || m.Anchor == 0 {
+		m.forgive(load.BaseFee, load.Time)
+	}
+	m.last, m.GasLimit, m.BaseFee = *load, load.GasLimit, load.BaseFee
+	m.Capacity = m.profile.FeeRule().Capacity(load.GasLimit)
+	if !m.firstCome() && m.known() { // The next block's fee follows from this header.
+		m.BaseFee = uint64(float64(load.BaseFee) * (1 + (min(float64(load.GasUsed), m.Limit)-m.Target)/m.Fold))
+	}
+	debt := min(float64(m.Gas)+float64(load.OurGas)-ownShare*m.Target, m.Fold*math.Log(float64(m.BaseFee)/float64(m.Anchor)))
+	if debt > 0 && load.Time-m.Since <= uint64(debtLifetime.Seconds()) { // A chain without a base fee gives NaN, and so no debt.
+		m.Gas = uint64(debt)
+	} else {
+		m.forgive(m.BaseFee, load.Time)
+	}
+}
+
+func (m *market) forgive(fee, at uint64) { m.Gas, m.Anchor, m.Since = 0, fee, at }
+
+// headroom is the gas above the target that a priority may still add before it has lifted the fee as far as it may.
+func (m *market) headroom(p order.Priority) float64 {
+	switch {
+	case p == order.Urgent || m.BaseFee == 0:
+		return math.Inf(1)
+	case p == order.Low:
+		return -float64(m.Gas)
+	}
+	return m.Fold*math.Log(m.profile.MaxFeeLift) - float64(m.Gas)
+}
+
+// budget is the gas that a priority may put in the next block, over all shards. It spends half of the
+// headroom, since a block may be on its way that has not been seen.
+func (m *market) budget(p order.Priority) float64 {
+	budget := (m.headroom(p) + m.Target) / 2
+	if m.Gas == 0 {
+		budget = max(budget, m.level())
+	}
+	return min(max(budget, ownShare*m.Target), m.Limit)
+}
+
+// level is the gas that we can go on using without moving the fee, or our share if that is more.
+func (m *market) level() float64 { return max(m.Target-m.othersGas(), ownShare*m.Target) }
+
+func (m *market) othersGas() float64 {
+	return float64(m.last.GasUsed - min(m.last.OurGas, m.last.GasUsed))
+}
+
+// blocksFor estimates how many blocks this much gas needs: full ones while the headroom lasts, then level ones.
+func (m *market) blocksFor(gas float64, p order.Priority) float64 {
+	return max(gas/m.Limit, (gas-max(m.headroom(p), 0))/m.level())
+}
+
+// ownFee is the part of the base fee that our debt accounts for.
+func (m *market) ownFee() uint64 {
+	if m.Gas == 0 {
+		return 0
+	}
+	return uint64(float64(m.BaseFee) * -math.Expm1(-float64(m.Gas)/m.Fold))
+}

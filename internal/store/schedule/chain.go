@@ -1,0 +1,160 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Chain is one chain's queue, lanes and market.
+type Chain struct {
+	id uint64
+	// state and profile are nil until the shard has a lane on the chain.
+	state   *order.Chain
+	profile *chain.Profile
+	lanes   []*Lane
+	byKey   map[common.Address]*Lane
+
+	lines [order.Priorities]line
+	// deadlines holds the ready tickets that have one. forBlock and forPrice hold sleepers.
+	deadlines, forBlock, forPrice *btree.BTreeG[*Ticket]
+	sleeping                      map[wire.Obstacle]int
+	quarantine                    quarantine
+	functions                     functions
+
+	market market
+	floor  floorLesson
+	meter  meter
+	// offered are the prices for the next block. They only rise until it is seen.
+	offered wire.Prices
+	pacing
+}
+
+// Chain returns a chain's queue.
+func (s *Scheduler) Chain(id uint64) *Chain {
+	c := s.chains[id]
+	if c == nil {
+		c = &Chain{
+			id: id, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, pacing: pacing{window: firstWindow},
+			deadlines: ledger.NewTree(by(func(t *Ticket) order.Time { return t.deadline })),
+			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
+			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.price })),
+		}
+		for i := range c.lines {
+			c.lines[i] = newLine()
+		}
+		s.chains[id] = c
+	}
+	return c
+}
+
+// Track gives a chain its state in the ledger and its profile, both of which may go on changing.
+func (s *Scheduler) Track(state *order.Chain, profile *chain.Profile) *Chain {
+	c := s.Chain(state.ID)
+	c.state, c.profile, c.market = state, profile, newMarket(profile, state.Debt)
+	c.floor.until = s.now.Monotonic + firstFloorLife
+	c.meter.refill(&c.market)
+	return c
+}
+
+func (c *Chain) lane(signer common.Address) *Lane { return c.byKey[signer] }
+
+func (c *Chain) ready() (count int) {
+	for i := range c.lines {
+		count += c.lines[i].ready
+	}
+	return count
+}
+
+// mined learns from a slot that a new block has used.
+func (c *Chain) mined(o *order.Order) {
+	c.meter.ownGas += float64(o.Inclusion.GasUsed)
+	if outcome := o.Inclusion.Outcome; outcome == order.CallSucceeded || outcome == order.CallReverted {
+		c.functions.mined(o)
+		c.floor.mined(o, &c.market)
+	}
+}
+
+// after returns the market once the loads of the blocks between two numbers have been seen.
+func (c *Chain) after(loads []wire.Load, from, to uint64, each func(*market)) market {
+	m := c.market
+	if c.offered.Block == m.last.Block && m.known() {
+		m.Tip, m.UrgentTip = c.offered.Tip[order.Normal], c.offered.Tip[order.Urgent]
+	}
+	for i := range loads {
+		if load := &loads[i]; load.Block > from && load.Block <= to {
+			m.see(load)
+			each(&m)
+		}
+	}
+	return m
+}
+
+// DebtAfter returns what to commit with the blocks that have these loads, or nil.
+func (c *Chain) DebtAfter(loads []wire.Load) *order.Debt {
+	if len(loads) == 0 {
+		return nil
+	}
+	return new(c.after(loads, c.state.Cursor.Number, loads[len(loads)-1].Block, func(*market) {}).Debt)
+}
+
+// Followed takes the loads of an observation that has been applied. The chain's cursor was at from
+// before it, so the blocks that it repeats, or that the ledger did not take, count for nothing.
+func (s *Scheduler) Followed(c *Chain, loads []wire.Load, from uint64, now Clock) {
+	s.now = now
+	seen := 0
+	c.market = c.after(loads, from, c.state.Cursor.Number, func(m *market) {
+		seen++
+		c.meter.refill(m)
+	})
+	if seen > 0 {
+		c.meter.ownGas, c.offered = 0, wire.Prices{}
+		c.floor.conclude(&c.market, now.Monotonic)
+		c.reprice(c.survey())
+	}
+	s.wakeForBlock(c)
+}
+
+// reprice raises the tips to what the gas that we now want needs.
+func (c *Chain) reprice(u usage) {
+	if !c.market.known() {
+		return
+	}
+	// Twice what is in sight, since a later order with a higher tip would be held up by the earlier ones of its lane.
+	prices := c.market.prices(2 * (u.gas + float64(c.ready())*c.functions.typical() + c.meter.otherShardsGas))
+	for p, tip := range c.offered.Tip {
+		prices.Tip[p] = max(prices.Tip[p], tip)
+	}
+	c.offered = prices
+}
+
+// Prices returns what the chain's lanes are to offer.
+func (c *Chain) Prices() wire.Prices { return c.offered }
+
+// price is what a normal order pays for a gas in the next block.
+func (c *Chain) price() uint64 { return c.market.BaseFee + c.offered.Tip[order.Normal] }
+
+// timeFor estimates how long a priority needs for this many orders.
+func (c *Chain) timeFor(orders int, p order.Priority) time.Duration {
+	if !c.market.known() {
+		return 0
+	}
+	blocks := c.market.blocksFor(float64(orders)*c.functions.typical()/c.meter.share, p)
+	if places := min(c.profile.MaxInFlight, len(c.lanes)*c.laneWindow()); places > 0 {
+		blocks = max(blocks, float64(orders)/float64(places))
+	}
+	return time.Duration(blocks * float64(c.profile.BlockTime))
+}
+
+func (c *Chain) laneWindow() int {
+	if c.state.Window != 0 {
+		return int(c.state.Window)
+	}
+	return c.profile.MaxInFlightPerSigner
+}

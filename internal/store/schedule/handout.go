@@ -1,0 +1,245 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// fullBatch is the size at which a batch goes out without waiting for its interval.
+	fullBatch = 128
+	// maxBatchBytes is the size past which a batch takes no more orders.
+	maxBatchBytes = 1 << 20
+	// maxTicketsPerBatch bounds the time spent on tickets that turn out not to be ready.
+	maxTicketsPerBatch = 4096
+	// timeRetry is how long an order waits when it may have expired, or the time is disputed.
+	timeRetry = 100 * time.Millisecond
+)
+
+// batch is the orders that a lane has in hand.
+type batch struct {
+	id       uint64
+	handedAt time.Duration
+	// reclaimAt is when it is taken back. took is how long its write needed to reach the leader, or zero.
+	reclaimAt, took time.Duration
+	tickets         []*Ticket
+	items           []wire.Item
+	// gas is what those without a slot yet are expected to use.
+	gas float64
+	// slow means that not all of them are urgent, and suspect that one may be to blame for an earlier batch's lateness.
+	slow, suspect bool
+}
+
+// HandOut gives a chain's due orders to lanes that have room, and returns when it could next.
+func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
+	s.now = now
+	s.releaseQuarantine(c)
+	if c.ready()+c.sleeping[wire.ForLane] == 0 {
+		return never
+	}
+	u := c.survey()
+	c.reserve(u)
+	c.reprice(u)
+	// Each free lane in turn may find that the next order is for another.
+	for declined := 0; declined < len(c.lanes); {
+		most := s.batchLimit(c, u)
+		if most <= 0 || !c.wantsLane(u) {
+			break
+		}
+		if now.Monotonic < c.nextAt && c.ready() < fullBatch {
+			return c.nextAt
+		}
+		ln, passed := s.nextLane(c, u)
+		if ln == nil {
+			break
+		}
+		waiting := c.ready()
+		if s.fill(ln, min(most, ln.room), &u) {
+			// When batches are slow, as with a remote key store, spacing them evenly keeps a lane
+			// coming free all the time instead of all at once.
+			c.nextAt, declined = now.Monotonic+max(s.tuning.BatchInterval, c.cycle/time.Duration(max(u.working, 1))), 0
+		} else if c.ready() == waiting {
+			declined += passed
+		}
+	}
+	return never
+}
+
+// batchLimit returns the most orders for one batch. It spreads what may be signed over the lanes, since
+// a chain may take only so many from one sender, or pass over a sender altogether.
+func (s *Scheduler) batchLimit(c *Chain, u usage) int {
+	most := min(max(c.profile.MaxInFlight/s.shards, 1)-u.orders, c.room(u.working))
+	if c.market.known() {
+		lanes := u.working
+		if c.reserved != nil {
+			lanes--
+		}
+		most = min(most, int(c.depth(c.market.budget(order.Normal))/c.functions.typical())/max(lanes, 1)+1)
+	}
+	return most
+}
+
+// wantsLane reports whether the budget would let any order go.
+func (c *Chain) wantsLane(u usage) bool {
+	return c.pressed(u) != nil || slices.ContainsFunc(serviceOrder[:], func(p order.Priority) bool {
+		return c.lines[p].ready+c.sleeping[wire.ForLane] > 0 && c.admits(p, u)
+	})
+}
+
+// nextLane returns a free lane that an order is waiting for, or else the next free one in turn. It also returns how many lanes that passed.
+func (s *Scheduler) nextLane(c *Chain, u usage) (free *Lane, passed int) {
+	for i := 0; c.sleeping[wire.ForLane] > 0 && i < len(c.lanes); i++ {
+		if t, ok := c.lanes[i].tied.Min(); ok && c.admits(t.priority(), u) && s.free(c.lanes[i]) {
+			return c.lanes[i], 1
+		}
+	}
+	for passed = 1; c.ready() > 0 && passed <= len(c.lanes); passed++ {
+		if at := (c.lastLane + passed) % len(c.lanes); s.free(c.lanes[at]) {
+			c.lastLane = at
+			return c.lanes[at], passed
+		}
+	}
+	return nil, 0
+}
+
+// filling is a batch that is being put together.
+type filling struct {
+	batch
+	lane               *Lane
+	usage              *usage
+	limit, size, tried int
+}
+
+func (f *filling) hasRoom() bool {
+	return len(f.items) < f.limit && f.size < maxBatchBytes && f.tried < maxTicketsPerBatch
+}
+
+// fill hands a lane up to limit orders, and reports whether there were any.
+func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
+	c := ln.chain
+	f := &filling{lane: ln, usage: u, limit: limit}
+	for _, p := range serviceOrder {
+		for f.hasRoom() && c.admits(p, *u) {
+			t, tied := ln.tied.Min()
+			if !tied || t.priority() != p {
+				t = c.lines[p].front()
+			}
+			if t == nil || !s.offer(f, t, true) {
+				break
+			}
+		}
+	}
+	for f.hasRoom() {
+		if t := c.pressed(*u); t == nil || !s.offer(f, t, false) {
+			break
+		}
+	}
+	if len(f.items) == 0 {
+		return false
+	}
+	s.batches++
+	f.id, f.handedAt, f.reclaimAt = s.batches, s.now.Monotonic, s.now.Monotonic+s.tuning.MaxCheckAge
+	c.out, ln.batch, ln.room = c.out+len(f.items), &f.batch, 0
+	s.host.Hand(&wire.Work{Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: f.id, MinBlock: c.state.Cursor.Number, Items: f.items, Prices: c.offered})
+	return true
+}
+
+// offer puts a ticket in the batch, or sets it aside. It reports false if the ticket stays where it is, for another lane.
+func (s *Scheduler) offer(f *filling, t *Ticket, inTurn bool) bool {
+	c, spec := t.chain, t.order.Spec
+	if f.tried++; t.company != 0 && t.company <= len(f.items) {
+		return false
+	}
+	item, blockedBy := s.item(t)
+	switch only := c.tiedTo(&item); {
+	case t.order.MinBlock > c.state.Cursor.Number:
+		s.sleep(t, nap{reason: wire.ForBlock, until: never, block: t.order.MinBlock})
+		s.passTurn(spec, "")
+	case !t.order.InTime(s.now.Interval()): // The ledger would refuse it, and the rest of its batch.
+		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + timeRetry})
+		s.passTurn(spec, "")
+	case blockedBy != "":
+		s.park(t, blockedBy)
+		s.passTurn(spec, blockedBy)
+	case only != nil && only != f.lane:
+		s.tie(t, only)
+	case only == nil && s.betterElsewhere(f.lane, t):
+		if t.state == ready {
+			return false
+		}
+		s.enter(t, ready)
+	default:
+		s.take(f, t, item, inTurn)
+	}
+	return true
+}
+
+func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, inTurn bool) {
+	c, spec := t.chain, t.order.Spec
+	if item.OwnGas = t.gasLimit != 0; spec.GasLimit == 0 {
+		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(spec))
+	}
+	t.batch, t.expected = &f.batch, c.functions.expected(spec)
+	if inTurn {
+		c.meter.spend(t.expected)
+		if t.state == ready {
+			t.line().serve(t, s.now.Monotonic)
+		}
+	}
+	s.enter(t, inHand)
+	s.markOut(spec, true)
+	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+spec.Msgsize()
+	f.gas, f.usage.gas, f.usage.orders = f.gas+t.expected, f.usage.gas+t.expected, f.usage.orders+1
+	f.slow = f.slow || t.priority() != order.Urgent
+	if t.company != 0 {
+		f.limit, f.suspect = min(f.limit, t.company), true
+	}
+}
+
+// Ready takes what a lane's holder says of its batch and its room.
+func (s *Scheduler) Ready(ln *Lane, r *wire.Ready, now Clock) {
+	s.now = now
+	if len(r.Findings) > 0 {
+		s.heard(ln, r.Findings)
+		return
+	}
+	ln.Health, ln.Detail = r.Health, r.Detail
+	if ln.batch != nil && ln.batch.id != r.Batch {
+		return // It crossed a batch on its way, and another will follow that.
+	}
+	s.release(ln, r.Verdicts)
+	ln.room = r.Room
+}
+
+// Reset takes a lane's batch back, because its holder has changed.
+func (s *Scheduler) Reset(ln *Lane, health wire.Health, now Clock) {
+	s.now = now
+	s.release(ln, nil)
+	ln.room, ln.Health, ln.Detail = 0, health, ""
+}
+
+// Writing notes that a write of the lane is going into the log, and returns what to call once it is
+// applied. If it is its batch's, the time in between is not held against the batch's checks.
+func (s *Scheduler) Writing(ln *Lane, write *wire.Journal, now Clock) (applied func(Clock)) {
+	b := ln.batch
+	if b == nil || len(write.Txs) == 0 || write.Txs[0].Tx.Kind != order.Original || write.Stamp.Monotonic != b.handedAt {
+		return func(Clock) {}
+	}
+	b.took, b.reclaimAt = cmp.Or(b.took, now.Monotonic-b.handedAt), never
+	return func(now Clock) { b.reclaimAt = now.Monotonic + s.tuning.MaxCheckAge }
+}
+
+// Tick takes back the batches whose stamps are too old for a journal write, and looks at deadlines.
+func (s *Scheduler) Tick(c *Chain, now Clock) {
+	s.now = now
+	for _, ln := range c.lanes {
+		if ln.batch != nil && now.Monotonic > ln.batch.reclaimAt {
+			s.release(ln, nil)
+		}
+	}
+	c.reviewDeadlines(now.Wall)
+}

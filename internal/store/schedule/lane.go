@@ -1,0 +1,144 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// tieRetry is how often an order that waits for one lane asks whether it still must.
+	tieRetry = 100 * time.Millisecond
+	// leastLanesToReserve is how many must work before one is kept for urgent orders. Fewer cannot spare one.
+	leastLanesToReserve = 4
+)
+
+// Lane is what the scheduler knows of a lane.
+type Lane struct {
+	// Health and Detail are what its holder last said.
+	Health wire.Health
+	Detail string
+
+	state *order.Lane
+	chain *Chain
+	// open reports whether the lane has a holder, and may be given new orders once its next nonce is free.
+	open  func() bool
+	room  int
+	batch *batch
+	// tied are the sleepers that only this lane may send.
+	tied *btree.BTreeG[*Ticket]
+	// meanGas is what each unmined slot is expected to use.
+	meanGas float64
+	// slowUntil is the nonce after its last order that is not urgent.
+	slowUntil order.Nonce
+}
+
+// AddLane tracks a lane of the chain. unmined lists the orders in its unmined slots.
+func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() bool) *Lane {
+	ln := &Lane{state: state, chain: c, open: open, tied: ledger.NewTree((*Ticket).servedSooner)}
+	for _, o := range unmined {
+		ln.signed(o, float64(o.Attempts[0].Fees.Gas))
+	}
+	c.lanes, c.byKey[state.ID.Signer] = append(c.lanes, ln), ln
+	return ln
+}
+
+// Busy reports whether the lane has a batch in hand.
+func (ln *Lane) Busy() bool { return ln.batch != nil }
+
+func (ln *Lane) signed(o *order.Order, gas float64) {
+	ln.meanGas += (gas - ln.meanGas) / float64(o.Nonce+1-min(ln.state.Mined, o.Nonce))
+	if o.Spec.Priority != order.Urgent {
+		ln.slowUntil = o.Nonce + 1
+	}
+}
+
+// working reports whether a lane takes orders, now or once it has room.
+func (ln *Lane) working() bool {
+	return (ln.Health == wire.Healthy || ln.Health == wire.SlowChecks) && ln.open()
+}
+
+// clear reports whether an urgent order would soon be taken, and have only its like ahead of it.
+func (ln *Lane) clear() bool {
+	if ln.batch != nil {
+		return ln.slowUntil <= ln.state.Mined && !ln.batch.slow
+	}
+	return ln.slowUntil <= ln.state.Mined && ln.room > 0
+}
+
+func (s *Scheduler) free(ln *Lane) bool {
+	return ln.batch == nil && ln.room > 0 && ln.open() && s.ledger.NextNonceFree(ln.state.ID)
+}
+
+// prospect is how well a lane suits an order. The best is the least.
+type prospect uint8
+
+const (
+	suited prospect = iota
+	// misplaced would put an urgent order behind slower ones, or another in the lane that is kept for urgent ones.
+	misplaced
+	// shunned lacks rights on the order's function, and reverted has failed this very order.
+	shunned
+	reverted
+)
+
+func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
+	c, signer, urgent := ln.chain, ln.state.ID.Signer, t.priority() == order.Urgent
+	switch {
+	case slices.ContainsFunc(t.reverts, func(r revert) bool { return r.from == signer }):
+		return reverted
+	case c.functions.shuns(t.order.Spec, signer, s.now.Monotonic):
+		return shunned
+	case urgent && c.backlog && !ln.clear(), !urgent && ln == c.reserved:
+		return misplaced
+	}
+	return suited
+}
+
+// betterElsewhere reports whether another working lane suits an order better.
+func (s *Scheduler) betterElsewhere(ln *Lane, t *Ticket) bool {
+	own := s.prospect(ln, t)
+	return own != suited && slices.ContainsFunc(ln.chain.lanes, func(other *Lane) bool {
+		return other.working() && s.prospect(other, t) < own
+	})
+}
+
+// reserve keeps the last working lane for urgent orders while more is wanted than the next block will take.
+func (c *Chain) reserve(u usage) {
+	c.reserved = nil
+	c.backlog = c.market.known() && (u.gas+float64(c.ready())*c.functions.typical() > c.market.budget(order.Normal) || c.ready() > len(c.lanes)*c.laneWindow())
+	if c.backlog && u.working >= leastLanesToReserve {
+		for _, ln := range c.lanes {
+			if ln.working() {
+				c.reserved = ln
+			}
+		}
+	}
+}
+
+// tiedTo returns the only lane that may send an item, or nil if any may. While an earlier exclusive
+// order is not final, only a later nonce of the same address is sure to stay behind it in a reorg.
+func (c *Chain) tiedTo(item *wire.Item) *Lane {
+	if len(item.After) == 0 {
+		return nil
+	}
+	return c.lane(item.After[len(item.After)-1].Lane.Signer)
+}
+
+func (s *Scheduler) stillTied(t *Ticket, ln *Lane) bool {
+	item, blockedBy := s.item(t)
+	return blockedBy == "" && t.chain.tiedTo(&item) == ln
+}
+
+// tie sets an order aside for a lane.
+func (s *Scheduler) tie(t *Ticket, ln *Lane) {
+	s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + tieRetry, lane: ln})
+	if !ln.working() {
+		s.passTurn(t.order.Spec, "")
+	}
+}

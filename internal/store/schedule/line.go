@@ -1,0 +1,143 @@
+package schedule
+
+import (
+	"cmp"
+	"sort"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+)
+
+// line serves one priority of one chain. Tags take turns, one order each, and a tag's oldest order goes first.
+type line struct {
+	// tags holds each tag that has a ticket, whatever its state. turns holds those that have a ready one.
+	tags  map[string]*tag
+	turns *btree.BTreeG[*tag]
+	// tickets counts them all, ready those that are, and few those among the first fewTickets of their tag.
+	tickets, ready, few int
+	// several counts the tags that have more than one ready ticket.
+	several int
+	served  uint64
+}
+
+// fewTickets is how many orders a tag can have queued without counting as a flood.
+const fewTickets = 100
+
+type tag struct {
+	name    string
+	tickets int
+	ready   *btree.BTreeG[*Ticket]
+	turn    turn
+}
+
+// turn is a place in a line: when a tag's order fell due, or when the tag was last served.
+type turn struct {
+	at time.Duration
+	// served orders the tags that were served at one instant, and rank the orders that fell due at one.
+	served uint64
+	rank   order.ID
+}
+
+func (a turn) before(b turn) bool {
+	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.served, b.served), cmp.Compare(a.rank, b.rank)) < 0
+}
+
+func newLine() line {
+	return line{tags: map[string]*tag{}, turns: ledger.NewTree(func(a, b *tag) bool { return a.turn.before(b.turn) })}
+}
+
+// tagOf returns the name under which an order shares the chain. As for shards, a key without a tag is its own.
+func tagOf(spec *order.Spec) string { return cmp.Or(order.Tag(spec.Key), spec.Key) }
+
+// join counts a new ticket.
+func (l *line) join(t *Ticket) {
+	name := tagOf(t.order.Spec)
+	if t.tag = l.tags[name]; t.tag == nil {
+		t.tag = &tag{name: name, ready: ledger.NewTree((*Ticket).older)}
+		l.tags[name] = t.tag
+	}
+	l.tickets++
+	if t.tag.tickets++; t.tag.tickets <= fewTickets {
+		l.few++
+	}
+}
+
+func (l *line) leave(t *Ticket) {
+	l.tickets--
+	if t.tag.tickets--; t.tag.tickets < fewTickets {
+		l.few--
+	}
+	if t.tag.tickets == 0 {
+		delete(l.tags, t.tag.name)
+	}
+}
+
+// push makes a ticket ready. One that comes back gets its turn back.
+func (l *line) push(t *Ticket) {
+	g := t.tag
+	if idle := g.ready.Len() == 0; idle || t.turn.before(g.turn) {
+		if !idle {
+			l.turns.Delete(g)
+		}
+		g.turn = t.turn
+		l.turns.Set(g)
+	}
+	l.ready++
+	if g.ready.Set(t); g.ready.Len() == 2 {
+		l.several++
+	}
+}
+
+func (l *line) remove(t *Ticket) {
+	g := t.tag
+	l.ready--
+	g.ready.Delete(t)
+	switch g.ready.Len() {
+	case 0:
+		l.turns.Delete(g)
+	case 1:
+		l.several--
+	}
+}
+
+// front returns the ticket whose turn it is, or nil.
+func (l *line) front() *Ticket {
+	g, ok := l.turns.Min()
+	if !ok {
+		return nil
+	}
+	t, _ := g.ready.Min()
+	return t
+}
+
+// serve uses up the turn of a ready ticket's tag. The caller then takes the ticket out.
+func (l *line) serve(t *Ticket, now time.Duration) {
+	g := t.tag
+	if t.turn = g.turn; g.ready.Len() > 1 {
+		l.turns.Delete(g)
+		l.served++
+		g.turn = turn{at: now, served: l.served}
+		l.turns.Set(g)
+	}
+}
+
+// ahead returns how many tickets go before a ready one. That is exact for the first of each tag, and
+// otherwise assumes that the other tags with several orders have as many as this one needs turns.
+func (l *line) ahead(t *Ticket) int {
+	own := rankIn(t.tag.ready, t)
+	if own == 0 {
+		return rankIn(l.turns, t.tag)
+	}
+	others := l.turns.Len() - 1 + own*(l.several-1)
+	return own + min(others, l.ready-t.tag.ready.Len())
+}
+
+func rankIn[T any](tree *btree.BTreeG[T], item T) int {
+	return sort.Search(tree.Len(), func(i int) bool {
+		other, _ := tree.GetAt(i)
+		return !tree.Less(other, item)
+	})
+}

@@ -1,0 +1,127 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// lead is how much is signed beyond the next block, to cover the time from seeing one block to
+	// having new transactions in the pool. With blocks of 250 ms, a second's worth is signed in all.
+	lead = 750 * time.Millisecond
+	// On a first-come chain an urgent order waits for all that is signed, so the lead there is only a block,
+	// or leadCycles times what a batch takes, if endpoints are far away.
+	leadCycles = 4
+	// deadlineBlocks and deadlineSlack are what an order needs from its turn to a block, with room to spare.
+	deadlineBlocks = 3
+	deadlineSlack  = time.Second
+)
+
+// meter spends a shard's part of the market's budget.
+type meter struct {
+	// share is the part that is this shard's. It follows from what it and the others used of the last block.
+	share, ownGas, otherShardsGas float64
+	// allowance is the gas that each priority may still be handed before another block is seen.
+	allowance [order.Priorities]float64
+	// pressedUntil, unless zero, is the latest deadline that the budget would make an order miss.
+	pressedUntil order.Time
+}
+
+// refill grants one block's budget. Shards need no messages: each takes an equal part, or all that the others left.
+func (t *meter) refill(m *market) {
+	t.share = 1
+	if t.otherShardsGas = 0; m.last.OtherShards > 0 {
+		t.otherShardsGas = max(float64(m.last.OurGas)-t.ownGas, 0)
+		t.share = max(1/float64(m.last.OtherShards+1), 1-t.otherShardsGas/m.budget(order.Normal))
+	}
+	for _, p := range serviceOrder {
+		// What was overspent or left over counts for one more block.
+		budget := t.share * m.budget(p)
+		t.allowance[p] = budget + min(max(t.allowance[p], -budget), budget)
+	}
+}
+
+func (t *meter) spend(gas float64) {
+	for p := range t.allowance {
+		t.allowance[p] -= gas
+	}
+}
+
+// usage is what a chain's lanes have in hand, and signed but not yet seen mined.
+type usage struct {
+	// gas leaves out the lanes that are blocked, since none of theirs is about to be mined.
+	gas     float64
+	orders  int
+	working int
+}
+
+func (c *Chain) survey() usage {
+	u := usage{orders: c.out}
+	for _, ln := range c.lanes {
+		u.orders += ln.state.Unmined()
+		if ln.Health != wire.Stuck && ln.Health != wire.FeesTooHigh {
+			u.gas += float64(ln.state.Unmined()) * ln.meanGas
+		}
+		if ln.batch != nil {
+			u.gas += ln.batch.gas
+		}
+		if ln.batch != nil || ln.working() {
+			u.working++
+		}
+	}
+	return u
+}
+
+// depth is the most gas that may be signed and unmined, when a block may have this much.
+func (c *Chain) depth(perBlock float64) float64 {
+	beyond := lead
+	if c.market.firstCome() {
+		beyond = min(max(c.profile.BlockTime, leadCycles*c.cycle), lead)
+	}
+	return c.meter.share * perBlock * (1 + float64(beyond)/float64(max(c.profile.BlockTime, time.Millisecond)))
+}
+
+// admits reports whether the budget lets a priority have another order in its turn.
+func (c *Chain) admits(p order.Priority, u usage) bool {
+	if !c.market.known() {
+		return true
+	}
+	budget, limit := c.market.budget(p), c.market.Limit
+	switch {
+	case p == order.Urgent: // The rest never have more than half of this.
+		return u.gas < 2*c.depth(limit)
+	case budget < limit && c.meter.allowance[p] <= 0:
+		return false
+	case c.meter.pressedUntil != 0: // Orders that skip the budget must not use up the depth of those that keep to it.
+		budget = limit
+	}
+	return u.gas < c.depth(budget)
+}
+
+// pressed returns an order that skips the budget because it would otherwise expire, or nil.
+func (c *Chain) pressed(u usage) *Ticket {
+	if t, ok := c.deadlines.Min(); ok && t.deadline <= c.meter.pressedUntil && u.gas < c.depth(c.market.Limit) {
+		return t
+	}
+	return nil
+}
+
+// reviewDeadlines finds the orders that the budget would not reach in time, and that full blocks soon
+// would not either. It looks at every doubling of the queue, so it allows each twice the time.
+func (c *Chain) reviewDeadlines(now order.Time) {
+	c.meter.pressedUntil = 0
+	slowest := order.Normal
+	if c.lines[order.Low].ready > 0 {
+		slowest = order.Low
+	}
+	slack := deadlineBlocks*c.profile.BlockTime + deadlineSlack
+	metered := c.timeFor(c.ready(), slowest)
+	for count := 1; c.market.known() && count < 2*c.deadlines.Len(); count *= 2 {
+		t, _ := c.deadlines.GetAt(min(count, c.deadlines.Len()) - 1)
+		if t.deadline.Sub(now) < slack+min(metered, c.timeFor(2*count, order.Urgent)) {
+			c.meter.pressedUntil = t.deadline
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package schedule
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A check must reach the journal within max_check_age. Two things keep it so. A window on the orders in
+// hand shrinks by half when a batch is late, and grows while they are prompt. And since one order's reads
+// may be to blame, a late batch's orders go on in smaller batches until the slow one stands alone.
+
+const (
+	// A chain's window starts at firstWindow. It always leaves each lane a batch of minBatch.
+	firstWindow, maxWindow, minBatch = 4096, 65536, 4
+	// windowParts is into how many batches a window is split at most, however many lanes there are.
+	windowParts = 16
+	// cycleSmoothing is how many batches the estimate of their duration spans.
+	cycleSmoothing = 16
+	// lateSplit is into how many batches the orders of one that ran out of time are split.
+	lateSplit = 4
+	// slowSpacing is how many times max_check_age lies between the tries of quarantined orders.
+	slowSpacing = 2
+)
+
+// pacing spaces and sizes a chain's batches.
+type pacing struct {
+	nextAt time.Duration
+	// cycle is how long a lane usually takes over a batch.
+	cycle time.Duration
+	// lastLane is the index of the lane that got the last batch.
+	lastLane int
+	// out is how many orders lanes have in hand, and window how many they may. Without it, a
+	// backlog slows every check past max_check_age, and all the work is thrown away again and again.
+	out, window int
+	// backlog means that more is wanted than the next block will take. reserved is then kept for urgent orders.
+	backlog  bool
+	reserved *Lane
+}
+
+func parts(lanes int) int { return min(max(lanes, 1), windowParts) }
+
+// room returns the largest batch that the window allows.
+func (p *pacing) room(lanes int) int {
+	if p.out >= p.window {
+		return 0
+	}
+	return max(p.window/parts(lanes), minBatch)
+}
+
+// finished takes account of a batch whose checks took this long, of the limit.
+func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
+	size := len(b.items)
+	switch {
+	case took > limit*4/5 && !b.suspect:
+		p.window = min(p.window, max(p.out/2, parts(lanes)*max(size/2, minBatch)))
+	case took > limit*4/5 || p.out <= p.window/2 && p.window >= firstWindow:
+	case took < limit/4:
+		p.window = min(p.window+size, maxWindow)
+	default:
+		p.window = min(p.window+size/8+1, maxWindow)
+	}
+	p.out -= size
+}
+
+// quarantine holds the orders that have run out of time even alone. Each try costs a lane that long, so
+// they wait in line, the least often slow first, and the next is readied at nextAt.
+type quarantine struct {
+	line   []*Ticket
+	nextAt time.Duration
+}
+
+// ranOutOfTime deals with an order whose batch came too late.
+func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
+	if t.company != 1 {
+		t.company = max(batchSize/lateSplit, 1)
+		s.enter(t, ready)
+		return
+	}
+	q := &t.chain.quarantine
+	s.enter(t, quarantined)
+	t.slow++
+	place := sort.Search(len(q.line), func(i int) bool { return q.line[i].slow > t.slow })
+	q.line, q.nextAt = slices.Insert(q.line, place, t), s.now.Monotonic+s.tuning.MaxCheckAge
+	s.show(t, t.chain.state.Cursor.Number, order.Failure{Detail: "checking and signing it takes longer than max_check_age"}, r)
+}
+
+func (s *Scheduler) releaseQuarantine(c *Chain) {
+	if s.now.Monotonic >= c.quarantine.nextAt && s.retrySlow(c) {
+		c.quarantine.nextAt = s.now.Monotonic + slowSpacing*s.tuning.MaxCheckAge
+	}
+}
+
+// retrySlow readies the next quarantined ticket, and reports whether there was one.
+func (s *Scheduler) retrySlow(c *Chain) bool {
+	for q := &c.quarantine; len(q.line) > 0; {
+		t := q.line[0]
+		if q.line[0], q.line = nil, q.line[1:]; t.state == quarantined {
+			s.enter(t, ready)
+			return true
+		}
+	}
+	return false
+}
+
+// provedPrompt lets two slow orders follow one that was not slow after all, so that the line that an
+// outage leaves behind empties quickly.
+func (s *Scheduler) provedPrompt(t *Ticket) {
+	t.slow = 0
+	s.retrySlow(t.chain)
+	s.retrySlow(t.chain)
+}

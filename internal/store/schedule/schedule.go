@@ -1,0 +1,141 @@
+// Package schedule decides which of a shard's due orders are signed now, on which lane, and with what tip.
+//
+// Orders are served by priority, then with an equal share for each tag, then by age. A signed nonce
+// cannot be overtaken, so a long queue stays here, and lanes get only about a block's worth at a
+// time. That is less than a block when our own gas has lifted the base fee. docs/scheduling.md
+// explains the rules.
+//
+// All of its state is soft, and the ledger decides what is signed, so no mistake here can run an order twice.
+// A Scheduler has no goroutines, sockets or clocks, and is not safe for concurrent use.
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+var serviceOrder = [order.Priorities]order.Priority{order.Urgent, order.Normal, order.Low}
+
+// Clock is a reading of the leader's monotonic clock, and of the time that the voters agree on.
+type Clock struct {
+	Monotonic time.Duration
+	// Wall is the best guess, which dates records. Whatever decides an order's fate uses Interval.
+	Wall   order.Time
+	Margin order.Margin
+}
+
+// Interval returns the bounds on the true time.
+func (c Clock) Interval() order.Interval { return c.Margin.Around(c.Wall) }
+
+// Ledger is what a Scheduler reads of the ledger.
+type Ledger interface {
+	Item(*order.Order) (item wire.Item, blockedBy string)
+	NextNonceFree(order.LaneID) bool
+	Version() uint8
+}
+
+// Host is the leader around a Scheduler. None of its methods may block or call back.
+type Host interface {
+	// Hand stamps work and sends it to its lane's holder.
+	Hand(*wire.Work)
+	// Rule proposes rulings, and calls applied once they are.
+	Rule(rulings []ledger.Ruling, applied func())
+	// Waited reports how long an order took from due to journaled.
+	Waited(time.Duration)
+}
+
+// Scheduler holds every queued order of a shard, for one term.
+type Scheduler struct {
+	tuning config.Tuning
+	shards int
+	ledger Ledger
+	host   Host
+	now    Clock
+
+	chains  map[uint64]*Chain
+	tickets map[order.ID]*Ticket
+	asleep  *btree.BTreeG[*Ticket]
+	groups  map[string]*group
+	// aliases and batches count those given out.
+	aliases order.ID
+	batches uint64
+}
+
+// New begins a term with the ledger's queued orders, which keep their ages.
+func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*order.Order, now Clock) *Scheduler {
+	s := &Scheduler{
+		tuning: tuning, shards: shards, ledger: state, host: host, now: now,
+		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{},
+		asleep: ledger.NewTree(by(func(t *Ticket) time.Duration { return t.nap.until })),
+	}
+	// An order from before version 4 has no date, and is older than any that has.
+	slices.SortStableFunc(queued, func(a, b *order.Order) int { return cmp.Compare(a.DueAt, b.DueAt) })
+	due := now.Monotonic
+	for _, o := range slices.Backward(queued) {
+		if o.DueAt != 0 {
+			due = min(due, now.Monotonic-now.Wall.Sub(o.DueAt))
+		}
+		s.tickets[o.ID] = s.issue(o, due, o.ID)
+	}
+	return s
+}
+
+// issue puts an order in line without making it known by its ID.
+func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Ticket {
+	t := &Ticket{order: o, chain: s.Chain(o.Spec.ChainID), due: due, rank: rank, turn: turn{at: due, rank: rank}, checkableSince: s.now.Monotonic}
+	t.line().join(t)
+	s.enter(t, ready)
+	return t
+}
+
+// Changed takes one change of an order. It keeps the queue equal to the ledger's queued orders.
+func (s *Scheduler) Changed(change ledger.Change, now Clock) {
+	s.now = now
+	old, o := change.Old, change.New
+	due, rank := now.Monotonic, o.ID
+	if old != nil && old.State == order.Queued {
+		t := s.tickets[old.ID]
+		if o.State == order.Queued && o.Spec == old.Spec {
+			t.order = o
+			return
+		}
+		if o.HasSlot() {
+			s.signed(t, o)
+		}
+		s.enter(t, gone)
+		due, rank = t.due, t.rank
+	}
+	if o.State == order.Queued && s.tickets[o.ID] == nil { // An early order has its ticket.
+		s.tickets[o.ID] = s.issue(o, due, rank)
+	}
+	if old == nil {
+		return
+	}
+	if old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil {
+		s.Chain(o.Spec.ChainID).mined(o)
+	}
+	s.passTurn(old.Spec, "")
+}
+
+func (s *Scheduler) signed(t *Ticket, o *order.Order) {
+	c := t.chain
+	if t.batch != nil {
+		t.batch.gas -= t.expected
+	}
+	c.functions.signed(o, t.reverts, s.now.Monotonic)
+	if ln := c.lane(o.Signer); ln != nil {
+		ln.signed(o, c.functions.expected(o.Spec))
+	}
+	s.host.Waited(s.now.Monotonic - t.due)
+}

@@ -1,0 +1,175 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Ticket is a queued order's place in its chain's queue.
+type Ticket struct {
+	order *order.Order
+	chain *Chain
+	tag   *tag
+	state state
+	// due is when the order joined the queue, and rank breaks ties. turn is the place that it gives its tag.
+	due  time.Duration
+	rank order.ID
+	turn turn
+	// checkableSince is when this revision joined the queue in this term. A check of an older block cannot fail it.
+	checkableSince time.Duration
+	// deadline is the order's, as it was when the ticket last became ready.
+	deadline order.Time
+
+	// nap is set while it is asleep, group while it is parked, and batch and expected while it is in hand.
+	nap      nap
+	group    string
+	batch    *batch
+	expected float64
+
+	// naps counts the checks that ended without a verdict.
+	naps  int
+	doubt evidence.Doubt
+	// reverts holds the latest from each address that its simulation has failed from.
+	reverts []revert
+	// gasLimit, unless zero, is the limit that its next check should try.
+	gasLimit uint64
+	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
+	company int
+	// slow counts its checks in a row that ran out of time although it was alone.
+	slow int
+}
+
+// state says where a ticket is.
+type state uint8
+
+const (
+	// ready waits in its line for a lane and for the budget.
+	ready state = iota + 1
+	// inHand is in a lane's batch.
+	inHand
+	// ruled waits for a ruling on it to be applied.
+	ruled
+	// asleep waits for what its nap says.
+	asleep
+	// parked waits for another order of its exclusive tag or oco set.
+	parked
+	// quarantined has run out of time even alone, and waits in line with its like.
+	quarantined
+	// gone has left the queue, or been replaced by a revision.
+	gone
+)
+
+// nap ends at a time, or sooner if the chain reaches a block or its price falls far enough.
+type nap struct {
+	reason wire.Obstacle
+	until  time.Duration
+	// block and price count unless they are zero.
+	block, price uint64
+	// lane, if set, is the only one that may send the order, and takes it from its sleep.
+	lane *Lane
+}
+
+func (t *Ticket) priority() order.Priority { return t.order.Spec.Priority }
+
+func (t *Ticket) line() *line { return &t.chain.lines[t.priority()] }
+
+func (t *Ticket) older(u *Ticket) bool {
+	return t.due < u.due || t.due == u.due && t.rank < u.rank
+}
+
+// by orders tickets by a key, and then by rank.
+func by[K ~int64 | ~uint64](key func(*Ticket) K) func(t, u *Ticket) bool {
+	return func(t, u *Ticket) bool { return key(t) < key(u) || key(t) == key(u) && t.rank < u.rank }
+}
+
+// enter is the only way in which a ticket changes its state. The caller of asleep or parked files it afterwards.
+func (s *Scheduler) enter(t *Ticket, next state) {
+	c := t.chain
+	switch t.state {
+	case gone:
+		return
+	case ready:
+		t.line().remove(t)
+		c.deadlines.Delete(t)
+	case asleep:
+		s.asleep.Delete(t)
+		c.forBlock.Delete(t)
+		c.forPrice.Delete(t)
+		c.sleeping[t.nap.reason]--
+		if t.nap.lane != nil {
+			t.nap.lane.tied.Delete(t)
+		}
+		t.nap = nap{}
+	case parked:
+		s.groups[t.group].waiting[c.id].Delete(t)
+	default:
+	}
+	switch t.state = next; next {
+	case ready:
+		t.line().push(t)
+		if t.deadline = t.order.Deadline; t.deadline != 0 {
+			c.deadlines.Set(t)
+		}
+	case gone:
+		t.line().leave(t)
+		delete(s.tickets, t.order.ID)
+	default:
+	}
+}
+
+func (s *Scheduler) sleep(t *Ticket, n nap) {
+	s.enter(t, asleep)
+	t.nap = n
+	s.asleep.Set(t)
+	t.chain.sleeping[n.reason]++
+	if n.block != 0 {
+		t.chain.forBlock.Set(t)
+	}
+	if n.price != 0 {
+		t.chain.forPrice.Set(t)
+	}
+	if n.lane != nil {
+		n.lane.tied.Set(t)
+	}
+}
+
+// Wake readies the sleepers whose time has come, and returns the next one's.
+func (s *Scheduler) Wake(now Clock) time.Duration {
+	s.now = now
+	for t, ok := s.asleep.Min(); ok; t, ok = s.asleep.Min() {
+		switch only := t.nap.lane; {
+		case t.nap.until > now.Monotonic:
+			return t.nap.until
+		case only != nil && s.stillTied(t, only):
+			s.tie(t, only)
+		default:
+			s.enter(t, ready)
+		}
+	}
+	return never
+}
+
+// wakeForBlock readies the sleepers that waited for the chain's newest block, or for its price.
+func (s *Scheduler) wakeForBlock(c *Chain) {
+	for t, ok := c.forBlock.Min(); ok && t.nap.block <= c.state.Cursor.Number; t, ok = c.forBlock.Min() {
+		s.enter(t, ready)
+	}
+	for t, ok := c.forPrice.Max(); ok && t.nap.price >= c.price(); t, ok = c.forPrice.Max() {
+		s.enter(t, ready)
+	}
+}
+
+// PolicyChanged gives the orders that the policy forbade another try.
+func (s *Scheduler) PolicyChanged() {
+	if s.Forbidden() == 0 {
+		return
+	}
+	for _, t := range s.asleep.Items() {
+		if t.nap.reason == wire.ForPolicy {
+			s.enter(t, ready)
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A tip comes from what others paid in the last block, and never from our own tips, so that we cannot
+// bid against ourselves. journal/tips.md compares this with the endpoints' suggestion.
+
+const (
+	// leftToOthers of a block goes to the highest outside bids, which are not worth beating.
+	leftToOthers = 0.1
+	// outbid is the margin over the bid that must be passed.
+	outbid = 1.5
+	// fade lowers a tip after a block that we filled, which hides what those left out had offered.
+	fade = 0.9
+	// urgentMargin is the least by which an urgent tip exceeds the usual one.
+	urgentMargin = 2
+	// fullAt is the use of a block past which it counts as full.
+	fullAt = 0.95
+
+	// maxFloorStep bounds what one lesson can cost, since a transaction may have waited for another reason than its tip.
+	maxFloorStep = 16
+	// A floor is given up after firstFloorLife. Each time that it must be learnt again, it lasts longer.
+	firstFloorLife, maxFloorLife = time.Minute, time.Hour
+	floorLifeGrowth              = 4
+)
+
+func (m *market) full() bool { return float64(m.last.GasUsed) > fullAt*m.Limit }
+
+// leastTip is what gets a transaction into a block that has room.
+func (m *market) leastTip() uint64 { return max(m.profile.MinTip, m.TipFloor) }
+
+// tipFor returns the tip that wins this much gas in a block like the last. former was offered for that block.
+func (m *market) tipFor(gas float64, former uint64) uint64 {
+	if m.last.Block == 0 { // The term has seen no block, so the last one's price stands.
+		return max(former, m.leastTip())
+	}
+	depth := max(m.Limit-gas, leftToOthers*m.Limit)
+	for _, bid := range m.last.Bids {
+		if depth -= float64(bid.Gas); depth <= 0 {
+			return max(times(bid.Tip, outbid), m.leastTip())
+		}
+	}
+	if m.full() {
+		return max(times(former, fade), m.leastTip())
+	}
+	return m.leastTip()
+}
+
+// prices returns the tips when we want this much gas in the next block.
+func (m *market) prices(wanted float64) wire.Prices {
+	tip, urgent := m.leastTip(), m.leastTip()
+	if !m.firstCome() {
+		tip = m.tipFor(min(wanted, m.budget(order.Normal)), m.Tip)
+		urgent = max(times(tip, urgentMargin), m.tipFor(m.Limit, m.UrgentTip))
+	}
+	return wire.Prices{Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip}}
+}
+
+// times multiplies a price. The bound is far above any ceiling, and keeps an endpoint's wild figure from overflowing.
+func times(price uint64, by float64) uint64 { return uint64(min(float64(price)*by, 1<<60)) }
+
+// floorLesson learns the least tip of a chain whose miners want more than min_tip even when blocks have room.
+type floorLesson struct {
+	// needed is the lowest tip of the last block's replacements whose first offer met the floor. cheap means
+	// that a first offer was mined in it too.
+	needed uint64
+	cheap  bool
+	// hadRoom is of the block before.
+	hadRoom     bool
+	until, life time.Duration
+}
+
+// mined notes one of our calls in the block that comes next.
+func (f *floorLesson) mined(o *order.Order, m *market) {
+	first := o.Attempts[0]
+	f.cheap = f.cheap || first.Hash == o.Inclusion.Hash
+	if first.Fees.Tip < m.leastTip() || first.Fees.Cap/2 < m.BaseFee {
+		return // Its wait has another explanation.
+	}
+	for i := 1; i < len(o.Attempts); i++ {
+		if a := &o.Attempts[i]; a.Hash == o.Inclusion.Hash && (f.needed == 0 || a.Fees.Tip < f.needed) {
+			f.needed = a.Fees.Tip
+		}
+	}
+}
+
+// conclude raises the floor if two blocks had room, and the second took only replacements.
+func (f *floorLesson) conclude(m *market, now time.Duration) {
+	switch {
+	case f.needed != 0 && !f.cheap && f.hadRoom && !m.full():
+		if now > f.until+f.life {
+			f.life = firstFloorLife
+		} else if now > f.until {
+			f.life = min(f.life*floorLifeGrowth, maxFloorLife)
+		}
+		m.TipFloor, f.until = min(f.needed, times(max(m.leastTip(), 1), maxFloorStep)), now+f.life
+	case now > f.until:
+		m.TipFloor = 0
+	}
+	f.needed, f.cheap, f.hadRoom = 0, false, !m.full()
+}

@@ -1,0 +1,214 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// An order without a verdict is tried again after firstNap, then twice as long each time.
+	firstNap       = 5 * time.Millisecond
+	maxDoubling    = 8
+	napsUntilShown = 5
+	// heldFor is how long an order waits for a price or a policy before it is tried anyway.
+	heldFor = time.Minute
+	// shownFor is how long the cause of a delay stands before another replaces it. Its text may hold
+	// prices, which would otherwise make a log entry of every check.
+	shownFor = 10 * time.Second
+	// policyHoldsFrom is the version from which a policy holds an accepted order instead of ending it.
+	policyHoldsFrom = 4
+)
+
+// rulings are what one message of a lane leads to.
+type rulings struct {
+	list    []ledger.Ruling
+	tickets []*Ticket
+	// crossCheck lists the orders whose failures the lane is to confirm.
+	crossCheck wire.Work
+}
+
+func (r *rulings) add(t *Ticket, block uint64, failure order.Failure) *ledger.Ruling {
+	r.list = append(r.list, ledger.Ruling{Order: t.order.ID, Revision: t.order.Spec.Revision, Block: block, Failure: failure})
+	return &r.list[len(r.list)-1]
+}
+
+// release ends a lane's batch, if it has one. Orders that got no slot keep their place in line, and give their gas back.
+func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
+	b, c := ln.batch, ln.chain
+	if b == nil {
+		return
+	}
+	ln.batch = nil
+	held := s.now.Monotonic - b.handedAt
+	took := cmp.Or(b.took, held)
+	late := took > s.tuning.MaxCheckAge*9/10
+	if !late { // One slow order must not space out everyone's batches.
+		c.cycle += (held - c.cycle) / cycleSmoothing
+	}
+	c.finished(b, len(c.lanes), took, s.tuning.MaxCheckAge)
+	c.meter.spend(-b.gas)
+	verdictOf := make(map[order.ID]*wire.Verdict, len(verdicts))
+	for i := range verdicts {
+		verdictOf[verdicts[i].Order] = &verdicts[i]
+	}
+	var r rulings
+	for i, t := range b.tickets {
+		verdict := verdictOf[b.items[i].Order]
+		if t.batch = nil; t.slow > 0 && !late && (t.state == gone || verdict != nil) {
+			s.provedPrompt(t)
+		}
+		switch {
+		case t.state == gone:
+		case verdict != nil && verdict.Gas != 0:
+			t.gasLimit, t.doubt = verdict.Gas, evidence.Doubt{}
+			s.enter(t, ready)
+		case t.unsaved(): // No ruling can name it yet.
+			s.noteRevert(ln, t, verdict)
+			s.enter(t, ready)
+		case late && (verdict == nil || verdict.Failure.Reason == order.Undecided):
+			s.ranOutOfTime(t, len(b.tickets), &r)
+		case verdict != nil:
+			t.company = 0
+			s.judge(ln, t, &b.items[i], verdict, b.handedAt, &r)
+		default:
+			s.enter(t, ready)
+		}
+		s.markOut(t.order.Spec, false)
+		s.passTurn(t.order.Spec, "")
+	}
+	s.propose(ln, r)
+}
+
+// judge decides what a lane's verdict on an item means. Its check began no earlier than began.
+func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) {
+	switch reason := verdict.Failure.Reason; {
+	case reason == order.Undecided:
+		t.doubt = evidence.Doubt{}
+		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
+			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + heldFor, price: verdict.Needs})
+		} else if s.nap(t); t.naps <= napsUntilShown {
+			return
+		}
+		s.show(t, verdict.Block, verdict.Failure, r)
+		return
+	case reason == order.Policy && s.ledger.Version() >= policyHoldsFrom:
+		s.hold(t, verdict.Block, verdict.Failure.Detail, r)
+		return
+	case reason == order.PreconditionFailed, reason == order.SimulationReverted:
+		// A write can outlast its batch, so another order of the tag or set may have got a slot during the check.
+		if current, blockedBy := s.ledger.Item(t.order); blockedBy != "" || current.Turn != item.Turn {
+			s.enter(t, ready)
+			return
+		}
+		if !s.counts(ln, t, item, verdict, began, r) {
+			return
+		}
+	}
+	s.enter(t, ruled)
+	r.tickets = append(r.tickets, t)
+	r.add(t, verdict.Block, verdict.Failure).TriggerFalse = verdict.TriggerFalse
+}
+
+// hold sets an order aside that the policy has come to forbid.
+func (s *Scheduler) hold(t *Ticket, block uint64, rule string, r *rulings) {
+	s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + heldFor})
+	if delay, shown := (order.Failure{Detail: "the policy now forbids it: " + rule}), t.order.LastCheck; shown == nil || shown.Failure != delay {
+		r.add(t, block, delay)
+	}
+}
+
+func (s *Scheduler) nap(t *Ticket) {
+	s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + firstNap<<min(t.naps, maxDoubling)})
+	t.naps++
+}
+
+// show makes the cause of a delay the order's last check, unless it has a recent one.
+func (s *Scheduler) show(t *Ticket, block uint64, delay order.Failure, r *rulings) {
+	shown := t.order.LastCheck
+	if shown == nil || shown.Failure.Reason != order.Undecided || shown.Failure != delay && s.now.Wall >= shown.At.Add(shownFor) {
+		r.add(t, block, delay)
+	}
+}
+
+// counts reports whether a failed check is to be ruled on. If not, it arranges what the check still lacks.
+func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) bool {
+	spec, now := t.order.Spec, s.now.Monotonic
+	standing := t.doubt.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
+	retry := s.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == evidence.Senders)
+	switch {
+	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterElsewhere(ln, t):
+		s.enter(t, ready)
+		return false
+	case spec.Trigger != nil && len(item.After) == 0: // It only goes back to rest.
+		return true
+	case len(item.After) > 0 && standing != evidence.Lone:
+		// A reorg could still undo the earlier exclusive order that made the check fail.
+		s.nap(t)
+		return false
+	case standing == evidence.Own:
+		return true
+	case standing >= evidence.Unconfirmed && verdict.Support == wire.OneView:
+		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, OtherSender: t.chain.functions.otherSender(spec, ln, t.doubt.Since)}
+		r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
+	}
+	if now-t.doubt.Since > shownFor {
+		s.show(t, verdict.Block, order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}, r)
+	}
+	s.sleep(t, nap{reason: wire.ForCheck, until: t.doubt.RetryAt, block: t.doubt.RetryBlock})
+	return false
+}
+
+// unproven tells clients why a failed check has not ended their order.
+var unproven = map[evidence.Strength]string{
+	evidence.Lone:        "its check failed, and has yet to be repeated: ",
+	evidence.Old:         "its check fails on a block that may be older than the order: ",
+	evidence.Unconfirmed: "its check fails, but no second endpoint confirms that: ",
+	evidence.Senders:     "only an address that is not taking orders can send it: ",
+}
+
+// noteRevert remembers a verdict that is a revert, and reports whether it is one.
+func (s *Scheduler) noteRevert(ln *Lane, t *Ticket, verdict *wire.Verdict) bool {
+	if verdict == nil || verdict.Failure.Reason != order.SimulationReverted {
+		return false
+	}
+	from := ln.state.ID.Signer
+	t.reverts = slices.DeleteFunc(t.reverts, func(r revert) bool { return r.from == from })
+	t.reverts = append(t.reverts, revert{from: from, block: verdict.Block, at: s.now.Monotonic})
+	return true
+}
+
+// heard takes the findings of a lane's cross-check. One for an order that has moved on meanwhile is dropped.
+func (s *Scheduler) heard(ln *Lane, findings []wire.Verdict) {
+	var r rulings
+	for i := range findings {
+		finding, t := &findings[i], s.tickets[findings[i].Order]
+		if t == nil || t.state != ready && t.state != asleep || t.doubt.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+			continue
+		}
+		if item, blockedBy := s.item(t); blockedBy == "" && item.Turn == finding.Turn {
+			s.judge(ln, t, &item, finding, s.now.Monotonic, &r)
+			s.passTurn(t.order.Spec, "")
+		}
+	}
+	s.propose(ln, r)
+}
+
+func (s *Scheduler) propose(ln *Lane, r rulings) {
+	if work := r.crossCheck; len(work.Items) > 0 {
+		work.Lane, work.Epoch, work.CrossCheck = ln.state.ID, ln.state.Epoch, true
+		s.host.Hand(&work)
+	}
+	if len(r.list) > 0 {
+		s.host.Rule(r.list, func() {
+			for _, t := range r.tickets {
+				s.enter(t, ready) // It is gone unless the order is still queued.
+			}
+		})
+	}
+}

@@ -1,0 +1,83 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Queued returns how many orders the chain's queue holds.
+func (c *Chain) Queued() (count int) {
+	for i := range c.lines {
+		count += c.lines[i].tickets
+	}
+	return count
+}
+
+// Forbidden returns how many queued orders wait for the policy. They count against max_waiting, not max_queued.
+func (s *Scheduler) Forbidden() (count int) {
+	for _, c := range s.chains {
+		count += c.sleeping[wire.ForPolicy]
+	}
+	return count
+}
+
+// HasRoom reports whether a due order may be accepted. Once max_queued wait, each higher priority still
+// has that much room for the tags that have only a few, so no flood shuts those out.
+func (s *Scheduler) HasRoom(spec *order.Spec) bool {
+	c := s.Chain(spec.ChainID)
+	if c.Queued()-c.sleeping[wire.ForPolicy] < s.tuning.MaxQueued {
+		return true
+	}
+	l := &c.lines[spec.Priority]
+	own := l.tags[tagOf(spec)]
+	return spec.Priority != order.Low && l.few < s.tuning.MaxQueued && (own == nil || own.tickets < min(fewTickets, s.tuning.MaxQueued))
+}
+
+// Place returns where an order stands, or nil if it is not queued.
+func (s *Scheduler) Place(id order.ID) *wire.Place {
+	t := s.tickets[id]
+	if t == nil {
+		return nil
+	}
+	c := t.chain
+	switch t.state {
+	case asleep:
+		return &wire.Place{WaitingFor: t.nap.reason}
+	case parked:
+		return &wire.Place{WaitingFor: wire.ForSibling, Ahead: rankIn(s.groups[t.group].waiting[c.id], t)}
+	case ready:
+	default:
+		return &wire.Place{WaitingFor: wire.ForCheck}
+	}
+	place := &wire.Place{Ahead: t.line().ahead(t), WaitingFor: wire.ForLane}
+	for _, p := range serviceOrder[:slices.Index(serviceOrder[:], t.priority())] {
+		place.Ahead += c.lines[p].ready
+	}
+	switch {
+	case slices.ContainsFunc(c.lanes, (*Lane).working):
+		place.WaitingFor, place.ETA = wire.ForRoom, c.timeFor(place.Ahead, t.priority())
+	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.Health == wire.FeesTooHigh }):
+		place.WaitingFor = wire.ForFees
+	}
+	return place
+}
+
+// View describes the queue and its market.
+func (c *Chain) View() wire.QueueView {
+	m := &c.market
+	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees]}
+	ahead := 0
+	for _, p := range serviceOrder {
+		view.Orders[p] = c.lines[p].tickets
+		if ahead += c.lines[p].ready; c.lines[p].ready > 0 {
+			view.Drain = max(view.Drain, c.timeFor(ahead, p))
+		}
+	}
+	if m.known() {
+		view.BaseFee, view.OwnFee, view.Tip = m.BaseFee, m.ownFee(), c.offered.Tip[order.Normal]
+		view.Budget, view.GasLimit = uint64(m.budget(order.Normal)), uint64(m.Limit)
+	}
+	return view
+}
