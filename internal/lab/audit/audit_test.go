@@ -14,6 +14,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
@@ -127,6 +128,22 @@ func TestBlockingFaultExcusesAGapOnlyWhileItLasts(t *testing.T) {
 		o.mine(300, client.Confirmed, "")
 		if report := must.Get(Check(w.record(t))); report.Violations != want {
 			t.Errorf("fault undone at block %d: want %d violations:\n%s", undone, want, report)
+		}
+	}
+}
+
+func TestAGapsMinuteStartsWhenFeesReturnUnderTheCeiling(t *testing.T) {
+	for returned, want := range map[uint64]int{100: 0, 20: 1} {
+		w := &world{change: func(b *history.Block) {
+			if b.Number < returned {
+				b.BaseFee = defaultCeiling
+			}
+		}}
+		o := w.accept("k", 2)
+		w.sign(o, original, 2)
+		o.mine(300, client.Confirmed, "")
+		if report := must.Get(Check(w.record(t))); report.Violations != want {
+			t.Errorf("fees returned at block %d: want %d violations:\n%s", returned, want, report)
 		}
 	}
 }

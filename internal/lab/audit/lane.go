@@ -123,6 +123,20 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 	j.Gaps = append(j.Gaps, gap)
 }
 
+// pricedOut returns the spans in which blocks asked more than any call may pay. Each ends with the first that asked less.
+func (f *chainFacts) pricedOut() (spans []Fault) {
+	for i, b := range f.blocks {
+		if b.least <= f.Ceiling {
+			continue
+		}
+		if i == 0 || f.blocks[i-1].least <= f.Ceiling {
+			spans = append(spans, Fault{Start: time.Unix(0, f.blocks[max(0, i-1)].made)})
+		}
+		spans[len(spans)-1].End = time.Unix(0, b.outdated)
+	}
+	return spans
+}
+
 // unblocked returns the longest part of a span in which no blocking fault was in force.
 func (f *chainFacts) unblocked(from, until int64) time.Duration {
 	var longest int64

@@ -29,6 +29,7 @@ const (
 	chunkSize = 32 << 10
 
 	defaultMaxCheckAge = 500 * time.Millisecond
+	defaultCeiling     = 50e9
 
 	recordFormat = 2
 	runFile      = "run.json"
@@ -42,6 +43,8 @@ type Chain struct {
 	FinalityDepth uint64 `json:"finality_depth"`
 	// MaxHeadAge is how long Kestrel may take a block for the head.
 	MaxHeadAge time.Duration `json:"max_head_age"`
+	// Ceiling is the most wei that Kestrel may pay for a call's gas.
+	Ceiling uint64 `json:"ceiling"`
 }
 
 // realHeadAges holds the documented max_head_age of the chains that have models.
@@ -50,7 +53,7 @@ var realHeadAges = map[uint64]time.Duration{1: 40 * time.Second, 8453: 10 * time
 // ChainOf describes a simulated chain that Kestrel knows by its default profile.
 func ChainOf(c simchain.Config, dir string) Chain {
 	return Chain{
-		ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth,
+		ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth, Ceiling: cmp.Or(c.Rules().Ceiling, defaultCeiling),
 		MaxHeadAge: cmp.Or(realHeadAges[c.ChainID], 2*time.Second+3*time.Duration(c.BlockTime)),
 	}
 }

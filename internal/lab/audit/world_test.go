@@ -54,6 +54,8 @@ type world struct {
 	nonce  uint64
 	// wickIn is the height of a block that halves the price and is replaced at once, or 0.
 	wickIn uint64
+	// change alters every block.
+	change func(*history.Block)
 }
 
 // fakeOrder is what clients were told of one key.
@@ -136,7 +138,7 @@ func (w *world) accept(key string, block uint64, changes ...func(*client.Request
 // send puts a transaction on the chain just after a block.
 func (w *world) send(nonce uint64, to common.Address, data []byte, block uint64) *fakeTx {
 	tx := &fakeTx{arrived: moment(block, 30)}
-	tx.Tx = history.Tx{Hash: numbered('t', uint64(len(w.txs))), From: testSigner, Nonce: nonce, To: to, Raw: data, DataLen: len(data)}
+	tx.Tx = history.Tx{Hash: numbered('t', uint64(len(w.txs))), From: testSigner, Nonce: nonce, To: to, Raw: data, DataLen: len(data), Gas: perps.OrderGas, TipCap: 10, FeeCap: 200}
 	w.txs = append(w.txs, tx)
 	return tx
 }
@@ -180,6 +182,9 @@ func (w *world) writeChain(dir string) {
 		blocks[n] = &history.Block{Header: history.Header{
 			Number: n, Hash: blockHash(n), Parent: blockHash(n - 1), Time: moment(n, 0).UnixNano(), BaseFee: 100, TipFloor: 1, GasLimit: 1e6,
 		}}
+		if w.change != nil {
+			w.change(blocks[n])
+		}
 	}
 	for slot, price := range perps.Storage() {
 		blocks[0].Writes = append(blocks[0].Writes, history.Write{Address: perps.Address, Slot: slot, Value: price})
