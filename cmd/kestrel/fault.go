@@ -246,11 +246,12 @@ func (a addressArg) account() common.Address { return common.Address(a.Address) 
 type faultHoldCmd struct {
 	addressArg
 	Outbid uint64 `placeholder:"PERCENT" help:"Let an attempt that pays this much more through (default: hold until healed)."`
+	Calls  uint64 `placeholder:"N" help:"Shun the calls at this many nonces, and let no-ops through."`
 }
 
 func (c *faultHoldCmd) Run(ctx context.Context, on *faultCmd) error {
 	return on.each(ctx, func(ctx context.Context, chain *simchain.Control) (string, error) {
-		nonce, err := chain.Hold(ctx, simchain.Hold{Sender: c.account(), OutbidPercent: c.Outbid})
+		nonce, err := chain.Hold(ctx, simchain.Hold{Sender: c.account(), OutbidPercent: c.Outbid, Calls: c.Calls})
 		return fmt.Sprint("holding nonce ", nonce), err
 	})
 }

@@ -138,6 +138,8 @@ type Hold struct {
 	Nonce *uint64 `json:"nonce,omitempty"`
 	// OutbidPercent, unless 0, also ends the hold when an attempt pays that much more than the first, in tip and cap.
 	OutbidPercent uint64 `json:"outbid_percent,omitempty"`
+	// Calls, unless 0, shuns the calls at that many nonces from Nonce on, and lets no-ops through.
+	Calls uint64 `json:"calls,omitempty"`
 }
 
 // Drop acknowledges and forgets one sender's next new nonce.

@@ -211,3 +211,18 @@ func TestOutsideTxsAtTheSignersKey(t *testing.T) {
 	must.Get(r.ctl.SetBalance(t.Context(), alice.address, had))
 	r.ok(r.try(pooled))
 }
+
+func TestShunnedCallsGiveWayToNoops(t *testing.T) {
+	r := newRig(t, gethLike)
+	must.Get(r.ctl.Hold(r.Context(), simchain.Hold{Sender: alice.address, Calls: 2}))
+	r.sendAll(r.run(alice, 0, 3))
+	r.send(alice, 0, fees(10*tip, 10*feeCap))
+	for nonce := range uint64(2) {
+		r.mine(1)
+		same(t, "nonce", r.nonce(alice), nonce)
+		r.send(alice, nonce, to(&alice.address), data(nil), fees(20*tip, 20*feeCap))
+	}
+	r.mine(1)
+	same(t, "nonce", r.nonce(alice), 3)
+	same(t, "position", r.position(alice), 1)
+}

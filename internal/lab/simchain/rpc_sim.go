@@ -98,7 +98,7 @@ func (m *miner) hold(hold Hold) (nonce uint64, err error) {
 		if nonce = m.pool.PendingNonce(hold.Sender, pool.Everywhere); hold.Nonce != nil {
 			nonce = *hold.Nonce
 		}
-		m.pool.Hold(pool.Hold{Sender: hold.Sender, Nonce: nonce, OutbidPercent: hold.OutbidPercent}, now)
+		m.pool.Hold(pool.Hold{Sender: hold.Sender, Nonce: nonce, OutbidPercent: hold.OutbidPercent, Calls: hold.Calls}, now)
 	})
 	return nonce, err
 }

@@ -16,14 +16,18 @@ const (
 	maxRivals     = 8
 )
 
-// Hold keeps one nonce from being includable. Its times are 0 until they come.
+// Hold keeps one nonce from being includable, or if Calls is not 0, all but no-ops at that many nonces.
+// Its times are 0 until they come.
 type Hold struct {
-	Sender           common.Address
-	Nonce            uint64
-	OutbidPercent    uint64
-	StuckAt, EndedAt int64
-	first            *Tx
+	Sender               common.Address
+	Nonce                uint64
+	OutbidPercent, Calls uint64
+	StuckAt, EndedAt     int64
+	first                *Tx
 }
+
+// covers reports whether a nonce is among those held.
+func (h *Hold) covers(nonce uint64) bool { return nonce >= h.Nonce && nonce-h.Nonce < max(1, h.Calls) }
 
 func (h *Hold) end(now int64) { h.EndedAt = cmp.Or(h.EndedAt, now) }
 
@@ -62,7 +66,10 @@ func (p *Pool) Holds() (holds []Hold) {
 
 func (p *Pool) held(tx *Tx, now int64) bool {
 	hold := p.holds[tx.From]
-	if hold == nil || hold.EndedAt != 0 || hold.Nonce != tx.Nonce {
+	if hold == nil || hold.EndedAt != 0 || !hold.covers(tx.Nonce) {
+		return false
+	}
+	if noop := tx.To == tx.From && tx.DataLen == 0 && tx.Value == (common.Hash{}); noop && hold.Calls > 0 {
 		return false
 	}
 	if hold.first == nil {

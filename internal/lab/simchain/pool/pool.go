@@ -253,7 +253,7 @@ func (p *Pool) rebuild(s *sender, now int64) {
 		s.gapped = p.filter(s.gapped, func(tx *Tx) bool { return len(tx.waiters) > 0 })
 	}
 	p.trimGapped(s, p.rules.GappedPerSender)
-	if hold := p.holds[s.address]; hold != nil && hold.Nonce < s.nonce {
+	if hold := p.holds[s.address]; hold != nil && hold.Nonce < s.nonce && !hold.covers(s.nonce) {
 		hold.end(now)
 	}
 }
