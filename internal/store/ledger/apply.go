@@ -42,6 +42,10 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	clear(l.changes)
 	l.version, l.now, l.changes = max(cmp.Or(command.format, command.oldestReader()), l.lineage.Raised), command.Time, l.changes[:0]
 	l.time = command.Margin.Around(command.Time)
+	if l.version >= 4 && l.lineage.Raised < 4 {
+		l.typeHalts()
+		l.raise(4) // For the operations that come before the command's Raise.
+	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
@@ -101,6 +105,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.raise(op.Raise)
 	case op.Recover != nil:
 		out.Recovery = l.takeStep(op.Recover)
+	case op.HaltAll != "" && l.version >= 4:
+		l.haltAll(cause{Words: op.HaltAll})
 	case op.HaltAll != "":
 		for _, c := range l.chains {
 			c.Halted(op.HaltAll)

@@ -108,5 +108,8 @@ func (b summand) orderSince4(o *order.Order) summand {
 }
 
 func (b summand) chainSince4(c *chain) summand {
-	return b.numbers(c.Window, c.Widest, c.Debt.Gas, c.Debt.Anchor, c.Debt.Since).numbers(c.Spent[:]...)
+	for _, ln := range c.lanes {
+		b = b.numbers(ln.SettingsVersion, uint64(ln.Halts.Shown.Kind))
+	}
+	return b.numbers(c.SettingsVersion, uint64(c.Halts.Shown.Kind), c.Window, c.Widest, c.Debt.Gas, c.Debt.Anchor, c.Debt.Since).numbers(c.Spent[:]...)
 }

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -11,24 +10,30 @@ import (
 // Endpoints that no longer show a final block may be on a fork that lost. So the chain halts, and
 // nothing is undone: the halt lifts if they come back, and an operator who resumes it accepts the fork.
 
-func (c *chain) forkHalt() string {
+func (c *chain) fork() cause {
 	switch {
 	case c.Fork == 0:
-		return ""
+		return none
 	case c.Unlinked:
-		return fmt.Sprintf("final block %d was reorganised away, and perhaps earlier ones, so ended orders may be wrong", c.Fork)
+		return cause{Kind: forkedDeep, Number: c.Fork}
 	}
-	return fmt.Sprintf("final block %d was reorganised away, so ended orders may be wrong", c.Fork)
+	return cause{Kind: forked, Number: c.Fork}
+}
+
+func (c *chain) unacceptedFork() cause {
+	if c.fork() == c.AcceptedFork {
+		return none
+	}
+	return c.fork()
 }
 
 // forkAccepted reports whether an operator has resumed the chain from its fork's halt.
 func (l *Ledger) forkAccepted(c *chain) bool {
-	return c.Fork != 0 && c.Doubt.Why == c.forkHalt() && (c.Halt == "" || l.onlyRecovering(c))
+	if l.Version() < 4 {
+		return l.forkAccepted3(c)
+	}
+	return c.Fork != 0 && c.fork() == c.AcceptedFork
 }
-
-// onlyRecovering reports whether a chain is halted for no other reason than a recovery. That cannot
-// end without final blocks, so a fork must be shown and accepted meanwhile.
-func (l *Ledger) onlyRecovering(c *chain) bool { return l.Recovering() && c.Halt == l.recovery.halt() }
 
 // settledSince reports whether a final block from a number on has used a nonce of ours. If none has,
 // a sole endpoint may replace them without a halt. It has shown two forks as final, so it may only

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -10,58 +9,94 @@ import (
 
 // Every halt from following begins as a doubt, and lifts when the doubt ends. It stays for an
 // operator only once it is proved: by agreed receipts, or by a final block.
+//
+// The rules only record causes. showHalts alone derives from them what is halted, and why.
 
 // restartWindowBlocks is how long after a restart of every store a forgotten signature may still be mined unnoticed.
 const restartWindowBlocks = 256
 
-// haltable is a lane or a chain.
-type haltable struct {
-	reason *string
-	halted func(why string)
-	*doubt
+// suspect replaces the doubt, which may be with none.
+func (h *halts) suspect(why cause) {
+	if why != h.Doubt {
+		h.Doubt, h.Resumed = why, false
+	}
 }
 
-func (ln *lane) haltable() haltable { return haltable{&ln.Halt, ln.Halted, &ln.Doubt} }
-func (c *chain) haltable() haltable { return haltable{&c.Halt, c.Halted, &c.Doubt} }
+// prove halts until an operator resumes, unless one has done so from the same doubt.
+func (h *halts) prove(why cause) {
+	if h.Proved == none && (why != h.Doubt || !h.Resumed) {
+		h.Proved = why
+	}
+}
 
-// held reports whether there is a halt that will not lift.
-func (h haltable) held() bool { return *h.reason != "" && (!h.Lifts || *h.reason != h.Why) }
+func (h *halts) resume() { h.Proved, h.Resumed = none, h.Doubt != none }
 
-// suspect replaces the doubt, which may be with none. One that an operator has resumed from halts no more.
-func (h haltable) suspect(why string) {
-	if why == h.Why {
+func (h *halts) standing() cause {
+	if h.Proved != none || h.Resumed {
+		return h.Proved
+	}
+	return h.Doubt
+}
+
+// show raises the settings' version with each new cause, so that nobody resumes from one that they have not seen.
+func (h *halts) show(why cause, words *string, version *uint64) {
+	if why == h.Shown {
 		return
 	}
-	lifts := !h.held()
-	if lifts && why != "" {
-		h.halted(why)
-	} else if lifts {
-		*h.reason = ""
+	if h.Shown, *words = why, why.String(); why != none {
+		*version++
 	}
-	*h.doubt = doubt{Why: why, Lifts: lifts && why != ""}
 }
 
-// haltUntilResumed halts until an operator resumes, unless one has done so from the same doubt.
-func (h haltable) haltUntilResumed(why string) {
-	switch {
-	case h.held():
-	case why == h.Why:
-		h.Lifts = false
+// showHalts ends every change to a cause.
+func (l *Ledger) showHalts() {
+	for _, c := range l.chains {
+		c.Halts.show(l.haltOf(c), &c.Halt, &c.SettingsVersion)
+		for _, ln := range c.lanes {
+			ln.Halts.show(ln.Halts.standing(), &ln.Halt, &ln.SettingsVersion)
+		}
+	}
+}
+
+// haltOf returns the cause that an operator must deal with next.
+func (l *Ledger) haltOf(c *chain) cause {
+	if l.Recovering() { // It accounts for every other cause. But it cannot end without final blocks.
+		return cmp.Or(c.unacceptedFork(), l.recovery.cause())
+	}
+	return cmp.Or(c.Halts.Proved, c.unacceptedFork(), c.Halts.standing())
+}
+
+// resumed takes an operator's word on what was shown for a lane, or else for its chain.
+func (l *Ledger) resumed(c *chain, ln *lane) {
+	h := &c.Halts
+	if ln != nil {
+		h = &ln.Halts
+	}
+	switch h.Shown.Kind {
+	case forked, forkedDeep:
+		c.AcceptedFork = h.Shown
+	case wentBack: // Only the recovery's own last step ends it.
 	default:
-		h.halted(why)
-		*h.doubt = doubt{}
+		h.resume()
 	}
+	h.Shown = none
+	l.showHalts()
 }
 
-func (c *chain) lostInRestart() string {
-	return fmt.Sprintf("after every store restarted, chain %d showed a nonce that the journal cannot explain, so it may have lost data", c.ID)
+// haltAll halts every chain until an operator resumes it. They share the journal.
+func (l *Ledger) haltAll(why cause) {
+	for _, c := range l.chains {
+		c.Halts.prove(why)
+	}
+	l.showHalts()
 }
 
 // alarm adds to what the newest block did that the journal does not explain.
-func (c *chain) alarm(raised alarm) {
-	if c.Restarted || c.Suspicion == c.lostInRestart() {
+func (l *Ledger) alarm(c *chain, raised alarm) {
+	if c.Restarted || c.Suspicion == l.kept(c.lostInRestart()) {
 		raised.Shard = cmp.Or(raised.Shard, c.lostInRestart())
 	}
+	raised.Why, raised.Shard = l.kept(raised.Why), l.kept(raised.Shard)
 	b := c.changed(c.newest())
 	i := slices.IndexFunc(b.Alarms, func(a alarm) bool { return a.Signer == raised.Signer && a.Inferred == raised.Inferred })
 	if i < 0 {
@@ -69,7 +104,7 @@ func (c *chain) alarm(raised alarm) {
 		return
 	}
 	a := &b.Alarms[i]
-	a.Proved = a.Proved && (a.Shard != "" || raised.Shard == "")
+	a.Proved = a.Proved && (a.Shard != none || raised.Shard == none)
 	a.End, a.Shard, a.Unseen = max(a.End, raised.End), cmp.Or(a.Shard, raised.Shard), a.Unseen || raised.Unseen
 }
 
@@ -88,19 +123,27 @@ func (l *Ledger) prove(c *chain, b *block, inferred bool) {
 			continue
 		}
 		a.Proved = true
-		c.changed(b)
-		ln.haltable().haltUntilResumed(a.Why)
-		why := a.Shard
-		if why == "" && ln.Halt != "" && c.otherLaneUsedOutside(a.Signer) {
-			why = fmt.Sprintf("two lanes of chain %d have nonces that the journal cannot explain, so it may have lost data", c.ID)
+		if c.changed(b); l.version < 4 {
+			l.prove3(c, ln, a)
+			continue
 		}
-		// A recovery knows that the journal lost data, and accounts for the nonce. This halt would outlast it.
-		if why != "" && !l.Recovering() {
-			for _, each := range l.chains { // They share the journal.
-				each.haltable().haltUntilResumed(why)
-			}
+		ln.Halts.prove(a.Why)
+		l.showHalts()
+		if why := l.journalLost(c, ln, a); why != none {
+			l.haltAll(why)
 		}
 	}
+}
+
+// journalLost returns why a proved alarm suggests that the journal has lost data, or none.
+func (l *Ledger) journalLost(c *chain, ln *lane, a *alarm) cause {
+	switch {
+	case l.Recovering(): // That is known, and the recovery accounts for the nonce.
+		return none
+	case a.Shard == none && ln.Halt != "" && c.otherLaneUsedOutside(a.Signer):
+		return cause{Kind: twoLanesUsed, Chain: c.ID}
+	}
+	return a.Shard
 }
 
 // proveInferred acts on the inferred alarms of the blocks from the last final one up to a number.
@@ -122,39 +165,43 @@ func (c *chain) otherLaneUsedOutside(signer common.Address) bool {
 	return false
 }
 
-// reviewHalts makes the halts that are not proved match the doubts that a chain now has.
-func (l *Ledger) reviewHalts(c *chain) {
-	suspicion, open := "", map[common.Address]string{}
-	blocks := c.unfinal()
+// openAlarms returns the first cause that is not proved yet for each lane, and the first for the whole shard.
+func (c *chain) openAlarms() (lanes map[common.Address]cause, shard cause) {
+	lanes, blocks := map[common.Address]cause{}, c.unfinal()
 	for i := range blocks {
-		for _, a := range blocks[i].Alarms {
-			if !a.Proved {
-				suspicion, open[a.Signer] = cmp.Or(suspicion, a.Shard), cmp.Or(open[a.Signer], a.Why)
+		for j := range blocks[i].Alarms {
+			if a := &blocks[i].Alarms[j]; !a.Proved {
+				lanes[a.Signer], shard = cmp.Or(lanes[a.Signer], a.Why), cmp.Or(shard, a.Shard)
 			}
 		}
 	}
+	return lanes, shard
+}
+
+// reviewDoubts ends an observation of a chain. It replaces the doubts of that chain's lanes, and of every chain.
+func (l *Ledger) reviewDoubts(c *chain) {
+	if l.version < 4 {
+		l.reviewHalts3(c)
+		return
+	}
+	open, suspicion := c.openAlarms()
 	for _, ln := range c.lanes {
 		why := cmp.Or(open[ln.ID.Signer], ln.nonceDoubt())
-		atRestart := c.Restarted && why != ln.Doubt.Why || c.Suspicion != "" && c.Suspicion == c.lostInRestart()
-		if ln.haltable().suspect(why); why != "" && ln.Halt != "" && atRestart {
+		// A doubt that begins just after every store has restarted is one about the journal, for as long as it halts a lane.
+		sinceRestart := c.Restarted && why != ln.Halts.Doubt || c.Suspicion.Kind == lostInRestart
+		if ln.Halts.suspect(why); sinceRestart && why != none && ln.Halts.standing() != none {
 			suspicion = c.lostInRestart()
 		}
 	}
-	c.Suspicion = suspicion
-	chains := l.sortedChains()
-	for _, each := range chains {
-		suspicion = cmp.Or(each.Suspicion, suspicion)
+	if c.Suspicion = suspicion; c.AcceptedFork != c.fork() {
+		c.AcceptedFork = none
 	}
-	for _, each := range chains {
-		if each.Fork != 0 && each.Doubt.Why != each.forkHalt() && l.onlyRecovering(each) {
-			each.Halt = ""
-		}
-		// Resuming from another halt must not accept a fork that nobody was shown.
-		if h := each.haltable(); !h.held() || each.Fork == 0 {
-			h.suspect(cmp.Or(each.forkHalt(), suspicion))
-		}
-		if each.Halt == "" && l.Recovering() {
-			each.Halted(l.recovery.halt())
-		}
+	var shared cause
+	for _, each := range l.sortedChains() {
+		shared = cmp.Or(shared, each.Suspicion)
 	}
+	for _, each := range l.chains {
+		each.Halts.suspect(shared)
+	}
+	l.showHalts()
 }

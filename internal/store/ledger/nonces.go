@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -19,10 +18,6 @@ const (
 	// maxUnseen is the most nonces that a lane passes at once without receipts. Each takes memory.
 	maxUnseen = 1 << 20
 )
-
-func unseenUse(nonce order.Nonce) string {
-	return fmt.Sprintf("nonce %d was used without a transaction from the signer, as by an EIP-7702 delegation", nonce)
-}
 
 // unused returns the first nonce that neither the journal nor the chain is known to have used.
 func (ln *lane) unused() order.Nonce { return max(ln.Next, ln.Mined, ln.Ahead) }
@@ -78,14 +73,14 @@ func (c *chain) minedAt(ln *lane, number uint64) order.Nonce {
 func (l *Ledger) weighLow(c *chain, ln *lane, nonce, mined order.Nonce) {
 	switch {
 	case nonce >= mined || l.retract(c, ln, nonce):
-		ln.Behind = ""
+		ln.Behind = none
 	case nonce < ln.First:
-		ln.Behind = fmt.Sprintf("a reorg undid an outside transaction from before the lane's first nonce, %d: use nonce %d again with another wallet", ln.First, nonce)
+		ln.Behind = l.kept(cause{Kind: undoneBeforeFirst, Nonce: nonce, Journal: ln.First})
 	default:
-		ln.Behind = fmt.Sprintf("the chain's nonce is %d, below the journal's %d", nonce, mined)
+		ln.Behind = l.kept(cause{Kind: behind, Nonce: nonce, Journal: mined})
 	}
-	if ln.Behind != "" && ln.Halt == "" {
-		ln.Doubt = doubt{} // Resuming does not mend it.
+	if ln.Behind != none && ln.Halt == "" {
+		ln.Doubt, ln.Halts = doubt{}, halts{} // Resuming does not mend it.
 	}
 }
 
@@ -109,7 +104,7 @@ func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
 		end = min(end, ln.Next)
 	}
 	if end > ln.Mined {
-		c.alarm(alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: end, Inferred: true, Unseen: true})
+		l.alarm(c, alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: end, Inferred: true, Unseen: true})
 		l.consumeUnseen(c, ln, end)
 		l.proveInferred(c, c.Final)
 	}
@@ -135,8 +130,8 @@ func (l *Ledger) retract(c *chain, ln *lane, nonce order.Nonce) bool {
 	return false
 }
 
-// nonceDoubt returns why a lane's account does not match its journal, or "".
-func (ln *lane) nonceDoubt() string {
+// nonceDoubt returns why a lane's account does not match its journal, or none.
+func (ln *lane) nonceDoubt() cause {
 	if ln.Ahead <= ln.Mined {
 		ln.Ahead, ln.Sightings = 0, 0
 	}
@@ -145,11 +140,11 @@ func (ln *lane) nonceDoubt() string {
 	}
 	switch {
 	case ln.Ahead != 0 && !ln.canSkipTo(ln.Ahead):
-		return fmt.Sprintf("the endpoints report nonce %d, too far past the journal's %d to follow: mend them, or retire the key", ln.Ahead, ln.Next)
+		return cause{Kind: tooFarAhead, Nonce: ln.Ahead, Journal: ln.Next}
 	case ln.Ahead > ln.Next || ln.Sightings >= sightingsToHalt:
 		return unseenUse(ln.Mined)
 	case ln.Pending != 0:
-		return fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", ln.unused())
+		return cause{Kind: pendingOutside, Nonce: ln.unused()}
 	}
 	return ln.Behind
 }

@@ -24,7 +24,7 @@ func (l *Ledger) Wanted(chainID uint64) Wanted {
 	c := l.chains[chainID]
 	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: l.needsBase(c)}
 	for _, ln := range c.lanes {
-		if ln.Odd || ln.Ahead != 0 || ln.Behind != "" {
+		if ln.Odd || ln.Ahead != 0 || ln.Behind != none {
 			w.Doubted = append(w.Doubted, ln.ID.Signer)
 		}
 		w.Pools = w.Pools || ln.Pending != 0
@@ -48,7 +48,7 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 		c.Debt = *seen.Debt
 	}
 	followed := l.believe(c, seen)
-	l.reviewHalts(c)
+	l.reviewDoubts(c)
 	if followed.Compared && c.Restarted {
 		c.Restarted, c.RestartWindowEnd = false, c.Cursor.Number+restartWindowBlocks
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"hash/crc32"
 	"slices"
 	"time"
@@ -97,10 +96,10 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	case u.nonce < ln.Mined:
 		return false // It is from before the lane's first nonce, and a reorg has brought it again.
 	case !ln.canSkipTo(u.nonce):
-		c.alarm(alarm{Signer: ln.ID.Signer, Why: outsideUse(u)})
+		l.alarm(c, alarm{Signer: ln.ID.Signer, Why: outsideUse(u)})
 		return false
 	case u.nonce > ln.Mined:
-		c.alarm(alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: u.nonce, Unseen: true})
+		l.alarm(c, alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: u.nonce, Unseen: true})
 		l.consumeUnseen(c, ln, u.nonce)
 	}
 	inclusion := order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee, Outcome: order.CallSucceeded}
@@ -128,7 +127,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 		if receipt.Tx.Size > 0 && inclusion.Block.Number <= c.RestartWindowEnd {
 			raised.Shard = c.lostInRestart()
 		}
-		c.alarm(raised)
+		l.alarm(c, raised)
 	}
 	ln.debit(&receipt.Fee)
 	l.include(ln, u.nonce, &inclusion)
@@ -137,9 +136,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	return outside
 }
 
-func outsideUse(u use) string {
-	return fmt.Sprintf("nonce %d was used by transaction %s, which the journal does not hold", u.nonce, u.receipt.Hash)
-}
+func outsideUse(u use) cause { return cause{Kind: usedOutside, Nonce: u.nonce, Hash: u.receipt.Hash} }
 
 // debit lowers the balance until it is next read. A mined slot's reserve is freed at once, and
 // would otherwise be spent a second time.
@@ -194,8 +191,7 @@ func (l *Ledger) suspectLostJournal(c *chain, outside []*wire.Receipt) {
 		return ok
 	})
 	l.holdSuspects(suspects)
-	if first < len(outside) && (c.Halt == "" || c.Doubt.Lifts) {
-		c.alarm(alarm{Signer: outside[first].Signer, Shard: fmt.Sprintf(
-			"transaction %s on chain %d is not in the journal but makes an open order's call, so the journal may have lost data; `kestrel recover list` shows the order", outside[first].Hash, c.ID)})
+	if first < len(outside) && (l.version >= 4 || c.Halt == "" || c.Doubt.Lifts) {
+		l.alarm(c, alarm{Signer: outside[first].Signer, Shard: cause{Kind: openOrdersCall, Chain: c.ID, Hash: outside[first].Hash}})
 	}
 }

@@ -136,13 +136,21 @@ func (z *alarm) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Signer")
 		return
 	}
-	o = msgp.AppendString(o, z.Why)
+	o, err = z.Why.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Why")
+		return
+	}
 	o, err = z.End.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "End")
 		return
 	}
-	o = msgp.AppendString(o, z.Shard)
+	o, err = z.Shard.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shard")
+		return
+	}
 	o = msgp.AppendBool(o, z.Inferred)
 	o = msgp.AppendBool(o, z.Proved)
 	o = msgp.AppendBool(o, z.Unseen)
@@ -166,7 +174,7 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Why, bts, err = msgp.ReadStringBytes(bts)
+		bts, err = z.Why.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Why")
 			return
@@ -182,7 +190,7 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Shard, bts, err = msgp.ReadStringBytes(bts)
+		bts, err = z.Shard.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Shard")
 			return
@@ -228,7 +236,7 @@ func (z *alarm) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *alarm) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.Why) + z.End.Msgsize() + msgp.StringPrefixSize + len(z.Shard) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + z.Why.Msgsize() + z.End.Msgsize() + z.Shard.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -423,22 +431,146 @@ func (z *block) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *causeRecord) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint8(o, z.Kind)
+	o = msgp.AppendUint64(o, z.Chain)
+	o = msgp.AppendUint64(o, z.Number)
+	o, err = z.Nonce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	o, err = z.Journal.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Journal")
+		return
+	}
+	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hash")
+		return
+	}
+	o = msgp.AppendString(o, z.Words)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *causeRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Kind, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Kind")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Chain, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Chain")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Nonce.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Journal.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Journal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Hash).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Words, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Words")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *causeRecord) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + z.Nonce.Msgsize() + z.Journal.Msgsize() + (*packedHash)(&z.Hash).Msgsize() + msgp.StringPrefixSize + len(z.Words)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
 	o = msgp.AppendBool(o, z.Unlinked)
 	o = msgp.AppendUint64(o, z.Confirm)
-	o = msgp.AppendString(o, z.Suspicion)
+	o, err = z.Suspicion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Suspicion")
+		return
+	}
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Doubt.Why)
 	o = msgp.AppendBool(o, z.Doubt.Lifts)
 	o = msgp.AppendUint64(o, z.Unrecorded)
 	o = msgp.AppendUint64(o, z.Widest)
+	o, err = z.Halts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Halts")
+		return
+	}
+	o, err = z.AcceptedFork.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "AcceptedFork")
+		return
+	}
 	return
 }
 
@@ -491,7 +623,7 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Suspicion, bts, err = msgp.ReadStringBytes(bts)
+		bts, err = z.Suspicion.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Suspicion")
 			return
@@ -549,6 +681,22 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Halts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Halts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.AcceptedFork.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AcceptedFork")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -563,7 +711,7 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *chainRecord) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Suspicion) + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + z.Suspicion.Msgsize() + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + z.Halts.Msgsize() + z.AcceptedFork.Msgsize()
 	return
 }
 
@@ -707,10 +855,93 @@ func (z *group) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *halts) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Proved.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Proved")
+		return
+	}
+	o, err = z.Doubt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Doubt")
+		return
+	}
+	o = msgp.AppendBool(o, z.Resumed)
+	o, err = z.Shown.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Shown")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *halts) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Proved.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Proved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Doubt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Doubt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Resumed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resumed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Shown.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shown")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *halts) Msgsize() (s int) {
+	s = 1 + z.Proved.Msgsize() + z.Doubt.Msgsize() + msgp.BoolSize + z.Shown.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -742,7 +973,11 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Sightings)
-	o = msgp.AppendString(o, z.Behind)
+	o, err = z.Behind.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Behind")
+		return
+	}
 	o, err = z.Pending.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Pending")
@@ -757,6 +992,11 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Outside.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Outside")
+		return
+	}
+	o, err = z.Halts.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Halts")
 		return
 	}
 	return
@@ -827,7 +1067,7 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Behind, bts, err = msgp.ReadStringBytes(bts)
+		bts, err = z.Behind.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Behind")
 			return
@@ -901,6 +1141,14 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Halts.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Halts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -915,7 +1163,7 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + msgp.StringPrefixSize + len(z.Behind) + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize()
+	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize()
 	return
 }
 

@@ -12,7 +12,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
-//msgp:vartuple meta laneRecord block group chainRecord Outside doubt alarm move
+//msgp:vartuple meta laneRecord block group chainRecord Outside doubt alarm move halts causeRecord
 
 type (
 	packedAddress [20]byte
@@ -43,12 +43,15 @@ type chainRecord struct {
 	// Confirm is the number of a block that is taken only if it is agreed, or zero.
 	Confirm uint64
 	// Suspicion is why this chain makes the shard's journal look incomplete, while that is not proved.
-	Suspicion string
+	Suspicion cause
 	Doubt     doubt
 	// Unrecorded counts the outside transactions for which there was no room.
 	Unrecorded uint64
 	// Widest is the widest window that the chain has had.
 	Widest uint64
+	Halts  halts
+	// AcceptedFork is the fork from whose halt an operator has resumed.
+	AcceptedFork cause
 }
 
 // Outside is a mined transaction from one of our keys that belongs to no order in the journal.
@@ -64,7 +67,26 @@ type Outside struct {
 	Summed   bool
 }
 
-// doubt is a reason to halt that may yet turn out wrong.
+// halts holds why a lane or a chain may be halted.
+type halts struct {
+	// Proved stays until an operator resumes.
+	Proved cause
+	// Doubt may yet turn out wrong, and lifts with its evidence. Resumed means that an operator has resumed in spite of it.
+	Doubt   cause
+	Resumed bool
+	// Shown is the cause whose words are in Halt.
+	Shown cause
+}
+
+type causeRecord struct {
+	Kind           uint8
+	Chain, Number  uint64
+	Nonce, Journal order.Nonce
+	Hash           common.Hash
+	Words          string
+}
+
+// doubt takes the place of halts up to version 3.
 type doubt struct {
 	Why string
 	// Lifts means that it caused the halt, which ends with it.
@@ -85,7 +107,7 @@ type laneRecord struct {
 	// Sightings counts the agreed readings in a row that showed Ahead.
 	Sightings int
 	// Behind is why the last agreed reading was too low, if it was.
-	Behind string
+	Behind cause
 	// Pending is a pending nonce past the journal, or zero.
 	Pending order.Nonce
 	// Odd means that one endpoint's reading differed from Mined, so an agreed one is wanted.
@@ -95,6 +117,7 @@ type laneRecord struct {
 	Receipts int
 	// Outside is above every nonce that was agreed to be used by something that the journal does not hold.
 	Outside order.Nonce
+	Halts   halts
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.
@@ -112,11 +135,11 @@ type block struct {
 // alarm is the first thing that a block did to a lane which the journal does not explain.
 type alarm struct {
 	Signer common.Address
-	Why    string
+	Why    cause
 	// End is above every such nonce of the lane in the block.
 	End order.Nonce
 	// Shard is why it suggests that the journal has lost data, if it does.
-	Shard string
+	Shard cause
 	// Inferred means that it rests on readings of the nonce, not on receipts.
 	Inferred bool
 	Proved   bool

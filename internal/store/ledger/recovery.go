@@ -87,12 +87,24 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	for _, o := range l.unsigned() {
 		l.update(o, func(o *order.Order) { hold(o, order.InDoubt) })
 	}
-	for _, c := range l.chains {
-		c.Halted(r.halt())
-	}
+	l.haltForRecovery(true)
 }
 
-func (r *recovery) halt() string { return r.Rollback.Cause + wire.RecoveryHint }
+// cause returns why every chain is halted, or none outside a recovery.
+func (r *recovery) cause() cause {
+	if !r.Active {
+		return none
+	}
+	return cause{Kind: wentBack, Number: r.Rollback.Generation, Words: r.Rollback.Cause}
+}
+
+func (l *Ledger) haltForRecovery(begins bool) {
+	if l.version < 4 {
+		l.haltForRecovery3(begins)
+	} else {
+		l.showHalts()
+	}
+}
 
 // unsigned returns the open orders that have no slot, oldest first.
 func (l *Ledger) unsigned() []*order.Order {
@@ -105,11 +117,7 @@ func (l *Ledger) keepRecovering() {
 	if !l.Recovering() {
 		return
 	}
-	for _, c := range l.chains {
-		if c.Halt == "" {
-			c.Halted(l.recovery.halt())
-		}
-	}
+	l.haltForRecovery(false)
 	l.extendFences()
 }
 
@@ -130,23 +138,33 @@ func (l *Ledger) resume(step *wire.Recover) (refused string) {
 			return fmt.Sprintf("lane %s is unwatched: %s", ln.Lane, ln.Unwatched)
 		}
 	}
+	for _, c := range l.chains {
+		l.liftRecovery(c, step.By)
+	}
 	l.recovery.Active, l.recovery.Fences, l.recovery.Started, l.recovery.Unseen = false, nil, nil, nil
 	for _, o := range l.unsigned() {
 		l.endDoubt(o)
 	}
 	l.recovery.dropClaims()
-	for _, c := range l.chains {
-		if c.Halt == l.recovery.halt() { // Any other, such as a reorg of a final block, is news.
-			c.Halt = ""
-		}
-		c.Unrecorded, c.Changed = 0, order.Change{By: step.By, At: l.now}
-		c.SettingsVersion++
-		for _, ln := range c.lanes {
-			ln.Halt, ln.Fence = "", 0
-			ln.SettingsVersion++
-		}
+	if l.version >= 4 {
+		l.showHalts()
 	}
 	return ""
+}
+
+// liftRecovery resumes a chain and its lanes from all that the recovery has accounted for. That leaves a fork.
+func (l *Ledger) liftRecovery(c *chain, by string) {
+	if l.version < 4 {
+		l.liftRecovery3(c)
+	}
+	c.Halts.resume()
+	c.Unrecorded, c.Changed = 0, order.Change{By: by, At: l.now}
+	c.SettingsVersion++
+	for _, ln := range c.lanes {
+		ln.Halts.resume()
+		ln.Fence = 0
+		ln.SettingsVersion++
+	}
 }
 
 // progress says where the recovery stands, but for its held orders.

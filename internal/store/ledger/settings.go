@@ -39,13 +39,23 @@ func (l *Ledger) grant(g *Grant) {
 
 // configure reports whether the lane or chain exists.
 func (l *Ledger) configure(change *wire.Configure) bool {
-	switch c, ln := l.lane(change.Lane); {
+	var target interface {
+		Settings() order.Settings
+		Set(order.Settings)
+	}
+	c, ln := l.lane(change.Lane)
+	switch {
 	case ln != nil:
-		ln.Set(l.changed(ln.Settings(), change))
+		target = ln
 	case c != nil && change.Lane.IsWholeChain():
-		c.Set(l.changed(c.Settings(), change))
+		target = c
 	default:
 		return false
+	}
+	was := target.Settings()
+	now := l.changed(was, change)
+	if target.Set(now); l.version >= 4 && was.Halt != "" && now.Halt == "" {
+		l.resumed(c, ln)
 	}
 	return true
 }
