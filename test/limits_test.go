@@ -2,7 +2,9 @@ package test_test
 
 import (
 	"net/http"
+	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -40,15 +42,38 @@ func TestANearlyFullDiskRefusesNewOrdersAndFinishesTheRest(t *testing.T) {
 	c.finish()
 }
 
-func TestALeaderWithANearlyFullDiskHandsOver(t *testing.T) {
+// Only store-3 can serve. It is down during an election, and must then be handed the leadership.
+func TestALeaderThatCannotServeHandsOverToAStoreThatCan(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Stores: 3}})
-	stores := c.Names(devnet.RoleStore)
-	editTOML(t, c.info.Config, func(f *config.File) { f.Tuning.MinFreeDisk = &config.Size{Bytes: 1 << 60} })
-	must.Do(t, c.Restart(stores...))
-	eventually(t, "a hand-over", func() bool {
-		return slices.ContainsFunc(stores, func(name string) bool { return c.logged(name, "its disk is nearly full") })
-	})
+	others := []string{"store-1", "store-2"}
+	for cause, handicap := range map[string]func(*cluster){
+		"its disk is nearly full": func(c *cluster) {
+			for _, name := range others {
+				c.restartApart(name, func(f *config.File) { f.Tuning.MinFreeDisk = &config.Size{Bytes: 1 << 60} })
+			}
+		},
+		"no executor or no signer reaches it": func(c *cluster) {
+			unused := []string{must.Get(c.FreeAddress()), must.Get(c.FreeAddress())}
+			c.restartApart("executor-1", func(f *config.File) { f.Stores[0].Address, f.Stores[1].Address = unused[0], unused[1] })
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, devnet.Options{Layout: devnet.Layout{Stores: 3}})
+			handicap(c)
+			must.Do(t, c.Kill("store-3"))
+			eventually(t, "another leader", func() bool {
+				log := string(must.Get(os.ReadFile(c.Log("store-1"))))
+				return max(strings.LastIndex(log, "leader=store-1"), strings.LastIndex(log, "leader=store-2")) > strings.LastIndex(log, "leader=store-3")
+			})
+			must.Do(t, c.Restart("store-3"))
+			eventually(t, "a hand-over", func() bool {
+				return slices.ContainsFunc(others, func(name string) bool { return c.logged(name, cause) })
+			})
+			c.submit(c.trades("after", 20)...)
+			c.finish()
+		})
+	}
 }
 
 func TestAFullQueueAnswers429(t *testing.T) {

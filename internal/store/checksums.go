@@ -113,7 +113,7 @@ func (s *store) keepComparing(ctx context.Context) error {
 // withdraw bars the state from further use. It leaves time for a last report, by which the others name this store.
 func (s *store) withdraw(cause error) error {
 	why := fmt.Errorf("%w. That is a bug or bad hardware: move its data directory aside for study, and start it on an empty one", cause)
-	s.replica.Yield("its state differs from the majority's")
+	s.replica.Yield("", "its state differs from the majority's")
 	s.ask()
 	defer time.Sleep(comparePeriod)
 	return errors.Join(why, os.WriteFile(filepath.Join(s.node.DataDir, divergedFile), []byte(why.Error()), 0o600))

@@ -22,12 +22,13 @@ type notes struct {
 	agreement *clock.Agreement
 	// reports holds each store's latest, and unread those that the dispatcher has yet to see.
 	reports, unread map[string]*wire.Report
-	// checksum is a recent one of this store's.
+	// checksum and handicap are recent ones of this store's.
 	checksum wire.Checksum
+	handicap wire.Handicap
 }
 
 func newNotes(self string) notes {
-	return notes{agreement: clock.New(self), reports: map[string]*wire.Report{}, unread: map[string]*wire.Report{}}
+	return notes{agreement: clock.New(self), reports: map[string]*wire.Report{}, unread: map[string]*wire.Report{}, handicap: wire.Unreached}
 }
 
 func (s *store) clock() dispatch.Clock {
@@ -70,7 +71,7 @@ func (s *store) report() *wire.Report {
 	report := s.node.Report(s.shard)
 	s.notes.mu.Lock()
 	defer s.notes.mu.Unlock()
-	report.Checksum = s.notes.checksum
+	report.Checksum, report.Handicap = s.notes.checksum, s.notes.handicap
 	return report
 }
 

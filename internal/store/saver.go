@@ -23,8 +23,6 @@ const (
 	savePeriod = 5 * time.Second
 	maxUnsaved = 300_000
 	saverPoll  = 250 * time.Millisecond
-	// yieldPeriod is the least time between one node's hand-overs for want of disk. Every voter may be as full.
-	yieldPeriod = 10 * time.Second
 	// maxScans bounds the range reads that wait for a checkpoint.
 	maxScans = 1024
 )
@@ -40,9 +38,7 @@ type saver struct {
 	durable atomic.Uint64
 	free    atomic.Uint64
 	scans   chan scan
-	// yieldedAt is when this node last gave up leadership for want of disk.
-	yieldedAt time.Time
-	backup    backup.Source
+	backup  backup.Source
 }
 
 type scan struct {
@@ -75,7 +71,6 @@ func (s *store) keepSaving(ctx context.Context) error {
 				savedAt, err = time.Now(), s.saveDurably()
 			}
 			err = errors.Join(err, s.measureDisk(), s.fillFilter())
-			s.yieldIfFull()
 			s.watchBackup()
 		case <-ctx.Done():
 			return s.saveDurably()
@@ -100,13 +95,6 @@ func (s *store) measureDisk() error {
 	usage, err := vfs.Default.GetDiskUsage(s.node.DataDir)
 	s.saver.free.Store(usage.AvailBytes)
 	return err
-}
-
-// yieldIfFull keeps one nearly full disk from closing the shard: only the leader's free space refuses orders.
-func (s *store) yieldIfFull() {
-	if s.DiskFull() && time.Since(s.saver.yieldedAt) >= yieldPeriod && s.replica.Yield("its disk is nearly full") {
-		s.saver.yieldedAt = time.Now()
-	}
 }
 
 // scan answers every range read that waits, from one checkpoint.

@@ -110,6 +110,7 @@ func run(ctx context.Context, node *config.Node) error {
 	tasks.Go(func() error { return s.keepComparing(life) })
 	tasks.Go(func() error { s.keepReading(life); return nil })
 	tasks.Go(func() error { s.keepAsking(life); return nil })
+	tasks.Go(func() error { s.keepYielding(life); return nil })
 	tasks.Go(func() error { s.watchConflicts(life); return nil })
 	tasks.Go(func() error { return ops.Serve(life, self.Ops, registry, s.ready) })
 	tasks.Go(func() error {

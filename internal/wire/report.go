@@ -21,7 +21,20 @@ type Report struct {
 	// Version is the newest of the node's build. Checksum is a store's.
 	Version  uint8
 	Checksum Checksum
+	Handicap Handicap
 }
+
+// Handicap is what would keep a store from serving if it led. A greater one is worse.
+type Handicap uint8
+
+// The handicaps.
+const (
+	NoHandicap Handicap = iota
+	// LowDisk refuses new orders.
+	LowDisk
+	// Unreached means that no executor, or no signer, is connected.
+	Unreached
+)
 
 // Warning is a fault that an operator should mend, though it gives no wrong answer.
 type Warning struct {

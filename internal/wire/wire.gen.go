@@ -1887,6 +1887,34 @@ func (z *Get) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Handicap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Handicap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Handicap(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Handicap) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Health) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendString(o, string(z))
@@ -8128,8 +8156,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -8157,6 +8185,7 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Checksum.Index)
 	o = msgp.AppendUint64(o, z.Checksum.Sum)
+	o = msgp.AppendUint8(o, uint8(z.Handicap))
 	return
 }
 
@@ -8263,6 +8292,18 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Handicap")
+				return
+			}
+			z.Handicap = Handicap(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8286,7 +8327,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
 	return
 }
 

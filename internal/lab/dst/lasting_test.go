@@ -27,6 +27,13 @@ var lastingFaults = []fault{
 	{name: "a signer's key store fails", strike: func(w *world) { pick(w, w.signers...).failsToSign = true }},
 	{name: "a signer never signs", strike: func(w *world) { pick(w, w.signers...).neverSigns = true }},
 	{name: "a signer cannot reach the leader", strike: func(w *world) { w.cut(pick(w, w.signers...), w.leader().host) }},
+	{name: "executors cannot reach the leader", strike: func(w *world) { w.cutFromAll(w.leader().host, w.executorHosts()) }},
+	{name: "signers cannot reach the leader", strike: func(w *world) { w.cutFromAll(w.leader().host, w.signers) }},
+	{name: "executors reach only one store", strike: func(w *world) {
+		w.cutFromAll(w.leader().host, w.executorHosts())
+		w.cutFromAll(pick(w, w.followers()...).host, w.executorHosts())
+	}},
+	{name: "the leader's disk is full", strike: func(w *world) { w.leader().full = true }},
 }
 
 func (w *world) executorHosts() (hosts []*host) {
@@ -81,4 +88,27 @@ func (w *world) outlast(f fault) {
 func (w *world) follower(c *modelChain) *host {
 	name := w.leader().running.ledger.Chain(c.ID).Follower
 	return w.hosts[slices.IndexFunc(w.hosts, func(h *host) bool { return h.Name == name })]
+}
+
+func TestStoresThatAreAsBadlyOffKeepTheirLeader(t *testing.T) {
+	for name, strike := range map[string]func(*world){
+		"every disk is full": func(w *world) {
+			for _, s := range w.stores {
+				s.full = true
+			}
+		},
+		"every executor is silent": func(w *world) {
+			for _, e := range w.executors {
+				e.powerOff()
+			}
+		},
+	} {
+		variant(t, name, func(w *world, _ *modelChain) {
+			strike(w)
+			w.run(5 * time.Second)
+			terms := w.counts["terms"]
+			w.run(time.Minute)
+			require(w.counts["terms"] == terms, "there were %d more elections", w.counts["terms"]-terms)
+		})
+	}
 }

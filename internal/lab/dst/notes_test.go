@@ -3,6 +3,7 @@ package dst
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -36,11 +37,31 @@ func (s *store) startNotes() {
 		c.unlisted = c.unlisted || s.file().Chain(c.ID) == nil
 	}
 	s.after(0, s.askVoters)
+	s.every(250*time.Millisecond, s.yieldIfHandicapped)
+}
+
+func (s *store) handicap() wire.Handicap {
+	var peers []pki.Identity
+	for _, e := range s.peers {
+		peers = append(peers, e.other.owner.Identity)
+	}
+	return dispatch.HandicapOf(slices.Values(peers), s.DiskFull())
+}
+
+func (s *store) yieldIfHandicapped() {
+	if s.leader == nil {
+		return
+	}
+	if heir, why := s.leader.Heir(s.handicap(), s.clock()); heir != "" {
+		s.w.counts["hand-overs"]++
+		s.with(func(c *consensus.Core) { c.Yield(heir, why) })
+	}
 }
 
 func (s *store) askVoters() {
 	var voters []string
 	report := s.report()
+	report.Handicap = s.handicap()
 	for _, m := range s.core.Status().Members {
 		if m.Voter {
 			voters = append(voters, m.Name)

@@ -74,6 +74,8 @@ type Leader struct {
 	now, began Clock
 	// agreedAt is when the voters last agreed on the time.
 	lastTick, agreedAt time.Duration
+	// reachedAt is when an executor and a signer were last both connected.
+	reachedAt time.Duration
 
 	// sessions is in order of connection.
 	sessions []*session

@@ -309,9 +309,9 @@ func (n *Node) Propose(term uint64, data []byte) error {
 	return err
 }
 
-// Yield hands leadership over, if this node has it and another voter is live, and reports whether it began to.
-func (n *Node) Yield(why string) (began bool) {
-	n.with(func(c *consensus.Core) { began = c.Yield(why) })
+// Yield hands leadership over, if this node has it, to the named voter or with "" to any. It reports whether it began to.
+func (n *Node) Yield(to, why string) (began bool) {
+	n.with(func(c *consensus.Core) { began = c.Yield(to, why) })
 	return began
 }
 

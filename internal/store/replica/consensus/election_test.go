@@ -180,7 +180,7 @@ func TestYieldingBehindTheGateDoesNothing(t *testing.T) {
 	_, n := calm(t, 1)
 	n.crash(true)
 	n.start()
-	if n.core.Yield("its disk is nearly full") {
+	if n.core.Yield("", "its disk is nearly full") {
 		t.Fatal("a node that has not passed the gate handed over")
 	}
 }

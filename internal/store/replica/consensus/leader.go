@@ -21,6 +21,7 @@ type reign struct {
 
 	resigning string // why it takes no more proposals
 	resignBy  int
+	chosen    ID // the only voter that it will hand over to, if any
 }
 
 func (c *Core) setRole(role raft.StateType, leader ID) {
@@ -80,12 +81,17 @@ func (c *Core) Retire() {
 	}
 }
 
-// Yield hands leadership over, if this node has it and another voter is live, and reports whether it began to.
-func (c *Core) Yield(why string) bool {
-	if c.role != raft.StateLeader {
+// Yield hands leadership over, if this node has it, to the named voter or with "" to any. It reports whether
+// it began to, which takes that voter to be live.
+func (c *Core) Yield(to, why string) bool {
+	if c.role != raft.StateLeader || c.reign.resigning != "" {
 		return false
 	}
+	if to != "" {
+		c.reign.chosen = IDOf(to)
+	}
 	if heir, _ := c.heir(); heir == raft.None {
+		c.reign.chosen = raft.None
 		return false
 	}
 	c.resign(why)
@@ -167,7 +173,7 @@ func (c *Core) stepDown() {
 func (c *Core) heir() (heir ID, match uint64) {
 	c.raft.WithProgress(func(id ID, _ raft.ProgressType, p tracker.Progress) {
 		better := p.Match > match || p.Match == match && (heir == raft.None || c.peer(id).heardAt > c.peer(heir).heardAt)
-		if id != c.id && !p.IsLearner && c.live(id) && better {
+		if id != c.id && !p.IsLearner && c.live(id) && better && (c.reign.chosen == raft.None || c.reign.chosen == id) {
 			heir, match = id, p.Match
 		}
 	})

@@ -1,0 +1,55 @@
+package dispatch
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// handOverAfter is the least time for which a leader leads, and for which it must have been unreached, before it
+// hands over. When executors or signers stop, each store notices at a time of its own, and tells the others later still.
+const handOverAfter = 2 * time.Second
+
+var handicapCauses = map[wire.Handicap]string{
+	wire.LowDisk:   "its disk is nearly full",
+	wire.Unreached: "no executor or no signer reaches it",
+}
+
+// HandicapOf returns what would keep a store from serving if it led, given the nodes that are connected to it.
+func HandicapOf(peers iter.Seq[pki.Identity], diskFull bool) wire.Handicap {
+	var executor, signer bool
+	for peer := range peers {
+		executor, signer = executor || peer.Role == pki.Executor, signer || peer.Role == pki.Signer
+	}
+	switch {
+	case !executor || !signer:
+		return wire.Unreached
+	case diskFull:
+		return wire.LowDisk
+	}
+	return wire.NoHandicap
+}
+
+// Heir names the voter that should lead instead, and says why, or returns "". The host asks a few times a
+// second. Leadership only ever moves to a lesser handicap, so voters that are as badly off do not pass it around.
+func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
+	if own != wire.Unreached {
+		l.reachedAt = now.Monotonic
+	}
+	if own == wire.NoHandicap || now.Monotonic-l.began.Monotonic < handOverAfter || own == wire.Unreached && now.Monotonic-l.reachedAt < handOverAfter {
+		return "", ""
+	}
+	stores := l.host.Stores()
+	fitter := slices.DeleteFunc(slices.Clone(l.reports), func(r *report) bool {
+		votes := slices.ContainsFunc(stores, func(s wire.StoreView) bool { return s.Member.Name == r.Name && s.Healthy && !s.Learner })
+		return !votes || r.Name == l.cfg.Name || r.Handicap >= own || now.Monotonic-r.at > wire.ReportPeriod
+	})
+	if len(fitter) == 0 {
+		return "", ""
+	}
+	return slices.MinFunc(fitter, func(a, b *report) int { return cmp.Compare(a.Handicap, b.Handicap) }).Name, handicapCauses[own]
+}
