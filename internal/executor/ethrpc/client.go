@@ -75,6 +75,7 @@ type endpoint struct {
 	failing    atomic.Pointer[failingBlock]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
+	misfits           misfits
 
 	view
 	health

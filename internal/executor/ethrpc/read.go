@@ -253,7 +253,7 @@ func (c *Client) query(ctx context.Context, e *endpoint, at order.BlockRef, quer
 	var replied, hashRefused bool
 	var passed [canaryKinds]bool
 	var evidence string
-	err := c.exchange(ctx, e, batch{
+	err := c.exchangeBundled(ctx, e, at, asked, batch{
 		size:  len(asked),
 		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
 		read: func(i int, result *fastjson.Value, refused *refusal) error {

@@ -42,7 +42,7 @@ const (
 	DialectWords       Dialect = "words"        // it refuses a batch that is too large, or over the rate limit, in other words and under HTTP 200
 	DialectSocketAhead Dialect = "socket-ahead" // subscribers hear of a block at least one block before calls can see it
 	DialectNoPending   Dialect = "no-pending"   // the pending nonce is the mined one, and no waiting transaction is found
-	DialectFewMethods  Dialect = "few-methods"  // it has none of the optional methods
+	DialectFewMethods  Dialect = "few-methods"  // it has none of the optional methods, and no state overrides
 	DialectNoPrice     Dialect = "no-price"     // receipts have no effectiveGasPrice
 	DialectBaseFee     Dialect = "base-fee"     // a call that names no fees sees the true base fee, not zero
 	DialectLegacy      Dialect = "legacy"       // it knows nothing of EIP-1559

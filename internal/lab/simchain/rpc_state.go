@@ -162,6 +162,10 @@ func (x *exchange) beginCall(p *ethjson.Params) (*evm.Machine, *core.Message, er
 }
 
 func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
+	codes := p.CodeOverrides(2)
+	if codes != nil && x.fault.Dialect == DialectFewMethods {
+		return nil, p.Expect(1, 2)
+	}
 	machine, msg, err := x.beginCall(p)
 	if err != nil {
 		return nil, err
@@ -169,6 +173,9 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 	defer x.machines.Put(machine)
 	if msg.GasLimit == 0 || msg.GasLimit > callGasCap {
 		msg.GasLimit = callGasCap
+	}
+	for address, code := range codes {
+		machine.Override(address, code)
 	}
 	result, err := machine.Call(msg)
 	switch {

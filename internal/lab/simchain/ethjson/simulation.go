@@ -3,6 +3,7 @@ package ethjson
 import (
 	"errors"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 	"github.com/valyala/fastjson"
 )
@@ -12,6 +13,24 @@ type SimulatedBlock struct {
 	// Number and Time are zero unless they are overridden.
 	Number, Time hexutil.Uint64
 	Calls        []*Message
+}
+
+// CodeOverrides reads the state overrides of eth_call. It refuses all but those of code.
+func (p *Params) CodeOverrides(i int) map[common.Address][]byte {
+	if !present(p.at(i)) {
+		return nil
+	}
+	codes := map[common.Address][]byte{}
+	p.at(i).GetObject().Visit(func(name []byte, account *fastjson.Value) {
+		var address common.Address
+		var code hexutil.Bytes
+		if account.Get("code") == nil || account.GetObject().Len() > 1 {
+			p.note(i, errors.New("only an account's code can be overridden"))
+		}
+		p.note(i, errors.Join(address.UnmarshalText(name), text(account.Get("code"), &code)))
+		codes[address] = code
+	})
+	return codes
 }
 
 // Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number and time.

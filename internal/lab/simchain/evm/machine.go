@@ -100,6 +100,11 @@ func (m *Machine) Call(msg *core.Message) (*core.ExecutionResult, error) {
 	return m.run(msg)
 }
 
+// Override gives an account other code for the next Call.
+func (m *Machine) Override(address common.Address, code []byte) {
+	m.db.SetCode(address, code, tracing.CodeChangeUnspecified)
+}
+
 // Apply runs a transaction and keeps its effects. An error means that it is not valid here, and it has none.
 func (m *Machine) Apply(msg *core.Message) (*core.ExecutionResult, []history.Log, error) {
 	result, err := m.run(msg)
