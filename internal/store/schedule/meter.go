@@ -92,8 +92,8 @@ func (c *Chain) admits(p order.Priority, u usage) bool {
 	switch {
 	case p == order.Urgent: // The rest never have more than half of this.
 		return u.gas < 2*c.depth(limit)
-	case budget < limit && c.meter.allowance[p] <= 0:
-		return false
+	case budget < limit && c.meter.allowance[p] <= 0 && (c.profile.EmptyBlocks || u.gas > 0):
+		return false // It waits for the next block's budget, unless only a transaction would bring that block.
 	case c.meter.pressedUntil != 0: // Orders that skip the budget must not use up the depth of those that keep to it.
 		budget = limit
 	}
