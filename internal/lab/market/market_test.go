@@ -10,15 +10,13 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 )
 
-// play runs slots in which the sender adds this much gas, and returns the mean outside gas of a block.
-func play(w *World, slots int, ours uint64) float64 {
-	var gas, blocks float64
+// play runs slots in which the sender adds this much gas.
+func play(w *World, slots int, ours uint64) {
 	for range slots {
 		if w.Open() {
-			gas, blocks = gas+float64(w.Seal(ours)), blocks+1
+			w.Seal(ours)
 		}
 	}
-	return gas / blocks
 }
 
 func TestEthereumsFeeIsGeths(t *testing.T) {
