@@ -269,11 +269,11 @@ func (s *Standing) addCalls(c *race, ours outcome) {
 }
 
 // sumUpStandings puts the worst of each figure at the top.
-func (r *Result) sumUpStandings() {
-	for _, s := range r.Standings {
+func (result *Result) sumUpStandings() {
+	for _, s := range result.Standings {
 		worst := Figures{"lost": float64(s.Lost), "noop_fee_share": s.NoopFeeShare, "time_ratio": s.TimeRatio, "cost_ratio": s.CostRatio}
 		for name, value := range worst {
-			r.Figures[name] = max(r.Figures[name], value)
+			result.Figures[name] = max(result.Figures[name], value)
 		}
 	}
 }
