@@ -88,7 +88,7 @@ func (c *Chain) after(loads []wire.Load, from, to uint64, each func(*market)) ma
 		m.Tip, m.UrgentTip = c.offered.Tip[order.Normal], c.offered.Tip[order.Urgent]
 	}
 	for i := range loads {
-		if load := &loads[i]; load.Block > from && load.Block <= to {
+		if load := &loads[i]; (load.Block > from || !m.known()) && load.Block <= to {
 			m.see(load)
 			each(&m)
 		}

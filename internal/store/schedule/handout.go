@@ -85,15 +85,16 @@ func (s *Scheduler) batchLimit(c *Chain, u usage) int {
 
 // wantsLane reports whether the budget would let any order go.
 func (c *Chain) wantsLane(u usage) bool {
-	return c.pressed(u) != nil || slices.ContainsFunc(serviceOrder[:], func(p order.Priority) bool {
-		return c.lines[p].ready+c.sleeping[wire.ForLane] > 0 && c.admits(p, u)
+	t, _ := c.exception(u)
+	return t != nil || slices.ContainsFunc(serviceOrder[:], func(p order.Priority) bool {
+		return c.lines[p].ready+c.sleeping[wire.ForLane] > 0 && c.admits(p, u, 0)
 	})
 }
 
 // nextLane returns a free lane that an order is waiting for, or else the next free one in turn. It also returns how many lanes that passed.
 func (s *Scheduler) nextLane(c *Chain, u usage) (free *Lane, passed int) {
 	for i := 0; c.sleeping[wire.ForLane] > 0 && i < len(c.lanes); i++ {
-		if t, ok := c.lanes[i].tied.Min(); ok && c.admits(t.priority(), u) && s.free(c.lanes[i]) {
+		if t, ok := c.lanes[i].tied.Min(); ok && c.admits(t.priority(), u, 0) && s.free(c.lanes[i]) {
 			return c.lanes[i], 1
 		}
 	}
@@ -123,7 +124,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	c := ln.chain
 	f := &filling{lane: ln, usage: u, limit: limit}
 	for _, p := range serviceOrder {
-		for f.hasRoom() && c.admits(p, *u) {
+		for f.hasRoom() && c.admits(p, *u, 0) {
 			t, tied := ln.tied.Min()
 			if !tied || t.priority() != p {
 				t = c.lines[p].front()
@@ -134,7 +135,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 		}
 	}
 	for f.hasRoom() {
-		if t := c.pressed(*u); t == nil || !s.offer(f, t, false) {
+		if t, charged := c.exception(*u); t == nil || !s.offer(f, t, charged) {
 			break
 		}
 	}
@@ -149,7 +150,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 }
 
 // offer puts a ticket in the batch, or sets it aside. It reports false if the ticket stays where it is, for another lane.
-func (s *Scheduler) offer(f *filling, t *Ticket, inTurn bool) bool {
+func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	c, spec := t.chain, t.order.Spec
 	if f.tried++; t.company != 0 && t.company <= len(f.items) {
 		return false
@@ -173,18 +174,18 @@ func (s *Scheduler) offer(f *filling, t *Ticket, inTurn bool) bool {
 		}
 		s.enter(t, ready)
 	default:
-		s.take(f, t, item, inTurn)
+		s.take(f, t, item, charged)
 	}
 	return true
 }
 
-func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, inTurn bool) {
+func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	c, spec := t.chain, t.order.Spec
 	if item.OwnGas = t.gasLimit != 0; spec.GasLimit == 0 {
 		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(spec))
 	}
 	t.batch, t.expected = &f.batch, c.functions.expected(spec)
-	if inTurn {
+	if charged {
 		c.meter.spend(t.expected)
 		if t.state == ready {
 			t.line().serve(t, s.now.Monotonic)

@@ -23,8 +23,12 @@ type line struct {
 	served  uint64
 }
 
-// fewTickets is how many orders a tag can have queued without counting as a flood.
-const fewTickets = 100
+const (
+	// fewTickets is how many orders a tag can have queued and still be accepted into a full queue.
+	fewTickets = 100
+	// maxFloods is how many tags a newcomer may pass.
+	maxFloods = 16
+)
 
 type tag struct {
 	name    string
@@ -110,6 +114,22 @@ func (l *line) front() *Ticket {
 		return nil
 	}
 	t, _ := g.ready.Min()
+	return t
+}
+
+// newcomer returns the first ticket of a tag that has only floods ahead of it, or nil. A flood has had a turn already.
+func (l *line) newcomer() (t *Ticket) {
+	floods := 0
+	l.turns.Scan(func(g *tag) bool {
+		if g.turn.served == 0 {
+			if floods > 0 {
+				t, _ = g.ready.Min()
+			}
+			return false
+		}
+		floods++
+		return floods <= maxFloods
+	})
 	return t
 }
 

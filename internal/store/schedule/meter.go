@@ -83,8 +83,8 @@ func (c *Chain) depth(perBlock float64) float64 {
 	return c.meter.share * perBlock * (1 + float64(beyond)/float64(max(c.profile.BlockTime, time.Millisecond)))
 }
 
-// admits reports whether the budget lets a priority have another order in its turn.
-func (c *Chain) admits(p order.Priority, u usage) bool {
+// admits reports whether the budget lets a priority have another order, if it may go over by loan.
+func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 	if !c.market.known() {
 		return true
 	}
@@ -92,20 +92,25 @@ func (c *Chain) admits(p order.Priority, u usage) bool {
 	switch {
 	case p == order.Urgent: // The rest never have more than half of this.
 		return u.gas < 2*c.depth(limit)
-	case budget < limit && c.meter.allowance[p] <= 0 && (c.profile.EmptyBlocks || u.gas > 0):
+	case budget < limit && c.meter.allowance[p] <= -loan && (c.profile.EmptyBlocks || u.gas > 0):
 		return false // It waits for the next block's budget, unless only a transaction would bring that block.
 	case c.meter.pressedUntil != 0: // Orders that skip the budget must not use up the depth of those that keep to it.
 		budget = limit
 	}
-	return u.gas < c.depth(budget)
+	return u.gas < c.depth(budget)+loan
 }
 
-// pressed returns an order that skips the budget because it would otherwise expire, or nil.
-func (c *Chain) pressed(u usage) *Ticket {
-	if t, ok := c.deadlines.Min(); ok && t.deadline <= c.meter.pressedUntil && u.gas < c.depth(c.market.Limit) {
-		return t
+// exception returns an order that goes although the budget is spent, or nil, and whether it is charged to the next block's.
+func (c *Chain) exception(u usage) (t *Ticket, charged bool) {
+	// A flood takes each block's budget at once. Whoever comes later may borrow, and so need not wait a block for a turn.
+	loan := ownShare * c.market.Target * c.meter.share
+	if t := c.lines[order.Normal].newcomer(); t != nil && c.admits(order.Normal, u, loan) {
+		return t, true
 	}
-	return nil
+	if t, ok := c.deadlines.Min(); ok && t.deadline <= c.meter.pressedUntil && u.gas < c.depth(c.market.Limit) {
+		return t, false
+	}
+	return nil, false
 }
 
 // reviewDeadlines finds the orders that the budget would not reach in time, and that full blocks soon
