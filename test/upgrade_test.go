@@ -161,6 +161,12 @@ func TestAnUpgradeRollsForwardAndBackUntilItIsRaised(t *testing.T) {
 	if output, err := u.upgrade("--dry-run"); err != nil || !strings.Contains(output, "can be raised") {
 		t.Fatalf("the dry run gave %v: %s", err, output)
 	}
+	// Its last report has the new version, but it may come back with either build.
+	must.Do(t, u.Kill("store-3"))
+	if output, err := u.upgrade(); err == nil || !strings.Contains(output, "store-3 has not been heard from") {
+		t.Fatalf("with a store that has just stopped, upgrade gave %v: %s", err, output)
+	}
+	u.roll(nextVersion, "store-3")
 	runsAt(thisVersion)
 	u.roll(thisVersion, all...)
 	u.roll(nextVersion, all...)

@@ -20,7 +20,7 @@ const upgradePause = 100 * time.Millisecond
 type upgradeCmd struct {
 	cli.ConfigFlag
 	DryRun  bool          `help:"Only say whether it could be raised."`
-	Timeout time.Duration `default:"15s" help:"How long to wait for the shards' leaders."`
+	Timeout time.Duration `default:"15s" help:"How long to wait for a shard's leader."`
 }
 
 func (c *upgradeCmd) Run(ctx context.Context) error {
@@ -31,14 +31,14 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 	stores := storeclient.New(node, nil)
 	var connected sync.WaitGroup
 	defer connected.Wait()
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	connected.Go(func() { stores.Run(ctx) })
 
 	// No shard is raised unless all can be, or the others could not go back either.
 	var outdated []*storeclient.Shard
 	for _, shard := range stores.Shards {
-		now, problem := askUpgrade(ctx, shard, true)
+		now, problem := c.ask(ctx, shard, true)
 		switch err = errors.Join(err, problem); {
 		case problem != nil:
 		case now >= version.Newest:
@@ -53,7 +53,7 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 	for _, shard := range outdated {
 		if c.DryRun {
 			fmt.Printf("Shard %d can be raised to version %d.\n", shard.Number, version.Newest)
-		} else if _, err := askUpgrade(ctx, shard, false); err != nil {
+		} else if _, err := c.ask(ctx, shard, false); err != nil {
 			return fmt.Errorf("%w; it is safe to run this again", err)
 		} else {
 			fmt.Printf("Shard %d is now at version %d.\n", shard.Number, version.Newest)
@@ -62,8 +62,10 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-// askUpgrade returns the version at which a shard then runs.
-func askUpgrade(ctx context.Context, shard *storeclient.Shard, dryRun bool) (uint8, error) {
+// ask returns the version at which a shard then runs.
+func (c *upgradeCmd) ask(ctx context.Context, shard *storeclient.Shard, dryRun bool) (uint8, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
 	for {
 		reply, _, err := shard.Do(ctx, wire.Request{Upgrade: &wire.Upgrade{To: version.Newest, DryRun: dryRun}})
 		switch {

@@ -92,7 +92,7 @@ func List(path string) ([]Token, error) {
 }
 
 func readFile(path string) ([]entry, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
 // reloadPeriod is how often a running executor reads the file. A revocation takes two reads.
@@ -107,6 +109,9 @@ func (s *Set) Run(ctx context.Context, tell func(digest uint64, damage error)) {
 
 func (s *Set) read() error {
 	entries, err := readFile(s.path)
+	if errors.Is(err, textfile.ErrUnfinished) && s.last != nil {
+		return err
+	}
 	found := make(map[hash]Token, len(entries))
 	for _, e := range entries {
 		found[e.hash] = e.Token

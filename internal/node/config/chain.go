@@ -51,10 +51,14 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 	set(&rules.MaxGas, f.MaxGas)
 	c.require(rules.MaxGas >= params.TxGas, place, "max_gas: must be at least %d, or not even a no-op fits", params.TxGas)
 	c.require(profile.MinTip <= rules.Ceilings.Call, place, "fee_ceiling: must be at least min_tip, which is %d wei", profile.MinTip)
+	var anyData []common.Address
 	for i, allow := range f.Allow {
+		if allow.saysAnyData() {
+			anyData = append(anyData, common.Address(allow.To))
+		}
 		rules.Allow = append(rules.Allow, c.allow(place+": "+table("chain.allow", i, ""), allow))
 	}
-	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Policy: rules}
+	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Policy: rules, AnyData: anyData}
 }
 
 func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
@@ -110,13 +114,18 @@ func (c *checker) allow(place string, f AllowFile) policy.Allow {
 	if f.MaxValue != nil {
 		allow.MaxValue = f.MaxValue.Wei
 	}
-	if f.Selectors != nil {
-		c.require(len(*f.Selectors) > 0, place, "selectors: is empty; leave it out to allow every function")
+	if f.Selectors != nil && !f.saysAnyData() {
+		c.require(len(*f.Selectors) > 0, place, `selectors: is empty; write ["*"] to allow any data`)
 		for _, selector := range *f.Selectors {
-			allow.Selectors = append(allow.Selectors, selector)
+			c.require(!selector.Any, place, `selectors: "*" allows any data, so it must stand alone`)
+			allow.Selectors = append(allow.Selectors, selector.Bytes)
 		}
 	}
 	return allow
+}
+
+func (f AllowFile) saysAnyData() bool {
+	return f.Selectors != nil && slices.Equal(*f.Selectors, []Selector{{Any: true}})
 }
 
 func isEndpoint(text string) bool {

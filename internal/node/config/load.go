@@ -100,7 +100,11 @@ func Parse(path string, text []byte) (*Cluster, error) {
 
 // LoadNode reads a configuration and one identity's credentials.
 func LoadNode(path string, id pki.Identity, log *slog.Logger) (*Node, error) {
-	cluster, err := Load(path)
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := Parse(path, text)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +115,7 @@ func LoadNode(path string, id pki.Identity, log *slog.Logger) (*Node, error) {
 	node := &Node{
 		Name: id.Name, Cluster: cluster, Log: log, Warnings: warning.NewBoard(log), DataDir: paths.Data(id.Name),
 		KeystoreDir: paths.Keystore(), PassphraseFile: paths.Passphrase(), TokensFile: paths.Tokens(),
-		file: path, role: id.Role,
+		file: path, text: text, role: id.Role,
 	}
 	return node, node.loadCredential(paths, id)
 }

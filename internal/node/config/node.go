@@ -32,8 +32,9 @@ type Node struct {
 	// Warnings go into the node's reports.
 	Warnings *warning.Board
 
-	// file is the configuration's path, and role what the node is in it.
+	// file is the configuration's path, text what it held at the start, and role what the node is in it.
 	file    string
+	text    []byte
 	role    pki.Role
 	inForce atomic.Pointer[revision]
 

@@ -3,6 +3,7 @@ package config
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"reflect"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -20,6 +22,8 @@ const (
 	ReloadPeriod = 400 * time.Millisecond
 	// retryAfter is how many reads pass before a configuration that could not be prepared is tried again.
 	retryAfter = 5
+	// stallReads, about ten seconds, is how many more reads must agree if the file has lost its end.
+	stallReads = 25
 
 	reloadTopic = "configuration"
 )
@@ -30,7 +34,7 @@ func (n *Node) KeepReloading(ctx context.Context, prepare func(*Cluster) error) 
 	if n.file == "" {
 		return
 	}
-	r := reloader{node: n, prepare: prepare}
+	r := reloader{node: n, prepare: prepare, whole: n.text}
 	ticker := time.NewTicker(ReloadPeriod)
 	defer ticker.Stop()
 	for {
@@ -55,6 +59,9 @@ type reloader struct {
 	mistake string
 	// rest counts the reads until prepare is asked again.
 	rest int
+	// whole is the last text that was taken, and steady counts the reads that have agreed with last.
+	whole  []byte
+	steady int
 }
 
 func (r *reloader) load() (*Cluster, error) {
@@ -77,7 +84,7 @@ func (r *reloader) read() {
 	n := r.node
 	written, err := r.load()
 	if mistake := fmt.Sprint(err); mistake != r.mistake || !reflect.DeepEqual(written, r.last) {
-		r.last, r.told, r.mistake, r.rest = written, nil, mistake, 0
+		r.last, r.told, r.mistake, r.rest, r.steady = written, nil, mistake, 0, 0
 		return
 	}
 	if r.rest > 0 {
@@ -85,8 +92,14 @@ func (r *reloader) read() {
 		return
 	}
 	var waiting []string
+	if r.steady++; err == nil {
+		err = cutShort(r.whole, r.text, r.steady > stallReads)
+	}
 	if err == nil {
 		waiting, err = r.apply(written)
+	}
+	if err == nil {
+		r.whole = r.text
 	}
 	switch {
 	case err != nil:
@@ -97,6 +110,36 @@ func (r *reloader) read() {
 	default:
 		n.Warnings.Set(reloadTopic)
 	}
+}
+
+// cutShort refuses a text that looks like the start of a copy whose writer has closed it and may go on, or has died.
+// Lines that are missing at the end may also have been deleted on purpose, so that passes once it has settled.
+func cutShort(before, text []byte, settled bool) error {
+	const newline = "\n"
+	was, is := strings.TrimSpace(string(before)), strings.TrimSpace(string(text))
+	rest, begins := strings.CutPrefix(was, is)
+	lastLine, endsLine := was[strings.LastIndex(was, newline)+1:], bytes.HasSuffix(text, []byte(newline))
+	switch fewerLines := strings.Count(is, newline) < strings.Count(was, newline); {
+	case len(is) >= len(was):
+	case begins && !endsLine && rest[0] != '\r' && rest[0] != '\n':
+		return errors.New("it breaks off in the middle of a line that was longer, so it looks half written")
+	case !settled && (begins && fewerLines || !strings.HasSuffix(is, lastLine) && (fewerLines || !endsLine)):
+		return fmt.Errorf("it has lost its end, so it may be half written; it is taken once it has stayed so for %s", stallReads*ReloadPeriod)
+	}
+	return nil
+}
+
+// opened refuses a configuration that newly permits any data at an address by leaving a line out, as a slip would.
+func (c *Cluster) opened(next *Cluster) error {
+	for _, chain := range next.Chains {
+		for _, allow := range chain.Policy.Allow {
+			open := func(a policy.Allow) bool { return a.To == allow.To && len(a.Selectors) == 0 }
+			if open(allow) && !slices.Contains(chain.AnyData, allow.To) && !slices.ContainsFunc(c.Chain(chain.ID).Policy.Allow, open) {
+				return fmt.Errorf(`chain %d would newly allow any data at %s: list its selectors, or write selectors = ["*"]`, chain.ID, allow.To)
+			}
+		}
+	}
+	return nil
 }
 
 // apply puts in force what a running node can take, and returns the changes that wait for a restart.
@@ -115,6 +158,9 @@ func (r *reloader) apply(written *Cluster) (waiting []string, err error) {
 	}
 	if written.Shards != current.Shards || written.ID != current.ID {
 		return []string{"id or shards, and nothing else is reloaded meanwhile"}, nil
+	}
+	if err := current.opened(next); err != nil {
+		return nil, err
 	}
 	if !reflect.DeepEqual(next, current) {
 		if r.prepare != nil {
@@ -136,7 +182,7 @@ func (c *Cluster) reloaded(written *Cluster) *Cluster {
 	for i := range next.Chains {
 		chain := &next.Chains[i]
 		if changed := written.Chain(chain.ID); changed != nil {
-			chain.RPC, chain.Policy = changed.RPC, changed.Policy
+			chain.RPC, chain.Policy, chain.AnyData = changed.RPC, changed.Policy, changed.AnyData
 		}
 	}
 	return &next

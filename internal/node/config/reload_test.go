@@ -75,7 +75,7 @@ func reloading(t *testing.T, id pki.Identity) (*reloader, func(text []byte) wire
 	path := filepath.Join(t.TempDir(), FileName)
 	must.Do(t, os.WriteFile(path, []byte(twoShards), 0o600))
 	node := &Node{Name: id.Name, role: id.Role, file: path, Cluster: must.Get(must.Get(Load(path)).seenBy(id, path)), Log: slog.New(slog.DiscardHandler), Warnings: warning.NewBoard(nil)}
-	r := &reloader{node: node}
+	r := &reloader{node: node, whole: []byte(twoShards)}
 	return r, func(text []byte) wire.Warning {
 		must.Do(t, os.WriteFile(path, text, 0o600))
 		before := node.Current()
@@ -143,5 +143,54 @@ func TestASignerVouchesForAKeyOnlyOnceOtherShardsHaveCededIt(t *testing.T) {
 	}
 	if n.Heard(1, recorded(1)); !reflect.DeepEqual(n.Configuration(0).Ceded, []common.Address{key.Address}) || n.Configuration(1).Ceded != nil {
 		t.Errorf("it vouches for %v and %v", n.Configuration(0).Ceded, n.Configuration(1).Ceded)
+	}
+}
+
+func TestAReloadAllowsAnyDataOnlyInSoManyWords(t *testing.T) {
+	const selectors, table = `selectors = ["0xa9059cbb", "0x00000001"]`, "[[chain.allow]]\nto = '0x4444444444444444444444444444444444444444'\n"
+	r, write := reloading(t, pki.Identity{Name: "s", Role: pki.Signer})
+	absent := edited(selectors, "# "+selectors)
+	for text, words := range map[string]string{
+		string(absent):                        `selectors = ["*"]`,
+		twoShards + table:                     "0x4444",
+		string(edited(`"0xa9059cbb"`, `"*"`)): "stand alone",
+	} {
+		if w := write([]byte(text)); w.Kind != wire.ConfigNotLoaded || !strings.Contains(w.Detail, words) || r.node.Current() != r.node.Cluster {
+			t.Fatalf("%s: got %+v", words, w)
+		}
+	}
+	said := edited(selectors, `selectors = ["*"] # and not only `+selectors)
+	if w := write(said); w.Kind != "" || r.node.Current().Chain(1).Policy.Allow[0].Selectors != nil {
+		t.Fatalf("got %+v", w)
+	}
+	if !reflect.DeepEqual(must.Get(Parse("f", said)).Describe(), must.Get(Parse("f", absent)).Describe()) {
+		t.Error(`"*" has another digest than no line`)
+	}
+	if w := write(append(absent, "max_value = '1000000 wei'\n"...)); w.Kind != "" {
+		t.Errorf("what was allowed before gives %+v", w)
+	}
+}
+
+func TestAFileThatIsCutAnywhereIsNotReloaded(t *testing.T) {
+	r, write := reloading(t, pki.Identity{Name: "s", Role: pki.Signer})
+	for end := range len(twoShards) - 1 {
+		for _, text := range []string{twoShards[:end], strings.Replace(twoShards[:end], "100 gwei", "99 gwei", 1)} {
+			if w := write([]byte(text)); w.Kind != wire.ConfigNotLoaded || r.node.Current() != r.node.Cluster {
+				t.Fatalf("%q gives %+v", text, w)
+			}
+		}
+	}
+	settle := func(text string) {
+		write([]byte(text))
+		for range stallReads {
+			r.read()
+		}
+	}
+	start := twoShards[:strings.Index(twoShards, "[[chain.allow]]")] + "max_gas = 5000000\n"
+	if settle(start); len(r.node.Current().Chain(1).Policy.Allow) > 0 {
+		t.Errorf("a table that stays deleted gives %v", r.node.Warnings.List())
+	}
+	if settle(strings.TrimSuffix(start, "0\n")); r.node.Current().Chain(1).Policy.MaxGas != 5000000 {
+		t.Error("a number that is cut short is in force")
 	}
 }

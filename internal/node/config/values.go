@@ -145,8 +145,13 @@ func (a *Address) UnmarshalText(text []byte) error {
 // MarshalText implements encoding.TextMarshaler.
 func (a Address) MarshalText() ([]byte, error) { return []byte(common.Address(a).Hex()), nil }
 
-// Selector names a function, written like "0xa9059cbb" or "transfer(address,uint256)".
-type Selector [4]byte
+// Selector names a function, written like "0xa9059cbb" or "transfer(address,uint256)". "*" stands for any data.
+type Selector struct {
+	Bytes [4]byte
+	Any   bool
+}
+
+const anyData = "*"
 
 var (
 	hexSelector = regexp.MustCompile(`^(?:0[xX])?([0-9a-fA-F]{8})$`)
@@ -159,9 +164,11 @@ var (
 func (s *Selector) UnmarshalText(text []byte) error {
 	written := punctuation.ReplaceAllString(strings.TrimSpace(string(text)), "$1")
 	if digits := hexSelector.FindStringSubmatch(written); digits != nil {
-		*s = Selector(common.Hex2Bytes(digits[1]))
+		*s = Selector{Bytes: [4]byte(common.Hex2Bytes(digits[1]))}
+	} else if written == anyData {
+		*s = Selector{Any: true}
 	} else if signature.MatchString(written) {
-		*s = Selector(crypto.Keccak256([]byte(written)))
+		*s = Selector{Bytes: [4]byte(crypto.Keccak256([]byte(written)))}
 	} else {
 		return mistake(text, `expected a selector such as "0xa9059cbb", or a signature with full types and no parameter names, such as "transfer(address,uint256)"`)
 	}
@@ -169,4 +176,9 @@ func (s *Selector) UnmarshalText(text []byte) error {
 }
 
 // MarshalText implements encoding.TextMarshaler.
-func (s Selector) MarshalText() ([]byte, error) { return []byte("0x" + common.Bytes2Hex(s[:])), nil }
+func (s Selector) MarshalText() ([]byte, error) {
+	if s.Any {
+		return []byte(anyData), nil
+	}
+	return []byte("0x" + common.Bytes2Hex(s.Bytes[:])), nil
+}

@@ -4,9 +4,12 @@ package textfile
 import (
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/text/encoding"
@@ -20,9 +23,29 @@ func Decode(text []byte) []byte {
 	return decoded
 }
 
-// Read returns a file's decoded text.
+// A writer is waited for, at most writerPolls times writerPoll.
+const (
+	writerPoll  = 20 * time.Millisecond
+	writerPolls = 50
+)
+
+// ErrUnfinished means that a file may be only half written.
+var ErrUnfinished = errors.New("a program still has it open for writing")
+
+// Read returns a file's decoded text, or ErrUnfinished.
 func Read(path string) ([]byte, error) {
-	text, err := os.ReadFile(path)
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = file.Close() }() // It was only read.
+	for polls := 0; !excludeWriters(file); polls++ {
+		if polls == writerPolls {
+			return nil, &fs.PathError{Op: "read", Path: path, Err: ErrUnfinished}
+		}
+		time.Sleep(writerPoll)
+	}
+	text, err := io.ReadAll(file)
 	return Decode(text), err
 }
 

@@ -96,6 +96,7 @@ type Leader struct {
 
 	// reports is sorted by name.
 	reports  []*report
+	upgrades []askedUpgrade
 	warnings *warning.Board
 	files    files
 }
@@ -232,6 +233,7 @@ func (l *Leader) tick() {
 	l.reviewQueues()
 	l.endWaits()
 	l.forgetSilentNodes()
+	l.reviewUpgrades()
 	l.compareFiles()
 	l.reviewWindows()
 	l.reviewClocks()

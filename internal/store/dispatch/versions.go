@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -18,25 +19,49 @@ func (l *Leader) versions() wire.Versions {
 	return versions
 }
 
-// upgrade answers an operator. Like a read, even a refusal takes a place in the log, so that a
-// deposed leader gives none.
+// freshReportWait is how long an upgrade waits to hear from a node.
+const freshReportWait = 3 * wire.ReportPeriod
+
+// askedUpgrade waits for every node's next report. An earlier one may be of a build that has since been put back.
+type askedUpgrade struct {
+	session *session
+	request *wire.Request
+	at      time.Duration
+}
+
 func (l *Leader) upgrade(s *session, r *wire.Request) {
-	var op ledger.Op
-	obstacles := l.cannotFollow(r.Upgrade.To)
-	if len(obstacles) == 0 && !r.Upgrade.DryRun && r.Upgrade.To > l.ledger.Version() {
-		op.Raise = r.Upgrade.To
-	}
-	l.propose(op, func(ledger.Outcome) {
-		if len(obstacles) > 0 && r.Upgrade.To > l.ledger.Version() {
-			s.reply(r, &wire.Reply{Problem: wire.Denied, Detail: strings.Join(obstacles, "; ")})
-		} else {
-			s.reply(r, &wire.Reply{Overview: l.Overview()})
+	l.upgrades = append(l.upgrades, askedUpgrade{s, r, l.now.Monotonic})
+	l.reviewUpgrades()
+}
+
+// reviewUpgrades answers operators. Like a read, even a refusal takes a place in the log, so that a
+// deposed leader gives none.
+func (l *Leader) reviewUpgrades() {
+	l.upgrades = slices.DeleteFunc(l.upgrades, func(u askedUpgrade) bool {
+		var op ledger.Op
+		to := u.request.Upgrade.To
+		obstacles := l.cannotFollow(to, u.at)
+		switch {
+		case to <= l.ledger.Version():
+			obstacles = nil
+		case len(obstacles) > 0 && l.now.Monotonic-u.at < freshReportWait:
+			return false
+		case len(obstacles) == 0 && !u.request.Upgrade.DryRun:
+			op.Raise = to
 		}
+		l.propose(op, func(ledger.Outcome) {
+			if len(obstacles) > 0 && to > l.ledger.Version() {
+				u.session.reply(u.request, &wire.Reply{Problem: wire.Denied, Detail: strings.Join(obstacles, "; ")})
+			} else {
+				u.session.reply(u.request, &wire.Reply{Overview: l.Overview()})
+			}
+		})
+		return true
 	})
 }
 
-// cannotFollow names every store, and every connected executor or signer, that is not known to have a version.
-func (l *Leader) cannotFollow(version uint8) (obstacles []string) {
+// cannotFollow names every store, and every connected executor or signer, that has not said since a time that it has a version.
+func (l *Leader) cannotFollow(version uint8, since time.Duration) (obstacles []string) {
 	names := []string{l.cfg.Name}
 	for _, view := range l.host.Stores() {
 		names = append(names, view.Member.Name)
@@ -48,7 +73,7 @@ func (l *Leader) cannotFollow(version uint8) (obstacles []string) {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		if i := slices.IndexFunc(l.reports, func(r *report) bool { return r.Name == name }); i < 0 {
+		if i := slices.IndexFunc(l.reports, func(r *report) bool { return r.Name == name }); i < 0 || l.reports[i].at <= since {
 			obstacles = append(obstacles, name+" has not been heard from")
 		} else if newest := l.reports[i].Version; newest < version {
 			obstacles = append(obstacles, fmt.Sprintf("%s runs a build of version %d", name, newest))
