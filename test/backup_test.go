@@ -1,6 +1,7 @@
 package test_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -11,11 +12,13 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 // backedUp is a cluster with a backup to a directory.
@@ -175,7 +178,9 @@ func TestEveryStoreIsDestroyedAndRestored(t *testing.T) {
 
 	b.restartBackup()
 	b.awaitBackup()
-	b.expect(true, "(series 2,", "backup", "verify", "--key-file", b.keyFile)
+	if output, err := b.command("backup", "verify", "--key-file", b.keyFile).Output(); err != nil || strings.Count(string(output), "(series 2,") != len(shards) || strings.Contains(string(output), "will ask") {
+		t.Errorf("got %v: %s", err, output)
+	}
 }
 
 func (b *backedUp) openKeys() (keys []string) {
@@ -210,4 +215,47 @@ func TestALateBackupIsNamedAndADamagedOneIsNotRestoredUnasked(t *testing.T) {
 	b.expect(false, filepath.Base(torn), "backup", "verify", "--key-file", b.keyFile)
 	b.expect(false, "--partial", restore...)
 	b.expect(true, fmt.Sprint(filepath.Base(torn), ": it is torn"), append(restore, "--partial")...)
+}
+
+func TestARestoreAsksWhereHistoriesFork(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t, devnet.Layout{Stores: 1})
+	accepted := func(key string) string {
+		b.submit(b.stopAtZero(key))
+		b.awaitBackup()
+		return b.order(key).AcceptedAt.UTC().Format(time.RFC3339)
+	}
+	restore := func(ok bool, want string, flags ...string) {
+		t.Helper()
+		b.killBackup()
+		must.Do(t, cmp.Or(b.Kill("store-1"), os.RemoveAll(b.Paths().Data("store-1"))))
+		b.expect(ok, want, append([]string{"restore", "--name", "store-1", "--key-file", b.keyFile}, flags...)...)
+	}
+	early, stale := accepted("early"), t.TempDir()
+	b.killBackup()
+	must.Do(t, os.CopyFS(stale, os.DirFS(b.target)))
+	b.restartBackup()
+	late := accepted("late")
+
+	restore(true, "accepted at "+early, "--from", stale)
+	must.Do(t, b.Restart("store-1"))
+	b.restartBackup()
+	eventually(t, "the new series has its base", func() bool {
+		output, err := b.command("backup", "verify", "--key-file", b.keyFile).Output()
+		return err == nil && strings.Contains(string(output), "reaches") && strings.Contains(string(output), "(series 2,")
+	})
+	restore(false, "2 order keys, and its newest order was accepted at "+late)
+	b.expect(false, "accepted at "+early+". It ends in a recovery", "restore", "--name", "store-1", "--key-file", b.keyFile)
+	b.expect(true, "reaches "+early, "restore", "--name", "store-1", "--key-file", b.keyFile, "--series", "2")
+}
+
+func TestARunningBackupFollowsANewKeyAndANewTarget(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t, devnet.Layout{Stores: 1})
+	b.awaitBackup()
+	b.keyFile = filepath.Join(t.TempDir(), "new-key")
+	b.expect(true, "KEEP THE EARLIER KEY", "backup", "init", "--target", b.target, "--key-file", b.keyFile)
+	b.awaitBackup()
+	editTOML(t, b.Paths().Config(), func(f *config.File) { f.Backup.Target = t.TempDir() })
+	b.awaitBackup()
 }

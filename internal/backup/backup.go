@@ -2,6 +2,7 @@
 //
 // A shard's backup is made of series. A series is one unbroken stretch of its committed log, in objects
 // of about a second each, with bases: copies of the whole state, from which that log can be replayed.
+// A label says which series each one follows, so that a restore can tell when the histories on a shelf have forked.
 // Objects are encrypted, and never changed. Their names say what they hold, so the process that writes
 // them needs neither the secret key nor any state of its own.
 //
@@ -23,28 +24,80 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 )
 
-const (
-	// logPeriod is the time between two objects of a shard's log.
-	logPeriod = time.Second
-	// upkeepPeriod is the time between two listings of the target, which find lost objects and prune old ones.
-	upkeepPeriod = 5 * time.Minute
-)
+// logPeriod is the time between two objects of a shard's log.
+const logPeriod = time.Second
 
-// Run backs up every shard until ctx ends. It outlasts any failure of the stores or of the target.
-func Run(ctx context.Context, node *config.Node, target Target, recipients []age.Recipient) error {
+// destination is where a backup goes, and who can read it.
+type destination struct {
+	Target
+	recipients []age.Recipient
+	// name changes if either does.
+	name string
+}
+
+func destinationOf(cluster *config.Cluster, paths config.Paths) (destination, error) {
+	target, err := OpenTarget(cluster.Backup.Target, paths)
+	if err != nil {
+		return destination{}, err
+	}
+	recipients, err := LoadRecipients(paths)
+	return destination{target, recipients, cluster.Backup.Target + digestOf(recipients)}, err
+}
+
+// Run backs up every shard until ctx ends. It outlasts any failure of the stores or of the target, and
+// follows changes of the target and of the recipients.
+func Run(ctx context.Context, node *config.Node, paths config.Paths) error {
+	to, err := destinationOf(node.Cluster, paths)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
 		return err
 	}
-	var writers sync.WaitGroup
-	for shard := range node.Cluster.Shards {
-		w := &writer{
-			shelf: ShelfOf(target, node.Cluster.ID, shard), recipients: recipients, stores: &linkedStores{node: node, shard: shard},
-			scratch: node.DataDir, keep: func() time.Duration { return node.Current().Backup.Keep }, log: node.Log.With("shard", shard),
+	var reloading sync.WaitGroup
+	defer reloading.Wait()
+	reloading.Go(func() {
+		node.KeepReloading(ctx, func(next *config.Cluster) error {
+			_, err := OpenTarget(next.Backup.Target, paths)
+			return err
+		})
+	})
+	host, _ := os.Hostname() // It only labels series.
+	for ctx.Err() == nil {
+		writing, stop := context.WithCancel(ctx)
+		var writers sync.WaitGroup
+		for shard := range node.Cluster.Shards {
+			w := &writer{
+				shelf: ShelfOf(to.Target, node.Cluster.ID, shard), recipients: to.recipients, stores: &linkedStores{node: node, shard: shard}, host: host,
+				scratch: node.DataDir, keep: func() time.Duration { return node.Current().Backup.Keep }, log: node.Log.With("shard", shard),
+			}
+			writers.Go(func() { w.run(writing) })
 		}
-		writers.Go(func() { w.run(ctx) })
+		to = awaitChange(ctx, node, paths, to)
+		stop()
+		writers.Wait()
 	}
-	writers.Wait()
 	return nil
+}
+
+// awaitChange returns the next destination that two reads in a row agree on, or any once ctx ends.
+func awaitChange(ctx context.Context, node *config.Node, paths config.Paths, from destination) destination {
+	for last, mistake := from.name, ""; ; {
+		select {
+		case <-time.After(config.ReloadPeriod):
+		case <-ctx.Done():
+			return from
+		}
+		to, err := destinationOf(node.Current(), paths)
+		switch {
+		case err != nil && err.Error() != mistake:
+			node.Log.Error("the backup keeps its target and its recipients", "error", err)
+		case err == nil && to.name == last && last != from.name:
+			node.Log.Info("the target or the recipients have changed")
+			return to
+		}
+		last, mistake = to.name, fmt.Sprint(err)
+	}
 }
 
 // linkedStores reaches one shard's stores over the cluster's links.

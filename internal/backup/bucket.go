@@ -65,6 +65,14 @@ func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 	return content, err
 }
 
+func (b *bucket) Size(ctx context.Context, name string) (int64, error) {
+	info, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return 0, fs.ErrNotExist
+	}
+	return info.Size, err
+}
+
 func (b *bucket) List(ctx context.Context, prefix string) (listed []Stored, err error) {
 	for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
 		if info.Err != nil {

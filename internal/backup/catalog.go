@@ -29,25 +29,33 @@ type catalog struct {
 // series lists its bases and its logs by index. Logs overlap if two processes wrote at once, or a reply was lost.
 type series struct {
 	seriesID
+	label       *label
 	bases, logs []object
 }
 
 func catalogOf(prefix string, listed []Stored) *catalog {
 	c := &catalog{}
+	byID := map[seriesID]*series{}
+	of := func(id seriesID) *series {
+		if byID[id] == nil {
+			byID[id] = &series{seriesID: id}
+			c.series = append(c.series, byID[id])
+		}
+		return byID[id]
+	}
 	slices.SortFunc(listed, func(a, b Stored) int { return cmp.Compare(a.Name, b.Name) }) // Indexes have a fixed width.
 	for _, stored := range listed {
-		switch o, ours := parseObject(prefix, stored); {
-		case ours:
-			if newest := c.newest(); newest == nil || newest.seriesID != o.series {
-				c.series = append(c.series, &series{seriesID: o.series})
-			}
-			c.newest().add(o)
-		case unfinishedName.MatchString(stored.Name):
+		if o, ok := parseObject(prefix, stored); ok {
+			of(o.series).add(o)
+		} else if l, ok := parseLabel(prefix, stored); ok {
+			of(l.series).label = &l
+		} else if unfinishedName.MatchString(stored.Name) {
 			c.unfinished = append(c.unfinished, stored)
-		default:
+		} else {
 			c.foreign = append(c.foreign, stored.Name)
 		}
 	}
+	slices.SortStableFunc(c.series, func(a, b *series) int { return cmp.Compare(a.number, b.number) })
 	return c
 }
 
@@ -122,8 +130,9 @@ func (s *series) wantsBase(written uint64) bool {
 }
 
 // expired returns what may be deleted, bases first. Age counts back from the newest object, so a backup
-// that has stopped loses nothing, and no clock but the target's matters.
-func (c *catalog) expired(keep time.Duration) (names []string) {
+// that has stopped loses nothing, and no clock but the target's matters. The bases that are always kept are
+// first those of own, since a newer series may be another writer's.
+func (c *catalog) expired(keep time.Duration, own seriesID) (names []string) {
 	var latest time.Time
 	for _, s := range c.series {
 		for _, o := range slices.Concat(s.bases, s.logs) {
@@ -134,8 +143,11 @@ func (c *catalog) expired(keep time.Duration) (names []string) {
 	}
 	young := func(o object) bool { return latest.Sub(o.Modified) < keep }
 	var logs []string
-	kept := 0
-	for _, s := range slices.Backward(c.series) {
+	kept, ownLast := 0, slices.Clone(c.series)
+	if i := slices.IndexFunc(ownLast, func(s *series) bool { return s.seriesID == own }); i >= 0 {
+		ownLast = append(slices.Delete(ownLast, i, i+1), c.series[i])
+	}
+	for _, s := range slices.Backward(ownLast) {
 		neededFrom, lives := ^uint64(0), slices.ContainsFunc(s.logs, young)
 		for i, base := range slices.Backward(s.bases) {
 			if kept < basesKept || young(base) || lives && i == len(s.bases)-1 {
@@ -149,6 +161,13 @@ func (c *catalog) expired(keep time.Duration) (names []string) {
 				logs = append(logs, log.Name)
 			}
 		}
+	}
+	// A label links the series before it with those after it, so it goes only once all before it have.
+	for _, s := range c.series {
+		if s.end() > 0 || s.label == nil || s.seriesID == own || young(object{Stored: s.label.Stored}) {
+			break
+		}
+		logs = append(logs, s.label.Name)
 	}
 	for _, stored := range c.unfinished {
 		if !young(object{Stored: stored}) {

@@ -50,6 +50,14 @@ func (d directory) Get(_ context.Context, name string) (io.ReadCloser, error) {
 	return os.Open(d.path(name))
 }
 
+func (d directory) Size(_ context.Context, name string) (int64, error) {
+	info, err := os.Stat(d.path(name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
 func (d directory) List(_ context.Context, prefix string) (listed []Stored, err error) {
 	if _, err := os.Stat(string(d)); err != nil {
 		return nil, err

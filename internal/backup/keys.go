@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"filippo.io/age"
@@ -62,35 +63,41 @@ func trimLines(text []byte) *bytes.Buffer {
 }
 
 // Init prepares a cluster's directory for backups to target. It makes the secret key, unless keyFile holds one.
-// It can be repeated.
-func Init(ctx context.Context, configFile, target, keyFile string) error {
+// It can be repeated. sole means that no other key has been in use, as far as the recipients and the target show.
+func Init(ctx context.Context, configFile, target, keyFile string) (sole bool, err error) {
 	paths := config.PathsOf(configFile)
 	text, cluster, err := withTarget(configFile, target)
 	if err != nil {
-		return err
+		return false, err
 	}
 	opened, err := OpenTarget(target, paths)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if within(keyFile, string(paths)) {
-		return errors.New("the secret key must not be in the cluster's directory, which is copied to hosts and lost with them")
+		return false, errors.New("the secret key must not be in the cluster's directory, which is copied to hosts and lost with them")
 	}
 	if dir, local := opened.(directory); local {
 		if within(keyFile, string(dir)) || within(string(paths), string(dir)) {
-			return errors.New("neither the secret key nor the cluster's directory may be inside the target: whoever got the backup could read or forge it")
+			return false, errors.New("neither the secret key nor the cluster's directory may be inside the target: whoever got the backup could read or forge it")
 		}
 		if err := os.MkdirAll(string(dir), 0o700); err != nil {
-			return err
+			return false, err
 		}
 	}
-	if _, err := ShelfOf(opened, cluster.ID, 0).catalog(ctx); err != nil {
-		return err
+	found, err := ShelfOf(opened, cluster.ID, 0).catalog(ctx)
+	if err != nil {
+		return false, err
 	}
 	if err := writeKeys(paths, keyFile); err != nil {
-		return err
+		return false, err
 	}
-	return textfile.Replace(configFile, text)
+	recipients, err := LoadRecipients(paths)
+	if err != nil {
+		return false, err
+	}
+	otherKey := func(s *series) bool { return s.label == nil || s.label.keys != digestOf(recipients) }
+	return len(recipients) == 1 && !slices.ContainsFunc(found.series, otherKey), textfile.Replace(configFile, text)
 }
 
 // withTarget returns the configuration with a [backup] table. It keeps the comments and the layout.

@@ -54,7 +54,7 @@ func (l *Lag) Sample(commit uint64, configured bool, now time.Duration) {
 func (l *Lag) hear(p progress, store Standing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.expected, l.progress.Trouble = true, p.Trouble
+	l.expected, l.progress.Trouble, l.progress.Broken = true, p.Trouble, p.Broken
 	// Otherwise the backup holds another history than this store's, or this store is behind.
 	if p.Generation == store.Generation && p.Saved <= store.Commit {
 		l.progress = p
@@ -72,15 +72,17 @@ func (l *Lag) Behind() (lag time.Duration, expected bool) {
 	return lag, l.expected
 }
 
-// Warnings returns a warning if the backup is late.
+// Warnings returns a warning if the backup is late, or broken.
 func (l *Lag) Warnings(shard int) []wire.Warning {
-	lag, _ := l.Behind()
-	if lag < lateAfter {
-		return nil
-	}
+	lag, expected := l.Behind()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	detail := fmt.Sprintf("the backup of shard %d is at least %s behind", shard, lag.Round(time.Second))
+	if l.progress.Broken && expected {
+		detail = fmt.Sprintf("the target has lost part of the backup of shard %d, which cannot be restored in full until that is mended", shard)
+	} else if lag < lateAfter {
+		return nil
+	}
 	if l.progress.Trouble != "" {
 		detail += "; it last said: " + l.progress.Trouble
 	}

@@ -24,14 +24,27 @@ type object struct {
 	sum uint64
 }
 
-const forkedMark = "-forked"
+const (
+	forkedMark = "-forked"
+	seriesName = `series-(\d+)-generation-(\d+)(` + forkedMark + `)?`
+)
+
+func (s seriesID) String() string {
+	name := fmt.Sprintf("series-%06d-generation-%d", s.number, s.generation)
+	if s.forked {
+		name += forkedMark
+	}
+	return name
+}
+
+// parseSeries reads the submatches of a name that starts with seriesName.
+func parseSeries(parts []string) seriesID {
+	return seriesID{decimal(parts[1]), decimal(parts[2]), parts[3] != ""}
+}
 
 // named returns the object with its name, under a shelf's prefix.
 func (o object) named(prefix string) object {
-	o.Name = fmt.Sprintf("%sseries-%06d-generation-%d", prefix, o.series.number, o.series.generation)
-	if o.series.forked {
-		o.Name += forkedMark
-	}
+	o.Name = prefix + o.series.String()
 	if o.base {
 		o.Name += fmt.Sprintf("/base-%015d.age", o.last)
 	} else {
@@ -41,9 +54,9 @@ func (o object) named(prefix string) object {
 }
 
 var (
-	objectName = regexp.MustCompile(`series-(\d+)-generation-(\d+)(` + forkedMark + `)?/(?:base-(\d+)|log-(\d+)-(\d+)-([0-9a-f]+))\.age$`)
+	objectName = regexp.MustCompile(seriesName + `/(?:base-(\d+)|log-(\d+)-(\d+)-([0-9a-f]+))\.age$`)
 	// unfinishedName is that of a file which a directory's Put has not yet renamed.
-	unfinishedName = regexp.MustCompile(`/\.(base|log)-[-0-9a-f]+\.age\d+$`)
+	unfinishedName = regexp.MustCompile(`/\.((base|log)-[-0-9a-f]+\.age|series-[-.\w]+)\d+$`)
 )
 
 // parseObject accepts only a name that named would give.
@@ -52,13 +65,7 @@ func parseObject(prefix string, stored Stored) (o object, ok bool) {
 	if parts == nil {
 		return o, false
 	}
-	number := func(text string, base int) uint64 {
-		n, _ := strconv.ParseUint(text, base, 64) // The comparison below fails if this did.
-		return n
-	}
-	o = object{
-		Stored: stored, series: seriesID{number(parts[1], 10), number(parts[2], 10), parts[3] != ""},
-		base: parts[4] != "", first: number(parts[5], 10), last: number(parts[4]+parts[6], 10), sum: number(parts[7], 16),
-	}
+	sum, _ := strconv.ParseUint(parts[7], 16, 64) // The comparison below fails if this did.
+	o = object{Stored: stored, series: parseSeries(parts), base: parts[4] != "", first: decimal(parts[5]), last: decimal(parts[4] + parts[6]), sum: sum}
 	return o, o.first <= o.last && o.named(prefix).Name == stored.Name
 }

@@ -35,6 +35,8 @@ type progress struct {
 	Generation, Saved uint64
 	// Trouble is why it does not reach further, if it knows.
 	Trouble string
+	// Broken means that the target has lost some of what was reported as saved.
+	Broken bool
 }
 
 // Standing is where a store stands.
@@ -45,6 +47,8 @@ type Standing struct {
 	Generation uint64
 	Commit     uint64
 	Leading    bool
+	// Origin is where in a backup the shard was last restored from, or zero.
+	Origin Point
 }
 
 type answer struct {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"filippo.io/age"
 
@@ -37,13 +36,15 @@ type Sink interface {
 type Reading struct {
 	Shelf Shelf
 	Keys  []age.Identity
-	// Series is the number of the series to read, or 0 for the newest.
-	Series uint64
+	// Series names the series to read. Without it, a backup with several histories gives a *ForkError.
+	Series string
 }
 
 // Reached says how far a backup could be read.
 type Reached struct {
-	Series uint64
+	Series string
+	// From is the place that was reached, which the series of a restored shard names as its parent.
+	From Point
 	// Generation is the highest on the shelf.
 	Generation uint64
 	// Base is the index of the base that was read, and At the last entry. Its term is 0 if the log adds nothing to the base.
@@ -66,7 +67,7 @@ func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", r.Shelf.prefix, err)
 	}
-	reached := &Reached{Series: chosen.number, Foreign: found.foreign}
+	reached := &Reached{Series: found.nameOf(chosen), Foreign: found.foreign}
 	for _, s := range found.series {
 		reached.Generation = max(reached.Generation, s.generation)
 	}
@@ -77,37 +78,13 @@ func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
 		return nil, err
 	}
 	reached.Time = r.timeAt(ctx, chosen, reached.At.Index)
-	if newest := found.newest(); r.Series == 0 && newest != chosen {
-		reached.Damage = append(reached.Damage, fmt.Sprintf("series %d is newer, but its base is missing or was never finished", newest.number))
+	reached.From = Point{chosen.number, chosen.generation, reached.At.Index}
+	if _, unfinished := found.histories(); r.Series == "" && len(unfinished) > 0 && unfinished[0].number > chosen.number {
+		reached.Damage = append(reached.Damage, fmt.Sprintf("series %d is newer, but its base is missing or was never finished", unfinished[0].number))
 	} else if reached.At.Index == chosen.end() {
 		return reached, nil
 	}
 	return reached, ErrDamaged
-}
-
-// choose leaves it to a person to decide between two histories.
-func (c *catalog) choose(number uint64) (*series, error) {
-	whole := slices.DeleteFunc(slices.Clone(c.series), func(s *series) bool { return len(s.bases) == 0 })
-	if len(whole) == 0 {
-		return nil, errors.New("the target holds no base here; check the target, and the id in cluster.toml")
-	}
-	var list strings.Builder
-	for _, s := range whole {
-		if s.number == number {
-			return s, nil
-		}
-		fmt.Fprintf(&list, "\n  series %d reaches index %d, and was last written at %s", s.number, s.end(), s.tip().Modified.UTC().Format(time.RFC3339))
-	}
-	if number != 0 {
-		return nil, fmt.Errorf("there is no series %d with a base. There are:%s", number, &list)
-	}
-	newest := whole[len(whole)-1]
-	for _, s := range c.series {
-		if s.forked && s.generation == newest.generation && whole[0].number < s.number && s.number <= newest.number {
-			return nil, fmt.Errorf("the stores went back in time before series %d, which lacks what they lost then. Choose one with --series:%s", s.number, &list)
-		}
-	}
-	return newest, nil
 }
 
 func (r Reading) readBase(ctx context.Context, s *series, sink Sink, reached *Reached) error {
@@ -125,7 +102,7 @@ func (r Reading) readBase(ctx context.Context, s *series, sink Sink, reached *Re
 		reached.Damage = append(reached.Damage, damage.Error())
 	}
 	if !opened {
-		return fmt.Errorf("the key does not open this backup: give the file that `kestrel backup init` wrote for it (%s)", reached.Damage[0])
+		return fmt.Errorf("the key does not open this backup: give the file that `kestrel backup init` wrote for it, which after a change of key may be the one before (%s)", reached.Damage[0])
 	}
 	return fmt.Errorf("series %d has no sound base; --series chooses an older one, if there is any:\n  %s", s.number, strings.Join(reached.Damage, "\n  "))
 }

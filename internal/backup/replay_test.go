@@ -58,7 +58,7 @@ func TestANewerSeriesWithoutABaseIsNotPassedOverSilently(t *testing.T) {
 	r.shard.generation++
 	r.seconds(2)
 	must.Do(t, os.Remove(dir.path(r.catalog().newest().bases[0].Name)))
-	if _, reached, err := r.read(0); !errors.Is(err, ErrDamaged) || reached.Series != 1 || reached.Generation != 2 {
+	if _, reached, err := r.read(0); !errors.Is(err, ErrDamaged) || reached.Series != "1" || reached.Generation != 2 {
 		t.Errorf("got %+v, %v", reached, err)
 	}
 }
@@ -102,6 +102,9 @@ func TestAnObjectStore(t *testing.T) {
 		t.Errorf("left %+v", r.catalog().newest())
 	}
 	if _, err := target.Get(t.Context(), "absent"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("got %v", err)
+	}
+	if _, err := target.Size(t.Context(), "absent"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -25,6 +25,7 @@ import (
 type shard struct {
 	mu         sync.Mutex
 	generation uint64
+	origin     Point
 	log        []replica.Entry
 	// compacted entries can no longer be read, and down stores do not answer.
 	compacted uint64
@@ -48,7 +49,7 @@ func (s *shard) ask(_ context.Context, name string, r request, use func(answer, 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	commit := uint64(len(s.log))
-	a := answer{Standing: Standing{Generation: s.generation, Commit: commit, Leading: name == s.leader}}
+	a := answer{Standing: Standing{Generation: s.generation, Commit: commit, Leading: name == s.leader, Origin: s.origin}}
 	var rest []byte
 	switch {
 	case s.down[name]:
@@ -111,12 +112,11 @@ func inDirectory(t *testing.T) (*rig, directory) {
 func (r *rig) shelf() Shelf { return ShelfOf(r.target, "test", 0) }
 
 func (r *rig) restart() {
-	r.upkeep = &upkeep{listedAt: time.Now().Add(time.Hour), writer: &writer{
-		shelf: r.shelf(), recipients: []age.Recipient{r.key.Recipient()}, stores: r.shard, scratch: r.TempDir(),
+	r.upkeep = &upkeep{listAt: time.Now().Add(time.Hour), writer: &writer{
+		shelf: r.shelf(), recipients: []age.Recipient{r.key.Recipient()}, stores: r.shard, host: "a host", scratch: r.TempDir(),
 		keep: func() time.Duration { return r.keep }, log: slog.New(slog.NewTextHandler(&r.logged, nil)),
 	}}
 	r.Cleanup(r.upkeep.dropBase)
-	must.Do(r, r.upkeep.resume(r.Context()))
 }
 
 func (r *rig) commit(count int) {
@@ -134,7 +134,10 @@ func (r *rig) second() error {
 		_ = r.shard.ask(r.Context(), name, request{}, func(a answer, _ io.Reader) error { heard = append(heard, polled{name, a.Standing}); return nil })
 	}
 	r.upkeep.survey.take(heard, r.upkeep.tip.last)
-	_, err := r.upkeep.advance(r.Context())
+	again, err := true, error(nil)
+	for again {
+		again, err = r.upkeep.advance(r.Context())
+	}
 	return errors.Join(err, r.upkeep.step(r.Context()))
 }
 
@@ -151,7 +154,23 @@ func (r *rig) base() {
 	must.Do(r, u.writeBase(r.Context(), u.series, u.tip.last, u.survey.ranked))
 }
 
-func (r *rig) inspect() { must.Do(r, r.upkeep.inspect(r.Context(), r.upkeep.series)) }
+func (r *rig) inspect() {
+	if u := r.upkeep; u.series != nil {
+		must.Do(r, u.inspect(r.Context(), u.series))
+		u.listAt = time.Now().Add(time.Hour)
+	}
+}
+
+// restoredAt returns the rig of a cluster that was restored from the newest series, as it was at an index.
+func (r *rig) restoredAt(index, generation uint64) *rig {
+	s := r.upkeep.series
+	other := newRig(r.T, r.target.Target)
+	other.key, other.commits = r.key, int(generation)*1000
+	other.shard.generation, other.shard.origin = generation, Point{s.number, s.generation, index}
+	other.shard.log, other.shard.compacted = slices.Clone(r.shard.log[:index]), index
+	other.restart()
+	return other
+}
 
 func (r *rig) catalog() *catalog { return must.Get(r.shelf().catalog(r.Context())) }
 
@@ -171,7 +190,7 @@ func (s *textSink) Apply(_ uint64, entries []replica.Entry) error {
 
 func (r *rig) read(series uint64) (string, *Reached, error) {
 	var sink textSink
-	reached, err := Reading{Shelf: r.shelf(), Keys: []age.Identity{r.key}, Series: series}.Replay(r.Context(), &sink)
+	reached, err := Reading{Shelf: r.shelf(), Keys: []age.Identity{r.key}, Series: strings.TrimLeft(fmt.Sprint(series), "0")}.Replay(r.Context(), &sink)
 	return string(sink.text), reached, err
 }
 
@@ -180,7 +199,7 @@ func (r *rig) expectWhole(series uint64) *Reached {
 	r.Helper()
 	end := uint64(len(r.shard.log))
 	text, reached, err := r.read(0)
-	if err != nil || text != r.shard.state(end) || reached.At.Index != end || reached.Series != series {
+	if err != nil || text != r.shard.state(end) || reached.At.Index != end || reached.From.Series != series {
 		r.Fatalf("want series %d up to %d; got %+v, %v, with %q", series, end, reached, err, text)
 	}
 	if p := r.upkeep.progress(); p.Saved != end || p.Generation != r.shard.generation {

@@ -18,6 +18,8 @@ type Target interface {
 	Put(ctx context.Context, name string, content *io.SectionReader) error
 	// Get returns fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
+	// Size returns fs.ErrNotExist likewise.
+	Size(ctx context.Context, name string) (int64, error)
 	// List returns every object under a prefix that ends in a slash.
 	List(ctx context.Context, prefix string) ([]Stored, error)
 	Delete(ctx context.Context, name string) error

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"slices"
 	"time"
@@ -16,6 +17,10 @@ const (
 	// restFactor is how many times as long as a failed read of a base a store is left alone. The
 	// failure may last, as a full disk does, and each read is of the whole state.
 	restFactor = 4
+	// A listing finds lost objects and prunes old ones. It costs by the object, so a large shelf gets fewer.
+	listPeriod          = 5 * time.Second
+	listPeriodPerObject = time.Millisecond
+	maxListPeriod       = 5 * time.Minute
 	// deleteTimeout bounds one deletion.
 	deleteTimeout = 30 * time.Second
 )
@@ -30,8 +35,11 @@ type spooled struct {
 // upkeep is the state of the goroutine that writes bases, and checks and prunes the shelf.
 type upkeep struct {
 	*writer
-	base     *spooled
-	listedAt time.Time
+	base *spooled
+	// listAt is when the shelf is next listed.
+	listAt time.Time
+	// foreign are the foreign objects that have been reported.
+	foreign []string
 }
 
 func (w *writer) keepUp(ctx context.Context) {
@@ -43,16 +51,33 @@ func (w *writer) keepUp(ctx context.Context) {
 func (u *upkeep) step(ctx context.Context) error {
 	u.mu.Lock()
 	current, written, sources := u.series, u.tip.last, u.survey.ranked
-	wanted := written > 0 && current.wantsBase(written)
-	u.mu.Unlock()
-	switch {
-	case wanted:
-		return u.writeBase(ctx, current, written, sources)
-	case time.Since(u.listedAt) >= upkeepPeriod:
-		u.listedAt = time.Now()
-		return u.inspect(ctx, current)
+	if current == nil || written == 0 {
+		u.mu.Unlock()
+		return nil
 	}
-	return nil
+	wanted, chain := current.wantsBase(written), current.chain()
+	u.mu.Unlock()
+	if err := u.present(ctx, current); err != nil {
+		return err
+	}
+	if wanted {
+		return u.writeBase(ctx, current, written, sources)
+	}
+	// Between listings, the two ends of what a restore would read are looked at.
+	looking, cancel := context.WithTimeout(ctx, putTimeout)
+	defer cancel()
+	harmed := slices.ContainsFunc([]object{chain[0], chain[len(chain)-1]}, func(o object) bool {
+		size, err := u.shelf.Size(looking, o.Name)
+		return errors.Is(err, fs.ErrNotExist) || err == nil && size != o.Size
+	})
+	u.mu.Lock()
+	due := harmed || u.recheck || time.Now().After(u.listAt)
+	u.recheck = false
+	u.mu.Unlock()
+	if !due {
+		return nil
+	}
+	return u.inspect(ctx, current)
 }
 
 func (u *upkeep) dropBase() {
@@ -123,15 +148,22 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 	u.mu.Lock()
 	needed := current.chain()
 	u.mu.Unlock()
-	listing, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	found, err := u.shelf.catalog(listing)
+	u.listAt = time.Now().Add(listPeriod)
+	found, err := u.list(ctx)
 	if err != nil {
 		return err
 	}
-	for _, name := range found.foreign {
-		u.log.Warn("the target holds a foreign object, which is left alone", "object", name)
+	count := 0
+	for _, s := range found.series {
+		count += len(s.logs)
 	}
+	u.listAt = time.Now().Add(min(listPeriod+time.Duration(count)*listPeriodPerObject, maxListPeriod))
+	for _, name := range found.foreign {
+		if !slices.Contains(u.foreign, name) {
+			u.log.Warn("the target holds a foreign object, which is left alone", "object", name)
+		}
+	}
+	u.foreign = found.foreign
 	if lost := u.lost(needed, found); len(lost) > 0 || len(needed) == 0 {
 		u.mu.Lock()
 		defer u.mu.Unlock()
@@ -141,7 +173,7 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 		}
 		return nil
 	}
-	for _, name := range found.expired(u.keep()) {
+	for _, name := range found.expired(u.keep(), current.seriesID) {
 		deleting, cancel := context.WithTimeout(ctx, deleteTimeout)
 		err := u.shelf.Delete(deleting, name)
 		if cancel(); err != nil {

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +29,10 @@ const (
 )
 
 var (
-	errCompacted = errors.New("the stores' logs have moved on past the backup's end")
-	errForked    = errors.New("the stores have lost entries that the backup holds")
+	errCompacted  = errors.New("the stores' logs have moved on past the backup's end")
+	errForked     = errors.New("the stores have lost entries that the backup holds")
+	errGeneration = errors.New("the target has none of the stores' generation")
+	errKeys       = errors.New("the last one is not known to be encrypted to the present keys")
 )
 
 // writer backs up one shard. One goroutine follows the log, and another does the upkeep, which may take long.
@@ -36,6 +40,7 @@ type writer struct {
 	shelf      Shelf
 	recipients []age.Recipient
 	stores     stores
+	host       string
 	// scratch is a directory for a base on its way to the target.
 	scratch string
 	keep    func() time.Duration
@@ -48,6 +53,10 @@ type writer struct {
 	// series is the one being written, and tip the end of its log, even if the target has since lost that.
 	series *series
 	tip    object
+	// saved is the furthest that the series has been reported to reach.
+	saved uint64
+	// absent means that the target lacks the whole series. recheck, which outlasts that, has the upkeep list it.
+	absent, recheck bool
 	// troubles holds why the log's and the upkeep's last step failed.
 	troubles [2]string
 }
@@ -56,14 +65,10 @@ func (w *writer) run(ctx context.Context) {
 	defer w.polls.Wait()
 	var upkeep sync.WaitGroup
 	defer upkeep.Wait()
+	upkeep.Go(func() { w.keepUp(ctx) })
+	w.poll(ctx)
 	w.repeat(ctx, 0, func() (again bool, err error) {
 		defer w.poll(ctx)
-		if w.series == nil {
-			if err = w.resume(ctx); err == nil {
-				upkeep.Go(func() { w.keepUp(ctx) })
-			}
-			return err == nil, err
-		}
 		return w.advance(ctx)
 	})
 }
@@ -97,20 +102,77 @@ func (w *writer) repeat(ctx context.Context, task int, step func() (again bool, 
 	}
 }
 
-// resume finds where an earlier process stopped.
-func (w *writer) resume(ctx context.Context) error {
+// attach finds the series of a store's generation, or begins one. Other series on the shelf may be newer, and
+// be those of a copy of the cluster.
+func (w *writer) attach(ctx context.Context, store polled) (again bool, err error) {
+	found, err := w.list(ctx)
+	if err != nil {
+		return false, err
+	}
+	var own *series
+	parent := store.Origin
+	for _, s := range slices.Backward(found.series) {
+		tip := s.tip()
+		if tip.last == 0 {
+			continue
+		}
+		entries, err := w.fetch(ctx, store.Generation, tip.last)
+		if err != nil && !errors.Is(err, errCompacted) {
+			return false, err
+		}
+		goesOn := len(entries) > 0 && sumOf(entries[0]) == tip.sum
+		if s.generation == store.Generation && (goesOn || own == nil) {
+			own = s
+		}
+		if goesOn {
+			parent = Point{s.number, s.generation, max(store.Commit, s.end())}
+			break
+		}
+	}
+	if own == nil {
+		return w.begin(ctx, found, store, parent, errGeneration)
+	}
+	w.follow(own)
+	w.log.Info("backing up", "series", own.number, "reaches", own.reach())
+	return true, nil
+}
+
+func (w *writer) list(ctx context.Context) (*catalog, error) {
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
-	found, err := w.shelf.catalog(ctx)
-	if err != nil {
-		return err
+	return w.shelf.catalog(ctx)
+}
+
+func (w *writer) follow(s *series) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.series, w.tip, w.saved, w.absent = s, s.tip(), 0, false
+}
+
+// present returns an error if the target lacks a series' label and its base, as a mount point does without its volume.
+// What is written there would be hidden when the volume came back.
+func (w *writer) present(ctx context.Context, s *series) error {
+	if s.label == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, putTimeout)
+	defer cancel()
+	w.mu.Lock()
+	bases := slices.Clone(s.bases)
+	w.mu.Unlock()
+	_, err := w.shelf.Size(ctx, s.label.Name)
+	if errors.Is(err, fs.ErrNotExist) && len(bases) > 0 {
+		if _, err = w.shelf.Size(ctx, bases[len(bases)-1].Name); err == nil {
+			err = w.shelf.putLabel(ctx, *s.label)
+		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.series = cmp.Or(found.newest(), &series{})
-	w.tip = w.series.tip()
-	w.log.Info("backing up", "series", w.series.number, "reaches", w.series.reach())
-	return nil
+	if w.absent = errors.Is(err, fs.ErrNotExist); w.absent {
+		w.recheck = true
+		return fmt.Errorf("series %d has gone from the target: mount it again, or if it was emptied, restart the backup: %w", s.number, err)
+	}
+	return err
 }
 
 // poll tells every store how far the backup reaches, and learns where they stand.
@@ -151,6 +213,8 @@ func (w *writer) progress() progress {
 	p := progress{Trouble: cmp.Or(w.troubles[:]...)}
 	if w.series != nil {
 		p.Generation, p.Saved = w.series.generation, w.series.reach()
+		w.saved = max(w.saved, p.Saved)
+		p.Broken = w.absent || p.Saved < w.saved
 	}
 	return p
 }
@@ -160,43 +224,55 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	if len(w.survey.ranked) == 0 {
 		return false, errors.New("no store of the shard answers and has passed its restart gate; --log-level debug says why")
 	}
-	best, id := w.survey.ranked[0], w.series.seriesID
-	var entries []replica.Entry
-	switch {
-	case best.Generation < id.generation:
-		return false, fmt.Errorf("the stores are of generation %d, older than the backup's %d: restore them, or choose a new target", best.Generation, id.generation)
-	case best.Generation > id.generation || w.tip.last == 0:
-		return w.begin(ctx, best, nil)
-	case w.survey.wentBack():
-		err = errForked
-	default:
-		entries, err = w.fetch(ctx, id.generation, w.tip.last)
+	best := w.survey.ranked[0]
+	if w.series == nil || w.series.generation != best.Generation {
+		return w.attach(ctx, best)
 	}
-	if len(entries) > 0 && sumOf(entries[0]) != w.tip.sum {
-		err = errForked
-	}
-	switch {
-	case errors.Is(err, errForked) || errors.Is(err, errCompacted):
-		return w.begin(ctx, best, err)
-	case err != nil || len(entries) < 2:
+	if err := w.present(ctx, w.series); err != nil {
 		return false, err
 	}
-	return w.put(ctx, w.series, entries[1:])
+	entries, err := w.fetch(ctx, best.Generation, cmp.Or(w.tip.last, best.Commit, 1))
+	parent := Point{w.series.number, w.series.generation, best.Commit}
+	switch {
+	case w.tip.last == 0 && len(entries) > 0:
+		return w.put(ctx, w.series, entries)
+	case w.tip.last == 0:
+		return false, err
+	case w.survey.wentBack() || len(entries) > 0 && sumOf(entries[0]) != w.tip.sum:
+		err, parent = errForked, Point{}
+	case errors.Is(err, errCompacted):
+	case len(entries) == 0:
+		return false, err
+	case w.series.label == nil || w.series.label.keys != digestOf(w.recipients):
+		err, parent.Index = errKeys, max(parent.Index, w.series.end())
+	case len(entries) == 1:
+		return false, nil
+	default:
+		return w.put(ctx, w.series, entries[1:])
+	}
+	found, listErr := w.list(ctx)
+	if listErr != nil {
+		return false, listErr
+	}
+	return w.begin(ctx, found, best, parent, err)
 }
 
-// begin starts a series at a store's newest commit. The upkeep gives it a base.
-func (w *writer) begin(ctx context.Context, store polled, why error) (again bool, err error) {
-	entries, err := w.fetch(ctx, store.Generation, max(store.Commit, 1))
-	if err != nil || len(entries) == 0 {
+// begin claims a new series. Its log starts at a store's newest commit, and the upkeep then gives it a base.
+func (w *writer) begin(ctx context.Context, found *catalog, store polled, parent Point, why error) (again bool, err error) {
+	id := seriesID{cmp.Or(found.newest(), &series{}).number + 1, store.Generation, errors.Is(why, errForked)}
+	l := label{series: id, parent: parent, keys: digestOf(w.recipients), writer: writerName(w.host)}.named(w.shelf.prefix)
+	ctx, cancel := context.WithTimeout(ctx, putTimeout)
+	defer cancel()
+	if err := w.shelf.claim(ctx, l); err != nil {
 		return false, err
 	}
-	next := &series{seriesID: seriesID{w.series.number + 1, store.Generation, errors.Is(why, errForked)}}
-	if again, err = w.put(ctx, next, entries); err == nil && why != nil {
-		w.log.Warn("a new series begins", "series", next.number, "cause", why)
-	} else if err == nil {
-		w.log.Info("a new series begins", "series", next.number, "generation", next.generation)
+	level := slog.LevelInfo
+	if id.forked || errors.Is(why, errCompacted) {
+		level = slog.LevelWarn
 	}
-	return again, err
+	w.log.Log(ctx, level, "a new series begins", "series", id.number, "generation", id.generation, "cause", why)
+	w.follow(&series{seriesID: id, label: &l})
+	return true, nil
 }
 
 // fetch returns entries from the best store that has them. The error is errCompacted only if none has.
@@ -241,6 +317,6 @@ func (w *writer) put(ctx context.Context, to *series, entries []replica.Entry) (
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	to.add(o)
-	w.series, w.tip = to, o
+	w.tip = o
 	return len(content) > maxLogBytes/2, nil
 }

@@ -55,21 +55,6 @@ func TestALogThatHasMovedOnBeginsANewSeries(t *testing.T) {
 	r.expectWhole(2)
 }
 
-func TestAnOlderGenerationIsNeverBackedUp(t *testing.T) {
-	r, _ := inDirectory(t)
-	r.seconds(2)
-	r.shard.generation = 7
-	r.seconds(2)
-	if reached := r.expectWhole(2); reached.Generation != 7 {
-		t.Errorf("got %+v", reached)
-	}
-	r.shard.generation = 1
-	r.restart()
-	if expectText(t, r.second(), "older than the backup's 7"); len(r.catalog().series) != 2 {
-		t.Error("it began a series")
-	}
-}
-
 func TestStoresThatWentBackDoNotReplaceTheBackupSilently(t *testing.T) {
 	for name, since := range map[string]int{"still behind": 0, "already past its end": 100} {
 		t.Run(name, func(t *testing.T) {
@@ -156,7 +141,7 @@ func TestAgeCountsFromTheNewestObject(t *testing.T) {
 	add(3, 8, true, 10)
 	add(3, 9, true, 10)
 	want := []string{listed[0].Name, listed[1].Name}
-	if got := catalogOf("", listed).expired(72 * time.Hour); !slices.Equal(got, want) {
+	if got := catalogOf("", listed).expired(72*time.Hour, seriesID{}); !slices.Equal(got, want) {
 		t.Errorf("it would delete %q", got)
 	}
 }

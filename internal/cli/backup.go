@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"os"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/alecthomas/kong"
@@ -16,6 +15,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/backup"
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 type backupCmd struct {
@@ -38,21 +38,7 @@ func (c *backupRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	node.DataDir = cmp.Or(c.DataDir, node.DataDir)
-	paths := config.PathsOf(c.Config)
-	target, err := backup.OpenTarget(node.Cluster.Backup.Target, paths)
-	if err != nil {
-		return err
-	}
-	recipients, err := backup.LoadRecipients(paths)
-	if err != nil {
-		return err
-	}
-	var reloading sync.WaitGroup
-	defer reloading.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	reloading.Go(func() { node.KeepReloading(ctx, nil) })
-	return backup.Run(ctx, node, target, recipients)
+	return backup.Run(ctx, node, config.PathsOf(c.Config))
 }
 
 type backupInitCmd struct {
@@ -63,7 +49,8 @@ type backupInitCmd struct {
 
 func (c *backupInitCmd) Run(ctx context.Context) error {
 	target, paths := asTarget(c.Target), config.PathsOf(c.Config)
-	if err := backup.Init(ctx, c.Config, target, c.KeyFile); err != nil {
+	sole, err := backup.Init(ctx, c.Config, target, c.KeyFile)
+	if err != nil {
 		return err
 	}
 	credential := paths.Credential(config.BackupIdentity)
@@ -72,9 +59,15 @@ func (c *backupInitCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	fmt.Printf("Only the key in %s opens the backups. Keep it away from the cluster and from the target, with a copy of %s.\n"+
-		"Copy %[2]s to every host. Give %s and %s to the host that will run `kestrel backup`.\n",
-		c.KeyFile, c.Config, credential, backup.RecipientsFile(paths))
+	if sole {
+		fmt.Printf("Only the key in %s opens the backups.\n", c.KeyFile)
+	} else {
+		fmt.Printf("The key in %s opens what is written once the backup's host has the new %s, starting with a full copy.\n"+
+			"KEEP THE EARLIER KEY until `kestrel backup verify` passes with this one alone, and for as long as you may want an earlier series.\n",
+			c.KeyFile, backup.RecipientsFile(paths))
+	}
+	fmt.Printf("Keep the key away from the cluster and from the target, with a copy of %s.\n"+
+		"Copy %[1]s to every host. Give %s and %s to the host that will run `kestreld backup`.\n", c.Config, credential, backup.RecipientsFile(paths))
 	return nil
 }
 
@@ -90,7 +83,7 @@ func asTarget(text string) string {
 type readingFlags struct {
 	KeyFile string `required:"" type:"path" placeholder:"FILE" help:"The secret key that 'kestrel backup init' wrote."`
 	From    string `placeholder:"DIR|URL" help:"Where the backup is (default: the target in the configuration)."`
-	Series  uint64 `placeholder:"N" help:"Read this series of the backup (default: the newest)."`
+	Series  string `placeholder:"N" help:"Read this series of the backup. It is needed where histories fork."`
 }
 
 func (f *readingFlags) reading(configFile string, cluster *config.Cluster, shard int) (backup.Reading, error) {
@@ -106,11 +99,14 @@ func printReached(shard int, reached *backup.Reached) {
 	for _, damage := range reached.Damage {
 		fmt.Printf("DAMAGED: %s\n", tables.Escape(damage))
 	}
-	when := "an unknown time"
-	if reached.Time != 0 {
-		when = reached.Time.Std().UTC().Format(time.RFC3339)
+	fmt.Printf("The backup of shard %d reaches %s (series %s, log index %d).\n", shard, when(reached.Time), reached.Series, reached.At.Index)
+}
+
+func when(t order.Time) string {
+	if t == 0 {
+		return "an unknown time"
 	}
-	fmt.Printf("The backup of shard %d reaches %s (series %d, log index %d).\n", shard, when, reached.Series, reached.At.Index)
+	return t.Std().UTC().Format(time.RFC3339)
 }
 
 type backupVerifyCmd struct {
@@ -129,15 +125,27 @@ func (c *backupVerifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		reached, err := reading.Replay(ctx, backup.Discard{})
-		if reached != nil {
-			if printReached(shard, reached); len(reached.Damage) > 0 {
-				err = backup.ErrDamaged
-			}
-		}
-		if err != nil {
+		if err := verify(ctx, shard, reading); err != nil {
 			failures = append(failures, fmt.Errorf("shard %d: %w", shard, err))
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// verify reads every history, since a restore may be asked for any.
+func verify(ctx context.Context, shard int, reading backup.Reading) error {
+	reached, err := reading.Replay(ctx, backup.Discard{})
+	if fork, ok := errors.AsType[*backup.ForkError](err); ok {
+		fmt.Printf("A restore of shard %d will ask, because %v\n", shard, fork)
+		err = nil
+		for _, history := range fork.Histories {
+			reading.Series = history.Series
+			err = errors.Join(err, verify(ctx, shard, reading))
+		}
+	} else if reached != nil {
+		if printReached(shard, reached); len(reached.Damage) > 0 {
+			err = backup.ErrDamaged
+		}
+	}
+	return err
 }

@@ -24,7 +24,7 @@ func (s *store) Standing() backup.Standing {
 	status := s.replica.Status()
 	standing := backup.Standing{Cluster: s.node.Cluster.ID, Shard: s.shard, Commit: status.Commit, Leading: status.Leader == s.node.Name}
 	if status.Gate == replica.GateOpen {
-		standing.Generation = status.Generation
+		standing.Generation, standing.Origin = status.Generation, *s.saver.origin.Load()
 	}
 	return standing
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"archive/tar"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-perps/kestrel/internal/backup"
@@ -30,12 +32,30 @@ type Restored struct {
 	// NewGeneration is the one that the store begins.
 	NewGeneration uint64
 	Keys          uint64
+	// NewestOrder is when the last of its clients' orders was accepted. Recovering means that it has itself lost later ones.
+	NewestOrder order.Time
+	Recovering  bool
+}
+
+// readOrigin returns where in a backup the state was last restored from. That reaches the shard's other stores in
+// their copy of the state, and lets the backup name the parent of its next series.
+func readOrigin(d *disk) *backup.Point {
+	origin := new(backup.Point)
+	_ = json.Unmarshal(d.Get(ledger.OriginKey), origin) // Without one it stays zero.
+	return origin
+}
+
+// Preview says what a restore would give, as far as the backup is sound, and keeps nothing.
+func Preview(ctx context.Context, node *config.Node, from backup.Reading) (*Restored, error) {
+	r := newRebuilder(node)
+	defer r.clear()
+	return r.rebuild(ctx, from, true)
 }
 
 // Restore rebuilds one store in its empty data directory. The store begins a new generation with a recovery,
 // and the shard's others copy it. With backup.ErrDamaged, which partial overrides, it returns how far it could have got.
 func Restore(ctx context.Context, node *config.Node, from backup.Reading, partial bool) (*Restored, error) {
-	self, cfg, err := replicaConfig(node)
+	_, cfg, err := replicaConfig(node)
 	if err != nil {
 		return nil, err
 	}
@@ -48,12 +68,9 @@ func Restore(ctx context.Context, node *config.Node, from backup.Reading, partia
 	if err := noneRunning(ctx, cfg); err != nil {
 		return nil, err
 	}
-	work := filepath.Join(home, restoringDir)
-	if err := os.RemoveAll(work); err != nil {
-		return nil, err
-	}
-	defer func() { _ = os.RemoveAll(work) }() // It is empty, unless the restore failed.
-	r := &rebuilder{node: &config.Node{Name: node.Name, Cluster: node.Cluster, Log: node.Log, DataDir: work}, shard: self.Shard}
+	r := newRebuilder(node)
+	defer r.clear()
+	work := r.node.DataDir
 	restored, err := r.rebuild(ctx, from, partial)
 	if err != nil {
 		return restored, err
@@ -93,7 +110,18 @@ type rebuilder struct {
 	store *store
 }
 
+func newRebuilder(node *config.Node) *rebuilder {
+	scratch := &config.Node{Name: node.Name, Cluster: node.Cluster, Log: node.Log, DataDir: filepath.Join(node.DataDir, restoringDir)}
+	return &rebuilder{node: scratch, shard: node.Cluster.Store(node.Name).Shard}
+}
+
+// clear ignores a failure, which the next rebuild reports.
+func (r *rebuilder) clear() { _ = os.RemoveAll(r.node.DataDir) }
+
 func (r *rebuilder) rebuild(ctx context.Context, from backup.Reading, partial bool) (_ *Restored, err error) {
+	if err := os.RemoveAll(r.node.DataDir); err != nil {
+		return nil, err
+	}
 	defer func() {
 		if r.store != nil {
 			err = errors.Join(err, r.store.disk.close())
@@ -106,7 +134,16 @@ func (r *rebuilder) rebuild(ctx context.Context, from backup.Reading, partial bo
 	if err := r.Apply(reached.Base, nil); err != nil {
 		return nil, err
 	}
-	return &Restored{Reached: reached, Keys: r.store.ledger.Keys()}, r.store.saveDurably()
+	state := r.store.ledger
+	restored := &Restored{Reached: reached, Keys: state.Keys(), NewestOrder: state.NewestOrder(), Recovering: state.Recovering()}
+	if restored.Recovering { // Its later entries hold nothing of what it lost.
+		restored.Time = restored.NewestOrder
+	}
+	origin, err := json.Marshal(reached.From)
+	if err != nil {
+		return nil, err
+	}
+	return restored, errors.Join(r.store.saveDurably(), r.store.disk.db.Set(ledger.OriginKey, origin, pebble.NoSync), r.store.disk.db.Flush())
 }
 
 func (r *rebuilder) Base(state io.Reader) error {

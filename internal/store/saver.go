@@ -39,6 +39,7 @@ type saver struct {
 	free    atomic.Uint64
 	scans   chan scan
 	backup  backup.Source
+	origin  atomic.Pointer[backup.Point]
 }
 
 type scan struct {

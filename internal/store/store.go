@@ -139,6 +139,7 @@ func (s *store) load() (err error) {
 	if err != nil {
 		return errors.Join(err, s.disk.close())
 	}
+	s.saver.origin.Store(readOrigin(s.disk))
 	s.saver.written = s.ledger.Applied()
 	s.saver.durable.Store(s.ledger.Applied())
 	return nil

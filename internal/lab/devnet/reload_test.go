@@ -1,6 +1,8 @@
 package devnet_test
 
 import (
+	"bytes"
+	"cmp"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -67,10 +69,13 @@ func TestPolicyIsReloadedUnderLoad(t *testing.T) {
 	}
 	refused("before")
 
+	o.edit(func(f *config.File) {
+		f.Chains[0].Allow = append(f.Chains[0].Allow, config.AllowFile{To: config.Address(stranger)})
+	})
+	o.warns("config_not_loaded", "signer-1", `selectors = ["*"]`)
+	refused("unsaid")
 	o.reloads(o.everyNode(), func() {
-		o.edit(func(f *config.File) {
-			f.Chains[0].Allow = append(f.Chains[0].Allow, config.AllowFile{To: config.Address(stranger)})
-		})
+		o.edit(func(f *config.File) { f.Chains[0].Allow[1].Selectors = &[]config.Selector{{Any: true}} })
 	})
 	confirm(t, o.api, &client.Request{Key: "allowed", ChainID: chainID, To: stranger})
 
@@ -82,6 +87,10 @@ func TestPolicyIsReloadedUnderLoad(t *testing.T) {
 	for _, name := range o.everyNode() {
 		o.warns("config_not_loaded", name, "stays in force")
 	}
+	stalled := must.Get(os.Create(o.Paths().Config()))
+	must.Get(stalled.Write(bytes.Replace(usual, []byte("[[chain]]"), []byte("[[chain]]\nmax_gas = 21000"), 1)))
+	o.warns("config_not_loaded", "signer-1", "open for writing")
+	must.Do(t, cmp.Or(stalled.Truncate(0), stalled.Close()))
 	must.Do(t, os.WriteFile(o.Paths().Config(), append(slices.Clone(usual), "[tuning]\nlease = '1s'\n"...), 0o600))
 	o.warns("config_needs_restart", "store-1", "[tuning]")
 	must.Do(t, os.WriteFile(o.Paths().Config(), usual, 0o600))

@@ -39,6 +39,20 @@ func (l *Ledger) Generation() uint64 { return l.recovery.Rollback.Generation }
 // EventFloor returns the number that this generation's first event follows. A lower cursor is void.
 func (l *Ledger) EventFloor() uint64 { return l.recovery.EventFloor }
 
+// NewestOrder returns when the last order that a client submitted was accepted, or zero.
+func (l *Ledger) NewestOrder() order.Time {
+	for id := l.meta.LastOrder; id > 0; id-- {
+		// A recovery makes orders of its own, for its no-ops and for keys that it has only heard of.
+		if o := l.order(id); !isFenceNoop(o) && !o.CancelledInAdvance() && (o.Adoption == nil || o.AcceptedAt != o.EndedAt) {
+			return o.AcceptedAt
+		}
+	}
+	return 0
+}
+
+// isFenceNoop reports whether an order only holds a no-op of a fence.
+func isFenceNoop(o *order.Order) bool { return o.HasSlot() && o.Attempts[0].Kind == order.Noop }
+
 // takeStep applies one step. The leader adds where the recovery stands.
 func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 	out := new(wire.Recovery)

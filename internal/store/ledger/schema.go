@@ -44,6 +44,9 @@ const (
 
 var lineageKey = []byte{tableMeta, 'l'}
 
+// OriginKey is left to a restore, which notes there what it read. The ledger never looks at it.
+var OriginKey = []byte{tableMeta, 'o'}
+
 // NamesFrom and NamesTo bound the tables whose keys are names that clients chose. Most names that are
 // looked up are new, and none is ever deleted.
 const (
