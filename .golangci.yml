@@ -101,6 +101,7 @@ linters:
             - "**/internal/store/schedule/*.go"
             - "**/internal/store/replica/consensus/*.go"
             - "**/internal/executor/lane/*.go"
+            - "**/internal/executor/slot/*.go"
             - "**/internal/executor/check/*.go"
             - "**/internal/executor/follow/*.go"
             - "!$test"
@@ -147,6 +148,7 @@ linters:
             - github.com/kestrel-perps/kestrel/internal/store/clock
             - github.com/kestrel-perps/kestrel/internal/store/schedule
             - github.com/kestrel-perps/kestrel/internal/executor/check
+            - github.com/kestrel-perps/kestrel/internal/executor/slot
             # The leader takes types from these. It opens nothing through them.
             - github.com/kestrel-perps/kestrel/internal/node/config
             - github.com/kestrel-perps/kestrel/internal/node/failpoint
@@ -183,7 +185,7 @@ linters:
     paths: [node_modules]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(order|wire|policy|chain|store/(ledger|clock|dispatch|schedule|replica/consensus)|executor/(lane|check|follow))/
+        path-except: ^internal/(order|wire|policy|chain|store/(ledger|clock|dispatch|schedule|replica/consensus)|executor/(lane|slot|check|follow))/
       - linters: [forbidigo]
         path: _test\.go$
 formatters:

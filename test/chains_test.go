@@ -136,7 +136,7 @@ func liveFeeBump(n *node) *dev {
 	return d
 }
 
-// tipSpike has the node suggest a tip above the ceiling for a while.
+// tipSpike has the node suggest a tip above the ceiling, though its blocks have room.
 func tipSpike(n *node) *dev {
 	tipped := func(tip int64) {
 		n.send(tip, types.DynamicFeeTx{To: &bank, Gas: params.TxGas})
@@ -147,14 +147,13 @@ func tipSpike(n *node) *dev {
 		tipped(250)
 		return must.Get(n.SuggestGasTipCap(d.ctx())).Int64() > 200*params.GWei
 	})
-	keys := d.submit(d.trade("waits"))
-	d.lanesSay("fees_too_high")
-	d.unsigned(keys...)
-	contains(n.t, d.lanes()[0].Detail, "the suggested tip 250000000000")
-	eventually(n.t, "the order confirms", func() bool {
-		tipped(1)
-		return d.order(keys[0]).State == client.Confirmed
-	})
+	key := d.submit(d.trade("thrifty"))[0]
+	d.delivered("", key)
+	if tip := d.order(key).Attempts[0].MaxPriorityFeePerGas.Big(); tip.Int64() >= params.GWei {
+		n.t.Errorf("it offers a tip of %s wei", tip)
+	}
+	n.keepMining()
+	d.reach(client.Confirmed, key)
 	return d
 }
 

@@ -49,7 +49,7 @@ func (e *executor) laneState(shard int, m *wire.LaneState) {
 	if len(m.Orders) > 0 {
 		failpoint.Reach(failpoint.AfterCommit)
 	}
-	held.do(func(time.Duration) { held.core.State(m) })
+	held.do(func(now time.Duration) { held.core.State(m, now) })
 }
 
 // takeLane ends any earlier lease on a lane, and begins the new one if it is ours.
@@ -70,7 +70,7 @@ func (e *executor) takeLane(shard int, m *wire.LaneState) {
 	held.core = lane.New(lane.Config{Profile: link.config.Profile, Policy: &e.node.Current().Chain(id.ChainID).Policy, MaxCheckAge: e.node.Cluster.Tuning.MaxCheckAge}, held)
 	held.timer = time.AfterFunc(time.Hour, func() { held.do(func(time.Duration) {}) })
 	e.lanes[id] = held
-	held.do(func(time.Duration) { held.core.State(m) })
+	held.do(func(now time.Duration) { held.core.State(m, now) })
 }
 
 func (h *heldLane) do(event func(now time.Duration)) {

@@ -25,6 +25,17 @@ func (o *Order) Slot() Slot { return Slot{Lane: LaneID{o.Spec.ChainID, o.Signer}
 // Newest returns the last attempt of an order that has a slot.
 func (o *Order) Newest() *Attempt { return &o.Attempts[len(o.Attempts)-1] }
 
+// LastCall returns the last attempt that is not a no-op, or nil.
+func (o *Order) LastCall() (call *Attempt) {
+	for i := 0; i < len(o.Attempts) && o.Attempts[i].Kind != Noop; i++ {
+		call = &o.Attempts[i]
+	}
+	return call
+}
+
+// ReplacementCeiling returns the cap that a no-op may always offer to replace a call with this one.
+func ReplacementCeiling(callCap uint64) uint64 { return callCap + min(callCap/4, ^callCap) }
+
 // CancelledInAdvance reports whether the key was cancelled before any order was saved under it.
 func (o *Order) CancelledInAdvance() bool { return o.Spec.IsTombstone() }
 

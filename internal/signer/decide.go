@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -45,7 +46,7 @@ func Decide(ctx context.Context, request *wire.Sign, key keys.Key, rules *policy
 	}
 	for i := range permitted {
 		journal.Txs[i] = wire.Signed{Tx: permitted[i], Hash: txs[i].Hash(&signatures[i]), Signature: signatures[i]}
-		journal.Txs[i].Tx.Call = order.Call{}
+		journal.Txs[i].Tx.Call, journal.Txs[i].Tx.Replaces = order.Call{}, nil
 	}
 	return journal, refusal
 }
@@ -53,13 +54,34 @@ func Decide(ctx context.Context, request *wire.Sign, key keys.Key, rules *policy
 func permit(request *wire.Sign, rules *policy.Rules) ([]wire.Unsigned, *wire.Refusal) {
 	for i := range request.Txs {
 		tx := &request.Txs[i]
-		if err := rules.Tx(tx.Kind, tx.Call, tx.Fees); err != nil {
+		err := rules.Tx(tx.Kind, tx.Call, tx.Fees)
+		if errors.Is(err, policy.ErrFees) && outbidsOwnCall(request.Lane, tx, rules) {
+			continue
+		}
+		if err != nil {
 			refusal := decline(request, err.Error())
 			refusal.Forbidden, refusal.Order, refusal.Fees = true, tx.Order, errors.Is(err, policy.ErrFees)
 			return request.Txs[:i], refusal
 		}
 	}
 	return request.Txs, nil
+}
+
+// outbidsOwnCall reports whether a no-op offers only what it takes to replace a call that the key has signed for its
+// nonce. The ceilings may have been lowered since, and nothing under them could fill that nonce.
+func outbidsOwnCall(lane order.LaneID, tx *wire.Unsigned, rules *policy.Rules) bool {
+	old := tx.Replaces
+	// A no-op cannot vouch for another, or their fees would climb without end.
+	if tx.Kind != order.Noop || old == nil || old.Call.Equal(order.Call{To: lane.Signer}) {
+		return false
+	}
+	mostTip := min(max(order.ReplacementCeiling(old.Fees.Tip), rules.Ceilings.Noop), tx.Fees.Cap)
+	if tx.Fees.Cap > order.ReplacementCeiling(old.Fees.Cap) || tx.Fees.Tip > mostTip {
+		return false
+	}
+	digest := order.Tx{Slot: order.Slot{Lane: lane, Nonce: tx.Nonce}, Call: old.Call, Fees: old.Fees}.Digest()
+	key, err := crypto.SigToPub(digest[:], old.Signature[:])
+	return err == nil && crypto.PubkeyToAddress(*key) == lane.Signer
 }
 
 // decline returns a refusal that blames no order.

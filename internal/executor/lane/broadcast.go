@@ -1,10 +1,13 @@
 package lane
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/hedge"
+	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -12,45 +15,47 @@ const (
 	// maxWindow and maxSendBytes bound one send.
 	maxWindow    = 256
 	maxSendBytes = 1 << 20
-	// gapWindow is the first send after a gap. Nodes often hold the rest already.
+	// gapWindow is the first send after a gap or a refusal. Nodes often hold the rest already, or would refuse it too.
 	gapWindow = 8
-	// A send is repeated after resendFactor times its usual duration, and no sooner than minResend.
-	minResend    = 25 * time.Millisecond
-	resendFactor = 3
-	resendPerTx  = 200 * time.Microsecond
-	maxResend    = time.Second
 	// sendsRemembered is how many slow sends may still have their replies used.
 	sendsRemembered = 4
 	// poolDelay is how long a node may take to count a transaction that it has acknowledged.
 	poolDelay = 30 * time.Millisecond
-	// probePeriod is how often the pending nonce is read while slots are open and nothing is sent.
+	// probePeriod is how often the pending nonce is read while it is ahead of the journal.
 	probePeriod = 250 * time.Millisecond
 	// unsentPatience is how long the first slot may stay out of the pool before the lane is stuck.
 	unsentPatience = 150 * time.Millisecond
-	// checkLifetime is how long after its last check a call may be sent without another.
+	// checkLifetime is how long after its last check a call may be sent without another, once the head has changed.
 	checkLifetime = time.Second
+	// blindAfter is how often a pending nonce must have missed a transaction that is then mined, to show that it omits our sends.
+	blindAfter = 3
+
+	never = time.Duration(math.MaxInt64)
 )
 
 type broadcast struct {
 	// sends are the latest without a reply. The last is waited for, unless overdue.
 	sends   []*send
 	overdue bool
+	hedge   hedge.Policy
 	// elsewhere means that the last send met a limit that another node may not have.
 	elsewhere bool
-	// firstDue is at or below the first slot that is due.
+	// firstDue is at or below the first slot that is unsent.
 	firstDue order.Nonce
 	window   int
-	usual    time.Duration
 	// setbacks counts the slow or refused sends in a row, and nextAt is when the next may go.
 	setbacks int
 	nextAt   time.Duration
 	// answering means that the last send that came back had reached a node.
 	answering bool
 
-	// pending is the chain's pending nonce, once probed.
+	// pending is the chain's pending nonce, once probed. It is next read at probeAt, unless a send reads it first.
 	probed  bool
 	pending order.Nonce
 	probeAt time.Duration
+	// showsPool means that pending counts our sends. It has missed its own nonce so many times in a row.
+	showsPool bool
+	misses    int
 	// reached is the first nonce that no node is known ever to have had.
 	reached order.Nonce
 	// pooled is the first nonce not known to be in a pool, which it has been since pooledAt.
@@ -62,26 +67,43 @@ type send struct {
 	id       uint64
 	at       time.Duration
 	patience time.Duration
-	slots    []*slot
+	txs      []sentTx
+}
+
+type sentTx struct {
+	*openSlot
+	offered *order.Attempt
+}
+
+func newBroadcast(profile *chain.Profile) broadcast {
+	limits := hedge.Limits{Least: 25 * time.Millisecond, Most: time.Second, PerUnit: 200 * time.Microsecond, Cost: 4, Burst: 8}
+	if !profile.Replacement && !profile.PendingNonce {
+		// A sequencer may answer only once the transaction is in a block.
+		limits.Least = min(time.Duration(profile.InclusionBlocks)*profile.BlockTime, time.Second)
+		limits.Most += limits.Least
+	}
+	return broadcast{window: maxWindow, showsPool: profile.PendingNonce, hedge: hedge.Policy{Limits: limits}}
 }
 
 func (b *broadcast) active() bool { return len(b.sends) > 0 && !b.overdue || b.pooledAt != 0 }
 
 func (b *broadcast) offer(nonce order.Nonce) { b.firstDue = min(b.firstDue, nonce) }
 
-func (b *broadcast) resendDelay(txs int) time.Duration {
-	const undelayed = 2
-	delay := max(minResend, resendFactor*b.usual) + time.Duration(txs)*resendPerTx
-	return min(delay<<min(max(b.setbacks-undelayed, 0), 8), maxResend)
+// backOff returns how long to wait after a setback. The first retries are at once, since most errors do not come twice.
+func (b *broadcast) backOff() time.Duration {
+	const undelayed, step = 2, 25 * time.Millisecond
+	return min(step<<min(max(b.setbacks-undelayed, 0), 8)-step, time.Second)
 }
 
 // sendable reports whether a slot may go out as it is. A call that has waited is checked again
 // first, and one that is to be stopped waits for its no-op.
-func (l *Lane) sendable(s *slot) bool {
-	if s.attempt.Kind == order.Noop || s.order.State == order.Confirmed {
+func (l *Lane) sendable(s *openSlot) bool {
+	if s.Attempt.Kind == order.Noop || s.Order.State == order.Confirmed {
 		return true
 	}
-	return s.order.Failure == nil && s.doom == nil && s.checkedAt != 0 && l.now-s.checkedAt < checkLifetime
+	recent := s.checkedAt != 0 && l.now-s.checkedAt < checkLifetime
+	unchanged := l.current && l.stamped && s.checkedOn == l.head.BlockRef && s.Order.InTime(l.stamp.Interval())
+	return !s.Stopping() && (recent || unchanged)
 }
 
 // stepBroadcast keeps one send in flight, in nonce order, since nodes drop what arrives far ahead.
@@ -94,7 +116,7 @@ func (l *Lane) stepBroadcast() {
 			return
 		}
 		// One transaction can hang a whole request, so a smaller one is likelier to get through.
-		b.overdue, b.window, b.probeAt = true, max(len(last.slots)/2, gapWindow), 0
+		b.overdue, b.window, b.probeAt = true, max(len(last.txs)/2, gapWindow), 0
 		b.setbacks++
 	}
 	if l.now < b.nextAt || !l.state.Started {
@@ -102,50 +124,49 @@ func (l *Lane) stepBroadcast() {
 	}
 	next := &send{at: l.now}
 	var raws [][]byte
-	if b.probed && !l.suspectsGap() {
-		next.slots, raws = l.dueSlots()
+	if b.probed && !b.probesInstead() {
+		next.txs, raws = l.dueSlots()
 	}
 	settled := b.probed && len(l.slots) == 0 && b.pending <= max(l.state.Next, l.state.Mined)
 	if len(raws) == 0 && (settled || l.now < b.probeAt) {
 		return
 	}
-	next.id, next.patience = l.nextID(), b.resendDelay(len(raws))
+	next.id, next.patience = l.nextID(), min(b.hedge.Delay(len(raws))+b.backOff(), b.hedge.Most)
 	again := b.overdue || b.elsewhere
 	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
 	l.world.Send(next.id, raws, again)
 }
 
-// suspectsGap makes every other repeat of a send that hangs a bare read of the pending nonce. A
-// sequencer holds a send whose nonce is ahead, and with it the read that would show what it lacks.
-func (l *Lane) suspectsGap() bool {
-	b := &l.broadcast
-	hanging := b.overdue && len(b.sends) > 0 && len(b.sends[len(b.sends)-1].slots) > 0
-	return hanging && b.setbacks%2 == 0 && l.cfg.Profile.PendingNonce
+// probesInstead makes the repeat of a send that hangs a bare read of the pending nonce: every other time, and when repeats
+// have run out. A sequencer holds a send whose nonce is ahead, and with it the read that would show what it lacks.
+func (b *broadcast) probesInstead() bool {
+	hanging := b.overdue && len(b.sends) > 0 && len(b.sends[len(b.sends)-1].txs) > 0
+	return hanging && (b.showsPool && b.setbacks%2 == 0 || !b.hedge.Spend())
 }
 
-func (l *Lane) dueSlots() (slots []*slot, raws [][]byte) {
+func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 	b, size := &l.broadcast, 0
 	from := b.firstDue
 	b.firstDue = l.state.Next
 	for s := range l.unmined(from) {
-		if !s.due {
+		if s.Sent {
 			continue
 		}
-		b.offer(s.order.Nonce)
-		if l.held(s) {
+		b.offer(s.Order.Nonce)
+		if s.State(&l.view) == slot.Withheld {
 			break
 		}
 		if !l.sendable(s) {
 			l.repair.hurry(l.now)
 			break
 		}
-		if len(slots) == min(b.window, l.cfg.Profile.MaxBatch-1) || size > maxSendBytes {
+		if len(txs) == min(b.window, max(l.cfg.Profile.MaxBatch-1, 1)) || size > maxSendBytes {
 			break
 		}
-		raw := s.order.Raw(s.attempt)
-		slots, raws, size = append(slots, s), append(raws, raw), size+len(raw)
+		raw := s.Order.Raw(s.Attempt)
+		txs, raws, size = append(txs, sentTx{s, s.Attempt}), append(raws, raw), size+len(raw)
 	}
-	return slots, raws
+	return txs, raws
 }
 
 // Sent takes the reply to a Send.
@@ -157,41 +178,55 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 		return
 	}
 	sent, newest := b.sends[i], i == len(b.sends)-1
-	if !newest && !result.HasPending {
+	answered := result.HasPending || slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
+	if !newest && !answered {
 		b.sends = slices.Delete(b.sends, i, i+1)
 		return
 	}
-	b.sends = b.sends[i+1:]
-	refused := l.noteClasses(sent, result.Classes)
-	if b.answering = result.HasPending; b.answering {
-		b.usual += (min(now-sent.at, 2*sent.patience) - b.usual) / smoothing
+	b.sends, b.answering = b.sends[i+1:], answered
+	refused := l.noteClasses(sent, &result)
+	if answered {
+		b.hedge.Took(now-sent.at, len(sent.txs))
+	}
+	switch {
+	case result.HasPending:
 		refused = l.notePending(result.Pending, sent.at) || refused
+	case b.showsPool:
+		b.probeAt = 0
+	case answered:
+		b.probeAt = never
 	}
 	if !newest {
 		return
 	}
-	if refused || !b.answering {
-		// The first retries are at once, since most errors do not come twice.
-		b.nextAt = now + b.resendDelay(0) - min(b.resendDelay(0), max(minResend, resendFactor*b.usual))
+	if refused || !answered {
+		b.nextAt = now + b.backOff()
 		b.setbacks++
-	} else if len(sent.slots) > 0 || b.firstDue >= l.state.Next && b.pending >= l.state.Next {
+	} else if len(sent.txs) > 0 || b.firstDue >= l.state.Next && b.pending >= l.state.Next {
 		b.setbacks, b.window = 0, min(2*b.window, maxWindow)
 	}
 }
 
 // noteClasses reports whether a transaction has to be sent again.
-func (l *Lane) noteClasses(sent *send, classes []chain.Class) (refused bool) {
-	for i, s := range sent.slots {
-		switch s.complaint = classes[i]; s.complaint {
+func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
+	b := &l.broadcast
+	for i, s := range sent.txs {
+		if s.Attempt != s.offered {
+			continue
+		}
+		switch s.Complaint = result.Classes[i]; s.Complaint {
 		case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
-			s.due, s.takenAt = false, l.now
-			l.broadcast.reached = max(l.broadcast.reached, s.order.Nonce+1)
+			s.Sent, s.takenAt, b.reached = true, l.now, max(b.reached, s.Order.Nonce+1)
+			b.showsPool = b.showsPool || l.cfg.Profile.PendingNonce && s.Complaint == chain.Acknowledged && s.Order.Nonce < result.Pending
 		case chain.Cheap, chain.BadGas, chain.NodeLimit:
 			l.repair.hurry(l.now)
-			refused, l.broadcast.elsewhere = true, l.broadcast.elsewhere || s.complaint != chain.Cheap
+			refused, b.elsewhere = true, b.elsewhere || s.Complaint != chain.Cheap
 		default:
-			refused = refused || s.due
+			refused = refused || !s.Sent
 		}
+	}
+	if len(sent.txs) > 0 && !sent.txs[0].Sent && b.setbacks > 1 {
+		b.window = gapWindow
 	}
 	return refused
 }
@@ -200,36 +235,67 @@ func (l *Lane) noteClasses(sent *send, classes []chain.Class) (refused bool) {
 // what it acknowledged, and kept what it did not answer. It reports whether it found a gap.
 func (l *Lane) notePending(pending order.Nonce, askedAt time.Duration) (gap bool) {
 	b := &l.broadcast
-	b.probed, b.pending, b.probeAt = true, pending, l.now+probePeriod
+	if pending != b.pending {
+		b.misses = 0
+	}
+	b.probed, b.pending, b.probeAt = true, pending, never
 	b.reached = max(b.reached, min(pending, l.state.Next))
-	if !l.cfg.Profile.PendingNonce || pending < l.state.Mined {
+	if pending > max(l.state.Next, l.state.Mined) || b.showsPool && pending < l.state.Mined {
+		b.probeAt = l.now + probePeriod
+	}
+	if !b.showsPool || pending < l.state.Mined {
 		return false
 	}
 	for s := range l.unmined(b.firstDue) {
-		if s.order.Nonce >= pending {
+		if s.Order.Nonce >= pending {
 			break
 		}
 		// With several attempts, the pool may hold an older one.
-		if s.due && len(s.order.Attempts) == 1 {
-			s.due, s.takenAt = false, l.now
+		if !s.Sent && len(s.Order.Attempts) == 1 {
+			s.Sent, s.takenAt = true, l.now
 		}
 	}
 	first := l.slots[pending]
 	switch {
-	case first == nil || first.due:
+	case first == nil || !first.Sent:
 		return false
 	case askedAt-first.takenAt < poolDelay:
 		b.probeAt = first.takenAt + poolDelay
 		return false
 	}
 	l.resendFrom(pending)
-	b.window = gapWindow
+	b.window, b.misses = gapWindow, b.misses+1
 	return true
+}
+
+// mined notices a pending nonce that omits our sends, as behind private routing. It would have each sent over and over.
+func (b *broadcast) mined(nonce order.Nonce) {
+	if nonce > b.pending && b.misses >= blindAfter {
+		b.showsPool, b.misses = false, 0
+	}
+}
+
+// suspectDrop follows a block that has left the first slot out. If it is slow, what nodes may have dropped unseen is sent again.
+func (l *Lane) suspectDrop(slow bool) {
+	b := &l.broadcast
+	if b.showsPool || !b.answering {
+		b.probeAt = 0
+	}
+	if !slow {
+		return
+	}
+	// A pending nonce cannot show that a node has dropped a replacement and kept the attempt before.
+	for s := range l.unmined(l.state.Mined) {
+		if !b.showsPool || l.cfg.Profile.Replacement && len(s.Order.Attempts) > 1 {
+			s.Sent = false
+			b.offer(s.Order.Nonce)
+		}
+	}
 }
 
 func (l *Lane) resendFrom(nonce order.Nonce) {
 	for s := range l.unmined(nonce) {
-		s.due = true
+		s.Sent = false
 	}
 	l.broadcast.offer(nonce)
 }
@@ -238,7 +304,7 @@ func (l *Lane) resendFrom(nonce order.Nonce) {
 func (l *Lane) trackPooled() {
 	b := &l.broadcast
 	pooled := b.firstDue
-	if l.cfg.Profile.PendingNonce {
+	if b.showsPool {
 		pooled = b.pending
 	}
 	if pooled = max(pooled, l.state.Mined); pooled >= l.state.Next {
@@ -252,5 +318,5 @@ func (l *Lane) trackPooled() {
 // unsent reports whether a slot has stayed out of the pool for too long.
 func (l *Lane) unsent() bool {
 	b := &l.broadcast
-	return b.pooledAt != 0 && l.now-b.pooledAt > max(unsentPatience, 2*resendFactor*b.usual)
+	return b.pooledAt != 0 && l.now-b.pooledAt > max(unsentPatience, 2*b.hedge.Delay(0))
 }

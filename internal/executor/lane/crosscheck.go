@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,7 +34,7 @@ type crossChecks struct {
 type crossCheckCase struct {
 	item wire.Item
 	// slot is nil for an unsigned order.
-	slot *slot
+	slot *openSlot
 	// failedAt is the block of the failed check. No older one may confirm it.
 	failedAt   uint64
 	crossCheck check.CrossCheck
@@ -85,7 +86,7 @@ func (l *Lane) heard(answers []chain.Answer) {
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 		case c.slot.doubt.Strength < evidence.Unconfirmed: // It has passed a check since.
-		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.order.Nonce:
+		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.Order.Nonce:
 			l.weigh(c.slot, &result, &h.head, l.now)
 		}
 	}
@@ -103,16 +104,27 @@ func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head
 }
 
 // weigh takes a signed order's failed check, which began at a time. Until it counts, the call is neither sent nor stopped.
-func (l *Lane) weigh(s *slot, result *check.Result, head *chain.Head, began time.Duration) {
-	wall := order.AnyTime
-	if stamp, fresh := l.world.Stamp(); fresh {
-		wall = stamp.Interval()
+func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began time.Duration) {
+	if l.behind(s) {
+		s.doubt = evidence.Doubt{}
+		l.putOff(s, head, "an earlier call of its tag is not mined, and "+result.Failure.Detail)
+		return
 	}
-	item := wire.Item{Order: s.order.ID, Spec: s.order.Spec}
-	s.checkedAt = 0
-	switch standing := s.doubt.Weigh(new(l.verdictOn(&item, result, head)), evidence.DueAt(item.Spec, s.learntAt, l.now, wall), began, l.now); {
+	item := wire.Item{Order: s.Order.ID, Spec: withoutTrigger(s.Order.Spec)}
+	// It has passed on a block no newer than this, so the view is not one from before the order. A leader that does not
+	// say which slots are behind leaves only time to show that.
+	due := evidence.Due{Named: true}
+	if l.view.Progress.Cursor == 0 {
+		due = evidence.DueAt(item.Spec, s.learntAt, l.now, order.AnyTime)
+	}
+	s.checkedAt, s.checkedOn = 0, order.BlockRef{}
+	standing := s.doubt.Weigh(new(l.verdictOn(&item, result, head)), due, began, l.now)
+	if standing == evidence.Senders {
+		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)}
+	}
+	switch {
 	case standing == evidence.Own:
-		s.doom, l.repair.nextAt = &result.Failure, 0
+		s.lapse, s.lapsedAt, l.repair.nextAt = &result.Failure, head.Number, 0
 	case standing >= evidence.Unconfirmed && result.Support == wire.OneView:
 		l.crossChecks.ask(crossCheckCase{item: item, slot: s, failedAt: head.Number})
 	}

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -17,14 +17,10 @@ import (
 const (
 	// maxBatch is the most orders checked and signed together.
 	maxBatch = 256
-	// minBatch is the least to which slow checks shrink a batch of new orders. The leader singles out a slow one.
-	minBatch = 4
 	// headPatience is how long a batch waits for this executor to see the block that the store has.
 	headPatience = 50 * time.Millisecond
 	// missesShown is how many stale writes in a row show in the lane's health.
 	missesShown = 3
-	// relearnAfter is how long the price of storage is believed, and that the endpoints cannot simulate coming blocks.
-	relearnAfter = time.Minute
 )
 
 type intake struct {
@@ -42,6 +38,8 @@ type intake struct {
 	done     uint64
 	verdicts []wire.Verdict
 	told     wire.Ready
+	// usualCost is what the last order reserved for its fees.
+	usualCost uint64
 }
 
 // Work takes a batch of due orders, or some whose failed checks are to be confirmed.
@@ -53,15 +51,16 @@ func (l *Lane) Work(work *wire.Work, now time.Duration) {
 		return
 	}
 	l.floor = work.MinBlock
-	l.intake = intake{work: work, arrived: now, told: l.intake.told}
+	l.notePrices(work.Prices)
+	l.intake = intake{work: work, arrived: now, told: l.intake.told, usualCost: l.intake.usualCost}
 }
 
 func (l *Lane) stepIntake() {
 	in := &l.intake
 	if in.work != nil && in.job == nil {
 		switch room, health, _ := l.room(); {
-		case room >= len(in.work.Items):
-			l.check(in.work)
+		case room > 0:
+			l.check(in.work, in.work.Items[:min(room, len(in.work.Items))])
 		case health != wire.ChainUnreachable || l.now-in.arrived > headPatience:
 			in.finish(in.work)
 		}
@@ -84,21 +83,11 @@ func (in *intake) finish(work *wire.Work) {
 	}
 }
 
-// fitBatch halves the batch after one that came too late. An endpoint that cannot check a full
-// one within MaxCheckAge would otherwise be given the same backlog for ever, and pass none of it.
-func (l *Lane) fitBatch(size, least int, began time.Duration) {
-	if l.now-began > l.cfg.MaxCheckAge*9/10 {
-		l.batchLimit = max(size/2, least)
-	} else {
-		l.batchLimit = min(2*l.batchLimit, maxBatch)
-	}
-}
-
 // room returns how many new orders the lane can take, with its health. A lane that is in trouble
 // asks for none, so that a stuck nonce strands only what is already signed.
 func (l *Lane) room() (int, wire.Health, string) {
-	least, spare := l.cost(order.Tx{}), l.spare()
-	_, feesAllowed := l.prices().first(plainGas, l.ceilings().Call)
+	v := &l.view
+	least := plainGas*min(v.Price(), v.Ceilings.Call) + l.cfg.Profile.L1FeeReserve
 	switch b := &l.broadcast; {
 	case l.head.Hash != (common.Hash{}) && l.head.Number < l.floor:
 		return 0, wire.ChainUnreachable, fmt.Sprintf("the endpoints are at block %d, and the store has seen %d: they are behind, or the chain was reset", l.head.Number, l.floor)
@@ -110,44 +99,53 @@ func (l *Lane) room() (int, wire.Health, string) {
 		return 0, wire.Reconciling, "reading the open slots and the chain's nonce"
 	case b.pending > max(l.state.Next, l.state.Mined):
 		return 0, wire.Reconciling, fmt.Sprintf("a transaction with nonce %d is pending, which the journal does not hold", l.state.Next)
-	case spare.Lt(&least):
-		return 0, wire.Unfunded, fmt.Sprintf("a slot needs at least %s wei, and %s are unreserved", least.Dec(), spare.Dec())
-	case l.blocking.stalled || l.unsent():
-		return 0, wire.Stuck, l.whyStuck()
-	case !feesAllowed:
-		return 0, wire.FeesTooHigh, fmt.Sprintf("%s, and the ceiling is %d", l.prices(), l.ceilings().Call)
+	case l.fence.refusal != "" && l.fenceRoom() > 0:
+		return 0, wire.NoSigner, "the signers refuse the recovery's no-ops: " + l.fence.refusal
+	case l.line.Standing == slot.Unfunded:
+		return 0, wire.Unfunded, fmt.Sprintf("nonce %d: the balance of %s wei does not cover its fees", l.state.Mined, l.state.Balance.Dec())
+	case v.Spare <= least && len(l.slots) == 0:
+		return 0, wire.Unfunded, fmt.Sprintf("a slot needs at least %d wei, and the balance is %s", v.Reserve()+least, l.state.Balance.Dec())
+	case v.TooHigh() || l.line.Standing == slot.PricedOut:
+		return 0, wire.FeesTooHigh, fmt.Sprintf("the base fee is %d wei and the tip %d, and the ceiling is %d", l.head.BaseFee, v.Tip(order.Normal), v.Ceilings.Call)
+	case l.line.Stuck(v):
+		return 0, wire.Stuck, l.trouble(l.state.Mined)
+	case l.unsent():
+		return 0, wire.Stuck, l.trouble(b.pooled)
 	}
-	room := max(min(l.batchLimit, l.cfg.Profile.MaxInFlightPerSigner-len(l.slots)), 0)
+	// What is mined gives its reserve back, so a lane that is short of funds only keeps fewer slots open.
+	affordable := v.Spare / max(l.intake.usualCost, least, 1)
+	if len(l.slots) == 0 {
+		affordable = max(affordable, 1)
+	}
+	room := max(min(int(min(affordable, maxBatch)), l.window()-len(l.slots)), 0)
 	if l.signing.staleWrites >= missesShown {
 		return room, wire.SlowChecks, "checks and signatures keep taking longer than max_check_age"
 	}
 	return room, wire.Healthy, ""
 }
 
-func (l *Lane) check(work *wire.Work) {
+func (l *Lane) trouble(nonce order.Nonce) string {
+	if s := l.slots[nonce]; s != nil {
+		return fmt.Sprintf("nonce %d: %s", nonce, s.Trouble())
+	}
+	return ""
+}
+
+// check begins on the first items of a batch. The others return to the queue with it.
+func (l *Lane) check(work *wire.Work, items []wire.Item) {
 	in := &l.intake
-	began := in.arrived
-	j := l.newJob(work.Stamp, func() {
-		l.fitBatch(len(work.Items), minBatch, began)
-		in.finish(work)
-	})
+	j := l.newJob(work.Stamp, func() { in.finish(work) })
 	j.refused = func(refusal *wire.Refusal) {
-		failure := order.Failure{Reason: order.Policy, Detail: refusal.Detail}
-		if !j.unanimous {
-			failure = order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf("%s refuses it, and not every signer can be asked: %s", refusal.Signer, refusal.Detail)}
-		} else if j.price {
-			failure.Reason = ""
-		}
 		if in.work == work {
-			in.verdicts = append(in.verdicts, wire.Verdict{Order: refusal.Order, Failure: failure, Block: j.head.Number})
+			l.intakeRefused(j, refusal)
 		}
 	}
-	in.job, in.checks = j, make([]check.Check, len(work.Items))
-	in.sizing, in.places = check.Sizing{Gas: l.gas(&j.head)}, make([]int, len(work.Items))
-	if in.slotPrice = -1; l.now >= l.market.slotPriceAt && slices.ContainsFunc(work.Items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
+	in.job, in.checks = j, make([]check.Check, len(items))
+	in.sizing, in.places = check.Sizing{Gas: l.gas(&j.head)}, make([]int, len(items))
+	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
 		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
 	}
-	for i, item := range work.Items {
+	for i, item := range items {
 		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
 		if item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
 			in.places[i] = in.sizing.Add(&j.plan, l.state.ID.Signer, &item, l.cfg.Profile.NextTime(j.head.Time))
@@ -156,14 +154,39 @@ func (l *Lane) check(work *wire.Work) {
 	l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
 }
 
+// intakeRefused gives a verdict on the first order of a write, which the signers forbid. If all do, and this executor's
+// policy agrees, that holds for the batch's other calls of that function too, and each need not be asked for in turn.
+func (l *Lane) intakeRefused(j *job, refusal *wire.Refusal) {
+	failure := order.Failure{Reason: order.Policy, Detail: refusal.Detail}
+	if !j.unanimous {
+		failure = order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf("%s refuses it, and not every signer can be asked: %s", refusal.Signer, refusal.Detail)}
+	} else if j.price {
+		failure.Reason = order.Undecided
+	}
+	refused := j.request.Txs[0].Call
+	own := l.cfg.Policy.Call(refused)
+	forCall := failure.Reason == order.Policy && own != nil && own.Error() == refusal.Detail
+	for _, tx := range j.request.Txs {
+		if tx.Order == refusal.Order || forCall && alike(tx.Call, refused) {
+			l.intake.verdicts = append(l.intake.verdicts, wire.Verdict{Order: tx.Order, Failure: failure, Block: j.head.Number})
+		}
+	}
+}
+
+// alike reports whether two calls differ only in their arguments, which no policy looks at.
+func alike(a, b order.Call) bool {
+	const selectorSize = 4
+	a.Data, b.Data = a.Data[:min(len(a.Data), selectorSize)], b.Data[:min(len(b.Data), selectorSize)]
+	return a.Equal(b)
+}
+
 // checked gives consecutive nonces to the orders that passed. They are only a proposal: a nonce
 // exists once the journal has committed it.
 func (l *Lane) checked(j *job, answers []chain.Answer) {
 	in := &l.intake
-	l.noteMarket(j, answers)
 	if in.slotPrice >= 0 {
-		l.market.noteSlotPrice(&answers[in.slotPrice], l.now)
-		in.sizing.SlotPrice = l.market.slotPrice
+		l.noteSlotPrice(&answers[in.slotPrice], l.now)
+		in.sizing.SlotPrice = l.slotPrice
 	}
 	if in.sizing.Unsupported(answers) {
 		l.simulateAt = l.now + relearnAfter
@@ -178,15 +201,21 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 				continue
 			}
 		}
-		fees, failure := order.Fees{}, &result.Failure
-		if result.Passed {
-			fees, failure = l.priceOriginal(item.Spec, result.Gas, &budget)
-		}
-		if failure != nil {
-			result.Failure = *failure
+		if !result.Passed {
 			in.verdicts = append(in.verdicts, l.verdictOn(item, &result, &j.head))
 			continue
 		}
+		// Whether policy allows its gas is for the signers to say, since this executor's file may be the odd one.
+		fees, delay := l.view.First(item.Spec, result.Gas, l.forGas(budget, item.Spec.Call))
+		if delay != nil {
+			result.Failure = order.Failure{Reason: order.Undecided, Detail: delay.Detail}
+			verdict := l.verdictOn(item, &result, &j.head)
+			verdict.Needs = delay.Needs
+			in.verdicts = append(in.verdicts, verdict)
+			continue
+		}
+		budget = less(budget, l.cost(order.Tx{Call: item.Spec.Call, Fees: fees}))
+		in.usualCost = fees.Gas*fees.Cap + l.cfg.Profile.L1FeeReserve
 		txs = append(txs, wire.Unsigned{
 			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original,
 			Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees, Call: item.Spec.Call,
@@ -203,21 +232,4 @@ func (in *intake) gasLimit(i int, estimate uint64, answers []chain.Answer) (uint
 		in.sizing.Fill(&trial, in.places[i], answers)
 	}
 	return in.sizing.Limit(trial)
-}
-
-// priceOriginal returns an order's first fees, or why it cannot be signed now. Whether policy allows
-// its gas is for the signers to say, since this executor's file may be the odd one.
-func (l *Lane) priceOriginal(spec *order.Spec, gas uint64, budget *uint256.Int) (order.Fees, *order.Failure) {
-	if gas > l.head.GasLimit {
-		return order.Fees{}, &order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, l.head.GasLimit)}
-	}
-	ceiling := l.callCeiling(spec, gas)
-	fees, allowed, funded := l.priceWithin(budget, spec.Call, l.prices(), func(p prices) (order.Fees, bool) { return p.first(gas, ceiling) })
-	switch {
-	case !allowed:
-		return fees, &order.Failure{Reason: order.Undecided, Detail: fmt.Sprintf("%s, and its limit allows %d a gas", l.prices(), ceiling)}
-	case !funded:
-		return fees, &order.Failure{Reason: order.Undecided, Detail: "the signer's balance does not cover its value and fees"}
-	}
-	return fees, nil
 }

@@ -1,5 +1,5 @@
-// Package lane decides what the holder of one lane does: which orders to check, what to have
-// signed, what to broadcast, and how to clear a nonce that is stuck.
+// Package lane is the work of one lane's holder: which orders to check, what to have signed, and
+// what to broadcast. Package slot sets the prices, and decides how to clear a nonce that is stuck.
 //
 // Its view of the lane comes only from the journal's stream, and so do all the signatures that it
 // ever sees. It judges progress by the chain's nonce, never by the reply to a send. It never frees
@@ -21,6 +21,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -76,72 +77,73 @@ type Lane struct {
 	// current means that head is current, and not behind a block that the store has seen.
 	current bool
 	floor   uint64
+	// stamp is the leader's latest, and stamped means that it is recent.
+	stamp   wire.Stamp
+	stamped bool
 	// slots holds the unmined slots, and reserved the balance that they may need.
-	slots    map[order.Nonce]*slot
+	slots    map[order.Nonce]*openSlot
 	reserved uint256.Int
-	// batchLimit is the most orders to check at once.
-	batchLimit int
-	// simulateAt is when to ask again of endpoints that could not simulate coming blocks.
-	simulateAt time.Duration
-	// policySince is the first step under the present policy.
-	policySince time.Duration
+	// view and line are what package slot decides by. following means that line has been given the slots found open.
+	view      slot.View
+	line      slot.Line
+	following bool
 
-	market      market
+	gasFacts
 	signing     signing
 	intake      intake
 	repair      repair
 	broadcast   broadcast
-	blocking    blocking
 	crossChecks crossChecks
 	fence       fence
 }
 
-// slot is an unmined slot. Only State makes one, from the journal's stream.
-type slot struct {
-	order *order.Order
-	// attempt is the one to broadcast.
-	attempt *order.Attempt
-	cost    uint256.Int
-	// checkedAt is when this holder last began a check that the order passed, or zero.
-	checkedAt time.Duration
-	// due means that attempt has to be sent. Otherwise a node took it at takenAt.
-	due     bool
+// openSlot is an unmined slot. Only State makes one, from the journal's stream.
+type openSlot struct {
+	slot.Slot
+	cost uint256.Int
+	// takenAt is when a node last took its attempt.
 	takenAt time.Duration
-	// seenBlock is the head when this holder learnt of attempt, at learntAt.
-	seenBlock uint64
-	learntAt  time.Duration
-	// complaint is what a node last said against attempt.
-	complaint chain.Class
+	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
+	checkedAt time.Duration
+	checkedOn order.BlockRef
 	// doubt follows its failed rechecks, and reverted means that the last simulation was among them.
 	doubt    evidence.Doubt
 	reverted bool
-	// restUntil puts off its next recheck.
+	// lapse is a failed check that counts, on the block lapsedAt, which the store has yet to follow.
+	lapse    *order.Failure
+	lapsedAt uint64
+	// restUntil puts off its repair, and waitsPast its next check until another block.
 	restUntil time.Duration
-	// hinderedAt is since when it has had a hindrance, or zero.
-	hinderedAt time.Duration
-	// doom is why this holder wants a no-op, if the ledger does not know of a reason.
-	doom *order.Failure
+	waitsPast order.BlockRef
+	// learntAt is when this holder learnt of its attempt.
+	learntAt time.Duration
 }
 
 // New takes over a lane. State must be called next.
 func New(cfg Config, world World) *Lane {
-	return &Lane{
-		cfg: cfg, world: world, slots: map[order.Nonce]*slot{}, batchLimit: maxBatch,
-		market: market{noopGas: plainGas}, broadcast: broadcast{window: maxWindow}, crossChecks: crossChecks{listed: map[order.ID]bool{}},
+	l := &Lane{
+		cfg: cfg, world: world, slots: map[order.Nonce]*openSlot{}, repair: repair{most: maxBatch},
+		signing: newSigning(cfg.MaxCheckAge), broadcast: newBroadcast(&cfg.Profile), crossChecks: crossChecks{listed: map[order.ID]bool{}},
 	}
+	l.view = slot.View{Profile: &l.cfg.Profile, NoopGas: plainGas}
+	return l
 }
+
+// SetPolicy puts reloaded rules in force.
+func (l *Lane) SetPolicy(rules *policy.Rules) { l.cfg.Policy = rules }
 
 // Step does whatever has become possible. Call it after any other method, when the head changes,
 // and again after the delay that it returns.
 func (l *Lane) Step(now time.Duration) time.Duration {
-	elapsed := now - l.now
-	l.now, l.policySince = now, cmp.Or(l.policySince, now)
-	var known bool
-	l.head, known = l.world.Head()
-	if l.current = known && l.head.Number >= l.floor; l.current {
-		l.market.see(l.head)
+	l.now = now
+	head, known := l.world.Head()
+	if head.BlockRef != l.head.BlockRef {
+		l.repair.hurry(now)
 	}
-	l.watchBlocking(elapsed)
+	l.head, l.current = head, known && head.Number >= l.floor
+	l.stamp, l.stamped = l.world.Stamp()
+	l.look()
+	l.followLine()
 	l.stepBroadcast()
 	l.stepSigning()
 	l.stepRepair()
@@ -151,18 +153,78 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	switch {
 	case l.intake.work != nil || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
 		return busyPeriod
-	case len(l.slots) > 0 || l.fenceRoom() > 0 || l.intake.told.Room == 0:
+	case len(l.slots) > 0:
+		return min(max(l.repair.nextAt-now, busyPeriod), waitingPeriod)
+	case l.fenceRoom() > 0 || l.intake.told.Room == 0:
 		return waitingPeriod
 	}
 	return idlePeriod
 }
 
-// State takes the next message of the journal's stream.
-func (l *Lane) State(m *wire.LaneState) {
-	for nonce := l.state.Mined; nonce < min(m.Lane.Mined, l.state.Next); nonce++ {
-		l.drop(nonce)
+// look brings the view up to date.
+func (l *Lane) look() {
+	v, b, rules := &l.view, &l.broadcast, l.cfg.Policy
+	v.Now, v.Wall, v.Head, v.Next = l.now, l.stamp.Wall, l.head, l.state.Next
+	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
+	v.Answering, v.Pending, v.ShowsPool = b.answering && l.current, b.pending, b.showsPool
+	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
+	v.Share = saturated(new(uint256.Int).Div(&l.state.Balance, uint256.NewInt(uint64(l.window()))))
+	if v.Paused, v.Reached, v.Awaited = l.state.ModeOn(&l.chain) == order.Paused, b.reached, 0; v.Paused {
+		for s := range l.unmined(l.state.Mined) {
+			if s.State(v) != slot.Withheld {
+				v.Awaited = s.Order.Nonce
+			}
+		}
 	}
-	l.state, l.chain, l.floor = m.Lane, m.Chain, m.Chain.Cursor.Number
+}
+
+// window returns the most slots that may be unmined.
+func (l *Lane) window() int { return cmp.Or(int(l.chain.Window), l.cfg.Profile.MaxInFlightPerSigner) }
+
+// followLine has the line judge each block, and looks for a dropped transaction when one leaves the first slot out.
+func (l *Lane) followLine() {
+	if !l.following {
+		if len(l.slots) < l.state.Unmined() || len(l.slots) > 0 && !l.stamped {
+			return
+		}
+		var found []*slot.Slot
+		for s := range l.unmined(l.state.Mined) {
+			found = append(found, &s.Slot)
+		}
+		l.following = true
+		l.line.Inherit(found, &l.view)
+	}
+	var first *slot.Slot
+	if s := l.slots[l.state.Mined]; s != nil {
+		first = &s.Slot
+	}
+	if leftOut, slow := l.line.Follow(first, &l.view); leftOut {
+		l.suspectDrop(slow)
+		l.repair.hurry(l.now)
+	}
+}
+
+// State takes the next message of the journal's stream.
+func (l *Lane) State(m *wire.LaneState, now time.Duration) {
+	for nonce := l.state.Mined; nonce < min(m.Lane.Mined, l.state.Next); nonce++ {
+		if s := l.slots[nonce]; s != nil {
+			l.line.Mined(s.Order)
+			l.reserved.Sub(&l.reserved, &s.cost)
+			delete(l.slots, nonce)
+		}
+	}
+	l.now, l.state, l.chain, l.floor = now, m.Lane, m.Chain, m.Chain.Cursor.Number
+	l.broadcast.mined(m.Lane.Mined)
+	if l.view.Cursor != l.floor {
+		l.repair.hurry(now)
+	}
+	l.view.Now, l.view.Cursor = now, l.floor
+	l.notePrices(m.Prices)
+	if m.Progress != nil {
+		if l.view.Progress = *m.Progress; m.Progress.Previous != nil {
+			l.line.Mined(m.Progress.Previous)
+		}
+	}
 	for _, o := range m.Orders {
 		l.learn(o)
 	}
@@ -171,50 +233,41 @@ func (l *Lane) State(m *wire.LaneState) {
 	}
 }
 
-func (l *Lane) drop(nonce order.Nonce) {
-	if s := l.slots[nonce]; s != nil {
-		l.reserved.Sub(&l.reserved, &s.cost)
-		delete(l.slots, nonce)
+func (l *Lane) notePrices(prices wire.Prices) {
+	if prices != (wire.Prices{}) {
+		l.view.Prices = prices
 	}
 }
 
+// learn takes a slot that is new or has changed. It keeps one openSlot for as long as the nonce is unmined.
 func (l *Lane) learn(o *order.Order) {
-	attempt := attemptToSend(o)
 	if o.Failure != nil {
 		l.repair.nextAt = 0
 	}
-	if s := l.slots[o.Nonce]; s != nil && s.attempt.Hash == attempt.Hash {
-		s.order = o
+	s := l.slots[o.Nonce]
+	if s == nil {
+		s = &openSlot{}
+		l.slots[o.Nonce] = s
+		l.view.Ends[o.Spec.Priority] = max(l.view.Ends[o.Spec.Priority], o.Nonce+1)
+	}
+	refused := s.Complaint == chain.Cheap
+	if !l.line.Take(&s.Slot, o, &l.view) {
 		return
-	} else if s != nil && s.complaint == chain.Cheap {
+	}
+	if refused {
 		// The refusals were of the old attempt, so the new one does not wait out their back-off.
 		l.broadcast.setbacks, l.broadcast.nextAt = 0, 0
 	}
-	l.drop(o.Nonce)
-	s := &slot{order: o, attempt: attempt, due: true, seenBlock: max(l.head.Number, l.floor), learntAt: l.now, checkedAt: l.signing.checkedAt(attempt)}
-	s.cost = l.cost(order.NewTx(o.Slot(), attempt.Kind, o.Spec.Call, attempt.Fees))
+	l.reserved.Sub(&l.reserved, &s.cost)
+	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked}
+	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Spec.Call, s.Attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)
-	l.slots[o.Nonce] = s
 	l.broadcast.offer(o.Nonce)
 }
 
-// attemptToSend returns the newest attempt, which outbids the others. If a reorg of a final block
-// has reopened a confirmed order's slot, it returns the one that the order ended with, so that the
-// answer already given comes true again. A failed order's call is stopped, for the same reason.
-func attemptToSend(o *order.Order) *order.Attempt {
-	if o.State == order.Confirmed && o.Newest().At <= o.EndedAt {
-		for i := range o.Attempts {
-			if o.Attempts[i].Hash == o.Inclusion.Hash {
-				return &o.Attempts[i]
-			}
-		}
-	}
-	return o.Newest()
-}
-
 // unmined visits the slots from a nonce on, in order.
-func (l *Lane) unmined(from order.Nonce) func(yield func(*slot) bool) {
-	return func(yield func(*slot) bool) {
+func (l *Lane) unmined(from order.Nonce) func(yield func(*openSlot) bool) {
+	return func(yield func(*openSlot) bool) {
 		for nonce := max(from, l.state.Mined); nonce < l.state.Next; nonce++ {
 			if s := l.slots[nonce]; s != nil && !yield(s) {
 				return

@@ -1,15 +1,13 @@
 package lane
 
 import (
-	"cmp"
-	"fmt"
+	"slices"
 	"time"
-
-	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -19,21 +17,18 @@ const (
 	reviewPeriod = 250 * time.Millisecond
 	// minReviewGap keeps a slot that cannot be repaired from being read in a tight loop.
 	minReviewGap = 20 * time.Millisecond
-	// restPeriod is how long a slot goes unread after a recheck that nothing could be done about.
+	// restPeriod is how long a slot goes unread after a recheck or a refusal that nothing could be done about.
 	restPeriod = time.Second
-	// maxPrecautions bounds the bumps of a call that is not yet underpriced.
-	maxPrecautions = 2
-	// reissueAfter is how long a no-op that cannot be outbid may block before it is signed anew.
-	// maxReissued keeps some attempts for when an operator raises the ceiling.
-	reissueAfter = 10 * time.Second
-	maxReissued  = order.MaxAttempts - 16
 )
 
+// repair carries out what package slot decides: it reads what a decision needs, decides again, and has the result signed.
 type repair struct {
 	job   *job
 	cases []repairCase
-	// nonce and noopGas are the indexes of those answers.
-	nonce, noopGas int
+	// nonce, noopGas and hint are the indexes of those answers, or -1.
+	nonce, noopGas, hint int
+	// most is how many calls to check at once. It halves when a check runs out of time, since any one of them may be the cause.
+	most int
 	// nextAt is when to look over the slots again, and lastAt when that was last done.
 	nextAt, lastAt time.Duration
 	// consumed is the chain's nonce at block consumedAt, which the store may not have followed yet.
@@ -42,8 +37,10 @@ type repair struct {
 }
 
 type repairCase struct {
-	slot *slot
-	// check is nil if the slot is to get a no-op whatever the chain's state.
+	*openSlot
+	// judged is the attempt that the slot had.
+	judged *order.Attempt
+	// check is nil for a no-op.
 	check *check.Check
 	// resizing means that check estimates the call's gas, and does not use the limit that was signed.
 	resizing bool
@@ -53,261 +50,236 @@ func (r *repair) hurry(now time.Duration) { r.nextAt = min(r.nextAt, max(now, r.
 
 func (l *Lane) stepRepair() {
 	r := &l.repair
-	stamp, fresh := l.world.Stamp()
-	// A lane that takes no orders for their price would otherwise never learn that the tip has fallen.
-	pricedOut := l.intake.told.Health == wire.FeesTooHigh
-	if r.job != nil || len(l.slots) == 0 && !pricedOut || l.now < r.nextAt || !fresh || !l.current || !l.broadcast.probed {
+	if r.job != nil || len(l.slots) == 0 || l.now < r.nextAt || !l.stamped || !l.current || !l.broadcast.probed {
 		return
 	}
-	r.nextAt, r.lastAt, r.cases = l.now+reviewPeriod, l.now, nil
-	j := l.newJob(stamp, func() {
-		if len(r.cases) > 0 {
-			// Down to one, or a later slot's slow recheck would keep the first from its no-op.
-			l.fitBatch(len(r.cases), 1, r.lastAt)
-		}
-		r.job, r.cases = nil, nil
-	})
+	r.nextAt, r.lastAt = l.now+reviewPeriod, l.now
+	noops, calls, raise := l.review()
+	// No-ops go by themselves, since they need no check and must not wait for a slow one.
+	if r.cases = noops; len(noops) == 0 {
+		r.cases = calls
+	}
+	if len(r.cases) == 0 {
+		return
+	}
+	j := l.newJob(l.stamp, func() { r.job, r.cases = nil, nil })
 	j.refused = func(refusal *wire.Refusal) { l.repairRefused(j, refusal) }
-	from := l.state.Mined
-	if r.consumedAt > l.chain.Cursor.Number {
-		from = max(from, r.consumed)
+	signer := l.state.ID.Signer
+	r.job, r.nonce, r.noopGas, r.hint = j, j.plan.Nonce(signer), -1, -1
+	if raise {
+		r.hint = j.plan.Add(chain.Query{Kind: chain.Tip})
 	}
-	lastUnheld := l.lastUnheld()
-	for s := range l.unmined(from) {
-		l.condemn(s, stamp.Wall, l.hindrance(s, lastUnheld))
-		switch {
-		case l.now < s.restUntil:
-		case l.wantsNoop(s):
-			r.cases = append(r.cases, repairCase{slot: s})
-		case !s.order.Ended() && !s.order.InTime(stamp.Interval()):
-			// It may have expired, and waits until the stores know.
-		case l.head.Number < s.attempt.Checked.Number:
-			// An earlier holder saw further. This head may be from before the order's reason to act.
-		case s.attempt.Kind == order.Noop || s.stopping() || l.held(s) || s.doubt.Waits(l.head.Number, l.now):
-		case l.missized(s):
-			r.cases = append(r.cases, repairCase{slot: s, check: new(j.plan.Order(s.order.Spec, l.state.ID.Signer, 0, nil)), resizing: true})
-		case l.wantsBump(s) || s.due && !l.sendable(s):
-			r.cases = append(r.cases, repairCase{slot: s, check: new(j.plan.Order(s.order.Spec, l.state.ID.Signer, s.attempt.Fees.Gas, nil))})
-		}
-		if len(r.cases) == l.batchLimit {
-			break
-		}
-	}
-	// A slot that a block has passed over may be underpriced, so the tip is worth a read by itself.
-	first := l.slots[l.state.Mined]
-	passedOver := first != nil && l.hadChance(first)
-	if len(r.cases) == 0 && (j.tip < 0 || !passedOver && !pricedOut) {
-		return
-	}
-	if len(r.cases) > 0 {
-		signer := l.state.ID.Signer
-		r.nonce = j.plan.Nonce(signer)
+	if len(noops) > 0 {
 		r.noopGas = j.plan.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: order.Call{To: signer}})
+	} else {
+		for i := range calls {
+			l.planRecheck(&j.plan, &calls[i])
+		}
 	}
-	r.job = j
 	l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
 }
 
-// stopping reports whether a slot's call is to be replaced by a no-op.
-func (s *slot) stopping() bool {
-	return s.attempt.Kind != order.Noop && (s.doom != nil || s.order.Failure != nil)
+// review returns the slots that need a no-op and those that need a check, and whether any tip is to be raised.
+func (l *Lane) review() (noops, calls []repairCase, raise bool) {
+	r, from := &l.repair, l.state.Mined
+	if r.consumedAt > l.view.Cursor {
+		from = max(from, r.consumed)
+	}
+	for s := range l.unmined(from) {
+		if len(noops) == maxBatch {
+			break
+		}
+		l.settleLapse(s)
+		action := slot.Decide(&s.Slot, &l.line, &l.view)
+		switch c := (repairCase{openSlot: s, judged: s.Attempt}); {
+		case l.now < s.restUntil:
+			continue
+		case action.Verb == slot.Cancel:
+			noops = append(noops, c)
+		case len(calls) < r.most && l.needsCheck(s, action.Verb):
+			calls = append(calls, c)
+		}
+		raise = raise || action.Raise && action.Verb != slot.Wait
+	}
+	return noops, calls, raise
 }
 
-// condemn looks for a reason to replace a slot's call with a no-op.
-func (l *Lane) condemn(s *slot, now order.Time, hindrance string) {
-	if hindrance != "" {
-		s.hinderedAt = cmp.Or(s.hinderedAt, l.now)
-	} else if lostReply := s.due && s.complaint == chain.Unanswered && !l.held(s); !lostReply {
-		s.hinderedAt = 0
-	}
+func (l *Lane) needsCheck(s *openSlot, verb slot.Verb) bool {
 	switch {
-	case s.attempt.Kind == order.Noop || s.stopping():
-	case !s.order.Ended() && s.order.ExpiredAt(now):
-		s.doom = s.order.Expiry()
-	case hindrance != "" && (l.now-s.hinderedAt >= noopAfter || l.givenUp(s)):
-		s.doom = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("it blocked its lane for %s (%s)", noopAfter, hindrance)}
-	case l.givenUp(s):
-		s.doom = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("it blocked its lane for %s (%s)", noopAfter, l.whyStuck())}
+	case s.Attempt.Kind == order.Noop || s.Stopping() || s.lapse != nil || s.State(&l.view) == slot.Withheld:
+	case !s.Order.Ended() && !s.Order.InTime(l.stamp.Interval()):
+		// It may have expired, and waits until the stores know.
+	case l.head.Number < s.Attempt.Checked.Number:
+		// An earlier holder saw further. This head may be from before the order's reason to act.
+	case s.doubt.Waits(l.head.Number, l.now) || s.waitsPast == l.head.BlockRef:
+	case verb == slot.Replace || s.doubt.Strength != 0 || l.missized(s):
+		return true
+	case verb == slot.Resend && !l.sendable(s):
+		// Each is checked once, so that all that have lapsed are found together. After that, only what the next send can carry.
+		return s.checkedAt <= s.takenAt || s.Order.Nonce < l.broadcast.firstDue+order.Nonce(l.broadcast.window)
 	}
+	return false
 }
 
-func (l *Lane) givenUp(s *slot) bool { return l.blockedFor(s) >= noopAfter }
-
-// replaceable reports whether a new attempt could get past the one that nodes hold.
-func (l *Lane) replaceable(s *slot) bool {
-	return l.cfg.Profile.Replacement || s.due || s.order.Nonce >= l.broadcast.pooled || l.givenUp(s)
+// missized reports whether the gas limit that we chose for a call may no longer suit it.
+func (l *Lane) missized(s *openSlot) bool {
+	return s.Order.Spec.GasLimit == 0 && (s.reverted || s.Complaint == chain.BadGas || s.Attempt.Fees.Gas > l.head.GasLimit)
 }
 
-func (l *Lane) escalating(s *slot) bool {
-	return l.blocking.escalate && s.order.Nonce == l.blocking.nonce
-}
-
-// outbid reports whether a slot needs higher fees. One that is underpriced gets at most one bump
-// a block, and is given a block's chance if only its tip is low.
-func (l *Lane) outbid(s *slot) bool {
-	fees := s.attempt.Fees
-	return l.escalating(s) || !l.pricesFor(s).covered(fees) && (l.hadChance(s) || fees.Cap < l.head.BaseFee)
-}
-
-// hadChance reports whether a block or a node has passed a slot over. One that a reorg or a
-// takeover has just brought here had its chance before.
-func (l *Lane) hadChance(s *slot) bool {
-	return min(s.seenBlock, s.attempt.Checked.Number+1) < l.chain.Cursor.Number || s.complaint == chain.Cheap
-}
-
-// slipping reports whether to bump a call before it is underpriced, which would show only a block
-// later and hold up every nonce behind it. A precaution must never turn a call into a no-op, so it
-// keeps clear of the limits on fees and attempts.
-func (l *Lane) slipping(s *slot) bool {
-	last, p := s.attempt.Fees, l.prices()
-	pricedEarlier := s.attempt.Checked.Number < l.chain.Cursor.Number
-	if !pricedEarlier || !p.thin(last) || len(s.order.Attempts) > maxPrecautions {
-		return false
+func (l *Lane) planRecheck(plan *check.Plan, c *repairCase) {
+	spec, gas := c.Order.Spec, c.Attempt.Fees.Gas
+	if c.HasFired(&l.view, l.stamp.Interval()) {
+		spec = withoutTrigger(spec)
 	}
-	_, allowed := p.replace(last, last.Gas, l.callCeiling(s.order.Spec, last.Gas)/4*3, false)
-	return allowed
+	if c.resizing = l.missized(c.openSlot); c.resizing {
+		gas = 0
+	}
+	c.check = new(plan.Order(spec, l.state.ID.Signer, gas, nil))
 }
 
-func (l *Lane) wantsNoop(s *slot) bool {
-	again := s.attempt.Kind == order.Noop && (l.outbid(s) || s.complaint == chain.BadGas)
-	return (again || s.stopping()) && l.replaceable(s)
+func withoutTrigger(spec *order.Spec) *order.Spec {
+	fired := *spec
+	fired.Trigger = nil
+	return &fired
 }
-
-func (l *Lane) mayBump(s *slot) bool {
-	return s.attempt.Kind != order.Noop && !s.stopping() && !s.order.Ended() && l.state.ModeOn(&l.chain) != order.Paused && l.replaceable(s)
-}
-
-func (l *Lane) wantsBump(s *slot) bool { return l.mayBump(s) && (l.outbid(s) || l.slipping(s)) }
 
 func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 	r := &l.repair
-	tip := l.market.tip
-	if l.noteMarket(j, answers); l.market.tip > tip || len(r.cases) >= l.batchLimit {
+	if l.now-j.began > l.cfg.MaxCheckAge*9/10 {
+		r.most = max(len(r.cases)/2, 1)
+	} else if len(r.cases) >= r.most || r.noopGas >= 0 {
+		r.most = min(2*r.most, maxBatch)
 		r.hurry(l.now)
 	}
-	if len(r.cases) == 0 || answers[r.nonce].Status != chain.Answered {
+	if answers[r.nonce].Status != chain.Answered {
 		j.finish()
 		return
 	}
 	r.consumed, r.consumedAt = order.Nonce(answers[r.nonce].Number.Uint64()), j.head.Number
-	l.noteNoopGas(&answers[r.noopGas])
+	if r.noopGas >= 0 {
+		l.noteNoopGas(&answers[r.noopGas])
+	}
+	l.look()
+	view := l.view
+	if r.hint >= 0 && answers[r.hint].Status == chain.Answered {
+		view.Hint = saturated(&answers[r.hint].Number)
+	}
 	var txs []wire.Unsigned
-	budget := l.spare()
 	for _, c := range r.cases {
-		if tx, ok := l.remedy(j, c, answers, &budget); ok {
+		if tx, ok := l.remedy(j, c, answers, &view); ok {
+			view.Spend(c.Attempt.Fees, tx.Fees)
 			txs = append(txs, tx)
-			l.blocking.escalate = l.blocking.escalate && tx.Nonce != l.blocking.nonce
 		}
 	}
 	l.sign(j, txs)
 }
 
 // remedy returns the transaction that a slot needs, if it needs one.
-func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, budget *uint256.Int) (tx wire.Unsigned, ok bool) {
-	s, o := c.slot, c.slot.order
-	if l.slots[o.Nonce] != s {
+func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.View) (tx wire.Unsigned, ok bool) {
+	s, o := c.openSlot, c.Order
+	if l.slots[o.Nonce] != s || s.Attempt != c.judged {
 		return tx, false
 	}
 	if o.Nonce < l.repair.consumed {
 		// The slot is mined. A recheck would be seeing the order's own effect.
-		s.due, s.takenAt = false, l.now
+		s.Sent, s.takenAt = true, l.now
 		return tx, false
 	}
-	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts)}
-	if c.check != nil {
-		if gas, passed := l.judgeRecheck(j, c, c.check.Result(answers)); passed && (gas != s.attempt.Fees.Gas || l.wantsBump(s)) {
-			if tx.Fees, ok = l.priceBump(s, gas, budget); ok {
-				tx.Kind, tx.Call = order.FeeBump, o.Spec.Call
-				return tx, true
-			}
+	passed := c.check != nil && l.judgeRecheck(j, c, c.check.Result(answers))
+	if l.line.Refused(&s.Slot, l.before(s), view) {
+		l.repair.hurry(l.now)
+	}
+	action := slot.Decide(&s.Slot, &l.line, view)
+	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts), Fees: action.Fees}
+	switch {
+	case action.Verb == slot.Replace && passed:
+		tx.Kind, tx.Call = order.FeeBump, o.Spec.Call
+	case action.Verb == slot.Cancel:
+		tx.Kind, tx.Why = order.Noop, action.Why
+		if call := o.LastCall(); call != nil {
+			tx.Replaces = &wire.Replaced{Call: o.Spec.Call, Fees: call.Fees, Signature: call.Signature}
 		}
 	}
-	if !l.wantsNoop(s) || tx.Position >= order.MaxAttempts {
-		return tx, false
-	}
-	gas := l.market.noopGas
-	if s.attempt.Kind == order.Noop && s.complaint == chain.BadGas {
-		gas = min(max(gas, 2*s.attempt.Fees.Gas), l.cfg.Policy.MaxGas, l.head.GasLimit)
-	}
-	tx.Kind, tx.Why = order.Noop, cmp.Or(o.Failure, s.doom)
-	if tx.Fees, ok = l.pricesFor(s).replace(o.Newest().Fees, gas, l.noopCeiling(gas, lastCallCap(o)), l.escalating(s)); !ok {
-		tx.Fees, ok = l.reissue(s, gas)
-	}
-	return tx, ok
+	return tx, tx.Kind != 0
 }
 
-// judgeRecheck reports whether a slot's call may go on, and with which gas limit. A limit that we
-// chose and that no longer suits the call is replaced in a fee bump.
-func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (gas uint64, passed bool) {
-	s, spec := c.slot, c.slot.order.Spec
-	need := l.gas(&j.head).Estimate(&result)
-	switch gas = s.attempt.Fees.Gas; {
+// before returns the open slot just before s, or nil.
+func (l *Lane) before(s *openSlot) *slot.Slot {
+	if before := l.slots[s.Order.Nonce-1]; before != nil {
+		return &before.Slot
+	}
+	return nil
+}
+
+// judgeRecheck reports whether a slot's call may be signed again. A limit that we chose and that no longer suits
+// the call is replaced in a fee bump.
+func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed bool) {
+	s, spec := c.openSlot, c.Order.Spec
+	gas, need := s.Attempt.Fees.Gas, l.gas(&j.head).Estimate(&result)
+	switch {
+	case result.TriggerFalse:
+		s.doubt = evidence.Doubt{}
+		l.putOff(s, &j.head, "it cannot be sent again while its "+result.Failure.Detail)
+		return false
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
-		s.reverted, s.checkedAt = true, 0
+		s.reverted, s.checkedAt, s.checkedOn = true, 0, order.BlockRef{}
 		l.repair.hurry(l.now)
+		return false
 	case result.Failure.Reason != order.Undecided:
 		l.weigh(s, &result, &j.head, j.began)
+		return false
 	case !result.Passed:
-	case !c.resizing || need <= gas && gas <= j.head.GasLimit:
-		s.checkedAt, s.reverted, s.doubt = j.began, false, evidence.Doubt{}
-		return gas, true
-	case need > min(j.head.GasLimit, l.cfg.Policy.MaxGas) || !l.mayBump(s):
-		s.doubt, s.restUntil = evidence.Doubt{}, l.now+restPeriod
-	default:
-		s.doubt = evidence.Doubt{}
-		return l.gas(&j.head).Unsimulated(need, spec.Call.Data, !spec.MaxFee.IsZero()), true
+		return false
 	}
-	return gas, false
+	if s.doubt = (evidence.Doubt{}); s.Barred != nil && s.Barred.Reason == order.Unincludable {
+		s.Barred = nil
+	}
+	if !c.resizing || need <= gas && gas <= j.head.GasLimit {
+		s.checkedAt, s.checkedOn, s.reverted, s.Gas = j.began, j.head.BlockRef, false, gas
+		return true
+	}
+	if s.restUntil = l.now + restPeriod; need > min(j.head.GasLimit, l.cfg.Policy.MaxGas) {
+		return false
+	}
+	s.Gas = l.gas(&j.head).Unsimulated(need, spec.Call.Data, !spec.MaxFee.IsZero())
+	return true
 }
 
-// reissue prices a no-op that has other bytes than the last, and need not outbid it. A node may drop
-// a transaction and call it "already known" for ever, and one at its ceiling has no other successor.
-func (l *Lane) reissue(s *slot, gas uint64) (order.Fees, bool) {
-	last, p := s.attempt.Fees, l.prices()
-	// A node that says that the slot is held has an attempt which this would not replace.
-	due := s.attempt.Kind == order.Noop && l.escalating(s) && l.now-s.learntAt >= reissueAfter && s.complaint != chain.SlotHeld
-	fees := order.Fees{Gas: max(gas, last.Gas+1)}
-	fees.Cap = min(last.Cap, l.noopCeiling(fees.Gas, lastCallCap(s.order)))
-	fees.Tip = min(max(last.Tip, p.ampleTip()), fees.Cap)
-	return fees, due && len(s.order.Attempts) < maxReissued && fees.Gas <= l.cfg.Policy.MaxGas && p.covered(fees)
+// putOff keeps a call back until another block, for a failed check that is no reason to stop it.
+func (l *Lane) putOff(s *openSlot, head *chain.Head, why string) {
+	s.checkedAt, s.checkedOn, s.waitsPast = 0, order.BlockRef{}, head.BlockRef
+	s.Barred = &order.Failure{Reason: order.Unincludable, Detail: why}
 }
 
-// priceBump returns a call's next fees. If a ceiling forbids them, the slot gets a no-op instead.
-// If only the balance does, it waits: a top-up revives the attempt that it has.
-func (l *Lane) priceBump(s *slot, gas uint64, budget *uint256.Int) (order.Fees, bool) {
-	last, spec := s.attempt.Fees, s.order.Spec
-	ceiling := l.callCeiling(spec, gas)
-	var own uint256.Int
-	own.Add(budget, &s.cost)
-	fees, allowed, funded := l.priceWithin(&own, spec.Call, l.pricesFor(s), func(p prices) (order.Fees, bool) {
-		return p.replace(last, gas, ceiling, l.escalating(s))
-	})
-	if !allowed && ceiling == l.cfg.Policy.Ceilings.Call && l.now-l.policySince < policyProbation {
-		s.restUntil = l.now + restPeriod
-		return fees, false
+// settleLapse stops a call whose failed check counts, once the store has followed that block too. Only then
+// is it known whether a reorg undid an earlier call of its tag.
+func (l *Lane) settleLapse(s *openSlot) {
+	if s.lapse == nil || l.view.Cursor < s.lapsedAt {
+		return
 	}
-	if !allowed || len(s.order.Attempts) >= order.MaxCallAttempts {
-		s.doom = &order.Failure{Reason: order.FeeLimit, Detail: fmt.Sprintf("it was not mined at a cap of %d wei a gas, and its limit is %d", last.Cap, ceiling)}
-		return fees, false
+	if !l.behind(s) {
+		s.Lapsed = s.lapse
 	}
-	if funded {
-		*budget = own
-	}
-	return fees, funded
+	s.lapse, s.doubt = nil, evidence.Doubt{}
 }
 
-// repairRefused turns a bump that every signer forbids into a no-op. If some could not be asked, the
-// slot rests, so that those behind it get their turn.
+func (l *Lane) behind(s *openSlot) bool {
+	_, found := slices.BinarySearch(l.view.Progress.Behind, s.Order.Nonce)
+	return found
+}
+
+// repairRefused rests a slot whose attempt the signers forbid, so that those behind it get their turn. The policy may
+// change back, so the call goes on waiting for as long as any other that blocks its lane.
 func (l *Lane) repairRefused(j *job, refusal *wire.Refusal) {
 	for _, c := range l.repair.cases {
-		switch s := c.slot; {
-		case s.order.ID != refusal.Order:
-		case !j.unanimous:
-			s.restUntil = l.now + restPeriod
-		case s.doom == nil && j.price:
-			s.doom = &order.Failure{Reason: order.FeeLimit, Detail: refusal.Detail}
-		case s.doom == nil:
-			s.doom = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
+		if c.Order.ID != refusal.Order {
+			continue
+		}
+		if c.restUntil = l.now + restPeriod; j.unanimous && c.check != nil {
+			c.Barred = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
+			if j.price {
+				c.Barred.Reason = order.FeeLimit
+			}
 		}
 	}
 }

@@ -6,20 +6,14 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/hedge"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// A write is hedged after hedgeFactor times its usual duration, and no sooner than minHedge.
-	minHedge    = 50 * time.Millisecond
-	hedgeFactor = 3
-	hedgePerTx  = 250 * time.Microsecond
-	maxHedges   = 4
-	// smoothing is how many samples an average spans.
-	smoothing = 8
-)
+// maxHedges is how often one write is repeated.
+const maxHedges = 4
 
 // job is one pass through check, signer and journal.
 type job struct {
@@ -29,8 +23,6 @@ type job struct {
 	began time.Duration
 	head  chain.Head
 	plan  check.Plan
-	// tip is the index of the suggested tip's answer, or -1.
-	tip int
 
 	request *wire.Sign
 	// askedAt is when request was first sent, and hedgeAt when it is next.
@@ -48,26 +40,19 @@ type job struct {
 }
 
 type signing struct {
-	jobs []*job
-	// usual is how long a write takes.
-	usual time.Duration
+	jobs  []*job
+	hedge hedge.Policy
 	// staleWrites counts the writes in a row that came too late.
 	staleWrites int
 }
 
-// newJob starts a check of the head. finish is called once, whatever comes of it.
-func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
-	j := &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, tip: -1, finish: finish}
-	if l.market.block != l.head.BlockRef || l.now-l.market.askedAt >= tipLifetime {
-		j.tip = j.plan.Add(chain.Query{Kind: chain.Tip})
-	}
-	return j
+func newSigning(maxCheckAge time.Duration) signing {
+	return signing{hedge: hedge.Policy{Limits: hedge.Limits{Least: 50 * time.Millisecond, Most: maxCheckAge / 2, PerUnit: 250 * time.Microsecond}}}
 }
 
-func (l *Lane) noteMarket(j *job, answers []chain.Answer) {
-	if j.tip >= 0 {
-		l.market.note(&answers[j.tip], j.head.BlockRef, j.began)
-	}
+// newJob starts a check of the head. finish is called once, whatever comes of it.
+func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
+	return &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, finish: finish}
 }
 
 // sign asks for signatures. They come back through the journal's stream, or not at all.
@@ -82,17 +67,14 @@ func (l *Lane) sign(j *job, txs []wire.Unsigned) {
 	l.world.Sign(j.request, false, nil)
 }
 
-func (l *Lane) hedgeDelay(j *job) time.Duration {
-	delay := max(minHedge, hedgeFactor*l.signing.usual) + time.Duration(len(j.request.Txs))*hedgePerTx
-	return min(delay, l.cfg.MaxCheckAge/2)
-}
+func (l *Lane) hedgeDelay(j *job) time.Duration { return l.signing.hedge.Delay(len(j.request.Txs)) }
 
 // stepSigning hedges slow writes, and gives up on those too old to commit. Silence says nothing
 // about the journal, but the ledger takes each nonce and position once, so repeating is harmless.
 func (l *Lane) stepSigning() {
 	for _, j := range slices.Backward(l.signing.jobs) {
 		switch {
-		case l.now-j.askedAt > l.cfg.MaxCheckAge+minHedge:
+		case l.now-j.askedAt > l.cfg.MaxCheckAge+l.signing.hedge.Least:
 			l.written(j.id, true)
 		case l.now >= j.hedgeAt && j.hedges < maxHedges:
 			j.hedges++
@@ -120,7 +102,7 @@ func (l *Lane) written(id uint64, stale bool) {
 	} else {
 		s.staleWrites = 0
 	}
-	s.usual += (l.now - j.askedAt - s.usual) / smoothing
+	s.hedge.Took(l.now-j.askedAt, len(j.request.Txs))
 	j.finish()
 }
 

@@ -159,7 +159,7 @@ func (e *executor) laneState(m *wire.LaneState) {
 		held.alarm = alarm{owner: e.process, ring: func() { held.step(func(time.Duration) {}) }}
 		e.lanes[index] = held
 	}
-	tell := func() { held.step(func(time.Duration) { held.core.State(m) }) }
+	tell := func() { held.step(func(now time.Duration) { held.core.State(m, now) }) }
 	if m.Write != 0 && len(m.Orders) > 0 {
 		e.reach(afterCommit, tell)
 	} else {

@@ -20,7 +20,7 @@ func TestAFenceOutbidsAWindowOfLostAttemptsTogether(t *testing.T) {
 				if kept {
 					m = w.mark()
 				}
-				c.baseFee = 22 * gwei
+				c.baseFee = 36 * gwei
 				w.await("high caps", func() bool { return w.order(specs[maxFence-1]).Newest().Fees.Cap > 42*gwei })
 				w.run(blockTime)
 				w.goBack(m, true)

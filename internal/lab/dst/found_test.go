@@ -132,15 +132,19 @@ func TestAGapBelowALanesFirstNonceIsExplained(t *testing.T) {
 
 func TestReplacementsThatANodeDroppedAreSentAgain(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.tipFloor = gwei
+		c.shunned = calls
 		specs := w.submitPlain(c, 200)
 		last := specs[len(specs)-1]
 		w.awaitAttempts(last, 1)
-		// The pool keeps the calls, so the pending nonce shows no gap. The no-ops are at their ceiling, so no others follow.
-		w.rates.droppedSend, c.suggestedTip = 1, 99*gwei
+		// The pool keeps the calls, so the pending nonce shows no gap.
+		w.rates.droppedSend = 1
+		for _, spec := range specs {
+			w.cancel(spec.Key)
+		}
 		w.awaitAttempts(last, 2)
 		w.rates.droppedSend = 0
-		w.fails(order.FeeLimit, last)
+		w.fails(order.Cancelled, last)
+		require(w.attempts(last) == 2, "the last no-op was signed again, not sent again")
 	})
 }
 
@@ -151,22 +155,22 @@ func TestANoopAtItsCeilingThatANodeWillNotTakeIsSignedAnew(t *testing.T) {
 				w.rates.droppedSend, w.rates.ghost = 1, 1
 				spec := w.send(c)
 				c.baseFee = 80 * gwei
+				w.cancel(spec.Key)
 				w.await("a no-op at its ceiling", func() bool { return w.order(spec).Newest().Fees.Cap == 100*gwei })
 				w.run(time.Second)
 				w.rates.droppedSend, c.baseFee = 0, usualBaseFee
-				w.fails(order.FeeLimit, spec)
+				w.fails(order.Cancelled, spec)
 			})
 		})
 	}
 }
 
-func TestAnIdleChainsTipIsReadAgain(t *testing.T) {
+func TestAWildSuggestionNeitherStopsALaneNorSetsItsTip(t *testing.T) {
 	scenario(t, idlePool, func(w *world, c *modelChain) {
 		c.suggestedTip = 80 * gwei
 		spec := w.submitPlain(c, 1)[0]
-		w.await("the lane being priced out", func() bool { return w.health() == wire.FeesTooHigh })
-		c.suggestedTip = usualTip
 		w.confirms(spec)
+		require(w.order(spec).Newest().Fees.Tip <= usualTip, "it tipped %d wei", w.order(spec).Newest().Fees.Tip)
 	})
 }
 

@@ -1,0 +1,43 @@
+package lane
+
+import (
+	"math"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// cost is the balance that a node requires for a transaction, and so what its slot reserves.
+func (l *Lane) cost(tx order.Tx) uint256.Int {
+	cost := tx.MaxCost()
+	if _, overflow := cost.AddOverflow(&cost, uint256.NewInt(l.cfg.Profile.L1FeeReserve)); overflow {
+		cost.SetAllOne()
+	}
+	return cost
+}
+
+// spare returns the balance that neither a slot nor the lane's reserve for a no-op needs.
+func (l *Lane) spare() uint256.Int {
+	return less(less(l.state.Balance, l.reserved), *uint256.NewInt(l.view.Reserve()))
+}
+
+// forGas returns how much of a budget a new slot with this call may offer for its gas.
+func (l *Lane) forGas(budget uint256.Int, call order.Call) uint64 {
+	return saturated(new(less(budget, l.cost(order.Tx{Call: call}))))
+}
+
+// less returns a - b, or zero.
+func less(a, b uint256.Int) (rest uint256.Int) {
+	if a.Gt(&b) {
+		rest.Sub(&a, &b)
+	}
+	return rest
+}
+
+func saturated(wei *uint256.Int) uint64 {
+	if wei.IsUint64() {
+		return wei.Uint64()
+	}
+	return math.MaxUint64
+}

@@ -1,0 +1,349 @@
+package slot
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// promise is how long a gap may last.
+	promise = 60 * time.Second
+	// A call may block its lane for patience, and a no-op offers all that it may at lastResort. Where blocks are slow,
+	// both come in time for two more blocks within the promise.
+	patience, lastResort = 25 * time.Second, 40 * time.Second
+	// A call is not given up before it has been the first for a trial: so long, so many rounds, and so many raises.
+	trial, trialRounds, trialRaises = 5 * time.Second, 3, 2
+	// promptRaises is how many times a tip that a node refuses is raised without waiting for a block.
+	promptRaises = 3
+	// closeFollows is how many attempts may follow the market by a tenth. Later ones wait until it doubles, so that they last.
+	closeFollows = 8
+	// reissueAfter is how long an attempt that cannot be outbid may block before it is signed anew. That
+	// leaves spareAttempts for when an operator raises the ceiling.
+	reissueAfter, spareAttempts = 10 * time.Second, 6
+)
+
+// Verb is what to do with a slot.
+type Verb uint8
+
+// The verbs.
+const (
+	Wait Verb = iota
+	// Resend broadcasts the attempt that the slot has.
+	Resend
+	// Replace signs the call again, once it has passed a check.
+	Replace
+	// Cancel signs a no-op, or a better one.
+	Cancel
+)
+
+// Action is a decision.
+type Action struct {
+	Verb Verb
+	// Fees are those of the new attempt.
+	Fees order.Fees
+	// Raise means that they go past the market's, for which View.Hint is worth reading.
+	Raise bool
+	// Why is the reason for a slot's first no-op.
+	Why *order.Failure
+}
+
+// Decide says what to do with a slot now.
+func Decide(s *Slot, l *Line, v *View) Action {
+	state := s.State(v)
+	if !s.isCall() {
+		if action := l.bump(s, v); action.Verb != Wait {
+			return action
+		}
+	} else if why := l.reasonToCancel(s, v); why != nil {
+		return l.cancel(s, why, v)
+	} else if s.mayBump(v) {
+		if action := l.bump(s, v); action.Verb != Wait {
+			return action
+		}
+	}
+	if state == Unsent {
+		return Action{Verb: Resend}
+	}
+	return Action{}
+}
+
+// reasonToCancel returns why a call is to be replaced by a no-op, or nil. Price alone is no reason.
+func (l *Line) reasonToCancel(s *Slot, v *View) *order.Failure {
+	switch o := s.Order; {
+	case s.Stopping():
+		return cmp.Or(o.Failure, s.Lapsed)
+	case !o.Ended() && o.ExpiredAt(v.Wall):
+		return o.Expiry()
+	case !l.overdue(s, v):
+		return nil
+	}
+	cause := cmp.Or(s.obstacle(v), s.Barred, &order.Failure{Reason: order.Unincludable, Detail: s.Trouble()})
+	blocked := l.blocked(s, v).Round(time.Second)
+	return &order.Failure{Reason: cause.Reason, Detail: fmt.Sprintf("it blocked its lane for %s (%s)", blocked, cause.Detail)}
+}
+
+// overdue reports whether a call has kept a nonce that the chain would take for as long as the promise allows.
+func (l *Line) overdue(s *Slot, v *View) bool {
+	blocked := l.blocked(s, v)
+	switch {
+	case blocked < v.inTime(patience) || l.first == nil:
+		return false
+	case s != l.first: // Those that would block next go with the first.
+		return s.Order.Nonce < l.shunnedBelow || givenUp(l.first.Order) && s.obstacle(v) != nil
+	case l.Standing != Skipped:
+		return false
+	case s.Order.Nonce < l.shunnedBelow, l.behindGap() && (s.obstacle(v) != nil || blocked >= v.inTime(lastResort)):
+		return true
+	case blocked >= v.inTime(lastResort) && l.seenFor >= trial && l.seenSkips >= trialRounds:
+		return true
+	}
+	raised := l.raises(s) >= trialRaises && l.passes > s.passes
+	return l.seenSkips >= v.round() && l.skips >= trialRounds*v.round() && l.waited >= trial && (raised || !s.canRaise(v))
+}
+
+// inTime brings a moment forward if a transaction signed at the first block after it would not see two more within the promise.
+func (v *View) inTime(moment time.Duration) time.Duration {
+	return max(min(moment, promise-3*v.Profile.BlockTime), v.Profile.BlockTime)
+}
+
+// round returns how many blocks an attempt gets before it counts as slow.
+func (v *View) round() int {
+	return int(max(min(v.Profile.InclusionBlocks, uint64(patience/trialRounds/v.Profile.BlockTime)), 1))
+}
+
+// cancel prices a slot's first no-op. It is signed whatever the funds, since it also stops the call from being sent.
+func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
+	if !l.replaceable(s, v) && l.blocked(s, v) < v.inTime(patience) || len(s.Order.Attempts) >= order.MaxAttempts {
+		return Action{}
+	}
+	last, limit := s.Order.Newest().Fees, s.noopLimit(v.NoopGas, v)
+	want := order.Fees{Gas: v.NoopGas, Tip: l.tipFor(s, v)}
+	fees, ok := v.replacement(last, want, limit)
+	if !ok && fees.Cap < outbid(last.Cap) {
+		fees, ok = v.reissue(last, want, limit)
+	}
+	if !ok {
+		return Action{}
+	}
+	fees, _ = v.afford(v.lastOffer(fees, limit), last, s.funds(order.Noop, v))
+	return Action{Verb: Cancel, Fees: fees, Why: why}
+}
+
+// lastOffer gives all that it may to a no-op that nothing could outbid.
+func (v *View) lastOffer(fees order.Fees, limit uint64) order.Fees {
+	if fees.Cap == limit && v.Profile.Replacement {
+		fees.Tip = max(fees.Tip, above(min(limit, v.Configured.Noop), v.Head.BaseFee))
+	}
+	return fees
+}
+
+// bump prices the next attempt of the kind that a slot has, if it needs one: to follow the market, to get past
+// a chain that will not have it at the market's price, or to change its gas limit.
+func (l *Line) bump(s *Slot, v *View) Action {
+	action, kind, most := Action{Verb: Replace, Raise: l.slow(s, v)}, order.FeeBump, order.MaxCallAttempts
+	last, want := s.Order.Newest().Fees, order.Fees{Gas: s.Gas, Tip: l.tipFor(s, v)}
+	limit := s.callLimit(v)
+	if !s.isCall() {
+		if s.Complaint == chain.BadGas {
+			want.Gas = min(max(v.NoopGas, 2*last.Gas), v.MaxGas, v.Head.GasLimit)
+		}
+		action.Verb, kind, most, limit = Cancel, order.Noop, order.MaxAttempts, s.noopLimit(want.Gas, v)
+	}
+	if !action.Raise && !s.behind(want.Tip, v) && want.Gas == last.Gas || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
+		return Action{}
+	}
+	if action.Raise {
+		// Some nodes want the cap doubled too.
+		want.Tip, want.Cap = max(want.Tip, v.raised(last.Tip)), min(add(times(last.Cap, 2), 1), limit/2+1)
+	}
+	if action.Raise && kind == order.Noop {
+		rounds := int((v.inTime(lastResort)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
+		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
+	}
+	fees, ok := v.replacement(last, want, limit)
+	if ok && kind == order.Noop {
+		fees = v.lastOffer(fees, limit)
+	} else if !ok && action.Raise && len(s.Order.Attempts) < most-spareAttempts && l.mayBeDropped(s, v) {
+		fees, ok = v.reissue(last, want, limit)
+	}
+	fees, funded := v.afford(fees, last, s.funds(kind, v))
+	if action.Fees = fees; !ok || !funded {
+		return Action{}
+	}
+	return action
+}
+
+// tipFor returns the tip that the market asks of a slot.
+func (l *Line) tipFor(s *Slot, v *View) uint64 {
+	if s.Order.Nonce < l.floorBelow {
+		return max(v.tipAt(s.Order), l.floor)
+	}
+	return v.tipAt(s.Order)
+}
+
+// behind reports whether the market has left a slot's price behind: the next block's base fee may pass its cap,
+// or a block or a node has left it out at too low a tip.
+func (s *Slot) behind(tip uint64, v *View) bool {
+	last, base := s.Attempt.Fees, v.Head.BaseFee
+	enough := outbid(last.Tip)
+	if len(s.Order.Attempts) >= closeFollows {
+		enough = add(times(last.Tip, 2), 1)
+	}
+	leftOut := s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
+	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(add(base, base/8), min(last.Tip, tip)))
+}
+
+// slow reports whether a slot's tip is to be raised past the market's.
+func (l *Line) slow(s *Slot, v *View) bool {
+	if s.Complaint == chain.Cheap && !s.Sent && s.Attempt.Fees.Cap >= v.Head.BaseFee && len(s.Order.Attempts) <= promptRaises {
+		return true
+	}
+	// A higher tip helps only a transaction that nodes have seen and could pay for.
+	seen := s.Sent || s.Complaint != chain.Unanswered && s.Complaint != chain.NoFunds
+	return s == l.first && seen && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v)
+}
+
+// spacing returns how many blocks the first slot's attempt gets. It grows, so that the attempts last.
+func (l *Line) spacing(s *Slot, v *View) int {
+	return max(min(v.round()*(l.raises(s)-1), v.trialBlocks()), v.round())
+}
+
+func (v *View) trialBlocks() int { return max(int(trial/v.Profile.BlockTime), v.round()) }
+
+// mayBeDropped reports whether other bytes might get a slot in, at no higher price.
+func (l *Line) mayBeDropped(s *Slot, v *View) bool {
+	refused := s.Complaint == chain.Cheap && !v.Profile.Replacement && s.tip(v) < above(s.Attempt.Fees.Cap, v.Head.BaseFee)
+	return refused || s.Complaint != chain.SlotHeld && v.blockTimes(uint64(max(l.passes-s.passes, 0))) >= v.reissueAfter()
+}
+
+func (v *View) reissueAfter() time.Duration {
+	if v.mayIdle() { // A block that does not come is counted at half the pace.
+		return reissueAfter / 2
+	}
+	return reissueAfter
+}
+
+// replaceable reports whether a new attempt could get past the one that nodes hold. A sequencer keeps what it has.
+func (l *Line) replaceable(s *Slot, v *View) bool {
+	switch state := s.State(v); {
+	case v.Profile.Replacement || state <= Unsent:
+		return true
+	case state == Taken:
+		return v.ShowsPool || s.Attempt.Fees.Cap < v.Head.BaseFee || s == l.first && l.seenPasses >= v.round()
+	}
+	return s == l.first && !s.isCall() && l.blocked(s, v) >= v.inTime(patience)
+}
+
+func (s *Slot) mayBump(v *View) bool { return !s.Order.Ended() && !v.Paused }
+
+// canRaise reports whether a call could be signed again at a higher tip.
+func (s *Slot) canRaise(v *View) bool {
+	held := !v.Profile.Replacement && s.State(v) == Pooled
+	return s.mayBump(v) && !held && s.Barred == nil && s.hasRoom(v) && s.affordsBump(v)
+}
+
+// hasRoom reports whether the limits on fees and attempts allow a call another bump that a block could take.
+func (s *Slot) hasRoom(v *View) bool {
+	return s.callLimit(v) >= max(outbid(s.Attempt.Fees.Cap), v.Head.BaseFee) && len(s.Order.Attempts) < order.MaxCallAttempts
+}
+
+func (s *Slot) affordsBump(v *View) bool {
+	return s.funds(order.FeeBump, v)/max(s.Gas, 1) >= max(outbid(s.Attempt.Fees.Cap), v.Price())
+}
+
+func (s *Slot) callLimit(v *View) uint64 { return min(v.Ceilings.Call, ownLimit(s.Order.Spec, s.Gas)) }
+
+func (s *Slot) noopLimit(gas uint64, v *View) uint64 {
+	if call := s.Order.LastCall(); call != nil {
+		return v.NoopLimit(gas, call.Fees.Cap)
+	}
+	return v.NoopLimit(gas, 0)
+}
+
+// funds returns the wei that a slot's next attempt may offer for gas. Only a no-op may use the lane's reserve.
+func (s *Slot) funds(kind order.Kind, v *View) uint64 {
+	funds := add(v.Spare, times(s.Attempt.Fees.Gas, s.Attempt.Fees.Cap))
+	if kind == order.Noop {
+		funds = add(funds, v.Reserve())
+	}
+	return min(funds, v.Balance)
+}
+
+// Reserve returns the wei that a lane keeps for one no-op at the ceiling. Only its first slot can need that much.
+func (v *View) Reserve() uint64 { return v.NoopGas * v.NoopLimit(v.NoopGas, 0) }
+
+// tip returns what the slot's attempt would pay a block's maker now.
+func (s *Slot) tip(v *View) uint64 {
+	return min(s.Attempt.Fees.Tip, above(s.Attempt.Fees.Cap, v.Head.BaseFee))
+}
+
+// underpriced reports whether the slot's price explains why it is not mined.
+func (s *Slot) underpriced(v *View) bool {
+	fees := s.Attempt.Fees
+	return fees.Cap < add(v.Head.BaseFee, min(fees.Tip, v.Profile.MinTip)) || v.full() && outbid(s.tip(v)) <= v.tipAt(s.Order)
+}
+
+// pricedOut reports whether a ceiling keeps the slot under the market, as it would any other.
+func (s *Slot) pricedOut(v *View) bool {
+	if !s.isCall() {
+		return s.underpriced(v) && v.Price() > s.noopLimit(s.Attempt.Fees.Gas, v)
+	}
+	return s.underpriced(v) && (v.TooHigh() || outbid(s.Attempt.Fees.Cap) > v.Ceilings.Call && s.Attempt.Fees.Cap >= v.Price())
+}
+
+// unfunded reports whether the slot waits for a top-up, as any other would.
+func (s *Slot) unfunded(v *View) bool {
+	if s.Complaint == chain.NoFunds || times(s.Attempt.Fees.Gas, s.Attempt.Fees.Cap) > v.Balance {
+		return !s.isCall() || s.Order.Spec.Call.Value.IsZero() || v.Balance < times(v.NoopGas, outbid(s.Attempt.Fees.Cap))
+	}
+	return s.isCall() && s.underpriced(v) && s.hasRoom(v) && !s.affordsBump(v)
+}
+
+// obstacle returns what is known to keep a call from the chain, when that would take another. It may pass.
+func (s *Slot) obstacle(v *View) *order.Failure {
+	unincludable := func(detail string) *order.Failure { return &order.Failure{Reason: order.Unincludable, Detail: detail} }
+	switch state, fees := s.State(v), s.Attempt.Fees; {
+	case !s.isCall():
+	case state == Withheld:
+		if s.Order.Nonce < v.Awaited {
+			return unincludable("it was held by a pause, and later nonces were waiting")
+		}
+	case fees.Gas > v.Head.GasLimit:
+		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Gas, v.Head.GasLimit))
+	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.NoFunds):
+		return unincludable(s.Trouble())
+	case s.pricedOut(v):
+	case s.Barred != nil && (state == Unsent || s.underpriced(v)):
+		return s.Barred
+	case s.underpriced(v) && !s.hasRoom(v):
+		detail := fmt.Sprintf("it was not mined at a cap of %d wei a gas, and its limit is %d", fees.Cap, s.callLimit(v))
+		return &order.Failure{Reason: order.FeeLimit, Detail: detail}
+	}
+	return nil
+}
+
+var complaints = map[chain.Class]string{
+	chain.NonceGap:  "the node lacks an earlier nonce",
+	chain.Cheap:     "the node says that it is underpriced or that the pool is full",
+	chain.NoFunds:   "the node says that the balance is too low",
+	chain.BadGas:    "the node refuses its gas limit",
+	chain.NodeLimit: "the node's own cap on a transaction's fee or size refuses it",
+	chain.Delegated: "the signer has an EIP-7702 delegation, so nodes take few of its transactions",
+}
+
+// Trouble says, for people, why a slot that is slow is not mined.
+func (s *Slot) Trouble() string {
+	switch {
+	case complaints[s.Complaint] != "":
+		return complaints[s.Complaint]
+	case s.Barred != nil:
+		return s.Barred.Detail
+	case !s.Sent:
+		return "no node has taken it"
+	}
+	return "it is not being mined"
+}

@@ -1,0 +1,295 @@
+package slot
+
+import (
+	"math"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Standing is why the last block did not mine a lane's first open slot.
+type Standing uint8
+
+// The standings. Only Skipped counts towards a no-op, and only it and Outbid towards a higher tip.
+const (
+	// Moving means that no block has left the slot out yet.
+	Moving Standing = iota
+	// Queued waits behind our own earlier transactions. A higher tip would only outbid those.
+	Queued
+	// Outbid was left out of a full block, or waits on a chain that makes no block without a transaction that suits it.
+	Outbid
+	// Skipped blocks a nonce that the chain would take.
+	Skipped
+	// Unreachable means that no node is answering sends.
+	Unreachable
+	// PricedOut is under the market because of the ceiling, as every other call would be. It and the rest restart the count.
+	PricedOut
+	Unfunded
+	Paused
+)
+
+// Line follows a lane's first open slot from block to block. Only that one can be slow for a reason of its own.
+// The zero Line is ready for use.
+type Line struct {
+	Standing Standing
+	front
+
+	// lost is the time in all for which the lane has been Skipped, and passes counts the blocks in which it
+	// was that or Outbid. Time lost before forgiven counts against no slot.
+	lost, forgiven time.Duration
+	passes         int
+	// inherited means that the counts are still only an estimate from the journal.
+	inherited bool
+	// previous is the last slot that was mined, if that is known.
+	previous *order.Order
+	// floor is a tip that the chain has shown that it wants, for the slots below floorBelow.
+	floor      uint64
+	floorBelow order.Nonce
+	// shunnedBelow ends a run of slots whose calls the chain ignores.
+	shunnedBelow order.Nonce
+}
+
+// front is what is known of the first open slot.
+type front struct {
+	first *Slot
+	// since is the block from which it has been the first.
+	since uint64
+	// skips and waited are the blocks and the time for which it has been Skipped since then.
+	skips  int
+	waited time.Duration
+	// seenPasses, seenSkips and seenFor count only what this holder has seen.
+	seenPasses, seenSkips int
+	seenFor               time.Duration
+	// cursor is the last block judged, at a time that was interval after the one before.
+	cursor       uint64
+	at, interval time.Duration
+}
+
+// Take puts an order from the journal's stream into its slot, which is zero if it is new. It reports whether the
+// attempt is new too, and so has to be sent.
+func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
+	attempt := attemptToSend(o)
+	switch {
+	case s.Order == nil:
+		s.signedAt, s.lost = v.Now, l.lost
+	case s.Attempt.Hash == attempt.Hash:
+		s.Order = o
+		return false
+	}
+	passes := l.passes + int(int64(attempt.Checked.Number-v.Cursor))
+	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, signedAt: s.signedAt, lost: s.lost, passes: passes}
+	return true
+}
+
+// Mined takes the last slot that a block has mined.
+func (l *Line) Mined(o *order.Order) { l.previous = o }
+
+// Inherit dates the slots that a new holder finds open by the journal. That does not say why they waited, so it counts as lost
+// time only if the next block skips the first of them too.
+func (l *Line) Inherit(slots []*Slot, v *View) {
+	l.forgiven = math.MinInt64
+	for _, s := range slots {
+		original := &s.Order.Attempts[0]
+		blocks := above(v.Cursor, original.Checked.Number)
+		age := v.Wall.Std().Sub(original.At.Std())
+		if v.Wall == 0 {
+			age = v.blockTimes(above(blocks, 1))
+		} else if !v.mayIdle() {
+			age = min(age, v.blockTimes(blocks+1))
+		}
+		age = max(age, 0)
+		if s.signedAt, s.lost = v.Now-age, l.lost-age; l.inherited {
+			continue
+		}
+		l.inherited = true
+		l.begin(s, v)
+		if l.since = original.Checked.Number; l.previous != nil && l.previous.Inclusion != nil {
+			l.since = max(l.since, l.previous.Inclusion.Block.Number)
+		}
+		l.skips = int(above(v.Cursor, l.since))
+		if l.waited = age; l.since > original.Checked.Number {
+			l.waited = min(age, v.blockTimes(uint64(l.skips)))
+		}
+	}
+}
+
+func (l *Line) begin(first *Slot, v *View) {
+	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, cursor: v.Cursor, at: v.Now, interval: l.interval}
+}
+
+// Follow takes the lane's first open slot, or nil, at any time. It reports whether another block has left that slot out,
+// and whether it is time to doubt that nodes still hold what they took.
+func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
+	if first != l.first {
+		// The block that took a no-op for a blocked nonce could have taken the next nonce too.
+		behindGap := first != nil && l.first != nil && l.previous != nil && l.previous.Nonce+1 == first.Order.Nonce && givenUp(l.previous)
+		cursor, at := l.cursor, l.at
+		if l.begin(first, v); !behindGap {
+			return false, false
+		}
+		l.cursor, l.at = cursor, at
+	}
+	l.cursor = min(l.cursor, v.Cursor)
+	blocks, elapsed := v.Cursor-l.cursor, v.Now-l.at
+	// Some chains make no block until a transaction is good enough, so time has to count too.
+	idle := blocks == 0 && v.mayIdle() && v.Head.Number <= v.Cursor && elapsed >= 2*v.Profile.BlockTime
+	if first == nil || blocks == 0 && !idle {
+		return false, false
+	}
+	// What a block is late by, beyond a second, is time in which the chain took nothing.
+	blocks = max(blocks, 1)
+	open := min(elapsed, max(v.blockTimes(blocks), l.interval)+time.Second)
+	l.cursor, l.at, l.interval = v.Cursor, v.Now, elapsed
+	if checked := first.Order.Attempts[0].Checked.Number; !idle {
+		if blocks = min(blocks, above(v.Cursor, checked)); blocks == 0 {
+			return false, false
+		}
+	}
+	doubts := l.doubts(v)
+	l.Standing = l.judge(first, idle, v)
+	l.count(int(blocks), open)
+	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
+		l.follow(l.previous, first, v)
+	}
+	if l.shunned(v) {
+		l.shunnedBelow = v.Next
+	}
+	return true, l.doubts(v) > doubts
+}
+
+// passedOver reports whether this holder has seen the first slot left out for a round, with no excuse but perhaps its tip.
+func (l *Line) passedOver(v *View) bool {
+	return (l.Standing == Skipped || l.Standing == Outbid) && l.seenPasses >= v.round()
+}
+
+// doubts rises when the first slot has had its first round, and then once in each trial.
+func (l *Line) doubts(v *View) int {
+	if l.seenPasses < v.round() {
+		return 0
+	}
+	return 1 + (l.seenPasses-v.round())/v.trialBlocks()
+}
+
+func (l *Line) count(blocks int, open time.Duration) {
+	if l.Standing == Skipped || l.Standing == Outbid {
+		l.passes, l.seenPasses = l.passes+blocks, l.seenPasses+blocks
+	}
+	switch {
+	case l.Standing == Skipped:
+		l.skips, l.seenSkips = l.skips+blocks, l.seenSkips+blocks
+		l.lost, l.waited, l.seenFor = l.lost+open, l.waited+open, l.seenFor+open
+	case l.Standing == Unreachable:
+		return
+	case l.Standing >= PricedOut || l.inherited:
+		l.forgiven, l.skips, l.seenSkips, l.waited, l.seenFor = l.lost, 0, 0, 0, 0
+	}
+	if l.Standing >= PricedOut {
+		l.seenPasses = 0
+	}
+	l.inherited = false
+}
+
+// judge says why a block, or the lack of one, has left the first slot out.
+func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
+	state, priority := s.State(v), s.Order.Spec.Priority
+	// Blocks take equal tips in their order of arrival, give or take what lanes see of the head.
+	overtaken := v.Progress.Served[priority] > s.Attempt.Checked.Number+1
+	outbidding := v.Prices.Block != 0 && l.raises(s) > 0 && s.tip(v) > times(v.tipAt(s.Order), 4)
+	refused := state == Unsent && s.Complaint > chain.Acknowledged || v.ShowsPool && state != Pooled
+	switch {
+	case state == Withheld && s.Order.Nonce >= v.Awaited:
+		return Paused
+	case !v.Answering:
+		return Unreachable
+	case s.pricedOut(v):
+		return PricedOut
+	case s.unfunded(v):
+		return Unfunded
+	case s.obstacle(v) != nil:
+		return Skipped
+	// The call of an ended order, whose final block was undone, cannot be bumped, so only a no-op gets past a silent drop.
+	case idle && !refused && s.isCall() && !s.Order.Ended():
+		return Outbid
+	case idle || overtaken || outbidding:
+		return Skipped
+	case (v.full() || !v.Profile.Replacement) && v.Progress.Mined >= v.Cursor:
+		return Queued
+	case v.full():
+		return Outbid
+	}
+	return Skipped
+}
+
+// Refused looks at a slot that a node may have refused as too cheap, behind an open slot or nil. If the chain shows
+// what it wants, every open slot is to offer that, and Refused reports it.
+func (l *Line) Refused(s, before *Slot, v *View) bool {
+	if s.Complaint != chain.Cheap || s.Sent || s.Attempt.Fees.Cap < v.Head.BaseFee {
+		return false
+	}
+	floor, below := l.floor, l.floorBelow
+	switch tip := s.Attempt.Fees.Tip; {
+	case v.Hint > tip:
+		l.floor, l.floorBelow = v.raised(tip), v.Next
+	case before != nil && before.Sent:
+		l.follow(before.Order, s, v)
+	case before == nil && l.previous != nil:
+		l.follow(l.previous, s, v)
+	}
+	return l.floor != floor || l.floorBelow != below
+}
+
+// follow takes a slot that the chain will not have, behind one that it took. If that one needed a higher tip, the chain
+// wants more than the market shows. So every open slot offers as much, and does not have to find out for itself.
+func (l *Line) follow(before *order.Order, s *Slot, v *View) {
+	last := before.Newest()
+	alike := len(before.Attempts) > 1 && before.Nonce+1 == s.Order.Nonce && (last.Kind != order.Noop || !s.isCall())
+	if alike && last.Fees.Tip > s.Attempt.Fees.Tip {
+		l.floor, l.floorBelow = last.Fees.Tip, v.Next
+	}
+}
+
+// shunned reports whether a second call in a row is given up for no cause that shows.
+func (l *Line) shunned(v *View) bool {
+	s := l.first
+	return l.behindGap() && s.isCall() && l.overdue(s, v) && s.obstacle(v) == nil && s.Barred == nil
+}
+
+func (l *Line) behindGap() bool {
+	return l.previous != nil && l.previous.Nonce+1 == l.first.Order.Nonce && givenUp(l.previous)
+}
+
+// givenUp reports whether an order's call was replaced for blocking its lane.
+func givenUp(o *order.Order) bool {
+	if o.Newest().Kind != order.Noop {
+		return false
+	}
+	return o.Failure == nil || o.Failure.Reason == order.Unincludable || o.Failure.Reason == order.FeeLimit || o.Failure.Reason == order.Policy
+}
+
+// Stuck reports whether the lane has been skipped for longer than a well-priced transaction waits.
+func (l *Line) Stuck(v *View) bool {
+	return l.Standing == Skipped && uint64(l.seenSkips) >= v.Profile.InclusionBlocks
+}
+
+// blocked returns for how long the lane has been skipped with this slot open.
+func (l *Line) blocked(s *Slot, v *View) time.Duration {
+	return min(l.lost-max(s.lost, l.forgiven), v.Now-s.signedAt)
+}
+
+// raises returns how many attempts of its present kind the first slot has had since it became the first, less one.
+func (l *Line) raises(s *Slot) (count int) {
+	for attempts, i := s.Order.Attempts, len(s.Order.Attempts)-1; i > 0 && attempts[i].Checked.Number >= l.since; i-- {
+		if attempts[i].Kind == order.Noop && attempts[i-1].Kind != order.Noop {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+func (v *View) mayIdle() bool { return !v.Profile.EmptyBlocks && v.Profile.Idling != chain.NeverIdles }
+
+func (v *View) blockTimes(blocks uint64) time.Duration {
+	return time.Duration(min(blocks, math.MaxInt32>>8)) * v.Profile.BlockTime
+}

@@ -1,0 +1,192 @@
+package slot
+
+import (
+	"fmt"
+	"math"
+	"math/bits"
+
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// nodeFeeCap is the most wei that nodes let one transaction offer for gas.
+	nodeFeeCap = params.Ether
+	// usualHeadroom is how many times the base fee a cap covers, unless the lane is rich enough for more.
+	usualHeadroom = 4
+	// maxHintStep bounds how far one endpoint's suggestion can lift a tip beyond a raise.
+	maxHintStep = 16
+)
+
+// Tip returns what a new order offers.
+func (v *View) Tip(priority order.Priority) uint64 {
+	return max(v.Prices.Tip[priority], v.Profile.MinTip)
+}
+
+// tipAt returns what a slot should offer: no less than any that waits behind it.
+func (v *View) tipAt(o *order.Order) uint64 {
+	tip := v.Tip(o.Spec.Priority)
+	for priority, end := range v.Ends {
+		if o.Nonce < end {
+			tip = max(tip, v.Tip(order.Priority(priority)))
+		}
+	}
+	return tip
+}
+
+// Price returns the least that a normal order must be able to pay now.
+func (v *View) Price() uint64 { return add(v.Head.BaseFee, v.Tip(order.Normal)) }
+
+// TooHigh reports whether the ceiling prices every call out.
+func (v *View) TooHigh() bool { return v.Price() > v.Ceilings.Call }
+
+// full reports whether the newest block may have had no room.
+func (v *View) full() bool { return v.Head.GasUsed >= v.Head.GasLimit-v.Head.GasLimit/10 }
+
+// ownLimit returns the highest cap that an order's max_fee allows with this gas limit.
+func ownLimit(spec *order.Spec, gas uint64) uint64 {
+	budget := uint64(nodeFeeCap)
+	if !spec.MaxFee.IsZero() && spec.MaxFee.LtUint64(budget) {
+		budget = spec.MaxFee.Uint64()
+	}
+	return budget / max(gas, 1)
+}
+
+// NoopLimit returns the highest cap for a no-op that is to replace a call with callCap. No lowered ceiling
+// keeps it from replacing that call, or any that is allowed now: the gap would never be filled.
+func (v *View) NoopLimit(gas, callCap uint64) uint64 {
+	ceiling := min(max(v.Ceilings.Noop, order.ReplacementCeiling(v.Ceilings.Call)), v.Configured.Noop)
+	return min(max(ceiling, order.ReplacementCeiling(callCap)), nodeFeeCap/max(gas, 1))
+}
+
+// capFor returns a cap for a tip. Only the block's base fee is paid, so it is generous, but it leaves room under
+// the limit for replacements unless the next two blocks need that room.
+func (v *View) capFor(gas, tip, limit uint64) uint64 {
+	base, headroom := v.Head.BaseFee, v.Profile.FeeHeadroom
+	generous := min(add(times(base, headroom), tip), limit/4, v.Share/max(gas, 1))
+	usual := min(add(times(base, min(headroom, usualHeadroom)), tip), limit/4*3)
+	return max(generous, usual, add(add(base, base/4), tip))
+}
+
+// within brings a cap under a limit. One that nothing could outbid goes right up to it.
+func within(feeCap, limit uint64) uint64 {
+	if outbid(feeCap) > limit {
+		return limit
+	}
+	return feeCap
+}
+
+// outbid returns the least that pools take in place of a tip or a cap.
+func outbid(price uint64) uint64 { return add(price, price/10+1) }
+
+// Delay is why an order cannot be signed now.
+type Delay struct {
+	Detail string
+	// Needs, unless zero, means that the order's own limit is the cause, and is the highest price that it can meet.
+	Needs uint64
+}
+
+// First prices an order's first attempt, which may offer funds wei for its gas.
+func (v *View) First(spec *order.Spec, gas, funds uint64) (order.Fees, *Delay) {
+	base, own := v.Head.BaseFee, ownLimit(spec, gas)
+	tip := v.Tip(spec.Priority)
+	least := min(tip, v.Tip(order.Normal))
+	price, limit := add(base, least), min(own, v.Ceilings.Call)
+	switch {
+	case gas > v.Head.GasLimit:
+		return order.Fees{}, &Delay{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, v.Head.GasLimit)}
+	case price > v.Ceilings.Call:
+		return order.Fees{}, &Delay{Detail: v.describe(least, limit)}
+	case own < v.Ceilings.Call && add(price, base/8) > own:
+		// One full block would leave it in the way of orders that can pay.
+		needs := min(own-(own-min(least, own))/9, price-1)
+		return order.Fees{}, &Delay{Detail: v.describe(least, limit), Needs: max(needs, 1)}
+	}
+	fees, funded := v.first(gas, tip, limit, funds)
+	if !funded {
+		return fees, &Delay{Detail: "the signer's balance does not cover its value and fees"}
+	}
+	return fees, nil
+}
+
+// FirstNoop prices a no-op that opens a slot, or reports that the ceiling or the funds do not allow one.
+func (v *View) FirstNoop(funds uint64) (order.Fees, bool) {
+	limit := v.NoopLimit(v.NoopGas, 0)
+	if v.Price() > limit {
+		return order.Fees{}, false
+	}
+	return v.first(v.NoopGas, v.Tip(order.Normal), limit, funds)
+}
+
+func (v *View) first(gas, tip, limit, funds uint64) (fees order.Fees, funded bool) {
+	base := v.Head.BaseFee
+	tip = min(tip, limit-base)
+	fees = order.Fees{Gas: gas, Tip: tip, Cap: min(within(v.capFor(gas, tip, limit), limit), funds/max(gas, 1))}
+	return fees, fees.Cap >= min(add(base+tip, base/4), limit)
+}
+
+func (v *View) describe(tip, limit uint64) string {
+	return fmt.Sprintf("the base fee is %d wei and the tip %d, and its limit allows %d a gas", v.Head.BaseFee, tip, limit)
+}
+
+// replacement prices an attempt that outbids last and offers at least want, as far as limit allows.
+// It reports whether there is one, and whether a block could take it.
+func (v *View) replacement(last, want order.Fees, limit uint64) (order.Fees, bool) {
+	least := order.Fees{Tip: outbid(last.Tip), Cap: outbid(last.Cap)}
+	fees := order.Fees{Gas: want.Gas, Tip: max(want.Tip, least.Tip)}
+	fees.Cap = within(max(want.Cap, least.Cap, v.capFor(want.Gas, fees.Tip, limit)), limit)
+	fees.Tip = min(max(min(fees.Tip, above(fees.Cap, v.Head.BaseFee)), least.Tip), fees.Cap)
+	return fees, fees.Cap >= least.Cap && fees.Cap >= v.Head.BaseFee
+}
+
+// reissue prices an attempt with other bytes than last, which it does not outbid. That is enough for a node that does
+// not hold last: one that has refused it, or has dropped it and may call it "already known" for ever.
+func (v *View) reissue(last, want order.Fees, limit uint64) (order.Fees, bool) {
+	fees := order.Fees{Gas: want.Gas, Cap: min(above(last.Cap, 1), limit)}
+	fees.Tip = min(max(want.Tip, last.Tip), above(fees.Cap, v.Head.BaseFee))
+	return fees, fees.Cap >= add(v.Head.BaseFee, v.Profile.MinTip)
+}
+
+// afford lowers the cap of a replacement to what funds pay for, and reports whether it is still worth signing.
+func (v *View) afford(fees, last order.Fees, funds uint64) (order.Fees, bool) {
+	least := min(max(outbid(last.Cap), add(v.Head.BaseFee, fees.Tip)), fees.Cap)
+	most := funds / max(fees.Gas, 1)
+	fees.Cap = max(min(fees.Cap, most), least)
+	return fees, least <= most
+}
+
+// raised returns the tip to try after one that was refused or passed over. The base fee gives the first step a size
+// that matters, and meets Besu's rule that a replacement pays a tenth more in all.
+func (v *View) raised(tip uint64) uint64 {
+	tip = max(add(times(tip, 2), 1), v.Head.BaseFee/8, v.Profile.MinTip)
+	return max(tip, min(add(v.Hint, v.Hint/2), times(tip, maxHintStep)))
+}
+
+// towards returns the first of so many equal multiples that lead from a tip to most.
+func towards(tip, most uint64, steps int) uint64 {
+	if steps <= 1 || tip >= most {
+		return most
+	}
+	from := float64(max(tip, 1))
+	return uint64(from * math.Pow(float64(most)/from, 1/float64(steps)))
+}
+
+// replacementsLeft returns how many more attempts can outbid a cap within a limit, up to most.
+func replacementsLeft(feeCap, limit uint64, most int) (count int) {
+	for ; count < most && outbid(feeCap) <= limit; count++ {
+		feeCap = outbid(feeCap)
+	}
+	return count
+}
+
+func add(a, b uint64) uint64 { return a + min(b, math.MaxUint64-a) }
+
+func above(a, b uint64) uint64 { return a - min(a, b) }
+
+func times(a, b uint64) uint64 {
+	if high, low := bits.Mul64(a, b); high == 0 {
+		return low
+	}
+	return math.MaxUint64
+}

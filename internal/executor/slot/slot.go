@@ -1,0 +1,131 @@
+// Package slot decides what becomes of a signed nonce that is not mined yet: it waits, is sent again, is
+// replaced at a higher price, or is cancelled by a no-op.
+//
+// Line follows a lane's blocks and says why its first nonce is not moving. Decide is a pure function of a slot,
+// that line and the lane's view. What a Line counts can be read back from the journal, so a new holder goes on
+// where the last one stopped. Prices are in wei per gas.
+package slot
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// View is what a lane knows of its chain and of itself.
+type View struct {
+	Profile *chain.Profile
+	Now     time.Duration
+	// Wall is the earliest that the true time can be.
+	Wall order.Time
+	Head chain.Head
+	// Cursor is the newest block that the store has followed. Only up to there is it known what was not mined.
+	Cursor   uint64
+	Prices   wire.Prices
+	Progress wire.Progress
+	// Hint is the endpoints' suggested tip. It is zero unless it has just been read.
+	Hint uint64
+	// Ceilings are those in force, which an operator may have set below the Configured ones.
+	Ceilings, Configured order.Ceilings
+	NoopGas, MaxGas      uint64
+
+	// Next is the lane's next nonce, and Ends one past its last slot of each priority.
+	Next order.Nonce
+	Ends [order.Priorities]order.Nonce
+	// Answering means that a node answered the last send.
+	Answering bool
+	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.
+	Pending   order.Nonce
+	ShowsPool bool
+	// Paused keeps back the calls from Reached on, which no node is known to have had. Those below Awaited are in another slot's way.
+	Paused           bool
+	Reached, Awaited order.Nonce
+	// Balance is the lane's, of which Spare is not reserved, and Share falls to each slot of a full window. Each is in wei, and saturates.
+	Balance, Spare, Share uint64
+}
+
+// Spend takes from Spare what an attempt reserves beyond the one that it replaces.
+func (v *View) Spend(replaced, fees order.Fees) {
+	v.Spare = above(v.Spare, above(times(fees.Gas, fees.Cap), times(replaced.Gas, replaced.Cap)))
+}
+
+// Slot is an unmined slot. Line.Take fills it.
+type Slot struct {
+	Order *order.Order
+	// Attempt is the one to broadcast.
+	Attempt *order.Attempt
+	// Sent means that a node took Attempt, and is not known to have dropped it. Complaint is what a node last said of it.
+	Sent      bool
+	Complaint chain.Class
+	// Gas is the limit that the call needs now.
+	Gas uint64
+	// Lapsed is a failed check that counts. Barred is why the call cannot be signed again for the present.
+	Lapsed, Barred *order.Failure
+
+	// signedAt is when the slot was opened, and lost the line's count then.
+	signedAt, lost time.Duration
+	// passes is the line's count at the block on which Attempt was priced.
+	passes int
+}
+
+// State is how far a slot's attempt has come.
+type State uint8
+
+// The states.
+const (
+	// Withheld is a call that a pause keeps from going out.
+	Withheld State = iota + 1
+	// Unsent has not been sent, or has been refused or dropped.
+	Unsent
+	// Taken was acknowledged, which a node may also do as it drops a transaction.
+	Taken
+	// Pooled is counted by a node's pending nonce.
+	Pooled
+)
+
+// State returns the slot's state.
+func (s *Slot) State(v *View) State {
+	switch nonce := s.Order.Nonce; {
+	case v.Paused && nonce >= v.Reached && s.isCall() && !s.Order.Ended() && !s.Stopping():
+		return Withheld
+	case !s.Sent:
+		return Unsent
+	case v.ShowsPool && nonce < v.Pending:
+		return Pooled
+	}
+	return Taken
+}
+
+// Stopping reports whether the slot holds a call that must not go out again.
+func (s *Slot) Stopping() bool { return s.isCall() && (s.Lapsed != nil || s.Order.Failure != nil) }
+
+func (s *Slot) isCall() bool { return s.Attempt.Kind != order.Noop }
+
+// attemptToSend returns the newest attempt, which outbids the others. If a reorg of a final block
+// has reopened a confirmed order's slot, it returns the one that the order ended with, so that the
+// answer already given comes true again. A failed order's call is stopped, for the same reason.
+func attemptToSend(o *order.Order) *order.Attempt {
+	if o.State == order.Confirmed && o.Newest().At <= o.EndedAt {
+		for i := range o.Attempts {
+			if o.Attempts[i].Hash == o.Inclusion.Hash {
+				return &o.Attempts[i]
+			}
+		}
+	}
+	return o.Newest()
+}
+
+// firedFor is how long a signed order's trigger is taken to hold.
+const firedFor = time.Minute
+
+// HasFired reports whether the slot's call may be signed or sent again whatever its trigger reads now.
+func (s *Slot) HasFired(v *View, now order.Interval) bool {
+	first := &s.Order.Attempts[0]
+	_, unfired := slices.BinarySearch(v.Progress.Unfired, s.Order.Nonce)
+	// The margin is for the check and the write, so that the signature too is within the minute.
+	const margin = 2 * time.Second
+	return !unfired && first.Checked.Number <= v.Progress.Cursor && now.Latest < first.At.Add(firedFor-margin)
+}
