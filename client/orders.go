@@ -3,11 +3,18 @@ package client
 import (
 	"math/big"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
+
+// FirstKey returns the key that was submitted for an order, which may be a successor.
+func FirstKey(key string) string {
+	first, _, _ := strings.Cut(key, "/")
+	return first
+}
 
 // Amount is an integer of up to 256 bits, in decimal or after 0x. Replies use decimal.
 type Amount string
@@ -242,6 +249,8 @@ type Event struct {
 	// Reason is why a Failed order failed.
 	Reason  string `json:"reason,omitzero" jsonschema:"format=reason"`
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
+	// Successor is the key of the order that takes over from a Failed one.
+	Successor string `json:"successor,omitzero"`
 	// Cursor resumes the stream after this event.
 	Cursor string `json:"cursor"`
 }

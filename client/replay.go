@@ -23,7 +23,7 @@ type History struct {
 	// Orders are all that were open at any moment of that time, whatever became of them, each in its last
 	// revision that was not refused.
 	Orders []Request
-	// Cancelled are the keys that were cancelled, singly or by a prefix, and Failed those that were seen to fail.
+	// Cancelled are the keys that were cancelled, singly or by a prefix, and Failed those that were seen to fail without a successor.
 	// None of either will run.
 	Cancelled, Failed []string
 	// OnHeard, unless nil, is called once the recovery has heard all of it, and only waits for its operator.

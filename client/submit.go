@@ -64,7 +64,7 @@ func (c *Client) write(ctx context.Context, key, path string, body []byte) (Resu
 		result.Status, result.Problem = end.answer.Status, end.answer.problem
 	}
 	switch {
-	case err == nil && order.Key == key:
+	case err == nil && FirstKey(order.Key) == FirstKey(key): // A cancellation answers for the newest successor.
 		result.Order = &order
 	case err == nil:
 		result.Err = verdict(fmt.Errorf("the reply is about the key %q", order.Key), true)

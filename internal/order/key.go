@@ -2,6 +2,7 @@ package order
 
 import (
 	"hash/crc32"
+	"strconv"
 	"strings"
 )
 
@@ -17,10 +18,29 @@ func Tag(key string) string {
 	return ""
 }
 
-// Bucket hashes a key's tag, or else the whole key.
+// FirstKey returns the key that a client submitted: a successor's key is that, "/" and its number from 1.
+// No client's key has a "/".
+func FirstKey(key string) string {
+	first, _, _ := strings.Cut(key, "/")
+	return first
+}
+
+// IsSuccessor reports whether Kestrel derived a key.
+func IsSuccessor(key string) bool { return FirstKey(key) != key }
+
+// SuccessorKey returns the key of an order's successor.
+func SuccessorKey(key string) string {
+	first, suffix, _ := strings.Cut(key, "/")
+	number, _ := strconv.Atoi(suffix) // A first key has none.
+	return first + "/" + strconv.Itoa(number+1)
+}
+
+// Bucket hashes a key's tag, or else its first key. So a successor stays in its shard.
 func Bucket(key string) uint16 {
 	if tag := Tag(key); tag != "" {
 		key = tag
+	} else {
+		key = FirstKey(key)
 	}
 	return uint16(crc32.ChecksumIEEE([]byte(key)) % Buckets)
 }

@@ -1029,14 +1029,15 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendInt64(o, int64(z.At))
 	o = msgp.AppendString(o, string(z.Reason))
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
+	o = msgp.AppendString(o, z.Successor)
 	return
 }
 
@@ -1113,6 +1114,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Successor, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1127,7 +1136,7 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.Uint8Size
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Successor)
 	return
 }
 
@@ -2083,8 +2092,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -2152,6 +2161,8 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, int64(z.DueAt))
+	o = msgp.AppendString(o, z.Successor)
+	o = msgp.AppendString(o, string(z.Disarmed))
 	return
 }
 
@@ -2430,6 +2441,26 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Successor, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Successor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0013 string
+			zb0013, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Disarmed")
+				return
+			}
+			z.Disarmed = Reason(zb0013)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2476,7 +2507,7 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += z.Adoption.Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Successor) + msgp.StringPrefixSize + len(string(z.Disarmed))
 	return
 }
 

@@ -187,6 +187,10 @@ type Order struct {
 	Adoption *Adoption
 	// DueAt is when the order joined the queue. A revision that stays queued keeps it. It is zero before version 4.
 	DueAt Time
+	// Successor is the key of the order that took over when this one failed.
+	Successor string
+	// Disarmed is why an order that was already being stopped will have no successor.
+	Disarmed Reason
 }
 
 // Hold is why an order that was open when its store went back in time does not go on.
@@ -390,4 +394,6 @@ type Event struct {
 	At       Time
 	Reason   Reason
 	Outcome  Outcome
+	// Successor is the key of the order that takes over from a failed one.
+	Successor string
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -31,6 +32,13 @@ func (s *store) keepConfigured(ctx context.Context) error {
 		}
 	})
 	return tasks.Wait()
+}
+
+func (s *store) policy(chainID uint64) *policy.Rules {
+	if c := s.node.Current().Chain(chainID); c != nil {
+		return &c.Policy
+	}
+	return nil
 }
 
 // checkPlacement holds the configuration against the ledger. It needs the lock.

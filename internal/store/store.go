@@ -180,6 +180,7 @@ func (s *store) dispatchConfig() dispatch.Config {
 	cluster := s.node.Current()
 	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Log: s.node.Log, Chains: map[uint64]chain.Profile{}}
 	cfg.Cold, cfg.Witnesses = !s.warm.Load(), s.witnesses
+	cfg.Policy = s.policy
 	for _, c := range cluster.Chains {
 		cfg.Chains[c.ID] = c.Profile
 		for _, key := range cluster.Keys {

@@ -202,8 +202,15 @@ function replyOf<T>(ending: Ending<T>, toError = (fault: Ending<T>) => new Kestr
 
 function orderOf(key: string, ending: Ending<Order>): Order {
   const order = replyOf(ending, writeError);
-  if (order.key !== key) throw new UnknownOutcomeError({ cause: "the reply is not about this order" });
+  // A cancellation answers for the newest successor.
+  if (typeof order.key !== "string" || firstKey(order.key) !== firstKey(key))
+    throw new UnknownOutcomeError({ cause: "the reply is not about this order" });
   return order;
+}
+
+/** Returns the key that was submitted for an order, which may be a successor. */
+export function firstKey(key: string): string {
+  return key.replace(/\/.*/, "");
 }
 
 function encodeOrder(order: NewOrder): string {

@@ -353,6 +353,10 @@ export interface OrderEvent {
   reason?: Reason;
   outcome?: Outcome;
   /**
+   * `successor` is the key of the order that takes over from a `failed` one.
+   */
+  successor?: string;
+  /**
    * `cursor` resumes the stream after this event.
    */
   cursor: string;

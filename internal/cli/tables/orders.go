@@ -18,8 +18,13 @@ func Order(w io.Writer, o *client.Order) error {
 		if o.State == client.Included {
 			t.field("waits for", fmt.Sprintf("block %d to become final; `kestrel status` shows the chain's head and final block", o.BlockNumber))
 		}
+		if o.Queue != nil {
+			t.field("queue", fmt.Sprintf("%d ahead, waiting for %s", o.Queue.Ahead, o.Queue.WaitingFor))
+			t.field("eta", o.Queue.ETA)
+		}
 		t.field("outcome", o.Outcome)
 		t.field("failure", o.Failure)
+		t.field("successor", o.Successor)
 		t.field("stopping", o.Stopping)
 		if o.Held {
 			t.field("held", heldNote)
@@ -94,6 +99,8 @@ func abridge(data []byte) string {
 // note is the one thing most worth saying about an order besides its state.
 func note(o *client.Order) string {
 	switch {
+	case o.Successor != "":
+		return fmt.Sprintf("rearmed as %s after %s", o.Successor, text(o.Failure))
 	case o.Failure != nil:
 		return text(o.Failure)
 	case o.Stopping != nil:
@@ -175,7 +182,11 @@ func CancelSummary(w io.Writer, s *client.CancelSummary) error {
 
 // Event prints one event as a line.
 func Event(w io.Writer, e *client.Event) error {
+	note := cmp.Or(e.Reason, e.Outcome)
+	if e.Successor != "" {
+		note += ", rearmed as " + e.Successor
+	}
 	return write(w, func(t table) {
-		t.row(e.At, fmt.Sprintf("%-9s", e.State), e.Key, cmp.Or(e.Reason, e.Outcome))
+		t.row(e.At, fmt.Sprintf("%-9s", e.State), e.Key, note)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	reply, unsure, refusal := write(s.Store.Owner(key), wire.Request{Cancel: []string{key}})
+	reply, unsure, refusal := write(s.Store.Owner(key), wire.Request{Cancel: []string{order.FirstKey(key)}})
 	if refusal != nil {
 		return refusal
 	}

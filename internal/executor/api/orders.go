@@ -47,7 +47,9 @@ func (s *server) get(x *exchange) *client.Problem {
 	if len(reply.Orders) == 0 {
 		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
 	}
-	x.sendOrder(http.StatusOK, reply.Orders[0].Order())
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte {
+		return appendPlace(appendOrder(b, reply.Orders[0].Order()), reply.Place, time.Now())
+	})
 	return nil
 }
 
@@ -102,10 +104,11 @@ func (s *server) list(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	for _, name := range []string{"prefix", "after"} {
-		if fault := prefixFault(x.query.Get(name)); fault != "" {
-			return fieldProblem(client.CodeInvalidField, name, "%s", fault)
-		}
+	if fault := prefixFault(x.query.Get("prefix")); fault != "" {
+		return fieldProblem(client.CodeInvalidField, "prefix", "%s", fault)
+	}
+	if fault := positionFault(x.query.Get("after")); fault != "" {
+		return fieldProblem(client.CodeInvalidField, "after", "%s", fault)
 	}
 	list := &wire.List{Prefix: x.query.Get("prefix"), After: x.query.Get("after"), Limit: limit}
 	pages := make([]*wire.Reply, len(s.Store.Shards))

@@ -72,6 +72,8 @@ func checkOrder(r *client.Request) error {
 	const needsTag = "needs a key with a tag, such as {account-17}stop-42"
 	tagged, scheduled := order.Tag(r.Key) != "", !r.NotBefore.IsZero()
 	switch {
+	case order.IsSuccessor(r.Key):
+		return blame("key", client.CodeInvalidField, "holds '/', which marks a successor's key; only Kestrel makes those")
 	case r.Exclusive && !tagged:
 		return blame("exclusive", client.CodeInvalidField, needsTag)
 	case r.OCO != "" && !tagged:

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // object is a JSON object being appended to a buffer. Orders and events are written by hand, since the
@@ -77,6 +78,9 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.failure("stopping", saved.Failure)
 		o.close()
 	}
+	if saved.Successor != "" {
+		o.text("successor", saved.Successor)
+	}
 	if check := saved.LastCheck; check != nil {
 		o.failure("last_check", &check.Failure)
 		o.number("block_number", check.Block)
@@ -106,6 +110,19 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.attempt(&saved.Attempts[i])
 	}
 	return append(o, ']', '}')
+}
+
+// appendPlace adds a place in the queue, if there is one, to the order with which b ends.
+func appendPlace(b []byte, place *wire.Place, now time.Time) []byte {
+	if place == nil {
+		return b
+	}
+	shown := client.Place{Ahead: uint64(place.Ahead), WaitingFor: string(place.WaitingFor)}
+	if place.WaitingFor == wire.ForRoom || place.WaitingFor == wire.ForCheck {
+		shown.ETA = now.Add(place.ETA).UTC().Truncate(time.Millisecond)
+	}
+	o := object(b[:len(b)-1])
+	return append(appendValue(o.name("queue"), shown), '}')
 }
 
 // failure leaves its object open.
@@ -175,6 +192,9 @@ func appendEvent(b []byte, e *order.Event, cursor string) []byte {
 	}
 	if e.Outcome != 0 && e.Outcome != order.TakenByOutsideTx {
 		o.text("outcome", e.Outcome.String())
+	}
+	if e.Successor != "" {
+		o.text("successor", e.Successor)
 	}
 	o.text("cursor", cursor)
 	o.close()

@@ -116,11 +116,24 @@ func nameFault(name string) string {
 	return prefixFault(name)
 }
 
+// keyFault allows the key of a successor too.
 func keyFault(key string) string {
 	if key == "." || key == ".." {
 		return `must not be "." or ".."`
 	}
+	first, number, derived := strings.Cut(key, "/")
+	if n, err := strconv.ParseUint(number, 10, 8); derived && err == nil && n > 0 && number[0] != '0' {
+		key = first
+	}
 	return nameFault(key)
+}
+
+// positionFault is for the key after which a listing goes on.
+func positionFault(after string) string {
+	if order.IsSuccessor(after) {
+		return keyFault(after)
+	}
+	return prefixFault(after)
 }
 
 func cutHexPrefix(text []byte) ([]byte, bool) {

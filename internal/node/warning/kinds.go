@@ -61,6 +61,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A store came back after an outage with commits that the others have lost, so the shard is halted.",
 		Advice: "Stop that store, move its data directory aside and keep it, and start it on an empty one. Then run `kestrel recover`.",
 	},
+	wire.OrdersForbidden: {
+		Urgent: true,
+		Why:    "The allow list has come to forbid orders that were accepted. They cannot be sent, so a stop among them protects nobody.",
+		Advice: "If that is a slip, mend cluster.toml on every host, and the orders go on. Otherwise cancel them.",
+	},
 	wire.AddressLacksRights: {
 		Why:    "Calls revert from one signer address, and run from others. Their orders go to the others.",
 		Advice: "Give that address its rights on the contract, or drain its lane. The warning ends with its next order.",

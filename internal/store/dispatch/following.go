@@ -173,19 +173,6 @@ func (byChain unreadableTriggers) shown(o *order.Order) order.Redacted {
 	return order.Redact(o)
 }
 
-// lister is a peer that is being sent a listing from the disk.
-type lister struct {
-	Peer
-	unreadableTriggers
-}
-
-func (p lister) Send(m *wire.Message) {
-	for i, o := range m.Reply.Orders {
-		m.Reply.Orders[i] = p.shown(o.Order())
-	}
-	p.Peer.Send(m)
-}
-
 // retired reports whether a lane's key has left the configuration with nothing left to settle. Its
 // owner may now use it, which must not look like theft or a lost journal.
 func (ln *laneState) retired() bool { return !ln.configured && ln.state.Final >= ln.state.Next }

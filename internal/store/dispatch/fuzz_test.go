@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -34,6 +35,7 @@ type shard struct {
 	stores             []wire.StoreView
 	// window, unless zero, is the configured one.
 	window int
+	rules  *policy.Rules
 }
 
 type peer struct{ heard []*wire.Message }
@@ -68,7 +70,7 @@ func (s *shard) restart(t testing.TB) {
 	profile, _, _ := chain.DefaultProfile(lane.ChainID)
 	profile.Window = cmp.Or(s.window, profile.Window)
 	cfg := dispatch.Config{Shards: 1, Lanes: []order.LaneID{lane}, Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
-	cfg.Witnesses = s.witnesses
+	cfg.Witnesses, cfg.Policy = s.witnesses, func(uint64) *policy.Rules { return s.rules }
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})

@@ -21,6 +21,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/warning"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -43,6 +44,8 @@ type Config struct {
 	Log *slog.Logger
 	// Witnesses, if set, is what executors and signers have told this store of its past.
 	Witnesses *witness.Panel
+	// Policy, if set, returns a chain's rules as they are in this store's file now, or nil. Any goroutine may call it.
+	Policy func(chainID uint64) *policy.Rules
 }
 
 // Peer is a connection. Send must not block, and may lose messages only by ending the connection.
@@ -91,6 +94,7 @@ type Leader struct {
 	waits      waits
 	history    history
 	witnessing witnessing
+	census     census
 	// windowsProposed counts the changes of window that are on their way.
 	windowsProposed int
 
@@ -185,6 +189,7 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 	}
 	for _, change := range changes {
 		l.history.count(change)
+		l.census.changed(change)
 		l.schedule.Changed(change, now)
 		l.streamChange(change.New)
 		l.answerReached(change.New)
@@ -236,6 +241,7 @@ func (l *Leader) tick() {
 	l.reviewUpgrades()
 	l.compareFiles()
 	l.reviewWindows()
+	l.reviewPolicy()
 	l.reviewClocks()
 	l.reviewWitnesses()
 	l.showCommit()

@@ -151,7 +151,7 @@ func (l *Leader) read(s *session, r *wire.Request) {
 	case r.Events != nil:
 		l.events(s, r)
 	case r.List != nil:
-		l.host.Scan(lister{s.Peer, l.unreadableTriggers()}, r)
+		l.host.Scan(lister{s.Peer, l.shower()}, r)
 	case r.Slots != nil:
 		l.host.Scan(s.Peer, r)
 	case r.Overview:

@@ -55,7 +55,7 @@ func (l *Leader) get(s *session, r *wire.Request) {
 }
 
 func (l *Leader) replyOrder(s *session, r *wire.Request, o *order.Order) {
-	s.reply(r, &wire.Reply{Orders: []order.Redacted{l.unreadableTriggers().shown(o)}, Place: l.schedule.Place(o.ID)})
+	s.reply(r, &wire.Reply{Orders: []order.Redacted{l.shower()(l.withSibling(o))}, Place: l.schedule.Place(o.ID)})
 }
 
 // answerReached answers those who waited for an order to come this far.

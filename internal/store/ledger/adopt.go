@@ -53,7 +53,10 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	if !l.owns(a.Key) {
 		return wire.Resolution{Unknown: true}
 	}
-	saved, tx := l.Order(a.Key), l.findOutside(a.Hash)
+	saved, tx := l.newest(a.Key), l.findOutside(a.Hash)
+	if a.Key = order.FirstKey(a.Key); saved != nil {
+		a.Key = saved.Spec.Key
+	}
 	switch {
 	case saved != nil && saved.Ended() && callRan(saved) && saved.Inclusion.Hash == a.Hash:
 		return wire.Resolution{}

@@ -178,10 +178,14 @@ func (l *Ledger) end(o *order.Order) {
 				o.Failure.Detail = "its nonce was used by outside transaction " + in.Hash.Hex()
 			}
 		case order.NoopMined: // The failure was recorded with the first no-op.
+			l.nameSuccessor(o)
 		}
 	})
 	if spent := &l.chains[o.Spec.ChainID].Spent; l.version >= 4 {
 		spent.Add(spent, &o.Inclusion.Fee)
+	}
+	if o.Successor != "" {
+		l.createSuccessor(o)
 	}
 	l.claimIfSignedInVain(o)
 	if o.State == order.Confirmed && o.Spec.OCO != "" {

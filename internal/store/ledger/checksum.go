@@ -104,7 +104,7 @@ func (b summand) lane(ln *order.Lane) summand {
 }
 
 func (b summand) orderSince4(o *order.Order) summand {
-	return b.numbers(uint64(o.Spec.Priority), uint64(o.Spec.Rearm), uint64(o.DueAt), uint64(o.Hold))
+	return b.numbers(uint64(o.Spec.Priority), uint64(o.Spec.Rearm), uint64(o.DueAt), uint64(o.Hold)).text(o.Successor).text(string(o.Disarmed))
 }
 
 func (b summand) chainSince4(c *chain) summand {

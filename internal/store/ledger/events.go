@@ -41,7 +41,7 @@ func (p eventPage) decode() (events []order.Event) {
 func (l *Ledger) emit(o *order.Order) {
 	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now}
 	if o.State == order.Failed {
-		event.Reason = o.Failure.Reason
+		event.Reason, event.Successor = o.Failure.Reason, o.Successor
 	}
 	if o.State >= order.Included && o.Inclusion != nil {
 		event.Outcome = o.Inclusion.Outcome

@@ -70,6 +70,20 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	return item, ""
 }
 
+// Sibling returns the order whose turn a queued one waits for, or nil.
+func (l *Ledger) Sibling(o *order.Order) (sibling *order.Order, ofOCO bool) {
+	_, name := l.Item(o)
+	if name == "" {
+		return nil, false
+	}
+	for _, slot := range l.notFinal(l.group(name).Slots) {
+		if holder := l.At(slot); holder != nil && (sibling == nil || holder.State == order.Sent) {
+			sibling = holder
+		}
+	}
+	return sibling, name != tagGroup(o.Spec)
+}
+
 // notFinal returns those of slots that are not settled by a final block.
 func (l *Ledger) notFinal(slots []order.Slot) (open []order.Slot) {
 	for _, slot := range slots {

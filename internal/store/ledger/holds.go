@@ -30,7 +30,7 @@ func (l *Ledger) mayHaveRun(o *order.Order) bool {
 // signedInVain reports whether a client's order has failed in its slot without running. The lost history may
 // still have run it in another: a disk can hold a signature that was never committed there, and is now.
 func signedInVain(o *order.Order) bool {
-	return o != nil && o.Ended() && o.HasSlot() && o.Attempts[0].Kind != order.Noop && !callRan(o)
+	return o != nil && o.Ended() && o.HasSlot() && o.Attempts[0].Kind != order.Noop && !callRan(o) && o.Successor == ""
 }
 
 // claimIfSignedInVain has a recovery suggest such an order's key for an outside transaction that made its call.

@@ -88,6 +88,8 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 	switch {
 	case ln.ModeOn(&c.Chain) != order.Active:
 		return ErrMode
+	case c.Fork != 0 && order.IsSuccessor(o.Spec.Key): // The fork may be about to undo the no-op before it.
+		return ErrMode
 	case tx.Nonce != ln.Next || !ln.nextFree():
 		return ErrNonce
 	case c.Window != 0 && uint64(ln.Unmined()) >= c.Window:

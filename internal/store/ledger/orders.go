@@ -185,3 +185,19 @@ func (l *Ledger) evict(created int) {
 	clear(c.saved[:n])
 	c.saved = c.saved[n:]
 }
+
+// WalkUnsigned visits the open orders without a slot, by ID, from one on. It stops after about so many
+// steps, and returns the ID to go on from. That is past Keys once it has reached the end.
+func (l *Ledger) WalkUnsigned(from order.ID, steps int, visit func(*order.Order)) (next order.ID) {
+	for next = from; next <= l.meta.LastOrder && steps > 0; steps-- {
+		if l.orders.byID[next/entriesPerPage] == nil {
+			next = min((next/entriesPerPage+1)*entriesPerPage, l.meta.LastOrder+1)
+			continue
+		}
+		if e := l.orders.byID.get(next); e != nil && e.order.State <= order.Queued {
+			visit(e.order)
+		}
+		next++
+	}
+	return next
+}

@@ -156,6 +156,7 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 		// Only a reorg of a final block comes here. The order stays as it ended, but its holder
 		// must learn that the slot needs filling again.
 		l.reopenTurn(o)
+		l.stopSuccessors(o)
 		l.changes = append(l.changes, Change{Old: o, New: o})
 		return
 	}

@@ -16,16 +16,30 @@ func (l *Ledger) owns(key string) bool { return order.ShardOf(key, l.shards) == 
 // even after the rules have changed.
 func (l *Ledger) submit(s Submission) wire.Result {
 	spec := s.Spec
-	if spec == nil || spec.IsTombstone() {
-		return wire.Result{Status: wire.Forbidden}
-	}
-	if needed, _ := spec.NeedsVersion(); needed > l.version || spec.Priority >= order.Priorities {
+	if !l.takes(spec) {
 		return wire.Result{Status: wire.Forbidden}
 	}
 	if !l.owns(spec.Key) {
 		return wire.Result{Status: wire.WrongShard}
 	}
-	saved := l.Order(spec.Key)
+	return l.save(l.Order(spec.Key), s)
+}
+
+// takes reports whether a spec is one that a client can have, at the command's version.
+func (l *Ledger) takes(spec *order.Spec) bool {
+	if spec == nil || spec.IsTombstone() {
+		return false
+	}
+	needed, _ := spec.NeedsVersion()
+	return needed <= l.version && spec.Priority < order.Priorities && (l.version < 4 || !order.IsSuccessor(spec.Key))
+}
+
+func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
+	spec := s.Spec
+	if saved != nil && saved.Successor != "" && compareSaved(saved, spec) == wire.AlreadySaved {
+		newest := l.newest(spec.Key) // A client's replay after a recovery vouches for it.
+		l.save(newest, Submission{Spec: newest.Spec})
+	}
 	l.claimIfSignedInVain(saved)
 	switch {
 	case l.mayHaveRun(saved):
@@ -105,9 +119,9 @@ func (l *Ledger) cancel(key string) wire.Result {
 	if !l.owns(key) {
 		return wire.Result{Status: wire.WrongShard}
 	}
-	o := l.Order(key)
+	o := l.newest(key)
 	if o == nil {
-		barred := order.Order{Spec: order.Tombstone(key), State: order.Failed}
+		barred := order.Order{Spec: order.Tombstone(order.FirstKey(key)), State: order.Failed}
 		barred.Failure = &order.Failure{Reason: order.Cancelled, Detail: "cancelled before it was submitted"}
 		if l.Recovering() {
 			barred.Failure.Detail = "cancelled during a recovery, which had no order under this key"
@@ -128,8 +142,11 @@ func (l *Ledger) cancel(key string) wire.Result {
 // stop fails an open order that has no slot. One that has is only marked for a no-op, since its
 // signed call may still be mined. So is one in doubt, which may have been.
 func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
-	if o.Ended() || o.Failure != nil {
+	if o.Ended() {
 		return o
+	}
+	if o.Failure != nil {
+		return l.disarm(o, why.Reason)
 	}
 	return l.update(o, func(o *order.Order) {
 		o.Failure = why
@@ -147,6 +164,9 @@ func (l *Ledger) rule(r *Ruling) {
 	mayPass := r.Failure.Reason == order.PreconditionFailed || r.Failure.Reason == order.SimulationReverted
 	check := &order.LastCheck{Block: r.Block, At: l.now, Failure: r.Failure}
 	switch {
+	case r.Failure.Reason == order.Policy && l.version >= 4: // A policy holds an order, and never ends it.
+		check.Failure.Reason = order.Undecided
+		fallthrough
 	case r.Failure.Reason == order.Undecided:
 		l.update(o, func(o *order.Order) { o.LastCheck = check })
 	case mayPass && r.Block < o.MinBlock: // The check is older than the order's reason to act.

@@ -1,0 +1,131 @@
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Signers judge an order only when it is due, which for a stop is too late to mend a slip in the allow list. So
+// after each reload the leader holds every unsigned order against its own file, and then keeps the count up to date.
+
+const (
+	// censusSteps is how many orders a tick looks at, which takes a few milliseconds.
+	censusSteps = 16 << 10
+	// maxFunctions is how many forbidden functions are counted apart on a chain.
+	maxFunctions = 64
+	selectorSize = 4
+)
+
+// census counts the unsigned orders that a policy forbids.
+type census struct {
+	chains map[uint64]*chainCensus
+	// next is the first order that has not been counted.
+	next order.ID
+}
+
+type chainCensus struct {
+	rules     *policy.Rules
+	forbidden int
+	functions []forbiddenFunction
+}
+
+type forbiddenFunction struct {
+	to       common.Address
+	selector string
+	// rule is the one that the first of its orders breaks.
+	rule   error
+	orders int
+}
+
+// broken returns the rule that forbids an order, or nil. rules is nil for a chain that this node's file lacks.
+func broken(rules *policy.Rules, spec *order.Spec) error {
+	if rules == nil {
+		return nil
+	}
+	return cmp.Or(rules.Call(spec.Call), rules.Gas(spec.GasLimit))
+}
+
+func unsigned(o *order.Order) bool { return o != nil && o.State <= order.Queued }
+
+func (c *census) changed(change ledger.Change) {
+	old, fresh := change.Old, change.New
+	if fresh.ID >= c.next || unsigned(old) && unsigned(fresh) && old.Spec == fresh.Spec {
+		return
+	}
+	c.count(old, -1)
+	c.count(fresh, 1)
+}
+
+func (c *census) count(o *order.Order, times int) {
+	if !unsigned(o) {
+		return
+	}
+	chain := c.chains[o.Spec.ChainID]
+	if chain == nil {
+		return
+	}
+	rule := broken(chain.rules, o.Spec)
+	if rule == nil {
+		return
+	}
+	chain.forbidden += times
+	call := &o.Spec.Call
+	selector := call.Data[:min(len(call.Data), selectorSize)]
+	if i := slices.IndexFunc(chain.functions, func(f forbiddenFunction) bool { return f.to == call.To && f.selector == string(selector) }); i >= 0 {
+		chain.functions[i].orders += times
+	} else if len(chain.functions) < maxFunctions {
+		chain.functions = append(chain.functions, forbiddenFunction{call.To, string(selector), rule, times})
+	}
+}
+
+func (l *Leader) rules(chainID uint64) *policy.Rules {
+	if l.cfg.Policy == nil {
+		return nil
+	}
+	return l.cfg.Policy(chainID)
+}
+
+// reviewPolicy leaves the last count's warnings standing until the next count is whole.
+func (l *Leader) reviewPolicy() {
+	c := &l.census
+	if slices.ContainsFunc(l.chains, func(chain *chainState) bool {
+		counted := c.chains[chain.state.ID]
+		return counted == nil || counted.rules != l.rules(chain.state.ID)
+	}) {
+		*c = census{chains: map[uint64]*chainCensus{}}
+		for _, chain := range l.chains {
+			c.chains[chain.state.ID] = &chainCensus{rules: l.rules(chain.state.ID)}
+		}
+	}
+	if c.next = l.ledger.WalkUnsigned(c.next, censusSteps, func(o *order.Order) { c.count(o, 1) }); uint64(c.next) <= l.ledger.Keys() {
+		return
+	}
+	c.next = math.MaxUint64
+	var warnings []wire.Warning
+	for _, chain := range l.chains {
+		if counted := c.chains[chain.state.ID]; counted.forbidden > 0 {
+			warnings = append(warnings, wire.Warning{Kind: wire.OrdersForbidden, ChainID: chain.state.ID, Detail: l.describeForbidden(counted)})
+		}
+	}
+	l.warnings.Set("policy", warnings...)
+}
+
+func (l *Leader) describeForbidden(c *chainCensus) string {
+	text := fmt.Sprintf("the policy forbids %d of shard %d's accepted orders", c.forbidden, l.cfg.Shard)
+	if most := slices.MaxFunc(c.functions, func(a, b forbiddenFunction) int { return cmp.Compare(a.orders, b.orders) }); most.orders > 0 {
+		text += fmt.Sprintf(", of which %d call function 0x%x of %s (%v)", most.orders, most.selector, most.to, most.rule)
+	}
+	if l.ledger.Version() < 4 {
+		text += "; until the cluster is upgraded, each fails when it falls due"
+	}
+	return text
+}

@@ -1,0 +1,60 @@
+package dispatch
+
+import (
+	"fmt"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Some causes of delay are not in the ledger, since a million orders may share one. A client reads them as the order's last check.
+
+// shower returns what prepares an order for a client. Any goroutine may call that.
+func (l *Leader) shower() func(*order.Order) order.Redacted {
+	unreadable, now := l.unreadableTriggers(), l.now.Wall
+	return func(o *order.Order) order.Redacted {
+		if o.State == order.Waiting {
+			if rule := broken(l.rules(o.Spec.ChainID), o.Spec); rule != nil {
+				return order.Redact(delayed(o, now, fmt.Sprintf("the policy has come to forbid it (%v), so it cannot be sent when it falls due", rule)))
+			}
+		}
+		return unreadable.shown(o)
+	}
+}
+
+func delayed(o *order.Order, at order.Time, why string) *order.Order {
+	marked := *o
+	marked.LastCheck = &order.LastCheck{At: at, Failure: order.Failure{Detail: why}}
+	return &marked
+}
+
+// withSibling names the order whose turn a queued one waits for.
+func (l *Leader) withSibling(o *order.Order) *order.Order {
+	if o.State != order.Queued {
+		return o
+	}
+	switch sibling, ofOCO := l.ledger.Sibling(o); {
+	case sibling == nil:
+		return o
+	case !ofOCO:
+		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, an exclusive order of its tag, to be mined", sibling.Spec.Key))
+	case sibling.State == order.Included && sibling.Inclusion.Outcome != order.CallSucceeded:
+		return delayed(o, l.now.Wall, fmt.Sprintf("%s, of its oco set, had no effect in block %d, but a reorg could still let that call succeed; so it waits until the block is final",
+			sibling.Spec.Key, sibling.Inclusion.Block.Number))
+	default:
+		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, of its oco set, to end", sibling.Spec.Key))
+	}
+}
+
+// lister is a peer that is being sent a listing from the disk.
+type lister struct {
+	Peer
+	show func(*order.Order) order.Redacted
+}
+
+func (p lister) Send(m *wire.Message) {
+	for i, o := range m.Reply.Orders {
+		m.Reply.Orders[i] = p.show(o.Order())
+	}
+	p.Peer.Send(m)
+}

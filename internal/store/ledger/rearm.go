@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A key never gets a second slot. So an order that may try again does so as a successor, under a key of its own.
+// The entry that ends it by a final no-op makes that successor, so at most one of a line is ever open, and at most one runs.
+
+// wantsSuccessor reports whether an open order's no-op is for a reason that may pass.
+func wantsSuccessor(o *order.Order) bool {
+	if o.Spec.Rearm == 0 || o.Failure == nil {
+		return false
+	}
+	switch o.Failure.Reason {
+	case order.PreconditionFailed, order.SimulationReverted, order.FeeLimit, order.Unincludable:
+		return true
+	default:
+		return false
+	}
+}
+
+// disarm records that an order which is being stopped for another reason must not come back either.
+func (l *Ledger) disarm(o *order.Order, why order.Reason) *order.Order {
+	if !wantsSuccessor(o) || o.Disarmed != "" || why == order.Fenced { // A recovery holds the successor instead.
+		return o
+	}
+	return l.update(o, func(o *order.Order) { o.Disarmed = why })
+}
+
+// nameSuccessor edits an order whose no-op has become final. If it wants a successor and gets none, its failure says why.
+func (l *Ledger) nameSuccessor(o *order.Order) {
+	if !wantsSuccessor(o) {
+		return
+	}
+	// An order in a block is not in memory for certain, so neither its timer nor its set's winner has reached it.
+	var why string
+	switch spec := o.Spec; {
+	case o.Disarmed != "":
+		why = "it was " + string(o.Disarmed)
+	case o.ExpiredAt(l.time.Earliest):
+		why = "it has expired"
+	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
+		why = superseded.Detail
+	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
+		why = "the chain has as many distinct trigger calls as it may"
+	default:
+		o.Successor = order.SuccessorKey(spec.Key)
+		return
+	}
+	o.Failure = &order.Failure{Reason: o.Failure.Reason, Detail: cmp.Or(o.Failure.Detail, "stopped") + "; it has no successor, because " + why}
+}
+
+func (l *Ledger) createSuccessor(ended *order.Order) {
+	spec := *ended.Spec
+	spec.Key, spec.Rearm = ended.Successor, spec.Rearm-1
+	o := l.accept(&spec)
+	o.Deadline, o.MinBlock = cmp.Or(ended.Deadline, o.Deadline), max(o.MinBlock, ended.Inclusion.Block.Number)
+	if l.Recovering() { // The lost history may have made it too, and run or cancelled it.
+		hold(&o, order.InDoubt)
+	}
+	l.create(o)
+}
+
+// newest returns the last order of the line that a key belongs to, or nil. Whatever is asked of any key in a line is asked of that one.
+func (l *Ledger) newest(key string) *order.Order {
+	o := l.Order(order.FirstKey(key))
+	for o != nil && o.Successor != "" {
+		o = l.Order(o.Successor)
+	}
+	return o
+}
+
+// stopSuccessors is for an order whose final no-op has been undone, so that its call may yet be mined.
+func (l *Ledger) stopSuccessors(o *order.Order) {
+	if o.Successor != "" {
+		l.stop(l.newest(o.Spec.Key), &order.Failure{Reason: order.Superseded, Detail: "the final block with the no-op of " + o.Spec.Key + " was reorganised away, so that order's call may still run"})
+	}
+}

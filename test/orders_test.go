@@ -1,0 +1,127 @@
+package test_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+)
+
+func (c *cluster) setPrice(market, price uint64) {
+	must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(market, price)}))
+}
+
+func warnsOf(s *client.Status, kind, words string) bool {
+	return slices.ContainsFunc(s.Warnings, func(w client.Warning) bool { return w.Kind == kind && strings.Contains(w.Detail, words) })
+}
+
+func TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{})
+	var stops []client.Request
+	for i := range 20 {
+		stops = append(stops, c.stopAtZero(fmt.Sprint("stop-", i)))
+	}
+	c.submit(stops...)
+	var allowed []config.AllowFile
+	editTOML(t, c.Paths().Config(), func(f *config.File) {
+		allowed = f.Chains[0].Allow
+		f.Chains[0].Allow = []config.AllowFile{{To: config.Address(perps.Address), Selectors: &[]config.Selector{selector(t, "0x01020304")}}}
+	})
+	c.awaitStatus("the leader warns", func(s *client.Status) bool {
+		return s.Health == "degraded" && warnsOf(s, "orders_forbidden", fmt.Sprintf("20 call function 0x%x", []byte(stops[0].Data[:4])))
+	})
+	if o := c.order("stop-0"); o.State != client.Waiting || o.LastCheck == nil || !strings.Contains(o.LastCheck.Detail, "policy") {
+		t.Fatalf("a forbidden stop reads as %+v", o)
+	}
+	c.awaitStatus("every node has the file", func(s *client.Status) bool {
+		return !warnsOf(s, "config_differs", "") && c.logged("signer-1", "reloaded") && c.logged("executor-1", "reloaded")
+	})
+	if again := c.post(stops[0]); again.status != http.StatusOK {
+		t.Fatalf("a retry of a saved order is answered %+v", again)
+	}
+	c.crashPrice()
+	eventually(t, "every stop has fired and is held", func() bool {
+		return !slices.ContainsFunc(c.keys, func(key string) bool {
+			o := c.order(key)
+			if o.State.Ended() || len(o.Attempts) > 0 {
+				t.Fatalf("a forbidden stop went on: %+v", o)
+			}
+			return o.Queue == nil || o.Queue.WaitingFor != "policy"
+		})
+	})
+	editTOML(t, c.Paths().Config(), func(f *config.File) { f.Chains[0].Allow = allowed })
+	c.finish()
+	c.awaitStatus("the warning ends", func(s *client.Status) bool { return !warnsOf(s, "orders_forbidden", "") })
+}
+
+func selector(t *testing.T, text string) (s config.Selector) {
+	must.Do(t, s.UnmarshalText([]byte(text)))
+	return s
+}
+
+func TestAStopWhoseCheckLapsesAfterSigningComesBack(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: 2, Keys: 2}})
+	names := []string{"runs", "cancelled during its no-op", "cancelled afterwards"}
+	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{Send: simchain.SendFaults{Drop: 1}}))
+	for _, key := range names {
+		stop := c.stopAtZero(key)
+		stop.Rearm, stop.Priority = 1, client.Urgent
+		stop.Preconditions = []client.Condition{{To: perps.Address, Data: perps.Price(2), Op: client.Gt, Value: "1"}}
+		c.submit(stop)
+	}
+	c.crashPrice()
+	c.reach(client.Sent, names...)
+	c.setPrice(2, 1)
+	eventually(t, "every stop has a no-op", func() bool {
+		return !slices.ContainsFunc(names, func(key string) bool { return c.order(key).Stopping == nil })
+	})
+	if result := must.Get(c.api.Cancel(c.ctx(), names[1])); result.Status != http.StatusAccepted {
+		t.Fatalf("the cancellation is answered %+v", result)
+	}
+	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{}))
+	for i, want := range []string{names[0] + "/1", "", names[2] + "/1"} {
+		if o := c.fails(names[i], "precondition_failed"); o.Successor != want {
+			t.Fatalf("%s has the successor %q", o.Key, o.Successor)
+		}
+	}
+	if result := must.Get(c.api.Cancel(c.ctx(), names[2])); result.Status != http.StatusOK || result.Order.Key != names[2]+"/1" {
+		t.Fatalf("the cancellation is answered %+v", result)
+	}
+	if _, err := c.api.Submit(c.ctx(), new(c.trade("runs/2"))); !errors.Is(err, client.ErrNotSaved) {
+		t.Fatalf("submitting a successor's key gives %v", err)
+	}
+	c.setPrice(2, 5)
+	if o := c.reach(client.Confirmed, "runs/1"); o.Priority != client.Urgent || o.Rearm != 0 || c.fills() != 1 {
+		t.Fatalf("%d trades were made, and the successor is %+v", c.fills(), o)
+	}
+	if result, _ := c.api.Cancel(c.ctx(), "runs"); result.Status != http.StatusConflict || result.Order.Key != "runs/1" {
+		t.Fatalf("cancelling the first key is answered %+v", result)
+	}
+}
+
+func TestAnOrderSaysWhichSiblingItWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Configure: func(f *config.File) { f.Chains[0].Confirmations = new(uint64(5000)) }})
+	reverts, other := c.trade("{t}reverts"), c.trade("{t}other")
+	reverts.Data, reverts.Simulate, reverts.GasLimit = reverts.Data[:4], new(false), 100_000
+	reverts.OCO, other.OCO = "exit", "exit"
+	if o := c.reach(client.Included, c.submit(reverts)...); o.Outcome != "reverted" {
+		t.Fatalf("%+v", o)
+	}
+	c.submit(other)
+	eventually(t, "it is parked", func() bool { o := c.order(other.Key); return o.Queue != nil && o.Queue.WaitingFor == "sibling" })
+	if o := c.order(other.Key); !o.Queue.ETA.IsZero() || !strings.Contains(o.LastCheck.Detail, "{t}reverts, of its oco set, had no effect in block") {
+		t.Fatalf("it shows %+v and %+v", o.Queue, o.LastCheck)
+	}
+}
