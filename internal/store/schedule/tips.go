@@ -14,7 +14,7 @@ const (
 	// leftToOthers of a block goes to the highest outside bids, which are not worth beating.
 	leftToOthers = 0.1
 	// outbid is the margin over the bid that must be passed.
-	outbid = 1.5
+	outbid = 1.25
 	// fade lowers a tip after a block that we filled, which hides what those left out had offered.
 	fade = 0.9
 	// urgentMargin is the least by which an urgent tip exceeds the usual one.
