@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -52,8 +51,7 @@ type sender struct {
 	left, noops int
 	hashes      uint64
 	// waste is the wei paid for no-ops.
-	waste  float64
-	lowest []uint64
+	waste float64
 }
 
 type appointment struct {
@@ -104,9 +102,6 @@ func send(r run, spec market.Spec, orders []ideal.Order) *sender {
 	s := &sender{world: market.New(r.rules, spec), random: rand.New(rand.NewPCG(spec.Seed, 2)), landings: make([]ideal.Landing, len(orders)), left: len(orders)}
 	s.profile, s.ceilings, _ = chain.DefaultProfile(chainIDs[r.rules.Name])
 	s.profile.MaxFeeLift, s.now = r.lift, s.sealing()-r.rules.BlockTime
-	if strings.HasPrefix(schedule.Variant, "deep") {
-		s.profile.Window, s.profile.MaxInFlight = 4*s.profile.Window, 4*s.profile.MaxInFlight
-	}
 	for range r.shards {
 		s.addShard(r.shards)
 	}
@@ -187,10 +182,6 @@ func (ln *lane) view() *slot.View {
 		Profile: &h.profile, Now: h.now, Wall: h.clock().Wall, Head: h.head, Cursor: h.state.Cursor.Number, Prices: h.queue.Prices(), Progress: h.progress,
 		Ceilings: h.ceilings, Configured: h.ceilings, NoopGas: noopGas, MaxGas: h.world.Limit, Next: ln.state.Next, Answering: true,
 		Balance: math.MaxUint64, Spare: math.MaxUint64, Share: math.MaxUint64,
-	}
-	if schedule.Variant == "suggested" {
-		tip := h.suggestion()
-		v.Prices.Tip = [3]uint64{tip, 2 * tip, tip}
 	}
 	for _, p := range ln.slots {
 		v.Ends[p.Order.Spec.Priority] = p.Order.Nonce + 1
@@ -298,14 +289,6 @@ func (ln *lane) repair() {
 	}
 }
 
-// suggestion is half more than go-ethereum's: the 60th percentile of the three lowest tips of each of 20 blocks.
-func (s *sender) suggestion() uint64 {
-	if len(s.lowest) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(s.lowest))[(len(s.lowest)-1)*60/100] * 3 / 2
-}
-
 const noopGas = 21_000
 
 type inclusion struct {
@@ -328,10 +311,6 @@ func (s *sender) seal() {
 	}
 	head := chain.Head{BlockRef: order.BlockRef{Number: s.head.Number + 1}, BaseFee: fee, GasLimit: w.Limit, GasUsed: ours + others, Time: uint64(s.now / time.Second)}
 	s.head = head
-	slices.SortFunc(payments, func(a, b chain.Payment) int { return int(a.Price - b.Price) })
-	for _, p := range payments[:min(3, len(payments))] {
-		s.lowest = append(s.lowest[max(len(s.lowest)-59, 0):], p.Price-fee)
-	}
 	for _, h := range s.shards {
 		own, shardOf := map[common.Address]bool{}, map[common.Address]int{}
 		for _, ln := range s.lanes {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/ideal"
 	"github.com/kestrel-perps/kestrel/internal/lab/market"
-	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 )
 
 var (
@@ -27,8 +26,6 @@ var (
 	shards  = flag.Int("shards", 1, "how many shards share the 16 keys")
 	misses  = flag.Int("misses", 0, "how many missed markets to describe in each run")
 )
-
-func init() { flag.StringVar(&schedule.Variant, "variant", "", "a rival design") }
 
 const floodTag = "flood"
 

@@ -65,7 +65,7 @@ func (m *market) forgive(fee, at uint64) { m.Gas, m.Anchor, m.Since = 0, fee, at
 // headroom is the gas above the target that a priority may still add before it has lifted the fee as far as it may.
 func (m *market) headroom(p order.Priority) float64 {
 	switch {
-	case Variant == "no-budget" || p == order.Urgent || m.BaseFee == 0:
+	case p == order.Urgent || m.BaseFee == 0:
 		return math.Inf(1)
 	case p == order.Low:
 		return -float64(m.Gas)

@@ -112,7 +112,6 @@ func (s *Scheduler) betterElsewhere(ln *Lane, t *Ticket) bool {
 func (c *Chain) reserve(u usage) {
 	c.reserved = nil
 	c.backlog = c.market.known() && (u.gas+float64(c.ready())*c.functions.typical() > c.market.budget(order.Normal) || c.ready() > len(c.lanes)*c.laneWindow())
-	c.backlog = c.backlog && Variant != "unreserved" && Variant != "deep-unreserved"
 	if c.backlog && u.working >= leastLanesToReserve {
 		for _, ln := range c.lanes {
 			if ln.working() {

@@ -119,9 +119,6 @@ func (l *line) front() *Ticket {
 
 // newcomer returns the first ticket of a tag that has only floods ahead of it, or nil. A flood has had a turn already.
 func (l *line) newcomer() (t *Ticket) {
-	if Variant == "no-loan" {
-		return nil
-	}
 	floods := 0
 	l.turns.Scan(func(g *tag) bool {
 		if g.turn.served == 0 {

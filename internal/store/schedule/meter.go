@@ -76,13 +76,7 @@ func (c *Chain) survey() usage {
 
 // depth is the most gas that may be signed and unmined, when a block may have this much.
 func (c *Chain) depth(perBlock float64) float64 {
-	if Variant == "deep" || Variant == "deep-unreserved" {
-		return 8 * c.market.Limit
-	}
 	beyond := lead
-	if Variant == "short-lead" && c.market.firstCome() {
-		return c.meter.share * perBlock * 1.75
-	}
 	if c.market.firstCome() {
 		beyond = min(max(c.profile.BlockTime, leadCycles*c.cycle), lead)
 	}
