@@ -11,7 +11,7 @@ const (
 	// lead is how much is signed beyond the next block, to cover the time from seeing one block to
 	// having new transactions in the pool. With blocks of 250 ms, a second's worth is signed in all.
 	lead = 750 * time.Millisecond
-	// On a first-come chain an urgent order waits for all that is signed, so the lead there is only a block,
+	// On a first-come chain an urgent order waits for all that is signed, so the lead there is under a block,
 	// or leadCycles times what a batch takes, if endpoints are far away.
 	leadCycles = 4
 	// deadlineBlocks and deadlineSlack are what an order needs from its turn to a block, with room to spare.
@@ -78,7 +78,7 @@ func (c *Chain) survey() usage {
 func (c *Chain) depth(perBlock float64) float64 {
 	beyond := lead
 	if c.market.firstCome() {
-		beyond = min(max(c.profile.BlockTime, leadCycles*c.cycle), lead)
+		beyond = min(max(c.profile.BlockTime*3/4, leadCycles*c.cycle), lead)
 	}
 	return c.meter.share * perBlock * (1 + float64(beyond)/float64(max(c.profile.BlockTime, time.Millisecond)))
 }
