@@ -24,7 +24,7 @@ const (
 	shunFor, warnFor = 10 * time.Second, 10 * time.Minute
 	// gasSmoothing is how many orders an estimate of their gas spans.
 	gasSmoothing = 16
-	// guessedGas stands in until a chain's first order has been signed.
+	// guessedGas stands in until an order of the chain has had a gas limit.
 	guessedGas = 200_000
 )
 

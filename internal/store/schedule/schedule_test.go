@@ -1,0 +1,216 @@
+package schedule
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// specs reads keys, of which one that ends in ! is urgent and one that ends in - is low.
+func specs(keys string) (specs []order.Spec) {
+	for key := range strings.FieldsSeq(keys) {
+		specs = append(specs, order.Spec{Key: key, Priority: map[byte]order.Priority{'!': order.Urgent, '-': order.Low}[key[len(key)-1]]})
+	}
+	return specs
+}
+
+func TestTheOrderOfService(t *testing.T) {
+	revise := func(r *rig) {
+		r.change(1, func(o *order.Order) { o.Spec = new(*o.Spec) })
+	}
+	// The first order was saved first, and its trigger fired last.
+	fireLast := func(r *rig) {
+		r.change(1, func(o *order.Order) { o.State = order.Waiting })
+		r.pass(time.Second)
+		r.change(1, func(o *order.Order) { o.State, o.DueAt = order.Queued, r.clock.Wall })
+	}
+	loseBatch := func(r *rig) {
+		r.HandOut(r.queue, r.clock)
+		r.submit(order.Spec{Key: "late"})
+		r.handed = nil
+		r.Reset(r.queue.lanes[0], wire.Reconciling, r.clock)
+		r.tell(r.queue.lanes[0], wire.Ready{})
+	}
+	for _, c := range []struct {
+		name, submitted string
+		then            []func(*rig)
+		want            string
+	}{
+		{"age", "a b c", nil, "a b c"},
+		{"priority", "a- b c!", nil, "c! b a-"},
+		{"tags take turns", "{f}1 {f}2 {f}3 {g}1 {g}2 h", nil, "{f}1 {g}1 h {f}2 {g}2 {f}3"},
+		{"within each priority", "{f}1 {f}2! {f}3! g!", nil, "{f}2! g! {f}3! {f}1"},
+		{"a revision keeps its age", "a b", []func(*rig){revise}, "a b"},
+		{"an election keeps ages", "a b c", []func(*rig){fireLast, (*rig).elect}, "b c a"},
+		{"a lost batch keeps its turns", "{f}1 {f}2 a", []func(*rig){loseBatch}, "{f}1 a late {f}2"},
+	} {
+		r := newRig(1)
+		for _, spec := range specs(c.submitted) {
+			r.submit(spec)
+		}
+		for _, step := range c.then {
+			step(r)
+		}
+		if got := strings.Join(keysOf(r.sign()), " "); got != c.want {
+			t.Errorf("%s: got %s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestHowMuchIsSignedForOneBlock(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		exhausted bool
+		priority  order.Priority
+		life      time.Duration
+		want      int
+	}{
+		{"a block, and its lead", false, order.Normal, 0, 213},
+		{"low orders lift nothing", false, order.Low, 0, 50},
+		{"past the lift, a quarter of the target", true, order.Normal, 0, 25},
+		{"urgent orders skip the budget", true, order.Urgent, 0, 425},
+		{"so do those that it would make expire", true, order.Normal, 2 * time.Minute, 213},
+		{"but not while they have time", true, order.Normal, time.Hour, 25},
+	} {
+		r := newRig(16)
+		if c.exhausted {
+			r.exhaust()
+		}
+		spec := order.Spec{Priority: c.priority}
+		if c.life != 0 {
+			spec.ExpiresAt = r.clock.Wall.Add(c.life)
+		}
+		r.flood("f", 1000, spec)
+		if got := len(r.sign()); got != c.want {
+			t.Errorf("%s: %d were signed, want %d", c.name, got, c.want)
+		}
+	}
+}
+
+func TestTheBudgetOutlastsAnElection(t *testing.T) {
+	r := newRig(16)
+	r.exhaust()
+	r.flood("f", 1000, order.Spec{})
+	r.elect()
+	if got := len(r.sign()); got != 25 {
+		t.Fatalf("%d were signed, want 25", got)
+	}
+}
+
+func TestFailedChecksGiveTheirGasBack(t *testing.T) {
+	r := newRig(16)
+	r.exhaust()
+	r.flood("bad", 100, order.Spec{Priority: order.Urgent})
+	r.flood("good", 100, order.Spec{})
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Priority == order.Urgent {
+			return &wire.Verdict{Failure: order.Failure{Reason: order.Unincludable}}
+		}
+		return nil
+	}
+	if got := len(r.sign()); got != 25 {
+		t.Fatalf("%d were signed, want 25", got)
+	}
+}
+
+func TestOthersNeedNotWaitBehindAFlood(t *testing.T) {
+	for _, exhausted := range []bool{false, true} {
+		r := newRig(16)
+		if exhausted {
+			r.exhaust()
+		}
+		r.flood("f", 1000, order.Spec{})
+		flood := r.sign()
+		for _, spec := range specs("stop liquidation!") {
+			r.submit(spec)
+		}
+		later := r.sign()
+		slices.SortFunc(later, func(a, b *order.Order) int { return strings.Compare(a.Spec.Key, b.Spec.Key) })
+		if got := keysOf(later); !slices.Equal(got, []string{"liquidation!", "stop"}) {
+			t.Fatalf("before the next block, %v were signed", got)
+		}
+		if urgent, usual := later[0], flood[0]; urgent.Nonce != 0 || urgent.Attempts[0].Fees.Tip < 2*usual.Attempts[0].Fees.Tip {
+			t.Errorf("the urgent order has nonce %d and fees %+v, beside %+v", urgent.Nonce, urgent.Attempts[0].Fees, usual.Attempts[0].Fees)
+		}
+	}
+}
+
+func TestAStuckLaneUsesNoneOfTheDepth(t *testing.T) {
+	r := newRig(16)
+	r.flood("f", 1000, order.Spec{})
+	r.sign()
+	stuck := r.queue.lanes[1]
+	r.Ready(stuck, &wire.Ready{Health: wire.Stuck}, r.clock)
+	if got, want := len(r.sign()), stuck.state.Unmined(); got != want || got == 0 {
+		t.Fatalf("%d more were signed, want %d", got, want)
+	}
+}
+
+func TestAHeldOrderIsNotCheckedUntilItsCauseEnds(t *testing.T) {
+	for _, c := range []struct {
+		verdict wire.Verdict
+		want    wire.Obstacle
+		end     func(*rig)
+	}{
+		{wire.Verdict{Needs: baseFee / 2}, wire.ForFees, func(r *rig) { r.block(wire.Load{BaseFee: baseFee / 3}) }},
+		{wire.Verdict{Failure: order.Failure{Reason: order.Policy}}, wire.ForPolicy, (*rig).PolicyChanged},
+	} {
+		r, checks := newRig(1), 0
+		r.verdict = func(*order.Spec) *wire.Verdict { checks++; return new(c.verdict) }
+		id := r.submit(order.Spec{Key: "a"})
+		for range 4 {
+			r.sign()
+			r.block(wire.Load{BaseFee: baseFee, GasUsed: blockGas / 2})
+		}
+		if got := r.Place(id).WaitingFor; checks != 1 || got != c.want || len(r.ruled) != 1 || r.ruled[0].Failure.Reason != order.Undecided {
+			t.Errorf("%s: after %d checks it waits for %s, with the rulings %+v", c.want, checks, got, r.ruled)
+		}
+		r.verdict = nil
+		if c.end(r); len(r.sign()) != 1 {
+			t.Errorf("%s: it is still held", c.want)
+		}
+	}
+}
+
+func TestAFloodLeavesRoomForOthersToBeAccepted(t *testing.T) {
+	for _, c := range []struct {
+		flood    order.Priority
+		key      string
+		accepted bool
+	}{
+		{order.Normal, "{f}more", false},
+		{order.Normal, "{other}", true},
+		{order.Normal, "untagged", true},
+		{order.Normal, "{f}more!", true},
+		{order.Normal, "{other}-", false},
+		{order.Low, "{f}more", true},
+		{order.Urgent, "{f}more!", false},
+		{order.Urgent, "{other}!", true},
+	} {
+		r := newRig(1)
+		r.tuning.MaxQueued = 500
+		r.flood("f", 2000, order.Spec{Priority: c.flood})
+		spec := specs(c.key)[0]
+		if spec.ChainID = 1; r.HasRoom(&spec) != c.accepted {
+			t.Errorf("beside a %s flood, %s is accepted: %t", c.flood, c.key, !c.accepted)
+		}
+	}
+}
+
+func TestAnOrdersPlace(t *testing.T) {
+	r := newRig(16)
+	r.flood("f", 1000, order.Spec{})
+	other, urgent := r.submit(order.Spec{Key: "other"}), r.submit(order.Spec{Key: "u", Priority: order.Urgent})
+	for id, want := range map[order.ID]int{urgent: 0, 1: 1, other: 2, 2: 3, 1000: 1001} {
+		if got := r.Place(id); got.Ahead != want || got.WaitingFor != wire.ForRoom {
+			t.Errorf("%s stands at %+v, want %d ahead", r.orders[id].Spec.Key, got, want)
+		}
+	}
+	if eta := r.Place(1000).ETA.Round(time.Second); eta != time.Minute {
+		t.Errorf("five blocks are said to take %s", eta)
+	}
+}
