@@ -98,8 +98,12 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 	row := func(columns ...string) { _, _ = fmt.Fprintln(table, "  "+strings.Join(columns, "\t")) } // Flush reports a failure.
 	node := func(role pki.Role, at config.Endpoint, more string) {
 		host, _, _ := net.SplitHostPort(at.Address) // The configuration is checked.
+		program := "kestreld" // A deployed host has no other.
+		if config.IsLoopback(host) {
+			program = "kestrel"
+		}
 		credential := config.Paths(".").Credential(pki.Identity{Name: at.Name, Role: role})
-		row(host, fmt.Sprintf("kestrel %s --name %s", role, at.Name), credential+more)
+		row(host, fmt.Sprintf("%s %s --name %s", program, role, at.Name), credential+more)
 	}
 	row("HOST", "COMMAND", "FILES BESIDES cluster.toml AND ca.crt")
 	for i, simulated := range plan.Simulated {
@@ -123,7 +127,7 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 		return err
 	}
 	if !founded {
-		fmt.Println("\nBefore a store's first start, and never again, run `kestrel store bootstrap --name NAME` on its host.")
+		fmt.Println("\nBefore a store's first start, and never again, run `kestreld store bootstrap --name NAME` on its host.")
 	}
 	fmt.Printf("\nThe API will be at %s://%s, and its admin token is in %s.\n", scheme, cluster.Executors[0].Address, paths.AdminToken())
 	fmt.Printf("Back up %s, and keep %s off the nodes' hosts.\n", filepath.Dir(paths.Keystore()), filepath.Dir(paths.AuthorityKey()))

@@ -168,3 +168,6 @@ func (l LaneID) IsWholeChain() bool { return l == WholeChain(l.ChainID) }
 func (l LaneID) Compare(m LaneID) int {
 	return cmp.Or(cmp.Compare(l.ChainID, m.ChainID), l.Signer.Cmp(m.Signer))
 }
+
+// FillsFence reports whether the order is no client's, and only holds a no-op of a recovery's fence.
+func (o *Order) FillsFence() bool { return o.HasSlot() && o.Attempts[0].Kind == Noop }

@@ -137,9 +137,10 @@ func Status(w io.Writer, s *client.Status) error {
 		}
 		if answered < len(s.Shards) {
 			t.row()
-			t.row("no leader", "Such a shard accepts and signs nothing. What it accepted is safe.")
+			t.row("no leader", "Such a shard accepts and signs nothing. What it accepted is safe while a majority of its stores have their disks.")
 			t.row("  to do", "Start all of its stores. The log of a restarted one says whom it waits for.")
 			t.row("  to do", "Check the network between them, and from this executor to them.")
+			t.row("  to do", "If most of their disks are lost, see `kestreld store force-recover`. If all are, run `kestreld restore` on one store's host.")
 		}
 		if answered == 0 {
 			return

@@ -175,7 +175,7 @@ func answerTo(result wire.Result, unsure bool) answer {
 	case wire.AlreadyExpired:
 		return answer{refusal: fieldProblem(client.CodeExpired, "expires_at", "has already passed")}
 	case wire.Overloaded:
-		return answer{refusal: problem(client.CodeOverloaded, "the store holds as many open orders, or distinct trigger calls, as it may")}
+		return answer{refusal: problem(client.CodeOverloaded, "the store holds as many open orders, or distinct trigger calls, as it may, or is busy with the start of a recovery")}
 	case wire.DiskFull:
 		return answer{refusal: problem(client.CodeDiskFull, "the store's disk is nearly full, so it only settles the orders that it has")}
 	case wire.WrongShard:

@@ -30,7 +30,7 @@ func (l *Ledger) mayHaveRun(o *order.Order) bool {
 // signedInVain reports whether a client's order has failed in its slot without running. The lost history may
 // still have run it in another: a disk can hold a signature that was never committed there, and is now.
 func signedInVain(o *order.Order) bool {
-	return o != nil && o.Ended() && o.HasSlot() && o.Attempts[0].Kind != order.Noop && !callRan(o) && o.Successor == ""
+	return o != nil && o.Ended() && o.HasSlot() && !o.FillsFence() && !callRan(o) && o.Successor == ""
 }
 
 // claimIfSignedInVain has a recovery suggest such an order's key for an outside transaction that made its call.
@@ -72,15 +72,6 @@ func (l *Ledger) unhold(o *order.Order) {
 	}
 }
 
-func (l *Ledger) releasePrefix(prefix string) (released int) {
-	for _, o := range l.unsigned() {
-		if o.Failure == nil && strings.HasPrefix(o.Spec.Key, prefix) && l.release(o) != o {
-			released++
-		}
-	}
-	return released
-}
-
 // endDoubt moves on an order that is now known not to have run.
 func (l *Ledger) endDoubt(o *order.Order) {
 	l.update(o, func(o *order.Order) {
@@ -114,23 +105,46 @@ func (l *Ledger) clearSuspects() {
 	if l.outsideResolved = false; l.Recovering() {
 		return
 	}
-	made := map[chainCall]bool{}
-	for _, c := range l.chains {
-		for _, tx := range c.outside {
-			made[chainCall{c.ID, tx.Call}] = true
-		}
-	}
+	suspect := l.suspects()
 	for _, o := range l.residents(heldInDoubt) {
-		if !made[callOf(o.Spec)] {
+		if !suspect(o) {
 			l.endDoubt(o)
 		}
 	}
 }
 
-// Held counts the orders with a prefix that wait to be submitted again or released.
+// suspects returns a test of whether an outside transaction makes an order's call.
+func (l *Ledger) suspects() func(*order.Order) bool {
+	made := map[chainCall]bool{}
+	for _, c := range l.chains {
+		for _, tx := range c.outside {
+			made[tx.call()] = true
+		}
+	}
+	return func(o *order.Order) bool { return len(made) > 0 && made[callOf(o.Spec)] }
+}
+
+// awaitsClient reports whether an order is held until it is submitted again or released.
+func awaitsClient(o *order.Order) bool {
+	return o != nil && o.Failure == nil && (o.Hold == order.InDoubt || o.Hold == order.Unclaimed)
+}
+
+func (r *recovery) countHeld(old, fresh *order.Order) {
+	if awaitsClient(old) {
+		r.held--
+	}
+	if awaitsClient(fresh) {
+		r.held++
+	}
+}
+
+// Held counts the orders with a prefix that await their clients.
 func (l *Ledger) Held(prefix string) (count int) {
+	if prefix == "" && !l.sweeping(holding) {
+		return l.recovery.held
+	}
 	for o := range l.orders.byID.all {
-		if o.Failure == nil && (o.Hold == order.InDoubt || o.Hold == order.Unclaimed) && (prefix == "" || strings.HasPrefix(o.Spec.Key, prefix)) {
+		if (awaitsClient(o) || o.Failure == nil && l.awaitsHold(o)) && strings.HasPrefix(o.Spec.Key, prefix) {
 			count++
 		}
 	}

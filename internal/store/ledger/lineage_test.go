@@ -37,7 +37,7 @@ func TestAHistoryLacksWhatALostOneCommitted(t *testing.T) {
 
 func TestTheChecksumSurvivesRestartsAndKeepsADifference(t *testing.T) {
 	sumAfter := func(restarts bool, firstAt order.Time) uint64 {
-		r := &rig{T: t, disk: new(memdisk.Disk), restarts: restarts, now: firstAt}
+		r := &rig{TB: t, disk: new(memdisk.Disk), restarts: restarts, now: firstAt}
 		r.reopen()
 		r.do(ledger.Op{Cancel: []string{"first"}})
 		for r.now = 10; r.Applied() < 40; {
@@ -58,7 +58,7 @@ func TestTheChecksumBeginsAtTheUpgradeWhateverWasReplayed(t *testing.T) {
 	}
 	var sums [2]uint64
 	for i := range sums {
-		r := &rig{T: t, disk: new(memdisk.Disk)}
+		r := &rig{TB: t, disk: new(memdisk.Disk)}
 		r.reopen()
 		if r.Apply(1, entry(2, "old")); i == 0 { // This replica's old build saved the entry, and no sum.
 			r.save()
@@ -78,7 +78,7 @@ func TestAnOlderBuildStopsAtTheEntryThatRaisesTheVersion(t *testing.T) {
 	if _, err := ledger.Decode(ledger.Encode(raise)); err == nil {
 		t.Error("the entry was read")
 	}
-	r := &rig{T: t, disk: new(memdisk.Disk)}
+	r := &rig{TB: t, disk: new(memdisk.Disk)}
 	r.reopen()
 	r.Apply(1, raise)
 	r.save()
@@ -90,7 +90,7 @@ func TestAnOlderBuildStopsAtTheEntryThatRaisesTheVersion(t *testing.T) {
 func TestReplicasThatAdoptAPastAtDifferentEntriesAgree(t *testing.T) {
 	var sums [2]uint64
 	for i := range sums {
-		r := &rig{T: t, disk: new(memdisk.Disk), restarts: true}
+		r := &rig{TB: t, disk: new(memdisk.Disk), restarts: true}
 		r.reopen()
 		for entry := range 3 {
 			if r.do(ledger.Op{}); entry == i {

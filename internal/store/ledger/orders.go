@@ -93,7 +93,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if old != nil {
 		l.meta.Counts[old.State]--
 	}
-	l.meta.Counts[fresh.State]++
+	if l.version < 4 || !fresh.Ended() || !fresh.FillsFence() { // A fence's no-op is no client's failure.
+		l.meta.Counts[fresh.State]++
+	}
 	if fresh.Ended() && fresh.EndedAt == 0 {
 		fresh.EndedAt = l.now
 	}
@@ -149,6 +151,7 @@ func (l *Ledger) reindex(e *entry, old *order.Order) {
 		}
 	}
 	l.rewatch(old, fresh)
+	l.recovery.countHeld(old, fresh)
 	if resident(old) && resident(fresh) && old.Spec == fresh.Spec {
 		return
 	}

@@ -43,15 +43,12 @@ func (l *Ledger) EventFloor() uint64 { return l.recovery.EventFloor }
 func (l *Ledger) NewestOrder() order.Time {
 	for id := l.meta.LastOrder; id > 0; id-- {
 		// A recovery makes orders of its own, for its no-ops and for keys that it has only heard of.
-		if o := l.order(id); !isFenceNoop(o) && !o.CancelledInAdvance() && (o.Adoption == nil || o.AcceptedAt != o.EndedAt) {
+		if o := l.order(id); !o.FillsFence() && !o.CancelledInAdvance() && (o.Adoption == nil || o.AcceptedAt != o.EndedAt) {
 			return o.AcceptedAt
 		}
 	}
 	return 0
 }
-
-// isFenceNoop reports whether an order only holds a no-op of a fence.
-func isFenceNoop(o *order.Order) bool { return o.HasSlot() && o.Attempts[0].Kind == order.Noop }
 
 // takeStep applies one step. The leader adds where the recovery stands.
 func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
@@ -65,7 +62,9 @@ func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 	case step.Resume:
 		out.Refused = l.resume(step)
 	case step.Release != nil:
-		out.Released = l.releasePrefix(*step.Release)
+		if out.Released = l.Held(*step.Release); out.Released > 0 {
+			l.startSweep(releasing, *step.Release)
+		}
 	}
 	for _, a := range step.Adopt {
 		out.Resolutions = append(out.Resolutions, l.adopt(a, step.By))
@@ -90,6 +89,10 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 			started = append(started, ln.ID)
 		}
 	}
+	if l.sweeping(endingDoubt) {
+		r.dropClaims()
+	}
+	unfinished := r.recoveryRecord
 	r.recoveryRecord = recoveryRecord{
 		Rollback: rollback, Active: true, BeganAt: l.now,
 		EventFloor: floor, Started: started, Overflowed: r.Overflowed, Unseen: r.Unseen,
@@ -97,10 +100,11 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	if newest := l.order(l.meta.LastOrder); newest != nil && rollback.ServedSince == 0 {
 		r.KnownUntil = newest.AcceptedAt
 	}
-	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
-	for _, o := range l.unsigned() {
-		l.update(o, func(o *order.Order) { hold(o, order.InDoubt) })
+	if unfinished.Active && l.version >= 4 { // Its newer orders are that recovery's own.
+		r.KnownUntil = min(r.KnownUntil, unfinished.KnownUntil)
 	}
+	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
+	l.startSweep(holding, "")
 	l.haltForRecovery(true)
 }
 
@@ -120,15 +124,10 @@ func (l *Ledger) haltForRecovery(begins bool) {
 	}
 }
 
-// unsigned returns the open orders that have no slot, oldest first.
-func (l *Ledger) unsigned() []*order.Order {
-	return l.residents(func(o *order.Order) bool { return o.State <= order.Queued })
-}
-
-// keepRecovering ends every command. It halts chains that are new or have been resumed, and moves
-// the fences past what the chains have shown.
+// keepRecovering ends every command. It goes on with sweeps, halts chains that are new or have been resumed,
+// and moves the fences past what the chains have shown.
 func (l *Ledger) keepRecovering() {
-	if !l.Recovering() {
+	if l.runSweeps(); !l.Recovering() {
 		return
 	}
 	l.haltForRecovery(false)
@@ -156,10 +155,7 @@ func (l *Ledger) resume(step *wire.Recover) (refused string) {
 		l.liftRecovery(c, step.By)
 	}
 	l.recovery.Active, l.recovery.Fences, l.recovery.Started, l.recovery.Unseen = false, nil, nil, nil
-	for _, o := range l.unsigned() {
-		l.endDoubt(o)
-	}
-	l.recovery.dropClaims()
+	l.startSweep(endingDoubt, "")
 	if l.version >= 4 {
 		l.showHalts()
 	}
@@ -193,6 +189,9 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	}
 	view.Generation = l.Generation()
 	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)
+	if l.sweeping(holding) {
+		view.Next = min(view.Next, wire.StepSettle)
+	}
 	for _, ln := range l.Lanes() {
 		lane, next := l.fenceProgress(ln, configured)
 		view.Lanes, view.Next = append(view.Lanes, lane), min(view.Next, next)

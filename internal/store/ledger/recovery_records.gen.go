@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -52,6 +52,14 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Unseen[za0003].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Unseen", za0003)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sweeps)))
+	for za0004 := range z.Sweeps {
+		o, err = z.Sweeps[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sweeps", za0004)
 			return
 		}
 	}
@@ -178,6 +186,27 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sweeps")
+			return
+		}
+		if cap(z.Sweeps) >= int(zb0005) {
+			z.Sweeps = (z.Sweeps)[:zb0005]
+		} else {
+			z.Sweeps = make([]sweep, zb0005)
+		}
+		for za0004 := range z.Sweeps {
+			bts, err = z.Sweeps[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sweeps", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -204,5 +233,92 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0003 := range z.Unseen {
 		s += z.Unseen[za0003].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Sweeps {
+		s += z.Sweeps[za0004].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *sweep) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.Kind))
+	o, err = z.Next.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	o, err = z.Last.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = msgp.AppendString(o, z.Prefix)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *sweep) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Kind")
+				return
+			}
+			z.Kind = sweepKind(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Next.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Last.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Prefix, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Prefix")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *sweep) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + z.Next.Msgsize() + z.Last.Msgsize() + msgp.StringPrefixSize + len(z.Prefix)
 	return
 }

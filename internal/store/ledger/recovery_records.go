@@ -8,7 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported -o recovery_records.gen.go
-//msgp:vartuple recoveryRecord
+//msgp:vartuple recoveryRecord sweep
+//msgp:replace sweepKind with:uint8
 //msgp:ignore recovery claim chainCall
 
 // recoveryRecord is stored on disk. A field is only ever added at its end.
@@ -27,6 +28,16 @@ type recoveryRecord struct {
 	Overflowed bool
 	// Unseen are the lanes that have had a nonce used without a receipt.
 	Unseen []order.LaneID
+	// Sweeps are the changes to every unsigned order that are not complete. The first is under way.
+	Sweeps []sweep
+}
+
+// sweep has yet to visit the orders from Next to Last.
+type sweep struct {
+	Kind       sweepKind
+	Next, Last order.ID
+	// Prefix is that of the keys to release.
+	Prefix string
 }
 
 // recovery is what a ledger knows of its last rollback.
@@ -38,6 +49,8 @@ type recovery struct {
 	claimBytes, overheadBytes int
 	// unsaved are the keys whose claims have changed since the last checkpoint was taken.
 	unsaved map[string]struct{}
+	// held counts the orders that await their clients.
+	held int
 }
 
 // claim is an order that may have run.

@@ -24,7 +24,7 @@ const firstBlock = 100
 // rig drives a ledger. With restarts set, it checkpoints and reopens it after every command, so
 // that each test also shows that the disk holds all that the rules depend on.
 type rig struct {
-	*testing.T
+	testing.TB
 	*ledger.Ledger
 	disk     *memdisk.Disk
 	restarts bool
@@ -39,23 +39,25 @@ func run(t *testing.T, test func(*rig)) { runAt(t, ledger.Format, test) }
 // runAt starts the ledger at a version.
 func runAt(t *testing.T, version uint8, test func(*rig)) {
 	for name, restarts := range map[string]bool{"in memory": false, "restarting": true} {
-		t.Run(name, func(t *testing.T) {
-			r := &rig{T: t, disk: &memdisk.Disk{}, restarts: restarts, now: order.TimeOf(time.Unix(1e9, 0)), blocks: map[uint64]common.Hash{}}
-			if r.reopen(); version > r.Version() {
-				r.do(ledger.Op{Raise: version})
-			}
-			r.do(ledger.Op{AddLanes: []order.LaneID{laneA, laneB}})
-			for _, id := range []order.LaneID{laneA, laneB, {ChainID: 1}} {
-				r.do(ledger.Op{Grant: &ledger.Grant{Lane: id, Holder: "executor"}})
-			}
-			first := r.block(firstBlock)
-			r.observe(wire.Observation{
-				Blocks: []wire.Block{first}, At: first.Ref, Final: &order.BlockRef{Number: firstBlock - 8},
-				Accounts: []wire.Account{{Signer: laneA.Signer, Quiet: true}, {Signer: laneB.Signer, Quiet: true}},
-			})
-			test(r)
-		})
+		t.Run(name, func(t *testing.T) { test(newRig(t, version, restarts)) })
 	}
+}
+
+func newRig(t testing.TB, version uint8, restarts bool) *rig {
+	r := &rig{TB: t, disk: &memdisk.Disk{}, restarts: restarts, now: order.TimeOf(time.Unix(1e9, 0)), blocks: map[uint64]common.Hash{}}
+	if r.reopen(); version > r.Version() {
+		r.do(ledger.Op{Raise: version})
+	}
+	r.do(ledger.Op{AddLanes: []order.LaneID{laneA, laneB}})
+	for _, id := range []order.LaneID{laneA, laneB, {ChainID: 1}} {
+		r.do(ledger.Op{Grant: &ledger.Grant{Lane: id, Holder: "executor"}})
+	}
+	first := r.block(firstBlock)
+	r.observe(wire.Observation{
+		Blocks: []wire.Block{first}, At: first.Ref, Final: &order.BlockRef{Number: firstBlock - 8},
+		Accounts: []wire.Account{{Signer: laneA.Signer, Quiet: true}, {Signer: laneB.Signer, Quiet: true}},
+	})
+	return r
 }
 
 func (r *rig) reopen() {

@@ -42,6 +42,8 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	}
 	l.claimIfSignedInVain(saved)
 	switch {
+	case l.awaitsHold(saved):
+		return wire.Result{Status: wire.Overloaded}
 	case l.mayHaveRun(saved):
 		return l.replay(saved, spec)
 	case saved != nil && saved.Adoption != nil:
@@ -149,7 +151,9 @@ func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
 		return l.disarm(o, why.Reason)
 	}
 	return l.update(o, func(o *order.Order) {
-		o.Failure = why
+		if o.Failure = why; l.awaitsHold(o) {
+			hold(o, order.InDoubt)
+		}
 		if !o.HasSlot() && !heldInDoubt(o) {
 			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
 		}
@@ -158,7 +162,7 @@ func (l *Ledger) stop(o *order.Order, why *order.Failure) *order.Order {
 
 func (l *Ledger) rule(r *Ruling) {
 	o := l.order(r.Order)
-	if o == nil || o.State != order.Queued || o.Spec.Revision != r.Revision {
+	if o == nil || o.State != order.Queued || o.Spec.Revision != r.Revision || l.awaitsHold(o) {
 		return
 	}
 	mayPass := r.Failure.Reason == order.PreconditionFailed || r.Failure.Reason == order.SimulationReverted

@@ -45,7 +45,7 @@ func (l *Ledger) defaultDeadline() order.Time {
 func (l *Ledger) runTimers() {
 	for range timersPerApply {
 		next, ok := l.timers.Min()
-		if !ok || next.at > l.time.Earliest {
+		if !ok || next.at > l.time.Earliest || l.sweeping(holding) {
 			return
 		}
 		switch o := l.order(next.id); {
@@ -64,5 +64,5 @@ func (l *Ledger) HasWork(now order.Time) bool {
 	if next, ok := l.timers.Min(); ok && next.at <= now {
 		return true
 	}
-	return l.unsettled
+	return l.unsettled || len(l.recovery.Sweeps) > 0
 }

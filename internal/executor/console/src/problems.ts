@@ -41,7 +41,7 @@ function down(role: string, nodes: Node[], consequence: string): Problem[] {
 function nodeProblems({ shards, executors, signers }: Status): Problem[] {
   const stores = shards.flatMap(({ shard, leader, problem, stores }): Problem[] => {
     if (!leader) {
-      const text = `It accepts and signs nothing. Start all of its stores, and check the network between them. (${problem})`;
+      const text = `It accepts and signs nothing. Start all of its stores, and check the network between them. If all their disks are lost, run kestreld restore. (${problem})`;
       return [{ tone: "bad", title: `Shard ${shard} has no leader`, text }];
     }
     const spare = stores.filter((store) => store.healthy).length - (Math.floor(stores.length / 2) + 1);

@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"math"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Beginning a recovery, ending it and releasing its orders each change every unsigned order. A million would
+// take seconds, in which the leader would lose its term. So from version 4 on, a sweep goes through them by ID
+// over many commands. Until it has held an order, nothing else may end that order, free it or sign it.
+
+// sweptPerApply is how many unsigned orders one command's sweeps look at.
+const sweptPerApply = 4096
+
+// sweepKind is what a sweep does. The values are stored on disk.
+type sweepKind uint8
+
+const (
+	holding sweepKind = iota + 1
+	endingDoubt
+	releasing
+)
+
+// startSweep takes the first steps at once, which are all there are in a small shard.
+func (l *Ledger) startSweep(kind sweepKind, prefix string) {
+	l.recovery.Sweeps = append(l.recovery.Sweeps, sweep{Kind: kind, Prefix: prefix, Next: 1, Last: l.meta.LastOrder})
+	l.runSweeps()
+}
+
+// sweeping reports whether a sweep of a kind is under way. Only releasing ever waits behind another.
+func (l *Ledger) sweeping(kind sweepKind) bool {
+	return len(l.recovery.Sweeps) > 0 && l.recovery.Sweeps[0].Kind == kind
+}
+
+// awaitsHold reports whether a recovery has yet to hold an order.
+func (l *Ledger) awaitsHold(o *order.Order) bool {
+	return l.sweeping(holding) && o != nil && o.State <= order.Queued && l.recovery.Sweeps[0].Next <= o.ID && o.ID <= l.recovery.Sweeps[0].Last
+}
+
+func (l *Ledger) runSweeps() {
+	r, left := &l.recovery, sweptPerApply
+	if l.version < 4 {
+		left = math.MaxInt
+	}
+	for len(r.Sweeps) > 0 {
+		s := &r.Sweeps[0]
+		step := l.stepOf(s)
+		for ; s.Next <= s.Last; s.Next++ {
+			// Which ended orders are in memory differs between replicas, so only unsigned ones count.
+			if l.orders.byID[s.Next/entriesPerPage] == nil {
+				s.Next = min(s.Last, s.Next-s.Next%entriesPerPage+entriesPerPage-1)
+			} else if e := l.orders.byID.get(s.Next); e != nil && e.order.State <= order.Queued {
+				if left--; left < 0 {
+					return
+				}
+				step(e.order)
+			}
+		}
+		if s.Kind == endingDoubt {
+			r.dropClaims()
+		}
+		r.Sweeps = r.Sweeps[1:]
+	}
+}
+
+// stepOf returns what a sweep does to each unsigned order.
+func (l *Ledger) stepOf(s *sweep) func(*order.Order) {
+	switch s.Kind {
+	case holding:
+		return func(o *order.Order) { l.update(o, func(o *order.Order) { hold(o, order.InDoubt) }) }
+	case endingDoubt:
+		suspect := l.suspects() // Somebody may have used a key since the recovery ended.
+		return func(o *order.Order) {
+			if heldInDoubt(o) && !suspect(o) {
+				l.endDoubt(o)
+			}
+		}
+	default:
+		return func(o *order.Order) {
+			if o.Failure == nil && strings.HasPrefix(o.Spec.Key, s.Prefix) {
+				l.release(o)
+			}
+		}
+	}
+}
