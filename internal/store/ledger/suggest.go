@@ -87,26 +87,27 @@ func (l *Ledger) Pair(adoptions []wire.Adopt) []wire.Adopt {
 	hashes := map[string]common.Hash{}
 	for _, a := range adoptions {
 		if a.Hash == (common.Hash{}) {
-			hashes[a.Key] = a.Hash
+			hashes[order.FirstKey(a.Key)] = a.Hash
 		}
 	}
 	if len(hashes) == 0 {
 		return adoptions
 	}
-	matches, calls := l.match(l.allOutside(), func(key string) bool { _, named := hashes[key]; return named })
+	matches, calls := l.match(l.allOutside(), func(key string) bool { _, named := hashes[order.FirstKey(key)]; return named })
 	for _, m := range matches {
 		for i, t := range m.takeTurns() {
 			if t.taken && calls[t.keys[0]] == 1 {
-				hashes[t.keys[0]] = m.transactions[i].Inclusion.Hash
+				hashes[order.FirstKey(t.keys[0])] = m.transactions[i].Inclusion.Hash
 			}
 		}
 	}
 	paired := slices.Clone(adoptions)
 	for i, a := range paired {
-		if o := l.Order(a.Key); o != nil && o.Adoption != nil {
-			hashes[a.Key] = o.Inclusion.Hash // A repeat.
+		hash := hashes[order.FirstKey(a.Key)]
+		if o := l.newest(a.Key); o != nil && o.Adoption != nil {
+			hash = o.Inclusion.Hash // A repeat.
 		}
-		paired[i].Hash = cmp.Or(a.Hash, hashes[a.Key])
+		paired[i].Hash = cmp.Or(a.Hash, hash)
 	}
 	return paired
 }
