@@ -57,18 +57,24 @@ type upgradable struct {
 	*cluster
 	exits
 	builds map[uint8]string
+	newest uint8
 	link   string
 }
 
-func startUpgradable(t *testing.T) *upgradable {
-	dir := t.TempDir()
-	u := &upgradable{link: filepath.Join(dir, "kestrel"), builds: map[uint8]string{thisVersion: devnettest.Binary(t), nextVersion: filepath.Join(dir, "next")}}
-	if output, err := exec.Command("go", "build", "-tags", "faults,nextversion", "-buildvcs=false", "-o", u.builds[nextVersion], "../cmd/kestrel").CombinedOutput(); err != nil {
+func buildNextVersion(t *testing.T) string {
+	next := filepath.Join(t.TempDir(), "next")
+	if output, err := exec.Command("go", "build", "-tags", "faults,nextversion", "-buildvcs=false", "-o", next, "../cmd/kestrel").CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
-	must.Do(t, os.Symlink(u.builds[thisVersion], u.link))
+	return next
+}
+
+// startUpgradable starts on a build of one version. The other is of the next.
+func startUpgradable(t *testing.T, from uint8, older, newer string) *upgradable {
+	u := &upgradable{link: filepath.Join(t.TempDir(), "kestrel"), builds: map[uint8]string{from: older, from + 1: newer}, newest: from + 1}
+	must.Do(t, os.Symlink(older, u.link))
 	u.cluster = startCluster(t, devnet.Options{
-		Binary: u.link, OnExit: u.add, Layout: devnet.Layout{Stores: 3, Signers: 2, Executors: 2, Keys: 2},
+		Binary: u.link, ChainBinary: newer, OnExit: u.add, Layout: devnet.Layout{Stores: 3, Signers: 2, Executors: 2, Keys: 2},
 	})
 	return u
 }
@@ -99,7 +105,7 @@ func (u *upgradable) nodes() []string {
 }
 
 func (u *upgradable) upgrade(flags ...string) (output string, err error) {
-	printed, err := exec.Command(u.builds[nextVersion], append([]string{"upgrade", "--timeout", patience.String(), "--config", u.Paths().Config()}, flags...)...).CombinedOutput()
+	printed, err := exec.Command(u.builds[u.newest], append([]string{"upgrade", "--timeout", patience.String(), "--config", u.Paths().Config()}, flags...)...).CombinedOutput()
 	return string(printed), err
 }
 
@@ -146,7 +152,7 @@ func (u *user) load() (stop func()) {
 
 func TestAnUpgradeRollsForwardAndBackUntilItIsRaised(t *testing.T) {
 	t.Parallel()
-	u := startUpgradable(t)
+	u := startUpgradable(t, thisVersion, devnettest.Binary(t), buildNextVersion(t))
 	stop, all := u.load(), u.nodes()
 	runsAt := func(want uint8) {
 		t.Helper()

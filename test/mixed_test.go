@@ -1,0 +1,116 @@
+package test_test
+
+import (
+	"flag"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+var releasedBinary = flag.String("released-binary", "", "the kestrel executable of the last release, to upgrade from")
+
+// exercise takes orders along every path: a trigger, a failed check, a resend, a fee bump and a no-op.
+func (u *upgradable) exercise(name string) {
+	u.t.Helper()
+	u.t.Log(name)
+	price := uint64(1_000_000 + len(u.keys))
+	stop, untrue := u.trade(name+" stop"), u.trade(name+" untrue")
+	stop.Trigger = &client.Condition{To: perps.Address, Data: perps.Price(2), Op: client.Eq, Value: client.Int(int64(price))}
+	untrue.Preconditions[0].Op = client.Lt
+	must.Get(u.api.Submit(u.ctx(), &untrue))
+	u.submit(stop)
+	u.setPrice(2, price)
+	u.reach(client.Included, stop.Key)
+	u.fails(untrue.Key, "precondition_failed")
+
+	must.Do(u.t, u.control().SetFaults(u.ctx(), simchain.Faults{Send: simchain.SendFaults{Drop: 1}}))
+	dropped, cancelled := u.submit(u.trade(name + " dropped"))[0], u.trade(name+" cancelled")
+	must.Get(u.api.Submit(u.ctx(), &cancelled))
+	u.reach(client.Sent, dropped, cancelled.Key)
+	must.Get(u.api.Cancel(u.ctx(), cancelled.Key))
+	eventually(u.t, "the no-op is journaled", func() bool {
+		return slices.ContainsFunc(u.order(cancelled.Key).Attempts, func(a client.Attempt) bool { return a.Kind == "noop" })
+	})
+	must.Do(u.t, u.control().SetFaults(u.ctx(), simchain.Faults{FeeSpike: simchain.FeeSpike{TipFloorFactor: 3}}))
+	u.fails(cancelled.Key, "cancelled")
+	u.reach(client.Included, dropped, u.submit(u.trade(name + " outbid"))[0])
+	must.Do(u.t, u.control().SetFaults(u.ctx(), simchain.Faults{}))
+	u.awaitStatus(name+" is healthy", func(s *client.Status) bool { return s.Health == "healthy" })
+}
+
+// leadFrom restarts leaders until one of the stores leads that run a build.
+func (u *upgradable) leadFrom(build uint8) {
+	u.t.Helper()
+	u.awaitStatus(fmt.Sprint("a store of version ", build, " leads"), func(s *client.Status) bool {
+		leader := s.Shards[0].Leader
+		has := nodesOf(s)[leader].Version
+		if has != build && has != 0 {
+			u.roll(has, leader)
+		}
+		return has == build
+	})
+}
+
+func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("runs only with -released-binary")
+	}
+	const released = thisVersion - 1
+	u := startUpgradable(t, released, *releasedBinary, devnettest.Binary(t))
+	stores, signers, executors := u.Names(devnet.RoleStore), u.Names(devnet.RoleSigner), u.Names(devnet.RoleExecutor)
+	resting := u.stopAtZero("resting")
+	u.submit(resting)
+	stop := u.load()
+	urgent := u.trade("urgent")
+	urgent.Priority = client.Urgent
+	refusesUrgent := func() {
+		t.Helper()
+		eventually(t, "a new field is refused", func() bool {
+			got := u.post(urgent)
+			if got.status < http.StatusBadRequest {
+				t.Fatal("it was accepted")
+			}
+			return got.code == client.CodeNeedsUpgrade
+		})
+	}
+
+	u.roll(thisVersion, executors...)
+	u.exercise("new executors")
+	refusesUrgent()
+	u.roll(thisVersion, signers[0], stores[0], stores[1])
+	u.roll(released, executors[1])
+	u.leadFrom(released)
+	u.exercise("an old leader of mixed nodes")
+	u.leadFrom(thisVersion)
+	u.exercise("a new leader of mixed nodes")
+	refusesUrgent()
+	u.roll(released, executors[0], signers[0])
+	u.roll(thisVersion, stores[2])
+	u.exercise("new stores")
+	u.roll(released, stores...)
+	u.exercise("back on the release")
+
+	u.roll(thisVersion, u.nodes()...)
+	refusesUrgent()
+	if output, err := u.upgrade(); err != nil {
+		t.Fatalf("%v: %s", err, output)
+	}
+	u.submit(urgent)
+	u.exercise("upgraded")
+	if again := u.post(resting); again.status != http.StatusOK {
+		t.Errorf("a repeat of the release's order is answered %+v", again)
+	}
+	u.crashPrice()
+	stop()
+	u.finish()
+	u.await(t)
+	t.Log(len(u.keys), "orders ran once each")
+}
