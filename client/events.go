@@ -35,8 +35,13 @@ func (c *Client) Cursor(ctx context.Context) (string, error) {
 // another executor whenever one fails. The last item is an error: the context's, or a *Problem
 // that no retry can cure, such as CodeCursorGone.
 func (c *Client) Events(ctx context.Context, cursor string) iter.Seq2[*Event, error] {
+	return c.EventsOf(ctx, "", cursor)
+}
+
+// EventsOf is Events for the keys that start with prefix.
+func (c *Client) EventsOf(ctx context.Context, prefix, cursor string) iter.Seq2[*Event, error] {
 	return func(yield func(*Event, error) bool) {
-		s := subscription{call: call{Client: c}, cursor: cursor, yield: yield}
+		s := subscription{call: call{Client: c}, prefix: prefix, cursor: cursor, yield: yield}
 		if err := s.run(ctx); err != nil {
 			yield(nil, err)
 		}
@@ -45,7 +50,7 @@ func (c *Client) Events(ctx context.Context, cursor string) iter.Seq2[*Event, er
 
 type subscription struct {
 	call
-	cursor string
+	prefix, cursor string
 	// yield is nil if only a cursor is wanted.
 	yield   func(*Event, error) bool
 	stopped bool
@@ -61,6 +66,9 @@ func (s *subscription) run(ctx context.Context) error {
 		case <-time.After(wait):
 		}
 		t := &Try{Executor: next.url, Method: http.MethodGet, Path: "/v1/events?cursor=" + url.QueryEscape(s.cursor), executor: next}
+		if s.prefix != "" {
+			t.Path += "&prefix=" + url.QueryEscape(s.prefix)
+		}
 		if s.follow(ctx, t); settles(t.Status) {
 			return t.problem
 		}

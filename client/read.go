@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -64,14 +65,35 @@ func (c *Client) Transaction(ctx context.Context, hash common.Hash) (*Order, err
 
 // Orders yields the open orders whose keys start with prefix, in key order. An error is the last item.
 func (c *Client) Orders(ctx context.Context, prefix string) iter.Seq2[*Order, error] {
+	return c.List(ctx, Filter{Prefix: prefix})
+}
+
+// Filter chooses orders. The zero Filter chooses all that are open.
+type Filter struct {
+	Prefix string
+	State  State
+	// Reason chooses the orders that failed for it.
+	Reason string
+}
+
+// List yields open orders in key order, or ended ones newest first. An error is the last item.
+func (c *Client) List(ctx context.Context, f Filter) iter.Seq2[*Order, error] {
 	return pages("", func(after string) ([]Order, *string, error) {
-		query := url.Values{"prefix": {prefix}, "after": {after}, "limit": {pageSize}}
-		page, err := read[OrderPage](ctx, c, request{path: "/v1/orders?" + query.Encode()})
+		query := url.Values{"prefix": {f.Prefix}, "state": {string(f.State)}, "reason": {f.Reason}, "after": {after}, "limit": {pageSize}}
+		maps.DeleteFunc(query, func(_ string, value []string) bool { return value[0] == "" })
+		page, err := read[OrderPage](ctx, c, request{path: "/v1/orders?" + query.Encode(), patience: f.patience()})
 		if err != nil {
 			return nil, nil, err
 		}
 		return page.Orders, page.Next, nil
 	})
+}
+
+func (f Filter) patience() time.Duration {
+	if f.State == "" && f.Reason == "" {
+		return 0
+	}
+	return bulkPatience
 }
 
 // Journal yields the orders that hold a lane's nonces, starting at from. An error is the last item.

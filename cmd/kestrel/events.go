@@ -10,6 +10,7 @@ import (
 
 type eventsCommand struct {
 	Cursor string `help:"Start after an event's cursor, or at 'oldest'. The default is now."`
+	Prefix string `help:"Only keys that start with this."`
 	apiFlags
 }
 
@@ -24,7 +25,7 @@ func (c *eventsCommand) Run(ctx context.Context) error {
 		}
 		ctx, stop := c.waiting(ctx)
 		defer stop()
-		for event, err := range api.Events(ctx, cmp.Or(c.Cursor, now)) {
+		for event, err := range api.EventsOf(ctx, c.Prefix, cmp.Or(c.Cursor, now)) {
 			if err == nil {
 				err = printAnswer(&c.apiFlags, tables.Event, event)
 			}

@@ -98,7 +98,7 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 	row := func(columns ...string) { _, _ = fmt.Fprintln(table, "  "+strings.Join(columns, "\t")) } // Flush reports a failure.
 	node := func(role pki.Role, at config.Endpoint, more string) {
 		host, _, _ := net.SplitHostPort(at.Address) // The configuration is checked.
-		program := "kestreld" // A deployed host has no other.
+		program := "kestreld"                       // A deployed host has no other.
 		if config.IsLoopback(host) {
 			program = "kestrel"
 		}

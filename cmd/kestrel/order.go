@@ -65,12 +65,14 @@ func awaitOrder(ctx context.Context, api *client.Client, key string, state clien
 
 type ordersCommand struct {
 	Prefix string `help:"Only keys that start with this."`
+	State  string `help:"Only orders in this state. The default is every open one. Ended ones come newest first."`
+	Reason string `help:"Only orders that failed for this reason."`
 	Limit  uint   `default:"100" help:"The most orders to show; 0 shows all."`
 	apiFlags
 }
 
 func (c *ordersCommand) Run(ctx context.Context) error {
 	return listAPI(ctx, &c.apiFlags, c.Limit, tables.Orders, func(ctx context.Context, api *client.Client) iter.Seq2[*client.Order, error] {
-		return api.Orders(ctx, c.Prefix)
+		return api.List(ctx, client.Filter{Prefix: c.Prefix, State: client.State(c.State), Reason: c.Reason})
 	})
 }

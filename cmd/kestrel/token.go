@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 
@@ -23,8 +24,9 @@ func (c *tokenCmd) file() (string, error) {
 }
 
 type tokenAddCmd struct {
-	Name  string       `arg:"" help:"Who holds it. Changes to lanes are recorded under this name."`
-	Scope tokens.Scope `required:"" placeholder:"read|submit|admin" help:"What it may do. Each scope includes those before it."`
+	Name   string       `arg:"" help:"Who holds it. Changes to lanes are recorded under this name."`
+	Scope  tokens.Scope `required:"" placeholder:"read|submit|admin" help:"What it may do. Each scope includes those before it."`
+	Prefix *string      `help:"Confine it to the orders whose keys start with this, such as '{desk-a:'."`
 }
 
 func (c *tokenAddCmd) Run(parent *tokenCmd) error {
@@ -32,7 +34,13 @@ func (c *tokenAddCmd) Run(parent *tokenCmd) error {
 	if err != nil {
 		return err
 	}
-	secret, err := tokens.Add(file, tokens.Token{Name: c.Name, Scope: c.Scope})
+	token := tokens.Token{Name: c.Name, Scope: c.Scope}
+	if c.Prefix != nil {
+		if token.Prefix = *c.Prefix; token.Prefix == "" {
+			return errors.New("--prefix is empty; leave it out for a token that acts on every key")
+		}
+	}
+	secret, err := tokens.Add(file, token)
 	if err != nil {
 		return err
 	}
@@ -66,7 +74,10 @@ func (*tokenListCmd) Run(parent *tokenCmd) error {
 	}
 	list, err := tokens.List(file)
 	for _, token := range list {
-		fmt.Printf("%-7s %s\n", token.Scope, token.Name)
+		if fmt.Printf("%-7s %s", token.Scope, token.Name); token.Prefix != "" {
+			fmt.Printf(" (keys that start with %q)", token.Prefix)
+		}
+		fmt.Println()
 	}
 	return err
 }

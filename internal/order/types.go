@@ -150,6 +150,9 @@ const (
 	Fenced             Reason = "fenced"
 )
 
+// Reasons lists them.
+var Reasons = []Reason{PreconditionFailed, SimulationReverted, Reverted, Expired, Cancelled, Superseded, FeeLimit, Unincludable, Policy, NonceTaken, Fenced}
+
 // Failure is a reason with its detail for people.
 type Failure struct {
 	Reason Reason

@@ -49,12 +49,18 @@ type Get struct {
 	Timeout time.Duration
 }
 
-// List reads open orders in key order.
+// List reads open orders in key order, or those in a State that has ended, newest first. With More, the next page
+// begins after the reply's Last, or for ended orders before its Cursor. A page with a State may be short, or empty.
 type List struct {
 	Prefix string
 	// After is the last key of the previous page.
 	After string
 	Limit int
+	// State and Reason, unless zero, choose among the orders. They need version 4.
+	State  order.State
+	Reason order.Reason
+	// Before is above the ID of every ended order that is wanted.
+	Before order.ID
 }
 
 // Slots reads the orders of a lane's journal in nonce order.
@@ -113,6 +119,8 @@ type Reply struct {
 	Recovery *Recovery
 	// Place goes with the answer to a Get of a queued order.
 	Place *Place
+	// Last is the last key that a List looked at, if that is not the last of Orders.
+	Last string
 }
 
 // Problem is why a whole request has no answer.

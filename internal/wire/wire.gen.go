@@ -2936,13 +2936,28 @@ func (z *Leader) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z List) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.After)
 	o = msgp.AppendInt(o, z.Limit)
+	o, err = z.State.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "State")
+		return
+	}
+	o, err = z.Reason.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reason")
+		return
+	}
+	o, err = z.Before.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Before")
+		return
+	}
 	return
 }
 
@@ -2979,6 +2994,30 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.State.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Reason.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reason")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Before.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Before")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2992,8 +3031,8 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z List) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.After) + msgp.IntSize
+func (z *List) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.After) + msgp.IntSize + z.State.Msgsize() + z.Reason.Msgsize() + z.Before.Msgsize()
 	return
 }
 
@@ -7792,8 +7831,8 @@ func (z *Replaced) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Problem))
 	o = msgp.AppendString(o, z.Detail)
@@ -7861,6 +7900,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.Last)
 	return
 }
 
@@ -8104,6 +8144,14 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Last, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8150,6 +8198,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Place.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.Last)
 	return
 }
 
@@ -8372,11 +8421,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.List == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.List.Prefix)
-		o = msgp.AppendString(o, z.List.After)
-		o = msgp.AppendInt(o, z.List.Limit)
+		o, err = z.List.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "List")
+			return
+		}
 	}
 	if z.Slots == nil {
 		o = msgp.AppendNil(o)
@@ -8613,32 +8662,43 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.List == nil {
 				z.List = new(List)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.List.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "List")
 				return
 			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Slots = nil
+		} else {
+			if z.Slots == nil {
+				z.Slots = new(Slots)
+			}
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Slots")
+				return
+			}
 			for zb0006 > 0 {
-				z.List.Prefix, bts, err = msgp.ReadStringBytes(bts)
+				bts, err = z.Slots.From.UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "List", "Prefix")
+					err = msgp.WrapError(err, "Slots", "From")
 					return
 				}
 				if zb0006--; zb0006 == 0 {
 					break
 				}
-				z.List.After, bts, err = msgp.ReadStringBytes(bts)
+				z.Slots.Limit, bts, err = msgp.ReadIntBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "List", "After")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.List.Limit, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "List", "Limit")
+					err = msgp.WrapError(err, "Slots", "Limit")
 					return
 				}
 				if zb0006--; zb0006 == 0 {
@@ -8661,69 +8721,24 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if err != nil {
 				return
 			}
-			z.Slots = nil
-		} else {
-			if z.Slots == nil {
-				z.Slots = new(Slots)
-			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Slots")
-				return
-			}
-			for zb0007 > 0 {
-				bts, err = z.Slots.From.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Slots", "From")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Slots.Limit, bts, err = msgp.ReadIntBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Slots", "Limit")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
 			z.Events = nil
 		} else {
 			if z.Events == nil {
 				z.Events = new(Events)
 			}
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Events")
 				return
 			}
-			for zb0008 > 0 {
+			for zb0007 > 0 {
 				z.Events.After, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Events", "After")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Events.Limit, bts, err = msgp.ReadIntBytes(bts)
@@ -8731,7 +8746,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Events", "Limit")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Events.Timeout, bts, err = msgp.ReadDurationBytes(bts)
@@ -8739,10 +8754,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Events", "Timeout")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8800,20 +8815,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Attempts")
 			return
 		}
-		if zb0009 > z120873c7limitArrays {
+		if zb0008 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Attempts) >= int(zb0009) {
-			z.Attempts = (z.Attempts)[:zb0009]
+		if cap(z.Attempts) >= int(zb0008) {
+			z.Attempts = (z.Attempts)[:zb0008]
 		} else {
-			z.Attempts = make([]order.Slot, zb0009)
+			z.Attempts = make([]order.Slot, zb0008)
 		}
 		for za0003 := range z.Attempts {
 			bts, err = z.Attempts[za0003].UnmarshalMsg(bts)
@@ -8854,19 +8869,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Upgrade == nil {
 				z.Upgrade = new(Upgrade)
 			}
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Upgrade")
 				return
 			}
-			for zb0010 > 0 {
+			for zb0009 > 0 {
 				z.Upgrade.To, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Upgrade", "To")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
 				z.Upgrade.DryRun, bts, err = msgp.ReadBoolBytes(bts)
@@ -8874,10 +8889,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Upgrade", "DryRun")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
-				for ; zb0010 > 0; zb0010-- {
+				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8925,7 +8940,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.List == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.List.Prefix) + msgp.StringPrefixSize + len(z.List.After) + msgp.IntSize
+		s += z.List.Msgsize()
 	}
 	if z.Slots == nil {
 		s += msgp.NilSize

@@ -14,6 +14,7 @@ import type {
   Operated,
   Order,
   OrderEvent,
+  Reason,
   Recovery,
   Settings,
   State,
@@ -38,6 +39,11 @@ export interface KestrelConfig {
 
 export interface CallOptions {
   signal?: AbortSignal;
+}
+
+export interface Choice {
+  state?: State;
+  reason?: Reason;
 }
 
 /**
@@ -106,11 +112,17 @@ export class Kestrel {
     return await this.#writeOrder(key, { method: "POST", path: `${orderPath(key)}/cancel` }, options);
   }
 
-  /** Yields the open orders whose keys start with `prefix`, in key order. */
-  async *list(prefix: string, options?: CallOptions): AsyncGenerator<Order> {
+  /**
+   * Yields the open orders whose keys start with `prefix`, in key order, or only those in `state`.
+   * Orders that have ended, such as those that failed for a `reason`, come newest first.
+   */
+  async *list(prefix: string, { state, reason, ...options }: CallOptions & Choice = {}): AsyncGenerator<Order> {
+    const choice = { ...(state && { state }), ...(reason && { reason }) };
+    const patienceMs = state || reason ? bulkPatienceMs : 0;
     for (let after: string | undefined = ""; after !== undefined; ) {
-      const path: string = `/v1/orders?${new URLSearchParams({ prefix, after })}`;
-      const page = replyOf(await this.#send<{ orders: Order[]; next?: string }>({ method: "GET", path }, options));
+      const path: string = `/v1/orders?${new URLSearchParams({ prefix, after, ...choice })}`;
+      const request: Request = { method: "GET", path, patienceMs };
+      const page = replyOf(await this.#send<{ orders: Order[]; next?: string }>(request, options));
       yield* page.orders;
       after = page.next;
     }
@@ -126,10 +138,10 @@ export class Kestrel {
   /**
    * Yields every change of state, at least once and in order per key, until `signal` aborts. `cursor` is an earlier
    * event's, or `"oldest"`; without one the stream starts when it connects. It throws only what no retry can cure,
-   * such as `cursor_gone`.
+   * such as `cursor_gone`. With `prefix` it yields only for the keys that start with that.
    */
-  events({ cursor = "", signal }: CallOptions & { cursor?: string } = {}): AsyncGenerator<OrderEvent> {
-    return follow(this.#executors, cursor, signal);
+  events(options: CallOptions & { cursor?: string; prefix?: string } = {}): AsyncGenerator<OrderEvent> {
+    return follow(this.#executors, options.cursor ?? "", options.prefix, options.signal);
   }
 
   /** Returns the state of the cluster, even while a shard has no leader. */

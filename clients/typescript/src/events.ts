@@ -8,12 +8,17 @@ import type { OrderEvent } from "./types.ts";
 /** An executor sends a keep-alive every second. */
 const maxSilenceMs = 3000;
 
-export async function* follow(executors: Executors, cursor: string, signal?: AbortSignal): AsyncGenerator<OrderEvent> {
+export async function* follow(
+  executors: Executors,
+  cursor: string,
+  prefix?: string,
+  signal?: AbortSignal,
+): AsyncGenerator<OrderEvent> {
   let failures = 0;
   while (!signal?.aborted) {
     const executor = executors.pick();
     const silence = new Deadline(maxSilenceMs, signal);
-    const path = `/v1/events?${new URLSearchParams({ cursor })}`;
+    const path = `/v1/events?${new URLSearchParams({ cursor, ...(prefix && { prefix }) })}`;
     let ending: Ending<never> = {};
     try {
       const response = await executors.open(executor, { method: "GET", path }, silence.signal);

@@ -45,9 +45,12 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
+	w := &sweep{}
+	if w.prefix, refusal = x.prefix(input.Prefix); refusal != nil {
+		return refusal
+	}
 	ctx, done := s.whileServing(x)
 	defer done()
-	w := &sweep{prefix: input.Prefix}
 	refusals := onEach(s.shardsWith(w.prefix), func(shard *storeclient.Shard) *client.Problem { return w.run(ctx, shard) })
 	switch refusal = cmp.Or(refusals...); {
 	case refusal == nil:

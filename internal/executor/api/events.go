@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -68,6 +69,10 @@ func (s *server) events(x *exchange) *client.Problem {
 	if !valid {
 		return fieldProblem(client.CodeInvalidField, "cursor", "must be a cursor from this cluster, or %q", client.FromOldest)
 	}
+	prefix, refusal := x.prefix(x.query.Get("prefix"))
+	if refusal != nil {
+		return refusal
+	}
 	var followers sync.WaitGroup
 	defer followers.Wait()
 	ctx, done := s.whileServing(x)
@@ -94,7 +99,7 @@ func (s *server) events(x *exchange) *client.Problem {
 	}
 	x.writer.Header().Set("X-Accel-Buffering", "no")
 	x.begin(http.StatusOK, streamType)
-	s.stream(ctx, x, at, pages)
+	s.stream(ctx, x, at, prefix, pages)
 	return nil
 }
 
@@ -120,12 +125,12 @@ func follow(ctx context.Context, shard *storeclient.Shard, after uint64, pages c
 	}
 }
 
-func (s *server) stream(ctx context.Context, x *exchange, at cursor, pages <-chan eventPage) {
+func (s *server) stream(ctx context.Context, x *exchange, at cursor, prefix string, pages <-chan eventPage) {
 	cluster := s.Node.Cluster.ID
 	ticks := time.NewTicker(keepAlive)
 	defer ticks.Stop()
 	// An ID without data is no event, but lets a client that is cut off at once resume from here.
-	b := []byte("id: " + at.encode(cluster) + "\n\n")
+	b, skipped := []byte("id: "+at.encode(cluster)+"\n\n"), false
 	for {
 		x.extendDeadline()
 		x.write(b)
@@ -137,13 +142,19 @@ func (s *server) stream(ctx context.Context, x *exchange, at cursor, pages <-cha
 		case <-ctx.Done():
 			return
 		case <-ticks.C:
-			if s.authorize(x, tokens.Read) != nil { // A revoked token ends its streams.
+			if s.authorize(x, tokens.Read) != nil || !x.mayUse(prefix) { // A revoked token ends its streams.
 				return
+			}
+			if skipped { // Or a client whose own orders are quiet would be left with a cursor that grows too old.
+				b, skipped = append(b, "id: "+at.encode(cluster)+"\n\n"...), false
 			}
 			b = append(b, ": keep-alive\n\n"...)
 		case page := <-pages:
 			for i := range page.Events {
 				at[page.shard] = page.Cursor - uint64(len(page.Events)-1-i)
+				if skipped = !strings.HasPrefix(page.Events[i].Key, prefix); skipped {
+					continue
+				}
 				id := at.encode(cluster)
 				b = append(append(append(b, "id: "...), id...), "\ndata: "...)
 				b = append(appendEvent(b, &page.Events[i], id), "\n\n"...)

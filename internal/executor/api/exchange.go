@@ -127,6 +127,9 @@ func (x *exchange) key() (string, *client.Problem) {
 	if fault := keyFault(key); fault != "" {
 		return "", fieldProblem(client.CodeInvalidField, "key", "%s", fault)
 	}
+	if !x.mayUse(key) {
+		return "", x.confined("key")
+	}
 	return key, nil
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,6 +19,8 @@ import (
 
 // maxHold is the longest that a leader holds one read, and so keeps it for a client that has left.
 const maxHold = 5 * time.Second
+
+const unknownState = "must be one of waiting, queued, sent, included, confirmed, failed"
 
 func (s *server) get(x *exchange) *client.Problem {
 	key, badKey := x.key()
@@ -65,7 +66,7 @@ func (x *exchange) wait() (order.State, time.Duration, *client.Problem) {
 	}
 	state, known := order.ParseState(name)
 	if !known {
-		return 0, 0, fieldProblem(client.CodeInvalidField, "wait", "must be one of waiting, queued, sent, included, confirmed, failed")
+		return 0, 0, fieldProblem(client.CodeInvalidField, "wait", unknownState)
 	}
 	return state, min(timeout, maxWait), nil
 }
@@ -91,65 +92,6 @@ func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) *wir
 	}
 }
 
-// shardsWith returns the shards that may hold keys that start with prefix.
-func (s *server) shardsWith(prefix string) []*storeclient.Shard {
-	if order.Tag(prefix) != "" {
-		return []*storeclient.Shard{s.Store.Owner(prefix)}
-	}
-	return s.Store.Shards
-}
-
-func (s *server) list(x *exchange) *client.Problem {
-	limit, refusal := x.pageSize()
-	if refusal != nil {
-		return refusal
-	}
-	if fault := prefixFault(x.query.Get("prefix")); fault != "" {
-		return fieldProblem(client.CodeInvalidField, "prefix", "%s", fault)
-	}
-	if fault := positionFault(x.query.Get("after")); fault != "" {
-		return fieldProblem(client.CodeInvalidField, "after", "%s", fault)
-	}
-	list := &wire.List{Prefix: x.query.Get("prefix"), After: x.query.Get("after"), Limit: limit}
-	pages := make([]*wire.Reply, len(s.Store.Shards))
-	refusals := onEach(s.shardsWith(list.Prefix), func(shard *storeclient.Shard) (refusal *client.Problem) {
-		pages[shard.Number], refusal = read(x.request.Context(), shard, wire.Request{List: list})
-		return refusal
-	})
-	if refusal := cmp.Or(refusals...); refusal != nil {
-		return refusal
-	}
-	orders, more := mergePages(pages, limit)
-	var next *string
-	if more {
-		next = &orders[len(orders)-1].Spec.Key
-	}
-	sendPage(x, "orders", orders, next)
-	return nil
-}
-
-func sendPage(x *exchange, name string, orders []*order.Order, next any) {
-	sendList(x, name, orders, appendOrder, string(appendValue([]byte(`,"next":`), next)))
-}
-
-// mergePages stops where any shard's unfinished page does, or the next page would skip its keys.
-func mergePages(pages []*wire.Reply, limit int) (orders []*order.Order, more bool) {
-	var ends []*order.Order
-	for _, page := range pages {
-		if page == nil || len(page.Orders) == 0 {
-			continue
-		}
-		if orders = append(orders, page.Page()...); page.More {
-			ends = append(ends, orders[len(orders)-1])
-		}
-	}
-	slices.SortFunc(orders, func(a, b *order.Order) int { return strings.Compare(a.Spec.Key, b.Spec.Key) })
-	for _, end := range ends {
-		limit = min(limit, slices.Index(orders, end)+1)
-	}
-	return orders[:min(limit, len(orders))], len(ends) > 0 || len(orders) > limit
-}
-
 func (s *server) transaction(x *exchange) *client.Problem {
 	var hash common.Hash
 	if !parseFixed(hash[:], []byte(x.request.PathValue("hash"))) {
@@ -170,6 +112,9 @@ func (s *server) transaction(x *exchange) *client.Problem {
 	if refusal != nil || len(reply.Orders) == 0 ||
 		!slices.ContainsFunc(reply.Orders[0].Order().Attempts, func(a order.Attempt) bool { return a.Hash == hash }) {
 		return problem(client.CodeNotFound, "the transaction is on chain %d, but it is not in the journal", slot.Lane.ChainID)
+	}
+	if !x.mayUse(reply.Orders[0].Order().Spec.Key) {
+		return x.confined("hash")
 	}
 	x.sendOrder(http.StatusOK, reply.Orders[0].Order())
 	return nil

@@ -34,9 +34,9 @@ func (s *server) routes() []route {
 		{"POST /v1/orders/{key}/cancel", s.cancel, tokens.Submit, &l.cancels, 0, nil},
 		{"POST /v1/orders/cancel", s.cancelPrefix, tokens.Submit, &l.cancels, freeBody, nil},
 		{"GET /v1/orders/{key}", s.get, tokens.Read, nil, 0, []string{"wait", "timeout"}},
-		{"GET /v1/orders", s.list, tokens.Read, &l.pages, 0, []string{"prefix", "after", "limit"}},
+		{"GET /v1/orders", s.list, tokens.Read, &l.pages, 0, []string{"prefix", "state", "reason", "after", "limit"}},
 		{"GET /v1/transactions/{hash}", s.transaction, tokens.Read, &l.pages, 0, nil},
-		{"GET /v1/events", s.events, tokens.Read, &l.streams, 0, []string{"cursor"}},
+		{"GET /v1/events", s.events, tokens.Read, &l.streams, 0, []string{"cursor", "prefix"}},
 		{"GET /v1/lanes/{chain_id}/{signer}/journal", s.journal, tokens.Read, &l.pages, 0, []string{"from", "limit"}},
 		{"GET /v1/lanes", s.lanes, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/lanes/{chain_id}/{signer}", s.lane, tokens.Read, &l.admin, 0, nil},
@@ -88,6 +88,9 @@ func (s *server) handler() http.Handler {
 func (s *server) run(route *route, x *exchange) *client.Problem {
 	if refusal := s.authorize(x, route.scope); refusal != nil {
 		return refusal
+	}
+	if x.token.Prefix != "" && !confinable[route.pattern] {
+		return x.confined("")
 	}
 	if refusal := x.readQuery(route.query); refusal != nil {
 		return refusal

@@ -44,6 +44,9 @@ type entry struct {
 
 func (s *server) submit(x *exchange) *client.Problem {
 	spec, refusal := parseOrder(x.body)
+	if refusal == nil {
+		refusal = x.mayOrder(spec)
+	}
 	if refusal != nil {
 		return refusal
 	}
@@ -60,6 +63,9 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 	}
 	owned := make([][]*entry, len(s.Store.Shards))
 	for _, e := range entries {
+		if e.refusal == nil {
+			e.refusal = x.mayOrder(e.spec)
+		}
 		if e.refusal == nil {
 			shard := s.Store.Owner(e.spec.Key).Number
 			owned[shard] = append(owned[shard], e)

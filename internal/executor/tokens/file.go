@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/url"
 	"os"
 	"regexp"
 	"slices"
@@ -22,7 +23,9 @@ const (
 	// secretPrefix lets secret scanners recognise a token.
 	secretPrefix = "kst_"
 	hashPrefix   = "sha256:"
-	header       = "# API tokens: name, scope, hash. Change them with `kestrel token`.\n"
+	// A line's fourth field is confinement and a key prefix, percent-encoded where it has a space, # or %.
+	confinement = "prefix="
+	header      = "# API tokens: name, scope, hash. Change them with `kestrel token`.\n"
 )
 
 // The fields of a line.
@@ -30,16 +33,20 @@ const (
 	nameField = iota
 	scopeField
 	hashField
+	prefixField
 )
 
 var (
-	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
-	lineEnd   = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	validName   = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+	validPrefix = regexp.MustCompile(`^[ -.0-~]{1,256}$`)
+	escapes     = strings.NewReplacer("%", "%25", " ", "%20", "#", "%23")
+	lineEnd     = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 
 	// No error repeats a field, in case someone pasted a secret into it.
-	errScope = errors.New("the scope must be read, submit or admin")
-	errName  = errors.New("a token's name is up to 64 letters, digits and . _ @ -")
-	errHash  = errors.New(`the hash must be "sha256:" and 64 hex digits`)
+	errScope  = errors.New("the scope must be read, submit or admin")
+	errName   = errors.New("a token's name is up to 64 letters, digits and . _ @ -")
+	errPrefix = errors.New("a key prefix is up to 256 printable ASCII characters other than /, and is only for the scopes read and submit")
+	errHash   = errors.New(`the hash must be "sha256:" and 64 hex digits`)
 )
 
 type entry struct {
@@ -53,11 +60,18 @@ func Add(path string, token Token) (secret string, err error) {
 		return "", errName
 	}
 	secret = secretPrefix + rand.Text()
+	added := fmt.Sprintf("%s %s %s%x", token.Name, token.Scope, hashPrefix, sha256.Sum256([]byte(secret)))
+	if token.Prefix != "" {
+		if !token.mayBeConfined() {
+			return "", errPrefix
+		}
+		added += " " + confinement + escapes.Replace(token.Prefix)
+	}
 	return secret, edit(path, func(lines []string) ([]string, error) {
 		if slices.ContainsFunc(lines, func(line string) bool { return field(line, nameField) == token.Name }) {
 			return nil, fmt.Errorf("there is already a token named %s: choose another name, or remove it first", token.Name)
 		}
-		return append(lines, fmt.Sprintf("%s %s %s%x", token.Name, token.Scope, hashPrefix, sha256.Sum256([]byte(secret)))), nil
+		return append(lines, added), nil
 	})
 }
 
@@ -162,8 +176,9 @@ func parse(path string, text []byte) (entries []entry, damage error) {
 }
 
 func parseEntry(fields []string) (e entry, err error) {
-	if len(fields) != 3 {
-		return e, errors.New("expected a name, a scope and a hash")
+	confined := len(fields) == prefixField+1 && strings.HasPrefix(fields[prefixField], confinement)
+	if len(fields) != prefixField && !confined {
+		return e, errors.New("expected a name, a scope and a hash, and perhaps " + confinement + "TEXT")
 	}
 	if e.Name = fields[nameField]; !validName.MatchString(e.Name) {
 		return e, errName
@@ -174,5 +189,13 @@ func parseEntry(fields []string) (e entry, err error) {
 		return e, errHash
 	}
 	e.hash = hash(sum)
-	return e, e.Scope.UnmarshalText([]byte(fields[scopeField]))
+	if err = e.Scope.UnmarshalText([]byte(fields[scopeField])); err != nil || !confined {
+		return e, err
+	}
+	if e.Prefix, err = url.PathUnescape(fields[prefixField][len(confinement):]); err != nil || !e.mayBeConfined() {
+		return e, errPrefix
+	}
+	return e, nil
 }
+
+func (t Token) mayBeConfined() bool { return t.Scope != Admin && validPrefix.MatchString(t.Prefix) }

@@ -54,6 +54,8 @@ func (s *Scope) UnmarshalText(text []byte) error {
 type Token struct {
 	Name  string
 	Scope Scope
+	// Prefix, unless empty, confines the token to the keys that start with it.
+	Prefix string
 }
 
 type hash = [sha256.Size]byte
@@ -125,10 +127,10 @@ func (s *Set) read() error {
 	return err
 }
 
-// digest stands for who is admitted with which scope, in any order. It is not zero.
+// digest stands for who is admitted with which rights, in any order. It is not zero.
 func (s *Set) digest() (digest uint64) {
 	for hash, token := range s.last {
-		sum := sha256.Sum256(append(hash[:], byte(token.Scope)))
+		sum := sha256.Sum256(append(append(hash[:], byte(token.Scope)), token.Prefix...))
 		digest ^= binary.BigEndian.Uint64(sum[:])
 	}
 	return digest | 1

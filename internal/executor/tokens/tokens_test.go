@@ -195,3 +195,20 @@ func BenchmarkLookup(b *testing.B) {
 		set.Lookup(secret)
 	}
 }
+
+func TestALineWithABadPrefixAdmitsNobody(t *testing.T) {
+	hash := " sha256:" + strings.Repeat("0", 64)
+	for line, want := range map[string]string{
+		"a submit" + hash + " prefix={desk%20%231:": "{desk #1:",
+		"a submit" + hash + " prefix=":              "",
+		"a submit" + hash + " prefix=100%":          "",
+		"a submit" + hash + " {desk:":               "",
+		"a admin" + hash + " prefix={desk:":         "",
+	} {
+		path := filepath.Join(t.TempDir(), "tokens")
+		must.Do(t, os.WriteFile(path, []byte(line+"\n"), 0o600))
+		if list, err := List(path); want == "" && (err == nil || len(list) > 0) || want != "" && (err != nil || list[0].Prefix != want) {
+			t.Errorf("%q gives %+v, %v", line, list, err)
+		}
+	}
+}

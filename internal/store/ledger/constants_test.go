@@ -26,7 +26,7 @@ var recordConstants = flag.Bool("record-constants", false, "write what replicas 
 var local = []string{
 	"ledger.Format", "ledger.loadChunk", "ledger.entriesPerPage", "ledger.evictionsPerApply", "ledger.MaxIncludedBytes", "ledger.maxIncludedCached",
 	"ledger.eventPageBytes", "ledger.savedPagesKept", "ledger.expiriesPerCheckpoint", "ledger.sumsKept", "ledger.MaxPage", "ledger.MaxReplyBytes",
-	"wire.ReportPeriod",
+	"wire.ReportPeriod", "ledger.readsPerPage",
 }
 
 // constants returns a package's, each as it is written. One that repeats an expression has its place too.

@@ -2,8 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -14,6 +17,8 @@ const (
 	MaxPage = 10_000
 	// MaxReplyBytes is the size past which a reply takes no more orders.
 	MaxReplyBytes = 16 << 20
+	// readsPerPage bounds the orders that are read for a page which leaves some out, since checkpoints wait meanwhile.
+	readsPerPage = 10_000
 )
 
 // Scan answers a List, Slots or Events request from a view of the disk. The view must hold a
@@ -21,20 +26,14 @@ const (
 func Scan(view Disk, request *wire.Request) *wire.Reply {
 	reply := &wire.Reply{ID: request.ID}
 	switch {
+	case request.List != nil && request.List.State >= order.Confirmed:
+		listEnded(view, request.List, reply)
 	case request.List != nil:
-		list := request.List
-		// Keys are printable ASCII, so no key with the prefix reaches the end.
-		from, end := openKey(list.Prefix), append(openKey(list.Prefix), math.MaxUint8)
-		if after := append(openKey(list.After), 0); list.After != "" && bytes.Compare(after, from) > 0 {
-			from = after
-		}
-		if bytes.Compare(from, end) < 0 {
-			readPage(view, view.Scan(from, end), list.Limit, reply)
-		}
+		listOpen(view, request.List, reply)
 	case request.Slots != nil:
 		from := request.Slots.From
 		end := append(slotKey(order.Slot{Lane: from.Lane, Nonce: math.MaxUint64}), 0)
-		readPage(view, view.Scan(slotKey(from), end), request.Slots.Limit, reply)
+		readPage(view, idsOf(view.Scan(slotKey(from), end)), &wire.List{Limit: request.Slots.Limit}, reply)
 	case request.Events != nil:
 		scanEvents(view, request.Events, reply)
 	}
@@ -44,13 +43,70 @@ func Scan(view Disk, request *wire.Request) *wire.Reply {
 // PageSize returns a request's limit, within bounds.
 func PageSize(limit int) int { return min(max(limit, 1), MaxPage) }
 
-func readPage(view Disk, index iter.Seq2[[]byte, []byte], limit int, reply *wire.Reply) {
-	size := 0
-	for _, id := range index {
-		if reply.More = len(reply.Orders) == PageSize(limit) || size > MaxReplyBytes; reply.More {
-			return
-		}
-		o := order.Redact(readOrders(view, []order.ID{decodeID(id)})[0])
-		reply.Orders, size = append(reply.Orders, o), size+o.Msgsize()
+// prefixEnd returns what follows every key with a prefix. Keys are printable ASCII.
+func prefixEnd(prefix []byte) []byte { return append(slices.Clip(prefix), math.MaxUint8) }
+
+func listOpen(view Disk, list *wire.List, reply *wire.Reply) {
+	from, end := openKey(list.Prefix), prefixEnd(openKey(list.Prefix))
+	if after := append(openKey(list.After), 0); list.After != "" && bytes.Compare(after, from) > 0 {
+		from = after
 	}
+	if bytes.Compare(from, end) >= 0 {
+		return
+	}
+	if last := readPage(view, idsOf(view.Scan(from, end)), list, reply); reply.More && list.State != 0 {
+		reply.Last = last.Spec.Key
+	}
+}
+
+// listEnded has no index of its own, which every order would pay for. It goes back through all orders, or through those of the prefix's tag.
+func listEnded(view Disk, list *wire.List, reply *wire.Reply) {
+	var ids []order.ID
+	if order.Tag(list.Prefix) != "" {
+		for id := range idsOf(view.Scan(indexKey(list.Prefix), prefixEnd(indexKey(list.Prefix)))) {
+			if id < list.Before {
+				ids = append(ids, id)
+			}
+		}
+		slices.SortFunc(ids, func(a, b order.ID) int { return cmp.Compare(b, a) })
+	} else if value := view.Get([]byte{tableMeta}); value != nil {
+		var m meta
+		mustDecode(value[1:], &m)
+		for id := min(list.Before, m.LastOrder+1); id > 1 && len(ids) <= readsPerPage; id-- {
+			ids = append(ids, id-1)
+		}
+	}
+	if last := readPage(view, slices.Values(ids), list, reply); reply.More {
+		reply.Cursor = uint64(last.ID)
+	}
+}
+
+func idsOf(index iter.Seq2[[]byte, []byte]) iter.Seq[order.ID] {
+	return func(yield func(order.ID) bool) {
+		for _, id := range index {
+			if !yield(decodeID(id)) {
+				return
+			}
+		}
+	}
+}
+
+// readPage returns the last order that it looked at.
+func readPage(view Disk, ids iter.Seq[order.ID], list *wire.List, reply *wire.Reply) (last *order.Order) {
+	size, reads := 0, 0
+	for id := range ids {
+		if reply.More = len(reply.Orders) == PageSize(list.Limit) || size > MaxReplyBytes || reads == readsPerPage; reply.More {
+			break
+		}
+		last = readOrders(view, []order.ID{id})[0]
+		if size, reads = size+last.Msgsize(), reads+1; chosen(list, last) {
+			reply.Orders = append(reply.Orders, order.Redact(last))
+		}
+	}
+	return last
+}
+
+func chosen(list *wire.List, o *order.Order) bool {
+	return list.State == 0 || o.State == list.State && strings.HasPrefix(o.Spec.Key, list.Prefix) &&
+		(list.Reason == "" || o.Failure != nil && o.Failure.Reason == list.Reason)
 }

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// A token with a prefix neither changes nor learns of any order whose key lacks it.
+
+// confinable are the calls that such a token may make. The others show everyone's keys, or change what all share.
+var confinable = map[string]bool{
+	"POST /v1/orders": true, "POST /v1/orders/batch": true, "POST /v1/orders/{key}/cancel": true, "POST /v1/orders/cancel": true,
+	"GET /v1/orders/{key}": true, "GET /v1/orders": true, "GET /v1/transactions/{hash}": true, "GET /v1/events": true,
+	"GET /v1/chains/{chain_id}": true, "GET /v1/recovery": true,
+}
+
+func (x *exchange) confined(field string) *client.Problem {
+	refusal := problem(client.CodeForbidden, "the token %q is confined to the orders whose keys start with %q", x.token.Name, x.token.Prefix)
+	refusal.Field = field
+	return refusal
+}
+
+func (x *exchange) mayUse(key string) bool { return strings.HasPrefix(key, x.token.Prefix) }
+
+// mayOrder also keeps a token out of others' turns, which go by the tag and not by the whole key.
+func (x *exchange) mayOrder(spec *order.Spec) *client.Problem {
+	switch prefix := x.token.Prefix; {
+	case !x.mayUse(spec.Key):
+		return x.confined("key")
+	case prefix != "" && !strings.HasPrefix(prefix, "{") && (spec.Exclusive || spec.OCO != ""):
+		return problem(client.CodeForbidden, "exclusive and oco act on every order of a tag, so the token %q would need a prefix that starts with {", x.token.Name)
+	}
+	return nil
+}
+
+// prefix checks one that was asked for, and narrows it to the token's.
+func (x *exchange) prefix(asked string) (string, *client.Problem) {
+	switch fault := prefixFault(asked); {
+	case fault != "":
+		return "", fieldProblem(client.CodeInvalidField, "prefix", "%s", fault)
+	case x.mayUse(asked):
+		return asked, nil
+	case strings.HasPrefix(x.token.Prefix, asked):
+		return x.token.Prefix, nil
+	}
+	return "", x.confined("prefix")
+}
