@@ -78,14 +78,10 @@ func (b *block) simulate(calls []chain.Query) (runs []chain.Run) {
 }
 
 // ownFailure reports whether a failure is the order's own, beyond what justified asks. A failed check
-// must be of a block that was no older than the head when the order came. A call is given up only after 25 s.
+// must be of a block that was no older than the head when the order came.
 func (k *checker) ownFailure(r *record, came time.Duration) bool {
 	o := r.order()
-	switch reason := o.Failure.Reason; {
-	case reason == order.Unincludable:
-		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
-		return k.w.signatureAt(noop.Signature[:]).proposed-k.w.signatureAt(o.Attempts[0].Signature[:]).proposed >= 25*time.Second
-	case reason != order.PreconditionFailed && reason != order.SimulationReverted || o.HasSlot() || o.Spec.MinBlock != 0:
+	if reason := o.Failure.Reason; reason != order.PreconditionFailed && reason != order.SimulationReverted || o.HasSlot() || o.Spec.MinBlock != 0 {
 		return true
 	}
 	c := k.w.chain(o.Spec.ChainID)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxKeys        = 3
+	maxKeys        = 4
 	gwei           = params.GWei
 	usualBaseFee   = gwei / 10
 	usualTip       = gwei / 100
@@ -225,7 +225,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 
 // calm ends every fault of the chain but a raised tip floor, which is only the market.
 func (c *modelChain) calm() {
-	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [...]uint64{usualFunds, usualFunds, usualFunds}}
+	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [...]uint64{usualFunds, usualFunds, usualFunds, usualFunds}}
 	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [maxKeys]bool{}, callFaults{}
 	c.suggestedTip = max(c.tipFloor, usualTip)
 	for _, n := range c.nodes {
@@ -269,6 +269,14 @@ func (c *modelChain) tick() {
 		c.publish()
 	}
 	c.w.checker.timeGaps(c, before)
+}
+
+// slowFinality is how long a transaction takes to become final, on a chain where that is a good part of a minute.
+func (c *modelChain) slowFinality() time.Duration {
+	if c.BlockTime < slowBlockTime {
+		return 0
+	}
+	return time.Duration(c.finality+1) * c.BlockTime
 }
 
 // finalize goes by depth, or by age where blocks need transactions.

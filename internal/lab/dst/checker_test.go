@@ -83,8 +83,8 @@ type record struct {
 	ruledAt uint64
 	// firstSent is when a client first sent it.
 	firstSent time.Duration
-	// queuedAt is when its present revision was last queued.
-	queuedAt time.Duration
+	// overtakenAt is when an order of a lower priority was first signed while its present revision was queued.
+	overtakenAt time.Duration
 	// abandoned were refused in a history that is lost. eventsFrom is the first version of this generation.
 	abandoned  []*order.Spec
 	eventsFrom int

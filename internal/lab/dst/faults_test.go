@@ -212,7 +212,7 @@ func (w *world) partition() {
 func (w *world) drawWorld() {
 	const ms = time.Millisecond
 	w.shape = shape{
-		storeCount: pick(w, 3, 3, 3, 3, 5), signerCount: pick(w, 1, 2), executorCount: pick(w, 1, 2, 2, 3), keys: 1 + w.rand.IntN(maxKeys),
+		storeCount: pick(w, 3, 3, 3, 3, 5), signerCount: pick(w, 1, 2), executorCount: pick(w, 1, 2, 2, 3), keys: pick(w, 1, 1, 2, 2, 3, maxKeys),
 		inFlight: pick(w, 2, 16, 5000), savePeriod: pick(w, 100*ms, 500*ms, 3000*ms), gossip: w.chance(0.5),
 	}
 	w.tuning.MaxQueued = pick(w, 10, 1000, 1000)
@@ -221,7 +221,7 @@ func (w *world) drawWorld() {
 		if w.chance(*fullShare) {
 			blockTime, reshape = w.drawBlockTime(*slowShare), w.drawCrowd
 		}
-		w.addChain(pick(w, flavours...), blockTime, pick(w, 1, 2, 3), w.chance(0.5), reshape)
+		w.addChain(w.drawFlavour(blockTime), blockTime, pick(w, 1, 2, 3), w.chance(0.5), reshape)
 		if blockTime == slowBlockTime {
 			w.pace = 6
 		}
@@ -233,6 +233,14 @@ func (w *world) drawWorld() {
 		hungSend: rate(0.2), droppedSend: rate(0.2), rerouting: rate(1), slowInclusion: rate(0.4), oldAttempt: rate(0.5),
 		earlyNonce: rate(0.5), shorterFork: rate(0.5), ghost: rate(0.5), missedSlot: rate(0.1),
 	}
+}
+
+// drawFlavour gives slow blocks only to a chain that makes them with or without transactions, as every real one does.
+func (w *world) drawFlavour(blockTime time.Duration) flavour {
+	if blockTime == slowBlockTime {
+		return pick(w, publicPool, publicPool, privatePool, sequencer)
+	}
+	return pick(w, flavours...)
 }
 
 func (w *world) drawBlockTime(slowShare float64) time.Duration {

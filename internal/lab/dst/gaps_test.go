@@ -2,6 +2,7 @@ package dst
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -61,4 +62,53 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 // stoodStill is for how long an order's lane has stood still since the order got its slot.
 func (k *checker) stoodStill(o *order.Order) time.Duration {
 	return k.w.standstill(o.Slot().Lane).total - k.w.signatureAt(o.Attempts[0].Signature[:]).standstill
+}
+
+// auditNoop requires a reason for an order's first no-op.
+func (k *checker) auditNoop(r *record, now order.Time) {
+	o := r.order()
+	if o.Ended() { // A reorg has undone its final block.
+		return
+	}
+	k.w.counts["no-ops: "+string(o.Failure.Reason)]++
+	require(k.justified(r, now), "%s gets a no-op without cause: %v", r.key, *o.Failure)
+	if slices.Contains([]order.Reason{order.FeeLimit, order.Unincludable, order.Policy}, o.Failure.Reason) {
+		stood := k.stoodStill(o)
+		require(stood >= leastPatience, "%s gets a no-op after its lane has stood still for only %s: %v", r.key, stood, *o.Failure)
+	}
+}
+
+// atALimit reports whether a limit on fees can have kept an order's call from a higher bid.
+func (k *checker) atALimit(o *order.Order) bool {
+	last := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })-1]
+	ceiling := k.w.standstill(o.Slot().Lane).lowestCeiling
+	return !o.Spec.MaxFee.IsZero() || ceiling < k.w.policy.Ceilings.Call || last.Fees.Cap >= ceiling/2
+}
+
+// overtaken returns a queued order that should have been signed before o, if there is one. It is of a higher
+// priority, nothing of its own holds it back, and lower ones have been passing it for longer than a batch may take.
+func (k *checker) overtaken(o *order.Order) *record {
+	w := k.w
+	patience := 2 * w.tuning.MaxCheckAge
+	if o.Spec.Priority == order.Urgent || !w.healed || w.now < w.healedAt+10*time.Second {
+		return nil
+	}
+	for _, r := range k.records {
+		other := r.order()
+		if other == nil || other.State != order.Queued || other.Spec.ChainID != o.Spec.ChainID {
+			continue
+		}
+		if rank := [...]int{order.Urgent: 0, order.Normal: 1, order.Low: 2}; rank[other.Spec.Priority] < rank[o.Spec.Priority] && isPlain(other.Spec) {
+			if r.overtakenAt = cmp.Or(r.overtakenAt, w.now); w.now-r.overtakenAt > patience {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// isPlain reports whether an order can be signed whenever the chain has room.
+func isPlain(spec *order.Spec) bool {
+	plain := order.Spec{Key: spec.Key, ChainID: spec.ChainID, Call: order.Call{To: exchange, Data: spec.Call.Data}, Priority: spec.Priority, Revision: spec.Revision}
+	return plain.Equal(spec) && spec.Call.Data[0] == trade && int8(spec.Call.Data[5]) == anyPrice
 }

@@ -10,7 +10,7 @@ import (
 
 // These follow a block that comes in parts, one for each of three lanes.
 
-func inParts(w *world) { w.keys, w.partSizes = maxKeys, []int{1} }
+func inParts(w *world) { w.keys, w.partSizes = 3, []int{1} }
 
 // fillLanes halts the chain, and sends orders until each lane has so many for the next block.
 func (w *world) fillLanes(c *modelChain, each int) (specs []*order.Spec) {

@@ -103,6 +103,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	require(slices.ContainsFunc(r.sent, o.Spec.Equal) || o.CancelledInAdvance() && r.cancelling, "%s is saved as no client sent it", r.key)
 	if !o.Spec.Equal(old.Spec) {
 		k.w.counts["revisions"]++
+		r.overtakenAt = 0
 		require(o.Spec.Revision > old.Spec.Revision && !old.HasSlot() && !old.Ended(), "%s is revised when it may not be", r.key)
 	}
 	if old.HasSlot() {
@@ -111,9 +112,6 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	}
 	if len(o.Attempts) > len(old.Attempts) {
 		k.auditAttempt(r, old, now)
-	}
-	if o.State == order.Queued && (old.State != order.Queued || !o.Spec.Equal(old.Spec)) {
-		r.queuedAt = k.w.now
 	}
 	if old.State == order.Waiting && o.State == order.Queued && o.Spec.Trigger != nil {
 		k.w.counts["triggers fired"]++
@@ -138,6 +136,9 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	require((attempt.Kind == order.Original) != old.HasSlot(), "%s has its attempts out of order", r.key)
 	if attempt.Kind == order.Noop {
 		require(o.Failure != nil || o.Ended(), "%s gets a no-op for no reason", r.key)
+		if old.Newest().Kind != order.Noop {
+			k.auditNoop(r, now)
+		}
 		return
 	}
 	checked, fee := k.w.chain(spec.ChainID).blocks[attempt.Checked.Hash], attempt.Fees.MaxFee()
@@ -159,6 +160,9 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 		require(k.slots[o.Slot()] == nil, "slot %v has two orders", o.Slot())
 		k.slots[o.Slot()] = r
 		k.takeTurn(r, checked)
+		if other := k.overtaken(o); other != nil {
+			require(false, "%s, which is %s, is signed before %s, which is %s", r.key, spec.Priority, other.key, other.order().Spec.Priority)
+		}
 	}
 }
 
@@ -259,7 +263,9 @@ func (k *checker) justified(r *record, now order.Time) bool {
 	case order.Superseded:
 		return slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
 	case order.Policy:
-		return isForbidden(o.Spec)
+		return k.w.tradesForbidden && o.HasSlot()
+	case order.FeeLimit:
+		return o.HasSlot() && k.atALimit(o)
 	case order.PreconditionFailed, order.SimulationReverted:
 		return k.checkWasFalse(r)
 	default:
@@ -273,7 +279,7 @@ func (k *checker) checkWasFalse(r *record) bool {
 	if o.HasSlot() {
 		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
 		rechecked := *o.Spec
-		rechecked.GasLimit = o.Attempts[0].Fees.Gas
+		rechecked.GasLimit, rechecked.Trigger = o.Attempts[0].Fees.Gas, nil
 		for number := o.Attempts[0].Checked.Number; number <= noop.Checked.Number; number++ {
 			if slices.ContainsFunc(c.atHeight[number], func(b *block) bool { return !consumed(b, o) && !b.market.permits(&rechecked) }) {
 				return true

@@ -15,6 +15,12 @@ const blockTime = 250 * time.Millisecond
 // watches all along, and the world is healed, settled and audited at the end.
 func scenario(t *testing.T, f flavour, script func(w *world, c *modelChain), reshape ...func(*world)) {
 	t.Helper()
+	pacedScenario(t, f, blockTime, script, reshape...)
+}
+
+// pacedScenario is a scenario with another block time.
+func pacedScenario(t *testing.T, f flavour, blockTime time.Duration, script func(w *world, c *modelChain), reshape ...func(*world)) {
+	t.Helper()
 	t.Parallel()
 	w := tracedWorld(*firstSeed)
 	failure := w.play(func() {
@@ -40,7 +46,8 @@ func variant(t *testing.T, name string, script func(w *world, c *modelChain)) {
 }
 
 func (w *world) await(what string, done func() bool) {
-	require(w.until(recoveryLimit, done), "%s did not come within %s:%s", what, recoveryLimit, lazy(w.describe))
+	limit := recoveryLimit + w.chains[0].slowFinality()
+	require(w.until(limit, done), "%s did not come within %s:%s", what, limit, lazy(w.describe))
 }
 
 func (w *world) order(spec *order.Spec) *order.Order {

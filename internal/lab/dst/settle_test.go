@@ -53,7 +53,7 @@ func (w *world) settle() {
 // The limit on gaps is never lengthened.
 func (w *world) drainTime() (most time.Duration) {
 	for _, c := range w.chains {
-		if c.crowd == nil {
+		if most += c.slowFinality(); c.crowd == nil {
 			continue
 		}
 		// A lifted fee falls by an eighth a block at best, and a recovery waits for finality twice.

@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func threeKeys(w *world) { w.keys = maxKeys }
+func threeKeys(w *world) { w.keys = 3 }
 
 func (w *world) atPrice(c *modelChain, price int64) *order.Spec {
 	spec := w.newOrder(c, 0)
@@ -141,7 +141,9 @@ func TestOneSignersPolicyIsNoVerdict(t *testing.T) {
 		w.confirms(w.flow(c, 10, 3*time.Second)...)
 		require(!w.order(spec).Ended(), "one signer's word ended it")
 		w.signers[1].start()
-		w.await("its being held", func() bool { return strings.HasPrefix(w.order(spec).LastCheck.Failure.Detail, "the policy now forbids it") })
+		w.await("its being held", func() bool {
+			return strings.HasPrefix(w.order(spec).LastCheck.Failure.Detail, "the policy now forbids it")
+		})
 		w.confirms(w.flow(c, 10, 3*time.Second)...)
 		require(w.order(spec).State == order.Queued, "it is %s", w.order(spec).State)
 	})

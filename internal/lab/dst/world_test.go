@@ -66,6 +66,8 @@ type world struct {
 	tuning    config.Tuning
 	// signerPolicy is stricter than the executors' policy, as after a change that only signers have.
 	policy, signerPolicy policy.Rules
+	// tradesForbidden means that it has at some time refused every trade.
+	tradesForbidden bool
 
 	hosts     []*host
 	stores    []*storeHost

@@ -1,0 +1,229 @@
+package dst
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// These hold two promises against each other: a gap is filled within 60 s, and a no-op needs a reason.
+
+// onEachPace runs a script on a public pool with each of these block times.
+func onEachPace(t *testing.T, script func(w *world, c *modelChain), reshape ...func(*world)) {
+	t.Helper()
+	for _, every := range []time.Duration{blockTime, 2 * time.Second, slowBlockTime} {
+		t.Run(every.String(), func(t *testing.T) { pacedScenario(t, publicPool, every, script, reshape...) })
+	}
+}
+
+// fills requires the first lane's nonces below next to be mined within 60 s of since.
+func (w *world) fills(c *modelChain, next order.Nonce, since time.Duration) {
+	require(w.until(since+gapLimit-w.now, func() bool { return c.head.nonces[0] >= next }), "the gap at %d is open after %s:%s", c.head.nonces[0], gapLimit, lazy(w.describe))
+}
+
+// runsWithoutNoop requires orders to confirm, with no no-op ever signed for them.
+func (w *world) runsWithoutNoop(specs ...*order.Spec) {
+	w.confirms(specs...)
+	for _, spec := range specs {
+		require(w.order(spec).Newest().Kind != order.Noop, "%s got a no-op", spec.Key)
+	}
+}
+
+func TestAGapIsFilledWithin60SecondsThroughRepeatedTakeovers(t *testing.T) {
+	for name, takeOver := range map[string]func(*world){
+		"holders": func(w *world) { w.holder().kill() },
+		"leaders": func(w *world) { w.leader().kill() },
+		"both":    func(w *world) { w.holder().kill(); w.leader().kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onEachPace(t, func(w *world, c *modelChain) {
+				c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && calls(tx) }
+				w.send(c)
+				since, behind := w.now, w.send(c)
+				for i := range time.Duration(6) {
+					w.after((9*i+7)*time.Second, func() { takeOver(w); w.after(time.Second, w.startAll) })
+				}
+				w.fills(c, 1, since)
+				w.runsWithoutNoop(behind)
+				w.run(since + gapLimit - w.now)
+			})
+		})
+	}
+}
+
+func TestALineOfShunnedSlotsIsClearedWithin60Seconds(t *testing.T) {
+	for _, length := range []int{2, 4, 40} {
+		t.Run(fmt.Sprint(length), func(t *testing.T) {
+			onEachPace(t, func(w *world, c *modelChain) {
+				c.shunned = calls
+				w.awaitState(order.Sent, w.submitPlain(c, length)...)
+				w.fills(c, order.Nonce(length), w.now)
+			})
+		})
+	}
+}
+
+func TestANoopOutbidsItsCallAtAHighBaseFee(t *testing.T) {
+	onEachPace(t, func(w *world, c *modelChain) {
+		c.baseFee = 40 * gwei
+		c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && (calls(tx) || tx.fees.Tip < 20*gwei) }
+		w.run(2 * c.BlockTime)
+		w.send(c)
+		since := w.now
+		w.send(c)
+		w.fills(c, 1, since)
+	})
+}
+
+func TestAFeePastTheCeilingCostsNoOrder(t *testing.T) {
+	for name, fee := range map[string]uint64{"for calls": 60 * gwei, "for no-ops too": 200 * gwei} {
+		t.Run(name, func(t *testing.T) {
+			onEachPace(t, func(w *world, c *modelChain) {
+				c.baseFee = fee // Lanes know only the last block's.
+				specs := w.submitPlain(c, 10)
+				w.awaitState(order.Sent, specs...)
+				w.run(3 * gapLimit)
+				require(w.health() == wire.FeesTooHigh, "the lane is %s", w.health())
+				c.baseFee = usualBaseFee
+				w.runsWithoutNoop(specs...)
+			})
+		})
+	}
+}
+
+func TestAnOutageOfTheChainCostsNoOrder(t *testing.T) {
+	for _, outage := range []time.Duration{35 * time.Second, 100 * time.Second} {
+		t.Run(outage.String(), func(t *testing.T) {
+			onEachPace(t, func(w *world, c *modelChain) {
+				c.halted = true
+				specs := w.submitPlain(c, 10)
+				w.awaitState(order.Sent, specs...)
+				w.run(outage)
+				c.halted = false
+				w.runsWithoutNoop(specs...)
+			})
+		})
+	}
+}
+
+// pricedOut sends an order whose max_fee is soon under the base fee.
+func (w *world) pricedOut(c *modelChain) *order.Spec {
+	spec := w.newOrder(c, 0)
+	spec.GasLimit, spec.MaxFee = tradeGas, uint256.Int{3 * usualBaseFee * tradeGas}
+	c.baseFee = 10 * usualBaseFee
+	w.submit(spec)
+	w.awaitAttempts(spec, 1)
+	return spec
+}
+
+func TestAnOrdersOwnMaxFee(t *testing.T) {
+	t.Run("outlasts a short spike", func(t *testing.T) {
+		onEachPace(t, func(w *world, c *modelChain) {
+			spec, behind := w.pricedOut(c), w.send(c)
+			w.run(15 * time.Second)
+			c.baseFee = usualBaseFee
+			w.runsWithoutNoop(spec, behind)
+		})
+	})
+	t.Run("holds no other past 60 s", func(t *testing.T) {
+		onEachPace(t, func(w *world, c *modelChain) {
+			spec, since := w.pricedOut(c), w.now
+			behind := w.send(c)
+			w.fills(c, 1, since)
+			w.runsWithoutNoop(behind)
+			w.fails(order.FeeLimit, spec)
+		})
+	})
+}
+
+func (w *world) signedStop(c *modelChain) *order.Spec {
+	stop := w.newOrder(c, 0)
+	stop.Trigger, c.shunned = priceIs(order.Lt, 0), everything
+	w.submit(stop)
+	w.awaitState(order.Waiting, stop)
+	c.price = -1
+	w.awaitAttempts(stop, 1)
+	return stop
+}
+
+func TestASignedStopHasFired(t *testing.T) {
+	variant(t, "so a wick does not stop its bumps", func(w *world, c *modelChain) {
+		stop := w.signedStop(c)
+		c.price, c.tipFloor, c.shunned = 1, 4*usualTip, nil
+		w.restartExecutors()
+		w.runsWithoutNoop(stop)
+	})
+	variant(t, "unless its block is reorganised away", func(w *world, c *modelChain) {
+		stop := w.signedStop(c)
+		c.price = 1
+		c.reorg(finalityBlocks, true)
+		w.run(2 * time.Second)
+		attempts := w.attempts(stop)
+		w.run(10 * time.Second)
+		require(w.attempts(stop) == attempts, "it was bumped on a trigger that no block shows")
+		c.price, c.shunned = -1, nil
+		w.runsWithoutNoop(stop)
+	})
+	variant(t, "but is not bumped on that a minute later", func(w *world, c *modelChain) {
+		stop := w.signedStop(c)
+		c.price, c.baseFee, c.shunned = 1, 200*gwei, nil
+		w.run(firedFor + 5*time.Second)
+		attempts := w.attempts(stop)
+		c.baseFee = 30 * gwei
+		w.run(5 * time.Second)
+		require(w.attempts(stop) == attempts, "it was bumped while its trigger was false")
+		c.price = -1
+		w.runsWithoutNoop(stop)
+	})
+}
+
+// forbidTrades has every signer refuse trades, and returns the way back.
+func (w *world) forbidTrades() (allow func()) {
+	selectors := &w.signerPolicy.Allow[0].Selectors
+	usual := *selectors
+	*selectors = slices.DeleteFunc(slices.Clone(usual), func(s [4]byte) bool { return s[0] == trade })
+	w.tradesForbidden = true
+	return func() { *selectors = usual }
+}
+
+func TestAPolicyHoldsOrders(t *testing.T) {
+	variant(t, "until it allows them", func(w *world, c *modelChain) {
+		allow := w.forbidTrades()
+		specs := w.submitPlain(c, 20)
+		w.run(2 * gapLimit)
+		w.leader().kill()
+		w.run(10 * time.Second)
+		allow()
+		w.runsWithoutNoop(specs...)
+	})
+	variant(t, "and they hold up no sibling", func(w *world, c *modelChain) {
+		held, sibling := w.newOrder(c, 0), w.newOrder(c, 0)
+		held.Call = w.call(forbidden, 0, anyPrice)
+		held.Exclusive, held.OCO, sibling.Exclusive, sibling.OCO = true, "set", true, "set"
+		w.submit(held, sibling)
+		w.confirms(sibling)
+		w.fails(order.Superseded, held)
+	})
+	variant(t, "a signed one too", func(w *world, c *modelChain) {
+		c.shunned = everything
+		spec := w.send(c)
+		allow := w.forbidTrades()
+		w.run(15 * time.Second)
+		allow()
+		c.shunned = nil
+		w.runsWithoutNoop(spec)
+	})
+	variant(t, "but not its lane past 60 s", func(w *world, c *modelChain) {
+		c.shunned = calls
+		spec, since := w.send(c), w.now
+		defer w.forbidTrades()()
+		w.fills(c, 1, since)
+		w.fails(order.Policy, spec)
+	})
+}
