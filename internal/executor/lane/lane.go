@@ -112,9 +112,10 @@ type openSlot struct {
 	// lapse is a failed check that counts, on the block lapsedAt, which the store has yet to follow.
 	lapse    *order.Failure
 	lapsedAt uint64
-	// restUntil puts off its repair, and waitsPast its next check until another block.
+	// restUntil puts off its repair, and waitsPast its next check until another block, or until wasBehind is out of date.
 	restUntil time.Duration
 	waitsPast order.BlockRef
+	wasBehind bool
 	// learntAt is when this holder learnt of its attempt.
 	learntAt time.Duration
 }

@@ -111,7 +111,7 @@ func (l *Lane) needsCheck(s *openSlot, verb slot.Verb) bool {
 		// It may have expired, and waits until the stores know.
 	case l.head.Number < s.Attempt.Checked.Number:
 		// An earlier holder saw further. This head may be from before the order's reason to act.
-	case s.doubt.Waits(l.head.Number, l.now) || s.waitsPast == l.head.BlockRef:
+	case s.doubt.Waits(l.head.Number, l.now) || s.waitsPast == l.head.BlockRef && s.wasBehind == l.behind(s):
 	case verb == slot.Replace || s.doubt.Strength != 0 || l.missized(s):
 		return true
 	case verb == slot.Resend && !l.sendable(s):
@@ -247,7 +247,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 
 // putOff keeps a call back until another block, for a failed check that is no reason to stop it.
 func (l *Lane) putOff(s *openSlot, head *chain.Head, why string) {
-	s.checkedAt, s.checkedOn, s.waitsPast = 0, order.BlockRef{}, head.BlockRef
+	s.checkedAt, s.checkedOn, s.waitsPast, s.wasBehind = 0, order.BlockRef{}, head.BlockRef, l.behind(s)
 	s.Barred = &order.Failure{Reason: order.Unincludable, Detail: why}
 }
 

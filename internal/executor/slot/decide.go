@@ -251,6 +251,11 @@ func (s *Slot) hasRoom(v *View) bool {
 	return s.callLimit(v) >= max(outbid(s.Attempt.Fees.Cap), v.Head.BaseFee) && len(s.Order.Attempts) < order.MaxCallAttempts
 }
 
+// heldDown reports whether something of the order's own keeps its call from another bump.
+func (s *Slot) heldDown(v *View) bool {
+	return s.Barred != nil || ownLimit(s.Order.Spec, s.Gas) < min(outbid(s.Attempt.Fees.Cap), v.Ceilings.Call)
+}
+
 func (s *Slot) affordsBump(v *View) bool {
 	return s.funds(order.FeeBump, v)/max(s.Gas, 1) >= max(outbid(s.Attempt.Fees.Cap), v.Price())
 }

@@ -209,7 +209,8 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 	case s.obstacle(v) != nil:
 		return Skipped
 	// The call of an ended order, whose final block was undone, cannot be bumped, so only a no-op gets past a silent drop.
-	case idle && !refused && s.isCall() && !s.Order.Ended():
+	// Nor can one that is barred or at its own max_fee. A halt looks the same, so that counts only while others wait behind it.
+	case idle && !refused && s.isCall() && !s.Order.Ended() && (s.Order.Nonce+1 == v.Next || !s.heldDown(v)):
 		return Outbid
 	case idle || overtaken || outbidding:
 		return Skipped

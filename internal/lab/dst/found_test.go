@@ -336,3 +336,39 @@ func TestTheBlocksOfALongOutageAreFollowedQuickly(t *testing.T) {
 		w.confirms(w.send(c))
 	})
 }
+
+// Miners want a tip that nodes do not suggest, and make no block until they get it.
+func TestACallThatCannotBeRaisedHoldsNoOtherOnAnIdleChain(t *testing.T) {
+	scenario(t, idlePool, func(w *world, c *modelChain) {
+		c.tipFloor = gwei
+		capped := w.newOrder(c, 0)
+		capped.GasLimit, capped.MaxFee[0] = tradeGas, 3*usualBaseFee*tradeGas
+		w.submit(capped)
+		w.awaitAttempts(capped, 1)
+		since, behind := w.now, w.send(c)
+		w.fills(c, 1, since)
+		w.runsWithoutNoop(behind)
+	})
+}
+
+// The holder sees the block with the earlier call before the store does, and no other block follows.
+func TestALapsedCallIsSettledOnAnIdleChainOnceItsTagsEarlierCallIsMined(t *testing.T) {
+	scenario(t, idlePool, func(w *world, c *modelChain) {
+		c.shunned = everything
+		earlier := w.send(c)
+		for range 2 {
+			c.mineOne()
+			w.run(blockTime)
+		}
+		lapsing := w.atPrice(c, 0)
+		w.submit(lapsing)
+		w.awaitAttempts(lapsing, 1)
+		c.price = 1
+		w.run(5 * time.Second)
+		w.rates.failedBlocks, c.shunned = 1, func(tx *transaction) bool { return tx.call.Equal(lapsing.Call) }
+		w.run(900 * time.Millisecond)
+		w.rates.failedBlocks = 0
+		w.confirms(earlier)
+		w.fails(order.PreconditionFailed, lapsing)
+	}, func(w *world) { w.keys = 2 })
+}
