@@ -124,6 +124,9 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	c := ln.chain
 	f := &filling{lane: ln, usage: u, limit: limit}
 	for _, p := range serviceOrder {
+		if p == order.Low && c.lines[order.Normal].ready > 0 {
+			break // The next normal order may be waiting for another lane, and all of its line with it.
+		}
 		for f.hasRoom() && c.admits(p, *u, 0) {
 			t, tied := ln.tied.Min()
 			if !tied || t.priority() != p {
