@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"hash/maphash"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tinylib/msgp/msgp"
@@ -187,12 +188,15 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 	if former, used := k.calls[slot]; used {
 		require(former == call, "slot %v carries two calls", slot)
 	}
-	if former, used := k.slotOf[call]; used && !tx.outside {
+	if k.calls[slot] = call; tx.outside {
+		return
+	}
+	_, successor, _ := strings.Cut(k.slots[slot].key, "/")
+	call += "/" + successor
+	if former, used := k.slotOf[call]; used {
 		require(former == slot, "one call has slots %v and %v", former, slot)
 	}
-	if k.calls[slot] = call; !tx.outside {
-		k.slotOf[call] = slot
-	}
+	k.slotOf[call] = slot
 }
 
 // checkOf returns the check behind a transaction. An order that is not saved yet is known only from
@@ -277,9 +281,9 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 }
 
 func (k *checker) cancelled(key string, result wire.Result) {
-	r := k.record(key)
+	r := k.first(k.record(key))
 	r.cancelAnswers = append(r.cancelAnswers, result.Status)
-	o := r.order()
+	o := k.newest(r).order()
 	require(o != nil && (o.Ended() || (o.HasSlot() || o.Hold != 0) && o.Failure != nil), "the cancellation of %s is answered but not saved", key)
 }
 

@@ -86,7 +86,7 @@ func (w *world) submit(specs ...*order.Spec) {
 }
 
 func (w *world) cancel(key string) {
-	w.checker.record(key).cancelling = true
+	w.checker.first(w.checker.record(key)).cancelling = true
 	w.ask(wire.Request{Cancel: []string{key}}, func(reply *wire.Reply) bool {
 		if reply.Results[0].Status == wire.DiskFull {
 			return false
@@ -175,6 +175,7 @@ func (w *world) randomOrder() *order.Spec {
 		spec.MinBlock = seen.Number
 	}
 	spec.Priority = pick(w, order.Normal, order.Normal, order.Normal, order.Urgent, order.Low)
+	spec.Rearm = pick[uint8](w, 0, 0, 1, 3)
 	w.addConditions(spec, position, seen.market)
 	w.addLimits(spec)
 	return spec

@@ -109,7 +109,7 @@ func (w *world) replayAndRecover() {
 func (k *checker) replayed() (specs []*order.Spec) {
 	for _, r := range k.records {
 		for i, spec := range r.sent {
-			if !slices.Contains(r.sent[:i], spec) && !slices.ContainsFunc(r.abandoned, spec.Equal) {
+			if !r.isSuccessor() && !slices.Contains(r.sent[:i], spec) && !slices.ContainsFunc(r.abandoned, spec.Equal) {
 				specs = append(specs, spec)
 			}
 		}

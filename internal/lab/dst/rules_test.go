@@ -121,6 +121,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	} else if o.Ended() {
 		k.open--
 		k.auditEnd(r, now)
+		k.auditRearm(r)
 	}
 }
 
@@ -256,12 +257,13 @@ func (k *checker) justified(r *record, now order.Time) bool {
 	o := r.order()
 	switch o.Failure.Reason {
 	case order.Cancelled:
-		return r.cancelling
+		return k.first(r).cancelling
 	case order.Expired:
 		// A slot's no-op may have been decided under another leader, whose time was later.
 		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1) && (now > o.Deadline || o.HasSlot())
 	case order.Superseded:
-		return slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
+		return r.isSuccessor() && k.w.chain(o.Spec.ChainID).finalReorged() ||
+			slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
 	case order.Policy:
 		return k.w.tradesForbidden && o.HasSlot()
 	case order.FeeLimit:

@@ -180,6 +180,9 @@ func (k *checker) auditEffects() {
 	}
 	winners := map[string]string{}
 	for _, r := range k.records {
+		if r.isSuccessor() {
+			continue
+		}
 		var effects []*order.Spec
 		// Revisions may share a call, which then counts as that of the one last saved.
 		specs := r.sent
@@ -191,12 +194,14 @@ func (k *checker) auditEffects() {
 				effects = append(effects, spec)
 			}
 		}
-		require(len(effects) <= 1, "%s has %d effects", r.key, len(effects))
-		r.auditRevisions(effects)
-		if k.endUndone(r) {
+		line := k.line(r)
+		// Only a reorg of a final no-op lets a call run beside its successor's.
+		undone := len(slices.DeleteFunc(slices.Clone(line), func(r *record) bool { return !k.endUndone(r) }))
+		require(len(effects) <= min(1+undone, len(line)), "%s has %d effects", r.key, len(effects))
+		if r.auditRevisions(effects); undone > 0 {
 			continue
 		}
-		r.auditOutcome(effects)
+		r.auditOutcome(line[len(line)-1].order(), effects)
 		if len(effects) == 1 && effects[0].OCO != "" {
 			set := setOf(effects[0])
 			require(winners[set] == "", "%s and %s of one oco set both take effect", winners[set], r.key)
@@ -217,8 +222,9 @@ func (k *checker) endUndone(r *record) bool {
 	return true
 }
 
-func (r *record) auditOutcome(effects []*order.Spec) {
-	o, executed := r.order(), len(effects) > 0
+// auditOutcome takes the last order of a key's line.
+func (r *record) auditOutcome(o *order.Order, effects []*order.Spec) {
+	executed := len(effects) > 0
 	require(executed == (o != nil && o.State == order.Confirmed), "%s has %d effects, against its end", r.key, len(effects))
 	require(!executed || !slices.Contains(r.cancelAnswers, wire.NeverExecutes), "%s executes after a cancellation said that it never would", r.key)
 	require(executed || !slices.Contains(r.cancelAnswers, wire.Executed), "a cancellation said that %s had executed", r.key)
