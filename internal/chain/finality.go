@@ -1,15 +1,27 @@
 package chain
 
 import (
+	"slices"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// SilenceLimit is how long what cannot be undone waits for an endpoint that gives nothing usable.
+const SilenceLimit = 10 * time.Second
+
 // AgreementTimeout is how long a read that needs two endpoints may have to wait. A sound one can be as
 // far behind as a head stays current, and may then fall silent.
-func (p *Profile) AgreementTimeout() time.Duration { return p.MaxHeadAge + 2*agree.SilenceLimit }
+func (p *Profile) AgreementTimeout() time.Duration { return p.MaxHeadAge + 2*SilenceLimit }
+
+// FinalityPatience is how long one honest endpoint may take to call final what another does. The nodes of public
+// chains learn of finality in steps of minutes, and not together.
+func (p *Profile) FinalityPatience() time.Duration {
+	if slices.Contains([]uint64{1337, 31337, 9001, 9002, 9003}, p.ID) {
+		return max(SilenceLimit, 40*p.BlockTime)
+	}
+	return 15 * time.Minute
+}
 
 // Finality returns the profile's rule for when a block is final.
 func (p *Profile) Finality() wire.Finality {

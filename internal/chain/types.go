@@ -95,6 +95,9 @@ type Query struct {
 	Gas uint64
 	// Decisive means that a wrong pass of this Call would change an order's fate, so Read compares it as it does a probe.
 	Decisive bool
+	// Words, unless zero, has a bit for each 32-byte word of a probe's result on which a verdict rests.
+	// Honest endpoints may differ on the others.
+	Words uint64
 	// Series is what Simulate runs.
 	Series *Series
 }
@@ -134,7 +137,11 @@ type Answer struct {
 	Detail string
 	// Agreed means that two endpoints gave this answer, or the only one that can be asked.
 	Agreed bool
-	Runs   []Run
+	// Alone means that it rests on one endpoint.
+	Alone bool
+	// Earlier, unless nil, is the answer at the newest block that a second endpoint has. A check must pass on both.
+	Earlier *Answer
+	Runs    []Run
 	// Limit, if set, is the node's limit that the query may have met.
 	Limit Limit
 }

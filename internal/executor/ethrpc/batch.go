@@ -6,6 +6,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -22,13 +24,21 @@ const (
 	maxValues = 4 << 20
 	// requestTimeout outlasts the 12 s for which Arbitrum's sequencer may hold a send.
 	requestTimeout = 15 * time.Second
+	// maxRationed is how many requests of one exchange may meet a rate limit in a row with nothing getting through.
+	maxRationed = 3
+	// wordingLasts is how long a refusal's words are taken for a rate limit.
+	wordingLasts = time.Minute
 )
 
 // batch is a list of calls.
 type batch struct {
 	// bulky means that the reply may be very large.
 	bulky bool
-	size  int
+	// sends means that it goes ahead of reads when calls are rationed.
+	sends bool
+	// sure means that its calls cannot fail on their own account, so a refusal shows how the endpoint words a limit.
+	sure bool
+	size int
 	// write appends the method and parameters of call i.
 	write func(r *request, i int)
 	// read is given each call's result, which it must not keep, or its refusal. It may be given
@@ -41,7 +51,8 @@ type scratch struct {
 	request request
 	reply   bytes.Buffer
 	parser  fastjson.Parser
-	seen    []bool
+	// open marks the calls that have had no reply but a rate limit.
+	open []bool
 }
 
 // A block's receipts take a huge scratch. In one pool with the many small requests,
@@ -62,71 +73,127 @@ func (s *scratch) parse() (*fastjson.Value, error) {
 	return v, nil
 }
 
-// exchange makes a batch's calls on one endpoint, in order. That is one request, unless the
-// endpoint's limits call for several.
-func (c *Client) exchange(ctx context.Context, e *endpoint, b batch) error {
+// exchange makes a batch's calls on one endpoint, in order. That is one request, unless the endpoint's limits
+// call for several. A request that is refused whole is halved, and calls that are rationed wait and go again.
+func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	limit := c.batchLimit(e)
-	var failure error
-	for from := 0; from < b.size; {
-		began := time.Now()
-		count, err := e.post(ctx, b, from, min(b.size, from+limit))
-		e.metrics.observe(ctx, count, time.Since(began), err)
-		if errors.Is(err, errTooLarge) && count > 1 {
-			// A large reply is the fault of its calls, and says nothing of the next batch.
-			if limit = count / 2; errors.Is(err, errBatchLimit) {
-				c.learnBatchLimit(e, limit)
-			}
-			continue
-		}
-		if !responded(err) && !errors.Is(err, errMalformed) {
+	calls := make([]int, b.size)
+	for i := range calls {
+		calls[i] = i
+	}
+	// halved is the size of a request that got through, after a larger one was refused whole.
+	most, halving, halved, rationed := c.profile().MaxBatch, false, 0, 0
+	for len(calls) > 0 {
+		count, bare, err := c.awaitTurn(ctx, e, b, len(calls), most)
+		if err != nil {
 			return err
 		}
-		failure = cmp.Or(failure, err)
-		from += count
+		count, again, err := c.post(ctx, e, b, calls[:count], bare)
+		switch {
+		case errors.Is(err, errTooLarge) && (count > 1 || !bare && errors.Is(err, errBatchLimit)):
+			// A large reply is the fault of its calls, and says nothing of the next batch.
+			most, halving = max(count/2, 1), errors.Is(err, errBatchLimit)
+			continue
+		case errors.Is(err, errBatchLimit) && len(calls) == b.size:
+			return err
+		case errors.Is(err, errRateLimited):
+			if rationed++; len(again) < count {
+				rationed = 0
+			} else if rationed == maxRationed {
+				return err
+			}
+			calls = append(again, calls[count:]...)
+			continue
+		case errors.Is(err, errBatchLimit): // It is this call that is not wanted.
+			most, halving, halved = c.profile().MaxBatch, false, 0
+		case !responded(err) && !errors.Is(err, errMalformed):
+			return err
+		case halving:
+			halved = most
+		}
+		failure, calls = cmp.Or(failure, err), calls[count:]
+	}
+	if halved > 0 {
+		e.log.Info("RPC endpoint refused a batch as too large, and gets smaller ones", "calls", halved)
+		c.locked(func(now time.Time) { e.Budget.LearnBatch(halved, now) })
 	}
 	return failure
 }
 
-// post sends calls from up to end, or as many as fit one request, and returns how many it sent.
-func (e *endpoint) post(ctx context.Context, b batch, from, end int) (int, error) {
+// awaitTurn returns how many calls to send now, and whether the endpoint takes only one at a time.
+func (c *Client) awaitTurn(ctx context.Context, e *remote, b batch, calls, most int) (count int, bare bool, err error) {
+	var wait time.Duration
+	var granted bool
+	c.locked(func(now time.Time) {
+		most = e.Budget.Batch(most, now)
+		wait, granted = e.Budget.Take(min(calls, most), b.sends, now)
+	})
+	if !granted || wait > 0 && !sleep(ctx, wait, nil) {
+		return 0, false, errRateLimited
+	}
+	return min(calls, most), most == 1, nil
+}
+
+// post sends as many of the calls as fit one request. It returns how many that is, and those that met a rate limit.
+func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare bool) (count int, rationed []int, err error) {
 	scratches := &batchScratches
 	if b.bulky {
 		scratches = &bulkyScratches
 	}
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	count := s.request.encode(b, from, end)
+	began := time.Now()
+	calls = calls[:s.request.encode(b, calls, bare)]
+	s.open = append(s.open[:0], slices.Repeat([]bool{true}, len(calls))...)
 	s.reply.Reset()
-	err := e.carry(ctx, s.request.buf, &s.reply)
-	if err == nil {
-		return count, e.deliver(s, b, from, count)
-	}
-	s.request.buf = nil // net/http may still be writing it.
-	if _, isStatus := errors.AsType[statusError](err); isStatus {
-		// Some nodes send a limit, or even a revert, with an error status.
-		if inner := e.deliver(s, b, from, count); inner == nil || errors.Is(inner, errTooLarge) || errors.Is(inner, errRateLimited) {
-			return count, inner
+	if err = e.carry(ctx, s.request.buf, &s.reply); err == nil {
+		err = e.deliver(s, b, calls)
+	} else {
+		s.request.buf = nil // net/http may still be writing it.
+		if status, is := errors.AsType[statusError](err); is {
+			// Some nodes send a limit, or even a revert, with an error status.
+			inner := e.deliver(s, b, calls)
+			if inner == nil || errors.Is(inner, errTooLarge) || errors.Is(inner, errRateLimited) {
+				err = inner
+			} else if status == http.StatusBadRequest && b.sure && !bare {
+				err = errBatchLimit
+			}
 		}
 	}
-	return count, err
+	e.metrics.observe(ctx, len(calls), time.Since(began), err)
+	for k, i := range calls {
+		if s.open[k] && errors.Is(err, errRateLimited) {
+			rationed = append(rationed, i)
+		}
+	}
+	if responded(err) || len(rationed) > 0 {
+		asked, _ := errors.AsType[retryAfter](err)
+		c.locked(func(now time.Time) {
+			e.Budget.Took(len(calls)-len(rationed), len(rationed) > 0, time.Duration(asked), now)
+		})
+	}
+	return len(calls), rationed, err
 }
 
 // encode replaces the request's text. Each call's id is its place in the request, from 1.
-func (r *request) encode(b batch, from, end int) (count int) {
-	r.buf = append(r.buf[:0], '[')
-	for ; from+count < end && len(r.buf) < maxRequest; count++ {
+func (r *request) encode(b batch, calls []int, bare bool) (count int) {
+	if r.buf = r.buf[:0]; !bare {
+		r.text("[")
+	}
+	for ; count < len(calls) && len(r.buf) < maxRequest; count++ {
 		r.buf = strconv.AppendInt(r.text(`{"jsonrpc":"2.0","id":`).buf, int64(count+1), 10)
-		b.write(r.text(`,"method":"`), from+count)
+		b.write(r.text(`,"method":"`), calls[count])
 		r.text(`]},`)
 	}
-	r.buf[len(r.buf)-1] = ']'
+	if r.buf = r.buf[:len(r.buf)-1]; !bare {
+		r.text("]")
+	}
 	return count
 }
 
 // deliver matches replies to calls by id, since they may come in any order or not at all.
-func (e *endpoint) deliver(s *scratch, b batch, from, count int) error {
+func (e *remote) deliver(s *scratch, b batch, calls []int) error {
 	root, err := s.parse()
 	if err != nil {
 		return err
@@ -135,29 +202,50 @@ func (e *endpoint) deliver(s *scratch, b batch, from, count int) error {
 	if root.Type() == fastjson.TypeObject {
 		replies = []*fastjson.Value{root}
 	}
-	s.seen = append(s.seen[:0], make([]bool, count)...)
 	var limit, failure error
-	missing := count
 	for _, reply := range replies {
+		k, result := reply.GetInt("id")-1, reply.Get("result")
+		own := k >= 0 && k < len(calls) && s.open[k]
 		var refused *refusal
 		if field := reply.Get("error"); !isNull(field) {
 			refused = newRefusal(field, e.redact)
-			limit = cmp.Or(limit, refused.limit())
+			// One error for several calls, or for none of them, is about the request.
+			met := e.limitMet(refused, b.sure, len(replies) == 1 && (len(calls) > 1 || !own))
+			if limit = cmp.Or(limit, met); met != nil && (len(calls) > 1 || !errors.Is(met, errBatchLimit)) {
+				continue
+			}
+			if met != nil {
+				k, own = 0, true
+			}
 		}
-		i, result := reply.GetInt("id")-1, reply.Get("result")
-		switch {
-		case i >= 0 && i < count && !s.seen[i] && (result != nil || refused != nil):
-			s.seen[i] = true
-			missing--
-			failure = cmp.Or(failure, b.read(from+i, result, refused))
-		case refused != nil:
+		if own && (result != nil || refused != nil) {
+			s.open[k] = false
+			failure = cmp.Or(failure, b.read(calls[k], result, refused))
+		} else if refused != nil {
 			failure = fmt.Errorf("%w: %s", errMalformed, refused.Error())
 		}
 	}
-	if missing > 0 && !errors.Is(failure, errMalformed) {
+	if slices.Contains(s.open, true) && !errors.Is(failure, errMalformed) {
 		failure = errMalformed
 	}
 	return cmp.Or(limit, failure)
+}
+
+// limitMet returns the limit that a refusal shows, by its words or by what it refuses, if any.
+func (e *remote) limitMet(r *refusal, sure, whole bool) error {
+	known := e.rationing.Load()
+	switch {
+	case r.limit() != nil || r.reverted():
+		return r.limit()
+	case known != nil && known.words == r.words() && time.Now().Before(known.until):
+	case whole:
+		return fmt.Errorf("%w: %s", errBatchLimit, r.Error())
+	case sure && !r.lacksBlock():
+		e.rationing.Store(&wording{r.words(), time.Now().Add(wordingLasts)})
+	default:
+		return nil
+	}
+	return fmt.Errorf("%w: %s", errRateLimited, r.Error())
 }
 
 // decoding adapts a function that wants only results. A refusal is an error, and null is ErrNotFound.
@@ -173,10 +261,4 @@ func decoding(read func(d *decoder, i int, result *fastjson.Value)) func(int, *f
 		read(&d, i, result)
 		return d.err
 	}
-}
-
-// responded reports whether an exchange that ended with err shows an endpoint that works.
-func responded(err error) bool {
-	_, refused := errors.AsType[*refusal](err)
-	return err == nil || refused || errors.Is(err, chain.ErrNotFound) || errors.Is(err, errTooLarge)
 }

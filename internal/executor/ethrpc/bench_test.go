@@ -63,7 +63,7 @@ func BenchmarkRead(b *testing.B) {
 			connections := &http.Client{}
 			for b.Loop() {
 				// A new client numbers its calls from 1, as the canned reply does. The connection is kept.
-				client := must.Get(rpc.DialOptions(b.Context(), c.endpoints[0].httpURL, rpc.WithHTTPClient(connections)))
+				client := must.Get(rpc.DialOptions(b.Context(), c.remotes[0].httpURL, rpc.WithHTTPClient(connections)))
 				calls := make([]rpc.BatchElem, size)
 				for i := range calls {
 					call := map[string]any{"from": query.From, "to": query.Call.To, "data": hexutil.Bytes(query.Call.Data)}
@@ -106,7 +106,7 @@ func BenchmarkReceipts(b *testing.B) {
 	})
 	b.Run("kestrel", func(b *testing.B) {
 		for b.Loop() {
-			must.Get(scanner{Client: c.Client, e: c.endpoints[0], signers: ours}.scan(b.Context(), o, false))
+			must.Get(scanner{Client: c.Client, e: c.remotes[0], signers: ours}.scan(b.Context(), o, false))
 		}
 	})
 	b.Run("go-ethereum", func(b *testing.B) {

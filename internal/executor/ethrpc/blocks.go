@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -24,10 +24,16 @@ const maxScanned = 16_000
 type outline struct {
 	chain.Head
 	hashes []common.Hash
+	// sumFormat is the format in which its receipts should add up to its gas, or zero if they need not.
+	sumFormat uint64
 }
 
 func (d *decoder) outline(block *fastjson.Value) outline {
 	o := outline{Head: d.header(block)}
+	// Under Amsterdam a header holds the larger of two kinds of gas, and a receipt what was paid.
+	if !block.Exists("blockAccessListHash") && !block.Exists("balHash") {
+		o.sumFormat = ^format(block)
+	}
 	list := block.Get("transactions")
 	d.require(list != nil && list.Type() == fastjson.TypeArray) // A missing list is not an empty block.
 	o.hashes = make([]common.Hash, len(list.GetArray()))
@@ -61,67 +67,33 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 	}
 	last := from + min(uint64(max(count, 1)), chain.MaxBlocks, head.Number-from+1) - 1
 
-	var lists []agree.Vote[[]wire.Block]
-	var flaws [][]string
-	var counted []wire.Block
-	var agreed int
-	// An endpoint that is behind may be left on an orphan, so only a caller that can wait consults it.
-	q := c.newFanOut(agree.Blocks, func(e *endpoint) bool { return e.highest.Number >= last || strict && e.highest.Number >= from })
-	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
-		list, itsFlaws, err := scanner{c, e, signers, *cmp.Or(shards, &Shards{})}.blocks(ctx, from, int(last-from+1))
-		if len(list) == 0 {
-			return nil, err
-		}
-		return func() {
-			lists, flaws = append(lists, agree.Vote[[]wire.Block]{By: &e.record, Value: list}), append(flaws, itsFlaws)
-		}, err
+	open := func(now time.Time) *endpoint.Ballot[[]endpoint.Block, endpoint.Counted] {
+		return c.set.Blocks(from, last, strict, now)
 	}
-	q.note = func(e *endpoint, _ bool, err error, began, now time.Time) {
-		// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer.
-		own := slices.IndexFunc(lists, func(list agree.Vote[[]wire.Block]) bool { return list.By == &e.record })
-		proved := own >= 0 && slices.ContainsFunc(lists[own].Value, func(b wire.Block) bool { return len(b.Receipts) > 0 })
-		silent := e.record.Reputation(agree.Blocks) == agree.Silent
-		if strict && !silent || silent && (err != nil || proved) {
-			q.noteReply(e, err == nil || proved, err, began, now)
-		}
-	}
-	q.judge = func(now time.Time) progress {
-		switch counted, agreed = chain.CountBlocks(c.panel, lists, flaws, now); {
-		case agreed > 0 && (strict || agreed == len(counted)):
-			counted = counted[:agreed]
-			return settled
-		case len(counted) > 0 && !strict:
-			return usable
-		case slices.ContainsFunc(lists, func(list agree.Vote[[]wire.Block]) bool { return !list.By.Wrong() }):
-			counted = nil
-			return short
-		}
-		return empty
-	}
-	err := q.await(ctx)
-	blocks, sure := counted, agreed
-	c.mu.Unlock()
-	if len(blocks) == 0 {
+	counted, err := hold(ctx, c, open, func(ctx context.Context, e *remote) ([]endpoint.Block, bool, error) {
+		list, err := scanner{c, e, signers, *cmp.Or(shards, &Shards{})}.blocks(ctx, from, int(last-from+1))
+		return list, len(list) > 0, err
+	})
+	if err != nil {
 		return nil, 0, fmt.Errorf("block %d: %w", from, err)
 	}
-	c.explainReverts(ctx, blocks)
-	return blocks, sure, nil
+	c.explainReverts(ctx, counted.Blocks)
+	return counted.Blocks, counted.Agreed, nil
 }
 
 // scanner reads blocks from one endpoint.
 type scanner struct {
 	*Client
-	e       *endpoint
+	e       *remote
 	signers map[common.Address]bool
 	shards  Shards
 }
 
-// blocks returns as many of the blocks as it can, with how each contradicts itself, and why
-// the next one failed, if one did.
-func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]wire.Block, []string, error) {
+// blocks returns as many of the blocks as it can, and why the next one failed, if one did.
+func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]endpoint.Block, error) {
 	outlines, err := s.outlines(ctx, s.e, from, count)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	scanned := 0
 	if last := slices.IndexFunc(outlines, func(o outline) bool { scanned += len(o.hashes); return scanned >= maxScanned }); last >= 0 {
@@ -145,21 +117,20 @@ func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]wire.Blo
 		s.shards.Journal = nil
 		found[0], errs[0] = s.scan(ctx, outlines[0], true)
 	}
-	var blocks []wire.Block
-	var flaws []string
+	var blocks []endpoint.Block
 	for i := range outlines {
 		if errs[i] != nil {
-			return blocks, flaws, errs[i]
+			return blocks, errs[i]
 		}
 		load := chain.LoadOf(outlines[i].Head, found[i].payments, s.signers, s.shards.Of)
-		blocks = append(blocks, wire.Block{Ref: outlines[i].BlockRef, Parent: outlines[i].Parent, Receipts: found[i].receipts, Load: load})
-		flaws = append(flaws, found[i].flaw)
+		block := wire.Block{Ref: outlines[i].BlockRef, Parent: outlines[i].Parent, Receipts: found[i].receipts, Load: load}
+		blocks = append(blocks, endpoint.Block{Block: block, Sums: found[i].sums, LoggedFailure: found[i].loggedFailure})
 	}
-	return blocks, flaws, nil
+	return blocks, nil
 }
 
 // outlines returns as many of the blocks as came whole and form a chain. A reorg may fall between two.
-func (c *Client) outlines(ctx context.Context, e *endpoint, from uint64, count int) ([]outline, error) {
+func (c *Client) outlines(ctx context.Context, e *remote, from uint64, count int) ([]outline, error) {
 	outlines, whole := make([]outline, count), make([]bool, count)
 	err := c.exchange(ctx, e, batch{
 		size:  count,
@@ -181,7 +152,7 @@ func (c *Client) outlines(ctx context.Context, e *endpoint, from uint64, count i
 }
 
 // fetchFrom makes one call. bulky means that its reply may be very large.
-func fetchFrom[T any](ctx context.Context, c *Client, e *endpoint, bulky bool, write func(*request), read func(*decoder, *fastjson.Value) T) (T, error) {
+func fetchFrom[T any](ctx context.Context, c *Client, e *remote, bulky bool, write func(*request), read func(*decoder, *fastjson.Value) T) (T, error) {
 	var value, none T
 	err := c.exchange(ctx, e, batch{
 		size:  1,

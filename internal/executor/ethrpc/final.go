@@ -4,51 +4,32 @@ import (
 	"context"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // Finalized returns the newest block that is agreed to have the "finalized" tag, or to lie below one that
 // has. It does not wait for a slow endpoint, whose earlier report stands in.
 func (c *Client) Finalized(ctx context.Context) (order.BlockRef, error) {
-	q, state := c.newFanOut(agree.Finality, anyEndpoint), empty
-	q.judge = func(time.Time) progress { return state }
-	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
-		if err := c.askFinal(ctx, e); err != nil {
-			return nil, err
-		}
-		return func() { state = usable }, nil
-	}
-	err := q.await(ctx)
-	defer c.mu.Unlock()
-	if final, agreed := c.panel.Final(); agreed && state == usable {
-		return final, nil
-	}
-	return order.BlockRef{}, err
+	return hold(ctx, c, c.set.Final, whole(c.askFinal))
 }
 
-// askFinal enters in an endpoint's record its final block, and its blocks at the others' lower ones.
-func (c *Client) askFinal(ctx context.Context, e *endpoint) error {
+// askFinal notes an endpoint's final block, and its blocks at the others' lower ones.
+func (c *Client) askFinal(ctx context.Context, e *remote) (none struct{}, err error) {
 	final, err := fetchFrom(ctx, c, e, false, func(r *request) { r.method("eth_getBlockByNumber").text(`"finalized",false`) }, (*decoder).ref)
 	if err != nil {
-		return err
+		return none, err
 	}
-	c.mu.Lock()
-	e.record.Finalizes(final)
-	e.unfinal = e.last.Number - min(final.Number, e.last.Number)
-	unmatched := c.panel.Unmatched(&e.record)
-	c.mu.Unlock()
+	var unmatched []uint64
+	c.locked(func(now time.Time) { unmatched = c.set.Finalizes(e.Endpoint, final, now) })
 	for _, number := range unmatched {
 		if block, err := c.blockNumbered(ctx, e, number); err == nil {
-			c.mu.Lock()
-			e.record.HasBelowFinal(block)
-			c.mu.Unlock()
+			c.locked(func(time.Time) { e.HoldsFinal(block) })
 		}
 	}
-	return nil
+	return none, nil
 }
 
-func (c *Client) blockNumbered(ctx context.Context, e *endpoint, number uint64) (order.BlockRef, error) {
+func (c *Client) blockNumbered(ctx context.Context, e *remote, number uint64) (order.BlockRef, error) {
 	block, err := fetchFrom(ctx, c, e, false, func(r *request) { r.method("eth_getBlockByNumber").quantity(number).text(",false") }, (*decoder).ref)
 	if err == nil && block.Number != number {
 		err = errMalformed

@@ -3,9 +3,27 @@ package ethrpc
 import (
 	"math/big"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/valyala/fastjson"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 )
+
+// checkedHeader reads a head, and tests it against its hash.
+func (d *decoder) checkedHeader(block *fastjson.Value) endpoint.Header {
+	return endpoint.Header{Head: d.header(block), Hashes: endpoint.Test{Format: format(block), Passed: hashesRight(block)}}
+}
+
+// format identifies the fields that a header has, in whatever order.
+func format(block *fastjson.Value) (sum uint64) {
+	block.GetObject().Visit(func(name []byte, v *fastjson.Value) {
+		if !isNull(v) {
+			sum += xxhash.Sum64(name)
+		}
+	})
+	return sum
+}
 
 // hashesRight reports whether a header's fields give its hash, as they do on a chain whose headers are Ethereum's.
 // Every executor does this for every head of every endpoint, so it reads the fields where they are already parsed:

@@ -94,7 +94,7 @@ func (r *running) Blocks(ctx context.Context, from uint64, count int, signers ma
 }
 
 // holds evaluates a condition on endpoint i under the client's lock.
-func (r *running) holds(i int, condition func(*endpoint) bool) func() bool {
+func (r *running) holds(i int, condition func(*remote) bool) func() bool {
 	return func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -102,4 +102,4 @@ func (r *running) holds(i int, condition func(*endpoint) bool) func() bool {
 	}
 }
 
-func isPreferred(e *endpoint) bool { return e.preferred }
+func isPreferred(e *remote) bool { return e.preferred }

@@ -12,7 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -252,13 +252,13 @@ func TestASilentEndpointIsGivenUpOnButNotASlowOne(t *testing.T) {
 
 func TestRealNodesPassEveryCanary(t *testing.T) {
 	onRealNodes(t, func(t *testing.T, node realNode, c *running) {
-		_, err := c.query(t.Context(), c.endpoints[0], c.headAt(t, 1).BlockRef, nil, everyCanary)
+		_, err := c.query(t.Context(), c.remotes[0], c.headAt(t, 1).BlockRef, nil, everyCanary)
 		must.Do(t, err)
-		if !c.holds(0, func(e *endpoint) bool { return e.intact })() {
+		if !c.holds(0, func(e *remote) bool { return e.intact })() {
 			t.Error("its header does not give its hash")
 		}
-		c.askName(t.Context(), c.endpoints[0])
-		if got := c.holds(0, func(e *endpoint) bool { return e.minesOnDemand })(); got != (node.chainID == 31337) {
+		c.askName(t.Context(), c.remotes[0])
+		if got := c.holds(0, func(e *remote) bool { return e.minesOnDemand })(); got != (node.chainID == 31337) {
 			t.Errorf("it is taken for a development node: %t", got)
 		}
 	})
@@ -267,7 +267,7 @@ func TestRealNodesPassEveryCanary(t *testing.T) {
 func TestAWrongEndpointCanBeReplacedWhileTheClientRuns(t *testing.T) {
 	t.Parallel()
 	c, control := startEndpoints(t, 9001, 3)
-	urls := []string{c.endpoints[0].url, c.endpoints[1].url, c.endpoints[2].url}
+	urls := []string{c.remotes[0].url, c.remotes[1].url, c.remotes[2].url}
 	c.Reconfigure(profileOf(9001), urls[:2])
 	must.Do(t, control.SetEndpointFaults(t.Context(), 0, simchain.EndpointFaults{Lie: simchain.LieContracts}))
 	trader := &trader{T: t, running: c, control: control}

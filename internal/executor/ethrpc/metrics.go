@@ -15,12 +15,12 @@ type endpointMetrics struct {
 	requests      *prometheus.CounterVec
 	calls, hedges prometheus.Counter
 	seconds       prometheus.Histogram
-	up, preferred prometheus.Gauge
+	up, well      prometheus.Gauge
 	head          prometheus.Gauge
 }
 
 func (m *endpointMetrics) unregister(registry prometheus.Registerer) {
-	for _, metric := range []prometheus.Collector{m.requests, m.calls, m.hedges, m.seconds, m.up, m.preferred, m.head} {
+	for _, metric := range []prometheus.Collector{m.requests, m.calls, m.hedges, m.seconds, m.up, m.well, m.head} {
 		if registry != nil {
 			registry.Unregister(metric)
 		}
@@ -37,12 +37,12 @@ func newEndpointMetrics(registry prometheus.Registerer, chainID uint64, index in
 		return with.NewGauge(prometheus.GaugeOpts(counter(name, help)))
 	}
 	return endpointMetrics{
-		requests:  with.NewCounterVec(counter("requests_total", "Requests, by result."), []string{"result"}),
-		calls:     with.NewCounter(counter("calls_total", "JSON-RPC calls in those requests.")),
-		hedges:    with.NewCounter(counter("hedges_total", "Reads repeated here because another endpoint was slow.")),
-		up:        gauge("endpoint_up", "1 if the endpoint is reachable and serves the right chain."),
-		preferred: gauge("endpoint_well", "1 if the endpoint is up, prompt and not behind."),
-		head:      gauge("endpoint_head", "The block number that the endpoint last reported."),
+		requests: with.NewCounterVec(counter("requests_total", "Requests, by result."), []string{"result"}),
+		calls:    with.NewCounter(counter("calls_total", "JSON-RPC calls in those requests.")),
+		hedges:   with.NewCounter(counter("hedges_total", "Reads repeated here because another endpoint was slow.")),
+		up:       gauge("endpoint_up", "1 if the endpoint is reachable and serves the right chain."),
+		well:     gauge("endpoint_well", "1 if the endpoint is up, sound and not behind."),
+		head:     gauge("endpoint_head", "The block number that the endpoint last reported."),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "kestrel_rpc_request_seconds", Help: "How long answered requests took.", ConstLabels: labels,
 			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),

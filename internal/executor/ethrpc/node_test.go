@@ -20,7 +20,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/gethtest"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -166,7 +166,7 @@ func TestRealNodeReads(t *testing.T) {
 		if string(answers[0].Data) != "hello" || answers[1].Number.Uint64() != params.TxGas || answers[2].Number.Dec() != "1000000000000000000000" {
 			t.Errorf("wrong values: %v", answers[:3])
 		}
-		if c.endpoints[0].estimatesByNumber.Load() {
+		if c.remotes[0].estimatesByNumber.Load() {
 			t.Error("the node refused a block hash in eth_estimateGas")
 		}
 	})
@@ -231,7 +231,7 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 		if txs[0].Nonce != 1 || !txs[1].Call.Equal(order.Call{To: echo, Data: []byte{7}}) {
 			t.Errorf("transactions %+v", txs)
 		}
-		if byIndex, err := c.outsideTxsByIndex(ctx, c.endpoints[0], head.BlockRef, hashes); err != nil || compareOutsideTxs(txs, byIndex) != agree.Same {
+		if byIndex, err := c.outsideTxsByIndex(ctx, c.remotes[0], head.BlockRef, hashes); err != nil || compareOutsideTxs(txs, byIndex) != agree.Same {
 			t.Errorf("by index: %+v, %v", byIndex, err)
 		}
 		if _, err := c.OutsideTxs(ctx, head.BlockRef, []common.Hash{{1}}); err == nil {

@@ -2,13 +2,12 @@ package ethrpc
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
 
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -16,46 +15,19 @@ import (
 // OutsideTxs returns some of a block's transactions, in the order of hashes, once they are agreed. It reads
 // them from the block, since a node may index none by hash. It waits for a slow endpoint until ctx ends.
 func (c *Client) OutsideTxs(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
-	var votes []agree.Vote[[]wire.OutsideTx]
-	var result []wire.OutsideTx
-	var outcome agree.Outcome
-	q := c.newFanOut(agree.Blocks, func(e *endpoint) bool { return e.has(block) })
-	q.ask = func(ctx context.Context, e *endpoint) (func(), error) {
+	open := func(now time.Time) *endpoint.Ballot[[]wire.OutsideTx, []wire.OutsideTx] {
+		return c.set.OutsideTxs(block, now)
+	}
+	return hold(ctx, c, open, whole(func(ctx context.Context, e *remote) ([]wire.OutsideTx, error) {
 		outsideTxs, err := c.outsideTxsInBody(ctx, e, block, hashes)
 		if err != nil && responded(err) {
-			outsideTxs, err = c.outsideTxsByIndex(ctx, e, block, hashes)
+			return c.outsideTxsByIndex(ctx, e, block, hashes)
 		}
-		if err != nil {
-			return nil, err
-		}
-		return func() { votes = append(votes, agree.Vote[[]wire.OutsideTx]{By: &e.record, Value: outsideTxs}) }, nil
-	}
-	q.judge = func(now time.Time) progress {
-		switch result, outcome = agree.Count(c.panel, agree.Blocks, votes, compareOutsideTxs, now); outcome {
-		case agree.Agreed:
-			return settled
-		case agree.Unanswered:
-			return empty
-		default:
-			return short
-		}
-	}
-	err := q.await(ctx)
-	defer c.mu.Unlock()
-	if outcome != agree.Agreed {
-		return nil, err
-	}
-	return result, nil
+		return outsideTxs, err
+	}))
 }
 
-func compareOutsideTxs(a, b []wire.OutsideTx) agree.Relation {
-	if slices.EqualFunc(a, b, func(x, y wire.OutsideTx) bool { return x.Nonce == y.Nonce && x.Call.Equal(y.Call) }) {
-		return agree.Same
-	}
-	return agree.Contradictory
-}
-
-func (c *Client) outsideTxsInBody(ctx context.Context, e *endpoint, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
+func (c *Client) outsideTxsInBody(ctx context.Context, e *remote, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
 	return fetchFrom(ctx, c, e, true, func(r *request) { r.method("eth_getBlockByHash").hex(block.Hash[:]).text(",true") },
 		func(d *decoder, v *fastjson.Value) (outsideTxs []wire.OutsideTx) {
 			byHash := map[common.Hash]*fastjson.Value{}
@@ -70,7 +42,7 @@ func (c *Client) outsideTxsInBody(ctx context.Context, e *endpoint, block order.
 }
 
 // outsideTxsByIndex is for a block whose transactions do not fit one reply.
-func (c *Client) outsideTxsByIndex(ctx context.Context, e *endpoint, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
+func (c *Client) outsideTxsByIndex(ctx context.Context, e *remote, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
 	o, err := fetchFrom(ctx, c, e, true, func(r *request) { r.method("eth_getBlockByHash").hex(block.Hash[:]).text(",false") }, (*decoder).outline)
 	if err != nil {
 		return nil, err
@@ -110,7 +82,7 @@ func (d *decoder) transaction(v *fastjson.Value, hash common.Hash) transaction {
 
 // transaction takes one endpoint's word.
 func (c *Client) transaction(ctx context.Context, hash common.Hash) (transaction, error) {
-	return first(ctx, c, job{units: 1, suits: anyEndpoint}, func(ctx context.Context, e *endpoint) (transaction, error) {
+	return first(ctx, c, 0, func(ctx context.Context, e *remote) (transaction, error) {
 		return fetchFrom(ctx, c, e, false, func(r *request) { r.method("eth_getTransactionByHash").hex(hash[:]) },
 			func(d *decoder, v *fastjson.Value) transaction { return d.transaction(v, hash) })
 	})

@@ -92,7 +92,7 @@ func (s scanner) ownReceipts(ctx context.Context, o outline) (scan, error) {
 // endpoint that has the block is asked, and the parent's nonces do not narrow the slots.
 func (s scanner) usedNonces(ctx context.Context, o outline) (next []order.Slot, used map[common.Address]order.Nonce, err error) {
 	s.mu.Lock()
-	has := s.e.has(o.BlockRef)
+	has := s.e.Has(o.BlockRef)
 	s.mu.Unlock()
 	if !has {
 		return nil, nil, chain.ErrNotFound

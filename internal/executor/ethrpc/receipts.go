@@ -2,7 +2,6 @@ package ethrpc
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -31,23 +31,18 @@ const (
 	wholePatience = 3 * time.Second
 )
 
-// How an endpoint's receipts may contradict themselves.
-const (
-	gasUnaccounted = "its receipts do not add up to the gas that their block used"
-	loggedFailure  = "it gave a failed receipt that has its contract's logs"
-)
-
-// scan is a block's receipts from signers, what everyone paid, and the receipts' flaw, if they have one.
+// scan is a block's receipts from signers, what everyone paid, and whether the receipts contradict themselves.
 type scan struct {
-	receipts []wire.Receipt
-	payments []chain.Payment
-	flaw     string
+	receipts      []wire.Receipt
+	payments      []chain.Payment
+	sums          endpoint.Test
+	loggedFailure bool
 }
 
 func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, err error) {
 	if len(o.hashes) == 0 {
 		if o.GasUsed > 0 {
-			found.flaw = gasUnaccounted
+			found.sums.Format = o.sumFormat
 		}
 		return found, nil
 	}
@@ -80,7 +75,7 @@ type failingBlock struct {
 
 // cannotReadWhole reports whether to try a block's receipts by hash, after err. Anyone can fill a
 // block with logs, and no later one is followed until it is. Providers word their limits in many ways.
-func (e *endpoint) cannotReadWhole(o outline, err error) bool {
+func (e *remote) cannotReadWhole(o outline, err error) bool {
 	failing := e.failing.Load()
 	if failing == nil || failing.hash != o.Hash {
 		failing = &failingBlock{o.Hash, time.Now()}
@@ -130,7 +125,7 @@ func (s scanner) complete(ctx context.Context, partial *partialScan) (whole scan
 		return scan{}, err
 	}
 	for _, part := range partial.parts {
-		whole = scan{append(whole.receipts, part.receipts...), append(whole.payments, part.payments...), cmp.Or(whole.flaw, part.flaw)}
+		whole = scan{append(whole.receipts, part.receipts...), append(whole.payments, part.payments...), endpoint.Test{}, whole.loggedFailure || part.loggedFailure}
 	}
 	return whole, nil
 }
@@ -186,8 +181,8 @@ func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common
 			found.noteLogs(&found.receipts[len(found.receipts)-1], list[i])
 		}
 	}
-	if found.flaw == "" && gas != o.GasUsed {
-		found.flaw = gasUnaccounted
+	if o.sumFormat != 0 {
+		found.sums = endpoint.Test{Format: o.sumFormat, Passed: gas == o.GasUsed}
 	}
 	return found
 }
@@ -203,7 +198,7 @@ func (s *scan) noteLogs(r *wire.Receipt, v *fastjson.Value) {
 	if r.Reverted && slices.ContainsFunc(v.GetArray("logs"), func(log *fastjson.Value) bool {
 		return bytes.EqualFold(log.GetStringBytes("address"), v.GetStringBytes("to"))
 	}) {
-		s.flaw = loggedFailure
+		s.loggedFailure = true
 	}
 }
 
@@ -229,7 +224,9 @@ func (d *decoder) receipt(v *fastjson.Value, from common.Address, hash common.Ha
 // explainReverts replays reverted transactions, since receipts hold no reason. It uses the state
 // after their block: a call that passed its check was most likely undone by an earlier one in it.
 func (c *Client) explainReverts(ctx context.Context, blocks []wire.Block) {
-	ctx, cancel := context.WithTimeout(ctx, 3*c.hedgeDelay(job{}))
+	var patience time.Duration
+	c.locked(func(time.Time) { patience = 3 * c.set.Promptness() })
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	var replays sync.WaitGroup
 	defer replays.Wait()

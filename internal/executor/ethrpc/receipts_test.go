@@ -128,8 +128,8 @@ func TestRealNodeReceiptsAreTheSameByHash(t *testing.T) {
 		eventually(t, "the pool has them all", func() bool { return int(c.Send(t.Context(), testSigner, raws, false).Pending) == len(raws) })
 		node.mine()
 		c.headAt(t, 2)
-		o := must.Get(c.outlines(t.Context(), c.endpoints[0], 2, 1))[0]
-		s := scanner{Client: c.Client, e: c.endpoints[0], signers: ours}
+		o := must.Get(c.outlines(t.Context(), c.remotes[0], 2, 1))[0]
+		s := scanner{Client: c.Client, e: c.remotes[0], signers: ours}
 		whole := must.Get(s.receiptsOfBlock(t.Context(), o))
 		eventually(t, "the receipts by hash are the block's", func() bool {
 			byHash, _ := s.receiptsByHash(t.Context(), o) // geth refuses until it has indexed them.

@@ -5,10 +5,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
@@ -27,6 +29,7 @@ var (
 	errBatchLimit  = fmt.Errorf("batch %w", errTooLarge)
 	errReplyLimit  = fmt.Errorf("reply %w", errTooLarge)
 	errMalformed   = errors.New("malformed or incomplete reply")
+	errNoBlock     = errors.New("the endpoint lacks the block")
 	errWrongChain  = errors.New("serves another chain")
 )
 
@@ -68,19 +71,39 @@ func (r *refusal) says(phrases ...string) bool {
 	return slices.ContainsFunc(phrases, func(p string) bool { return strings.Contains(r.text, p) })
 }
 
-// limit returns the endpoint's limit that the refusal reports, if any.
+// limit returns the endpoint's limit that the refusal plainly reports, if any. Others are learnt from what they refuse.
 func (r *refusal) limit() error {
 	switch {
 	case r.reverted(): // A contract may give any reason, "rate limit" included.
 		return nil
-	case r.says("batch too large", "batch size", "batch limit", "too many rpc calls"):
-		return errBatchLimit
-	case r.says("response too large"):
+	case r.says("response too large", "response is too big"):
 		return errReplyLimit
-	case r.code == 429 || r.says("rate limit", "too many requests"):
+	case r.says("sender is over"): // That is one address's share, and not the endpoint's.
+		return nil
+	case r.code == http.StatusTooManyRequests || r.says("rate limit", "too many requests", "request limit"):
 		return errRateLimited
 	}
 	return nil
+}
+
+// wording is a refusal without its numbers, and until when it stands for a rate limit.
+type wording struct {
+	words string
+	until time.Time
+}
+
+func (r *refusal) words() string {
+	return strconv.Itoa(r.code) + strings.Map(func(c rune) rune {
+		if unicode.IsDigit(c) {
+			return -1
+		}
+		return c
+	}, r.text)
+}
+
+// lacksBlock reports whether a query was refused because the node does not know its block.
+func (r *refusal) lacksBlock() bool {
+	return !r.reverted() && r.code != codeNoMethod && !r.says("method") && r.says("not found", "unknown block", "not currently canonical", "not canonical", "blockoutofrange")
 }
 
 // reverted reports whether the EVM ran a call and it failed, for a cause that no node's limit can be.

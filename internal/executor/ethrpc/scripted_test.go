@@ -149,7 +149,7 @@ func startScripted(t testing.TB, scripts ...*script) *running {
 	profile.BlockTime = 100 * time.Millisecond
 	c := start(t, profile, urls...)
 	for i := range scripts {
-		eventually(t, "each endpoint is polled", c.holds(i, func(e *endpoint) bool { return e.polled }))
+		eventually(t, "each endpoint is polled", c.holds(i, func(e *remote) bool { return e.polled }))
 	}
 	c.headAt(t, 0)
 	return c
@@ -277,7 +277,7 @@ func TestOneHugeResultSparesItsBatch(t *testing.T) {
 		return true
 	}})
 	answers := c.Read(t.Context(), genesis, []chain.Query{{Kind: chain.Call}, {Kind: chain.Nonce}})
-	if answers[0].Status != chain.Unknown || answers[1].Status != chain.Answered || c.batchLimit(c.endpoints[0]) != 100 {
+	if answers[0].Status != chain.Unknown || answers[1].Status != chain.Answered || c.batchLimit(c.remotes[0]) != 100 {
 		t.Errorf("%+v", answers)
 	}
 }
@@ -413,7 +413,7 @@ func TestRetryOvertakesAHungSend(t *testing.T) {
 		c := startScripted(t, scripts...)
 		// With so long a round trip on record, a busy machine cannot make a poll look slow.
 		c.update(func(time.Time) {
-			for _, e := range c.endpoints {
+			for _, e := range c.remotes {
 				e.health = health{roundTrip: time.Minute}
 			}
 		})
@@ -438,7 +438,7 @@ func TestRetryOvertakesAHungSend(t *testing.T) {
 
 func TestOverloadIsNotDoubled(t *testing.T) {
 	c := New(profileOf(scriptedID), []string{"http://127.0.0.1", "http://127.0.0.1"}, slog.New(slog.DiscardHandler), nil, nil) // Never run.
-	for _, e := range c.endpoints {
+	for _, e := range c.remotes {
 		e.reachable, e.preferred = true, true
 	}
 	const jobs = 1000
@@ -488,7 +488,7 @@ func TestURLSecretsStayHidden(t *testing.T) {
 func FuzzReply(f *testing.F) {
 	f.Add(`[{"id":1,"result":"0x1"},{"id":2,"error":{"code":3,"message":"execution reverted","data":"0x08c379a0"}}]`)
 	f.Add(`[{"id":2,"result":` + blockJSON(1, `["0x00"]`) + `},{"id":1,"result":[` + receiptJSON(hashOf(1), hashOf(0), testSigner) + `]}]`)
-	e := &endpoint{transport: must.Get(newTransport("http://127.0.0.1"))}
+	e := &remote{transport: must.Get(newTransport("http://127.0.0.1"))}
 	f.Fuzz(func(t *testing.T, reply string) {
 		var s scratch
 		s.reply.WriteString(reply)

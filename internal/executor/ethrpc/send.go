@@ -1,84 +1,73 @@
 package ethrpc
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/valyala/fastjson"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-const (
-	// maxOvertaken is how many retries in a row move a signer off an endpoint that is otherwise well.
-	maxOvertaken = 3
-	// retryCost and retryBurst are the budget for repeated sends.
-	retryCost, retryBurst = 4, 32
-)
-
-// route is where a signer's transactions go. They keep to one endpoint, because a pool that gets
-// them out of order drops those behind a gap.
-type route struct {
-	home, last *endpoint
-	// overtaken counts the retries since home last answered a send.
-	overtaken int
-}
-
-// Send sends one signer's transactions in order, then reads its pending nonce from the same
-// endpoint. It moves to another endpoint if one fails, but waits for one that hangs: the caller
-// repeats a slow send with retry set, which goes elsewhere. After too many of those, a retry only reads
-// the nonce, which shows what is left to send.
+// Send sends one signer's transactions in order, then reads its pending nonce from the same endpoint. It moves
+// to another endpoint if one fails, but waits for one that hangs: the caller repeats a slow send with retry set,
+// which goes elsewhere. So does a nonce that an endpoint has been given before.
 func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte, retry bool) chain.Sent {
-	sent := chain.Sent{Classes: make([]chain.Class, len(raws))}
-	if !c.maySend(retry, len(raws)) {
-		raws = nil
-	}
-	var tried []*endpoint
-	for ctx.Err() == nil {
-		e := c.pickRoute(signer, retry, tried)
+	sent, nonces := chain.Sent{Classes: make([]chain.Class, len(raws))}, endpoint.SpanOf(raws)
+	for tried := []*endpoint.Endpoint{}; ctx.Err() == nil; {
+		var e *remote
+		c.locked(func(now time.Time) { e = c.remoteOf(c.set.Route(signer, nonces, retry, tried, now)) })
 		if e == nil {
 			break
 		}
-		tried = append(tried, e)
-		began := time.Now()
 		err := c.sendTo(ctx, e, signer, raws, &sent)
-		if responded(err) || time.Since(began) < c.hedgeDelay(job{}) {
-			c.record(ctx, e, err)
-		} else {
-			signal(e.nudges) // One send that hung says little of the endpoint. A poll decides.
-		}
-		if responded(err) {
-			c.delivered(signer, e, len(raws))
+		c.locked(func(now time.Time) { c.set.Sent(signer, e.Endpoint, nonces, resultOf(ctx, err), now) })
+		if tried = append(tried, e.Endpoint); responded(err) {
 			break
 		}
 	}
 	return sent
 }
 
-func (c *Client) maySend(retry bool, count int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	switch {
-	case count == 0:
-	case retry:
-		return c.retries.spend()
-	default:
-		c.retries.earn()
-	}
-	return true
+// Mined notes that a signer's nonces below next are in blocks, which shows whose sends get there.
+func (c *Client) Mined(signer common.Address, next order.Nonce) {
+	c.locked(func(now time.Time) { c.set.Mined(signer, next, now) })
 }
 
-func (c *Client) sendTo(ctx context.Context, e *endpoint, signer common.Address, raws [][]byte, sent *chain.Sent) error {
+func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, raws [][]byte, sent *chain.Sent) error {
 	if len(raws) > 0 {
 		failpoint.Reach(failpoint.InBroadcast)
 	}
 	sent.Pending, sent.HasPending = 0, false
-	return c.exchange(ctx, e, batch{
-		size: len(raws) + 1,
+	if p := c.profile(); p.Replacement || p.PendingNonce || len(raws) < 2 {
+		return c.exchange(ctx, e, sendBatch(signer, raws, sent, true))
+	}
+	// A sequencer may answer each send only once it is in a block, and run a batch's calls in turn. It
+	// holds a nonce that comes early for long enough that requests side by side need not keep their order.
+	var sends errgroup.Group
+	for i := range raws[1:] {
+		sends.Go(func() error { return c.exchange(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false)) })
+	}
+	last := chain.Sent{Classes: sent.Classes[len(raws)-1:]}
+	err := c.exchange(ctx, e, sendBatch(signer, raws[len(raws)-1:], &last, true))
+	sent.Pending, sent.HasPending = last.Pending, last.HasPending
+	return cmp.Or(sends.Wait(), err)
+}
+
+func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPending bool) batch {
+	size := len(raws)
+	if readPending {
+		size++
+	}
+	return batch{
+		size:  size,
+		sends: len(raws) > 0,
 		write: func(r *request, i int) {
 			if i < len(raws) {
 				r.method("eth_sendRawTransaction").hex(raws[i])
@@ -101,45 +90,5 @@ func (c *Client) sendTo(ctx context.Context, e *endpoint, signer common.Address,
 			}
 			return d.err
 		},
-	})
-}
-
-// pickRoute returns the endpoint for a signer's next send, or nil if none is left to try.
-func (c *Client) pickRoute(signer common.Address, retry bool, tried []*endpoint) *endpoint {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	r := c.routes[signer]
-	if r == nil {
-		r = new(route)
-		c.routes[signer] = r
-	}
-	untried := func(e *endpoint) bool { return !slices.Contains(tried, e) }
-	e := c.best(untried)
-	if e == nil {
-		return nil
-	}
-	if home := c.best(func(e *endpoint) bool { return e == r.home }); home == nil || !home.preferred && e.preferred {
-		r.home, r.overtaken = e, 0
-	} else if untried(home) {
-		e = home
-	}
-	if retry && len(tried) == 0 && r.last != nil {
-		signal(r.last.nudges)
-		if other := c.best(func(e *endpoint) bool { return e != r.last }); other != nil && (other.preferred || !r.last.preferred) {
-			e = other
-		}
-		if r.overtaken++; r.overtaken >= maxOvertaken {
-			r.home, r.overtaken = e, 0
-		}
-	}
-	r.last = e
-	return e
-}
-
-func (c *Client) delivered(signer common.Address, e *endpoint, count int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if r := c.routes[signer]; r.home == e && count > 0 {
-		r.overtaken = 0
 	}
 }

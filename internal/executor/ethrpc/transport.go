@@ -23,7 +23,7 @@ const (
 	// maxReply bounds a reply's bytes. The receipts of a block of 20,000 calls take about half of it.
 	maxReply = 64 << 20
 	// maxIdleConns bounds the connections to one endpoint that are kept between requests.
-	maxIdleConns = 256
+	maxIdleConns = 1024
 	dialTimeout  = 5 * time.Second
 	idleTimeout  = 90 * time.Second
 	// minSecret is the length from which a part of a URL's path or query may be a key.
@@ -35,6 +35,7 @@ const (
 type transport struct {
 	// httpURL is empty for a ws or wss URL, whose requests travel over WebSocket.
 	httpURL, socketURL string
+	host               string
 	header             http.Header
 	http               *http.Transport
 	sockets            chan *websocket.Conn
@@ -57,6 +58,7 @@ func newTransport(rawURL string) (*transport, error) {
 		header:  http.Header{"Content-Type": {"application/json"}, "User-Agent": {"kestrel"}},
 		sockets: make(chan *websocket.Conn, maxIdleConns),
 		redact:  redactor(u),
+		host:    strings.ToLower(u.Hostname()),
 		http: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
 			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
@@ -130,7 +132,7 @@ func (t *transport) carry(ctx context.Context, body []byte, reply *bytes.Buffer)
 		return err
 	case http.StatusRequestEntityTooLarge:
 		return errBatchLimit
-	case http.StatusTooManyRequests:
+	case http.StatusTooManyRequests, http.StatusPaymentRequired:
 		seconds, _ := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16) // Zero leaves it to our back-off.
 		return retryAfter(time.Duration(seconds) * time.Second)
 	}

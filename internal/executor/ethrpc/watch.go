@@ -1,217 +1,157 @@
 package ethrpc
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"github.com/gorilla/websocket"
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-const (
-	// minPollGap bounds the polls that nudges can cause.
-	minPollGap = 20 * time.Millisecond
-	// maxPollGap is how often an endpoint with a live subscription has its chain ID and speed checked.
-	maxPollGap = 5 * time.Second
-	// maxMissedHeads is how many new heads polls may find before the subscription counts as silent.
-	maxMissedHeads = 3
-	minResubscribe = 100 * time.Millisecond
-	maxResubscribe = 30 * time.Second
-)
+const minResubscribe, maxResubscribe = 100 * time.Millisecond, 30 * time.Second
 
-// feed is the state of an endpoint's newHeads subscription.
-type feed struct {
-	// unsubscribe is nil while there is no subscription.
-	unsubscribe func()
-	pushed      time.Time
-	// missed counts the new heads that polls have found since the last push.
-	missed   int
-	lastPoll time.Time
-}
-
-// keepPolling polls whenever the subscription cannot be relied on, and when nudged.
-func (c *Client) keepPolling(ctx context.Context, e *endpoint) {
-	for {
-		c.poll(ctx, e)
-		if !sleep(ctx, minPollGap, nil) {
-			return
-		}
-		for nudged := false; ; {
-			wait := time.Until(c.nextPoll(e, nudged))
-			if wait <= 0 {
-				break
-			}
-			select {
-			case <-ctx.Done():
-				return
-			case <-e.nudges:
-				nudged = true
-			case <-time.After(wait):
-			}
-		}
-	}
-}
-
-func (c *Client) nextPoll(e *endpoint, nudged bool) time.Time {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	gap := min(c.profile().BlockTime/5, time.Second)
-	switch {
-	case errors.Is(e.trouble, errWrongChain):
-		gap = time.Second
-	case nudged:
-		gap = 0
-	case !e.reachable:
-		gap = minPenalty / 2
-	case e.unsubscribe == nil || e.missed > 0:
-	case c.profile().EmptyBlocks:
-		overdue := e.pushed.Add(c.profile().BlockTime * 3 / 2)
-		gap = min(max(gap, overdue.Sub(e.lastPoll)), maxPollGap)
-	default:
-		gap = time.Second
-	}
-	if e.penalised && e.reachable {
-		gap = min(gap, max(minPenalty/2, e.penaltyEnd.Sub(e.lastPoll)))
-	}
-	return e.lastPoll.Add(max(gap, e.backoffEnd.Sub(e.lastPoll)))
-}
-
-// poll asks for the chain ID and the head. It alone decides whether an endpoint is reachable, and
-// whether a penalised one is preferred again.
-func (c *Client) poll(ctx context.Context, e *endpoint) {
-	c.mu.Lock()
-	prompt, timeout := 2*c.promptness(), agree.SilenceLimit
-	if e.reachable {
-		timeout = max(time.Second, 8*e.roundTrip)
-	}
-	c.mu.Unlock()
-
-	began := time.Now()
-	overdue := time.AfterFunc(prompt, func() {
-		c.update(func(now time.Time) {
-			if e.polled && e.answered.Before(began) {
-				e.penalise(now)
+// keepPolling asks for the head whenever that is due, and logs what that shows of the endpoint.
+func (c *Client) keepPolling(ctx context.Context, e *remote) {
+	var trouble error
+	for ctx.Err() == nil {
+		var poll endpoint.Poll
+		var wait time.Duration
+		c.locked(func(now time.Time) {
+			if wait = c.set.NextPoll(e.Endpoint).Sub(now); wait <= 0 {
+				poll = c.set.BeginPoll(e.Endpoint, now)
 			}
 		})
-	})
-	limited, cancel := context.WithTimeout(ctx, timeout)
-	head, intact, err := c.askHead(limited, e)
-	cancel()
-	wasPrompt := overdue.Stop()
-	if ctx.Err() != nil {
-		return
-	}
-
-	var before, after error
-	c.update(func(now time.Time) {
-		before = e.trouble
-		if err == nil {
-			c.pollAnswered(e, head, intact, began, now, wasPrompt)
-		} else {
-			e.pollFailed(err, began, now)
+		if wait > 0 {
+			sleep(ctx, wait, e.pollMoved)
+			continue
 		}
-		e.polled, e.lastPoll, after = true, now, e.trouble
-	})
-	switch {
-	case errors.Is(after, errWrongChain) && !errors.Is(before, errWrongChain):
-		e.log.Error("RPC endpoint will not be used", "error", after)
-	case after != nil && before == nil:
-		e.log.Warn("RPC endpoint is unreachable", "error", after)
-	case after == nil && before != nil:
-		e.log.Info("RPC endpoint is reachable")
+		before := trouble
+		switch trouble = c.poll(ctx, e, poll); {
+		case ctx.Err() != nil:
+		case errors.Is(trouble, errWrongChain) && !errors.Is(before, errWrongChain):
+			e.log.Error("RPC endpoint will not be used", "error", trouble)
+		case trouble != nil && before == nil:
+			e.log.Warn("RPC endpoint is unreachable", "error", trouble)
+		case trouble == nil && before != nil:
+			e.log.Info("RPC endpoint is reachable")
+		}
 	}
 }
 
-func (c *Client) pollAnswered(e *endpoint, head chain.Head, intact bool, began, now time.Time, wasPrompt bool) {
-	if !e.reachable {
-		signal(e.doubts)
-	}
-	e.reachable, e.trouble, e.answered = !e.stopped, nil, now
-	defer func() {
-		if c.heads.leftBehind(&e.view, now) {
-			e.record.Missed(agree.Heads, began, now)
-		} else {
-			c.panel.Answered(&e.record, now)
-		}
-	}()
-	e.roundTrip = smooth(e.roundTrip, now.Sub(began))
-	c.firstAnswer = cmp.Or(c.firstAnswer, now)
-	if wasPrompt {
-		e.pass(now)
-	} else if e.polled {
-		e.penalise(now)
-	}
-	if e.pushed.After(began) && head.Number <= e.last.Number {
-		return // The subscription's news is newer.
-	}
-	if e.intact = intact; c.heads.report(&e.view, head, now, failpoint.Wall()) && e.unsubscribe != nil {
-		if e.missed++; e.missed >= maxMissedHeads {
+// poll returns why the endpoint is unreachable, if it is.
+func (c *Client) poll(ctx context.Context, e *remote, poll endpoint.Poll) (trouble error) {
+	limited, cancel := context.WithTimeout(ctx, poll.Timeout)
+	defer cancel()
+	header, err := c.askHead(limited, e, poll.Identify)
+	c.update(func(now time.Time) {
+		if c.set.Polled(e.Endpoint, poll, header, resultOf(ctx, err), now, failpoint.Wall()) && e.unsubscribe != nil {
 			e.unsubscribe()
 		}
-	}
-}
-
-func (e *endpoint) pollFailed(err error, began, now time.Time) {
-	e.fail(err, now)
-	defer func(asked time.Time) {
-		if errors.Is(err, errRateLimited) {
-			e.record.Heard(agree.Heads, now)
-		} else if !e.reachable {
-			e.record.Missed(agree.Heads, asked, now)
+		if !e.Reachable() {
+			trouble = err
 		}
-	}(began)
-	// An endpoint that answers other requests is busy or rationed, not gone.
-	if errors.Is(err, errRateLimited) || errors.Is(err, errMalformed) || responded(err) {
-		began = began.Add(-maxBackoff)
-	}
-	if errors.Is(err, errWrongChain) || e.answered.Before(began) {
-		e.reachable, e.trouble = false, err
-	}
+	})
+	return trouble
 }
 
-func (c *Client) askHead(ctx context.Context, e *endpoint) (head chain.Head, intact bool, err error) {
-	var id uint64
+func (c *Client) askHead(ctx context.Context, e *remote, identify bool) (header endpoint.Header, err error) {
+	id, calls := c.profile().ID, 1
+	if identify {
+		calls++
+	}
 	err = c.exchange(ctx, e, batch{
-		size: 2,
+		size: calls,
+		sure: true,
 		write: func(r *request, i int) {
-			if i == 0 {
+			if i < calls-1 {
 				r.method("eth_chainId")
 			} else {
 				r.method("eth_getBlockByNumber").text(`"latest",false`)
 			}
 		},
 		read: decoding(func(d *decoder, i int, result *fastjson.Value) {
-			if i == 0 {
+			if i < calls-1 {
 				id = d.uint64(result)
 			} else {
-				head, intact = d.header(result), hashesRight(result)
+				header = d.checkedHeader(result)
 			}
 		}),
 	})
 	if err == nil && id != c.profile().ID {
 		err = fmt.Errorf("%w: its chain ID is %d, not %d", errWrongChain, id, c.profile().ID)
 	}
-	return head, intact, err
+	return header, err
 }
 
-func (c *Client) keepSubscribed(ctx context.Context, e *endpoint) {
-	for wait := minResubscribe; ; wait = min(2*wait, maxResubscribe) {
-		began := time.Now()
-		err := c.subscribe(ctx, e)
-		c.mu.Lock()
-		e.unsubscribe = nil
-		if e.pushed.After(began) || !e.reachable {
-			wait = min(wait, time.Second) // The long waits are for endpoints that have no WebSocket.
+// keepExamining tests an endpoint whenever that is due.
+func (c *Client) keepExamining(ctx context.Context, e *remote) {
+	for ctx.Err() == nil {
+		var exam *endpoint.Exam
+		wait := time.Hour
+		c.locked(func(now time.Time) {
+			if at, wanted := c.set.NextExam(e.Endpoint); wanted && now.Before(at) {
+				wait = at.Sub(now)
+			} else if wanted {
+				exam = c.set.BeginExam(e.Endpoint, now)
+			}
+		})
+		if exam == nil {
+			sleep(ctx, wait, e.examMoved)
+			continue
 		}
-		c.mu.Unlock()
-		signal(e.nudges)
+		found := c.examine(ctx, e, exam)
+		c.update(func(now time.Time) { c.set.Examined(e.Endpoint, exam, found, now) })
+	}
+}
+
+func (c *Client) examine(ctx context.Context, e *remote, exam *endpoint.Exam) (found endpoint.Findings) {
+	limited, cancel := context.WithTimeout(ctx, chain.SilenceLimit/2)
+	defer cancel()
+	var asks sync.WaitGroup
+	asks.Go(func() {
+		_, err := c.query(limited, e, exam.Head, nil, everyCanary)
+		found.Canaries = resultOf(ctx, err)
+	})
+	if exam.Name {
+		asks.Go(func() { found.Named, found.MinesOnDemand = c.askName(limited, e) })
+	}
+	blocks, errs := make([]order.BlockRef, len(exam.Numbers)), make([]error, len(exam.Numbers))
+	for i, number := range exam.Numbers {
+		asks.Go(func() { blocks[i], errs[i] = c.blockNumbered(limited, e, number) })
+	}
+	if asks.Wait(); !slices.ContainsFunc(errs, func(err error) bool { return !responded(err) }) {
+		found.Blocks = blocks
+	}
+	return found
+}
+
+// askName finds out whether the endpoint is a development node, which mines on demand whatever its chain ID.
+func (c *Client) askName(ctx context.Context, e *remote) (answered, minesOnDemand bool) {
+	name, err := fetchFrom(ctx, c, e, false, func(r *request) { r.method("web3_clientVersion") },
+		func(_ *decoder, v *fastjson.Value) string { return strings.ToLower(string(v.GetStringBytes())) })
+	return responded(err), strings.HasPrefix(name, "anvil") || strings.HasPrefix(name, "hardhat")
+}
+
+func (c *Client) keepSubscribed(ctx context.Context, e *remote) {
+	for wait := minResubscribe; ; wait = min(2*wait, maxResubscribe) {
+		err := c.subscribe(ctx, e)
+		c.locked(func(time.Time) {
+			if e.unsubscribe != nil || !e.Reachable() {
+				wait = min(wait, time.Second) // The long waits are for endpoints that have no WebSocket.
+			}
+			e.unsubscribe = nil
+			c.set.Subscribed(e.Endpoint, false)
+		})
 		e.log.Debug("no newHeads subscription, so polling", "error", err)
 		if !sleep(ctx, wait, nil) {
 			return
@@ -220,7 +160,7 @@ func (c *Client) keepSubscribed(ctx context.Context, e *endpoint) {
 }
 
 // subscribe reports an endpoint's new heads until the connection fails or is found silent.
-func (c *Client) subscribe(ctx context.Context, e *endpoint) error {
+func (c *Client) subscribe(ctx context.Context, e *remote) error {
 	conn, err := e.dial(ctx)
 	if err != nil {
 		return err
@@ -244,8 +184,10 @@ func (c *Client) subscribe(ctx context.Context, e *endpoint) error {
 		return err
 	}
 	handshake.Stop()
-	c.update(func(time.Time) { e.unsubscribe, e.missed = cancel, 0 })
-	signal(e.nudges) // A block may have come between the last poll and the subscription.
+	c.locked(func(time.Time) {
+		e.unsubscribe = cancel
+		c.set.Subscribed(e.Endpoint, true)
+	})
 
 	for {
 		message, err := e.receive(conn, &s)
@@ -253,20 +195,16 @@ func (c *Client) subscribe(ctx context.Context, e *endpoint) error {
 			return err
 		}
 		var d decoder
-		header := message.Get("params", "result")
-		head, intact := d.header(header), hashesRight(header)
+		header := d.checkedHeader(message.Get("params", "result"))
 		if d.err != nil {
 			return d.err
 		}
-		c.update(func(now time.Time) {
-			e.pushed, e.missed, e.intact = now, 0, intact
-			c.heads.report(&e.view, head, now, failpoint.Wall())
-		})
+		c.update(func(now time.Time) { c.set.Pushed(e.Endpoint, header, now, failpoint.Wall()) })
 	}
 }
 
 // ask makes one call on a socket that has no subscription yet.
-func (e *endpoint) ask(conn *websocket.Conn, s *scratch, call string) (*fastjson.Value, error) {
+func (e *remote) ask(conn *websocket.Conn, s *scratch, call string) (*fastjson.Value, error) {
 	if err := conn.WriteMessage(websocket.TextMessage, []byte(`{"jsonrpc":"2.0","id":1,"method":`+call+`}`)); err != nil {
 		return nil, e.hide(err)
 	}
@@ -280,7 +218,7 @@ func (e *endpoint) ask(conn *websocket.Conn, s *scratch, call string) (*fastjson
 	return reply.Get("result"), nil
 }
 
-func (e *endpoint) receive(conn *websocket.Conn, s *scratch) (*fastjson.Value, error) {
+func (e *remote) receive(conn *websocket.Conn, s *scratch) (*fastjson.Value, error) {
 	s.reply.Reset()
 	if err := e.readMessage(conn, &s.reply); err != nil {
 		return nil, err

@@ -1,4 +1,4 @@
-package agree
+package endpoint
 
 import (
 	"testing"

@@ -1,4 +1,4 @@
-package ethrpc
+package endpoint
 
 import (
 	"testing"

@@ -1,0 +1,84 @@
+package endpoint
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Ballot is a request to which each endpoint gives one value of type T, and whose result is of type R.
+type Ballot[T, R any] struct {
+	Request
+	votes []vote[T]
+	// decide returns what may be believed so far, if anything.
+	decide func(votes []vote[T], now time.Time) (R, bool, progress)
+}
+
+func newBallot[T, R any](s *Set, subject Subject, need need, now time.Time, decide func([]vote[T], time.Time) (R, bool, progress)) *Ballot[T, R] {
+	b := &Ballot[T, R]{decide: decide}
+	b.Request = s.newRequest(subject, need, func(now time.Time) progress {
+		_, _, so := decide(b.votes, now)
+		so.open = !slices.ContainsFunc(b.votes, func(v vote[T]) bool { return !v.by.wrong() })
+		return so
+	}, now)
+	return b
+}
+
+// Enter takes a try's value. End must follow.
+func (b *Ballot[T, R]) Enter(t *Try, value T) {
+	b.votes = append(b.votes, vote[T]{by: t.Endpoint, value: value})
+}
+
+// Result returns what may be believed, once the request is done or its time is up.
+func (b *Ballot[T, R]) Result(now time.Time) (R, bool) {
+	result, ok, _ := b.decide(b.votes, now)
+	return result, ok
+}
+
+// Any takes one endpoint's word about a block of a number, or with zero about none.
+func Any[T any](s *Set, number uint64, now time.Time) *Ballot[T, T] {
+	b := newBallot(s, Queries, needOne, now, func(votes []vote[T], _ time.Time) (value T, ok bool, _ progress) {
+		if len(votes) > 0 {
+			value = votes[0].value
+		}
+		return value, len(votes) > 0, progress{}
+	})
+	b.block.Number = number
+	return b
+}
+
+// Nonces finds each signer's extremes over the Sound endpoints. One endpoint can move them.
+func (s *Set) Nonces(now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
+	return newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Nonces], _ time.Time) (extremes []chain.Nonces, ok bool, _ progress) {
+		for _, v := range votes {
+			if v.by.wrong() {
+				continue
+			}
+			if !ok {
+				extremes, ok = slices.Clone(v.value), true
+			}
+			for i, own := range v.value {
+				extremes[i] = chain.Nonces{Lowest: min(extremes[i].Lowest, own.Lowest), Highest: max(extremes[i].Highest, own.Highest)}
+			}
+		}
+		return extremes, ok, progress{wanting: true}
+	})
+}
+
+// OutsideTxs finds the agreed contents of some of a block's transactions.
+func (s *Set) OutsideTxs(block order.BlockRef, now time.Time) *Ballot[[]wire.OutsideTx, []wire.OutsideTx] {
+	b := newBallot(s, Blocks, needAgreed, now, func(votes []vote[[]wire.OutsideTx], now time.Time) ([]wire.OutsideTx, bool, progress) {
+		txs, outcome := count(s.all, Blocks, votes, func(a, b []wire.OutsideTx) relation {
+			if slices.EqualFunc(a, b, func(x, y wire.OutsideTx) bool { return x.Nonce == y.Nonce && x.Call.Equal(y.Call) }) {
+				return same
+			}
+			return contradictory
+		}, now)
+		return txs, outcome.agreed(), progress{wanting: !outcome.agreed()}
+	})
+	b.block = block
+	return b
+}

@@ -1,0 +1,94 @@
+package endpoint
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Block is a block as one endpoint gave it.
+type Block struct {
+	wire.Block
+	// Sums is whether its receipts add up to the gas that it used.
+	Sums Test
+	// LoggedFailure means that a failed receipt has logs of its contract, which no chain allows.
+	LoggedFailure bool
+}
+
+// Counted are consecutive blocks, of which the first so many are Agreed. The others rest on one endpoint.
+type Counted struct {
+	Blocks []wire.Block
+	Agreed int
+}
+
+// Blocks reads consecutive blocks. Each endpoint gives as many as it can of those from one number to another.
+// If strict, only agreed ones are returned. Otherwise no slow endpoint is waited for.
+func (s *Set) Blocks(from, last uint64, strict bool, now time.Time) *Ballot[[]Block, Counted] {
+	// An endpoint that is behind may be left on an orphan, so only a caller that can wait consults it.
+	need, height := needNear, last
+	if strict {
+		need, height = needAgreed, from
+	}
+	b := newBallot(s, Blocks, need, now, func(lists []vote[[]Block], now time.Time) (Counted, bool, progress) {
+		switch c := s.countBlocks(lists, now); {
+		case c.Agreed > 0 && (strict || c.Agreed == len(c.Blocks)):
+			return Counted{c.Blocks[:c.Agreed], c.Agreed}, true, progress{}
+		case len(c.Blocks) > 0 && !strict:
+			return c, true, progress{wanting: true}
+		}
+		return Counted{}, false, progress{wanting: true, contested: len(lists) > 0}
+	})
+	b.block.Number = height
+	// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer.
+	b.keepsSilence = func(t *Try) bool {
+		if !t.records[Blocks].long() {
+			return strict
+		}
+		return t.result != Answered || slices.ContainsFunc(b.votes, func(list vote[[]Block]) bool {
+			return list.by == t.Endpoint && slices.ContainsFunc(list.value, func(b Block) bool { return len(b.Receipts) > 0 })
+		})
+	}
+	return b
+}
+
+func (s *Set) countBlocks(lists []vote[[]Block], now time.Time) (c Counted) {
+	for i := 0; ; i++ {
+		var votes []vote[*wire.Block]
+		for _, list := range lists {
+			if i < len(list.value) {
+				votes = append(votes, vote[*wire.Block]{by: list.by, value: &list.value[i].Block, flaw: list.by.flawOf(&list.value[i])})
+			}
+		}
+		block, outcome := count(s.all, Blocks, votes, compareBlocks, now)
+		if block == nil || i > 0 && block.Parent != c.Blocks[i-1].Ref.Hash {
+			return c
+		}
+		if c.Blocks = append(c.Blocks, *block); outcome.agreed() && c.Agreed == i {
+			c.Agreed++
+		}
+	}
+}
+
+func (e *Endpoint) flawOf(b *Block) string {
+	switch {
+	case b.LoggedFailure:
+		return "it gave a failed receipt that has its contract's logs"
+	case e.fails(b.Sums):
+		return "its receipts do not add up to the gas that their block used"
+	}
+	return ""
+}
+
+// compareBlocks leaves out fees, which clients report differently and on which no verdict rests.
+func compareBlocks(a, b *wire.Block) relation {
+	switch {
+	case a.Ref != b.Ref:
+		return apart
+	case a.Parent == b.Parent && slices.EqualFunc(a.Receipts, b.Receipts, func(x, y wire.Receipt) bool {
+		return x.Hash == y.Hash && x.Signer == y.Signer && x.Reverted == y.Reverted && x.GasUsed == y.GasUsed
+	}):
+		return same
+	}
+	return contradictory
+}

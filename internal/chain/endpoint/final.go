@@ -1,0 +1,83 @@
+package endpoint
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// rememberedFinals is how many final blocks are kept of an endpoint, so that a slower one's report finds its match.
+const rememberedFinals = 16
+
+// finals is what an endpoint holds final.
+type finals struct {
+	// held are such blocks, oldest report first, and final is the newest of them.
+	held  []order.BlockRef
+	final order.BlockRef
+	// finalHead is its head when it last reported final.
+	finalHead uint64
+	// stuckSince is zero unless another endpoint has had a higher final block ever since this one's last moved.
+	stuckSince time.Time
+}
+
+// Finalizes notes the endpoint's newest final block, which takes back any higher one. It returns the numbers of the
+// others' final blocks that it should be asked for: they lie below its own, so it holds them final too if they are on its chain.
+func (s *Set) Finalizes(e *Endpoint, block order.BlockRef, now time.Time) (numbers []uint64) {
+	outrun := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w.final.Number > block.Number })
+	if block.Number > e.final.Number || !outrun {
+		e.stuckSince = time.Time{}
+	} else if e.stuckSince.IsZero() {
+		e.stuckSince = now
+	}
+	e.final, e.finalHead = block, e.last.Number
+	e.held = slices.DeleteFunc(e.held, func(held order.BlockRef) bool { return held.Number > block.Number })
+	e.HoldsFinal(block)
+	for _, w := range s.all {
+		if len(w.held) > 0 && w.final.Number < block.Number && !slices.Contains(e.held, w.final) {
+			numbers = append(numbers, w.final.Number)
+		}
+	}
+	return numbers
+}
+
+// HoldsFinal notes a block that the endpoint has at or below its newest final one.
+func (f *finals) HoldsFinal(block order.BlockRef) {
+	f.held = slices.DeleteFunc(f.held, func(held order.BlockRef) bool { return held.Number == block.Number })
+	if f.held = append(f.held, block); len(f.held) > rememberedFinals {
+		f.held = slices.Delete(f.held, 0, 1)
+	}
+}
+
+// Final finds the highest block that two endpoints hold final, or one with no other expected. Each try calls
+// Finalizes and HoldsFinal. A slow endpoint is not waited for, and its earlier report stands in.
+func (s *Set) Final(now time.Time) *Ballot[struct{}, order.BlockRef] {
+	b := newBallot(s, Finality, needNear, now, func(votes []vote[struct{}], now time.Time) (order.BlockRef, bool, progress) {
+		final, agreed := s.final(now)
+		return final, agreed && len(votes) > 0, progress{wanting: true}
+	})
+	// An answer is not usable if it has stood still for longer than honest ones do.
+	b.keepsSilence = func(t *Try) bool {
+		stuck := !t.stuckSince.IsZero() && t.ended.Sub(t.stuckSince) >= s.profile.FinalityPatience()-chain.SilenceLimit
+		if stuck && t.result == Answered {
+			t.records[Finality].missed(t.began, t.ended)
+		}
+		return !stuck || t.result != Answered
+	}
+	return b
+}
+
+func (s *Set) final(now time.Time) (final order.BlockRef, agreed bool) {
+	for _, e := range s.all {
+		for _, block := range e.held {
+			seconded := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && !w.wrong() && slices.Contains(w.held, block) })
+			// Only the newest is known to be no leftover of a time when it was contradicted.
+			alone := block == e.final && e.State(Finality, now) < Silent && s.all.alone(e, Finality, now)
+			if !e.wrong() && (seconded || alone) && (!agreed || block.Number > final.Number) {
+				final, agreed = block, true
+			}
+		}
+	}
+	return final, agreed
+}

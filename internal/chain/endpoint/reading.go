@@ -1,0 +1,263 @@
+package endpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// Of the batches that simulate, and of those that read accounts, one is compared whole in each period.
+	simulationPeriod, accountPeriod = 2 * time.Second, 20 * time.Second
+	// triggerPatience is how long triggers wait for an endpoint to get their block.
+	triggerPatience = 500 * time.Millisecond
+)
+
+// NotAgreed is the Detail of an answer that is Unknown for want of a second endpoint's word.
+const NotAgreed = "no two RPC endpoints agree"
+
+// Purpose is what a Reading's answers are for.
+type Purpose uint8
+
+// The purposes.
+const (
+	// Watch reads triggers and accounts. If the second endpoint is far behind, triggers are read at its head.
+	Watch Purpose = iota
+	// Check reads what a signature rests on. If the second endpoint is behind, an answer comes with the
+	// Earlier one that both give at its head. One that is too slow for max_check_age is not waited for.
+	Check
+	// Confirm reads what cannot be undone. An answer is Unknown unless it is agreed.
+	Confirm
+)
+
+// Reading is a batch of queries about one block.
+type Reading struct {
+	// Parts run side by side. The first is at the block itself, and a second is at an earlier one.
+	Parts []*Part
+
+	purpose Purpose
+	queries []chain.Query
+	// compared indexes the queries that every endpoint is asked.
+	compared []int
+	// accounts means that the batch reads balances, and wary that even simulations need two endpoints.
+	accounts, wary bool
+}
+
+// Part is what is asked of one block.
+type Part struct {
+	Request
+	// Strict means that a revert may be final, so an estimate needs proof that the endpoint can estimate anything.
+	Strict bool
+
+	reading *Reading
+	// wanted and compared index the queries that are asked of one who leads, and of one who seconds.
+	wanted, compared []int
+	responses        []response
+}
+
+// response is an endpoint's answers, by query. Tested ones came with a canary.
+type response struct {
+	by      *Endpoint
+	answers []chain.Answer
+	tested  []bool
+}
+
+// Read plans a reading. Each answer will be from an endpoint that passed a canary in the same batch. Those
+// that decide an order's fate are compared, and so is a sample of the rest. maxAge is max_check_age, for a Check.
+func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, maxAge time.Duration, now time.Time) *Reading {
+	r := &Reading{purpose: purpose, queries: queries}
+	need, disputed := r.chooseCompared(s, now), s.all.inDispute(now)
+	if len(r.compared) > 0 {
+		r.queries = slices.Clone(queries) // Late replies are judged after the caller has gone on.
+	}
+	all := make([]int, len(queries))
+	for i := range all {
+		all[i] = i
+	}
+	// The rest of the time is for the signature and the journal.
+	s.checkLimit = cmp.Or(maxAge*3/4, s.checkLimit)
+	first := r.addPart(s, at, need, all, r.compared, maxAge*3/4, now)
+	if need == needOne || need == needAgreed || disputed {
+		return r
+	}
+	if block, behind := s.commonBlock(first, now); behind {
+		r.addPart(s, block, need, r.compared, r.compared, first.limit, now)
+		first.need, first.compared = needOne, nil
+		if purpose == Watch && need == needSound {
+			first.wanted = slices.DeleteFunc(all, func(i int) bool { return r.decides(i) })
+		}
+	}
+	return r
+}
+
+// chooseCompared returns who must be waited for.
+func (r *Reading) chooseCompared(s *Set, now time.Time) need {
+	if r.purpose != Confirm && len(s.all) < 2 {
+		return needOne
+	}
+	r.accounts = slices.ContainsFunc(r.queries, func(q chain.Query) bool { return q.Kind == chain.Balance })
+	r.wary = r.purpose == Check && s.profile.MinEndpoints > 1
+	clock, period := &s.simulationsSampled, simulationPeriod
+	if r.accounts {
+		clock, period = &s.accountsSampled, accountPeriod
+	}
+	sampled, whole, need := now.Sub(*clock) >= period, r.purpose == Confirm || s.all.inDispute(now), needOne
+	for i := range r.queries {
+		switch {
+		case r.decides(i):
+			need = needSound
+		case whole || r.queries[i].Kind == chain.Tip:
+			need = max(need, needNear)
+		case sampled:
+			*clock, need = now, max(need, needNear)
+		default:
+			continue
+		}
+		r.compared = append(r.compared, i)
+	}
+	if r.purpose == Confirm {
+		return needAgreed
+	}
+	return need
+}
+
+// decides reports whether a wrong answer could change an order's fate before anything confirms it. That
+// leaves out the reading of accounts, and the simulation of an order that would fail either way.
+func (r *Reading) decides(i int) bool {
+	switch q := &r.queries[i]; q.Kind {
+	case chain.Call:
+		return q.Decisive || !q.Simulates() || r.wary
+	case chain.Nonce:
+		return !r.accounts
+	case chain.Balance, chain.Tip:
+		return false
+	default:
+		return true
+	}
+}
+
+func (r *Reading) addPart(s *Set, at order.BlockRef, need need, wanted, compared []int, limit time.Duration, now time.Time) *Part {
+	p := &Part{reading: r, Strict: need == needAgreed, wanted: wanted, compared: compared}
+	p.Request = s.newRequest(Queries, need, p.progress, now)
+	p.block, p.units, p.whole, p.limit = at, len(wanted), p.Strict, limit
+	r.Parts = append(r.Parts, p)
+	return p
+}
+
+// commonBlock returns the newest block on which two endpoints can agree in good time, if a part's own is not that.
+func (s *Set) commonBlock(p *Part, now time.Time) (block order.BlockRef, behind bool) {
+	patience, ready := near, 0
+	if p.reading.purpose == Watch && p.need == needSound {
+		patience = triggerPatience
+	}
+	for _, e := range s.all {
+		switch {
+		case !e.reachable || !p.waitsFor(e, needSound, now):
+		case e.highest.Number >= p.block.Number || s.soonHas(e, p.block, patience, now) || s.mayHaveUnshown(e, p.block, now):
+			ready++
+		case !behind || e.highest.Number > block.Number:
+			block, behind = e.highest.BlockRef, true
+		}
+	}
+	return block, behind && ready < 2
+}
+
+// Block returns the block to ask about.
+func (p *Part) Block() order.BlockRef { return p.block }
+
+// Asks returns a try's queries, and their indexes for Enter. It is called as the try starts.
+func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int) {
+	if indexes = p.compared; t.Leads && !p.whole {
+		indexes = slices.DeleteFunc(slices.Clone(p.wanted), p.isAnswered)
+	}
+	queries = make([]*chain.Query, len(indexes))
+	for k, i := range indexes {
+		queries[k] = &p.reading.queries[i]
+	}
+	return queries, indexes
+}
+
+// isAnswered reports whether there is a tested answer to a query.
+func (p *Part) isAnswered(i int) bool {
+	return slices.ContainsFunc(p.responses, func(o response) bool { return o.tested[i] && o.answers[i].Status != chain.Unknown && !o.by.wrong() })
+}
+
+// Enter takes a try's answers. End must follow.
+func (p *Part) Enter(t *Try, indexes []int, answers []chain.Answer, now time.Time) {
+	at := slices.IndexFunc(p.responses, func(o response) bool { return o.by == t.Endpoint })
+	if size := len(p.reading.queries); at < 0 {
+		at, p.responses = len(p.responses), append(p.responses, response{t.Endpoint, make([]chain.Answer, size), make([]bool, size)})
+	}
+	o := p.responses[at]
+	for k, i := range indexes {
+		if o.answers[i].Status == chain.Unknown || t.Leads && answers[k].Status != chain.Unknown {
+			o.answers[i], o.tested[i] = answers[k], t.Leads
+		}
+		if p.reading.queries[i].Kind == chain.Tip && answers[k].Status == chain.Answered {
+			t.tip = suggestion{answers[k].Number, now}
+		}
+	}
+}
+
+func (p *Part) count(i int, now time.Time) (chain.Answer, outcome) {
+	var room [4]vote[*chain.Answer]
+	votes := room[:0]
+	for _, o := range p.responses {
+		votes = append(votes, vote[*chain.Answer]{by: o.by, value: &o.answers[i], untested: !o.tested[i]})
+	}
+	return countAnswers(p.set.all, &p.reading.queries[i], votes, now)
+}
+
+func (p *Part) progress(now time.Time) (so progress) {
+	so.open = slices.ContainsFunc(p.wanted, func(i int) bool { return !p.isAnswered(i) })
+	for _, i := range p.compared {
+		_, outcome := p.count(i, now)
+		so.wanting, so.contested = so.wanting || !outcome.agreed(), so.contested || outcome == doubtful
+	}
+	return so
+}
+
+// answer returns what may be believed of a query. owed means that an endpoint has not had its say.
+func (p *Part) answer(i int, owed bool, now time.Time) chain.Answer {
+	a, outcome := p.count(i, now)
+	switch kind := p.reading.queries[i].Kind; {
+	case kind == chain.Tip:
+		if tip, known := p.set.tip(now); known {
+			return chain.Answer{Status: chain.Answered, Number: tip}
+		}
+	case outcome == disputed, outcome == doubtful, outcome == tentative && (p.Strict || owed && p.reading.decides(i)):
+		return chain.Answer{Detail: NotAgreed}
+	case kind == chain.Estimate && a.Status == chain.Reverted && !p.Strict:
+		a.Agreed = false // Only Confirm shows that the endpoint can estimate anything.
+	}
+	return a
+}
+
+// Answers writes the answers, once every part is done or its time is up.
+func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
+	first := r.Parts[0]
+	owed := first.owed(now)
+	for _, i := range first.wanted {
+		answers[i] = first.answer(i, owed, now)
+	}
+	if len(r.Parts) == 1 {
+		return
+	}
+	second := r.Parts[1]
+	owed = second.owed(now)
+	for _, i := range second.wanted {
+		switch before := second.answer(i, owed, now); {
+		case !r.decides(i):
+		case r.purpose == Watch:
+			answers[i] = before
+		case r.queries[i].Kind == chain.Simulate && before.Status == chain.Unknown:
+			answers[i] = before
+		default:
+			takeWorse(&r.queries[i], &answers[i], &before)
+			answers[i].Earlier, answers[i].Alone = &before, before.Alone
+		}
+	}
+}

@@ -1,0 +1,393 @@
+package endpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// sampleGap is how often an endpoint is asked what nobody waits for, on each subject.
+	sampleGap = 250 * time.Millisecond
+	// An endpoint that lacks a block that it should have is asked again after retryGap, which doubles maxRetries times.
+	retryGap, maxRetries = 25 * time.Millisecond, 5
+)
+
+// need is which endpoints a request waits for, once it has one answer.
+type need uint8
+
+const (
+	// needOne asks only one at a time.
+	needOne need = iota
+	// needNear waits for the Sound ones that are about as quick as the quickest.
+	needNear
+	// needSound waits for the Sound ones.
+	needSound
+	// needAgreed waits for the Late ones too.
+	needAgreed
+)
+
+// Result is how a request to one endpoint ended.
+type Result uint8
+
+// The results.
+const (
+	// Answered means that the reply holds something of use.
+	Answered Result = iota
+	// Declined means that the endpoint replied with errors, which may be the question's fault.
+	Declined
+	// Lacks means that it does not know the block.
+	Lacks
+	// Limited means that its rate limit kept the question out.
+	Limited
+	// Failed means that no proper reply came.
+	Failed
+	// Abandoned means that the caller gave up, which says nothing of the endpoint.
+	Abandoned
+	// OtherChain means that it serves another chain. Only a poll finds that.
+	OtherChain
+)
+
+// progress is how far a request's replies go.
+type progress struct {
+	// open means that some answer is missing, which another endpoint should be asked for in full.
+	open bool
+	// wanting means that some answer lacks a second. It is useless without one if contested.
+	wanting, contested bool
+}
+
+// Request is one question on its way to the endpoints. The best endpoint leads, and the next whenever that
+// fails or is slow. Unless one answer is enough, the others are asked to second it.
+//
+// Its owner calls Step at the time that Step last gave, after each End, and after each Review. Tries that
+// are still out when it is done run to their End, since a late contradiction is worth knowing.
+type Request struct {
+	set     *Set
+	subject Subject
+	need    need
+	units   int
+	// block is one that an endpoint must have. If its hash is zero, only its height matters.
+	block order.BlockRef
+	// whole means that those who second are asked the same as those who lead.
+	whole bool
+	// limit, unless zero, is the longest usual time for which an endpoint is waited for.
+	limit time.Duration
+	tally func(now time.Time) progress
+	// keepsSilence says whether a try's end may change its endpoint's silence. Nil means yes.
+	keepsSilence func(*Try) bool
+
+	began time.Time
+	tries []*Try
+	// led is the first try that led and was answered.
+	led *Try
+	// starting and wake are the results of the Step that is running.
+	starting []*Try
+	wake     time.Time
+}
+
+// Try is a request to one endpoint.
+type Try struct {
+	*Endpoint
+	// Leads means that it asks for everything that is missing, with canaries.
+	Leads bool
+	// Hedges means that it repeats one that is slow.
+	Hedges bool
+
+	began, ended time.Time
+	running      bool
+	result       Result
+	// sample means that nobody waits for it, and early that the endpoint had not shown the block.
+	sample, early bool
+}
+
+func (s *Set) newRequest(subject Subject, need need, tally func(time.Time) progress, now time.Time) Request {
+	return Request{set: s, subject: subject, need: need, units: 1, whole: true, tally: tally, began: now}
+}
+
+// Step returns the tries to start, and whether the replies are as good as they will get in good time.
+func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) {
+	p := r.tally(now)
+	if !p.open && !p.wanting {
+		return nil, now, true
+	}
+	r.starting, r.wake = nil, now.Add(time.Second)
+	need := r.need
+	if p.contested {
+		need = needAgreed
+	}
+	r.noteOverdue(need, now)
+	if p.open {
+		r.lead(now)
+	}
+	if r.need > needOne {
+		r.second(need, now)
+	}
+	done = true
+	for _, e := range r.set.all {
+		if p.open && r.awaitsLead(e, now) || p.wanting && r.waitsFor(e, need, now) && r.mayYetAnswer(e, false, now) {
+			done = false
+			r.wakeAt(e.headDue, now)
+		}
+	}
+	return r.starting, r.wake, done
+}
+
+// Answered reports whether an endpoint that led has answered.
+func (r *Request) Answered() bool { return r.led != nil }
+
+// Seconding reports whether the request has an answer, and only waits for another that is on its way.
+func (r *Request) Seconding(now time.Time) bool {
+	return r.led != nil && r.need == needSound &&
+		slices.ContainsFunc(r.tries, func(t *Try) bool { return t.running && r.waitsFor(t.Endpoint, r.need, now) })
+}
+
+// Tried reports whether any endpoint has been asked.
+func (r *Request) Tried() bool { return len(r.tries) > 0 }
+
+func (r *Request) wakeAt(at, now time.Time) {
+	if at.After(now) {
+		r.wake = earlier(r.wake, at)
+	}
+}
+
+// due returns when a try becomes late. The first answer shows how much more work than usual the question is.
+func (r *Request) due(t *Try) time.Time {
+	work := max(r.led.ended.Sub(r.led.began)-r.led.usual(r.subject), 0)
+	return t.began.Add(t.usual(r.subject) + work + grace)
+}
+
+func (r *Request) noteOverdue(need need, now time.Time) {
+	for _, t := range r.tries {
+		if !t.running || r.led == nil {
+			continue
+		}
+		record := &t.records[r.subject]
+		if due := r.due(t); now.Before(due) {
+			r.wakeAt(due, now)
+			continue
+		}
+		if !record.late {
+			r.set.poll(t.Endpoint)
+		}
+		if record.late = true; need == needAgreed {
+			record.missed(t.began, now)
+		}
+	}
+}
+
+// lead starts a try that leads if none is running, or if the last is slow and a hedge can be afforded.
+func (r *Request) lead(now time.Time) {
+	var last *Try
+	for _, t := range r.tries {
+		if t.Leads && t.running && !t.sample {
+			last = t
+		}
+	}
+	rank := func(e *Endpoint) time.Duration { return e.pace(r.subject) + e.Budget.wait(now) }
+	e := r.set.all.best(func(e *Endpoint) bool { return r.mayAsk(e, true, now) }, func(a, b *Endpoint) int {
+		return cmp.Or(cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(rank(a), rank(b)))
+	})
+	if e == nil {
+		return
+	}
+	// Leaving a bad endpoint for a good one is not overload.
+	good := func(e *Endpoint) bool { return e.State(r.subject, now) == Sound && !e.overtaken }
+	if policy := &r.set.hedges[r.subject]; last != nil && (good(last.Endpoint) || !good(e)) {
+		delay := policy.Delay(r.units)
+		if slow := last.began.Add(delay); now.Before(slow) {
+			r.wakeAt(slow, now)
+			return
+		}
+		if !policy.Spend() {
+			r.wakeAt(now.Add(delay), now)
+			return
+		}
+	}
+	r.start(e, true, false, now)
+	r.starting[0].Hedges = last != nil
+	r.wakeAt(now.Add(r.set.hedges[r.subject].Delay(r.units)), now)
+}
+
+// second asks the endpoints that are waited for, and the others now and then, so that they can show themselves mended.
+func (r *Request) second(need need, now time.Time) {
+	for _, e := range r.set.all {
+		record := &e.records[r.subject]
+		switch {
+		case !r.mayAsk(e, false, now):
+		case r.waitsFor(e, need, now):
+			r.start(e, r.whole, false, now)
+		case r.subject == Blocks && e.State(Blocks, now) == Sound: // They are dear, and will be asked for again.
+		case !record.sampling && now.Sub(record.sampled) >= sampleGap:
+			record.sampling, record.sampled = true, now
+			r.start(e, r.whole, true, now)
+		}
+	}
+}
+
+func (r *Request) start(e *Endpoint, leads, sample bool, now time.Time) {
+	t := &Try{Endpoint: e, Leads: leads, began: now, running: true, sample: sample, early: !r.has(e)}
+	r.tries, r.starting = append(r.tries, t), append(r.starting, t)
+}
+
+func (r *Request) has(e *Endpoint) bool {
+	if r.block.Hash == (order.BlockRef{}).Hash {
+		return e.highest.Number >= r.block.Number
+	}
+	return e.Has(r.block)
+}
+
+// asked returns e's last try, of those that lead if leads is set, and how many such there are.
+func (r *Request) asked(e *Endpoint, leads bool) (last *Try, count int) {
+	for _, t := range r.tries {
+		if t.Endpoint == e && (t.Leads || !leads) {
+			last, count = t, count+1
+		}
+	}
+	return last, count
+}
+
+// mayAsk reports whether e may be sent a try now.
+func (r *Request) mayAsk(e *Endpoint, leads bool, now time.Time) bool {
+	last, count := r.asked(e, leads)
+	switch {
+	case !e.reachable || e.Budget.wait(now) > cmp.Or(r.limit, 2*maxQueue)/2:
+		return false
+	case last == nil:
+		return r.has(e) || !leads && r.subject == Queries && r.set.mayHaveUnshown(e, r.block, now)
+	case !r.mayRetry(last, count) || !r.has(e):
+		return false
+	}
+	again := last.ended.Add(retryGap << (count - 1))
+	r.wakeAt(again, now)
+	return !now.Before(again)
+}
+
+// mayRetry reports whether a try may have failed only because it came a moment too soon.
+func (r *Request) mayRetry(t *Try, count int) bool {
+	return !t.running && t.result == Lacks && count <= maxRetries && r.subject == Queries &&
+		(slices.Contains(t.shown, r.block) || t.highest.Number < r.block.Number)
+}
+
+// mayHaveUnshown reports whether e is so far away that it will have a block by the time that it is asked,
+// although its news of it is still on the way.
+func (s *Set) mayHaveUnshown(e *Endpoint, block order.BlockRef, now time.Time) bool {
+	trip := e.roundTrip()
+	return trip > near && e.lags.least() <= trip+near && !now.Before(e.timidUntil) &&
+		block.Number > e.highest.Number && block.Number <= e.highest.Number+s.blocksIn(2*trip)
+}
+
+// mayYetAnswer reports whether e has a try running, or may still be sent one.
+func (r *Request) mayYetAnswer(e *Endpoint, leads bool, now time.Time) bool {
+	last, count := r.asked(e, leads)
+	if last == nil {
+		r.wakeAt(now.Add(min(e.Budget.wait(now), near)), now)
+		return !e.contradicts(r.block) || r.has(e)
+	}
+	return last.running || r.mayRetry(last, count)
+}
+
+// awaitsLead reports whether what is missing is worth waiting on e for.
+func (r *Request) awaitsLead(e *Endpoint, now time.Time) bool {
+	last, _ := r.asked(e, true)
+	switch {
+	case e.wrong():
+		return false
+	case r.led != nil:
+		return last != nil && r.waitsFor(e, max(r.need, needSound), now) && r.mayYetAnswer(e, true, now)
+	case last != nil:
+		return r.mayYetAnswer(e, true, now)
+	}
+	r.wakeAt(r.began.Add(grace), now)
+	return e.State(r.subject, now) == Sound && now.Sub(r.began) < grace && r.mayYetAnswer(e, true, now)
+}
+
+// waitsFor reports whether e's answer is worth waiting for, once there is another.
+func (r *Request) waitsFor(e *Endpoint, need need, now time.Time) bool {
+	switch state := e.State(r.subject, now); {
+	case need == needAgreed:
+		return state < Silent
+	case need == needOne || state != Sound:
+		return false
+	case need == needSound:
+		return !e.tooSlow(r.limit) && e.Budget.wait(now) <= cmp.Or(r.limit, 2*maxQueue)/2
+	}
+	return e.reachable && (r.has(e) || r.set.soonHas(e, r.block, near, now)) && !slices.ContainsFunc(r.set.all, func(quick *Endpoint) bool {
+		return quick.reachable && quick.State(r.subject, now) == Sound &&
+			(e.roundTrip() > quick.roundTrip()+near || e.pace(r.subject) > quick.pace(r.subject)+grace)
+	})
+}
+
+func (e *Endpoint) tooSlow(limit time.Duration) bool {
+	return limit != 0 && max(e.pace(Queries), e.roundTrip()) > limit
+}
+
+// soonHas reports whether e, which lacks a block, may be expected to show it within a time.
+func (s *Set) soonHas(e *Endpoint, block order.BlockRef, within time.Duration, now time.Time) bool {
+	return e.lags.high() <= within && block.Number <= e.highest.Number+s.blocksIn(within) && now.Sub(e.behindSince) <= within
+}
+
+// owed reports whether an endpoint that is waited for has not had its say.
+func (r *Request) owed(now time.Time) bool {
+	return slices.ContainsFunc(r.set.all, func(e *Endpoint) bool {
+		return r.waitsFor(e, r.need, now) && !slices.ContainsFunc(r.tries, func(t *Try) bool {
+			return t.Endpoint == e && !t.running && t.result <= Declined
+		})
+	})
+}
+
+// End takes the end of a try, once its reply has been entered.
+func (r *Request) End(t *Try, result Result, now time.Time) {
+	s, e, record := r.set, t.Endpoint, &t.records[r.subject]
+	t.running, t.result, t.ended = false, result, now
+	if record.sampling = record.sampling && !t.sample; result <= Lacks {
+		e.answered, e.overtaken = now, false
+	}
+	counts := r.keepsSilence == nil || r.keepsSilence(t)
+	switch {
+	case result == Answered:
+		r.learn(t)
+		if record.late = r.led != nil && now.After(r.due(t)); counts {
+			record.heard(now)
+		}
+	case result == Abandoned:
+		s.poll(e)
+	case result == Lacks && t.early:
+		e.timidUntil = now.Add(disputeLasts)
+	case result <= Lacks && r.subject == Queries:
+		if result == Lacks && e.subscribed && e.highest.BlockRef == r.block {
+			e.hintsUntil = now.Add(maxPollGap)
+		}
+		s.examine(e) // A test at its own head will show whose fault it is.
+	default:
+		if record.late = true; counts {
+			record.missed(t.began, now)
+		}
+		if result == Failed {
+			s.poll(e)
+		}
+	}
+	r.tally(now) // It may contradict an answer that has been used.
+}
+
+// learn takes a try that was answered.
+func (r *Request) learn(t *Try) {
+	t.records[r.subject].times.add(t.began, t.ended)
+	if !t.Leads || r.led != nil || t.wrong() {
+		return
+	}
+	r.led = t
+	r.set.hedges[r.subject].Took(t.ended.Sub(t.began), r.units)
+	for _, slower := range r.tries {
+		if slower.running && slower.Leads && slower.began.Before(t.began) {
+			slower.overtaken = true
+			r.set.poll(slower.Endpoint)
+		}
+	}
+}
+
+// Unsettled reports whether an End has left something for Review to act on.
+func (s *Set) Unsettled(now time.Time) bool {
+	return slices.ContainsFunc(s.all, func(e *Endpoint) bool { return e.exam == examRests && s.doubted(e, now) })
+}

@@ -1,0 +1,129 @@
+package endpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// maxOvertaken is how many retries in a row move a signer off an endpoint that is otherwise well.
+	maxOvertaken = 3
+	// An endpoint that has lost maxLost sends in a row is avoided, and shown, for lossLasts.
+	maxLost, lossLasts = 2, 30 * time.Second
+)
+
+// sends is what has become of the transactions that an endpoint was sent.
+type sends struct {
+	// lost counts those in a row that were mined only after they had gone to another, the last at lostAt.
+	lost   int
+	lostAt time.Time
+}
+
+func (s *sends) losesSends(now time.Time) bool {
+	return s.lost >= maxLost && now.Sub(s.lostAt) < lossLasts
+}
+
+// route is where a signer's transactions go. They keep to one endpoint, because a pool that gets them out of
+// order drops those behind a gap. A reply proves nothing: an endpoint keeps them only while they need no repeating.
+type route struct {
+	home, last *Endpoint
+	// given are the nonces that home has replied about. Those below mined are in a block.
+	given Span
+	mined order.Nonce
+	// left is the former home, if the nonce leftAt had to be repeated and is not yet mined.
+	left   *Endpoint
+	leftAt order.Nonce
+	// overtaken counts the retries since home last answered a send.
+	overtaken int
+}
+
+// Span is the nonces from From up to, but not including, To.
+type Span struct{ From, To order.Nonce }
+
+func (s Span) empty() bool { return s.To <= s.From }
+
+// Route returns the endpoint for a signer's next send, or nil if none is left to try. retry means that
+// the last send hangs or met a limit of its node. tried are those that have just failed at this one.
+func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*Endpoint, now time.Time) *Endpoint {
+	r := s.routes[signer]
+	if r == nil {
+		r = new(route)
+		s.routes[signer] = r
+	}
+	bad := func(e *Endpoint) bool { return !s.Well(e, now) || e.losesSends(now) }
+	untried := func(e *Endpoint) bool { return !slices.Contains(tried, e) }
+	bestBut := func(bar *Endpoint) *Endpoint {
+		return s.all.best(func(e *Endpoint) bool { return e != bar && untried(e) }, func(a, b *Endpoint) int {
+			return cmp.Or(falseFirst(bad(a), bad(b)), cmp.Compare(a.lost, b.lost), cmp.Compare(a.roundTrip(), b.roundTrip()))
+		})
+	}
+	e, other := bestBut(nil), bestBut(r.home)
+	switch {
+	case e == nil:
+		return nil
+	case !slices.Contains(s.all, r.home) || !r.home.counts(),
+		!bad(e) && (bad(r.home) || e.lost <= r.home.lost && r.home.roundTrip() > 3*e.roundTrip()+near && r.left == nil):
+		*r = route{home: e, last: r.last, mined: r.mined}
+	case other != nil && !nonces.empty() && nonces.From >= max(r.given.From, r.mined) && nonces.From < r.given.To:
+		*r = route{home: other, last: r.last, mined: r.mined, left: r.home, leftAt: nonces.From}
+	}
+	if untried(r.home) {
+		e = r.home
+	}
+	if retry && len(tried) == 0 && r.last != nil {
+		if other := bestBut(r.last); other != nil && (!bad(other) || bad(r.last)) {
+			e = other
+		}
+		if r.overtaken++; r.overtaken >= maxOvertaken && e != r.home {
+			*r = route{home: e, mined: r.mined}
+		}
+	}
+	r.last = e
+	return e
+}
+
+// Sent takes the end of a send.
+func (s *Set) Sent(signer common.Address, e *Endpoint, nonces Span, result Result, now time.Time) {
+	if result > Lacks {
+		s.poll(e) // One send says little of the endpoint. A poll decides.
+		return
+	}
+	e.answered = now
+	switch r := s.routes[signer]; {
+	case r.home != e || nonces.empty():
+	case r.given.empty():
+		r.given, r.overtaken = nonces, 0
+	default:
+		r.given, r.overtaken = Span{min(r.given.From, nonces.From), max(r.given.To, nonces.To)}, 0
+	}
+}
+
+// Mined notes that a signer's nonces below next are in blocks.
+func (s *Set) Mined(signer common.Address, next order.Nonce, now time.Time) {
+	r := s.routes[signer]
+	if r == nil {
+		return
+	}
+	if next > max(r.mined, r.given.From) && !r.given.empty() {
+		r.home.sends = sends{}
+	}
+	if r.left != nil && next > r.leftAt {
+		r.left.sends, r.left = sends{r.left.lost + 1, now}, nil
+	}
+	r.mined = next
+}
+
+// SpanOf returns the nonces of signed transactions that are in order. It is empty if they cannot be read.
+func SpanOf(raws [][]byte) Span {
+	var first, last types.Transaction
+	if len(raws) == 0 || first.UnmarshalBinary(raws[0]) != nil || last.UnmarshalBinary(raws[len(raws)-1]) != nil {
+		return Span{}
+	}
+	return Span{order.Nonce(first.Nonce()), order.Nonce(last.Nonce() + 1)}
+}

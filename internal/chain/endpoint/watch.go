@@ -1,0 +1,271 @@
+package endpoint
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// Polls are at least minPollGap apart, and at most maxPollGap. One that failed is repeated after failedPollGap.
+	minPollGap, failedPollGap, maxPollGap = 20 * time.Millisecond, 125 * time.Millisecond, time.Minute
+	// maxMissedHeads is how many new heads polls may find before the subscription counts as silent.
+	maxMissedHeads = 3
+	// examGap is the least time between tests of an endpoint.
+	examGap = 250 * time.Millisecond
+	// minClaimPatience outlasts a load balancer whose nodes are a little behind the one that announces heads.
+	minClaimPatience = 2 * time.Second
+)
+
+// watch is how an endpoint is polled and tested.
+type watch struct {
+	// reachable means that it answers, and serves the right chain. polled is set once the first poll has ended.
+	reachable, polled bool
+	// The last poll began at lastPoll. Another is wanted soon if nudged.
+	lastPoll                               time.Time
+	polling, pollFailed, elsewhere, nudged bool
+	// answered is when it last answered anything, and identified when it last gave its chain ID.
+	answered, identified time.Time
+
+	subscribed bool
+	pushed     time.Time
+	// missed counts the new heads that polls have found since the last push.
+	missed int
+	// Until hintsUntil a push only causes a poll, because requests reach a node that is behind the one that pushes.
+	hintsUntil time.Time
+	// Until timidUntil it is not asked about a block before it has shown it.
+	timidUntil time.Time
+
+	exam     examState
+	examined time.Time
+	// named is set once it has been asked for its software's name.
+	named bool
+	// claim is a block number that it alone has reported, and has failed to serve since deniedSince.
+	claim       uint64
+	deniedSince time.Time
+}
+
+type examState uint8
+
+const (
+	examRests examState = iota
+	examWanted
+	examRuns
+)
+
+// Reachable reports whether the endpoint answers, and serves the right chain.
+func (w *watch) Reachable() bool { return w.reachable }
+
+func (e *Endpoint) counts() bool { return e.reachable && !e.wrong() }
+
+func (s *Set) poll(e *Endpoint) {
+	if !e.nudged {
+		e.nudged = true
+		s.wake(e)
+	}
+}
+
+func (s *Set) examine(e *Endpoint) {
+	if e.exam != examWanted {
+		e.exam = examWanted
+		s.wake(e)
+	}
+}
+
+// NextPoll returns when e should next be asked for its head. While its subscription brings blocks, that is seldom.
+func (s *Set) NextPoll(e *Endpoint) time.Time {
+	gap, quiet := min(s.profile.BlockTime/5, time.Second), s.profile.BlockTime*3/2
+	if e.subscribed && e.missed == 0 && !s.profile.EmptyBlocks {
+		gap, quiet = time.Second, time.Second
+	}
+	next := e.lastPoll.Add(gap)
+	switch {
+	case e.elsewhere:
+		return e.lastPoll.Add(time.Second)
+	case e.nudged:
+		next = e.lastPoll
+	case e.pollFailed:
+		next = e.lastPoll.Add(failedPollGap)
+	case e.subscribed && e.missed == 0:
+		next = earlier(later(next, e.pushed.Add(quiet)), e.lastPoll.Add(maxPollGap))
+		if e.lastPoll.Before(e.behindSince) && e.pushed.Before(e.behindSince) {
+			next = earlier(next, e.behindSince.Add(e.lags.high()+near))
+		}
+	case e.lastPoll.Before(e.behindSince):
+		next = e.lastPoll
+	}
+	return later(later(next, e.lastPoll.Add(minPollGap)), e.Budget.heldUntil)
+}
+
+// Poll is one request for an endpoint's head.
+type Poll struct {
+	Timeout time.Duration
+	// Identify means that it must ask for the chain ID too.
+	Identify bool
+}
+
+// BeginPoll must be followed by Polled.
+func (s *Set) BeginPoll(e *Endpoint, now time.Time) Poll {
+	e.lastPoll, e.polling, e.nudged = now, true, false
+	s.noteLag(e, now)
+	if !e.reachable {
+		return Poll{chain.SilenceLimit, true}
+	}
+	return Poll{max(time.Second, 8*e.usual(Heads)), e.pollFailed || now.Sub(e.identified) > chain.SilenceLimit}
+}
+
+// Polled takes the end of a poll, which alone decides whether an endpoint is reachable. It reports whether
+// the subscription has gone silent, and should be made again.
+func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, wall time.Time) (resubscribe bool) {
+	defer s.Review(now)
+	e.polled, e.polling, e.pollFailed, e.elsewhere = true, false, result != Answered, result == OtherChain
+	if e.pollFailed {
+		// An endpoint that answers other requests is busy or rationed, not gone.
+		busy := e.answered.After(e.lastPoll) || result != Failed && now.Sub(e.answered) < chain.SilenceLimit
+		e.reachable = e.reachable && busy && !e.elsewhere
+		return false
+	}
+	if !e.reachable {
+		s.examine(e)
+	}
+	if !e.records[Heads].times.none() && (now.Sub(e.lastPoll)-e.roundTrip()).Abs() > near {
+		s.poll(e) // A second will show whether it has changed for good.
+	}
+	e.records[Heads].times.add(e.lastPoll, now)
+	e.reachable, e.answered, e.overtaken = true, now, false
+	if poll.Identify {
+		e.identified = now
+	}
+	if s.firstAnswer.IsZero() {
+		s.firstAnswer = now
+	}
+	hinted := now.Before(e.hintsUntil)
+	if !hinted && e.pushed.After(e.lastPoll) && header.Number <= e.last.Number {
+		return false // The subscription's news is newer.
+	}
+	if s.report(e, header, now, wall) && e.subscribed && !hinted {
+		e.missed++
+	}
+	return e.missed >= maxMissedHeads
+}
+
+// Subscribed notes that e's subscription to new heads has begun or ended.
+func (s *Set) Subscribed(e *Endpoint, subscribed bool) {
+	if e.subscribed != subscribed {
+		e.subscribed, e.missed = subscribed, 0
+		s.poll(e) // A block may have come in between.
+	}
+}
+
+// Pushed takes a head from e's subscription.
+func (s *Set) Pushed(e *Endpoint, header Header, now, wall time.Time) {
+	if e.pushed, e.missed = now, 0; now.Before(e.hintsUntil) {
+		e.missed = 1
+		s.poll(e)
+		return
+	}
+	s.report(e, header, now, wall)
+	s.Review(now)
+}
+
+// Exam is a test of an endpoint at its own head. That finds the evidence in a dispute, shows whether
+// an endpoint that fails reads is silent or only lacks their block, and lets a wrong one mend.
+type Exam struct {
+	// Head is the block at which it is to be asked every canary.
+	Head order.BlockRef
+	// Numbers are blocks to ask it for: other endpoints' lower heads, and last of all its own if it leads them.
+	Numbers []uint64
+	// Name means that it is to be asked for its software's name.
+	Name bool
+
+	began time.Time
+	lower []order.BlockRef
+}
+
+// Findings are what an Exam found.
+type Findings struct {
+	Canaries Result
+	// Blocks has one for each of the exam's Numbers, zero where it denied having one. It is short if a request failed.
+	Blocks []order.BlockRef
+	// Named means that it was asked its name, and MinesOnDemand that it is a development node.
+	Named, MinesOnDemand bool
+}
+
+// doubted reports whether anything speaks against an endpoint.
+func (s *Set) doubted(e *Endpoint, now time.Time) bool {
+	q := &e.records[Queries]
+	leadsFar := s.unproved(e, s.blocksIn(time.Second)) || s.unproved(e, unprovedLead/4)
+	return e.wrong() || e.disputing(now) || q.late || q.owing || leadsFar || len(e.disowned) > 0 || !e.deniedSince.IsZero()
+}
+
+// NextExam returns when e should next be tested, and false while there is no reason to.
+func (s *Set) NextExam(e *Endpoint) (time.Time, bool) {
+	return later(e.examined.Add(examGap), e.Budget.heldUntil), e.exam == examWanted && e.reachable
+}
+
+// BeginExam must be followed by Examined.
+func (s *Set) BeginExam(e *Endpoint, now time.Time) *Exam {
+	e.exam = examRuns
+	x := &Exam{Head: e.last.BlockRef, Name: !e.named && !s.profile.EmptyBlocks && s.profile.Idling != chain.Idles, began: now}
+	rival, found := s.highestBut(e)
+	if e.deniedSince.IsZero() || e.claim > e.highest.Number || e.claim <= rival {
+		e.claim, e.deniedSince = e.highest.Number, time.Time{}
+	}
+	if !found || e.claim <= rival {
+		return x
+	}
+	// If it is far ahead on a fork, nothing else shows that: the others would only look behind.
+	for _, w := range s.all {
+		if w.counts() && w.last.Number < e.last.Number && s.mayBeCurrent(w, now) {
+			x.lower, x.Numbers = append(x.lower, w.last.BlockRef), append(x.Numbers, w.last.Number)
+		}
+	}
+	x.Numbers = append(x.Numbers, e.claim)
+	return x
+}
+
+// Examined takes the end of an exam.
+func (s *Set) Examined(e *Endpoint, x *Exam, found Findings, now time.Time) {
+	defer s.Review(now)
+	if e.examined = now; e.exam == examRuns {
+		e.exam = examRests
+	}
+	if found.Named {
+		e.named, e.minesOnDemand = true, found.MinesOnDemand
+	}
+	q := &e.records[Queries]
+	if found.Canaries == Answered {
+		q.times.add(x.began, now)
+		q.late, e.answered = false, now
+		q.heard(now)
+	} else {
+		q.late = true
+		q.missed(x.began, now)
+		s.poll(e)
+	}
+	served := len(found.Blocks) == len(x.Numbers) && s.noteAncestry(e, x, found.Blocks, now)
+	if served && found.Canaries == Answered && !now.Before(e.probationEnd) {
+		e.evidence = ""
+	}
+}
+
+// noteAncestry reports whether e has served the block that it claims, and refutes it if it keeps denying that.
+func (s *Set) noteAncestry(e *Endpoint, x *Exam, blocks []order.BlockRef, now time.Time) (served bool) {
+	e.disowned = nil
+	for i, theirs := range x.lower {
+		if blocks[i] != (order.BlockRef{}) && blocks[i] != theirs {
+			e.disowned = append(e.disowned, theirs)
+		}
+	}
+	switch {
+	case len(blocks) == 0:
+	case blocks[len(blocks)-1] != order.BlockRef{}:
+		e.served, e.deniedSince = e.claim, time.Time{}
+	case e.deniedSince.IsZero():
+		e.deniedSince = now
+	case now.Sub(e.deniedSince) >= max(minClaimPatience, 2*s.profile.BlockTime):
+		e.Refute("it reports a head that it does not have", now)
+	}
+	return e.deniedSince.IsZero()
+}

@@ -1,0 +1,158 @@
+package ethrpc
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// remote is an endpoint with its connections and its dialect.
+type remote struct {
+	// Endpoint and the next three are guarded by the client's lock.
+	*endpoint.Endpoint
+	// spawn runs a task until the endpoint is retired or Run ends, which stop brings about. Both are nil outside Run.
+	spawn func(task func(context.Context))
+	stop  func()
+	// unsubscribe is nil while there is no subscription.
+	unsubscribe func()
+
+	*transport
+	url     string
+	log     *slog.Logger
+	metrics endpointMetrics
+	// pollMoved and examMoved say that the next of each may be due sooner.
+	pollMoved, examMoved chan struct{}
+	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
+	unfinished atomic.Pointer[partialScan]
+	failing    atomic.Pointer[failingBlock]
+	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
+	estimatesByNumber atomic.Bool
+	// rationing is how it last refused a call that cannot fail.
+	rationing atomic.Pointer[wording]
+}
+
+// remoteOf needs the lock. It returns nil for an endpoint that has been retired.
+func (c *Client) remoteOf(e *endpoint.Endpoint) *remote {
+	if i := slices.IndexFunc(c.remotes, func(r *remote) bool { return r.Endpoint == e }); i >= 0 {
+		return c.remotes[i]
+	}
+	return nil
+}
+
+// Sole reports whether the chain has only one endpoint.
+func (c *Client) Sole() (sole bool) {
+	c.locked(func(time.Time) { sole = len(c.remotes) == 1 })
+	return sole
+}
+
+// Reconfigure changes the profile, which must be of the same chain, and the endpoints. An endpoint
+// whose URL keeps its place in the list keeps its connections and all that is known of it. Sends
+// in flight to the others run to their end.
+func (c *Client) Reconfigure(profile chain.Profile, urls []string) {
+	c.update(func(now time.Time) {
+		c.settings.Store(&profile)
+		warn := func(format string, args ...any) {
+			c.listing = append(c.listing, wire.Warning{Kind: wire.Degraded, ChainID: profile.ID, Detail: fmt.Sprintf(format, args...)})
+		}
+		former := slices.DeleteFunc(slices.Clone(c.remotes), func(e *remote) bool {
+			gone := slices.Index(urls, e.url) != e.Place
+			if gone {
+				c.retire(e)
+			}
+			return gone
+		})
+		c.remotes, c.listing = nil, nil
+		var endpoints []*endpoint.Endpoint
+		for place, url := range urls {
+			var e *remote
+			if first := slices.Index(urls, url); first < place {
+				warn("RPC endpoint %d has the same URL as endpoint %d, so the two are one opinion", place, first)
+			} else if i := slices.IndexFunc(former, func(e *remote) bool { return e.Place == place }); i >= 0 {
+				e = former[i]
+			} else {
+				e = c.enlist(place, url)
+			}
+			if e != nil {
+				c.remotes, endpoints = append(c.remotes, e), append(endpoints, e.Endpoint)
+			}
+		}
+		if len(c.remotes) > 1 && isPublic(c.remotes[0].host) && !slices.ContainsFunc(c.remotes, func(e *remote) bool { return e.host != c.remotes[0].host }) {
+			warn("RPC endpoints all have the same public host, so they may be one opinion; add one of another operator")
+		}
+		c.set.Configure(profile, endpoints)
+		c.set.Review(now)
+	})
+}
+
+// isPublic reports whether a host may be a provider's. On a private one, each port or path may be a node of its own.
+func isPublic(host string) bool {
+	if address, err := netip.ParseAddr(host); err == nil {
+		return address.IsGlobalUnicast() && !address.IsPrivate()
+	}
+	dot := strings.LastIndexByte(host, '.')
+	return dot >= 0 && !slices.Contains([]string{"localhost", "local", "internal", "lan", "svc"}, host[dot+1:])
+}
+
+// enlist returns a new endpoint, or nil if its URL is of no use. It needs the lock.
+func (c *Client) enlist(place int, url string) *remote {
+	e := &remote{
+		Endpoint: &endpoint.Endpoint{Place: place}, url: url, log: c.log.With("endpoint", place),
+		pollMoved: make(chan struct{}, 1), examMoved: make(chan struct{}, 1),
+	}
+	var err error
+	if e.transport, err = newTransport(url); err != nil {
+		e.log.Error("RPC endpoint will not be used", "error", err)
+		return nil
+	}
+	e.metrics = newEndpointMetrics(c.registry, c.profile().ID, place)
+	if c.watch != nil {
+		c.watch(e)
+	}
+	return e
+}
+
+// retire needs the lock.
+func (c *Client) retire(e *remote) {
+	e.metrics.unregister(c.registry)
+	if e.stop != nil {
+		e.stop()
+	}
+}
+
+// Run watches the endpoints until ctx ends.
+func (c *Client) Run(ctx context.Context) {
+	var watchers sync.WaitGroup
+	c.locked(func(time.Time) {
+		c.watch = func(e *remote) {
+			var life context.Context
+			life, e.stop = context.WithCancel(ctx)
+			e.spawn = func(task func(context.Context)) { watchers.Go(func() { task(life) }) }
+			e.spawn(func(ctx context.Context) { c.keepSubscribed(ctx, e) })
+			e.spawn(func(ctx context.Context) { c.keepExamining(ctx, e) })
+			e.spawn(func(ctx context.Context) {
+				defer e.closeIdle()
+				c.keepPolling(ctx, e)
+			})
+		}
+		for _, e := range c.remotes {
+			c.watch(e)
+		}
+	})
+	c.announce(ctx)
+	c.update(func(now time.Time) {
+		c.watch = nil
+		c.set.Configure(*c.profile(), nil) // So nothing more is spawned.
+		c.set.Review(now)
+	})
+	watchers.Wait()
+}
