@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -14,10 +13,9 @@ const SilenceLimit = 10 * time.Second
 // far behind as a head stays current, and may then fall silent.
 func (p *Profile) AgreementTimeout() time.Duration { return p.MaxHeadAge + 2*SilenceLimit }
 
-// FinalityPatience is how long one honest endpoint may take to call final what another does. The nodes of public
-// chains learn of finality in steps of minutes, and not together.
+// FinalityPatience is how long one honest endpoint may take to call final what another does.
 func (p *Profile) FinalityPatience() time.Duration {
-	if slices.Contains([]uint64{1337, 31337, 9001, 9002, 9003}, p.ID) {
+	if p.SteadyFinality {
 		return max(SilenceLimit, 40*p.BlockTime)
 	}
 	return 15 * time.Minute

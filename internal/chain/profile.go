@@ -59,7 +59,7 @@ var (
 	// anvil's pool has no limit, and it may mine only on demand. Its time for a block's receipts grows with
 	// the square of the block's size, and one call for them all takes seconds, on one thread.
 	anvil = preset{Profile{
-		BlockTime: time.Second, Idling: Idles, Replacement: true, PendingNonce: true,
+		BlockTime: time.Second, Idling: Idles, SteadyFinality: true, Replacement: true, PendingNonce: true,
 		MaxHeadAge: 5 * time.Second, InclusionBlocks: 3, MaxInFlight: 16_384, MaxInFlightPerSigner: 2048,
 		MaxBatch: providerBatch, MaxBlockReceipts: 256, MinTip: params.GWei / 1000, FeeHeadroom: 8,
 	}, gwei(200, 400)}
@@ -85,13 +85,13 @@ var (
 )
 
 func idling(p preset) preset {
-	p.Idling = Idles
+	p.Idling, p.SteadyFinality = Idles, true
 	return p
 }
 
 func simulated(blockTime time.Duration, replacement bool, inclusionBlocks uint64, inFlight int) preset {
 	return preset{Profile{
-		BlockTime: blockTime, EmptyBlocks: true, Replacement: replacement, PendingNonce: true,
+		BlockTime: blockTime, EmptyBlocks: true, SteadyFinality: true, Replacement: replacement, PendingNonce: true,
 		MaxHeadAge: 2*time.Second + 3*blockTime, InclusionBlocks: inclusionBlocks,
 		MaxInFlight: inFlight, MaxInFlightPerSigner: 5000,
 		MaxBatch: 1000, MinTip: params.GWei / 1000, FeeHeadroom: 200,

@@ -36,6 +36,9 @@ type Profile struct {
 	// "finalized" tag decides.
 	FinalByDepth  bool
 	Confirmations uint64
+	// SteadyFinality means that the tag moves every few blocks, on all nodes together. Those of public chains
+	// learn of finality in steps of minutes, each at its own time.
+	SteadyFinality bool `json:"-"`
 	// InclusionBlocks is the most blocks that a well-priced transaction normally waits.
 	InclusionBlocks uint64
 	// MaxInFlight and MaxInFlightPerSigner bound unmined transactions.

@@ -80,11 +80,6 @@ func (s source) shards() *ethrpc.Shards {
 	return shards
 }
 
-func (s source) Sole() bool {
-	configured := s.executor.node.Current().Chain(s.chainID)
-	return configured != nil && len(configured.RPC) == 1
-}
-
 func (s source) Go(work func(context.Context, follow.Source)) {
 	s.executor.tasks.Go(func() {
 		ctx, cancel := context.WithTimeout(s.lease, s.executor.chains[s.chainID].config.AgreementTimeout())

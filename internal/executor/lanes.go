@@ -46,6 +46,7 @@ func (e *executor) laneState(shard int, m *wire.LaneState) {
 		e.takeLane(shard, m)
 		return
 	}
+	held.chain.Mined(m.Lane.ID.Signer, m.Lane.Mined)
 	if len(m.Orders) > 0 {
 		failpoint.Reach(failpoint.AfterCommit)
 	}
@@ -128,7 +129,7 @@ func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) 
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	h.call(h.executor.node.Cluster.Tuning.MaxCheckAge, func(ctx context.Context) {
-		answers := h.chain.Read(ctx, at, queries)
+		answers := h.chain.Check(ctx, at, queries, h.executor.node.Cluster.Tuning.MaxCheckAge)
 		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
 	})
 }

@@ -5,6 +5,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -34,12 +35,19 @@ func (p *Plan) Add(query chain.Query) int {
 
 // Probe adds a read of a probe's call.
 func (p *Plan) Probe(probe *order.Probe) int {
-	return p.share(sharedRead{chain.Call, probe.To, string(probe.Data)}, ProbeQuery(probe))
+	query := ProbeQuery(probe)
+	at := p.share(sharedRead{chain.Call, probe.To, string(probe.Data)}, query)
+	if shared := &p.Queries[at].Words; query.Words == 0 {
+		*shared = 0
+	} else if *shared != 0 {
+		*shared |= query.Words
+	}
+	return at
 }
 
 // ProbeQuery returns the read of a probe's call.
 func ProbeQuery(probe *order.Probe) chain.Query {
-	return chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}}
+	return chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}, Words: 1 << probe.Word}
 }
 
 // Nonce adds a read of an account's nonce.
@@ -73,7 +81,7 @@ type Check struct {
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
 // block must have consumed every slot in after.
 func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after []order.Slot) Check {
-	c := Check{spec: spec, after: after, gas: gas, run: -1, reads: make([]int, 0, len(after)+len(spec.Preconditions)+1)}
+	c := Check{spec: spec, after: after, gas: gas, run: -1, reads: make([]int, 0, len(after)+len(spec.Preconditions)+2)}
 	for _, slot := range after {
 		c.reads = append(c.reads, p.Nonce(slot.Lane.Signer))
 	}
@@ -104,6 +112,8 @@ type Result struct {
 	// TriggerFalse means that it is the trigger that no longer holds, as after a brief move in price.
 	TriggerFalse bool
 	Support      wire.Support
+	// Alone means that some of it rests on one endpoint.
+	Alone bool
 }
 
 func unknown(format string, args ...any) Result {
@@ -114,17 +124,31 @@ func failed(reason order.Reason, format string, args ...any) Result {
 	return Result{Failure: order.Failure{Reason: reason, Detail: fmt.Sprintf(format, args...)}}
 }
 
-// Result reads the check's part of the plan's answers.
+// Result reads the check's part of the plan's answers. Where one endpoint is behind, the check must pass
+// both at its block and at the newest.
 func (c *Check) Result(answers []chain.Answer) Result {
+	result, behind := c.result(func(at int) *chain.Answer { return &answers[at] }), false
+	for _, at := range append(c.reads, c.run) {
+		if at >= 0 {
+			result.Alone, behind = result.Alone || answers[at].Alone, behind || answers[at].Earlier != nil
+		}
+	}
+	if result.Passed && behind && !c.result(func(at int) *chain.Answer { return cmp.Or(answers[at].Earlier, &answers[at]) }).Passed {
+		return unknown("it passes on the newest block, which no second endpoint has yet")
+	}
+	return result
+}
+
+func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	for i, slot := range c.after {
-		if nonce := &answers[c.reads[i]]; nonce.Status != chain.Answered || order.Nonce(nonce.Number.Uint64()) <= slot.Nonce {
+		if nonce := answer(c.reads[i]); nonce.Status != chain.Answered || order.Nonce(nonce.Number.Uint64()) <= slot.Nonce {
 			return unknown("the checked block does not show the previous exclusive order")
 		}
 	}
 	result := Result{Passed: true, Gas: c.gas}
 	for i, at := range c.reads[len(c.after):] {
-		if verdict := c.condition(i, &answers[at]); verdict.Failure.Reason != order.Undecided {
-			if verdict.TriggerFalse = i == len(c.spec.Preconditions); answers[at].Agreed {
+		if verdict := c.condition(i, answer(at)); verdict.Failure.Reason != order.Undecided {
+			if verdict.TriggerFalse = i == len(c.spec.Preconditions); answer(at).Agreed {
 				verdict.Support = wire.Confirmed
 			}
 			return verdict
@@ -135,7 +159,7 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	if !result.Passed || c.run < 0 {
 		return result
 	}
-	switch run := &answers[c.run]; {
+	switch run := answer(c.run); {
 	case run.Status == chain.Reverted && c.spec.SkipSimulate:
 		return failed(order.SimulationReverted, "%s (gas cannot be estimated for a call that reverts; give gas_limit)", run.Detail)
 	case run.Status == chain.Reverted:

@@ -52,7 +52,9 @@ func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, r
 	// holds a nonce that comes early for long enough that requests side by side need not keep their order.
 	var sends errgroup.Group
 	for i := range raws[1:] {
-		sends.Go(func() error { return c.exchange(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false)) })
+		sends.Go(func() error {
+			return c.exchange(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false))
+		})
 	}
 	last := chain.Sent{Classes: sent.Classes[len(raws)-1:]}
 	err := c.exchange(ctx, e, sendBatch(signer, raws[len(raws)-1:], &last, true))

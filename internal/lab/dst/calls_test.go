@@ -44,12 +44,12 @@ func (c *modelChain) sendTo(n *node, id order.LaneID, raws [][]byte) chain.Sent 
 	return sent
 }
 
-// serveCalls completes the answers that serve gives a lane with what only lanes ask.
-func (h *heldLane) serveCalls(serve func(order.BlockRef, []chain.Query) []chain.Answer, at order.BlockRef, queries []chain.Query) []chain.Answer {
+// completeCalls completes the answers that a lane gets with what only lanes ask.
+func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, queries []chain.Query) []chain.Answer {
 	if h.failsChecks {
 		return make([]chain.Answer, len(queries))
 	}
-	answers, b := serve(at, queries), h.chain.blocks[at.Hash]
+	b := h.chain.blocks[at.Hash]
 	for i := range queries {
 		q := &queries[i]
 		trades := q.Call.To == exchange && q.Call.Data[0] >= trade

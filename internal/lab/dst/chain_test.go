@@ -183,8 +183,8 @@ type modelChain struct {
 	favoured func([]*transaction) *transaction
 	// delegating keys lose a nonce in the next block, and delegated ones get one transaction in flight.
 	delegating, delegated [maxKeys]bool
-	// lateness is the chance that a node is too slow for a caller who has another's answer.
-	lateness float64
+	// troubledUntil is when the clients will have had time to learn that a node has become slower.
+	troubledUntil time.Duration
 	// misled means that a node has reported nonces that the journal cannot explain.
 	misled bool
 	// meddled means that something besides Kestrel has used its keys.
@@ -229,10 +229,10 @@ func (c *modelChain) calm() {
 	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [maxKeys]bool{}, callFaults{}
 	c.suggestedTip = max(c.tipFloor, usualTip)
 	for _, n := range c.nodes {
-		n.lag = 0
+		n.lag, n.delay = 0, 0
 		n.tell("")
 	}
-	if c.lateness = 0; c.crowd != nil {
+	if c.crowd != nil {
 		c.crowd.rush = 1
 	}
 	for _, r := range c.clients {

@@ -4,174 +4,360 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// The serve methods stand in for ethrpc.Client's reads, and decide as it does, with package agree. Each runs
-// on the chain's side of a call, and gives false, or unknown answers, where the real one would fail or wait.
+const (
+	reviewPeriod   = 500 * time.Millisecond
+	requestTimeout = 15 * time.Second
+	// troubleLingers is for how long after its trouble a sound node may still be taken to have failed.
+	troubleLingers = time.Second
+)
 
-func (r *rpcClient) clock() time.Time { return time.Unix(0, 0).Add(r.w.now) }
+// rpcClient carries the requests of package endpoint for one executor, as ethrpc.Client does. It decides nothing.
+type rpcClient struct {
+	*process
+	chain   *modelChain
+	changed func(flipped bool)
+	// hidden is a node whose heads this client misses.
+	hidden *node
 
-// panel has a record for each node, in their order.
-func (r *rpcClient) panel() agree.Panel {
-	for len(r.records) < len(r.chain.nodes) {
-		r.records = append(r.records, new(agree.Record))
-	}
-	return r.records
+	set *endpoint.Set
+	// links are in the order of the chain's nodes.
+	links []*rpcLink
+	// steps are those of the requests that are running.
+	steps   []*func()
+	head    chain.Head
+	current bool
+	// troubledUntil bounds the last failure of a node that tells no lie, as this client met it.
+	troubledUntil time.Duration
 }
 
-// examine does what the client's polls and tests do.
-func (r *rpcClient) examine(reached bool) {
-	panel, now := r.panel(), r.clock()
-	for i, n := range r.chain.nodes {
-		if !reached || n.lie == silence {
-			panel[i].Forked = false
-			panel[i].Missed(agree.Heads, now, now)
-			continue
+type rpcLink struct {
+	*endpoint.Endpoint
+	node               *node
+	watch              alarm
+	polling, examining bool
+}
+
+func newRPCClient(p *process, c *modelChain, changed func(flipped bool)) *rpcClient {
+	r := &rpcClient{process: p, chain: c, changed: changed}
+	r.set = endpoint.NewSet(func(e *endpoint.Endpoint) { r.links[e.Place].watch.set(0) })
+	c.clients = append(c.clients, r)
+	r.configure()
+	p.every(reviewPeriod, r.review)
+	return r
+}
+
+func (r *rpcClient) clock() time.Time { return r.w.wall().Std() }
+
+// configure gives the client the nodes that it lacks.
+func (r *rpcClient) configure() {
+	var endpoints []*endpoint.Endpoint
+	for place, n := range r.chain.nodes {
+		if place == len(r.links) {
+			l := &rpcLink{Endpoint: &endpoint.Endpoint{Place: place}, node: n}
+			l.watch = alarm{owner: r.process, ring: func() { r.watch(l) }}
+			r.links = append(r.links, l)
+			r.set.Subscribed(l.Endpoint, true)
 		}
-		panel[i].Forked = slices.ContainsFunc(r.chain.nodes, func(other *node) bool {
-			return other.lie != silence && !other.head.descendsFrom(n.head) && !n.head.descendsFrom(other.head)
-		})
-		if panel.Answered(panel[i], now); n.failsCanary() && r.w.chance(0.2) {
-			panel[i].Refute("it failed a canary", now)
-		} else if !n.failsCanary() {
-			panel[i].Passed(now)
-		}
+		endpoints = append(endpoints, r.links[place].Endpoint)
+	}
+	profile := r.chain.Profile
+	profile.Idling, profile.SteadyFinality = chain.Idles, true
+	r.set.Configure(profile, endpoints)
+}
+
+func (r *rpcClient) Head() (chain.Head, bool) {
+	if head, expires := r.set.Newest(); r.clock().Before(expires) {
+		return head, true
+	}
+	return chain.Head{}, false
+}
+
+func (r *rpcClient) review() {
+	r.set.Review(r.clock())
+	r.announce()
+}
+
+// announce follows a review.
+func (r *rpcClient) announce() {
+	for _, step := range slices.Clone(r.steps) {
+		(*step)()
+	}
+	if head, current := r.Head(); head != r.head || current != r.current {
+		flipped := current != r.current
+		r.head, r.current = head, current
+		r.changed(flipped)
 	}
 }
 
-// consult calls ask for each node that answers and suits, in a random order. Unless the caller waits for
-// them, those after the first may be too slow. Of wrong nodes, only samples are taken.
-func (r *rpcClient) consult(wait bool, suits func(*node) bool, ask func(n *node, record *agree.Record, leads bool)) {
-	panel, led, first := r.panel(), false, r.w.rand.IntN(len(r.chain.nodes))
-	for k := range panel {
-		i := (first + k) % len(panel)
-		if n := r.chain.nodes[i]; n.lie != silence && suits(n) && (wait || !led || !r.w.chance(r.chain.lateness)) {
-			leads := !led && !panel[i].Wrong()
-			ask(n, panel[i], leads)
-			led = led || leads
-		}
+// push tells the client of a node's new head.
+func (r *rpcClient) push(n *node, place int) {
+	header := endpoint.Header{Head: n.head.Head}
+	if n == r.hidden || n.lie == silence || !r.reaches(r.chain.host) {
+		r.troubled(n, n.chain.MaxHeadAge)
+		return
 	}
-}
-
-func (r *rpcClient) serveRead(at order.BlockRef, queries []chain.Query) []chain.Answer {
-	return r.serveQueries(at, queries, false)
-}
-
-func (r *rpcClient) serveConfirm(at order.BlockRef, queries []chain.Query) []chain.Answer {
-	return r.serveQueries(at, queries, true)
-}
-
-func (r *rpcClient) serveQueries(at order.BlockRef, queries []chain.Query, strict bool) []chain.Answer {
-	c, now := r.chain, r.clock()
-	b, whole := c.blocks[at.Hash], strict || r.panel().InDispute(now)
-	type response struct {
-		*node
-		agree.Vote[*chain.Answer]
-	}
-	var responses []response
-	r.consult(whole, func(n *node) bool { return n.head.descendsFrom(b) }, func(n *node, record *agree.Record, leads bool) {
-		if tested := leads || strict; tested && n.failsCanary() {
-			record.Refute("it failed a canary", now)
-		} else {
-			responses = append(responses, response{n, agree.Vote[*chain.Answer]{By: record, Untested: !tested}})
-		}
+	// Pushes share a connection, so they keep their order.
+	n.pushedAt = max(n.pushedAt, r.w.now+n.delay/2+r.w.latency())
+	r.after(n.pushedAt-r.w.now, func() {
+		r.set.Pushed(r.links[place].Endpoint, header, r.clock(), r.clock())
+		r.announce()
 	})
-	// A firing or a passing check may rest on one node that passes its canary, so there a lie that no canary
-	// shows needs a second fault to be caught out: that the others are slow. Such lies wait for company.
-	company := strict || slices.ContainsFunc(queries, func(q chain.Query) bool { return q.Kind == chain.Balance }) ||
-		slices.ContainsFunc(responses, func(o response) bool { return o.lie == "" })
-	answers := make([]chain.Answer, len(queries))
-	for i := range queries {
-		q := &queries[i]
-		if c.w.chance(c.w.rates.failedRead) {
-			continue
+}
+
+// watch starts the poll and the exam that are due.
+func (r *rpcClient) watch(l *rpcLink) {
+	now, wait := r.clock(), time.Hour
+	if next := r.set.NextPoll(l.Endpoint); !l.polling && next.After(now) {
+		wait = next.Sub(now)
+	} else if !l.polling {
+		r.poll(l)
+	}
+	if next, wanted := r.set.NextExam(l.Endpoint); wanted && !l.examining && next.After(now) {
+		wait = min(wait, next.Sub(now))
+	} else if wanted && !l.examining {
+		r.examine(l)
+	}
+	l.watch.set(wait)
+}
+
+func (r *rpcClient) poll(l *rpcLink) {
+	poll, header, hangs := r.set.BeginPoll(l.Endpoint, r.clock()), endpoint.Header{}, 0.0
+	if l.polling = true; l.node == r.hidden {
+		hangs = 1
+	}
+	r.call(l.node, poll.Timeout, hangs, func() { header.Head = l.node.head.Head }, func(answered bool) {
+		l.polling = false
+		r.set.Polled(l.Endpoint, poll, header, resultOf(answered), r.clock(), r.clock())
+		l.watch.set(0)
+		r.announce()
+	})
+}
+
+func (r *rpcClient) examine(l *rpcLink) {
+	exam, n := r.set.BeginExam(l.Endpoint, r.clock()), l.node
+	var found endpoint.Findings
+	var lied bool
+	l.examining = true
+	r.call(n, chain.SilenceLimit/2, 0, func() {
+		if lied = n.failsCanary(); lied || !n.has(exam.Head) {
+			found.Canaries = endpoint.Lacks
 		}
-		truth, compared := c.answer(b, q), whole || q.Kind == chain.Nonce || q.Kind == chain.Estimate || q.Decisive || q.Kind == chain.Call && q.From == common.Address{}
-		var votes []agree.Vote[*chain.Answer]
-		for _, o := range responses {
-			if compared || !o.Untested {
-				o.Value = o.falsify(q, truth, company && compared)
-				votes = append(votes, o.Vote)
+		for _, number := range exam.Numbers {
+			if found.Blocks = append(found.Blocks, order.BlockRef{}); number <= n.head.Number {
+				found.Blocks[len(found.Blocks)-1] = n.head.ancestor(number).BlockRef
 			}
 		}
-		if a, outcome := chain.CountAnswers(r.panel(), q, votes, now); outcome == agree.Agreed || outcome == agree.Tentative && !strict {
-			answers[i] = a
+	}, func(answered bool) {
+		if l.examining = false; !answered {
+			found = endpoint.Findings{Canaries: endpoint.Failed}
+		} else if lied {
+			l.Refute(failedCanary, r.clock())
+		}
+		r.set.Examined(l.Endpoint, exam, found, r.clock())
+		l.watch.set(0)
+		r.announce()
+	})
+}
+
+func resultOf(answered bool) endpoint.Result {
+	if answered {
+		return endpoint.Answered
+	}
+	return endpoint.Failed
+}
+
+// attempt serves a try on the node's side. What it returns runs on the client's, if the reply arrives.
+type attempt func(*node) (enter func() endpoint.Result)
+
+// ask steps a request until it is done or its time is up, and then calls done.
+func (r *rpcClient) ask(request *endpoint.Request, timeout time.Duration, patient bool, prepare func(*endpoint.Try) attempt, done func()) {
+	deadline, ended := r.w.now+timeout, false
+	var step func()
+	timer := &alarm{owner: r.process, ring: func() { step() }}
+	step = func() {
+		if ended {
+			return
+		}
+		if ended = r.w.now >= deadline && (!patient || !request.Seconding(r.clock())); !ended {
+			tries, wake, over := request.Step(r.clock())
+			for _, try := range tries {
+				r.try(request, try, prepare(try), func() bool { return ended && !request.Answered() }, step)
+			}
+			if wait := wake.Sub(r.clock()); r.w.now < deadline {
+				timer.set(min(wait, deadline-r.w.now))
+			} else {
+				timer.set(wait)
+			}
+			ended = over
+		}
+		if ended {
+			r.steps = slices.DeleteFunc(r.steps, func(other *func()) bool { return other == &step })
+			r.after(0, done)
 		}
 	}
-	return answers
+	r.steps = append(r.steps, &step)
+	step()
 }
 
-func (r *rpcClient) serveBlocksSoFar(from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, agreed int, ok bool) {
-	blocks, agreed = r.serveBlocks(from, count, signers, false)
-	return blocks, agreed, len(blocks) > 0
+func (r *rpcClient) try(request *endpoint.Request, try *endpoint.Try, serve attempt, abandoned func() bool, step func()) {
+	n := r.links[try.Place].node
+	var enter func() endpoint.Result
+	r.call(n, requestTimeout, r.w.rates.hungRead, func() { enter = serve(n) }, func(answered bool) {
+		result := endpoint.Failed
+		if abandoned() {
+			result = endpoint.Abandoned
+		} else if answered {
+			result = enter()
+		}
+		if result != endpoint.Answered {
+			r.troubled(n, 0)
+		}
+		if request.End(try, result, r.clock()); r.set.Unsettled(r.clock()) {
+			r.review()
+		}
+		step()
+	})
 }
 
-func (r *rpcClient) serveConfirmBlocks(from uint64, count int, signers map[common.Address]bool) ([]wire.Block, bool) {
-	blocks, agreed := r.serveBlocks(from, count, signers, true)
-	return blocks[:agreed], agreed > 0
+// hold holds a ballot. A node that has nothing to give declines.
+func hold[T, R any](r *rpcClient, ballot *endpoint.Ballot[T, R], timeout time.Duration, serve func(*node, *endpoint.Try) func() (T, bool), done func(R, bool)) {
+	r.ask(&ballot.Request, timeout, false, func(try *endpoint.Try) attempt {
+		return func(n *node) func() endpoint.Result {
+			reply := serve(n, try)
+			return func() endpoint.Result {
+				value, ok := reply()
+				if !ok {
+					return endpoint.Declined
+				}
+				ballot.Enter(try, value)
+				return endpoint.Answered
+			}
+		}
+	}, func() { done(ballot.Result(r.clock())) })
 }
 
-func (r *rpcClient) serveBlocks(from uint64, count int, signers map[common.Address]bool, strict bool) ([]wire.Block, int) {
-	if r.head == nil || from > r.head.Number || r.failsBlocks || r.w.chance(r.w.rates.failedBlocks) {
-		return nil, 0
+// read answers queries about one block.
+func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []chain.Query, timeout time.Duration, done func([]chain.Answer)) {
+	maxAge, began := time.Duration(0), r.w.now
+	if purpose == endpoint.Check {
+		maxAge = timeout
 	}
-	last := min(from+uint64(count)-1, r.head.Number)
-	var lists []agree.Vote[[]wire.Block]
-	r.consult(strict || r.panel().InDispute(r.clock()), func(n *node) bool { return n.head.Number >= last || strict && n.head.Number >= from },
-		func(n *node, record *agree.Record, _ bool) {
-			lists = append(lists, agree.Vote[[]wire.Block]{By: record, Value: n.blocks(from, last, signers)})
+	reading := r.set.Read(purpose, at, queries, maxAge, r.clock())
+	running, lies := len(reading.Parts), map[int]bool{}
+	for _, part := range reading.Parts {
+		r.ask(&part.Request, timeout, purpose == endpoint.Watch, func(try *endpoint.Try) attempt { return r.tryPart(purpose, part, try, lies) }, func() {
+			if running--; running > 0 {
+				return
+			}
+			answers := make([]chain.Answer, len(queries))
+			reading.Answers(answers, r.clock())
+			// A lie that no canary shows may pass once the other nodes have failed. That takes two faults, and is not promised against.
+			for i := range answers {
+				if lies[i] && answers[i].Alone && purpose != endpoint.Confirm && r.excuses(purpose, began) {
+					answers[i] = chain.Answer{}
+					r.w.counts["lies that two faults would pass"]++
+				}
+			}
+			done(answers)
 		})
-	blocks, agreed := chain.CountBlocks(r.panel(), lists, nil, r.clock())
-	r.w.counts["tentative blocks"] += len(blocks) - agreed
-	return blocks, agreed
-}
-
-func anyNode(*node) bool { return true }
-
-func (r *rpcClient) serveFinalized() (order.BlockRef, bool) {
-	r.consult(false, anyNode, func(n *node, record *agree.Record, _ bool) {
-		final := n.final
-		if n.lie == earlyFinality {
-			final = n.head
-		}
-		record.Finalizes(final.BlockRef)
-		for _, number := range r.panel().Unmatched(record) {
-			record.HasBelowFinal(final.ancestor(number).BlockRef)
-		}
-	})
-	return r.panel().Final()
-}
-
-func (r *rpcClient) serveNonces(signers []common.Address) ([]chain.Nonces, bool) {
-	var lists []agree.Vote[[]chain.Nonces]
-	r.consult(true, anyNode, func(n *node, record *agree.Record, _ bool) {
-		var list []chain.Nonces
-		for _, signer := range signers {
-			list = append(list, chain.Nonces{Lowest: n.falseNonce(n.head.nonces[keyOf(signer)]), Highest: n.reportedPending(keyOf(signer))})
-		}
-		if lists = append(lists, agree.Vote[[]chain.Nonces]{By: record, Value: list}); n.lie == everyNonce {
-			record.Refute("it failed a canary", r.clock())
-		}
-	})
-	extremes := chain.Extremes(lists)
-	return extremes, extremes != nil
-}
-
-func (r *rpcClient) serveOutsideTxs(at order.BlockRef, hashes []common.Hash) (outsideTxs []wire.OutsideTx, ok bool) {
-	var votes []agree.Vote[bool]
-	r.consult(true, func(n *node) bool { return n.head.descendsFrom(r.chain.blocks[at.Hash]) }, func(_ *node, record *agree.Record, _ bool) {
-		votes = append(votes, agree.Vote[bool]{By: record})
-	})
-	for _, hash := range hashes {
-		tx := r.chain.transactions[hash]
-		outsideTxs = append(outsideTxs, wire.OutsideTx{Hash: hash, Nonce: tx.nonce, Call: tx.call})
 	}
-	_, outcome := agree.Count(r.panel(), agree.Blocks, votes, func(_, _ bool) agree.Relation { return agree.Same }, r.clock())
-	return outsideTxs, outcome == agree.Agreed
+}
+
+func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try, lies map[int]bool) attempt {
+	queries, indexes := part.Asks(try)
+	accounts := slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Balance })
+	return func(n *node) func() endpoint.Result {
+		c, b := r.chain, r.chain.blocks[part.Block().Hash]
+		switch {
+		case !n.has(part.Block()):
+			return func() endpoint.Result { return endpoint.Lacks }
+		case try.Leads && n.failsCanary():
+			return func() endpoint.Result {
+				try.Refute(failedCanary, r.clock())
+				return endpoint.Failed
+			}
+		case purpose != endpoint.Check && len(queries) > 0 && queries[0].Kind == chain.Nonce && r.w.chance(r.w.rates.earlyNonce) && n.head.descendsFrom(b):
+			b = n.head // As anvil does.
+		}
+		answers, result := make([]chain.Answer, len(queries)), endpoint.Declined
+		for k, q := range queries {
+			if r.w.chance(r.w.rates.failedRead) {
+				r.troubled(n, 0)
+				continue
+			}
+			answers[k], result = n.falsify(q, c.answer(b, q), purpose == endpoint.Confirm), endpoint.Answered
+			lies[indexes[k]] = lies[indexes[k]] || n.lie != "" && !accounts
+		}
+		return func() endpoint.Result {
+			part.Enter(try, indexes, answers, r.clock())
+			return result
+		}
+	}
+}
+
+// troubled notes that a node has failed this client, and may go on failing it for a span.
+func (r *rpcClient) troubled(n *node, span time.Duration) {
+	if n.lie == "" {
+		r.troubledUntil = max(r.troubledUntil, r.w.now+span+n.delay+troubleLingers)
+	}
+}
+
+// excuses reports whether a node that tells no lie may truly have failed, for a read that began at a time.
+func (r *rpcClient) excuses(purpose endpoint.Purpose, began time.Duration) bool {
+	return began < max(r.troubledUntil, r.chain.troubledUntil) || slices.ContainsFunc(r.chain.nodes, func(n *node) bool {
+		return n.lie == "" && (n.lag > r.chain.MaxHeadAge-r.chain.BlockTime || purpose == endpoint.Check && n.delay > r.w.tuning.MaxCheckAge*7/10)
+	})
+}
+
+// call runs serve on a node's side, and then reply on this one, within timeout. A call that
+// hangs may never be served, or be served at any time, even after its timeout.
+func (r *rpcClient) call(n *node, timeout time.Duration, hangs float64, serve func(), reply func(answered bool)) {
+	w := r.w
+	there, back := w.latency()+n.delay/2, w.latency()+n.delay/2
+	switch {
+	case !r.reaches(r.chain.host) || n.lie == silence:
+		fails := pick(w, there, timeout)
+		r.troubled(n, fails)
+		r.after(fails, func() { reply(false) })
+		return
+	case w.chance(hangs):
+		w.counts["calls hung"]++
+		there, back = pick(w, there, w.upTo(2*timeout), time.Hour), timeout
+		r.troubled(n, timeout)
+	case there+back > n.delay+100*time.Millisecond:
+		r.troubled(n, there+back)
+	}
+	w.after(there, serve)
+	r.after(min(there+back, timeout), func() { reply(there+back < timeout) })
+}
+
+// send sends as ethrpc.Client.Send does. A send that is never answered has taken all its time.
+func (r *rpcClient) send(id order.LaneID, raws [][]byte, retry bool, done func(chain.Sent)) {
+	nonces, deadline := endpoint.SpanOf(raws), r.w.now+sendTimeout
+	var next func(tried []*endpoint.Endpoint)
+	next = func(tried []*endpoint.Endpoint) {
+		e := r.set.Route(id.Signer, nonces, retry, tried, r.clock())
+		if e == nil || r.w.now >= deadline {
+			r.after(0, func() { done(chain.Sent{Classes: make([]chain.Class, len(raws))}) })
+			return
+		}
+		// A load balancer may pass it to another node.
+		n, sent := r.links[e.Place].node, chain.Sent{}
+		if r.w.chance(r.w.rates.rerouting) {
+			n = r.chain.anyNode()
+		}
+		r.call(r.links[e.Place].node, deadline-r.w.now, r.w.rates.hungSend, func() { sent = r.chain.sendTo(n, id, raws) }, func(answered bool) {
+			if r.set.Sent(id.Signer, e, nonces, resultOf(answered), r.clock()); answered {
+				done(sent)
+			} else {
+				next(append(tried, e))
+			}
+		})
+	}
+	next(nil)
 }

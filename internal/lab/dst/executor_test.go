@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/executor/lane"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -159,6 +160,7 @@ func (e *executor) laneState(m *wire.LaneState) {
 		held.alarm = alarm{owner: e.process, ring: func() { held.step(func(time.Duration) {}) }}
 		e.lanes[index] = held
 	}
+	held.set.Mined(id.Signer, m.Lane.Mined, held.clock())
 	tell := func() { held.step(func(now time.Duration) { held.core.State(m, now) }) }
 	if m.Write != 0 && len(m.Orders) > 0 {
 		e.reach(afterCommit, tell)
@@ -234,21 +236,15 @@ func (h *heldLane) Addresses() (addresses []common.Address) {
 }
 
 func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
-	answers := make([]chain.Answer, len(queries))
-	h.call(confirmTimeout, h.w.rates.hungRead, func() { answers = h.serveCalls(h.serveConfirm, at, queries) }, func(answered bool) {
-		if !answered {
-			answers = make([]chain.Answer, len(queries))
-		}
-		h.step(func(now time.Duration) { h.core.Answered(id, answers, now) })
+	h.read(endpoint.Confirm, at, queries, confirmTimeout, func(answers []chain.Answer) {
+		h.step(func(now time.Duration) { h.core.Answered(id, h.completeCalls(answers, at, queries), now) })
 	})
 }
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
-	began, answers := h.w.now, make([]chain.Answer, len(queries))
-	h.call(h.w.tuning.MaxCheckAge, h.w.rates.hungRead, func() { answers = h.serveCalls(h.serveRead, at, queries) }, func(answered bool) {
-		if !answered {
-			answers = make([]chain.Answer, len(queries))
-		}
+	began := h.w.now
+	h.read(endpoint.Check, at, queries, h.w.tuning.MaxCheckAge, func(answers []chain.Answer) {
+		answers = h.completeCalls(answers, at, queries)
 		for i := range answers {
 			if answers[i].Status == chain.Answered && len(queries[i].Call.Data) > 0 {
 				h.reads[read{at.Hash, string(queries[i].Call.Data)}] = began
@@ -259,25 +255,18 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 }
 
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
-	var sent chain.Sent
-	signer := h.w.lanes[h.index].Signer
-	send := func() {
-		node := h.route(signer, again)
-		if h.losesSends && len(raws) > 0 {
-			h.after(sendTimeout, func() {
-				h.step(func(now time.Duration) { h.core.Sent(id, chain.Sent{Classes: make([]chain.Class, len(raws))}, now) })
-			})
-			return
+	answered := func(sent chain.Sent) {
+		if slices.Contains(sent.Classes, chain.NonceLow) {
+			h.w.counts["replies of nonce too low"]++
 		}
-		h.call(sendTimeout, h.w.rates.hungSend, func() { sent = h.chain.sendTo(node, h.w.lanes[h.index], raws) }, func(answered bool) {
-			if !answered {
-				sent = chain.Sent{Classes: make([]chain.Class, len(raws))}
-			}
-			if slices.Contains(sent.Classes, chain.NonceLow) {
-				h.w.counts["replies of nonce too low"]++
-			}
-			h.step(func(now time.Duration) { h.core.Sent(id, sent, now) })
-		})
+		h.step(func(now time.Duration) { h.core.Sent(id, sent, now) })
+	}
+	send := func() {
+		if h.losesSends && len(raws) > 0 {
+			h.after(sendTimeout, func() { answered(chain.Sent{Classes: make([]chain.Class, len(raws))}) })
+		} else {
+			h.send(h.w.lanes[h.index], raws, again, answered)
+		}
 	}
 	if len(raws) > 0 {
 		h.reach(inBroadcast, send)

@@ -63,7 +63,7 @@ func TestReceiptsThatOneEndpointLeavesOutMakeNoLaneUnwatched(t *testing.T) {
 		c.addNode()
 		m := w.mark()
 		w.confirms(w.flow(c, 8, time.Second)...)
-		c.lateness = 1
+		c.nodes[0].slowBy(250 * time.Millisecond)
 		c.nodes[1].tell(lostReceipts)
 		w.goBack(m, true)
 		w.await("the recovery", func() bool { return w.checker.recovering })

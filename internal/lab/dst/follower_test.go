@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -116,14 +117,13 @@ func (f *follower) report(core *follow.Follower) bool {
 	return err == nil
 }
 
-// fetch makes one call, which serve answers on the chain's side.
-func fetch[T any](f *follower, serve func() (T, bool)) (result T, err error) {
-	var served T
-	var found, done bool
+// fetch holds a ballot, and waits for its result.
+func fetch[T, R any](f *follower, ballot *endpoint.Ballot[T, R], serve func(*node, *endpoint.Try) func() (T, bool)) (result R, err error) {
+	var done bool
 	err = errNoAnswer
-	f.call(followTimeout, f.w.rates.hungRead, func() { served, found = serve() }, func(answered bool) {
-		if done = true; answered && found {
-			result, err = served, nil
+	hold(f.rpcClient, ballot, f.chain.AgreementTimeout(), serve, func(decided R, ok bool) {
+		if done = true; ok {
+			result, err = decided, nil
 		}
 		f.wake()
 	})
@@ -144,61 +144,97 @@ func (f *follower) Go(work func(context.Context, follow.Source)) {
 	aside.resume()
 }
 
-func (f *follower) BlocksSoFar(_ context.Context, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, agreed int, err error) {
-	blocks, err = fetch(f, func() (blocks []wire.Block, ok bool) {
-		blocks, agreed, ok = f.serveBlocksSoFar(from, count, signers)
-		return blocks, ok
-	})
-	return blocks, agreed, err
+func (f *follower) BlocksSoFar(_ context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
+	counted, err := f.blocks(from, count, signers, false)
+	f.w.counts["tentative blocks"] += len(counted.Blocks) - counted.Agreed
+	return counted.Blocks, counted.Agreed, err
 }
 
 func (f *follower) ConfirmBlocks(_ context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error) {
-	return fetch(f, func() ([]wire.Block, bool) { return f.serveConfirmBlocks(from, count, signers) })
+	counted, err := f.blocks(from, count, signers, true)
+	return counted.Blocks, err
+}
+
+func (f *follower) blocks(from uint64, count int, signers map[common.Address]bool, strict bool) (endpoint.Counted, error) {
+	head, expires := f.set.Newest()
+	if expires.IsZero() || from > head.Number {
+		return endpoint.Counted{}, errNoAnswer
+	}
+	last := min(from+uint64(count)-1, head.Number)
+	return fetch(f, f.set.Blocks(from, last, strict, f.clock()), func(n *node, _ *endpoint.Try) func() ([]endpoint.Block, bool) {
+		var list []endpoint.Block
+		for _, b := range n.blocks(from, last, signers) {
+			list = append(list, endpoint.Block{Block: b})
+		}
+		return func() ([]endpoint.Block, bool) {
+			return list, len(list) > 0 && !f.failsBlocks && !f.w.chance(f.w.rates.failedBlocks)
+		}
+	})
 }
 
 func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
-	return f.read(at, queries, f.serveRead)
+	return f.awaitRead(endpoint.Watch, at, queries, followTimeout)
 }
 
 func (f *follower) Confirm(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
-	return f.read(at, queries, f.serveConfirm)
+	return f.awaitRead(endpoint.Confirm, at, queries, f.chain.AgreementTimeout())
 }
 
-// read may answer for nonces from a later block, as anvil does.
-func (f *follower) read(at order.BlockRef, queries []chain.Query, serve func(order.BlockRef, []chain.Query) []chain.Answer) []chain.Answer {
-	answers, err := fetch(f, func() ([]chain.Answer, bool) {
-		if c := f.chain; queries[0].Kind == chain.Nonce && f.w.chance(f.w.rates.earlyNonce) && c.head.descendsFrom(c.blocks[at.Hash]) {
-			at = c.head.BlockRef
-		}
-		return serve(at, queries), true
+func (f *follower) awaitRead(purpose endpoint.Purpose, at order.BlockRef, queries []chain.Query, timeout time.Duration) []chain.Answer {
+	result, done := make([]chain.Answer, len(queries)), false
+	f.read(purpose, at, queries, timeout, func(answers []chain.Answer) {
+		result, done = answers, true
+		f.wake()
 	})
-	if err != nil {
-		return make([]chain.Answer, len(queries))
-	}
-	return answers
+	f.await(func() bool { return done })
+	return result
 }
 
 func (f *follower) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
-	var served []chain.Answer
-	answers := make(chan []chain.Answer, 1)
-	f.call(follow.ProbesTimeout, f.w.rates.hungRead, func() { served = f.serveRead(at, queries) }, func(answered bool) {
-		if answered {
-			answers <- served
-		} else {
-			answers <- make([]chain.Answer, len(queries))
-		}
-	})
-	return answers
+	result := make(chan []chain.Answer, 1)
+	f.read(endpoint.Watch, at, queries, follow.ProbesTimeout, func(answers []chain.Answer) { result <- answers })
+	return result
 }
 
 func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
-	return fetch(f, f.serveFinalized)
+	return fetch(f, f.set.Final(f.clock()), func(n *node, try *endpoint.Try) func() (struct{}, bool) {
+		final := n.final
+		if n.lie == earlyFinality {
+			final = n.head
+		}
+		return func() (struct{}, bool) {
+			for _, number := range f.set.Finalizes(try.Endpoint, final.BlockRef, f.clock()) {
+				try.HoldsFinal(final.ancestor(number).BlockRef)
+			}
+			return struct{}{}, true
+		}
+	})
 }
 
 func (f *follower) Nonces(_ context.Context, signers []common.Address) ([]chain.Nonces, error) {
-	return fetch(f, func() ([]chain.Nonces, bool) { return f.serveNonces(signers) })
+	return fetch(f, f.set.Nonces(f.clock()), func(n *node, try *endpoint.Try) func() ([]chain.Nonces, bool) {
+		var list []chain.Nonces
+		for _, signer := range signers {
+			list = append(list, chain.Nonces{Lowest: n.falseNonce(n.head.nonces[keyOf(signer)]), Highest: n.reportedPending(keyOf(signer))})
+		}
+		lied := n.lie == everyNonce
+		return func() ([]chain.Nonces, bool) {
+			if lied {
+				try.Refute(failedCanary, f.clock())
+			}
+			return list, !lied
+		}
+	})
 }
 
 func (f *follower) OutsideTxs(_ context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error) {
-	return fetch(f, func() ([]wire.OutsideTx, bool) { return f.serveOutsideTxs(block, hashes) })
+	return fetch(f, f.set.OutsideTxs(block, f.clock()), func(n *node, _ *endpoint.Try) func() ([]wire.OutsideTx, bool) {
+		var outsideTxs []wire.OutsideTx
+		for _, hash := range hashes {
+			tx := f.chain.transactions[hash]
+			outsideTxs = append(outsideTxs, wire.OutsideTx{Hash: hash, Nonce: tx.nonce, Call: tx.call})
+		}
+		has := n.has(block)
+		return func() ([]wire.OutsideTx, bool) { return outsideTxs, has }
+	})
 }

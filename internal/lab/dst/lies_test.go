@@ -54,7 +54,16 @@ func wrongEndpoint(w *world, c *modelChain) {
 	}
 }
 
-func slowEndpoints(w *world, c *modelChain) { change(w, &c.lateness, pick(w, 0.3, 1), 0) }
+func slowEndpoints(w *world, c *modelChain) {
+	n := c.anyNode()
+	change(w, &n.delay, pick[time.Duration](w, 100, 250, 1200)*time.Millisecond, 0)
+	n.noteSlowness()
+}
+
+func (n *node) slowBy(delay time.Duration) {
+	n.delay = delay
+	n.noteSlowness()
+}
 
 // tell starts a lie, or with "" ends it.
 func (n *node) tell(l lie) {
@@ -81,6 +90,8 @@ func (w *world) haltsAreFalse() bool {
 	return w.misled() && w.checker.rollbacks == 0 && !slices.ContainsFunc(w.chains, func(c *modelChain) bool { return c.meddled || c.finalReorged() })
 }
 
+const failedCanary = "it failed a canary"
+
 func (n *node) failsCanary() bool { return slices.Contains(plainLies, n.lie) }
 
 // ownFork returns the head and final block of a node that makes empty blocks of its own, as many as the chain.
@@ -101,8 +112,9 @@ func (n *node) falseNonce(nonce order.Nonce) order.Nonce {
 	return nonce
 }
 
-// falsify returns the node's answer. Unless bold, it tells no lie that could pass a check and a canary both.
-func (n *node) falsify(q *chain.Query, a chain.Answer, bold bool) *chain.Answer {
+// falsify returns the node's answer. It passes no simulation that only a spot check would compare, of an order that fails either way.
+func (n *node) falsify(q *chain.Query, a chain.Answer, confirms bool) chain.Answer {
+	bold := confirms || q.Kind != chain.Call || q.Decisive
 	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
 	case a.Status == chain.Unknown:
 	case runs && (n.lie == reverts || n.lie == contractReverts):
@@ -111,13 +123,13 @@ func (n *node) falsify(q *chain.Query, a chain.Answer, bold bool) *chain.Answer 
 		a = chain.Answer{Status: chain.Answered, Number: uint256.Int{plainGas}}
 	case q.Kind == chain.Call && n.lie == zeros:
 		a = chain.Answer{Status: chain.Answered, Data: make([]byte, common.HashLength)}
-	case q.Kind == chain.Call && q.From == common.Address{} && n.lie == wrongPrice && bold:
+	case q.Kind == chain.Call && q.From == common.Address{} && n.lie == wrongPrice:
 		price := word(pick[int64](n.chain.w, -100, 100))
 		a = chain.Answer{Status: chain.Answered, Data: price.PaddedBytes(common.HashLength)}
-	case q.Kind == chain.Nonce && bold:
+	case q.Kind == chain.Nonce:
 		a.Number = uint256.Int{uint64(n.falseNonce(order.Nonce(a.Number.Uint64())))}
 	}
-	return &a
+	return a
 }
 
 func (n *node) falseReceipts(receipts []wire.Receipt) []wire.Receipt {
@@ -134,16 +146,20 @@ func (n *node) falseReceipts(receipts []wire.Receipt) []wire.Receipt {
 // The checker holds each order's end against the chain. No operator comes to resume anything.
 func TestOneWrongEndpointChangesNoOrdersFate(t *testing.T) {
 	for _, l := range allLies {
-		for name, lateness := range map[string]float64{"the other is prompt": 0, "the other is slow": 1} {
+		for name, other := range map[string]struct{ delay, lag time.Duration }{
+			"the other is prompt": {}, "the other is slow": {delay: 250 * time.Millisecond},
+			"the other is behind": {lag: 400 * time.Millisecond}, "the other is far behind": {lag: 1500 * time.Millisecond},
+		} {
 			t.Run(string(l)+"/"+name, func(t *testing.T) {
 				scenario(t, publicPool, func(w *world, c *modelChain) {
 					c.addNode()
-					c.lateness = lateness
+					c.nodes[0].lag = other.lag
+					c.nodes[0].slowBy(other.delay)
 					w.confirms(w.send(c))
 					stop := w.newOrder(c, 1)
 					stop.Trigger = priceIs(order.Lt, 1)
 					c.price = 5
-					w.run(time.Second)
+					w.run(5 * time.Second)
 					w.submit(stop)
 					c.nodes[1].tell(l)
 					specs := w.flow(c, 8, 2*time.Second)
@@ -153,6 +169,7 @@ func TestOneWrongEndpointChangesNoOrdersFate(t *testing.T) {
 					c.nodes[1].tell("")
 					w.confirms(specs...)
 					require(w.order(stop).State == order.Waiting, "the stop fired on a price that did not move")
+					require(w.counts["lies that two faults would pass"] == 0, "a lie passed on one endpoint's word")
 				})
 			})
 		}

@@ -10,17 +10,13 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/agree"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// gappedKept is how far past a gap a pool keeps transactions.
-	gappedKept = 8
-	headPoll   = 500 * time.Millisecond
-)
+// gappedKept is how far past a gap a pool keeps transactions.
+const gappedKept = 8
 
 // node is one RPC endpoint, with its own view of the chain and its own pool.
 type node struct {
@@ -28,7 +24,11 @@ type node struct {
 	head, final *block
 	// lag is how late it imports blocks, the last of them at importAt.
 	lag, importAt time.Duration
-	pool          [maxKeys]map[order.Nonce]*transaction
+	// delay is added to each round trip. Its last head reaches a client at pushedAt.
+	delay, pushedAt time.Duration
+	// slowness is its lag and delay when the last block was made.
+	slowness time.Duration
+	pool     [maxKeys]map[order.Nonce]*transaction
 	// ghosts were dropped, and are "already known" for ever.
 	ghosts map[*transaction]bool
 	lie    lie
@@ -44,16 +44,31 @@ func (c *modelChain) addNode() {
 		}
 	}
 	c.nodes = append(c.nodes, n)
+	for _, r := range c.clients {
+		r.configure()
+	}
 }
+
+func (n *node) has(block order.BlockRef) bool { return n.head.descendsFrom(n.chain.blocks[block.Hash]) }
 
 func (c *modelChain) anyNode() *node { return pick(c.w, c.nodes...) }
 
 func (c *modelChain) publish() {
 	w, head, final := c.w, c.head, c.final
 	for _, n := range c.nodes {
+		n.noteSlowness()
 		n.importAt = max(n.importAt, w.now+n.lag)
 		w.after(n.importAt-w.now, func() { n.importBlock(head, final) })
 	}
+}
+
+// noteSlowness notes when a node has become slower, which is a failure until the clients have learnt its new pace.
+func (n *node) noteSlowness() {
+	c := n.chain
+	if n.lag+n.delay > n.slowness {
+		c.troubledUntil = max(c.troubledUntil, c.w.now+n.lag+3*n.delay+troubleLingers)
+	}
+	n.slowness = n.lag + n.delay
 }
 
 func (n *node) importBlock(head, final *block) {
@@ -72,7 +87,7 @@ func (n *node) importBlock(head, final *block) {
 	}
 	n.chain.clients = slices.DeleteFunc(n.chain.clients, func(r *rpcClient) bool { return r.dead })
 	for _, r := range n.chain.clients {
-		r.after(r.w.latency(), r.poll)
+		r.push(n, slices.Index(n.chain.nodes, n))
 	}
 }
 
@@ -215,82 +230,4 @@ func (b *block) load(signers map[common.Address]bool) *wire.Load {
 		payments = append(payments, chain.Payment{Gas: outside.gas, Price: b.BaseFee + outside.tip})
 	}
 	return chain.LoadOf(b.Head, payments, signers, nil)
-}
-
-// rpcClient stands in for ethrpc.Client in one executor.
-type rpcClient struct {
-	*process
-	chain   *modelChain
-	head    *block
-	current bool
-	changed func(flipped bool)
-	// hidden is a node whose heads this client misses.
-	hidden *node
-	// homes are the nodes that each key's transactions go to.
-	homes   [maxKeys]*node
-	records agree.Panel
-}
-
-func newRPCClient(p *process, c *modelChain, changed func(flipped bool)) *rpcClient {
-	r := &rpcClient{process: p, chain: c, changed: changed}
-	c.clients = append(c.clients, r)
-	p.after(p.w.latency(), r.poll)
-	p.every(headPoll, r.poll)
-	return r
-}
-
-// poll takes the highest head of any node, and at one height the newest.
-func (r *rpcClient) poll() {
-	head, current := r.head, r.current
-	r.current = r.reaches(r.chain.host)
-	if r.examine(r.current); r.current {
-		for i, n := range r.chain.nodes {
-			if n == r.hidden || n.lie == silence || r.records[i].Wrong() {
-				continue
-			}
-			if r.head == nil || n.head.Number > r.head.Number || n.head.Number == r.head.Number && (n.head.minedAt > r.head.minedAt || !r.chain.shows(r.head)) {
-				r.head = n.head
-			}
-		}
-		_, r.current = r.Head()
-	}
-	if r.head != head || r.current != current {
-		r.changed(r.current != current)
-	}
-}
-
-func (c *modelChain) shows(head *block) bool {
-	return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.head == head })
-}
-
-func (r *rpcClient) Head() (chain.Head, bool) {
-	if !r.current || r.head == nil || r.chain.EmptyBlocks && r.w.now-r.head.minedAt > r.chain.MaxHeadAge {
-		return chain.Head{}, false
-	}
-	return r.head.Head, true
-}
-
-func (r *rpcClient) route(signer common.Address, again bool) *node {
-	home := &r.homes[keyOf(signer)]
-	if *home == nil || again || r.w.chance(r.w.rates.rerouting) {
-		*home = r.chain.anyNode()
-	}
-	return *home
-}
-
-// call runs serve on the chain's side, and then reply on this one, within timeout. A call that
-// hangs may never be served, or be served at any time, even after its timeout.
-func (r *rpcClient) call(timeout time.Duration, hangs float64, serve func(), reply func(answered bool)) {
-	w := r.w
-	there, back := w.latency(), w.latency()
-	switch {
-	case !r.reaches(r.chain.host):
-		r.after(pick(w, there, timeout), func() { reply(false) })
-		return
-	case w.chance(hangs):
-		w.counts["calls hung"]++
-		there, back = pick(w, there, w.upTo(2*timeout), time.Hour), timeout
-	}
-	w.after(there, serve)
-	r.after(min(there+back, timeout), func() { reply(there+back < timeout) })
 }

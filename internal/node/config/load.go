@@ -137,19 +137,8 @@ func (c *Cluster) seenBy(id pki.Identity, path string) (cluster *Cluster, err er
 				return nil, fmt.Errorf("%s: [[chain]] %d: rpc number %d: %w", path, chain.ID, j+1, err)
 			}
 		}
-		chain.RPC = distinct(chain.RPC)
 	}
 	return cluster, nil
-}
-
-// distinct drops repeats, since an endpoint that is listed twice would confirm its own answers.
-func distinct(urls []string) (kept []string) {
-	for _, url := range urls {
-		if !slices.Contains(kept, url) {
-			kept = append(kept, url)
-		}
-	}
-	return kept
 }
 
 func namesOf(all []pki.Identity, role pki.Role) string {
