@@ -29,6 +29,7 @@ func newBallot[T, R any](s *Set, subject Subject, need need, now time.Time, deci
 
 // Enter takes a try's value. End must follow.
 func (b *Ballot[T, R]) Enter(t *Try, value T) {
+	b.votes = slices.DeleteFunc(b.votes, func(v vote[T]) bool { return v.by == t.Endpoint })
 	b.votes = append(b.votes, vote[T]{by: t.Endpoint, value: value})
 }
 

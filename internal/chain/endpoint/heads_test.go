@@ -12,14 +12,15 @@ import (
 // scene is two reachable endpoints of a chain with one block a second, on a clock of its own.
 type scene struct {
 	*testing.T
-	heads
-	a, b *view
+	*Set
+	a, b *Endpoint
 	now  time.Time
 }
 
 func newScene(t *testing.T, emptyBlocks bool) *scene {
-	s := &scene{T: t, a: &view{reachable: true}, b: &view{reachable: true}, now: time.Unix(1_800_000_000, 0)}
-	s.heads = heads{profile: chain.Profile{BlockTime: time.Second, MaxHeadAge: 5 * time.Second, EmptyBlocks: emptyBlocks, Idling: chain.Idles}, views: []*view{s.a, s.b}}
+	s := &scene{T: t, Set: newSet(2), now: start}
+	s.a, s.b = s.all[0], s.all[1]
+	s.profile = chain.Profile{BlockTime: time.Second, MaxHeadAge: 5 * time.Second, EmptyBlocks: emptyBlocks, Idling: chain.Idles}
 	return s
 }
 
@@ -32,16 +33,17 @@ func (s *scene) block(number uint64, age int64) chain.Head {
 	return h
 }
 
-func (s *scene) show(v *view, block chain.Head) chain.Head {
-	s.report(v, block, s.now, s.now)
+func (s *scene) show(e *Endpoint, block chain.Head) chain.Head {
+	s.report(e, Header{Head: block}, s.now, s.now)
 	return block
 }
 
 // expect checks the current head. The zero header means none.
 func (s *scene) expect(want chain.Head) {
 	s.Helper()
-	head, expires, ok := s.newest(s.now)
-	if !ok || !s.now.Before(expires) {
+	s.chooseHead(s.now)
+	head, expires := s.Newest()
+	if !s.now.Before(expires) {
 		head = chain.Head{}
 	}
 	if head != want {
@@ -114,7 +116,7 @@ func TestSameHeightReorg(t *testing.T) {
 	winner := s.show(s.a, s.block(100, 0))
 	s.show(s.b, orphan)
 	s.expect(winner)
-	if s.b.has(winner.BlockRef) {
+	if s.b.Has(winner.BlockRef) {
 		t.Error("an endpoint on the orphan counts as having the winner")
 	}
 }
@@ -150,16 +152,16 @@ func TestAnOldHeadIsCurrentOnlyOnAChainThatIsIdle(t *testing.T) {
 		current bool
 	}{
 		"Arbitrum":                  {42161, func(*scene, *chain.Head) {}, false},
-		"anvil's fork of Arbitrum":  {42161, func(s *scene, _ *chain.Head) { s.a.minesOnDemand, s.views = true, s.views[:1] }, true},
-		"anvil":                     {31337, func(s *scene, _ *chain.Head) { s.views = s.views[:1] }, true},
-		"no preset, one endpoint":   {43114, func(s *scene, _ *chain.Head) { s.views = s.views[:1] }, false},
+		"anvil's fork of Arbitrum":  {42161, func(s *scene, _ *chain.Head) { s.a.minesOnDemand, s.all = true, s.all[:1] }, true},
+		"anvil":                     {31337, func(s *scene, _ *chain.Head) { s.all = s.all[:1] }, true},
+		"no preset, one endpoint":   {43114, func(s *scene, _ *chain.Head) { s.all = s.all[:1] }, false},
 		"no preset, an empty block": {43114, func(_ *scene, head *chain.Head) { head.GasUsed = 0 }, false},
 		"no preset, two agree":      {43114, func(*scene, *chain.Head) {}, true},
-		"no preset, said to idle":   {43114, func(s *scene, _ *chain.Head) { s.profile.Idling, s.views = chain.Idles, s.views[:1] }, true},
+		"no preset, said to idle":   {43114, func(s *scene, _ *chain.Head) { s.profile.Idling, s.all = chain.Idles, s.all[:1] }, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScene(t, false)
-			s.profile = profileOf(tc.chainID)
+			s.profile, _, _ = chain.DefaultProfile(tc.chainID)
 			head := s.block(100, 0)
 			head.GasUsed = 21_000
 			tc.change(s, &head)
@@ -179,7 +181,7 @@ func TestAForkIsADisputeOnlyWhileItGrows(t *testing.T) {
 		s := newScene(t, true)
 		var own [2]chain.Head
 		for n := range uint64(8) {
-			for i, v := range s.views {
+			for i, v := range s.all {
 				if number := 100 + n*[]uint64{1, grows}[i]; number != own[i].Number {
 					block := s.block(number, 0)
 					block.Hash[9], block.Parent = byte(i), own[i].Hash
@@ -189,7 +191,7 @@ func TestAForkIsADisputeOnlyWhileItGrows(t *testing.T) {
 			s.noteForks(s.now)
 			s.pass(1)
 		}
-		if _, got := s.a.record.Disputed(s.now); got != disputed {
+		if got := s.a.disputing(s.now); got != disputed {
 			t.Errorf("a fork that grows by %d is disputed: %t", grows, got)
 		}
 	}

@@ -13,6 +13,8 @@ const (
 	sampleGap = 250 * time.Millisecond
 	// An endpoint that lacks a block that it should have is asked again after retryGap, which doubles maxRetries times.
 	retryGap, maxRetries = 25 * time.Millisecond, 5
+	// repeatGap is when what needs two is asked again. One lost request must not make an endpoint Silent.
+	repeatGap = 3 * time.Second
 )
 
 // need is which endpoints a request waits for, once it has one answer.
@@ -160,7 +162,7 @@ func (r *Request) due(t *Try) time.Time {
 
 func (r *Request) noteOverdue(need need, now time.Time) {
 	for _, t := range r.tries {
-		if !t.running || r.led == nil {
+		if last, _ := r.asked(t.Endpoint, false); !t.running || !last.running || r.led == nil {
 			continue
 		}
 		record := &t.records[r.subject]
@@ -256,6 +258,8 @@ func (r *Request) mayAsk(e *Endpoint, leads bool, now time.Time) bool {
 		return false
 	case last == nil:
 		return r.has(e) || !leads && r.subject == Queries && r.set.mayHaveUnshown(e, r.block, now)
+	case last.running && r.need == needAgreed:
+		return r.led != nil && now.Sub(last.began) >= max(repeatGap, 2*e.usual(r.subject))
 	case !r.mayRetry(last, count) || !r.has(e):
 		return false
 	}

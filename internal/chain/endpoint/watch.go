@@ -74,6 +74,7 @@ func (s *Set) examine(e *Endpoint) {
 }
 
 // NextPoll returns when e should next be asked for its head. While its subscription brings blocks, that is seldom.
+// A poll that hangs counts as failed when the next begins, but runs on: it may be lost, or only slow.
 func (s *Set) NextPoll(e *Endpoint) time.Time {
 	gap, quiet := min(s.profile.BlockTime/5, time.Second), s.profile.BlockTime*3/2
 	if e.subscribed && e.missed == 0 && !s.profile.EmptyBlocks {
@@ -81,6 +82,8 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 	}
 	next := e.lastPoll.Add(gap)
 	switch {
+	case e.polling:
+		return e.lastPoll.Add(max(time.Second, 4*e.roundTrip(), 2*e.records[Heads].times.latest[0]))
 	case e.elsewhere:
 		return e.lastPoll.Add(time.Second)
 	case e.nudged:
@@ -100,39 +103,51 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 
 // Poll is one request for an endpoint's head.
 type Poll struct {
-	Timeout time.Duration
 	// Identify means that it must ask for the chain ID too.
 	Identify bool
+	began    time.Time
 }
 
-// BeginPoll must be followed by Polled.
+// BeginPoll must be followed by Polled, within chain.SilenceLimit.
 func (s *Set) BeginPoll(e *Endpoint, now time.Time) Poll {
-	e.lastPoll, e.polling, e.nudged = now, true, false
-	s.noteLag(e, now)
-	if !e.reachable {
-		return Poll{chain.SilenceLimit, true}
+	if e.polling && e.polled {
+		e.failPoll(Failed, now)
 	}
-	return Poll{max(time.Second, 8*e.usual(Heads)), e.pollFailed || now.Sub(e.identified) > chain.SilenceLimit}
+	e.lastPoll, e.polling, e.nudged = now, true, false
+	s.Review(now)
+	return Poll{e.pollFailed || now.Sub(e.identified) > chain.SilenceLimit, now}
+}
+
+func (e *Endpoint) failPoll(result Result, now time.Time) {
+	// An endpoint that answers other requests is busy or rationed, not gone.
+	busy := e.answered.After(e.lastPoll) || result != Failed && now.Sub(e.answered) < chain.SilenceLimit
+	e.polled, e.pollFailed, e.elsewhere = true, true, result == OtherChain
+	e.reachable = e.reachable && busy && !e.elsewhere
 }
 
 // Polled takes the end of a poll, which alone decides whether an endpoint is reachable. It reports whether
 // the subscription has gone silent, and should be made again.
 func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, wall time.Time) (resubscribe bool) {
 	defer s.Review(now)
-	e.polled, e.polling, e.pollFailed, e.elsewhere = true, false, result != Answered, result == OtherChain
-	if e.pollFailed {
-		// An endpoint that answers other requests is busy or rationed, not gone.
-		busy := e.answered.After(e.lastPoll) || result != Failed && now.Sub(e.answered) < chain.SilenceLimit
-		e.reachable = e.reachable && busy && !e.elsewhere
+	defer s.wake(e)
+	latest := poll.began.Equal(e.lastPoll)
+	if e.polling = e.polling && !latest; result != Answered {
+		if latest || !e.polled {
+			e.failPoll(result, now)
+		}
 		return false
 	}
+	if !latest && e.answered.After(e.lastPoll) && e.reachable || e.elsewhere && !poll.Identify {
+		return false // A later one has said more.
+	}
+	e.polled, e.pollFailed, e.elsewhere = true, false, false
 	if !e.reachable {
 		s.examine(e)
 	}
-	if !e.records[Heads].times.none() && (now.Sub(e.lastPoll)-e.roundTrip()).Abs() > near {
+	if !e.records[Heads].times.none() && (now.Sub(poll.began)-e.roundTrip()).Abs() > near {
 		s.poll(e) // A second will show whether it has changed for good.
 	}
-	e.records[Heads].times.add(e.lastPoll, now)
+	e.records[Heads].times.add(poll.began, now)
 	e.reachable, e.answered, e.overtaken = true, now, false
 	if poll.Identify {
 		e.identified = now
@@ -141,7 +156,7 @@ func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, 
 		s.firstAnswer = now
 	}
 	hinted := now.Before(e.hintsUntil)
-	if !hinted && e.pushed.After(e.lastPoll) && header.Number <= e.last.Number {
+	if !hinted && e.pushed.After(poll.began) && header.Number <= e.last.Number {
 		return false // The subscription's news is newer.
 	}
 	if s.report(e, header, now, wall) && e.subscribed && !hinted {

@@ -31,7 +31,7 @@ type outline struct {
 func (d *decoder) outline(block *fastjson.Value) outline {
 	o := outline{Head: d.header(block)}
 	// Under Amsterdam a header holds the larger of two kinds of gas, and a receipt what was paid.
-	if !block.Exists("blockAccessListHash") && !block.Exists("balHash") {
+	if isNull(block.Get("blockAccessListHash")) && isNull(block.Get("balHash")) {
 		o.sumFormat = ^format(block)
 	}
 	list := block.Get("transactions")

@@ -98,8 +98,10 @@ func (r *running) holds(i int, condition func(*remote) bool) func() bool {
 	return func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return condition(r.endpoints[i])
+		return condition(r.remotes[i])
 	}
 }
 
-func isPreferred(e *remote) bool { return e.preferred }
+func (r *running) isWell(i int) func() bool {
+	return r.holds(i, func(e *remote) bool { return r.set.Well(e.Endpoint, time.Now()) })
+}

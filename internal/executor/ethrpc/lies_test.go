@@ -2,7 +2,6 @@ package ethrpc
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -125,7 +123,7 @@ func TestNoLieIsAgreedAndTheLiarIsNamed(t *testing.T) {
 					return (trader.step() || want.stops) && c.warns(want.kind, want.words)
 				})
 				must.Do(t, control.Heal(t.Context()))
-				eventually(t, "it is used again", func() bool { return trader.step() && len(c.raised.List()) == 0 && c.holds(0, isPreferred)() })
+				eventually(t, "it is used again", func() bool { return trader.step() && len(c.raised.List()) == 0 && c.isWell(0)() })
 			})
 		}
 	}
@@ -187,22 +185,6 @@ func TestAnEndpointFarAheadOnAForkOfItsOwnDecidesNothing(t *testing.T) {
 	eventually(t, "it is outvoted", func() bool { return c.warns(wire.EndpointWrong, "endpoint 0 is not used") && decides() })
 }
 
-func TestWhatDecidesAnOrdersFateIsAlwaysCompared(t *testing.T) {
-	c := New(profileOf(9001), []string{"http://127.0.0.1", "http://127.0.0.2"}, slog.New(slog.DiscardHandler), nil, nil) // Never run.
-	c.sampledAt = time.Now().Add(time.Hour)
-	queries := []chain.Query{priceQuery, tradeQuery, {Kind: chain.Simulate}, {Kind: chain.Nonce}, {Kind: chain.Call, From: testSigner, Decisive: true}, {Kind: chain.Call, From: testSigner}, {Kind: chain.Tip}}
-	if got := c.newReading(genesis, queries, false).compared; !slices.Equal(got, []int{0, 1, 2, 3, 4}) {
-		t.Errorf("queries %v are compared", got)
-	}
-	worst, _ := chain.CountAnswers(c.panel, &queries[2], []agree.Vote[*chain.Answer]{
-		{By: c.panel[0], Value: &chain.Answer{Status: chain.Answered, Runs: []chain.Run{{Succeeded: true, GasUsed: 30}, {Succeeded: true, GasUsed: 50}}}},
-		{By: c.panel[1], Value: &chain.Answer{Status: chain.Answered, Runs: []chain.Run{{Succeeded: true, GasUsed: 70}, {Succeeded: false, GasUsed: 40}}}},
-	}, time.Now())
-	if !slices.Equal(worst.Runs, []chain.Run{{Succeeded: true, GasUsed: 70}, {Succeeded: false, GasUsed: 50}}) {
-		t.Errorf("runs %v", worst.Runs)
-	}
-}
-
 func TestASoleEndpointMustPassItsCanary(t *testing.T) {
 	for lie, query := range map[simchain.Lie]chain.Query{
 		simchain.LieZero: priceQuery, simchain.LieDouble: priceQuery, simchain.LieRevert: tradeQuery,
@@ -229,7 +211,7 @@ func TestASoleEndpointMustPassItsCanary(t *testing.T) {
 }
 
 func TestASilentEndpointIsGivenUpOnButNotASlowOne(t *testing.T) {
-	for name, silent := range map[string]bool{"down": true, "paused": true, "behind": true, "slow": false, "rate-limited": false} {
+	for name, silent := range map[string]bool{"down": true, "paused": true, "behind": true, "slow": false, "rate-limited": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, control := startSimulator(t, 9001)
@@ -244,7 +226,7 @@ func TestASilentEndpointIsGivenUpOnButNotASlowOne(t *testing.T) {
 				if a.Agreed && (!silent || time.Since(began) < 9*time.Second) {
 					t.Fatalf("one endpoint's word was enough after %s", time.Since(began))
 				}
-				return a.Agreed && c.warns(wire.Degraded, "endpoint 1 has given no") || !silent && time.Since(began) > 14*time.Second
+				return a.Agreed && c.warns(wire.Degraded, "endpoint 1 has given no") && c.warns(wire.Degraded, "one opinion") || !silent && time.Since(began) > 14*time.Second
 			})
 		})
 	}
@@ -254,11 +236,10 @@ func TestRealNodesPassEveryCanary(t *testing.T) {
 	onRealNodes(t, func(t *testing.T, node realNode, c *running) {
 		_, err := c.query(t.Context(), c.remotes[0], c.headAt(t, 1).BlockRef, nil, everyCanary)
 		must.Do(t, err)
-		if !c.holds(0, func(e *remote) bool { return e.intact })() {
+		if !must.Get(c.askHead(t.Context(), c.remotes[0], true)).Hashes.Passed {
 			t.Error("its header does not give its hash")
 		}
-		c.askName(t.Context(), c.remotes[0])
-		if got := c.holds(0, func(e *remote) bool { return e.minesOnDemand })(); got != (node.chainID == 31337) {
+		if _, got := c.askName(t.Context(), c.remotes[0]); got != (node.chainID == 31337) {
 			t.Errorf("it is taken for a development node: %t", got)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 	"math/big"
 	"os"
 	"os/exec"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -20,7 +21,6 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/gethtest"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -231,7 +231,7 @@ func TestRealNodeBlocksAndReorg(t *testing.T) {
 		if txs[0].Nonce != 1 || !txs[1].Call.Equal(order.Call{To: echo, Data: []byte{7}}) {
 			t.Errorf("transactions %+v", txs)
 		}
-		if byIndex, err := c.outsideTxsByIndex(ctx, c.remotes[0], head.BlockRef, hashes); err != nil || compareOutsideTxs(txs, byIndex) != agree.Same {
+		if byIndex, err := c.outsideTxsByIndex(ctx, c.remotes[0], head.BlockRef, hashes); err != nil || !reflect.DeepEqual(txs, byIndex) {
 			t.Errorf("by index: %+v, %v", byIndex, err)
 		}
 		if _, err := c.OutsideTxs(ctx, head.BlockRef, []common.Hash{{1}}); err == nil {

@@ -133,7 +133,7 @@ func TestRealNodeReceiptsAreTheSameByHash(t *testing.T) {
 		whole := must.Get(s.receiptsOfBlock(t.Context(), o))
 		eventually(t, "the receipts by hash are the block's", func() bool {
 			byHash, _ := s.receiptsByHash(t.Context(), o) // geth refuses until it has indexed them.
-			return len(whole.receipts) == len(raws) && whole.flaw == "" && reflect.DeepEqual(byHash, whole)
+			return len(whole.receipts) == len(raws) && whole.sums.Passed && reflect.DeepEqual(byHash.receipts, whole.receipts) && reflect.DeepEqual(byHash.payments, whole.payments)
 		})
 	})
 }

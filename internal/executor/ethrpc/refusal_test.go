@@ -65,8 +65,7 @@ func TestEveryClientsSendErrors(t *testing.T) {
 
 func TestEveryClientsLimits(t *testing.T) {
 	for message, want := range map[string]error{
-		"batch too large": errBatchLimit, "Batch size limit exceeded": errBatchLimit, "batch limit 100 exceeded": errBatchLimit,
-		"Number of requests exceeds max batch size": errBatchLimit, "too many RPC calls in batch request": errBatchLimit,
+		"100/second request limit reached": errRateLimited, "Response is too big": errReplyLimit, "sender is over rate limit": nil,
 		"response too large": errReplyLimit, "over rate limit": errRateLimited, "Too many requests": errRateLimited,
 		"execution reverted: rate limit": nil, "header not found": nil,
 	} {

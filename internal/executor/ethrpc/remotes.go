@@ -18,13 +18,15 @@ import (
 
 // remote is an endpoint with its connections and its dialect.
 type remote struct {
-	// Endpoint and the next three are guarded by the client's lock.
+	// Endpoint and the next four are guarded by the client's lock.
 	*endpoint.Endpoint
 	// spawn runs a task until the endpoint is retired or Run ends, which stop brings about. Both are nil outside Run.
 	spawn func(task func(context.Context))
 	stop  func()
 	// unsubscribe is nil while there is no subscription.
 	unsubscribe func()
+	// trouble is why it is unreachable, as last logged.
+	trouble error
 
 	*transport
 	url     string

@@ -1,13 +1,14 @@
 package ethrpc
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"log/slog"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -57,6 +58,10 @@ func (call scriptedCall) canary() string {
 	return ""
 }
 
+func (call scriptedCall) polls() bool {
+	return call.Method == "eth_chainId" || len(call.Params) > 0 && string(call.Params[0]) == `"latest"`
+}
+
 // script is an endpoint that serves its chain ID, head and canaries, and leaves every other call to a test.
 type script struct {
 	chainID uint64
@@ -92,11 +97,15 @@ func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	var calls []scriptedCall
-	if json.NewDecoder(r.Body).Decode(&calls) != nil {
+	body, _ := io.ReadAll(r.Body)
+	if bytes.HasPrefix(body, []byte("{")) {
+		body = fmt.Appendf(nil, "[%s]", body)
+	}
+	if json.Unmarshal(body, &calls) != nil {
 		http.Error(w, "no such page: "+r.URL.String(), http.StatusNotFound)
 		return
 	}
-	if calls[0].Method != "eth_chainId" && slices.ContainsFunc(calls, func(call scriptedCall) bool { return call.canary() == "" }) {
+	if !calls[len(calls)-1].polls() && slices.ContainsFunc(calls, func(call scriptedCall) bool { return call.canary() == "" }) {
 		s.requests.Add(1)
 		if s.intercept != nil && s.intercept(w, r, calls) {
 			return
@@ -116,7 +125,7 @@ func (s *script) member(call scriptedCall) string {
 	switch {
 	case call.Method == "eth_chainId":
 		return fmt.Sprintf(`"result":"%#x"`, cmp.Or(s.chainID, scriptedID))
-	case len(call.Params) > 0 && string(call.Params[0]) == `"latest"`:
+	case call.polls():
 		return `"result":` + blockJSON(s.head.Load(), "[]")
 	case call.canary() != "" && !s.answersCanaries:
 		return call.canary()
@@ -149,7 +158,7 @@ func startScripted(t testing.TB, scripts ...*script) *running {
 	profile.BlockTime = 100 * time.Millisecond
 	c := start(t, profile, urls...)
 	for i := range scripts {
-		eventually(t, "each endpoint is polled", c.holds(i, func(e *remote) bool { return e.polled }))
+		eventually(t, "each endpoint is polled", c.holds(i, func(e *remote) bool { return e.Reachable() || e.trouble != nil }))
 	}
 	c.headAt(t, 0)
 	return c
@@ -207,7 +216,7 @@ func TestRepliesAreMatchedByIDAndCompletedElsewhere(t *testing.T) {
 	for i := range queries {
 		queries[i] = chain.Query{Kind: chain.Balance, From: common.Address{19: byte(i)}}
 	}
-	eventually(t, "both endpoints are well", func() bool { return c.holds(0, isPreferred)() && c.holds(1, isPreferred)() })
+	eventually(t, "both endpoints are well", func() bool { return c.isWell(0)() && c.isWell(1)() })
 	for i, a := range c.Read(t.Context(), genesis, queries) {
 		if a.Status != chain.Answered || a.Number.Uint64() != uint64(i) {
 			t.Fatalf("answer %d: %+v", i, a)
@@ -238,6 +247,8 @@ func TestBatchLimitsAreLearntAndOrderKept(t *testing.T) {
 	for status, body := range map[int]string{
 		http.StatusRequestEntityTooLarge: "",
 		http.StatusOK:                    `{"id":null,"error":{"code":-32600,"message":"batch limit 10 exceeded"}}`,
+		http.StatusBadRequest:            `{"id":null,"error":{"code":-32014,"message":"maximum 10 calls in 1 go"}}`,
+		http.StatusForbidden:             `[{"id":1,"error":{"code":-32600,"message":"no"}}]`,
 		http.StatusServiceUnavailable:    `{"id":null,"error":{"code":-32005,"message":"Batch size limit exceeded"}}`,
 	} {
 		var refusals, sends atomic.Int64
@@ -255,13 +266,15 @@ func TestBatchLimitsAreLearntAndOrderKept(t *testing.T) {
 			return false
 		}})
 		requireAnswered(t, c.Read(t.Context(), genesis, nonceQueries(100)))
-		learning := refusals.Load()
+		if refusals.Load() == 0 || !strings.Contains(c.logged.String(), "gets smaller ones") {
+			t.Errorf("HTTP %d: no limit was learnt", status)
+		}
 		var raws [][]byte
 		for i := range 50 {
 			raws = append(raws, []byte{byte(i + 1)})
 		}
-		if sent := c.Send(t.Context(), testSigner, raws, false); slices.Contains(sent.Classes, chain.Unanswered) || sent.Pending != 5 || refusals.Load() != learning {
-			t.Errorf("HTTP %d: %+v after %d more refusals", status, sent, refusals.Load()-learning)
+		if sent := c.Send(t.Context(), testSigner, raws, false); slices.Contains(sent.Classes, chain.Unanswered) || sent.Pending != 5 {
+			t.Errorf("HTTP %d: %+v", status, sent)
 		}
 	}
 }
@@ -277,7 +290,7 @@ func TestOneHugeResultSparesItsBatch(t *testing.T) {
 		return true
 	}})
 	answers := c.Read(t.Context(), genesis, []chain.Query{{Kind: chain.Call}, {Kind: chain.Nonce}})
-	if answers[0].Status != chain.Unknown || answers[1].Status != chain.Answered || c.batchLimit(c.remotes[0]) != 100 {
+	if answers[0].Status != chain.Unknown || answers[1].Status != chain.Answered || !c.holds(0, func(e *remote) bool { return e.Budget.Batch(100, time.Now()) == 100 })() {
 		t.Errorf("%+v", answers)
 	}
 }
@@ -411,12 +424,9 @@ func TestRetryOvertakesAHungSend(t *testing.T) {
 			}}
 		}
 		c := startScripted(t, scripts...)
-		// With so long a round trip on record, a busy machine cannot make a poll look slow.
-		c.update(func(time.Time) {
-			for _, e := range c.remotes {
-				e.health = health{roundTrip: time.Minute}
-			}
-		})
+		for i := range scripts {
+			eventually(t, "each endpoint is well", c.isWell(i))
+		}
 		ctx, abandon := context.WithCancel(t.Context())
 		var slow sync.WaitGroup
 		slow.Go(func() { c.Send(ctx, testSigner, [][]byte{{1}}, false) })
@@ -427,31 +437,9 @@ func TestRetryOvertakesAHungSend(t *testing.T) {
 		}
 		abandon()
 		slow.Wait()
-		for range 10 {
-			c.Send(t.Context(), testSigner, [][]byte{{1}}, false)
+		if got := scripts[home].requests.Load(); got != int64(3-endpoints) {
+			t.Errorf("with %d endpoints the signer's own got %d sends", endpoints, got)
 		}
-		if got, want := scripts[home].requests.Load(), int64(13-endpoints); got != want || !c.holds(home, isPreferred)() {
-			t.Errorf("with %d endpoints the signer's own got %d sends, want %d, and should stay well", endpoints, got, want)
-		}
-	}
-}
-
-func TestOverloadIsNotDoubled(t *testing.T) {
-	c := New(profileOf(scriptedID), []string{"http://127.0.0.1", "http://127.0.0.1"}, slog.New(slog.DiscardHandler), nil, nil) // Never run.
-	for _, e := range c.remotes {
-		e.reachable, e.preferred = true, true
-	}
-	const jobs = 1000
-	hedges := 0
-	for range jobs {
-		r := &race{job: job{suits: anyEndpoint}}
-		c.advance(r, false)
-		if hedge, _ := c.advance(r, true); hedge != nil {
-			hedges++
-		}
-	}
-	if hedges < jobs/hedgeCost || hedges > jobs/hedgeCost+hedgeBurst {
-		t.Errorf("%d slow jobs made %d hedges", jobs, hedges)
 	}
 }
 
@@ -490,7 +478,7 @@ func FuzzReply(f *testing.F) {
 	f.Add(`[{"id":2,"result":` + blockJSON(1, `["0x00"]`) + `},{"id":1,"result":[` + receiptJSON(hashOf(1), hashOf(0), testSigner) + `]}]`)
 	e := &remote{transport: must.Get(newTransport("http://127.0.0.1"))}
 	f.Fuzz(func(t *testing.T, reply string) {
-		var s scratch
+		s := scratch{open: []bool{true, true}}
 		s.reply.WriteString(reply)
 		reads := 0
 		err := e.deliver(&s, batch{read: func(_ int, result *fastjson.Value, refused *refusal) error {
@@ -501,28 +489,9 @@ func FuzzReply(f *testing.F) {
 			d.outline(result)
 			d.receipts(result, outline{Head: chain.Head{BlockRef: genesis}, hashes: []common.Hash{hashOf(1)}}, ours)
 			return errors.Join(decodeAnswer(&a, &chain.Query{Kind: chain.Call}, result, refused), decodeAnswer(&a, &chain.Query{Kind: chain.Estimate}, result, refused))
-		}}, 0, 2)
+		}}, []int{0, 1})
 		if reads > 2 || err == nil && reads != 2 {
 			t.Errorf("%d of 2 calls were read, and the error is %v", reads, err)
 		}
 	})
-}
-
-func TestRetriesOnlyReadTheNonceWhileTheyAreMany(t *testing.T) {
-	c := startScripted(t, &script{})
-	send := func(retry bool) bool {
-		sent := c.Send(t.Context(), testSigner, [][]byte{{1}}, retry)
-		if !sent.HasPending {
-			t.Fatalf("no nonce was read: %+v", sent)
-		}
-		return sent.Classes[0] == chain.Acknowledged
-	}
-	for i := range retryBurst + 2 {
-		if went, want := send(true), i < retryBurst; went != want {
-			t.Fatalf("retry %d went out: %t", i, went)
-		}
-	}
-	if !send(false) || !send(true) {
-		t.Fatal("a first send must always go out, and earn room for a retry")
-	}
 }

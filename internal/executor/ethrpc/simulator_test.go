@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
@@ -28,17 +29,18 @@ func startEndpoints(t testing.TB, chainID uint64, count int) (*running, *simchai
 	for i := range count {
 		eventually(t, "each endpoint is well", func() bool {
 			head, _ := c.Current()
-			return head.Number > 4 && c.holds(i, isPreferred)()
+			return head.Number > 4 && c.isWell(i)()
 		})
 	}
 	return c, sim.Control()
 }
 
-// favourite returns the index of the endpoint that reads go to.
-func (r *running) favourite() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Index(r.endpoints, r.best(anyEndpoint))
+// favourite returns the index of the endpoint that a new signer's sends would go to.
+func (r *running) favourite() (place int) {
+	r.locked(func(now time.Time) {
+		place = r.set.Route(common.BigToAddress(big.NewInt(now.UnixNano())), endpoint.Span{}, false, nil, now).Place
+	})
+	return place
 }
 
 var endpointFaults = []struct {
@@ -72,10 +74,10 @@ func TestOneBadEndpointIsAvoidedUntilWell(t *testing.T) {
 			fault, _ := c.Current()
 			eventually(t, "reads go on, and the endpoint is avoided", func() bool {
 				head, ok := c.Current()
-				if !ok || c.Read(t.Context(), head.BlockRef, nonceQueries(50))[49].Status != chain.Answered {
+				if !ok || c.Check(t.Context(), head.BlockRef, nonceQueries(50), time.Second)[49].Status != chain.Answered {
 					return false
 				}
-				return head.Number > fault.Number+4 && c.favourite() != bad && !c.holds(bad, isPreferred)()
+				return head.Number > fault.Number+4 && c.favourite() != bad && (tc.name == "slow" || !c.isWell(bad)())
 			})
 			eventually(t, "a send gets through", func() bool {
 				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
@@ -83,7 +85,7 @@ func TestOneBadEndpointIsAvoidedUntilWell(t *testing.T) {
 				return c.Send(ctx, testSigner, [][]byte{signed(9001, priced(0, echo, nil))}, false).Classes[0] == chain.Acknowledged
 			})
 			must.Do(t, control.Heal(t.Context()))
-			eventually(t, "the endpoint is well again", c.holds(bad, isPreferred))
+			eventually(t, "the endpoint is well again", c.isWell(bad))
 		})
 	}
 }

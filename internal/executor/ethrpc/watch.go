@@ -20,48 +20,44 @@ import (
 
 const minResubscribe, maxResubscribe = 100 * time.Millisecond, 30 * time.Second
 
-// keepPolling asks for the head whenever that is due, and logs what that shows of the endpoint.
+// keepPolling asks for the head whenever that is due.
 func (c *Client) keepPolling(ctx context.Context, e *remote) {
-	var trouble error
-	for ctx.Err() == nil {
-		var poll endpoint.Poll
-		var wait time.Duration
+	for wait := time.Duration(0); sleep(ctx, wait, e.pollMoved); {
 		c.locked(func(now time.Time) {
-			if wait = c.set.NextPoll(e.Endpoint).Sub(now); wait <= 0 {
-				poll = c.set.BeginPoll(e.Endpoint, now)
+			if !now.Before(c.set.NextPoll(e.Endpoint)) {
+				poll := c.set.BeginPoll(e.Endpoint, now)
+				c.publish(now)
+				e.spawn(func(ctx context.Context) { c.poll(ctx, e, poll) })
 			}
+			wait = c.set.NextPoll(e.Endpoint).Sub(now)
 		})
-		if wait > 0 {
-			sleep(ctx, wait, e.pollMoved)
-			continue
-		}
-		before := trouble
-		switch trouble = c.poll(ctx, e, poll); {
-		case ctx.Err() != nil:
-		case errors.Is(trouble, errWrongChain) && !errors.Is(before, errWrongChain):
-			e.log.Error("RPC endpoint will not be used", "error", trouble)
-		case trouble != nil && before == nil:
-			e.log.Warn("RPC endpoint is unreachable", "error", trouble)
-		case trouble == nil && before != nil:
-			e.log.Info("RPC endpoint is reachable")
-		}
 	}
 }
 
-// poll returns why the endpoint is unreachable, if it is.
-func (c *Client) poll(ctx context.Context, e *remote, poll endpoint.Poll) (trouble error) {
-	limited, cancel := context.WithTimeout(ctx, poll.Timeout)
+// poll also logs what it shows of the endpoint.
+func (c *Client) poll(ctx context.Context, e *remote, poll endpoint.Poll) {
+	limited, cancel := context.WithTimeout(ctx, chain.SilenceLimit)
 	defer cancel()
 	header, err := c.askHead(limited, e, poll.Identify)
+	var before, after error
 	c.update(func(now time.Time) {
 		if c.set.Polled(e.Endpoint, poll, header, resultOf(ctx, err), now, failpoint.Wall()) && e.unsubscribe != nil {
 			e.unsubscribe()
 		}
 		if !e.Reachable() {
-			trouble = err
+			after = err
 		}
+		before, e.trouble = e.trouble, after
 	})
-	return trouble
+	switch {
+	case ctx.Err() != nil:
+	case errors.Is(after, errWrongChain) && !errors.Is(before, errWrongChain):
+		e.log.Error("RPC endpoint will not be used", "error", after)
+	case after != nil && before == nil:
+		e.log.Warn("RPC endpoint is unreachable", "error", after)
+	case after == nil && before != nil:
+		e.log.Info("RPC endpoint is reachable")
+	}
 }
 
 func (c *Client) askHead(ctx context.Context, e *remote, identify bool) (header endpoint.Header, err error) {

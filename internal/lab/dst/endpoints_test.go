@@ -37,9 +37,9 @@ type rpcClient struct {
 
 type rpcLink struct {
 	*endpoint.Endpoint
-	node               *node
-	watch              alarm
-	polling, examining bool
+	node      *node
+	watch     alarm
+	examining bool
 }
 
 func newRPCClient(p *process, c *modelChain, changed func(flipped bool)) *rpcClient {
@@ -111,12 +111,11 @@ func (r *rpcClient) push(n *node, place int) {
 
 // watch starts the poll and the exam that are due.
 func (r *rpcClient) watch(l *rpcLink) {
-	now, wait := r.clock(), time.Hour
-	if next := r.set.NextPoll(l.Endpoint); !l.polling && next.After(now) {
-		wait = next.Sub(now)
-	} else if !l.polling {
+	now := r.clock()
+	if !r.set.NextPoll(l.Endpoint).After(now) {
 		r.poll(l)
 	}
+	wait := r.set.NextPoll(l.Endpoint).Sub(now)
 	if next, wanted := r.set.NextExam(l.Endpoint); wanted && !l.examining && next.After(now) {
 		wait = min(wait, next.Sub(now))
 	} else if wanted && !l.examining {
@@ -127,15 +126,14 @@ func (r *rpcClient) watch(l *rpcLink) {
 
 func (r *rpcClient) poll(l *rpcLink) {
 	poll, header, hangs := r.set.BeginPoll(l.Endpoint, r.clock()), endpoint.Header{}, 0.0
-	if l.polling = true; l.node == r.hidden {
+	if l.node == r.hidden {
 		hangs = 1
 	}
-	r.call(l.node, poll.Timeout, hangs, func() { header.Head = l.node.head.Head }, func(answered bool) {
-		l.polling = false
+	r.call(l.node, chain.SilenceLimit, hangs, func() { header.Head = l.node.head.Head }, func(answered bool) {
 		r.set.Polled(l.Endpoint, poll, header, resultOf(answered), r.clock(), r.clock())
-		l.watch.set(0)
 		r.announce()
 	})
+	r.announce()
 }
 
 func (r *rpcClient) examine(l *rpcLink) {
