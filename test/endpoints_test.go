@@ -12,6 +12,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 // lie makes endpoint 0 lie, or with "" stop.
@@ -180,6 +181,83 @@ func TestOrdersEndOnOneEndpointOnceTheOtherIsSilent(t *testing.T) {
 			if !c.logged("executor-1", "RPC endpoint 0 has given no") {
 				c.awaitEndpointWarning("degraded")
 			}
+		})
+	}
+}
+
+// The wrong endpoint passes its canaries, and is the quicker by more than any fixed patience.
+func TestAWrongEndpointFiresNoStopBesideASlowOne(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string]simchain.EndpointFaults{
+		"250 ms slower": {Delay: simchain.Duration(250 * time.Millisecond)}, "two blocks behind": {Lag: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startPatient(t, faults)
+			stops := c.stops(20)
+			c.confirm(c.trade("before"))
+			c.lie(simchain.LieContracts)
+			untrue := c.trade("untrue")
+			untrue.GasLimit, untrue.SkipSimulate = perps.OrderGas, true
+			untrue.Preconditions = []client.Condition{{To: perps.Address, Data: perps.Price(0), Op: client.Lt, Value: client.Int(1)}}
+			c.submit(untrue)
+			head := must.Get(c.control().Status(c.ctx())).Head
+			eventually(t, "3 s of blocks are made", func() bool { return must.Get(c.control().Status(c.ctx())).Head > head+12 })
+			c.stillRest(stops)
+			if o := c.order("untrue"); len(o.Attempts) > 0 {
+				t.Fatalf("a false precondition passed: %+v", o)
+			}
+			c.awaitEndpointWarning("endpoints_disagree")
+			c.lie("")
+			must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(0, 1)}))
+			c.reach(client.Confirmed, stops...)
+		})
+	}
+}
+
+// startWithEndpoints has one node of each role, and changes the chain's settings.
+func startWithEndpoints(t *testing.T, change func(*config.ChainFile)) *cluster {
+	return startCluster(t, devnet.Options{
+		Layout:    devnet.Layout{Stores: 1, Signers: 1, Executors: 1, Keys: 2},
+		Configure: func(f *config.File) { change(&f.Chains[0]) },
+	})
+}
+
+func TestAURLThatIsListedTwiceIsOneOpinion(t *testing.T) {
+	t.Parallel()
+	c := startWithEndpoints(t, func(f *config.ChainFile) { f.RPC[1] = f.RPC[0] })
+	c.awaitEndpointWarning("degraded")
+	c.confirm(c.trade("first"))
+}
+
+func TestWithTwoEndpointsRequiredNoCallIsSignedOnOne(t *testing.T) {
+	t.Parallel()
+	c := startWithEndpoints(t, func(f *config.ChainFile) { f.MinEndpoints = new(2) })
+	c.confirm(c.trade("before"))
+	must.Do(t, c.control().SetEndpointFaults(c.ctx(), 0, simchain.EndpointFaults{Down: true}))
+	during := c.submit(c.trade("during"))
+	c.awaitEndpointWarning("degraded")
+	if o := c.order("during"); len(o.Attempts) > 0 || o.LastCheck == nil {
+		t.Fatalf("it does not wait: %+v", o)
+	}
+	must.Do(t, c.control().Heal(c.ctx()))
+	c.reach(client.Confirmed, during...)
+}
+
+func TestOrdersEndBesideAnEndpointThatAnswersButDoesNotWork(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string]simchain.EndpointFaults{
+		"swallows sends":   {Send: simchain.SendFaults{Drop: 1}},
+		"refuses sends":    {Send: simchain.SendFaults{ErrorLost: 1}},
+		"stuck finality":   {FinalStuck: true},
+		"only rate limits": {RateLimit: 0.01},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startWithFarEndpoint(t)
+			must.Do(t, c.control().SetEndpointFaults(c.ctx(), 0, faults))
+			c.confirm(c.trades("during", 40)...)
+			c.confirm(c.trades("later", 40)...)
 		})
 	}
 }

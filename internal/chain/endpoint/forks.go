@@ -42,7 +42,7 @@ func (s *Set) noteHeaders(now time.Time) {
 }
 
 // noteForks finds the endpoints that stay on different forks for longer than a reorg takes to reach them
-// all. One that is at odds with two others, which are not with each other, is wrong.
+// all. One that is outnumbered is wrong.
 func (s *Set) noteForks(now time.Time) {
 	reorgTime := time.Second + 2*s.profile.BlockTime
 	// An endpoint that has stopped on an orphan is only behind.
@@ -67,12 +67,23 @@ func (s *Set) noteForks(now time.Time) {
 		case e.forkedSince.IsZero():
 			e.forkedSince = now
 		case now.Sub(e.forkedSince) < reorgTime:
-		case len(rivals) >= 2 && !atOdds(rivals[0], rivals[1]):
+		case slices.ContainsFunc(rivals, func(w *Endpoint) bool { return s.party(w) > s.party(e) }):
 			e.Refute("it is on another fork than the other endpoints", now)
-		default:
+		case slices.ContainsFunc(rivals, func(w *Endpoint) bool { return s.party(w) == s.party(e) }):
 			e.dispute(Heads, now)
 		}
 	}
+}
+
+// party counts the endpoints that are on e's fork, e included. One that is behind is so only if its head is past the split.
+func (s *Set) party(e *Endpoint) (n int) {
+	for _, w := range s.all {
+		together := slices.Contains(w.shown, e.last.BlockRef) || slices.Contains(e.shown, w.last.BlockRef)
+		if w == e || w.counts() && together && !w.forkedSince.IsZero() {
+			n++
+		}
+	}
+	return n
 }
 
 // mayBeCurrent reports whether e's head could be the chain's, for all that its age shows.

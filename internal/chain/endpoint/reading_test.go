@@ -103,8 +103,12 @@ func TestAFailureCostsTheUsualTimeAndGraceOnce(t *testing.T) {
 func TestWhatCannotBeUndoneWaitsTenSeconds(t *testing.T) {
 	r := newRig(t, &node{trip: ms}, &node{trip: ms})
 	r.nodes[1].hangs = true
-	if a, took := r.read(Confirm, probe); !a.Agreed || took < chain.SilenceLimit {
-		t.Errorf("%+v after %s", a, took)
+	began := r.now
+	for a, _ := r.read(Confirm, probe); !a.Agreed; a, _ = r.read(Confirm, probe) {
+		r.tick()
+	}
+	if took := r.now.Sub(began); took < chain.SilenceLimit || took > chain.SilenceLimit+2*time.Second {
+		t.Errorf("it took %s", took)
 	}
 }
 

@@ -257,7 +257,7 @@ func (r *Request) mayAsk(e *Endpoint, leads bool, now time.Time) bool {
 	case !e.reachable || e.Budget.wait(now) > cmp.Or(r.limit, 2*maxQueue)/2:
 		return false
 	case last == nil:
-		return r.has(e) || !leads && r.subject == Queries && r.set.mayHaveUnshown(e, r.block, now)
+		return r.has(e) || r.subject == Queries && r.set.mayHaveUnshown(e, r.block, now)
 	case last.running && r.need == needAgreed:
 		return r.led != nil && now.Sub(last.began) >= max(repeatGap, 2*e.usual(r.subject))
 	case !r.mayRetry(last, count) || !r.has(e):

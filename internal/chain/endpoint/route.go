@@ -70,7 +70,7 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 	case !slices.Contains(s.all, r.home) || !r.home.counts(),
 		!bad(e) && (bad(r.home) || e.lost <= r.home.lost && r.home.roundTrip() > 3*e.roundTrip()+near && r.left == nil):
 		*r = route{home: e, last: r.last, mined: r.mined}
-	case other != nil && !nonces.empty() && nonces.From >= max(r.given.From, r.mined) && nonces.From < r.given.To:
+	case other != nil && (!other.losesSends(now) || bad(r.home)) && !nonces.empty() && nonces.From >= max(r.given.From, r.mined) && nonces.From < r.given.To:
 		*r = route{home: other, last: r.last, mined: r.mined, left: r.home, leftAt: nonces.From}
 	}
 	if untried(r.home) {

@@ -143,7 +143,7 @@ func (m *misfits) bundles(queries []*chain.Query) (bundles []*bundle, plain []in
 }
 
 // exchangeBundled is exchange for a batch whose calls are queries at a block.
-func (c *Client) exchangeBundled(ctx context.Context, e *endpoint, at order.BlockRef, queries []*chain.Query, calls batch) error {
+func (c *Client) exchangeBundled(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, calls batch) error {
 	bundles, plain := e.misfits.bundles(queries)
 	if len(bundles) == 0 {
 		return c.exchange(ctx, e, calls)

@@ -39,6 +39,7 @@ type remote struct {
 	failing    atomic.Pointer[failingBlock]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
+	misfits           misfits
 	// rationing is how it last refused a call that cannot fail.
 	rationing atomic.Pointer[wording]
 }

@@ -1,7 +1,6 @@
 package ethrpc
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -15,8 +14,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Send sends one signer's transactions in order, then reads its pending nonce from the same endpoint. It moves
-// to another endpoint if one fails, but waits for one that hangs: the caller repeats a slow send with retry set,
+// Send sends one signer's transactions in order, then reads its pending nonce from the same endpoint, if that
+// counts them or there are none. It moves to another endpoint if one fails, but waits for one that hangs: the caller repeats a slow send with retry set,
 // which goes elsewhere. So does a nonce that an endpoint has been given before.
 func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte, retry bool) chain.Sent {
 	sent, nonces := chain.Sent{Classes: make([]chain.Class, len(raws))}, endpoint.SpanOf(raws)
@@ -46,20 +45,17 @@ func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, r
 	}
 	sent.Pending, sent.HasPending = 0, false
 	if p := c.profile(); p.Replacement || p.PendingNonce || len(raws) < 2 {
-		return c.exchange(ctx, e, sendBatch(signer, raws, sent, true))
+		return c.exchange(ctx, e, sendBatch(signer, raws, sent, p.PendingNonce || len(raws) == 0))
 	}
 	// A sequencer may answer each send only once it is in a block, and run a batch's calls in turn. It
 	// holds a nonce that comes early for long enough that requests side by side need not keep their order.
 	var sends errgroup.Group
-	for i := range raws[1:] {
+	for i := range raws {
 		sends.Go(func() error {
 			return c.exchange(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false))
 		})
 	}
-	last := chain.Sent{Classes: sent.Classes[len(raws)-1:]}
-	err := c.exchange(ctx, e, sendBatch(signer, raws[len(raws)-1:], &last, true))
-	sent.Pending, sent.HasPending = last.Pending, last.HasPending
-	return cmp.Or(sends.Wait(), err)
+	return sends.Wait()
 }
 
 func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPending bool) batch {

@@ -194,6 +194,9 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
 		item, result := &in.work.Items[i], in.checks[i].Result(answers)
+		if result.Passed && !l.mayRestOn(&result) {
+			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "only one RPC endpoint answers, and min_endpoints asks for two"}}
+		}
 		if result.Passed && item.Spec.GasLimit == 0 {
 			var sized bool
 			if result.Gas, sized = in.gasLimit(i, in.sizing.Estimate(&result), answers); !sized {

@@ -185,7 +185,11 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 		s.Sent, s.takenAt = true, l.now
 		return tx, false
 	}
-	passed := c.check != nil && l.judgeRecheck(j, c, c.check.Result(answers))
+	var passed bool
+	if c.check != nil {
+		result := c.check.Result(answers)
+		passed = l.judgeRecheck(j, c, result) && l.mayRestOn(&result)
+	}
 	if l.line.Refused(&s.Slot, l.before(s), view) {
 		l.repair.hurry(l.now)
 	}

@@ -55,6 +55,11 @@ func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
 	return &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, finish: finish}
 }
 
+// mayRestOn reports whether a call may be signed on a check that has passed. Sending it again needs no more than the pass.
+func (l *Lane) mayRestOn(result *check.Result) bool {
+	return !result.Alone || l.cfg.Profile.MinEndpoints < 2
+}
+
 // sign asks for signatures. They come back through the journal's stream, or not at all.
 func (l *Lane) sign(j *job, txs []wire.Unsigned) {
 	if len(txs) == 0 {

@@ -349,7 +349,11 @@ func (r *rpcClient) send(id order.LaneID, raws [][]byte, retry bool, done func(c
 		if r.w.chance(r.w.rates.rerouting) {
 			n = r.chain.anyNode()
 		}
-		r.call(r.links[e.Place].node, deadline-r.w.now, r.w.rates.hungSend, func() { sent = r.chain.sendTo(n, id, raws) }, func(answered bool) {
+		r.call(r.links[e.Place].node, deadline-r.w.now, r.w.rates.hungSend, func() {
+			if sent = r.chain.sendTo(n, id, raws); len(raws) > 0 && !r.chain.PendingNonce {
+				sent.Pending, sent.HasPending = 0, false
+			}
+		}, func(answered bool) {
 			if r.set.Sent(id.Signer, e, nonces, resultOf(answered), r.clock()); answered {
 				done(sent)
 			} else {
