@@ -198,7 +198,7 @@ func TestAWrongEndpointFiresNoStopBesideASlowOne(t *testing.T) {
 			c.confirm(c.trade("before"))
 			c.lie(simchain.LieContracts)
 			untrue := c.trade("untrue")
-			untrue.GasLimit, untrue.SkipSimulate = perps.OrderGas, true
+			untrue.GasLimit, untrue.Simulate = perps.OrderGas, new(false)
 			untrue.Preconditions = []client.Condition{{To: perps.Address, Data: perps.Price(0), Op: client.Lt, Value: client.Int(1)}}
 			c.submit(untrue)
 			head := must.Get(c.control().Status(c.ctx())).Head

@@ -215,7 +215,7 @@ func TestWhatFailsInABundleIsAskedPlainlyAndThenAtOnce(t *testing.T) {
 		if calls := n.expectAsPlain(t, queries); calls != 5 {
 			t.Errorf("two bundles and three misfits took %d calls", calls)
 		}
-		if _, plain := n.endpoints[0].misfits.bundles([]*chain.Query{&queries[0], &queries[1], &queries[2], new(simulation(snob, 300_000, 0, 0))}); !slices.Equal(plain, []int{1, 3}) {
+		if _, plain := n.remotes[0].misfits.bundles([]*chain.Query{&queries[0], &queries[1], &queries[2], new(simulation(snob, 300_000, 0, 0))}); !slices.Equal(plain, []int{1, 3}) {
 			t.Errorf("%v are asked plainly", plain)
 		}
 	})

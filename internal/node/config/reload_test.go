@@ -112,7 +112,7 @@ func TestOnlyASoundFileIsReloaded(t *testing.T) {
 			t.Fatalf("%s: the configuration changed", c.words)
 		}
 	}
-	if w := write(edited(`secret"]`, `new", "https://rpc.example/new"]`)); w.Kind != "" || !reflect.DeepEqual(n.Current().Chain(1).RPC, []string{"https://rpc.example/new"}) {
+	if w := write(edited(`secret"]`, `new", "https://rpc.example/new"]`)); w.Kind != "" || !reflect.DeepEqual(n.Current().Chain(1).RPC, []string{"https://rpc.example/new", "https://rpc.example/new"}) {
 		t.Errorf("got %+v and %v", w, n.Current().Chain(1).RPC)
 	}
 }
