@@ -72,3 +72,21 @@ func TestReceiptsThatOneEndpointLeavesOutMakeNoLaneUnwatched(t *testing.T) {
 		w.await("the end of the recovery", func() bool { return !w.checker.recovering })
 	}, smallWindow)
 }
+
+// The lost transaction has a cap far above the fence's, and a tip too low to be mined. No block shows either.
+func TestAFenceOutbidsALostTransactionThatOnlyHoldsItsPlace(t *testing.T) {
+	for _, f := range []flavour{publicPool, idlePool} {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, f, func(w *world, c *modelChain) {
+				c.baseFee = 20 * gwei
+				w.run(time.Second)
+				m := w.mark()
+				c.tipFloor, c.halted = gwei, true
+				w.send(c)
+				w.goBack(m, true)
+				c.baseFee, c.halted = usualBaseFee, false
+				w.awaitResumed()
+			}, smallWindow)
+		})
+	}
+}

@@ -23,7 +23,7 @@ var singleFailures = []fault{
 
 // market is one seed's cascade: one tag floods the queue, while other tags send an order now and then.
 func (w *world) market() {
-	w.keys, w.inFlight, w.executorCount, w.gossip = pick(w, 1, 2, maxKeys, maxKeys), pick(w, 16, 64, 5000), pick(w, 2, 3), true
+	w.keys, w.inFlight, w.executorCount, w.gossip = pick(w, 1, 2, maxKeys, maxKeys), pick(w, 4, 16, 64, 5000), pick(w, 2, 3), true
 	blockTime := w.drawBlockTime(0.1)
 	w.addChain(w.drawFlavour(blockTime), blockTime, pick(w, 1, 2), w.chance(0.5), w.drawCrowd)
 	c := w.chains[0]
@@ -41,6 +41,18 @@ func (w *world) market() {
 	w.submit(flood...)
 	span := time.Duration(2*blocks) * c.BlockTime
 	calm := w.disturb(c, span)
+	if w.chance(0.2) { // Liquidations follow, more than one lane or one block holds.
+		calm = false
+		w.after(w.upTo(2*c.BlockTime), func() {
+			wave := make([]*order.Spec, 3*c.capacity/tradeGas)
+			for i := range wave {
+				wave[i] = w.newOrder(c, 1)
+				wave[i].Priority = order.Urgent
+			}
+			flood = append(flood, wave...)
+			w.submit(wave...)
+		})
+	}
 
 	var others []*order.Spec
 	submitted := map[*order.Spec]uint64{}
@@ -64,10 +76,11 @@ func (w *world) market() {
 }
 
 // blocksAllowed is how long an order of a quiet tag may wait. The lanes hold two blocks' worth, or a second's.
-// With enough lanes, one is kept for urgent orders.
+// With enough lanes, one is kept for urgent orders, unless the others are stuck on a pool that holds less than their window.
 func (w *world) blocksAllowed(c *modelChain, p order.Priority) uint64 {
 	ahead := max(2, uint64(time.Second/c.BlockTime))
-	if p == order.Urgent && w.keys == maxKeys && !c.sequencer {
+	overflows := c.perSender != 0 && int(c.perSender) < w.inFlight
+	if p == order.Urgent && w.keys == maxKeys && !c.sequencer && !overflows {
 		return 4
 	}
 	return 4*ahead + 12

@@ -71,6 +71,20 @@ func (ln *Lane) clear() bool {
 	return ln.slowUntil <= ln.state.Mined && ln.room > 0
 }
 
+// clearRoom returns how many more orders the clear lanes can hold. Urgent orders beyond that cannot wait for
+// those lanes, or the room in the others would go to lower priorities.
+func (c *Chain) clearRoom() (room int) {
+	for _, ln := range c.lanes {
+		if !ln.working() || !ln.clear() {
+			continue
+		}
+		if room += c.laneWindow() - ln.state.Unmined(); ln.batch != nil {
+			room -= len(ln.batch.items)
+		}
+	}
+	return room
+}
+
 func (s *Scheduler) free(ln *Lane) bool {
 	return ln.batch == nil && ln.room > 0 && ln.open() && s.ledger.NextNonceFree(ln.state.ID)
 }
@@ -94,7 +108,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return reverted
 	case c.functions.shuns(t.order.Spec, signer, s.now.Monotonic):
 		return shunned
-	case urgent && c.backlog && !ln.clear(), !urgent && ln == c.reserved:
+	case urgent && c.backlog && !ln.clear() && c.lines[order.Urgent].ready <= c.clearRoom(), !urgent && ln == c.reserved:
 		return misplaced
 	}
 	return suited
