@@ -1,0 +1,40 @@
+# Where the tip comes from
+
+**Problem.** Each lane asked an endpoint for a tip, and added a margin. In a cascade the blocks are ours, so the suggestion was our own last tip, and it compounded. Newer
+transactions outbid our older ones, and one endpoint that suggested 150 gwei was paid 150.
+
+**Choice.** The leader sets one tip for all lanes, from what *others* paid in the last block: a quarter more than the bid that must be passed to fit the gas that we want.
+
+## Suggested, or learnt
+
+Both ran in `internal/lab/sweep`, on the same 96 markets for each chain. The rival is `-variant suggested` at f9c9ae3. It offers half more than go-ethereum's oracle, which is
+the 60th percentile of the three lowest tips in each of 20 blocks. Ratios are to the ideal sender, as median / worst.
+
+| | Learnt: met | Time | Cost | Suggested: met | Time | Cost |
+|---|---|---|---|---|---|---|
+| C1, Ethereum | 99% | 0.78 / 1.11 | 1.04 / 1.11 | 10% | 1.33 / 2.70 | 1.10 / 3.50 |
+| C1, Base | 98% | 0.80 / 0.90 | 1.01 / 1.32 | 84% | 0.80 / 2.30 | 0.91 / 1.13 |
+| C2, Ethereum | 100% | 0.24 / 0.93 | 0.96 / 1.12 | 3% | 3.25 / 17.9 | 1.03 / 4.56 |
+| C2, Base | 100% | 0 / 0 | 1.04 / 1.23 | 10% | 2.74 / 13.0 | 1.02 / 1.51 |
+
+I expected the suggestion to be fast and dear. It is mostly slow: it prices the last place in a block, and we want nine tenths of it. It also costs a call for each lane and block.
+
+## The margin
+
+These ran on 120 other markets for each chain. Each cell is the percentage met, and the worst cost.
+
+| Margin over the bid; left to others; fading after a full block | C1x5, Ethereum | C1x5, Base | C2, Ethereum | C2, Base |
+|---|---|---|---|---|
+| 1.5; a tenth; 0.9, as in the model | 99, 1.09 | 96, 1.79 | 98, 1.09 | 97, 1.64 |
+| 1.15; a tenth; 0.9 | 99, 1.15 | 100, 1.17 | 99, 1.21 | 98, 1.15 |
+| 1.15; a fifth; 0.9 | 61, 1.67 | 100, 1.05 | 87, 1.98 | 98, 1.03 |
+| 1.25; 0.15; 0.8 | 96, 1.33 | 100, 1.04 | 93, 1.61 | 98, 1.03 |
+
+I took 1.25, a tenth and 0.9, between the first two. Leaving more to others is cheaper only on Base. On Ethereum it is dearer, because the cascade lasts longer while others hold the fee up.
+
+## Two additions
+
+- **The tip follows the gas that is wanted,** not the budget. The model always priced a whole budget, so a lone order on a calm chain would have outbid nine tenths of a block.
+  Between two blocks the tip only rises, so that a lane's later order is not held up by a cheaper one before it.
+- **A floor is learnt from our own inclusions.** Some chains ignore tips under a level that no block shows. If two blocks had room, and the second took only our replacements, their lowest
+  tip becomes the least. An outage of inclusion looks the same, so one lesson raises it at most sixteenfold, and it lapses after a minute, or longer if it keeps returning.
