@@ -17,6 +17,8 @@ type contest struct {
 	models []string
 	// lift replaces the presets' max_fee_lift.
 	lift int
+	// hasty halves Ethereum's block time.
+	hasty bool
 
 	// cascades is how many cascades of stops one price move fires.
 	cascades int
@@ -128,6 +130,10 @@ func fullCases() []benchCase {
 		all[i].together = true
 		whole.scenarios = append(whole.scenarios, all[i].scenarios...)
 	}
+	// A spike on Ethereum outlasts all the rest by minutes.
+	for i, s := range whole.scenarios {
+		whole.scenarios[i].contest = s.contest.with(func(c *contest) { c.hasty = c.spike })
+	}
 	// The longest runs start first.
 	slices.SortStableFunc(whole.scenarios, func(a, b scenario) int { return cmp.Compare(b.contest.length(), a.contest.length()) })
 	return append(all, whole)
@@ -178,6 +184,9 @@ func (p *plan) chooseModels() error {
 		config, err := simchain.Model(name)
 		if err != nil {
 			return err
+		}
+		if p.contest.hasty && config.Model == market.Ethereum.Name {
+			name, config.BlockTime = "eth-6s", config.BlockTime/2
 		}
 		m := model{name: name, config: config, rules: config.Rules(), lift: float64(presetLifts[config.ChainID])}
 		if lift, set := p.Set["chain.max_fee_lift"]; set {

@@ -157,6 +157,7 @@ func (p *plan) listChanges() {
 	note(p.StoredKeys > 0, "%d keys already stored", p.StoredKeys)
 	note(p.Nodes != "", "the nodes run %s", p.Nodes)
 	note(p.contest != nil, "full chains, hurried to finality once the orders have landed")
+	note(p.contest != nil && p.contest.hasty, "ethereum has blocks of 6 s")
 	note(p.routed, "every link passes through a proxy in the load's process")
 	note(p.outside, "outside chains, behind a recording proxy")
 	note(!p.outside && p.contest == nil && p.chainRate() > simchain.DefaultOrderRate, "each chain's blocks and pool fit %d orders/s", p.chainRate())

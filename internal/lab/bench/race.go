@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// drainLimit is how long orders may take to land after the last was due. The rest are cancelled, and count as lost.
-	drainLimit = 10 * time.Minute
+	// Orders may take drainLimit longer to land than the ideal needs for a cascade, and those beside a flood floodLimit.
+	// The rest are cancelled, and count as lost.
+	drainLimit, floodLimit = 10 * time.Minute, 2 * time.Minute
 	floodTag   = "flood"
 	// urgentShare of the other tags' orders are urgent, but at least leastUrgent a second, so that slow chains have some.
 	urgentShare, leastUrgent = 0.02, 0.2
@@ -111,13 +112,16 @@ func (c *race) load() load.Config {
 	return config
 }
 
+// stops is how many the price move fires.
+func (c *race) stops() int { return c.run.contest.cascades * cmp.Or(c.run.Orders, c.rules.Stops) }
+
 func (c *race) rest(ctx context.Context) error {
 	contest, config := c.run.contest, c.load()
 	if contest.flood {
 		config.Tag = floodTag
 	}
 	generator, err := c.run.generator(config)
-	if count := contest.cascades * cmp.Or(c.run.Orders, c.rules.Stops); err == nil && count > 0 {
+	if count := c.stops(); err == nil && count > 0 {
 		c.run.say("resting %d stops on %s", count, c.name)
 		err = generator.Rest(ctx, count, count)
 	}
@@ -263,17 +267,27 @@ func (r *run) awaitLanding(ctx context.Context) error {
 		return load.Sleep(ctx, samplePeriod/4) == nil && err == nil && status.Counts.Waiting+status.Counts.Queued+status.Counts.Sent == 0
 	}
 	if r.contest.flood {
-		await(ctx, drainLimit/5, r.othersLanded)
+		await(ctx, floodLimit, r.othersLanded)
 		for _, c := range r.races {
 			c.withdrawn = time.Now()
 		}
-	} else if await(ctx, drainLimit, landed) {
+	} else if await(ctx, r.idealDrain()+drainLimit, landed) {
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, settleLimit)
 	defer cancel()
 	_, err := r.sender.CancelPrefix(limited, "{")
 	return err
+}
+
+// idealDrain is how long the ideal sender needs for the slowest chain's cascade.
+func (r *run) idealDrain() (longest time.Duration) {
+	for _, c := range r.races {
+		for _, landing := range c.ideal().Send(ideal.Without, slices.Repeat([]ideal.Order{{Gas: c.rules.OrderGas}}, c.stops())) {
+			longest = max(longest, time.Duration(landing.Slot)*c.rules.BlockTime)
+		}
+	}
+	return longest
 }
 
 func (r *run) othersLanded(ctx context.Context) bool {

@@ -178,6 +178,15 @@ func (s *Standing) tally(entrants []entrant) outcome {
 	return ours
 }
 
+func (c *race) ideal() ideal.Sender {
+	sender := ideal.Sender{Rules: c.rules, Spec: c.spec, Lift: c.lift, Barred: func(slot int) bool { return c.wick(slot - 1) }}
+	if quota, endpoints := c.run.contest.quota, float64(len(c.config.Endpoints)); quota > 0 {
+		// An order takes one send, and one check on every endpoint.
+		sender.PerSecond = endpoints * quota / (float64(simchain.Weight("eth_sendRawTransaction")) + endpoints*float64(simchain.Weight("eth_call")))
+	}
+	return sender
+}
+
 // play gives the entrants to the ideal sender. One that Kestrel never landed uses the mean gas of the others.
 func (c *race) play(from ideal.Reference, entrants []entrant) outcome {
 	var allGas, mined uint64
@@ -190,14 +199,9 @@ func (c *race) play(from ideal.Reference, entrants []entrant) outcome {
 		tag, _, _ := strings.Cut(e.Key, "}")
 		orders[i] = ideal.Order{Due: e.due.Sub(c.zero), Gas: cmp.Or(e.Gas, usualGas), Tag: tag, Urgent: e.urgent}
 	}
-	sender := ideal.Sender{Rules: c.rules, Spec: c.spec, Lift: c.lift, Barred: func(slot int) bool { return c.wick(slot - 1) }}
-	if quota, endpoints := c.run.contest.quota, float64(len(c.config.Endpoints)); quota > 0 {
-		// An order takes one send, and one check on every endpoint.
-		sender.PerSecond = endpoints * quota / (float64(simchain.Weight("eth_sendRawTransaction")) + endpoints*float64(simchain.Weight("eth_call")))
-	}
 	result := outcome{landed: make([]time.Time, len(entrants))}
 	var fees, gas float64
-	c.landings[from] = sender.Send(from, orders)
+	c.landings[from] = c.ideal().Send(from, orders)
 	for i, landing := range c.landings[from] {
 		if landing.Price != 0 {
 			result.landed[i] = c.sealed(landing.Slot)
