@@ -42,13 +42,20 @@ The second run peaked at 28 GiB, which includes the made-up run that it audits.
   lowered the block gas limit, and Kestrel rightly gave three calls up before either had happened. The rule now also
   takes a block whose limit is below the call's as evidence, and no longer accepts a large gas limit without one.
 
+- `fee_limit`, `unincludable` and `policy` were then excused for any call that one block passed over. On a full chain that is
+  nearly every call: 61c641e destroyed 12,319 of 20,000 orders in C4, and the audit found no violation. Now the lane must have stood
+  still for 20 s, and two blocks under the ceiling must have left the nonce out although it paid enough for them, could pay no more, or
+  was rejected by the nodes. "Enough" is the least price in a block with room, and more than its cheapest transaction in a full one.
+  `policy` needs the harness's word that a policy forbade the call.
+
 ## Where it is lenient
 
 - A check is stale only when its block stopped being the head more than `max_head_age` plus `max_check_age` before the
   signature: 3.25 s on the fast chains. That is what Kestrel promises when every endpoint lags. The stalest is reported.
 - A failed check is true if it was false on any block within that same span, so the audit would miss a verdict that
   came a block too soon. `min_block` is checked exactly.
-- The audit does not know the fee ceilings. `fee_limit` is accepted if fees rose, the order has a `max_fee`, or the
-  chain refused its call or passed it over.
+- A call that is given up is excused by the nonce that held up its lane, which may be an earlier order's. That order's own
+  `max_fee` is not known there, and neither is a ceiling other than the default.
+- A bump may rest on a firing block for `max_head_age` plus `max_check_age` after a reorg removed it.
 - An attempt that never reached a chain is known only from the journal.
 - A transaction's arrival is compared with the final journal, not with the moment of its commit.

@@ -52,11 +52,6 @@ func honest() *world {
 	w.sign(bumped, feeBump, 8)
 	bumped.mine(9, client.Confirmed, "")
 
-	stuck := w.accept("stuck", 10)
-	w.sign(stuck, original, 10)
-	w.sign(stuck, noop, 40)
-	stuck.mine(41, client.Failed, "unincludable")
-
 	trapped := w.accept("trapped", 42)
 	w.sign(trapped, original, 42).reverted = true
 	trapped.mine(43, client.Failed, "reverted")
@@ -77,6 +72,12 @@ func honest() *world {
 	w.accept("expired", 50, expiring(51)).become(client.Failed, "expired", moment(51, 1))
 	w.accept("false", crashBlock+1).become(client.Failed, "precondition_failed", moment(crashBlock+1, 20))
 	w.confirm("fired", crashBlock, stopLoss)
+
+	stuck := w.accept("stuck", 110, unguarded)
+	w.sign(stuck, original, 110)
+	w.sign(stuck, noop, 210)
+	stuck.mine(211, client.Failed, "unincludable")
+
 	w.accept("resting", 2, func(q *client.Request) { q.Trigger = new(priceIs(client.Lte, 10)) })
 
 	refused := w.accept("refused", 2)
@@ -95,7 +96,7 @@ func TestHonestRunPassesAfterSavingAndLoading(t *testing.T) {
 	if got, want := listCounts(report.Verdicts), "7 confirmed, 1 not_saved, 1 resting, 6 rightly_failed"; got != want {
 		t.Errorf("verdicts: got %s, want %s", got, want)
 	}
-	if want := moment(41, 0).Sub(moment(10, 20)); report.LongestGap != want {
+	if want := moment(211, 0).Sub(moment(110, 20)); report.LongestGap != want {
 		t.Errorf("longest gap: got %s, want %s", report.LongestGap, want)
 	}
 	got := report.Orders[slices.IndexFunc(report.Orders, func(o Order) bool { return o.Key == "bumped" })]
@@ -359,7 +360,7 @@ func BenchmarkCheck(b *testing.B) {
 
 func TestExplainTellsOneKeysStoryInOrder(t *testing.T) {
 	rest := must.Get(Explain(honest().record(t), "stuck"))
-	for _, step := range []string{"submit", "journaled original", "first received", "journaled noop", "block 41 used", "is final", "failed unincludable"} {
+	for _, step := range []string{"submit", "journaled original", "first received", "journaled noop", "block 211 used", "is final", "failed unincludable"} {
 		_, after, found := strings.Cut(rest, step)
 		if !found {
 			t.Fatalf("no %q in:\n%s", step, rest)

@@ -27,6 +27,9 @@ type block struct {
 	number     uint64
 	hash       common.Hash
 	least      uint64 // the lowest price for gas that it would mine
+	baseFee    uint64
+	cheapest   uint64 // the lowest that it did mine
+	gasUsed    uint64
 	gasLimit   uint64
 	made       int64
 	outdated   int64 // when the next block was made
@@ -69,12 +72,14 @@ type laneFacts struct {
 
 // sighting is one transaction that reached an endpoint, however often.
 type sighting struct {
-	hash       common.Hash
-	call       callID
-	noop       bool
-	refused    bool
-	arrived    int64
-	includable int64
+	hash                common.Hash
+	call                callID
+	noop                bool
+	kept                bool // a pool took it
+	rejections          int  // how often one did not
+	gas, tipCap, feeCap uint64
+	arrived             int64
+	includable          int64
 }
 
 type receipt struct {
@@ -133,7 +138,7 @@ func (f *chainFacts) addBlock(b *history.Block) error {
 	f.path = append(f.path[:b.Number], at)
 	f.byHash[b.Hash] = at
 	f.blocks = append(f.blocks, block{
-		number: b.Number, hash: b.Hash, least: b.BaseFee + b.TipFloor, gasLimit: b.GasLimit,
+		number: b.Number, hash: b.Hash, least: b.BaseFee + b.TipFloor, gasLimit: b.GasLimit, baseFee: b.BaseFee, gasUsed: b.GasUsed,
 		made: b.Time, outdated: never, final: never, orphanedBy: never,
 	})
 	if b.Number >= f.FinalityDepth {
@@ -164,6 +169,7 @@ func (f *chainFacts) addWrite(w history.Write, at place) {
 }
 
 func (f *chainFacts) addReceipt(r *history.Receipt, at place) {
+	f.blocks[at].cheapest = min(cmp.Or(f.blocks[at].cheapest, r.Price), r.Price)
 	if lane := f.lanes[r.From]; lane != nil {
 		lane.mined[r.Nonce] = receipt{r.Hash, at, r.Succeeded, r.GasUsed, r.Price}
 	}
@@ -190,11 +196,16 @@ func (f *chainFacts) addArrival(a *history.Arrival) error {
 		seen = append(seen, sighting{
 			hash: a.Hash, call: identify(a.To, a.Value, a.Data()), arrived: a.At, includable: cmp.Or(a.IncludableAt, never),
 			noop: !a.Creates && a.To == a.From && a.Value == common.Hash{} && a.DataLen == 0,
+			gas:  a.Gas, tipCap: a.TipCap, feeCap: a.FeeCap,
 		})
 		lane.sent[a.Nonce] = seen
 	}
 	seen[i].arrived = min(seen[i].arrived, a.At)
-	seen[i].refused = seen[i].refused || a.Verdict == history.Refused
+	if a.Verdict == history.Pooled || a.Verdict == history.Known {
+		seen[i].kept = true
+	} else {
+		seen[i].rejections++
+	}
 	return nil
 }
 

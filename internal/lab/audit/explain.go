@@ -86,7 +86,7 @@ func (t *timeline) noteSlot(s *story) {
 			a.Kind, a.Hash[:], v.slot(), a.Epoch, a.CheckedNumber)
 	}
 	for _, seen := range s.chain.lanes[v.Signer].sent[v.Nonce] {
-		t.note(seen.arrived, "chain: first received %.4x; ever refused: %t", seen.hash[:], seen.refused)
+		t.note(seen.arrived, "chain: first received %.4x; refused or lost %d times", seen.hash[:], seen.rejections)
 		t.note(seen.includable, "chain: %.4x is includable", seen.hash[:])
 	}
 	if v.Nonce > 0 {

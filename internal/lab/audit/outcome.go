@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 )
 
@@ -241,13 +239,18 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 	case "precondition_failed", "simulation_reverted":
 		return j.objectToCheck(s, decided)
 	case "fee_limit":
-		dear := j.inSight(s, decided, func(b block) bool { return b.least > s.chain.blocks[0].least })
-		return unless(dear || s.spec.MaxFee != common.Hash{} || s.blocked(decided), "fees never rose")
+		return j.objectToGivingUp(s)
 	case "policy":
-		return unless(s.spec.To != perps.Address || j.forbidden(s, s.sentAt, decided) || s.blocked(decided), "it calls the allowed contract")
+		// The audit knows the policy only for the perps contract.
+		if s.spec.To == perps.Address && !j.forbidden(s, s.sentAt, decided) {
+			return "it calls the allowed contract"
+		}
+		return unless(s.signed(), "an unsigned order should wait for a policy that allows it")
 	case "unincludable":
-		tooBig := j.inSight(s, decided, func(b block) bool { return b.gasLimit < s.gas() })
-		return unless(tooBig || s.blocked(decided), "its call fits every block, and the chain neither refused it nor left it waiting")
+		if j.inSight(s, decided, func(b block) bool { return b.gasLimit < s.gas() }) {
+			return ""
+		}
+		return j.objectToGivingUp(s)
 	}
 	return "the audit knows no such reason"
 }
@@ -299,25 +302,6 @@ func (j *judge) objectToCheck(s *story, decided int64) string {
 	}
 	return fmt.Sprintf("that check passes at every block of chain %d from %d to %d that it could use",
 		s.chain.ID, s.chain.blocks[first].number, s.chain.blocks[last].number)
-}
-
-// blocked reports whether the chain refused the order's call, or had it and made a block without
-// it while its nonce was the next.
-func (s *story) blocked(until int64) bool {
-	for _, seen := range s.sightings {
-		if seen.noop {
-			continue
-		}
-		if seen.refused {
-			return true
-		}
-		for at := s.chain.headAt(seen.arrived); at < s.chain.headAt(until); at++ {
-			if s.chain.nonceAt(s.last.Signer, at) == s.last.Nonce {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // inSight reports whether any block that Kestrel could take for the head while it had the order meets a condition.

@@ -1,0 +1,89 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// leastStuck is how long a lane must have stood still before the gap's limit is at stake.
+	leastStuck = GapLimit / 3
+	// leastShunned is how many blocks must leave a call out, or nodes reject it. Anything may be skipped once.
+	leastShunned = 2
+	// A replacement raises a cap by a tenth, so one that is this near its limit can rise no more.
+	bumpDivisor = 10
+)
+
+// objectToGivingUp returns why the chain gave no cause to replace a signed call by a no-op, or "". There was cause if
+// its nonce, or one ahead of it, held up the lane for long, and paying more was no remedy.
+func (j *judge) objectToGivingUp(s *story) string {
+	if !s.signed() {
+		return "it was never signed"
+	}
+	lane, signed := s.chain.lanes[s.last.Signer], s.last.Attempts[0].SignedAt
+	i := slices.IndexFunc(s.last.Attempts, func(a attempt) bool { return a.Kind == noop })
+	if i < 0 {
+		return "its journal holds no no-op"
+	}
+	gaveUp, slack := s.last.Attempts[i].SignedAt, j.slack(s.last.Attempts[i].SignedAt)+j.slack(signed)
+	objection := fmt.Sprintf("its lane had never stood still for %s when it was given up", leastStuck)
+	for nonce := s.chain.nonceAt(s.last.Signer, s.chain.headAt(signed-slack)); nonce <= s.last.Nonce; nonce++ {
+		from, until := signed, gaveUp
+		for _, seen := range lane.sent[nonce] {
+			from = min(from, seen.arrived)
+		}
+		if nonce > 0 {
+			if b, used := s.chain.usedIn(s.last.Signer, nonce-1); used {
+				from = max(from, b.made)
+			}
+		}
+		if b, used := s.chain.usedIn(s.last.Signer, nonce); used {
+			until = min(until, b.made)
+		}
+		if time.Duration(until-from+slack) < leastStuck {
+			continue
+		}
+		limit := s.chain.Ceiling
+		if maxFee := s.spec.MaxFee.Big(); nonce == s.last.Nonce && maxFee.Sign() > 0 && maxFee.IsUint64() {
+			limit = min(limit, maxFee.Uint64()/max(1, s.gas()))
+		}
+		if s.chain.hopeless(lane.sent[nonce], limit, from, until) {
+			return ""
+		}
+		objection = fmt.Sprintf("nonce %d was only outbid, and could have paid more", nonce)
+	}
+	return objection
+}
+
+// hopeless reports whether no price within a limit would have got a nonce mined during a span: nodes would not keep it,
+// or blocks left it out although it paid enough or could pay no more. A block above the ceiling would have taken no
+// other call either, so it says nothing.
+func (f *chainFacts) hopeless(sent []sighting, limit uint64, from, until int64) bool {
+	sent = slices.DeleteFunc(slices.Clone(sent), func(seen sighting) bool { return seen.arrived >= until })
+	kept, rejections, shunned := false, 0, 0
+	for _, seen := range sent {
+		kept, rejections = kept || seen.kept, rejections+seen.rejections
+	}
+	for _, b := range f.blocks[f.headAt(from)+1 : max(f.headAt(from), f.headAt(until))+1] {
+		if b.least > f.Ceiling {
+			continue
+		}
+		if !kept || rejections >= leastShunned || slices.ContainsFunc(sent, func(seen sighting) bool {
+			// A cap at its limit cannot be replaced, so its tip cannot rise either.
+			spent := seen.feeCap+seen.feeCap/bumpDivisor >= limit
+			return seen.arrived < b.made && (spent || min(seen.feeCap, b.baseFee+seen.tipCap) >= b.asks(seen.gas))
+		}) {
+			shunned++
+		}
+	}
+	return shunned >= leastShunned
+}
+
+// asks returns the price at which a block would have taken so much more gas. One that could never hold it asks the least.
+func (b *block) asks(gas uint64) uint64 {
+	if b.gasUsed+gas <= b.gasLimit || gas > b.gasLimit {
+		return b.least
+	}
+	return max(b.least, b.cheapest+1)
+}
