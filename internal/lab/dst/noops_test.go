@@ -97,6 +97,18 @@ func TestAFeePastTheCeilingCostsNoOrder(t *testing.T) {
 	}
 }
 
+func TestAnIdleLaneHearsThatTipsHaveFallen(t *testing.T) {
+	onEachPace(t, func(w *world, c *modelChain) {
+		c.crowded(20, 10, 0)
+		c.crowd.tip = 500 * gwei
+		w.run(2 * c.BlockTime)
+		specs := w.submitPlain(c, 100)
+		require(w.until(10*c.BlockTime, func() bool { return w.health() == wire.FeesTooHigh }), "the lane is %s", w.health())
+		c.crowd.demand = 0
+		w.runsWithoutNoop(specs...)
+	})
+}
+
 func TestAnOutageOfTheChainCostsNoOrder(t *testing.T) {
 	for _, outage := range []time.Duration{35 * time.Second, 100 * time.Second} {
 		t.Run(outage.String(), func(t *testing.T) {

@@ -119,11 +119,12 @@ func (l *Leader) streamChange(o *order.Order) {
 	}
 }
 
-// streamChain tells holders what has changed for their lanes. An idle lane need not hear of blocks.
+// streamChain tells holders what has changed for their lanes. An idle lane need not hear of blocks, since
+// its next batch brings the tips, unless the last tips priced it out and so it takes no batch.
 func (l *Leader) streamChain(c *chainState) {
 	for _, ln := range c.lanes {
 		chain := *c.state
-		if ln.state.Unmined() == 0 {
+		if ln.state.Unmined() == 0 && ln.queue.Health != wire.FeesTooHigh {
 			chain.Cursor, chain.Final = ln.toldChain.Cursor, ln.toldChain.Final
 			chain.Debt, chain.Spent = ln.toldChain.Debt, ln.toldChain.Spent
 		}
