@@ -29,6 +29,8 @@ const (
 	maxReceiptsPerRequest, parallelLargeReceipts = 256, 2
 	// wholePatience outlasts a node that is only slow to index a new block.
 	wholePatience = 3 * time.Second
+	// lackLasts is how long an endpoint is not asked for a method that it lacks.
+	lackLasts = time.Minute
 )
 
 // scan is a block's receipts from signers, what everyone paid, and whether the receipts contradict themselves.
@@ -63,8 +65,11 @@ func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, 
 	return found, nil
 }
 
-func (c *Client) readsByHash(o outline) bool {
-	return c.profile().MaxBlockReceipts > 0 && len(o.hashes) > c.profile().MaxBlockReceipts
+func (s scanner) readsByHash(o outline) bool {
+	if said := s.e.lacksWhole.Load(); said != nil && time.Since(*said) < lackLasts {
+		return true
+	}
+	return s.profile().MaxBlockReceipts > 0 && len(o.hashes) > s.profile().MaxBlockReceipts
 }
 
 // failingBlock is a block whose receipts could not be read together, first at since.
@@ -76,6 +81,10 @@ type failingBlock struct {
 // cannotReadWhole reports whether to try a block's receipts by hash, after err. Anyone can fill a
 // block with logs, and no later one is followed until it is. Providers word their limits in many ways.
 func (e *remote) cannotReadWhole(o outline, err error) bool {
+	if refused, ok := errors.AsType[*refusal](err); ok && (refused.code == codeNoMethod || refused.says("method") && refused.limit() == nil) {
+		e.lacksWhole.Store(new(time.Now()))
+		return true
+	}
 	failing := e.failing.Load()
 	if failing == nil || failing.hash != o.Hash {
 		failing = &failingBlock{o.Hash, time.Now()}

@@ -63,6 +63,15 @@ func TestABlockThatCannotBeReadWholeIsReadByHash(t *testing.T) {
 	}
 }
 
+func TestAnEndpointWithoutTheMethodIsNotAskedForEachBlock(t *testing.T) {
+	c := refusingBlocks(t, 2, "the method eth_getBlockReceipts is not available", func(_ uint64, reply string) string { return reply })
+	for want := 1; want <= 2; want++ {
+		if blocks, err := c.Blocks(t.Context(), 0, 2, ours, nil); len(blocks) != want {
+			t.Fatalf("got %d blocks, want %d: %v", len(blocks), want, err)
+		}
+	}
+}
+
 func TestScanByHashMustBeComplete(t *testing.T) {
 	const size, spoilt = 3 * receiptsPerRequest, receiptsPerRequest + 1
 	for name, spoil := range map[string]func(string) string{

@@ -37,6 +37,8 @@ type remote struct {
 	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
 	unfinished atomic.Pointer[partialScan]
 	failing    atomic.Pointer[failingBlock]
+	// lacksWhole is when it last said that it has no eth_getBlockReceipts.
+	lacksWhole atomic.Pointer[time.Time]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
 	misfits           misfits
