@@ -8,6 +8,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // FirstKey returns the key that was submitted for an order, which may be a successor.
@@ -70,6 +72,8 @@ type Request struct {
 	// Rearm is how many successors the order may have. One takes over if the order is signed, but then ends by a
 	// no-op because a check failed or the chain would not take it.
 	Rearm uint8 `json:"rearm,omitzero" jsonschema:"maximum=100,default=0"`
+	// Signer is the address that must send the order. The key's shard must own it. If it is left out, Kestrel chooses one.
+	Signer common.Address `json:"signer,omitzero"`
 }
 
 // Priority is an order's class in its chain's queue.
@@ -149,18 +153,32 @@ type Order struct {
 	EndedAt    time.Time  `json:"ended_at,omitzero"`
 	// Deadline is ExpiresAt or its default.
 	Deadline time.Time `json:"deadline,omitzero"`
-	// Signer and Nonce are set for ever with the first attempt.
+	// Signer and Nonce are set for ever with the first attempt. Before that, Signer is the one that the order named, if any.
 	Signer common.Address `json:"signer,omitzero"`
 	Nonce  *uint64        `json:"nonce,omitzero"`
+	// SignerNamed means that the order was submitted with this Signer.
+	SignerNamed bool `json:"signer_named,omitzero"`
 	// TxHash is the mined attempt's, or else the newest's.
 	TxHash      common.Hash `json:"tx_hash,omitzero"`
 	BlockNumber uint64      `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
 	BlockHash   common.Hash `json:"block_hash,omitzero"`
 	GasUsed     uint64      `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
 	// FeePaid is the wei paid for gas in all.
-	FeePaid      Amount    `json:"fee_paid,omitzero"`
-	RevertReason string    `json:"revert_reason,omitzero"`
-	Attempts     []Attempt `json:"attempts"`
+	FeePaid      Amount `json:"fee_paid,omitzero"`
+	RevertReason string `json:"revert_reason,omitzero"`
+	// RevertData is the bytes of RevertReason.
+	RevertData hexutil.Bytes `json:"revert_data,omitzero"`
+	Attempts   []Attempt     `json:"attempts"`
+}
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom, so that Request is as it was submitted: one name in JSON serves both signers.
+func (o *Order) UnmarshalJSONFrom(from *jsontext.Decoder) error {
+	type fields Order
+	err := json.UnmarshalDecode(from, (*fields)(o))
+	if o.SignerNamed {
+		o.Request.Signer = o.Signer
+	}
+	return err
 }
 
 // Place is where a queued order stands.
@@ -177,6 +195,8 @@ type Place struct {
 type Failure struct {
 	Reason string `json:"reason" jsonschema:"format=reason"`
 	Detail string `json:"detail"`
+	// RevertData is all that the call reverted with, if it is known and at most 2,048 bytes. Decode it with the contract's ABI.
+	RevertData hexutil.Bytes `json:"revert_data,omitzero"`
 }
 
 // Delayed is the reason of a LastCheck that found nothing against the order, but could not pass it yet.

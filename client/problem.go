@@ -62,6 +62,7 @@ const (
 	CodeCursorGone       = "cursor_gone"
 	CodeTooLarge         = "too_large"
 	CodeUnknownChain     = "unknown_chain"
+	CodeUnknownSigner    = "unknown_signer"
 	CodePolicy           = "policy"
 	CodeExpired          = "expired"
 	CodeNeedsUpgrade     = "needs_upgrade"
@@ -92,6 +93,7 @@ var statusOf = map[string]int{
 	CodeCursorGone:       http.StatusGone,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeUnknownChain:     http.StatusUnprocessableEntity,
+	CodeUnknownSigner:    http.StatusUnprocessableEntity,
 	CodePolicy:           http.StatusUnprocessableEntity,
 	CodeExpired:          http.StatusUnprocessableEntity,
 	CodeNeedsUpgrade:     http.StatusUnprocessableEntity,

@@ -1,6 +1,7 @@
 package test_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -8,12 +9,17 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/ethclient"
+
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 func (c *cluster) setPrice(market, price uint64) {
@@ -123,5 +129,57 @@ func TestAnOrderSaysWhichSiblingItWaitsFor(t *testing.T) {
 	eventually(t, "it is parked", func() bool { o := c.order(other.Key); return o.Queue != nil && o.Queue.WaitingFor == "sibling" })
 	if o := c.order(other.Key); !o.Queue.ETA.IsZero() || !strings.Contains(o.LastCheck.Detail, "{t}reverts, of its oco set, had no effect in block") {
 		t.Fatalf("it shows %+v and %+v", o.Queue, o.LastCheck)
+	}
+}
+
+func TestAnOrderIsSentByTheSignerThatItNames(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: 2, Keys: 6}})
+	var own, foreign []common.Address
+	for _, lane := range c.lanes() {
+		if lane.Shard == order.ShardOf("{t}", 2) {
+			own = append(own, lane.Signer)
+		} else {
+			foreign = append(foreign, lane.Signer)
+		}
+	}
+	orders := c.trades("{t}named", 60)
+	orders[0].Signer = foreign[0]
+	if result, _ := c.api.Submit(c.ctx(), &orders[0]); result.Status != http.StatusUnprocessableEntity || !strings.Contains(result.Problem.Detail, own[2].Hex()) {
+		t.Fatalf("another shard's address is answered %+v", result)
+	}
+	must.Get(c.api.SetLane(c.ctx(), simulatedID, own[1], client.Settings{Mode: client.Draining}))
+	for i := range orders {
+		orders[i].Signer, orders[i].Exclusive = own[i%2], i < 4
+	}
+	c.submit(orders...)
+	c.reach(client.Included, orders[58].Key)
+	if o := c.order(orders[59].Key); o.Signer != own[1] || o.Nonce != nil || o.Queue.WaitingFor != "lane" {
+		t.Fatalf("an order for a drained lane is %+v", o)
+	}
+	must.Get(c.api.SetLane(c.ctx(), simulatedID, own[1], client.Settings{Mode: client.Active}))
+	c.finish()
+	for i := range orders {
+		if got := c.order(orders[i].Key).Signer; got != orders[i].Signer {
+			t.Errorf("%s was sent by %s", orders[i].Key, got)
+		}
+	}
+}
+
+func TestAFailureCarriesItsWholeRevertData(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devnet.Options{})
+	simulated, mined := c.trade("simulated"), c.trade("mined")
+	simulated.Data = perps.Execute(perps.KeyHash("over its limit"), trader, 0, 1, 1)
+	mined.Data, mined.Simulate, mined.GasLimit = simulated.Data, new(false), 200_000
+	chain := must.Get(ethclient.Dial(c.info.Chains[0].RPC[0]))
+	defer chain.Close()
+	_, err := chain.CallContract(c.ctx(), ethereum.CallMsg{From: c.info.Addresses[0], To: &perps.Address, Data: simulated.Data}, nil)
+	want, _ := ethclient.RevertErrorData(err)
+	c.submit(simulated, mined)
+	for key, reason := range map[string]string{"simulated": "simulation_reverted", "mined": "reverted"} {
+		if got := c.fails(key, reason).Failure.RevertData; len(want) <= 4 || !bytes.Equal(got, want) {
+			t.Errorf("%s has the revert data %x, and the chain gives %x", key, []byte(got), want)
+		}
 	}
 }

@@ -33,6 +33,7 @@ type orderFlags struct {
 	ExpiresAt *string `json:"expires_at,omitzero" placeholder:"TIME" help:"An RFC 3339 time after which nothing is signed."`
 	Priority  *string `json:"priority,omitzero" placeholder:"CLASS" help:"urgent, normal or low: which orders go first when the chain is full."`
 	Rearm     *string `json:"rearm,omitzero" placeholder:"N" help:"How many successors may take over if the order ends by a no-op."`
+	Signer    *string `json:"signer,omitzero" placeholder:"ADDRESS" help:"The address that must send it."`
 }
 
 func (c *submitCommand) orders() ([]client.Encoded, error) {

@@ -138,6 +138,8 @@ type Answer struct {
 	Lowest uint256.Int
 	// Detail is the decoded revert reason, or what went wrong.
 	Detail string
+	// RevertData is all that a call reverted with, unless that is very long.
+	RevertData string
 	// Agreed means that two endpoints gave this answer, or the only one that can be asked.
 	Agreed bool
 	// Alone means that it rests on one endpoint.

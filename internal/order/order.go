@@ -52,6 +52,8 @@ func (s *Spec) NeedsVersion() (version uint8, field string) {
 		return 4, "priority"
 	case s.Rearm != 0:
 		return 4, "rearm"
+	case s.Signer != nil:
+		return 4, "signer"
 	}
 	return 0, ""
 }
@@ -59,9 +61,12 @@ func (s *Spec) NeedsVersion() (version uint8, field string) {
 // Plain returns a copy of the spec that every version can hold.
 func (s *Spec) Plain() *Spec {
 	plain := *s
-	plain.Priority, plain.Rearm = Normal, 0
+	plain.Priority, plain.Rearm, plain.Signer = Normal, 0, nil
 	return &plain
 }
+
+// Allows reports whether an address may send the order.
+func (s *Spec) Allows(signer common.Address) bool { return s.Signer == nil || *s.Signer == signer }
 
 // ExpiredAt reports whether the call may no longer be signed at time now.
 func (o *Order) ExpiredAt(now Time) bool { return o.Deadline != 0 && now > o.Deadline }
@@ -75,6 +80,11 @@ func (o *Order) Expiry() *Failure {
 		return &Failure{Reason: Expired, Detail: "not signed before its expiry: " + o.LastCheck.Failure.Detail}
 	}
 	return &Failure{Reason: Expired, Detail: "not signed before its expiry"}
+}
+
+// Failure is that of a call which was mined and reverted.
+func (in *Inclusion) Failure() *Failure {
+	return &Failure{Reason: Reverted, Detail: in.Revert, RevertData: in.RevertData}
 }
 
 // Equal reports whether two specs say the same.

@@ -3,6 +3,7 @@
 package order
 
 import (
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -1143,10 +1144,11 @@ func (z *Event) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Failure) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, string(z.Reason))
 	o = msgp.AppendString(o, z.Detail)
+	o = msgp.AppendString(o, z.RevertData)
 	return
 }
 
@@ -1179,6 +1181,14 @@ func (z *Failure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RevertData, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevertData")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1193,7 +1203,7 @@ func (z *Failure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Failure) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.StringPrefixSize + len(z.Detail)
+	s = 1 + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.StringPrefixSize + len(z.Detail) + msgp.StringPrefixSize + len(z.RevertData)
 	return
 }
 
@@ -1318,8 +1328,8 @@ func (z ID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Block.Number)
@@ -1341,6 +1351,7 @@ func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Revert)
+	o = msgp.AppendString(o, z.RevertData)
 	return
 }
 
@@ -1431,6 +1442,14 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RevertData, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevertData")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1445,7 +1464,7 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Inclusion) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + (*packedHash)(&z.Block.Hash).Msgsize() + msgp.Uint8Size + (*packedHash)(&z.Hash).Msgsize() + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize() + msgp.StringPrefixSize + len(z.Revert)
+	s = 1 + 1 + msgp.Uint64Size + (*packedHash)(&z.Block.Hash).Msgsize() + msgp.Uint8Size + (*packedHash)(&z.Hash).Msgsize() + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize() + msgp.StringPrefixSize + len(z.Revert) + msgp.StringPrefixSize + len(z.RevertData)
 	return
 }
 
@@ -1838,10 +1857,11 @@ func (z *LastCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendInt64(o, int64(z.At))
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendString(o, string(z.Failure.Reason))
-	o = msgp.AppendString(o, z.Failure.Detail)
+	o, err = z.Failure.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Failure")
+		return
+	}
 	o = msgp.AppendInt64(o, int64(z.RestUntil))
 	return
 }
@@ -1875,52 +1895,22 @@ func (z *LastCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Failure.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Failure")
 			return
-		}
-		for zb0003 > 0 {
-			{
-				var zb0004 string
-				zb0004, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Failure", "Reason")
-					return
-				}
-				z.Failure.Reason = Reason(zb0004)
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Failure.Detail, bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Failure", "Detail")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0005 int64
-			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0003 int64
+			zb0003, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "RestUntil")
 				return
 			}
-			z.RestUntil = Time(zb0005)
+			z.RestUntil = Time(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1939,7 +1929,7 @@ func (z *LastCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LastCheck) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Int64Size + 1 + msgp.StringPrefixSize + len(string(z.Failure.Reason)) + msgp.StringPrefixSize + len(z.Failure.Detail) + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.Failure.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -2113,10 +2103,11 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Failure == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 2
-		o = append(o, 0x92)
-		o = msgp.AppendString(o, string(z.Failure.Reason))
-		o = msgp.AppendString(o, z.Failure.Detail)
+		o, err = z.Failure.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
 	}
 	if z.LastCheck == nil {
 		o = msgp.AppendNil(o)
@@ -2280,40 +2271,10 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Failure == nil {
 				z.Failure = new(Failure)
 			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Failure.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Failure")
 				return
-			}
-			for zb0007 > 0 {
-				{
-					var zb0008 string
-					zb0008, bts, err = msgp.ReadStringBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Failure", "Reason")
-						return
-					}
-					z.Failure.Reason = Reason(zb0008)
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				z.Failure.Detail, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Failure", "Detail")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2347,27 +2308,27 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0009 uint64
-			zb0009, bts, err = msgp.ReadUint64Bytes(bts)
+			var zb0007 uint64
+			zb0007, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nonce")
 				return
 			}
-			z.Nonce = Nonce(zb0009)
+			z.Nonce = Nonce(zb0007)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Attempts")
 			return
 		}
-		if cap(z.Attempts) >= int(zb0010) {
-			z.Attempts = (z.Attempts)[:zb0010]
+		if cap(z.Attempts) >= int(zb0008) {
+			z.Attempts = (z.Attempts)[:zb0008]
 		} else {
-			z.Attempts = make([]Attempt, zb0010)
+			z.Attempts = make([]Attempt, zb0008)
 		}
 		for za0001 := range z.Attempts {
 			bts, err = z.Attempts[za0001].UnmarshalMsg(bts)
@@ -2399,13 +2360,13 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0011 uint8
-			zb0011, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0009 uint8
+			zb0009, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Hold")
 				return
 			}
-			z.Hold = Hold(zb0011)
+			z.Hold = Hold(zb0009)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2430,13 +2391,13 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0012 int64
-			zb0012, bts, err = msgp.ReadInt64Bytes(bts)
+			var zb0010 int64
+			zb0010, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "DueAt")
 				return
 			}
-			z.DueAt = Time(zb0012)
+			z.DueAt = Time(zb0010)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2450,13 +2411,13 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0013 string
-			zb0013, bts, err = msgp.ReadStringBytes(bts)
+			var zb0011 string
+			zb0011, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Disarmed")
 				return
 			}
-			z.Disarmed = Reason(zb0013)
+			z.Disarmed = Reason(zb0011)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2485,7 +2446,7 @@ func (z *Order) Msgsize() (s int) {
 	if z.Failure == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(string(z.Failure.Reason)) + msgp.StringPrefixSize + len(z.Failure.Detail)
+		s += z.Failure.Msgsize()
 	}
 	if z.LastCheck == nil {
 		s += msgp.NilSize
@@ -2754,8 +2715,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -2803,6 +2764,15 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.ExpiresAt))
 	o = msgp.AppendUint8(o, uint8(z.Priority))
 	o = msgp.AppendUint8(o, z.Rearm)
+	if z.Signer == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*packedAddress)(z.Signer).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Signer")
+			return
+		}
+	}
 	return
 }
 
@@ -3013,6 +2983,25 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Signer = nil
+		} else {
+			if z.Signer == nil {
+				z.Signer = new(common.Address)
+			}
+			bts, err = (*packedAddress)(z.Signer).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Signer")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3037,6 +3026,11 @@ func (z *Spec) Msgsize() (s int) {
 		s += z.Trigger.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint8Size + msgp.Uint8Size
+	if z.Signer == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*packedAddress)(z.Signer).Msgsize()
+	}
 	return
 }
 

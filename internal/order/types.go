@@ -72,6 +72,8 @@ type Spec struct {
 	Priority      Priority
 	// Rearm is how many successors the order may have.
 	Rearm uint8
+	// Signer, if set, is the only address that may send the order.
+	Signer *common.Address
 }
 
 // Priority says which orders go first when a chain is full.
@@ -157,6 +159,8 @@ var Reasons = []Reason{PreconditionFailed, SimulationReverted, Reverted, Expired
 type Failure struct {
 	Reason Reason
 	Detail string
+	// RevertData is the bytes with which a call reverted, if they are known. They are a string so that failures compare.
+	RevertData string
 }
 
 // Order is a saved order and all that has happened to it.
@@ -290,8 +294,9 @@ type Inclusion struct {
 	Hash    common.Hash
 	GasUsed uint64
 	// Fee is the wei paid in all.
-	Fee    uint256.Int
-	Revert string
+	Fee uint256.Int
+	// Revert is the decoded reason, and RevertData the bytes.
+	Revert, RevertData string
 }
 
 // LaneID is one signer address on one chain. Leases and settings also take a WholeChain.

@@ -126,6 +126,8 @@ type Receipt struct {
 	Revert string
 	// Tx is set only when the ledger has asked for it.
 	Tx *Transaction
+	// RevertData is the bytes of Revert.
+	RevertData string
 }
 
 // Transaction is what the ledger needs to know of a mined transaction. Its size does not depend on the call's.

@@ -6696,8 +6696,8 @@ func (z *Ready) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Signer")
@@ -6725,6 +6725,7 @@ func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.RevertData)
 	return
 }
 
@@ -6804,6 +6805,14 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RevertData, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevertData")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6824,6 +6833,7 @@ func (z *Receipt) Msgsize() (s int) {
 	} else {
 		s += z.Tx.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.RevertData)
 	return
 }
 

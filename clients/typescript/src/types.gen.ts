@@ -76,6 +76,10 @@ export interface NewOrder {
    * `rearm` is how many successors the order may have. One takes over if the order is signed, but then ends by a no-op because a check failed or the chain would not take it.
    */
   rearm?: number;
+  /**
+   * `signer` is the address that must send the order. The key's shard must own it. If it is left out, Kestrel chooses one.
+   */
+  signer?: Address;
 }
 
 /**
@@ -134,6 +138,10 @@ export type Reason =
 export interface Failure {
   reason: Reason;
   detail: string;
+  /**
+   * `revertData` is all that the call reverted with, if it is known and at most 2,048 bytes. Decode it with the contract's ABI.
+   */
+  revertData?: Hex;
 }
 
 /**
@@ -160,6 +168,10 @@ export interface Place {
 export interface LastCheck {
   reason: Reason;
   detail: string;
+  /**
+   * `revertData` is all that the call reverted with, if it is known and at most 2,048 bytes. Decode it with the contract's ABI.
+   */
+  revertData?: Hex;
   blockNumber: bigint;
   at: Date;
 }
@@ -258,6 +270,10 @@ export interface Order {
    * `rearm` is how many successors the order may have. One takes over if the order is signed, but then ends by a no-op because a check failed or the chain would not take it.
    */
   rearm?: number;
+  /**
+   * `signer` and `nonce` are set for ever with the first attempt. Before that, `signer` is the one that the order named, if any.
+   */
+  signer?: Address;
   state: State;
   /**
    * `outcome` is "succeeded", "reverted" or "noop". It is provisional while the order is `included`.
@@ -297,11 +313,11 @@ export interface Order {
    * `deadline` is `expiresAt` or its default.
    */
   deadline?: Date;
-  /**
-   * `signer` and `nonce` are set for ever with the first attempt.
-   */
-  signer?: Address;
   nonce?: number;
+  /**
+   * `signerNamed` means that the order was submitted with this `signer`.
+   */
+  signerNamed?: boolean;
   /**
    * `txHash` is the mined attempt's, or else the newest's.
    */
@@ -314,6 +330,10 @@ export interface Order {
    */
   feePaid?: bigint;
   revertReason?: string;
+  /**
+   * `revertData` is the bytes of `revertReason`.
+   */
+  revertData?: Hex;
   attempts: Attempt[];
 }
 

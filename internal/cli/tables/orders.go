@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/client"
 )
 
@@ -24,6 +26,9 @@ func Order(w io.Writer, o *client.Order) error {
 		}
 		t.field("outcome", o.Outcome)
 		t.field("failure", o.Failure)
+		if o.Failure != nil && len(o.Failure.RevertData) > 0 {
+			t.field("revert data", o.Failure.RevertData)
+		}
 		t.field("successor", o.Successor)
 		t.field("stopping", o.Stopping)
 		if o.Held {
@@ -40,10 +45,12 @@ func Order(w io.Writer, o *client.Order) error {
 		t.field("accepted", o.AcceptedAt)
 		t.field("expires", o.Deadline)
 		t.field("ended", o.EndedAt)
+		if o.Signer != (common.Address{}) {
+			t.field("signer", o.Signer)
+		}
 		if o.Nonce == nil {
 			return
 		}
-		t.field("signer", o.Signer)
 		t.field("nonce", *o.Nonce)
 		t.field("transaction", o.TxHash)
 		if o.Outcome != "" {

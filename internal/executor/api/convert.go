@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -33,6 +34,9 @@ func specOf(r *client.Request) *order.Spec {
 		Rearm:         r.Rearm,
 	}
 	s.Priority, _ = order.ParsePriority(string(r.Priority))
+	if r.Signer != (common.Address{}) {
+		s.Signer = new(r.Signer)
+	}
 	if r.Trigger != nil {
 		s.Trigger = new(storedCondition(r.Trigger))
 	}
@@ -74,6 +78,9 @@ func (o *object) spec(s *order.Spec) {
 	}
 	if s.Rearm != 0 {
 		o.number("rearm", uint64(s.Rearm))
+	}
+	if s.Signer != nil { // appendOrder writes the address.
+		o.raw("signer_named", "true")
 	}
 	o.time("not_before", s.NotBefore)
 	o.time("expires_at", s.ExpiresAt)

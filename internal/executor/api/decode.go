@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"sync"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -197,6 +198,9 @@ func (d *decoder) object(v reflect.Value, r *rule) error {
 	}
 	switch target := v.Addr().Interface().(type) {
 	case *client.Request:
+		if target.Signer == (common.Address{}) && given.has(r.find([]byte("signer"))) {
+			return blame("signer", client.CodeInvalidField, "is the zero address; leave it out to let Kestrel choose")
+		}
 		return checkOrder(target)
 	case *client.Condition:
 		return checkCondition(target, given.has(r.find([]byte("signed"))))

@@ -95,6 +95,8 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.slot(saved, adoption.Slot)
 	} else if saved.HasSlot() {
 		o.slot(saved, saved.Slot())
+	} else if named := saved.Spec.Signer; named != nil {
+		o.hex("signer", named[:])
 	}
 	o.time("accepted_at", saved.AcceptedAt)
 	o.time("deadline", saved.Deadline)
@@ -130,6 +132,7 @@ func (o *object) failure(name string, f *order.Failure) {
 	o.raw(name, "{")
 	o.text("reason", cmp.Or(string(f.Reason), client.Delayed)) // Only a last check has none.
 	o.text("detail", f.Detail)
+	o.revertData(f.RevertData)
 }
 
 func (o *object) slot(saved *order.Order, slot order.Slot) {
@@ -148,6 +151,13 @@ func (o *object) slot(saved *order.Order, slot order.Slot) {
 	o.amount("fee_paid", &mined.Fee, false)
 	if mined.Revert != "" {
 		o.text("revert_reason", mined.Revert)
+	}
+	o.revertData(mined.RevertData)
+}
+
+func (o *object) revertData(data string) {
+	if data != "" {
+		o.hex("revert_data", []byte(data))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -142,6 +143,11 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 	if chain == nil {
 		return fieldProblem(client.CodeUnknownChain, "chain_id", "chain %d is not configured", spec.ChainID)
 	}
+	if spec.Signer != nil {
+		if refusal := foreignSigner(cluster, spec); refusal != nil {
+			return refusal
+		}
+	}
 	err := chain.Policy.Call(spec.Call)
 	if err == nil {
 		err = chain.Policy.Gas(spec.GasLimit)
@@ -154,6 +160,20 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 		refusal.Field = violation.Field
 	}
 	return refusal
+}
+
+// foreignSigner refuses an order that names an address which its key's shard does not own.
+func foreignSigner(cluster *config.Cluster, spec *order.Spec) *client.Problem {
+	shard := order.ShardOf(spec.Key, cluster.Shards)
+	var owned []string
+	for _, key := range cluster.Keys {
+		if key.Shard == shard && key.Address == *spec.Signer {
+			return nil
+		} else if key.Shard == shard {
+			owned = append(owned, key.Address.Hex())
+		}
+	}
+	return fieldProblem(client.CodeUnknownSigner, "signer", "this order's key belongs to shard %d, whose addresses are %s", shard, strings.Join(owned, ", "))
 }
 
 // answerTo translates the store's verdict on a submission or a cancellation.

@@ -124,6 +124,12 @@ func failed(reason order.Reason, format string, args ...any) Result {
 	return Result{Failure: order.Failure{Reason: reason, Detail: fmt.Sprintf(format, args...)}}
 }
 
+// with adds the bytes of the revert that failed the check.
+func (r Result) with(revert *chain.Answer) Result {
+	r.Failure.RevertData = revert.RevertData
+	return r
+}
+
 // Result reads the check's part of the plan's answers. Where one endpoint is behind, the check must pass
 // both at its block and at the newest.
 func (c *Check) Result(answers []chain.Answer) Result {
@@ -161,9 +167,9 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	}
 	switch run := answer(c.run); {
 	case run.Status == chain.Reverted && c.spec.SkipSimulate:
-		return failed(order.SimulationReverted, "%s (gas cannot be estimated for a call that reverts; give gas_limit)", run.Detail)
+		return failed(order.SimulationReverted, "%s (gas cannot be estimated for a call that reverts; give gas_limit)", run.Detail).with(run)
 	case run.Status == chain.Reverted:
-		return failed(order.SimulationReverted, "%s", run.Detail)
+		return failed(order.SimulationReverted, "%s", run.Detail).with(run)
 	case run.Limit == chain.OutOfGas && c.gas != 0:
 		return failed(order.SimulationReverted, "%s", run.Detail)
 	case run.Status != chain.Answered:
@@ -183,7 +189,7 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 	word, long := condition.Probe.Read(answer.Data)
 	switch {
 	case answer.Status == chain.Reverted && answer.Limit == 0:
-		return failed(order.PreconditionFailed, "%s: its call reverted: %s", name(), answer.Detail)
+		return failed(order.PreconditionFailed, "%s: its call reverted: %s", name(), answer.Detail).with(answer)
 	case answer.Status != chain.Answered:
 		return unknown("%s could not be read: %s", name(), answer.Detail)
 	case !long:

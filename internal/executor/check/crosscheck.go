@@ -32,6 +32,9 @@ func (p *Plan) CrossCheck(spec *order.Spec, signer common.Address, others []comm
 		h.estimate = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call})
 	}
 	for _, other := range others {
+		if !spec.Allows(other) {
+			continue
+		}
 		query := p.Queries[h.check.run]
 		query.From = other
 		h.otherSenders = append(h.otherSenders, otherSender{run: p.Add(query), balance: -1})

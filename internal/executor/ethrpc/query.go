@@ -37,7 +37,7 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 	var d decoder
 	switch {
 	case refused != nil:
-		*a = chain.Answer{Detail: refused.reason()}
+		*a = chain.Answer{Detail: refused.reason(), RevertData: refused.wholeData()}
 		if a.Status, a.Limit = refused.meaning(q); q.Kind == chain.Simulate && a.Limit == 0 && refused.limit() == nil {
 			a.Limit = chain.BadSeries
 			return nil // The endpoint is not at fault.

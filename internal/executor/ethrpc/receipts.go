@@ -245,21 +245,21 @@ func (c *Client) explainReverts(ctx context.Context, blocks []wire.Block) {
 		for k, started := 0, 0; k < len(block.Receipts) && started < maxReplays; k++ {
 			if r := &block.Receipts[k]; r.Reverted {
 				started++
-				replays.Go(func() { r.Revert = c.replay(ctx, block.Ref, r.Hash) })
+				replays.Go(func() { r.Revert, r.RevertData = c.replay(ctx, block.Ref, r.Hash) })
 			}
 		}
 	}
 }
 
 // replay returns why a transaction reverts after a block, or "".
-func (c *Client) replay(ctx context.Context, block order.BlockRef, hash common.Hash) string {
+func (c *Client) replay(ctx context.Context, block order.BlockRef, hash common.Hash) (reason, data string) {
 	tx, err := c.transaction(ctx, hash)
 	if err != nil {
-		return ""
+		return "", ""
 	}
 	answer := c.Read(ctx, block, []chain.Query{{Kind: chain.Call, From: tx.from, Call: tx.Call, Gas: tx.gas}})[0]
 	if answer.Status == chain.Reverted || answer.Limit == chain.OutOfGas {
-		return answer.Detail
+		return answer.Detail, answer.RevertData
 	}
-	return ""
+	return "", ""
 }

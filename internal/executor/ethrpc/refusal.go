@@ -151,9 +151,28 @@ func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
 // refusesHash reports whether an estimate may have been refused for naming its block by hash.
 func (r *refusal) refusesHash() bool { return r.code == codeInvalidParams && !r.reverted() }
 
+// maxRevertData bounds what is saved with an order. A million resting ones may each have a last check.
+const maxRevertData = 2 << 10
+
+func (r *refusal) revertData() []byte {
+	data, err := hexutil.Decode(strings.TrimPrefix(r.data, "Reverted "))
+	if err != nil {
+		return nil
+	}
+	return data
+}
+
+// wholeData gives nothing rather than a part, which would not decode.
+func (r *refusal) wholeData() string {
+	if data := r.revertData(); len(data) <= maxRevertData {
+		return string(data)
+	}
+	return ""
+}
+
 // reason decodes why a call reverted: Error(string), Panic(uint256), or else the error's selector.
 func (r *refusal) reason() string {
-	data, _ := hexutil.Decode(strings.TrimPrefix(r.data, "Reverted ")) // No data leaves the message.
+	data := r.revertData()
 	const selector = 4
 	if len(data) < selector {
 		return r.Error()

@@ -369,8 +369,8 @@ func (z *hashBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*addressBytes)(&z.To).MarshalMsg(o)
 	if err != nil {
@@ -414,6 +414,11 @@ func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.ExpiresAt)
 	o = msgp.AppendString(o, z.Priority)
 	o = msgp.AppendUint8(o, z.Rearm)
+	o, err = (*addressBytes)(&z.Signer).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signer")
+		return
+	}
 	return
 }
 
@@ -425,8 +430,8 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 17 {
-		err = msgp.ArrayError{Wanted: 17, Got: zb0001}
+	if zb0001 != 18 {
+		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
 		return
 	}
 	z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -540,6 +545,11 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Rearm")
 		return
 	}
+	bts, err = (*addressBytes)(&z.Signer).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Signer")
+		return
+	}
 	o = bts
 	return
 }
@@ -554,7 +564,7 @@ func (z *spec) Msgsize() (s int) {
 	for za0002 := range z.Trigger {
 		s += z.Trigger[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size + (*addressBytes)(&z.Signer).Msgsize()
 	return
 }
 

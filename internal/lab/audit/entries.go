@@ -57,6 +57,7 @@ type spec struct {
 	ExpiresAt     int64
 	Priority      string
 	Rearm         uint8
+	Signer        common.Address
 }
 
 type condition struct {

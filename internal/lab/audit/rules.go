@@ -16,6 +16,7 @@ var (
 	doubleEffect     = rule{AtMostOnce, "double_effect"}
 	secondSlot       = rule{AtMostOnce, "second_slot"}
 	wrongCall        = rule{AtMostOnce, "wrong_call"}
+	wrongSigner      = rule{AtMostOnce, "wrong_signer"}
 	unchecked        = rule{AtMostOnce, "unchecked"}
 	falseCondition   = rule{AtMostOnce, "false_condition"}
 	belowMinBlock    = rule{AtMostOnce, "below_min_block"}

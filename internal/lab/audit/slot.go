@@ -49,6 +49,9 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 		}
 		j.checkSignature(s, a)
 	}
+	if named := s.spec.Signer; named != (common.Address{}) && named != s.last.Signer {
+		j.violate(wrongSigner, s.key, "it named %s, and was signed by %s", named, s.last.Signer)
+	}
 	call := identify(s.spec.To, s.spec.Value, s.spec.Data)
 	for _, seen := range s.sightings {
 		if seen.noop {

@@ -36,6 +36,8 @@ func (l *Leader) withSibling(o *order.Order) *order.Order {
 	switch sibling, ofOCO := l.ledger.Sibling(o); {
 	case sibling == nil:
 		return o
+	case !ofOCO && sibling.State == order.Included:
+		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, an exclusive order of its tag from another address, to be final", sibling.Spec.Key))
 	case !ofOCO:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, an exclusive order of its tag, to be mined", sibling.Spec.Key))
 	case sibling.State == order.Included && sibling.Inclusion.Outcome != order.CallSucceeded:

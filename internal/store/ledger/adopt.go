@@ -79,7 +79,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 		Inclusion: new(tx.Inclusion), Adoption: adoption,
 	}
 	if tx.Inclusion.Outcome == order.CallReverted {
-		adopted.State, adopted.Failure = order.Failed, &order.Failure{Reason: order.Reverted, Detail: tx.Inclusion.Revert}
+		adopted.State, adopted.Failure = order.Failed, tx.Inclusion.Failure()
 	}
 	switch {
 	case saved == nil:

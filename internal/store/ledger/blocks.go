@@ -171,7 +171,7 @@ func (l *Ledger) end(o *order.Order) {
 		case order.CallSucceeded:
 			o.State, o.Failure = order.Confirmed, nil
 		case order.CallReverted:
-			o.Failure = &order.Failure{Reason: order.Reverted, Detail: in.Revert}
+			o.Failure = in.Failure()
 		case order.TakenByOutsideTx:
 			o.Failure = &order.Failure{Reason: order.NonceTaken, Detail: "its nonce was used without a transaction from the signer"}
 			if in.Hash != (common.Hash{}) {

@@ -62,9 +62,13 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 			if _, ln := l.lane(slot.Lane); ln.Mined <= slot.Nonce {
 				return item, tagGroup(o.Spec)
 			}
-			if slot.Lane.ChainID == o.Spec.ChainID {
-				item.After = append(item.After, slot)
+			if slot.Lane.ChainID != o.Spec.ChainID {
+				continue
 			}
+			if !o.Spec.Allows(slot.Lane.Signer) { // Only a later nonce of the same address is sure to stay behind it in a reorg.
+				return item, tagGroup(o.Spec)
+			}
+			item.After = append(item.After, slot)
 		}
 	}
 	return item, ""

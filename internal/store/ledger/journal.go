@@ -94,7 +94,7 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 		return ErrNonce
 	case c.Window != 0 && uint64(ln.Unmined()) >= c.Window:
 		return ErrWindow
-	case o.State != order.Queued || l.awaitsHold(o):
+	case o.State != order.Queued || l.awaitsHold(o) || !o.Spec.Allows(ln.ID.Signer):
 		return ErrOrder
 	}
 	if item, blockedBy := l.Item(o); blockedBy != "" || item.Turn != tx.Turn {

@@ -79,3 +79,16 @@ func TestVersion3TakesNoFieldThatItsBuildWouldDrop(t *testing.T) {
 		r.submit(spec("a"), wire.Conflict)
 	})
 }
+
+func TestAnOrderThatNamesItsSignerGetsNoOtherLane(t *testing.T) {
+	run(t, func(r *rig) {
+		exclusive := func(s *order.Spec) { s.Exclusive = true }
+		r.submit(spec("{t}first", exclusive), wire.Saved)
+		r.submit(spec("{t}named", exclusive, func(s *order.Spec) { s.Signer = &laneB.Signer }), wire.Saved)
+		r.journal(r.write(laneA, "{t}named", order.Original), ledger.ErrOrder)
+		r.mine(r.sign(laneA, "{t}first", order.Original))
+		r.journal(r.write(laneB, "{t}named", order.Original), ledger.ErrGroup)
+		r.finalize()
+		r.sign(laneB, "{t}named", order.Original)
+	})
+}

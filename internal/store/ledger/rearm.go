@@ -50,7 +50,8 @@ func (l *Ledger) nameSuccessor(o *order.Order) {
 		o.Successor = order.SuccessorKey(spec.Key)
 		return
 	}
-	o.Failure = &order.Failure{Reason: o.Failure.Reason, Detail: cmp.Or(o.Failure.Detail, "stopped") + "; it has no successor, because " + why}
+	o.Failure = new(*o.Failure)
+	o.Failure.Detail = cmp.Or(o.Failure.Detail, "stopped") + "; it has no successor, because " + why
 }
 
 func (l *Ledger) createSuccessor(ended *order.Order) {

@@ -104,12 +104,12 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	}
 	inclusion := order.Inclusion{Block: c.newest().Ref, Hash: receipt.Hash, GasUsed: receipt.GasUsed, Fee: receipt.Fee, Outcome: order.CallSucceeded}
 	if receipt.Reverted {
-		inclusion.Outcome, inclusion.Revert = order.CallReverted, receipt.Revert
+		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.CallReverted, receipt.Revert, receipt.RevertData
 	}
 	o := l.order(ln.orderAt(u.nonce))
 	switch tx := receipt.Tx; {
 	case u.attempt != nil && u.attempt.Kind == order.Noop:
-		inclusion.Outcome, inclusion.Revert = order.NoopMined, ""
+		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.NoopMined, "", ""
 	case u.attempt == nil && (o == nil || o.Spec.Call.Digest() != tx.Call):
 		if outside = !tx.Noop; outside {
 			record := &Outside{Slot: order.Slot{Lane: ln.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call}

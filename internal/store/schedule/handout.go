@@ -128,10 +128,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 			break // The next normal order may be waiting for another lane, and all of its line with it.
 		}
 		for f.hasRoom() && c.admits(p, *u, 0) {
-			t, tied := ln.tied.Min()
-			if !tied || t.priority() != p {
-				t = c.lines[p].front()
-			}
+			t := ln.next(p)
 			if t == nil || !s.offer(f, t, true) {
 				break
 			}
@@ -159,7 +156,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		return false
 	}
 	item, blockedBy := s.item(t)
-	switch only := c.tiedTo(&item); {
+	switch only := c.tiedTo(spec, &item); {
 	case t.order.MinBlock > c.state.Cursor.Number:
 		s.sleep(t, nap{reason: wire.ForBlock, until: never, block: t.order.MinBlock})
 		s.passTurn(spec, "")
@@ -169,6 +166,9 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	case blockedBy != "":
 		s.park(t, blockedBy)
 		s.passTurn(spec, blockedBy)
+	case only == nil && spec.Signer != nil: // Its key has no lane yet.
+		s.nap(t)
+		s.passTurn(spec, "")
 	case only != nil && only != f.lane:
 		s.tie(t, only)
 	case only == nil && s.betterElsewhere(f.lane, t):

@@ -89,6 +89,21 @@ func (s *Scheduler) free(ln *Lane) bool {
 	return ln.batch == nil && ln.room > 0 && ln.open() && s.ledger.NextNonceFree(ln.state.ID)
 }
 
+// next returns the order of a priority that the lane is offered next, or nil. Those that are tied to a lane have left their
+// tags' lines, so they take turns with all that have not. Otherwise a flood that names its signers would get the whole budget.
+func (ln *Lane) next(p order.Priority) *Ticket {
+	c := ln.chain
+	front := c.lines[p].front()
+	t, tied := ln.tied.Min()
+	if !tied || t.priority() != p {
+		return front
+	}
+	if c.tiedWent = front == nil || !c.tiedWent; !c.tiedWent {
+		return front
+	}
+	return t
+}
+
 // prospect is how well a lane suits an order. The best is the least.
 type prospect uint8
 
@@ -117,7 +132,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 // betterElsewhere reports whether another working lane suits an order better.
 func (s *Scheduler) betterElsewhere(ln *Lane, t *Ticket) bool {
 	own := s.prospect(ln, t)
-	return own != suited && slices.ContainsFunc(ln.chain.lanes, func(other *Lane) bool {
+	return own != suited && t.order.Spec.Signer == nil && slices.ContainsFunc(ln.chain.lanes, func(other *Lane) bool {
 		return other.working() && s.prospect(other, t) < own
 	})
 }
@@ -137,7 +152,10 @@ func (c *Chain) reserve(u usage) {
 
 // tiedTo returns the only lane that may send an item, or nil if any may. While an earlier exclusive
 // order is not final, only a later nonce of the same address is sure to stay behind it in a reorg.
-func (c *Chain) tiedTo(item *wire.Item) *Lane {
+func (c *Chain) tiedTo(spec *order.Spec, item *wire.Item) *Lane {
+	if spec.Signer != nil {
+		return c.lane(*spec.Signer)
+	}
 	if len(item.After) == 0 {
 		return nil
 	}
@@ -146,12 +164,16 @@ func (c *Chain) tiedTo(item *wire.Item) *Lane {
 
 func (s *Scheduler) stillTied(t *Ticket, ln *Lane) bool {
 	item, blockedBy := s.item(t)
-	return blockedBy == "" && t.chain.tiedTo(&item) == ln
+	return blockedBy == "" && t.chain.tiedTo(t.order.Spec, &item) == ln
 }
 
 // tie sets an order aside for a lane.
 func (s *Scheduler) tie(t *Ticket, ln *Lane) {
-	s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + tieRetry, lane: ln})
+	until := s.now.Monotonic + tieRetry
+	if spec := t.order.Spec; !spec.Exclusive && spec.OCO == "" { // It named its signer, and holds no turn.
+		until = never
+	}
+	s.sleep(t, nap{reason: wire.ForLane, until: until, lane: ln})
 	if !ln.working() {
 		s.passTurn(t.order.Spec, "")
 	}

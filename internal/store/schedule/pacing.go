@@ -32,6 +32,8 @@ type pacing struct {
 	cycle time.Duration
 	// lastLane is the index of the lane that got the last batch.
 	lastLane int
+	// tiedWent means that the last turn between tied orders and the lines went to a tied one.
+	tiedWent bool
 	// out is how many orders lanes have in hand, and window how many they may. Without it, a
 	// backlog slows every check past max_check_age, and all the work is thrown away again and again.
 	out, window int

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -212,5 +213,29 @@ func TestAnOrdersPlace(t *testing.T) {
 	}
 	if eta := r.Place(1000).ETA.Round(time.Second); eta != time.Minute {
 		t.Errorf("five blocks are said to take %s", eta)
+	}
+}
+
+func TestAFloodThatNamesItsSignersLeavesAnotherTagHalfItsShare(t *testing.T) {
+	r := newRig(4)
+	r.exhaust()
+	for i, ln := range r.lanes {
+		r.flood(fmt.Sprint("named", i), 500, order.Spec{Signer: &ln.ID.Signer})
+	}
+	r.sign()
+	r.flood("other", 500, order.Spec{})
+	var all, others int
+	for range 4 {
+		r.block(wire.Load{BaseFee: r.queue.market.BaseFee, GasUsed: blockGas / 2})
+		for _, o := range r.sign() {
+			if all++; !o.Spec.Allows(o.Signer) {
+				t.Fatalf("%s was given to %s", o.Spec.Key, o.Signer)
+			} else if o.Spec.Signer == nil {
+				others++
+			}
+		}
+	}
+	if share := all / (len(r.lanes) + 1); others < share/2 || others == all {
+		t.Errorf("%d of %d orders were the other tag's", others, all)
 	}
 }
