@@ -252,6 +252,9 @@ var planted = []struct {
 	{"another call is signed", wrongCall, func(w *world) {
 		w.confirm("k", 2).tx.Raw = perps.Execute(perps.KeyHash("k"), common.Address{1}, 0, 9, 0)
 	}},
+	{"another address than the named one signs", wrongSigner, func(w *world) {
+		w.confirm("k", 2, func(q *client.Request) { q.Signer = common.Address{0xee} })
+	}},
 	{"the checked block never existed", unchecked, func(w *world) { w.confirm("k", 2).final.Attempts[0].CheckedBlockHash[1]++ }},
 	{"the checked block came later", unchecked, func(w *world) {
 		a := &w.confirm("k", 2).final.Attempts[0]
