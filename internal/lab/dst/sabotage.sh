@@ -44,7 +44,7 @@ without "commit before broadcast" store/dispatch/stream.go 'failpoint.Reach(fail
 without "the freshness stamp" store/dispatch/stream.go 'stale = stale && movesMoney' 'stale = false && movesMoney'
 without "waiting for finality" store/ledger/observe.go 'l.finalize(c, number)' 'l.finalize(c, c.Cursor.Number)'
 without "the restart gate" store/replica/consensus/core.go 'c.shutGate()' 'c.shutGate(); c.openGate(0, Position{})'
-without "one slot for each key" store/ledger/journal.go 'case o.State != order.Queued:' 'case o.Ended():'
+without "one slot for each key" store/ledger/journal.go 'case o.State != order.Queued ||' 'case o.Ended() ||'
 without "the check of a revision" store/ledger/journal.go ' || o.Spec.Revision != tx.Revision' ''
 without "only no-ops after a stop" store/ledger/journal.go 'case o.Failure != nil || ' 'case '
 without "exclusive turns" store/ledger/groups.go 'ln.Mined <= slot.Nonce' 'ln == nil'
