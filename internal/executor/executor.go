@@ -43,8 +43,9 @@ type executor struct {
 	store   *storeclient.Client
 	signers *signers
 	chains  map[uint64]*chainLink
-	// stamps holds each shard's latest.
+	// stamps holds each shard's latest, and heard when its leader last said anything.
 	stamps  []atomic.Pointer[heardStamp]
+	heard   []atomic.Int64
 	leaving atomic.Bool
 	// changed asks for heartbeats ahead of time.
 	changed    chan struct{}
@@ -72,7 +73,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	e := &executor{
 		node: node, life: life, began: time.Now().Add(-time.Second), changed: make(chan struct{}, 1),
-		chains: map[uint64]*chainLink{}, stamps: make([]atomic.Pointer[heardStamp], node.Cluster.Shards),
+		chains: map[uint64]*chainLink{}, stamps: make([]atomic.Pointer[heardStamp], node.Cluster.Shards), heard: make([]atomic.Int64, node.Cluster.Shards),
 		lanes: map[order.LaneID]*heldLane{}, followers: map[followerID]*follower{},
 	}
 	registry := ops.NewRegistry()
@@ -140,17 +141,23 @@ func (e *executor) beat() {
 		case <-e.life.Done():
 			return
 		}
-		chains := slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !e.chains[id].current.Load() })
+		var chains, heads []uint64
+		for _, id := range ids {
+			if head, current := e.chains[id].Current(); current {
+				chains, heads = append(chains, id), append(heads, head.Number)
+			}
+		}
 		for _, shard := range e.store.Shards {
 			shard.Send(&wire.Message{Heartbeat: &wire.Heartbeat{
-				Chains: chains, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil,
+				Chains: chains, Heads: heads, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil,
+				Deaf: e.now()-time.Duration(e.heard[shard.Number].Load()) > e.node.Cluster.Tuning.Lease,
 			}})
 		}
 	}
 }
 
 func (e *executor) fromLeader(shard int, m *wire.Message) {
-	switch {
+	switch e.heard[shard].Store(int64(e.now())); {
 	case m.Leader != nil:
 		// The next leader streams afresh whatever is still ours.
 		e.dropLeases(shard)

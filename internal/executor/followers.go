@@ -3,6 +3,7 @@ package executor
 import (
 	"context"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -86,6 +87,15 @@ func (s source) Go(work func(context.Context, follow.Source)) {
 		defer cancel()
 		work(ctx, s)
 	})
+}
+
+func (s source) Together(reads ...func(follow.Source)) {
+	var others sync.WaitGroup
+	defer others.Wait()
+	for _, read := range reads[1:] {
+		others.Go(func() { read(s) })
+	}
+	reads[0](s)
 }
 
 func (s source) attempts(ctx context.Context, below []order.Slot) ([]common.Hash, error) {

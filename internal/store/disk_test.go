@@ -31,7 +31,7 @@ func newNode(dataDir string) *config.Node {
 
 func openIn(t testing.TB, dataDir string) *store {
 	s := must.Get(open(newNode(dataDir), 0))
-	s.warm.Store(true) // It has no replica to ask.
+	s.warmFrom.Store(1) // It has no replica to ask.
 	t.Cleanup(func() { must.Do(t, s.disk.close()) })
 	return s
 }

@@ -42,11 +42,21 @@ func (s *store) step() {
 	}
 }
 
+// warmUp notes that a command of a term is being applied.
+func (s *store) warmUp(term uint64) {
+	if s.warmFrom.Load() == 0 {
+		if status := s.replica.Status(); status.Leader == "" || status.Term != term {
+			return
+		}
+		s.warmFrom.Store(term)
+	}
+	s.warmTo.Store(term)
+}
+
 func (s *store) Apply(entries []replica.Entry) error {
 	for _, entry := range entries {
-		if !s.warm.Load() && len(entry.Data) > 0 {
-			status := s.replica.Status()
-			s.warm.Store(status.Leader != "" && status.Term == entry.Term)
+		if len(entry.Data) > 0 {
+			s.warmUp(entry.Term)
 		}
 		if s.proposer != nil && len(entry.Data) > 0 {
 			if entry.Term != s.term {

@@ -69,6 +69,7 @@ func (s *store) ask() {
 
 func (s *store) report() *wire.Report {
 	report := s.node.Report(s.shard)
+	report.WarmFrom, report.WarmTo = s.warmFrom.Load(), s.warmTo.Load()
 	s.notes.mu.Lock()
 	defer s.notes.mu.Unlock()
 	report.Checksum, report.Handicap = s.notes.checksum, s.notes.handicap

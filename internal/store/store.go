@@ -47,8 +47,8 @@ type store struct {
 	saver   saver
 	inbox   inbox
 	notes   notes
-	// warm means that this process has applied a command of a leader that was alive.
-	warm atomic.Bool
+	// warmFrom is the first term of which this process applied a command while its leader was alive, or zero. warmTo is the last.
+	warmFrom, warmTo atomic.Uint64
 
 	mu        sync.Mutex
 	disk      *disk
@@ -179,8 +179,8 @@ func replicaConfig(node *config.Node) (*config.Store, replica.Config, error) {
 func (s *store) dispatchConfig() dispatch.Config {
 	cluster := s.node.Current()
 	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Log: s.node.Log, Chains: map[uint64]chain.Profile{}}
-	cfg.Cold, cfg.Witnesses = !s.warm.Load(), s.witnesses
 	cfg.Policy = s.policy
+	cfg.Cold, cfg.Witnesses = s.warmFrom.Load() == 0, s.witnesses
 	for _, c := range cluster.Chains {
 		cfg.Chains[c.ID] = c.Profile
 		for _, key := range cluster.Keys {

@@ -253,6 +253,8 @@ const (
 	SlowChecks Health = "slow_checks"
 	// FeesTooHigh means that the base fee and the suggested tip together are above the ceiling.
 	FeesTooHigh Health = "fees_too_high"
+	// NotFollowed means that executors know of blocks that the chain's follower does not report.
+	NotFollowed Health = "not_followed"
 	Halted      Health = "halted"
 	Paused      Health = "paused"
 	Draining    Health = "draining"

@@ -22,6 +22,8 @@ type Report struct {
 	Version  uint8
 	Checksum Checksum
 	Handicap Handicap
+	// A store's process has applied the commands of live leaders from the term WarmFrom to WarmTo.
+	WarmFrom, WarmTo uint64
 }
 
 // Handicap is what would keep a store from serving if it led. A greater one is worse.

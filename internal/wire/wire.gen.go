@@ -1945,14 +1945,19 @@ func (z Health) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chains)))
 	for za0001 := range z.Chains {
 		o = msgp.AppendUint64(o, z.Chains[za0001])
 	}
 	o = msgp.AppendBool(o, z.CanSign)
 	o = msgp.AppendBool(o, z.Leaving)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heads)))
+	for za0002 := range z.Heads {
+		o = msgp.AppendUint64(o, z.Heads[za0002])
+	}
+	o = msgp.AppendBool(o, z.Deaf)
 	return
 }
 
@@ -2006,6 +2011,39 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heads")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Heads) >= int(zb0003) {
+			z.Heads = (z.Heads)[:zb0003]
+		} else {
+			z.Heads = make([]uint64, zb0003)
+		}
+		for za0002 := range z.Heads {
+			z.Heads[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heads", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Deaf, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deaf")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2020,7 +2058,7 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Heartbeat) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Chains) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Chains) * (msgp.Uint64Size)) + msgp.BoolSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Heads) * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -8215,8 +8253,8 @@ func (z *Reply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Wall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Wall")
@@ -8245,6 +8283,8 @@ func (z *Report) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Checksum.Index)
 	o = msgp.AppendUint64(o, z.Checksum.Sum)
 	o = msgp.AppendUint8(o, uint8(z.Handicap))
+	o = msgp.AppendUint64(o, z.WarmFrom)
+	o = msgp.AppendUint64(o, z.WarmTo)
 	return
 }
 
@@ -8363,6 +8403,22 @@ func (z *Report) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WarmFrom, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WarmFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.WarmTo, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WarmTo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8386,7 +8442,7 @@ func (z *Report) Msgsize() (s int) {
 	} else {
 		s += z.Config.Msgsize()
 	}
-	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size
+	s += msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

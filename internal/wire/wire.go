@@ -95,6 +95,10 @@ type Heartbeat struct {
 	CanSign bool
 	// Leaving asks for every lease to be handed over.
 	Leaving bool
+	// Heads are the numbers of those chains' heads.
+	Heads []uint64
+	// Deaf means that the executor has heard nothing from the leader for as long as a lease.
+	Deaf bool
 }
 
 // Reach tells an executor the shards whose leader a signer can write to.

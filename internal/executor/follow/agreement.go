@@ -16,15 +16,26 @@ import (
 // place of time, so a clock that jumps or a pause makes only one of them early.
 const sightingPeriod = time.Second
 
+// maxSpans is how many reads of blocks may wait for a slow endpoint at once. One at a time would fall behind a fast chain.
+const maxSpans = 8
+
 // agreement reads again, in the background, what one endpoint has shown.
 type agreement struct {
-	blocks errand[[]wire.AgreedBlock]
+	// asked is the last block that any of the spans has had.
+	spans  []*span
+	asked  uint64
 	nonces errand[*wire.Nonces]
 	// sighted is the block at which nonces were last agreed.
 	sighted order.BlockRef
 	// starting reads the nonces of lanes that have not started, and first is what it last found.
 	starting errand[*wire.Nonces]
 	first    []order.Slot
+}
+
+// span is the tentative blocks from first to last, of which those before next have been agreed.
+type span struct {
+	errand[[]wire.AgreedBlock]
+	first, next, last uint64
 }
 
 // errand is one read in the background. It has a nil result if it failed.
@@ -53,27 +64,13 @@ func (e *errand[T]) start(source Source, read func(context.Context, Source) T) {
 }
 
 func (a *agreement) ready() bool {
-	return len(a.blocks.done)+len(a.nonces.done)+len(a.starting.done) > 0
+	return len(a.nonces.done)+len(a.starting.done) > 0 || slices.ContainsFunc(a.spans, func(s *span) bool { return len(s.done) > 0 })
 }
 
 // seekAgreement reports what has been agreed since the last observation, and asks for what has not.
 func (f *Follower) seekAgreement(seen *wire.Observation, now time.Duration) {
 	a := &f.agreement
-	agreed, ended := a.blocks.collect()
-	if seen.Agreed = agreed; ended && agreed == nil {
-		a.blocks.restsUntil = now + idlePeriod
-	}
-	if from, count := f.tentative(seen); count > 0 && a.blocks.idle(now) {
-		signers := f.signers
-		a.blocks.start(f.source, func(ctx context.Context, source Source) (agreed []wire.AgreedBlock) {
-			blocks, _ := source.ConfirmBlocks(ctx, from, count, signers) // It is asked again.
-			for _, b := range blocks {
-				agreed = append(agreed, wire.AgreedBlock{Ref: b.Ref, Digest: digest(b.Receipts)})
-			}
-			return agreed
-		})
-	}
-
+	f.agreeBlocks(seen, now)
 	if seen.Nonces, _ = a.nonces.collect(); seen.Nonces != nil {
 		a.sighted = seen.Nonces.At
 	}
@@ -86,23 +83,43 @@ func (f *Follower) seekAgreement(seen *wire.Observation, now time.Duration) {
 	}
 }
 
-// tentative returns the first blocks that will still be tentative once the ledger has an observation.
-func (f *Follower) tentative(seen *wire.Observation) (from uint64, count int) {
-	from, end := f.state.AgreedTo+1, f.state.Chain.Cursor.Number+1
-	for _, agreed := range seen.Agreed {
-		if agreed.Ref.Number == from {
-			from++
-		}
-	}
+func (f *Follower) agreeBlocks(seen *wire.Observation, now time.Duration) {
+	a, first, last := &f.agreement, f.state.AgreedTo+1, f.state.Chain.Cursor.Number
 	for i := range seen.Blocks {
 		if b := &seen.Blocks[i]; b.Tentative && !b.More {
-			if from >= end {
-				from = b.Ref.Number
+			if first > last {
+				first = b.Ref.Number
 			}
-			end = b.Ref.Number + 1
+			a.asked, last = min(a.asked, b.Ref.Number-1), b.Ref.Number
 		}
 	}
-	return from, int(min(end-min(from, end), chain.MaxBlocks))
+	a.spans = slices.DeleteFunc(a.spans, func(s *span) bool { return s.next > min(s.last, last) || s.last < first })
+	add := func(from uint64) {
+		s := &span{first: from, next: from, last: min(last, from+chain.MaxBlocks-1)}
+		a.spans, a.asked = append(a.spans, s), max(a.asked, s.last)
+	}
+	// The ledger may have dropped what an earlier span found.
+	if first <= last && !slices.ContainsFunc(a.spans, func(s *span) bool { return s.first <= first && first <= s.last }) {
+		add(first)
+	}
+	for first <= last && a.asked < last && len(a.spans) < maxSpans {
+		add(a.asked + 1)
+	}
+	for _, s := range a.spans {
+		agreed, ended := s.collect()
+		if seen.Agreed, s.next = append(seen.Agreed, agreed...), s.next+uint64(len(agreed)); ended && agreed == nil {
+			s.restsUntil = now + idlePeriod
+		}
+		if from, count, signers := s.next, int(s.last+1-s.next), f.signers; count > 0 && s.idle(now) {
+			s.start(f.source, func(ctx context.Context, source Source) (agreed []wire.AgreedBlock) {
+				blocks, _ := source.ConfirmBlocks(ctx, from, count, signers) // It is asked again.
+				for _, b := range blocks {
+					agreed = append(agreed, wire.AgreedBlock{Ref: b.Ref, Digest: digest(b.Receipts)})
+				}
+				return agreed
+			})
+		}
+	}
 }
 
 // agreedNonces leaves out the signers whose nonces are not agreed, and returns nil if that is all.

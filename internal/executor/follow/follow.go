@@ -8,8 +8,8 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,9 +22,11 @@ import (
 const (
 	// idlePeriod is how often a head that has not changed is read again, for new triggers and lanes.
 	idlePeriod = time.Second
-	// accountsPeriod is how often the accounts of lanes without a mined transaction are read.
+	// accountsPeriod is how often the signers' accounts are read. The ledger counts nonces and fees in between.
 	accountsPeriod = 2 * time.Second
 )
+
+var errUnconfirmed = errors.New("a block is not confirmed")
 
 // Source is a chain, as ethrpc.Client reads it. Confirm, ConfirmBlocks and OutsideTxs give only what
 // endpoints agree on, and may wait long for that.
@@ -44,6 +46,8 @@ type Source interface {
 	Sole() bool
 	// Go runs work in the background, for at most the profile's AgreementTimeout.
 	Go(work func(context.Context, Source))
+	// Together runs reads at once, and returns when all have.
+	Together(reads ...func(Source))
 }
 
 // Follower is one lease on following one chain. It is not safe for concurrent use.
@@ -60,13 +64,13 @@ type Follower struct {
 	// rest are the parts that did not fit in the last observation.
 	rest []wire.Block
 	// descent is the search for a base, while the ledger wants one.
-	descent *descent
-	// ahead is a final block that was above the last observation's blocks, or nil.
-	ahead *order.BlockRef
-	// finalErr is why the last observation could not read the final block.
-	finalErr error
-	// observedAt and accountsAt are when the last observation, and the last of all accounts, began.
+	descent  *descent
+	finality finality
+	// failed means that the last blocks could not be read, and stateless that the last observation lacks the head's state.
+	failed, stateless bool
+	// observedAt and accountsAt are when the last observation began, and the last that had the accounts, of accountsOf.
 	observedAt, accountsAt time.Duration
+	accountsOf             order.BlockRef
 }
 
 // New returns a follower, which must be told the chain's state before anything else.
@@ -91,7 +95,7 @@ func (f *Follower) Tell(state *wire.ChainState) {
 
 // FinalError returns why the last observation could not read the final block, or nil. No signed
 // order ends while that lasts.
-func (f *Follower) FinalError() error { return f.finalErr }
+func (f *Follower) FinalError() error { return f.finality.err }
 
 // Due reports whether there is anything to observe.
 func (f *Follower) Due(head chain.Head, now time.Duration) bool {
@@ -99,7 +103,7 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	if head.Number < cursor.Number {
 		return false // These endpoints are behind those of the last follower.
 	}
-	return head.BlockRef != cursor || f.state.Compare || f.state.Stopped || f.agreement.ready() || now-f.observedAt >= idlePeriod
+	return head.BlockRef != cursor || f.state.Compare || f.state.Stopped || f.stateless || f.agreement.ready() || now-f.observedAt >= idlePeriod
 }
 
 // Observe reads the chain up to head, or part of the way.
@@ -109,17 +113,46 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if f.state.Settled != nil {
 		return seen, f.findBase(ctx, head, seen)
 	}
-	f.descent = nil
-	if err := f.readBlocks(ctx, head, seen); err != nil {
+	if f.descent = nil; !f.state.Tag {
+		f.finality = finality{}
+	}
+	// The head's state is read beside the blocks, if they are likely to reach it.
+	state := &wire.Observation{At: head.BlockRef}
+	var err error
+	reads := []func(Source){func(source Source) { err = f.readBlocks(ctx, source, head, seen) }}
+	if f.state.Tag && f.finality.due(head, &f.profile, now) {
+		reads = append(reads, func(source Source) { f.finality.read(ctx, source, head, now) })
+	}
+	if f.stateless = f.failed || f.begun() && head.Number >= f.state.Next+chain.MaxBlocks; !f.stateless {
+		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
+		if f.accountsDue(head, now) {
+			reads = append(reads, func(source Source) { f.readAccounts(ctx, source, state) })
+		}
+	}
+	f.source.Together(reads...)
+	if f.failed = err != nil; f.failed {
+		if errors.Is(err, errUnconfirmed) {
+			f.state = goingOn(f.state)
+		}
 		return nil, err
 	}
-	if err := f.readFinal(ctx, head, seen); err != nil {
-		return nil, err
+	if !f.begun() && f.finality.err != nil {
+		f.rest = nil
+		return nil, fmt.Errorf("no final block is known (if the chain has no \"finalized\" tag, set confirmations): %w", f.finality.err)
 	}
-	if n := len(seen.Blocks); n == 0 || seen.Blocks[n-1].Ref == head.BlockRef && !seen.Blocks[n-1].More {
-		seen.At = head.BlockRef
-		f.readAccounts(ctx, seen, now)
-		f.probes.read(ctx, f.source, seen)
+	last, whole := f.state.Chain.Cursor, true
+	if n := len(seen.Blocks); n > 0 {
+		last, whole = seen.Blocks[n-1].Ref, !seen.Blocks[n-1].More
+	}
+	seen.Final = f.finality.reached(last, head)
+	if !f.stateless && last == head.BlockRef && whole {
+		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
+		seen.Accounts, seen.Pools, seen.Compared = state.Accounts, state.Pools, state.Compared
+		if f.accountsDue(head, now) {
+			if f.accountsAt = now; len(seen.Accounts) == len(f.state.Signers) {
+				f.accountsOf = head.BlockRef
+			}
+		}
 	}
 	f.confirmFirstNonces(seen, now)
 	f.seekAgreement(seen, now)
@@ -128,14 +161,14 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 
 func (f *Follower) begun() bool { return f.state.Chain.Cursor.Hash != (common.Hash{}) }
 
-func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.Observation) error {
+func (f *Follower) readBlocks(ctx context.Context, source Source, head chain.Head, seen *wire.Observation) error {
 	if len(f.rest) == 0 && (head.BlockRef != f.state.Chain.Cursor || f.state.Confirm) {
-		blocks, err := f.nextBlocks(ctx, head)
+		blocks, err := f.nextBlocks(ctx, source, head)
 		if err != nil {
 			return err
 		}
 		if len(f.state.Explain) > 0 {
-			if blocks, err = f.explain(ctx, blocks); len(blocks) == 0 {
+			if blocks, err = explain(ctx, source, blocks); len(blocks) == 0 {
 				return err
 			}
 		}
@@ -150,22 +183,22 @@ func (f *Follower) readBlocks(ctx context.Context, head chain.Head, seen *wire.O
 	return nil
 }
 
-func (f *Follower) nextBlocks(ctx context.Context, head chain.Head) (blocks []wire.Block, err error) {
+func (f *Follower) nextBlocks(ctx context.Context, source Source, head chain.Head) (blocks []wire.Block, err error) {
 	from, agreed := min(f.state.Next, head.Number), 1
 	switch {
 	case !f.begun():
-		if blocks, err = f.source.ConfirmBlocks(ctx, head.Number, 1, f.signers); err == nil {
+		if blocks, err = source.ConfirmBlocks(ctx, head.Number, 1, f.signers); err == nil {
 			blocks[0].Receipts = nil // No lane has started.
 		}
 	case f.state.Confirm:
-		if blocks, err = f.source.ConfirmBlocks(ctx, from, 1, f.signers); err != nil {
-			f.state = goingOn(f.state)
+		if blocks, err = source.ConfirmBlocks(ctx, from, 1, f.signers); err != nil {
+			return nil, fmt.Errorf("%w: %w", errUnconfirmed, err)
 		}
 	default:
-		blocks, agreed, err = f.source.BlocksSoFar(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), f.signers)
+		blocks, agreed, err = source.BlocksSoFar(ctx, from, int(min(head.Number+1-from, chain.MaxBlocks)), f.signers)
 	}
 	for i := range blocks {
-		blocks[i].Tentative, blocks[i].Digest, blocks[i].Sole = i >= agreed, digest(blocks[i].Receipts), f.source.Sole()
+		blocks[i].Tentative, blocks[i].Digest, blocks[i].Sole = i >= agreed, digest(blocks[i].Receipts), source.Sole()
 	}
 	return blocks, err
 }
@@ -178,7 +211,7 @@ func goingOn(state *wire.ChainState) *wire.ChainState {
 }
 
 // explain gives each receipt its transaction, and returns as many of the blocks as it could do that for.
-func (f *Follower) explain(ctx context.Context, blocks []wire.Block) ([]wire.Block, error) {
+func explain(ctx context.Context, source Source, blocks []wire.Block) ([]wire.Block, error) {
 	for i, b := range blocks {
 		if len(b.Receipts) == 0 {
 			continue
@@ -187,7 +220,7 @@ func (f *Follower) explain(ctx context.Context, blocks []wire.Block) ([]wire.Blo
 		for j := range b.Receipts {
 			hashes[j] = b.Receipts[j].Hash
 		}
-		txs, err := f.source.OutsideTxs(ctx, b.Ref, hashes)
+		txs, err := source.OutsideTxs(ctx, b.Ref, hashes)
 		if err != nil {
 			return blocks[:i], fmt.Errorf("the transactions of block %d: %w", b.Ref.Number, err)
 		}
@@ -198,66 +231,16 @@ func (f *Follower) explain(ctx context.Context, blocks []wire.Block) ([]wire.Blo
 	return blocks, nil
 }
 
-// readFinal reads the tag if the leader asks for it. The ledger counts depth itself.
-func (f *Follower) readFinal(ctx context.Context, head chain.Head, seen *wire.Observation) error {
-	if f.finalErr = nil; !f.state.Tag {
-		return nil
-	}
-	var newest *order.BlockRef
-	final, err := f.source.Finalized(ctx)
-	if err == nil {
-		newest = &final
-	} else if !f.begun() {
-		return fmt.Errorf("no final block is known (if the chain has no \"finalized\" tag, set confirmations): %w", err)
-	}
-	seen.Final, f.finalErr = f.reachedFinal(newest, head, seen), err
-	return nil
-}
-
-// reachedFinal returns the final block to report. The ledger can use only one that it has followed,
-// and would take the very first block for final on the word of any that is as high.
-// Where finality is close behind the head, the newest may be beyond the blocks every time, so one such
-// is kept until they have caught up with it.
-func (f *Follower) reachedFinal(newest *order.BlockRef, head chain.Head, seen *wire.Observation) *order.BlockRef {
-	last := f.state.Chain.Cursor
-	if n := len(seen.Blocks); n > 0 {
-		last = seen.Blocks[n-1].Ref
-	}
-	reached := func(final *order.BlockRef) bool { return final.Number < last.Number || *final == last }
-	kept := f.ahead
-	switch {
-	case last.Number == head.Number && last != head.BlockRef:
-		// The blocks are of another fork than the head, so the next pass may undo them. If one were final
-		// by then, that would halt the chain. They are still reported, lest a real reorg be noticed late.
-		return nil
-	case newest != nil && reached(newest):
-		f.ahead = nil
-		return newest
-	case kept == nil || reached(kept):
-		f.ahead = newest
-		return kept
-	}
-	return nil
-}
-
-// accountsToRead returns the signers whose nonce or balance may have changed.
-func (f *Follower) accountsToRead(seen *wire.Observation, now time.Duration) []common.Address {
-	if f.state.Compare || len(f.state.Unstarted) > 0 || now-f.accountsAt >= accountsPeriod {
-		f.accountsAt = now
-		return f.state.Signers
-	}
-	mined := map[common.Address]bool{}
-	for _, block := range seen.Blocks {
-		for i := range block.Receipts {
-			mined[block.Receipts[i].Signer] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(f.state.Signers), func(signer common.Address) bool { return !mined[signer] })
+// accountsDue reports whether to read the signers' accounts. On a chain that may be idle, such as
+// a developer's, a balance can change without a block.
+func (f *Follower) accountsDue(head chain.Head, now time.Duration) bool {
+	changed := head.BlockRef != f.accountsOf || !f.profile.EmptyBlocks || f.state.Pools
+	return f.state.Compare || len(f.state.Unstarted) > 0 || changed && now-f.accountsAt >= accountsPeriod
 }
 
 // readAccounts leaves out whatever it cannot read.
-func (f *Follower) readAccounts(ctx context.Context, seen *wire.Observation, now time.Duration) {
-	signers := f.accountsToRead(seen, now)
+func (f *Follower) readAccounts(ctx context.Context, source Source, seen *wire.Observation) {
+	signers := f.state.Signers
 	if len(signers) == 0 {
 		return
 	}
@@ -265,10 +248,10 @@ func (f *Follower) readAccounts(ctx context.Context, seen *wire.Observation, now
 	for _, signer := range signers {
 		queries = append(queries, chain.Query{Kind: chain.Nonce, From: signer}, chain.Query{Kind: chain.Balance, From: signer})
 	}
-	answers := f.source.Read(ctx, seen.At, queries)
+	answers := source.Read(ctx, seen.At, queries)
 	var everywhere []chain.Nonces
-	if f.state.Compare || len(f.state.Unstarted) > 0 || f.state.Pools && f.accountsAt == now {
-		everywhere, _ = f.source.Nonces(ctx, signers) // Without them, nothing is compared or started this time.
+	if f.state.Compare || len(f.state.Unstarted) > 0 || f.state.Pools {
+		everywhere, _ = source.Nonces(ctx, signers) // Without them, nothing is compared or started this time.
 	}
 	for i, signer := range signers {
 		nonce, balance := &answers[2*i], &answers[2*i+1]

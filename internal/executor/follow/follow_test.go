@@ -7,6 +7,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -42,9 +43,10 @@ type rig struct {
 	tentative bool
 	errands   []func(context.Context, follow.Source)
 	// held counts the passes that waited for a timeout.
-	held     int
-	finalErr error
-	receipts []wire.Receipt
+	held       int
+	finalErr   error
+	finalReads int
+	receipts   []wire.Receipt
 	// late is a block whose transactions are not fetched in time.
 	late order.BlockRef
 	// final is the final block. While it is nil, that is ahead of the head with which the pass began.
@@ -101,6 +103,12 @@ func (r *rig) Sole() bool { return false }
 
 func (r *rig) Go(work func(context.Context, follow.Source)) { r.errands = append(r.errands, work) }
 
+func (r *rig) Together(reads ...func(follow.Source)) {
+	for _, read := range reads {
+		read(r)
+	}
+}
+
 func (r *rig) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
 	blocks, err := r.ConfirmBlocks(ctx, from, count, signers)
 	if r.tentative {
@@ -117,6 +125,7 @@ func (r *rig) ConfirmBlocks(_ context.Context, from uint64, count int, _ map[com
 }
 
 func (r *rig) Finalized(context.Context) (order.BlockRef, error) {
+	r.finalReads++
 	return *cmp.Or(r.final, new(ref(r.head+2))), r.finalErr
 }
 
@@ -302,6 +311,12 @@ func TestMoreBlocksOfOutsideTxsThanOnePassCanFetchAreReported(t *testing.T) {
 // behind is a chain whose second endpoint has no block until the follower has moved on.
 type behind struct{ *rig }
 
+func (b behind) Together(reads ...func(follow.Source)) {
+	for _, read := range reads {
+		read(b)
+	}
+}
+
 func (behind) Nonces(_ context.Context, signers []common.Address) ([]chain.Nonces, error) {
 	return make([]chain.Nonces, len(signers)), nil
 }
@@ -330,15 +345,49 @@ func TestBlocksDoNotWaitForAnEndpointThatHasNotAgreed(t *testing.T) {
 	r := newRig(t)
 	r.tentative, r.receipts = true, make([]wire.Receipt, 1)
 	first := r.passes(1).Blocks[0]
-	if seen := r.passes(5); !seen.Blocks[0].Tentative || len(seen.Agreed) > 0 || len(r.errands) != 1 {
+	if seen := r.passes(5); !seen.Blocks[0].Tentative || len(seen.Agreed) > 0 || len(r.errands) != 6 {
 		t.Fatalf("%+v, with %d reads in the background", seen, len(r.errands))
 	}
 	r.errands[0](t.Context(), r)
 	if got := r.passes(1).Agreed; !slices.Equal(got, []wire.AgreedBlock{{Ref: first.Ref, Digest: first.Digest}}) {
 		t.Fatalf("%+v", got)
 	}
-	r.errands[1](t.Context(), r)
-	if got := r.passes(1).Agreed; len(got) != 6 || got[0].Ref != ref(3) {
+	// What the ledger did not take is asked for again.
+	r.passes(1)
+	for _, errand := range r.errands[1:] {
+		errand(t.Context(), r)
+	}
+	if got := r.passes(1).Agreed; !slices.ContainsFunc(got, func(b wire.AgreedBlock) bool { return b.Ref == first.Ref }) {
 		t.Fatalf("%+v", got)
+	}
+}
+
+func TestAgreementKeepsUpBesideAnEndpointThatTakesThirtyBlocksToAnswer(t *testing.T) {
+	const delay = 30
+	r, agreed := newRig(t), map[uint64]bool{}
+	r.tentative = true
+	var asked [delay][]func(context.Context, follow.Source)
+	for pass := range 240 {
+		for _, errand := range asked[pass%delay] {
+			errand(t.Context(), r)
+		}
+		for _, b := range r.passes(1).Agreed {
+			agreed[b.Ref.Number] = true
+		}
+		for agreed[r.state.AgreedTo+1] {
+			r.state.AgreedTo++
+		}
+		if asked[pass%delay], r.errands = r.errands, nil; r.head-r.state.AgreedTo > 2*delay+1 {
+			t.Fatalf("block %d is agreed, and %d the head", r.state.AgreedTo, r.head)
+		}
+	}
+}
+
+func TestSlowFinalityIsReadSeldom(t *testing.T) {
+	r := newRig(t)
+	r.Follower = follow.New(chain.Profile{BlockTime: time.Second}, r, follow.PartSize)
+	r.head, r.state.Chain.Cursor, r.state.Next, r.final = 3200, ref(3200), 3201, new(ref(1))
+	if seen := r.passes(250); r.finalReads != 3 || *seen.Final != ref(1) {
+		t.Fatalf("it was read %d times, and is %v", r.finalReads, seen.Final)
 	}
 }

@@ -32,8 +32,8 @@ type executor struct {
 	chains  []*rpcClient
 	leaving bool
 
-	stamp   *wire.Stamp
-	stampAt time.Duration
+	stamp            *wire.Stamp
+	stampAt, heardAt time.Duration
 	// lanes is indexed as world.lanes, and followers as world.chains.
 	lanes     []*heldLane
 	followers []*follower
@@ -94,17 +94,17 @@ func (e *executor) bestSigner(except ...string) (best *signerLink) {
 }
 
 func (e *executor) beat() {
-	beat := &wire.Heartbeat{CanSign: e.bestSigner() != nil, Leaving: e.leaving}
+	beat := &wire.Heartbeat{CanSign: e.bestSigner() != nil, Leaving: e.leaving, Deaf: e.w.now-e.heardAt > e.w.tuning.Lease}
 	for _, client := range e.chains {
-		if _, current := client.Head(); current {
-			beat.Chains = append(beat.Chains, client.chain.ID)
+		if head, current := client.Head(); current {
+			beat.Chains, beat.Heads = append(beat.Chains, client.chain.ID), append(beat.Heads, head.Number)
 		}
 	}
 	e.store.send(&wire.Message{Heartbeat: beat})
 }
 
 func (e *executor) fromLeader(m *wire.Message) {
-	switch {
+	switch e.heardAt = e.w.now; {
 	case m.Leader != nil:
 		clear(e.lanes)
 		clear(e.followers)

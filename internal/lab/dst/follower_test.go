@@ -134,7 +134,7 @@ func fetch[T, R any](f *follower, ballot *endpoint.Ballot[T, R], serve func(*nod
 func (f *follower) Sole() bool { return len(f.chain.nodes) == 1 }
 
 func (f *follower) Go(work func(context.Context, follow.Source)) {
-	aside := &follower{rpcClient: f.rpcClient, executor: f.executor, owner: f}
+	aside := &follower{rpcClient: f.rpcClient, executor: f.executor, owner: cmp.Or(f.owner, f)}
 	var stop func()
 	aside.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
 		aside.yield = yield
@@ -142,6 +142,20 @@ func (f *follower) Go(work func(context.Context, follow.Source)) {
 	})
 	f.w.coroutines = append(f.w.coroutines, stop)
 	aside.resume()
+}
+
+func (f *follower) Together(reads ...func(follow.Source)) {
+	left := len(reads) - 1
+	for _, read := range reads[1:] {
+		f.Go(func(_ context.Context, aside follow.Source) {
+			read(aside)
+			if left--; !aside.(*follower).ended {
+				f.after(0, f.wake)
+			}
+		})
+	}
+	reads[0](f)
+	f.await(func() bool { return left == 0 })
 }
 
 func (f *follower) BlocksSoFar(_ context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {

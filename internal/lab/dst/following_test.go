@@ -101,6 +101,64 @@ func TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused(t *testing.T) {
 	}, twoChains)
 }
 
+func TestADeadChainStopsNoOtherAfterOnlyAMajorityRestarts(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.cutOff(w.chains[1])
+		survivor := w.followers()[0]
+		w.cut(survivor.host, w.leader().host) // It falls behind, so a store that has restarted must lead.
+		w.confirms(w.send(c))
+		for _, s := range w.stores {
+			if s != survivor {
+				s.kill()
+			}
+			clear(s.cutFrom)
+		}
+		w.startAll()
+		w.await("a leader", func() bool { return w.leader() != nil })
+		require(w.leader() != survivor, "the survivor leads")
+		w.confirms(w.send(c))
+		w.leader().kill()
+		w.confirms(w.send(c))
+	}, twoChains)
+}
+
+func TestAFollowerThatDoesNotAdvanceIsReplaced(t *testing.T) {
+	for name, strike := range map[string]func(w *world, follower *host){
+		"it cannot read blocks":       func(_ *world, follower *host) { follower.failsBlocks = true },
+		"it does not hear the leader": func(w *world, follower *host) { w.leader().cutFrom[follower] = true },
+	} {
+		variant(t, name, func(w *world, c *modelChain) {
+			stop := w.newOrder(c, 1)
+			stop.Trigger = priceIs(order.Gt, c.price)
+			w.submit(stop)
+			w.awaitState(order.Waiting, stop)
+			w.run(time.Second)
+			strike(w, w.follower(c))
+			w.run(2 * blockTime) // It may report once more.
+			c.price++
+			require(w.until(time.Second+blockTime, func() bool { return w.order(stop).State > order.Waiting }), "the stop has not fired")
+			w.confirms(stop)
+		})
+	}
+}
+
+func TestAChainThatNobodyCanFollowSaysSo(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		health := func() wire.Health { return w.leader().running.leader.Overview().Chains[0].Health }
+		for _, e := range w.executors {
+			e.failsBlocks = true
+		}
+		epoch := w.leader().running.ledger.Chain(c.ID).Epoch
+		w.run(time.Minute)
+		moves := w.leader().running.ledger.Chain(c.ID).Epoch - epoch
+		require(health() == wire.NotFollowed && moves <= 6, "it is %s after %d moves", health(), moves)
+		for _, e := range w.executors {
+			e.failsBlocks = false
+		}
+		w.await("its health", func() bool { return health() == wire.Healthy })
+	})
+}
+
 func TestOneUnexplainedNonceAfterATotalRestartStopsEveryChain(t *testing.T) {
 	scenario(t, publicPool, func(w *world, quiet *modelChain) {
 		busy := w.chains[1]

@@ -22,6 +22,7 @@ var lastingFaults = []fault{
 	{name: "an endpoint refuses sends", strike: func(w *world) { w.chains[0].feeCapped = w.chains[0].anyNode() }},
 	{name: "an endpoint is silent", strike: func(w *world) { w.chains[0].anyNode().tell(silence) }},
 	{name: "the follower cannot reach its chain", strike: func(w *world) { w.cut(w.follower(w.chains[0]), w.chains[0].host) }},
+	{name: "the follower cannot read blocks", strike: func(w *world) { w.follower(w.chains[0]).failsBlocks = true }},
 	{name: "the follower does not hear the leader", strike: func(w *world) { w.leader().cutFrom[w.follower(w.chains[0])] = true }},
 	{name: "a holder cannot reach the signers", strike: func(w *world) { w.cutFromAll(w.holder(), w.signers) }},
 	{name: "a signer's key store fails", strike: func(w *world) { pick(w, w.signers...).failsToSign = true }},

@@ -61,7 +61,7 @@ func (s *store) yieldIfHandicapped() {
 func (s *store) askVoters() {
 	var voters []string
 	report := s.report()
-	report.Handicap = s.handicap()
+	report.Handicap, report.WarmFrom, report.WarmTo = s.handicap(), s.warmFrom, s.warmTo
 	for _, m := range s.core.Status().Members {
 		if m.Voter {
 			voters = append(voters, m.Name)

@@ -54,12 +54,12 @@ type storeHost struct {
 // dispatcher.
 type store struct {
 	*process
-	machine *storeHost
-	core    *consensus.Core
-	warm    bool
-	voters  map[consensus.ID]*end
-	writing *consensus.Write
-	sending map[consensus.ID]bool
+	machine          *storeHost
+	core             *consensus.Core
+	warmFrom, warmTo uint64
+	voters           map[consensus.ID]*end
+	writing          *consensus.Write
+	sending          map[consensus.ID]bool
 
 	disk   disk
 	ledger *ledger.Ledger
@@ -298,9 +298,10 @@ func (s *store) Apply(entries []consensus.Entry) error {
 	for _, entry := range entries {
 		command, outcomes, changes := s.w.checker.apply(s.Name, s.ledger, entry)
 		if command != nil {
-			if !s.warm {
-				status := s.core.Status()
-				s.warm = status.Leader != "" && status.Term == entry.Term
+			if s.warmTo = entry.Term; s.warmFrom == 0 {
+				if status := s.core.Status(); status.Leader != "" && status.Term == entry.Term {
+					s.warmFrom = entry.Term
+				}
 			}
 			s.lead(func(now dispatch.Clock) { s.leader.Applied(outcomes, changes, now) })
 		}
@@ -312,7 +313,7 @@ func (s *store) Lead(term uint64) {
 	w := s.w
 	w.logf("%s leads term %d", s.Name, term)
 	w.counts["terms"]++
-	cfg := dispatch.Config{Name: s.Name, Cold: !s.warm, Witnesses: s.witnesses, Shards: 1, Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
+	cfg := dispatch.Config{Name: s.Name, Cold: s.warmFrom == 0, Witnesses: s.witnesses, Shards: 1, Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
 	for _, c := range w.chains {
 		cfg.Chains[c.ID] = c.Profile
 	}

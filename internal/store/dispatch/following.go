@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -24,6 +25,9 @@ type following struct {
 	// the journal has lost data since the last. compared means that no other chain is awaited either.
 	// Nothing is signed before that.
 	matched, compared bool
+	// suspected means that only this leader's own start suggests that every store has restarted.
+	suspected bool
+	advance   advance
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
 	// deferred means that the follower is not told to begin until the witnesses agree. A recovery has to
@@ -36,9 +40,15 @@ type following struct {
 	unreadable map[common.Hash]*order.LastCheck
 }
 
-func (c *chainState) busy() bool { return false }
+func (l *Leader) reviewFollowing() {
+	l.reviewRestart()
+	for _, c := range l.chains {
+		l.reviewAdvance(c)
+	}
+}
 
 func (c *chainState) attach(l *Leader) {
+	c.advance.triedSince, c.advance.applying = 0, false
 	if c.toldProbes, c.deferred = 0, !l.witnessesAgree(); !c.deferred {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1})
 	}
@@ -67,6 +77,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 		propose = l.proposePaced
 	}
 	var answer *ledger.Followed
+	c.advance.applying = true
 	for i, op := range ops {
 		propose(op, func(out ledger.Outcome) {
 			if answer == nil || !answer.Stopped {
@@ -74,6 +85,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 			}
 			if i == len(ops)-1 && out.Followed != nil {
 				l.schedule.Followed(c.queue, seen.Loads, from, l.now)
+				c.advance.answered(seen, answer.Stopped, l.now.Monotonic)
 				l.observed(c, s, *answer)
 			}
 		})
@@ -113,6 +125,30 @@ func (l *Leader) observed(c *chainState, follower *session, answer ledger.Follow
 	}
 	if c.holder == follower {
 		l.tellFollower(c, answer)
+	}
+}
+
+// suspectRestart is for a leader that cannot tell whether any store has run since the last term.
+func (l *Leader) suspectRestart() {
+	for _, c := range l.chains {
+		c.suspected = !l.ledger.Restarted(c.state.ID)
+	}
+	l.propose(ledger.Op{Restarted: true}, func(ledger.Outcome) {})
+}
+
+// reviewRestart drops that suspicion once a store has followed both this leader and an earlier one.
+func (l *Leader) reviewRestart() {
+	var cleared []uint64
+	outlived := func(r *report) bool {
+		return r.Role == pki.Store && r.WarmFrom != 0 && r.WarmFrom < l.term && r.WarmTo == l.term
+	}
+	for _, c := range l.chains {
+		if c.suspected && l.ledger.Version() >= 4 && slices.ContainsFunc(l.reports, outlived) {
+			c.suspected, cleared = false, append(cleared, c.state.ID)
+		}
+	}
+	if cleared != nil {
+		l.propose(ledger.Op{Outlived: cleared}, func(ledger.Outcome) { l.reviewComparisons() })
 	}
 }
 

@@ -130,7 +130,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.trackLanes()
 	l.beginWitnessing()
 	if cfg.Cold {
-		l.propose(ledger.Op{Restarted: true}, func(ledger.Outcome) {})
+		l.suspectRestart()
 	}
 	l.addOwnLanes()
 	return l
@@ -235,6 +235,7 @@ func (l *Leader) tick() {
 	}
 	l.lastTick = l.now.Monotonic
 	l.reviewLeases()
+	l.reviewFollowing()
 	l.reviewQueues()
 	l.endWaits()
 	l.forgetSilentNodes()

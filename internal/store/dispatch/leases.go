@@ -39,7 +39,7 @@ type leaseUser interface {
 	attach(l *Leader)
 	detach(l *Leader)
 	// busy means that a move now would waste work.
-	busy() bool
+	busy(now time.Duration) bool
 }
 
 type chainState struct {
@@ -111,7 +111,7 @@ func (l *Leader) heartbeat(s *session, beat *wire.Heartbeat) {
 	if former == nil {
 		l.adopt(s)
 	}
-	if former == nil || former.Leaving != beat.Leaving || former.CanSign != beat.CanSign || !slices.Equal(former.Chains, beat.Chains) {
+	if former == nil || former.Leaving != beat.Leaving || former.Deaf != beat.Deaf || former.CanSign != beat.CanSign || !slices.Equal(former.Chains, beat.Chains) {
 		s.steady = l.now.Monotonic
 		l.reviewLeases()
 	}
@@ -136,7 +136,7 @@ func (l *Leader) alive(s *session) bool {
 // fit reports whether an executor can serve a lease. Following a chain needs no signer.
 func (l *Leader) fit(s *session, ls *lease) bool {
 	_, follows := ls.user.(*chainState)
-	return l.alive(s) && !s.beat.Leaving && (follows || s.beat.CanSign) && slices.Contains(s.beat.Chains, ls.id.ChainID)
+	return l.alive(s) && !s.beat.Leaving && !s.beat.Deaf && (follows || s.beat.CanSign) && slices.Contains(s.beat.Chains, ls.id.ChainID)
 }
 
 // candidate returns the executor with the fewest leases of those that have been fit for a time, or nil.
@@ -182,7 +182,7 @@ func (l *Leader) review(ls *lease, fewest int) {
 		}
 	default:
 		ls.unfitSince = 0
-		if ls.holder.leases > fewest+1 && !ls.user.busy() {
+		if ls.holder.leases > fewest+1 && !ls.user.busy(now) {
 			if next := l.candidate(ls, settleIn); next != nil && ls.holder.leases > next.leases+1 {
 				l.grant(ls, next)
 			}

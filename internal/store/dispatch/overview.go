@@ -54,7 +54,7 @@ func (l *Leader) leaseHealth(ls *lease) wire.Health {
 		switch {
 		case s == ls.holder && l.fit(s, ls):
 			return ""
-		case !l.alive(s) || s.beat.Leaving || l.fit(s, ls):
+		case !l.alive(s) || s.beat.Leaving || s.beat.Deaf || l.fit(s, ls):
 		case !slices.Contains(s.beat.Chains, ls.id.ChainID):
 			health = wire.ChainUnreachable
 		default:
@@ -69,7 +69,7 @@ func (l *Leader) chainHealth(c *chainState) wire.Health {
 	if !c.compared {
 		health = wire.Reconciling
 	}
-	return cmp.Or(modeHealth(c.state.Halt, c.state.Mode), l.leaseHealth(&c.lease), health)
+	return cmp.Or(modeHealth(c.state.Halt, c.state.Mode), l.leaseHealth(&c.lease), l.followerHealth(c), health)
 }
 
 func (l *Leader) laneView(ln *laneState) wire.LaneView {

@@ -99,6 +99,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.setWindow(op.Window)
 	case op.Restarted:
 		l.restarted()
+	case op.Outlived != nil:
+		l.outlived(op.Outlived)
 	case op.Term != 0:
 		l.beginTerm(op.Term)
 	case op.Raise != 0:

@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -276,6 +276,10 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Window")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Outlived)))
+	for za0006 := range z.Outlived {
+		o = msgp.AppendUint64(o, z.Outlived[za0006])
 	}
 	return
 }
@@ -611,6 +615,27 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Outlived")
+			return
+		}
+		if cap(z.Outlived) >= int(zb0009) {
+			z.Outlived = (z.Outlived)[:zb0009]
+		} else {
+			z.Outlived = make([]uint64, zb0009)
+		}
+		for za0006 := range z.Outlived {
+			z.Outlived[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outlived", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -683,6 +708,7 @@ func (z *Op) Msgsize() (s int) {
 	} else {
 		s += z.Window.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Outlived) * (msgp.Uint64Size))
 	return
 }
 

@@ -48,6 +48,8 @@ type Op struct {
 	Restarted bool
 	// Window sets a chain's window, from version 4.
 	Window *wire.ChainWindow
+	// Outlived takes Restarted back for these chains, from version 4: a store has run all along.
+	Outlived []uint64
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

@@ -120,5 +120,13 @@ func (l *Ledger) restarted() {
 	}
 }
 
+func (l *Ledger) outlived(chainIDs []uint64) {
+	for _, id := range chainIDs {
+		if c := l.chains[id]; c != nil && l.version >= 4 {
+			c.Restarted = false
+		}
+	}
+}
+
 // Restarted reports whether every store has restarted, and a chain's lanes have not been found to match it since.
 func (l *Ledger) Restarted(chainID uint64) bool { return l.chains[chainID].Restarted }

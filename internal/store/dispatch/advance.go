@@ -1,0 +1,93 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// A follower has three times as long to advance as it last took, and at least leastPatience. Each
+	// that fails doubles the next one's time, so a block that is slow to read is read in the end.
+	leastPatience, mostPatience, patienceFactor = time.Second, time.Minute, 3
+	// stalledAfter is how long a chain may go unfollowed before its health says so.
+	stalledAfter = 5 * time.Second
+	// stayFor is how long a lease that a follower has lost is not moved back for the sake of balance.
+	stayFor = time.Minute
+)
+
+// advance judges a chain's follower by its cursor. One that answers and reads nothing fires no trigger.
+type advance struct {
+	cursor order.BlockRef
+	// owedSince is since when an executor has known a later block, or zero. triedSince is the same for this follower.
+	owedSince, triedSince time.Duration
+	patience              time.Duration
+	// applying means that the follower waits for the ledger.
+	applying bool
+	// lostAt is when each executor last lost the lease for not advancing, and settledAt is stayFor after the last did.
+	lostAt    map[string]time.Duration
+	settledAt time.Duration
+}
+
+func (c *chainState) busy(now time.Duration) bool { return now < c.advance.settledAt }
+
+func (a *advance) stalled(now time.Duration) bool {
+	return a.owedSince != 0 && now-a.owedSince >= stalledAfter
+}
+
+// answered takes the ledger's answer to an observation.
+func (a *advance) answered(seen *wire.Observation, stopped bool, now time.Duration) {
+	if n := len(seen.Blocks); n > 0 && seen.Blocks[n-1].More && !stopped {
+		a.triedSince = now // A large block takes several observations.
+	}
+	a.applying = false
+}
+
+// knowsMore reports whether an executor could give the ledger what it lacks of a chain.
+func (l *Leader) knowsMore(s *session, c *chainState) bool {
+	if !l.fit(s, &c.lease) {
+		return false
+	}
+	i := slices.Index(s.beat.Chains, c.state.ID)
+	return !c.matched || i < len(s.beat.Heads) && s.beat.Heads[i] > c.state.Cursor.Number
+}
+
+func (l *Leader) reviewAdvance(c *chainState) {
+	a, now := &c.advance, l.now.Monotonic
+	if c.state.Cursor != a.cursor && c.matched {
+		a.cursor, a.owedSince = c.state.Cursor, 0
+		a.patience, a.triedSince = max(a.patience/2, patienceFactor*(now-cmp.Or(a.triedSince, now))), 0
+	}
+	// A halted chain may be on a fork that the ledger refuses.
+	if c.holder == nil || c.deferred || c.state.Halt != "" || !slices.ContainsFunc(l.sessions, func(s *session) bool { return l.knowsMore(s, c) }) {
+		a.owedSince, a.triedSince = 0, 0
+		return
+	}
+	a.patience = min(max(a.patience, leastPatience), mostPatience)
+	if a.owedSince, a.triedSince = cmp.Or(a.owedSince, now), cmp.Or(a.triedSince, now); now-a.triedSince < a.patience || c.granting || a.applying {
+		return
+	}
+	var next *session
+	for _, s := range l.sessions {
+		if s != c.holder && l.knowsMore(s, c) && (next == nil || a.lostAt[s.Name] < a.lostAt[next.Name]) {
+			next = s
+		}
+	}
+	if next != nil {
+		if a.lostAt == nil {
+			a.lostAt = map[string]time.Duration{}
+		}
+		a.lostAt[c.holder.Name], a.settledAt, a.patience = now, now+stayFor, 2*a.patience
+		l.grant(&c.lease, next)
+	}
+}
+
+func (l *Leader) followerHealth(c *chainState) wire.Health {
+	if c.advance.stalled(l.now.Monotonic) {
+		return wire.NotFollowed
+	}
+	return ""
+}
