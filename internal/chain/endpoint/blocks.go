@@ -42,10 +42,10 @@ func (s *Set) Blocks(from, last uint64, strict bool, now time.Time) *Ballot[[]Bl
 	b.block.Number = height
 	// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer.
 	b.keepsSilence = func(t *Try) bool {
-		if !t.records[Blocks].long() {
-			return strict
+		if t.result != Answered || !t.records[Blocks].owing {
+			return strict || t.records[Blocks].long()
 		}
-		return t.result != Answered || slices.ContainsFunc(b.votes, func(list vote[[]Block]) bool {
+		return (strict || t.records[Blocks].long()) && slices.ContainsFunc(b.votes, func(list vote[[]Block]) bool {
 			return list.by == t.Endpoint && slices.ContainsFunc(list.value, func(b Block) bool { return len(b.Receipts) > 0 })
 		})
 	}

@@ -15,6 +15,8 @@ const (
 	leastPatience, mostPatience, patienceFactor = time.Second, time.Minute, 3
 	// stalledAfter is how long a chain may go unfollowed before its health says so.
 	stalledAfter = 5 * time.Second
+	// An executor lags once its head has stayed below the cursor of lagAge ago for lagFor, and for a block.
+	lagAge, lagFor = 250 * time.Millisecond, 2 * time.Second
 	// stayFor is how long a lease that a follower has lost is not moved back for the sake of balance.
 	stayFor = time.Minute
 )
@@ -30,6 +32,9 @@ type advance struct {
 	// lostAt is when each executor last lost the lease for not advancing, and settledAt is stayFor after the last did.
 	lostAt    map[string]time.Duration
 	settledAt time.Duration
+	// recent is the cursor's number as of recentAt, and lagged the one before.
+	recent, lagged uint64
+	recentAt       time.Duration
 }
 
 func (c *chainState) busy(now time.Duration) bool { return now < c.advance.settledAt }
@@ -46,17 +51,44 @@ func (a *advance) answered(seen *wire.Observation, stopped bool, now time.Durati
 	a.applying = false
 }
 
+// head returns the number of a chain's head as an executor last told it, if it did.
+func (s *session) head(chainID uint64) (uint64, bool) {
+	if i := slices.Index(s.beat.Chains, chainID); i >= 0 && i < len(s.beat.Heads) {
+		return s.beat.Heads[i], true
+	}
+	return 0, false
+}
+
+func (l *Leader) noteHeads(s *session) {
+	for _, c := range l.chains {
+		if head, told := s.head(c.state.ID); !told || head >= c.advance.lagged {
+			delete(s.behindSince, c.state.ID)
+		} else if s.behindSince[c.state.ID] == 0 {
+			s.behindSince[c.state.ID] = l.now.Monotonic
+		}
+	}
+}
+
+// lags reports whether an executor's endpoints keep it behind the ledger. It can check no order then.
+func (l *Leader) lags(s *session, chainID uint64) bool {
+	since := s.behindSince[chainID]
+	return since != 0 && l.now.Monotonic-since > max(lagFor, l.cfg.Chains[chainID].BlockTime)
+}
+
 // knowsMore reports whether an executor could give the ledger what it lacks of a chain.
 func (l *Leader) knowsMore(s *session, c *chainState) bool {
 	if !l.fit(s, &c.lease) {
 		return false
 	}
-	i := slices.Index(s.beat.Chains, c.state.ID)
-	return !c.matched || i < len(s.beat.Heads) && s.beat.Heads[i] > c.state.Cursor.Number
+	head, _ := s.head(c.state.ID)
+	return !c.matched || head > c.state.Cursor.Number
 }
 
 func (l *Leader) reviewAdvance(c *chainState) {
 	a, now := &c.advance, l.now.Monotonic
+	if now-a.recentAt >= lagAge {
+		a.lagged, a.recent, a.recentAt = a.recent, c.state.Cursor.Number, now
+	}
 	if c.state.Cursor != a.cursor && c.matched {
 		a.cursor, a.owedSince = c.state.Cursor, 0
 		a.patience, a.triedSince = max(a.patience/2, patienceFactor*(now-cmp.Or(a.triedSince, now))), 0

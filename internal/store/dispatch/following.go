@@ -25,8 +25,8 @@ type following struct {
 	// the journal has lost data since the last. compared means that no other chain is awaited either.
 	// Nothing is signed before that.
 	matched, compared bool
-	// suspected means that only this leader's own start suggests that every store has restarted.
-	suspected bool
+	// outliving means that a proposal to take back the chain's restart is on its way.
+	outliving bool
 	advance   advance
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
@@ -41,8 +41,8 @@ type following struct {
 }
 
 func (l *Leader) reviewFollowing() {
-	l.reviewRestart()
 	for _, c := range l.chains {
+		l.reviewRestart(c)
 		l.reviewAdvance(c)
 	}
 }
@@ -128,27 +128,17 @@ func (l *Leader) observed(c *chainState, follower *session, answer ledger.Follow
 	}
 }
 
-// suspectRestart is for a leader that cannot tell whether any store has run since the last term.
-func (l *Leader) suspectRestart() {
-	for _, c := range l.chains {
-		c.suspected = !l.ledger.Restarted(c.state.ID)
-	}
-	l.propose(ledger.Op{Restarted: true}, func(ledger.Outcome) {})
-}
-
-// reviewRestart drops that suspicion once a store has followed both this leader and an earlier one.
-func (l *Leader) reviewRestart() {
-	var cleared []uint64
-	outlived := func(r *report) bool {
-		return r.Role == pki.Store && r.WarmFrom != 0 && r.WarmFrom < l.term && r.WarmTo == l.term
-	}
-	for _, c := range l.chains {
-		if c.suspected && l.ledger.Version() >= 4 && slices.ContainsFunc(l.reports, outlived) {
-			c.suspected, cleared = false, append(cleared, c.state.ID)
+// reviewRestart takes back a new leader's suspicion that every store has restarted, if one that follows
+// this leader had followed one before that.
+func (l *Leader) reviewRestart(c *chainState) {
+	for _, r := range l.reports {
+		if r.Role == pki.Store && r.WarmFrom != 0 && r.WarmTo == l.term && !c.outliving && l.ledger.RestartedAfter(c.state.ID, r.WarmFrom) {
+			c.outliving = true
+			l.propose(ledger.Op{Outlived: r.WarmFrom}, func(ledger.Outcome) {
+				c.outliving = false
+				l.reviewComparisons()
+			})
 		}
-	}
-	if cleared != nil {
-		l.propose(ledger.Op{Outlived: cleared}, func(ledger.Outcome) { l.reviewComparisons() })
 	}
 }
 

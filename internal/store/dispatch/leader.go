@@ -112,8 +112,10 @@ type session struct {
 	// heard is the time of the last message, and steady of the last heartbeat that told of a change.
 	heard, steady time.Duration
 	beat          *wire.Heartbeat
-	leases        int
-	closed        bool
+	// behindSince is since when its head of each chain has been behind the ledger's.
+	behindSince map[uint64]time.Duration
+	leases      int
+	closed      bool
 }
 
 // New begins a term. The ledger must have applied everything from earlier terms.
@@ -130,7 +132,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.trackLanes()
 	l.beginWitnessing()
 	if cfg.Cold {
-		l.suspectRestart()
+		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) {})
 	}
 	l.addOwnLanes()
 	return l
@@ -138,7 +140,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 
 // Connect adds a peer, whose certificate says who it is.
 func (l *Leader) Connect(peer Peer, who pki.Identity) {
-	s := &session{Peer: peer, Identity: who}
+	s := &session{Peer: peer, Identity: who, behindSince: map[uint64]time.Duration{}}
 	l.sessions, l.byPeer[peer] = append(l.sessions, s), s
 }
 

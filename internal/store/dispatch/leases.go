@@ -107,6 +107,7 @@ func (l *Leader) leases(yield func(*lease) bool) {
 func (l *Leader) heartbeat(s *session, beat *wire.Heartbeat) {
 	former := s.beat
 	s.beat = beat
+	l.noteHeads(s)
 	s.Send(&wire.Message{Stamp: new(l.stamp())})
 	if former == nil {
 		l.adopt(s)
@@ -142,7 +143,7 @@ func (l *Leader) fit(s *session, ls *lease) bool {
 // candidate returns the executor with the fewest leases of those that have been fit for a time, or nil.
 func (l *Leader) candidate(ls *lease, fitFor time.Duration) (best *session) {
 	for _, s := range l.sessions {
-		if (best == nil || s.leases < best.leases) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) {
+		if (best == nil || s.leases < best.leases) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) && (fitFor == 0 || !l.lags(s, ls.id.ChainID)) {
 			best = s
 		}
 	}
@@ -173,7 +174,7 @@ func (l *Leader) review(ls *lease, fewest int) {
 		if next := l.candidate(ls, 0); next != nil || *ls.recorded != "" && !mayReturn {
 			l.grant(ls, next)
 		}
-	case !l.fit(ls.holder, ls):
+	case !l.fit(ls.holder, ls) || l.lags(ls.holder, ls.id.ChainID):
 		// A holder keeps its lease through a blip, and through an outage that everyone shares.
 		if ls.unfitSince = cmp.Or(ls.unfitSince, now); now-ls.unfitSince > lease/2 {
 			if next := l.candidate(ls, settleIn); next != nil {

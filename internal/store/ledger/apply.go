@@ -98,8 +98,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 	case op.Window != nil:
 		l.setWindow(op.Window)
 	case op.Restarted:
-		l.restarted()
-	case op.Outlived != nil:
+		l.restarted(op.RestartedIn)
+	case op.Outlived != 0:
 		l.outlived(op.Outlived)
 	case op.Term != 0:
 		l.beginTerm(op.Term)

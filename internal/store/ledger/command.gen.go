@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -277,10 +277,8 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Outlived)))
-	for za0006 := range z.Outlived {
-		o = msgp.AppendUint64(o, z.Outlived[za0006])
-	}
+	o = msgp.AppendUint64(o, z.RestartedIn)
+	o = msgp.AppendUint64(o, z.Outlived)
 	return
 }
 
@@ -615,23 +613,18 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		z.RestartedIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RestartedIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Outlived, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Outlived")
 			return
-		}
-		if cap(z.Outlived) >= int(zb0009) {
-			z.Outlived = (z.Outlived)[:zb0009]
-		} else {
-			z.Outlived = make([]uint64, zb0009)
-		}
-		for za0006 := range z.Outlived {
-			z.Outlived[za0006], bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Outlived", za0006)
-				return
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -708,7 +701,7 @@ func (z *Op) Msgsize() (s int) {
 	} else {
 		s += z.Window.Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Outlived) * (msgp.Uint64Size))
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

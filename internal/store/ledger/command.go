@@ -48,8 +48,9 @@ type Op struct {
 	Restarted bool
 	// Window sets a chain's window, from version 4.
 	Window *wire.ChainWindow
-	// Outlived takes Restarted back for these chains, from version 4: a store has run all along.
-	Outlived []uint64
+	// RestartedIn is the Raft term of Restarted. Outlived is a term since which one store has run
+	// all along, which takes back the Restarted of any later one. Both count from version 4.
+	RestartedIn, Outlived uint64
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

@@ -162,10 +162,13 @@ func (l *Ledger) At(slot order.Slot) *order.Order {
 	return nil
 }
 
-// Orphaned reports whether the followed chain is known to have another block at that height.
+// Orphaned reports whether the followed chain has another block at that height, or one that it no longer remembers.
 func (l *Ledger) Orphaned(chainID uint64, ref order.BlockRef) bool {
-	b := l.chains[chainID].block(ref.Number)
-	return b != nil && b.Ref != ref
+	c := l.chains[chainID]
+	if b := c.block(ref.Number); b != nil {
+		return b.Ref != ref
+	}
+	return ref.Number < c.Cursor.Number
 }
 
 // Queued returns the due orders that have no slot, oldest first.

@@ -114,18 +114,25 @@ func (l *Ledger) loadFollowing(c *chain) {
 }
 
 // restarted marks the chains on which the journal could have forgotten a signature.
-func (l *Ledger) restarted() {
+func (l *Ledger) restarted(term uint64) {
 	for _, c := range l.chains {
+		if !c.Restarted && l.version >= 4 {
+			c.RestartedIn = term
+		}
 		c.Restarted = c.Restarted || slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Started })
 	}
 }
 
-func (l *Ledger) outlived(chainIDs []uint64) {
-	for _, id := range chainIDs {
-		if c := l.chains[id]; c != nil && l.version >= 4 {
-			c.Restarted = false
-		}
+func (l *Ledger) outlived(since uint64) {
+	for id, c := range l.chains {
+		c.Restarted = c.Restarted && !l.RestartedAfter(id, since)
 	}
+}
+
+// RestartedAfter reports whether a chain is marked as Restarted only by the leaders of later terms than one.
+func (l *Ledger) RestartedAfter(chainID, term uint64) bool {
+	c := l.chains[chainID]
+	return c.Restarted && c.RestartedIn > term
 }
 
 // Restarted reports whether every store has restarted, and a chain's lanes have not been found to match it since.

@@ -52,6 +52,8 @@ type chainRecord struct {
 	Halts  halts
 	// AcceptedFork is the fork from whose halt an operator has resumed.
 	AcceptedFork cause
+	// RestartedIn is the term that set Restarted, or zero.
+	RestartedIn uint64
 }
 
 // Outside is a mined transaction from one of our keys that belongs to no order in the journal.
