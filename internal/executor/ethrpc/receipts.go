@@ -39,6 +39,8 @@ type scan struct {
 	payments      []chain.Payment
 	sums          endpoint.Test
 	loggedFailure bool
+	// unpriced are the transactions whose receipts do not say what a gas cost.
+	unpriced []common.Hash
 }
 
 func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, err error) {
@@ -59,10 +61,37 @@ func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, 
 	if !shared || err != nil {
 		found, err = read(ctx, o)
 	}
+	if err == nil && len(found.unpriced) > 0 {
+		err = s.price(ctx, &found)
+	}
 	if err != nil {
 		return scan{}, fmt.Errorf("receipts of block %d: %w", o.Number, err)
 	}
 	return found, nil
+}
+
+// price completes the fees of our receipts that have no price. A mined transaction's gasPrice is what it paid.
+func (s scanner) price(ctx context.Context, found *scan) error {
+	var receipts []*wire.Receipt
+	for i := range found.receipts {
+		if slices.Contains(found.unpriced, found.receipts[i].Hash) {
+			receipts = append(receipts, &found.receipts[i])
+		}
+	}
+	if len(receipts) == 0 {
+		return nil
+	}
+	prices := make([]uint256.Int, len(receipts))
+	err := s.exchange(ctx, s.e, batch{
+		size:  len(receipts),
+		bulky: true,
+		write: func(r *request, i int) { r.method("eth_getTransactionByHash").hex(receipts[i].Hash[:]) },
+		read:  decoding(func(d *decoder, i int, tx *fastjson.Value) { prices[i] = d.amount(tx.Get("gasPrice")) }),
+	})
+	for i, r := range receipts {
+		r.Fee.Add(&r.Fee, prices[i].Mul(&prices[i], uint256.NewInt(r.GasUsed)))
+	}
+	return err
 }
 
 func (s scanner) readsByHash(o outline) bool {
@@ -134,7 +163,8 @@ func (s scanner) complete(ctx context.Context, partial *partialScan) (whole scan
 		return scan{}, err
 	}
 	for _, part := range partial.parts {
-		whole = scan{append(whole.receipts, part.receipts...), append(whole.payments, part.payments...), endpoint.Test{}, whole.loggedFailure || part.loggedFailure}
+		whole.receipts, whole.payments = append(whole.receipts, part.receipts...), append(whole.payments, part.payments...)
+		whole.unpriced, whole.loggedFailure = append(whole.unpriced, part.unpriced...), whole.loggedFailure || part.loggedFailure
 	}
 	return whole, nil
 }
@@ -166,7 +196,7 @@ func (s scanner) someReceipts(ctx context.Context, block common.Hash, hashes []c
 		read: decoding(func(d *decoder, i int, result *fastjson.Value) {
 			found.receipts[i] = d.receipt(result, d.sender(result, block, hashes[i]), hashes[i])
 			found.payments[i] = payment(result, found.receipts[i].Signer)
-			found.noteLogs(&found.receipts[i], result)
+			found.note(&found.receipts[i], result)
 		}),
 	})
 	if err != nil {
@@ -187,7 +217,7 @@ func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common
 		found.payments[i] = payment(list[i], from)
 		if gas += found.payments[i].Gas; signers[from] {
 			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(list[i], from, o.hashes[i]))
-			found.noteLogs(&found.receipts[len(found.receipts)-1], list[i])
+			found.note(&found.receipts[len(found.receipts)-1], list[i])
 		}
 	}
 	if o.sumFormat != 0 {
@@ -202,8 +232,12 @@ func payment(receipt *fastjson.Value, from common.Address) chain.Payment {
 	return chain.Payment{From: from, Gas: lenient.uint64(receipt.Get("gasUsed")), Price: lenient.uint64(receipt.Get("effectiveGasPrice"))}
 }
 
-// noteLogs looks only at the called contract's logs, since some chains log the fee of a failed transaction.
-func (s *scan) noteLogs(r *wire.Receipt, v *fastjson.Value) {
+// note takes what a receipt lacks or contradicts. It looks only at the called contract's logs, since some chains log
+// the fee of a failed transaction.
+func (s *scan) note(r *wire.Receipt, v *fastjson.Value) {
+	if isNull(v.Get("effectiveGasPrice")) {
+		s.unpriced = append(s.unpriced, r.Hash)
+	}
 	if r.Reverted && slices.ContainsFunc(v.GetArray("logs"), func(log *fastjson.Value) bool {
 		return bytes.EqualFold(log.GetStringBytes("address"), v.GetStringBytes("to"))
 	}) {
@@ -221,8 +255,10 @@ func (d *decoder) receipt(v *fastjson.Value, from common.Address, hash common.Ha
 	status := d.uint64(v.Get("status"))
 	d.require(status <= 1)
 	r := wire.Receipt{Signer: from, Hash: hash, Reverted: status == 0, GasUsed: d.uint64(v.Get("gasUsed"))}
-	price := d.amount(v.Get("effectiveGasPrice"))
-	r.Fee.Mul(&price, uint256.NewInt(r.GasUsed))
+	if field := v.Get("effectiveGasPrice"); !isNull(field) {
+		price := d.amount(field)
+		r.Fee.Mul(&price, uint256.NewInt(r.GasUsed))
+	}
 	if field := v.Get("l1Fee"); !isNull(field) {
 		l1Fee := d.amount(field)
 		r.Fee.Add(&r.Fee, &l1Fee)

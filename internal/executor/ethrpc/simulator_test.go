@@ -13,6 +13,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func startSimulator(t testing.TB, chainID uint64) (*running, *simchain.Control) {
@@ -99,6 +100,24 @@ func TestHaltedChainIsNotCurrentButCanBeFollowed(t *testing.T) {
 	before := c.onHeads.Load()
 	must.Do(t, control.Heal(t.Context()))
 	eventually(t, "a head is announced", func() bool { _, ok := c.Current(); return ok && c.onHeads.Load() > before })
+}
+
+func TestAReceiptWithoutAPriceTakesItsTransactions(t *testing.T) {
+	t.Parallel()
+	c, control := startSimulator(t, 9001)
+	c.Send(t.Context(), testSigner, [][]byte{signed(9001, priced(0, echo, nil))}, false)
+	var mined wire.Block
+	eventually(t, "it is mined", func() bool {
+		if blocks, _ := c.Blocks(t.Context(), mined.Ref.Number+1, 1, ours, nil); len(blocks) > 0 { // An error is tried again.
+			mined = blocks[0]
+		}
+		return len(mined.Receipts) > 0
+	})
+	must.Do(t, control.SetEndpointFaults(t.Context(), simchain.AllEndpoints, simchain.EndpointFaults{Dialect: simchain.DialectNoPrice}))
+	eventually(t, "its fee is the same", func() bool {
+		blocks, _ := c.Blocks(t.Context(), mined.Ref.Number, 1, ours, nil)
+		return len(blocks) > 0 && blocks[0].Receipts[0].Fee == mined.Receipts[0].Fee
+	})
 }
 
 func TestEveryReceiptIsFoundThroughFaults(t *testing.T) {
