@@ -136,3 +136,33 @@ func TestARefusedNoopOfAFenceIsNotTakenForAnOutage(t *testing.T) {
 		t.Errorf("without the key, the refusal is %+v", refusal)
 	}
 }
+
+func TestANoopPassesALoweredCeilingOnlyToReplaceTheKeysOwnCall(t *testing.T) {
+	earlier := func(key keys.Key, nonce order.Nonce, call order.Call) *wire.Replaced {
+		tx := order.Tx{Slot: order.Slot{Lane: lane, Nonce: nonce}, Call: call, Fees: order.Fees{Gas: 90_000, Tip: 1, Cap: 1000}}
+		return &wire.Replaced{Call: call, Fees: tx.Fees, Signature: must.Get(key.Sign(t.Context(), []common.Hash{tx.Digest()}))[0]}
+	}
+	own, call := keys.Local(private), order.Call{To: contract}
+	for name, c := range map[string]struct {
+		kind     order.Kind
+		tip, cap uint64
+		replaces *wire.Replaced
+		signed   bool
+	}{
+		"its own call":       {order.Noop, 200, 1250, earlier(own, 40, call), true},
+		"nothing":            {order.Noop, 2, 1100, nil, false},
+		"by more than needs": {order.Noop, 2, 1251, earlier(own, 40, call), false},
+		"with a great tip":   {order.Noop, 201, 1100, earlier(own, 40, call), false},
+		"another nonce's":    {order.Noop, 2, 1100, earlier(own, 39, call), false},
+		"another key's":      {order.Noop, 2, 1100, earlier(keys.Local(must.Get(crypto.GenerateKey())), 40, call), false},
+		"its own no-op":      {order.Noop, 2, 1100, earlier(own, 40, order.Call{To: lane.Signer}), false},
+		"with a call":        {order.FeeBump, 2, 1100, earlier(own, 40, call), false},
+	} {
+		sign := request(1, 1)
+		tx := &sign.Txs[0]
+		tx.Kind, tx.Fees.Tip, tx.Fees.Cap, tx.Replaces = c.kind, c.tip, c.cap, c.replaces
+		if journal, refusal := Decide(t.Context(), sign, own, rules); (journal != nil) != c.signed || (refusal == nil) != c.signed {
+			t.Errorf("%s: got %v and %v", name, journal, refusal)
+		}
+	}
+}

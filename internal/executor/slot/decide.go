@@ -12,9 +12,9 @@ import (
 const (
 	// promise is how long a gap may last.
 	promise = 60 * time.Second
-	// A call may block its lane for patience, and a no-op offers all that it may at lastResort. Where blocks are slow,
-	// both come in time for two more blocks within the promise.
-	patience, lastResort = 25 * time.Second, 40 * time.Second
+	// A call may block its lane for patience. A no-op offers all that it may at lastResort, and a run of ignored calls is
+	// given up whole at lastClearing. Where blocks are slow, each comes in time for two more blocks within the promise.
+	patience, lastResort, lastClearing = 25 * time.Second, 40 * time.Second, 50 * time.Second
 	// A call is not given up before it has been the first for a trial: so long, so many rounds, and so many raises.
 	trial, trialRounds, trialRaises = 5 * time.Second, 3, 2
 	// promptRaises is how many times a tip that a node refuses is raised without waiting for a block.
@@ -96,7 +96,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return s.Order.Nonce < l.shunnedBelow || givenUp(l.first.Order) && s.obstacle(v) != nil
 	case l.Standing != Skipped:
 		return false
-	case s.Order.Nonce < l.shunnedBelow, l.behindGap() && (s.obstacle(v) != nil || blocked >= v.inTime(lastResort)):
+	case s.Order.Nonce < l.shunnedBelow, l.behindGap() && (s.obstacle(v) != nil || l.seenSkips > v.round() || blocked >= v.inTime(lastClearing)):
 		return true
 	case blocked >= v.inTime(lastResort) && l.seenFor >= trial && l.seenSkips >= trialRounds:
 		return true

@@ -122,10 +122,13 @@ func (l *Line) begin(first *Slot, v *View) {
 // and whether it is time to doubt that nodes still hold what they took.
 func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if first != l.first {
-		// The block that took a no-op for a blocked nonce could have taken the next nonce too.
-		behindGap := first != nil && l.first != nil && l.previous != nil && l.previous.Nonce+1 == first.Order.Nonce && givenUp(l.previous)
+		next := first != nil && l.first != nil && l.first.Order == l.previous && l.previous.Nonce+1 == first.Order.Nonce
+		// The block that took the last slot could have taken this one too. One that took it for a small raise wanted that.
+		if next && l.passedOver(v) && l.raises(l.first) <= trialRaises && !v.full() {
+			l.follow(l.previous, first, v)
+		}
 		cursor, at := l.cursor, l.at
-		if l.begin(first, v); !behindGap {
+		if l.begin(first, v); !next || !givenUp(l.previous) {
 			return false, false
 		}
 		l.cursor, l.at = cursor, at
@@ -152,8 +155,8 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
 		l.follow(l.previous, first, v)
 	}
-	if l.shunned(v) {
-		l.shunnedBelow = v.Next
+	if l.behindGap() && first.isCall() && l.overdue(first, v) && first.obstacle(v) == nil && first.Barred == nil {
+		l.shunnedBelow = first.Order.Nonce + l.shunnedRun(v)
 	}
 	return true, l.doubts(v) > doubts
 }
@@ -250,10 +253,12 @@ func (l *Line) follow(before *order.Order, s *Slot, v *View) {
 	}
 }
 
-// shunned reports whether a second call in a row is given up for no cause that shows.
-func (l *Line) shunned(v *View) bool {
-	s := l.first
-	return l.behindGap() && s.isCall() && l.overdue(s, v) && s.obstacle(v) == nil && s.Barred == nil
+// shunnedRun returns how many slots to give up, when a second call in a row is ignored for no cause that shows. Those behind
+// it may be sound, so it is as few as will still clear them all in time.
+func (l *Line) shunnedRun(v *View) order.Nonce {
+	const growthBits = 3
+	steps := max(v.inTime(lastClearing)-l.blocked(l.first, v), 0) / v.blockTimes(uint64(v.round()+1))
+	return max((v.Next-l.first.Order.Nonce)>>(growthBits*steps), 1)
 }
 
 func (l *Line) behindGap() bool {
@@ -269,8 +274,9 @@ func givenUp(o *order.Order) bool {
 }
 
 // Stuck reports whether the lane has been skipped for longer than a well-priced transaction waits.
+// A new holder takes the journal's word for that until it has seen a block.
 func (l *Line) Stuck(v *View) bool {
-	return l.Standing == Skipped && uint64(l.seenSkips) >= v.Profile.InclusionBlocks
+	return (l.Standing == Skipped || l.Standing == Moving && l.waited >= trial) && uint64(l.skips) >= v.Profile.InclusionBlocks
 }
 
 // blocked returns for how long the lane has been skipped with this slot open.

@@ -81,7 +81,7 @@ func TestTheTips(t *testing.T) {
 		{"a block that we filled lowers the tip", 1, nil, 60e6, 60e6, 0.9e9, 1.8e9},
 		{"a first-come chain needs none", 42161, others, 0, 60e6, 0, 0},
 	} {
-		m, load := marketAfter(c.chainID, baseFee), wire.Load{Block: 1, BaseFee: baseFee, GasLimit: blockGas, GasUsed: c.ours, OurGas: c.ours, Bids: c.bids}
+		m, load := marketAfter(c.chainID, baseFee/2), wire.Load{Block: 1, BaseFee: baseFee / 2, GasLimit: blockGas, GasUsed: c.ours, OurGas: c.ours, Bids: c.bids}
 		for _, bid := range c.bids {
 			load.GasUsed += bid.Gas
 		}
@@ -89,6 +89,14 @@ func TestTheTips(t *testing.T) {
 		m.Tip = former
 		if got := m.prices(c.wanted).Tip; got != [...]uint64{order.Normal: c.normal, order.Urgent: c.urgent, order.Low: c.normal} {
 			t.Errorf("%s: the tips are %v, want %d and %d", c.name, got, c.normal, c.urgent)
+		}
+	}
+}
+
+func TestTheLeastTipKeepsUpWithTheBaseFeeInDoublings(t *testing.T) {
+	for fee, want := range map[uint64]uint64{5e8: 1e7, 10e9: 1 << 28, 17e9: 1 << 28, 18e9: 1 << 29} {
+		if got := marketAfter(1, fee, blocks{1, 0, 30, 0}).leastTip(); got != want {
+			t.Errorf("at a base fee of %d it is %d, want %d", fee, got, want)
 		}
 	}
 }
@@ -113,7 +121,7 @@ func TestAFloorIsLearntOnlyFromBlocksThatTookNothingCheaper(t *testing.T) {
 		{"a first offer was enough", 30, []*order.Order{minedAt(least, 5*least), minedAt(least)}, least},
 		{"the block was full", 60, []*order.Order{minedAt(least, 5*least)}, least},
 	} {
-		m, lesson := marketAfter(1, baseFee, blocks{1, 0, c.used, 0}), floorLesson{hadRoom: true}
+		m, lesson := marketAfter(1, baseFee/2, blocks{1, 0, c.used, 0}), floorLesson{hadRoom: true}
 		for o := range slices.Values(c.mined) {
 			lesson.mined(o, m)
 		}

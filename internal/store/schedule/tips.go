@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -19,6 +20,8 @@ const (
 	fade = 0.9
 	// urgentMargin is the least by which an urgent tip exceeds the usual one.
 	urgentMargin = 2
+	// baseFeeOverTip is the most times that the base fee may exceed a tip.
+	baseFeeOverTip = 64
 	// fullAt is the use of a block past which it counts as full.
 	fullAt = 0.95
 
@@ -32,7 +35,15 @@ const (
 func (m *market) full() bool { return float64(m.last.GasUsed) > fullAt*m.Limit }
 
 // leastTip is what gets a transaction into a block that has room.
-func (m *market) leastTip() uint64 { return max(m.profile.MinTip, m.TipFloor) }
+// Miners want more as fees rise, and finding that out costs blocks. So it keeps up with a small part of the base fee,
+// in doublings, since every rise has waiting transactions signed again.
+func (m *market) leastTip() uint64 {
+	least := max(m.profile.MinTip, m.TipFloor)
+	if part := m.BaseFee / baseFeeOverTip; part > least && !m.firstCome() {
+		return 1 << bits.Len64(part)
+	}
+	return least
+}
 
 // tipFor returns the tip that wins this much gas in a block like the last. former was offered for that block.
 func (m *market) tipFor(gas float64, former uint64) uint64 {

@@ -1,0 +1,405 @@
+package slot
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	gwei     = params.GWei
+	callGas  = 100_000
+	blockGas = 30_000_000
+	fast     = 250 * time.Millisecond
+	slow     = 12 * time.Second
+	origin   = order.Time(1_800_000_000_000_000)
+)
+
+// rig is a lane on a chain that mines what takes says. It signs and sends whatever Decide asks for at once.
+type rig struct {
+	View
+	line  Line
+	slots []*Slot
+	takes func(o *order.Order) bool
+	// hint is what endpoints suggest.
+	hint  uint64
+	mined []*order.Order
+	// minedAt is when the last of them was.
+	minedAt time.Duration
+}
+
+func newRig(blockTime time.Duration) *rig {
+	ceilings := order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}
+	r := &rig{takes: func(*order.Order) bool { return false }, View: View{
+		Profile: &chain.Profile{BlockTime: blockTime, EmptyBlocks: true, Replacement: true, PendingNonce: true, InclusionBlocks: 2, MinTip: gwei / 1000, FeeHeadroom: 8},
+		Head:    chain.Head{BaseFee: gwei / 10, GasLimit: blockGas}, Wall: origin, Prices: wire.Prices{Block: 1},
+		Ceilings: ceilings, Configured: ceilings, NoopGas: params.TxGas, MaxGas: blockGas, Answering: true, ShowsPool: true, Pending: math.MaxUint32,
+		Balance: params.Ether, Spare: params.Ether, Share: params.Ether,
+	}}
+	r.line.Inherit(nil, &r.View)
+	return r
+}
+
+func (r *rig) open(spec order.Spec) *Slot {
+	fees, delay := r.First(&spec, callGas, r.Spare)
+	if delay != nil {
+		panic(delay.Detail)
+	}
+	s := &Slot{}
+	r.sign(s, order.Order{Spec: &spec, Nonce: r.Next, State: order.Sent}, order.Original, fees)
+	r.Next++
+	r.slots, r.Ends[spec.Priority] = append(r.slots, s), r.Next
+	r.line.Follow(r.slots[0], &r.View)
+	return s
+}
+
+func (r *rig) sign(s *Slot, o order.Order, kind order.Kind, fees order.Fees) {
+	o.Attempts = append(slices.Clone(o.Attempts), order.Attempt{Kind: kind, Fees: fees, Hash: common.Hash{byte(len(o.Attempts))}, Checked: r.Head.BlockRef, At: r.Wall})
+	r.line.Take(s, &o, &r.View)
+	s.Sent, s.Complaint = true, chain.Acknowledged
+}
+
+func (r *rig) wait(d time.Duration) { r.Now, r.Wall = r.Now+d, r.Wall.Add(d) }
+
+// block makes one, and has the lane act on it.
+func (r *rig) block() {
+	r.wait(r.Profile.BlockTime)
+	r.Head.Number++
+	r.Cursor++
+	for len(r.slots) > 0 && r.slots[0].Attempt.Fees.Cap >= r.Head.BaseFee && r.takes(r.slots[0].Order) {
+		o := r.slots[0].Order
+		o.Inclusion = &order.Inclusion{Block: r.Head.BlockRef}
+		r.line.Mined(o)
+		r.mined, r.minedAt, r.slots = append(r.mined, o), r.Now, r.slots[1:]
+	}
+	if len(r.slots) == 0 {
+		return
+	}
+	r.line.Follow(r.slots[0], &r.View)
+	view := r.View
+	view.Hint = r.hint
+	for _, s := range r.slots {
+		switch action, o := Decide(s, &r.line, &view), *s.Order; action.Verb {
+		case Replace:
+			r.sign(s, o, order.FeeBump, action.Fees)
+		case Cancel:
+			if o.Failure == nil {
+				o.Failure = action.Why
+			}
+			r.sign(s, o, order.Noop, action.Fees)
+		case Wait, Resend:
+		}
+	}
+}
+
+func (r *rig) run(d time.Duration) {
+	for end := r.Now + d; r.Now < end; {
+		r.block()
+	}
+}
+
+// takeOver forgets all that the journal does not hold.
+func (r *rig) takeOver() {
+	if r.line = (Line{}); len(r.mined) > 0 {
+		r.line.Mined(r.mined[len(r.mined)-1])
+	}
+	for i, old := range r.slots {
+		r.slots[i] = &Slot{}
+		r.line.Take(r.slots[i], old.Order, &r.View)
+		r.slots[i].Sent = true
+	}
+	r.line.Inherit(r.slots, &r.View)
+}
+
+func isNoop(o *order.Order) bool { return o.Newest().Kind == order.Noop }
+
+func withMaxFee(price uint64) order.Spec { return order.Spec{MaxFee: uint256.Int{price * callGas}} }
+
+func TestFirstAttempts(t *testing.T) {
+	for name, c := range map[string]struct {
+		base, share, funds uint64
+		spec               order.Spec
+		tip, cap, needs    uint64
+	}{
+		"a rich lane caps generously":        {base: 100, tip: 10, cap: 810},
+		"a poor one at four times":           {base: 100, share: 1, tip: 10, cap: 410},
+		"or what it can pay":                 {base: 100, funds: 200 * callGas, tip: 10, cap: 200},
+		"but not less than two blocks need":  {base: 100, funds: 120 * callGas},
+		"it leaves room for replacements":    {base: 5000, tip: 10, cap: 7500},
+		"unless the next blocks need it":     {base: 7500, tip: 10, cap: 10_000},
+		"it waits above the ceiling":         {base: 9991},
+		"urgent tips more":                   {base: 100, spec: order.Spec{Priority: order.Urgent}, tip: 20, cap: 820},
+		"as far as the ceiling allows":       {base: 9985, spec: order.Spec{Priority: order.Urgent}, tip: 15, cap: 10_000},
+		"a max_fee bounds the cap":           {base: 100, spec: withMaxFee(200), tip: 10, cap: 150},
+		"one that a full block passes waits": {base: 100, spec: withMaxFee(115), needs: 104},
+		"one under the market waits":         {base: 100, spec: withMaxFee(55), needs: 50},
+		"absurd prices do not wrap":          {base: math.MaxUint64 - 1},
+	} {
+		r := newRig(fast)
+		r.Profile.MinTip, r.Prices.Tip, r.Ceilings.Call, r.Head.BaseFee = 1, [3]uint64{10, 20, 10}, 10_000, c.base
+		if c.share != 0 {
+			r.Share = c.share
+		}
+		if c.funds != 0 {
+			r.Spare = c.funds
+		}
+		fees, delay := r.First(&c.spec, callGas, r.Spare)
+		if delay != nil && (c.cap != 0 || delay.Needs != c.needs) || delay == nil && (fees.Tip != c.tip || fees.Cap != c.cap) {
+			t.Errorf("%s: got %+v, %+v", name, fees, delay)
+		}
+	}
+}
+
+func TestReplacementsAlwaysReplace(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	price := func() uint64 { return random.Uint64() >> (20 + random.IntN(45)) }
+	r, allowed := newRig(fast), 0
+	for range 100_000 {
+		last, want, limit := order.Fees{Tip: price()}, order.Fees{Tip: price(), Cap: price()}, price()
+		last.Cap, r.Head.BaseFee = last.Tip+price(), price()
+		fees, ok := r.replacement(last, want, limit)
+		if !ok {
+			continue
+		}
+		allowed++
+		outbids := fees.Tip > last.Tip && fees.Tip*10 >= last.Tip*11 && fees.Cap > last.Cap && fees.Cap*10 >= last.Cap*11
+		stranded := fees.Cap < limit && fees.Cap+fees.Cap/10 >= limit
+		if !outbids || stranded || fees.Cap > limit || fees.Tip > fees.Cap || fees.Cap < r.Head.BaseFee {
+			t.Fatalf("%+v after %+v at a base fee of %d under %d", fees, last, r.Head.BaseFee, limit)
+		}
+	}
+	if allowed < 10_000 {
+		t.Fatalf("only %d replacements were allowed", allowed)
+	}
+}
+
+// Each row changes a lane of two calls, and then makes one block that mines neither.
+func TestWhatOneBlockLeadsTo(t *testing.T) {
+	full := func(r *rig) { r.Head.GasUsed = blockGas }
+	for name, c := range map[string]struct {
+		change        func(r *rig, first *Slot)
+		standing      Standing
+		first, second Verb
+	}{
+		"nothing":             {func(*rig, *Slot) {}, Skipped, Wait, Wait},
+		"a node dropped it":   {func(_ *rig, s *Slot) { s.Sent = false }, Skipped, Resend, Wait},
+		"a node wants more":   {func(_ *rig, s *Slot) { s.Sent, s.Complaint = false, chain.Cheap }, Skipped, Replace, Wait},
+		"the tip rose":        {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal] = gwei * 105 / 100_000 }, Skipped, Wait, Wait},
+		"by a tenth":          {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal] = gwei / 800 }, Skipped, Replace, Replace},
+		"an urgent one waits": {func(r *rig, _ *Slot) { r.Prices.Tip[order.Urgent], r.Ends[order.Urgent] = gwei, 2 }, Skipped, Replace, Replace},
+		"the base fee nears":  {func(r *rig, _ *Slot) { r.Head.BaseFee = gwei * 3 / 4 }, Skipped, Replace, Replace},
+		"past the ceiling":    {func(r *rig, _ *Slot) { r.Head.BaseFee = 60 * gwei }, PricedOut, Wait, Wait},
+		"past the balance":    {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare = gwei, 0 }, Unfunded, Wait, Wait},
+		"others filled it":    {func(r *rig, _ *Slot) { full(r) }, Outbid, Wait, Wait},
+		"we filled it":        {func(r *rig, _ *Slot) { full(r); r.Progress.Mined = 1 }, Queued, Wait, Wait},
+		"with later orders":   {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Normal] = 1, 2 }, Skipped, Wait, Wait},
+		"first come":          {func(r *rig, _ *Slot) { r.Profile.Replacement, r.Progress.Mined = false, 1 }, Queued, Wait, Wait},
+		"no node answers":     {func(r *rig, _ *Slot) { r.Answering = false }, Unreachable, Wait, Wait},
+		"paused before sent":  {func(r *rig, s *Slot) { r.Paused, s.Sent = true, false }, Paused, Wait, Wait},
+		"it is cancelled":     {func(_ *rig, s *Slot) { s.Order.Failure = &order.Failure{Reason: order.Cancelled} }, Skipped, Cancel, Wait},
+		"it has expired":      {func(_ *rig, s *Slot) { s.Order.Deadline = origin }, Skipped, Cancel, Wait},
+		"its check lapsed":    {func(_ *rig, s *Slot) { s.Lapsed = &order.Failure{Reason: order.PreconditionFailed} }, Skipped, Cancel, Wait},
+		"a sequencer has it":  {func(r *rig, s *Slot) { r.Profile.Replacement, s.Order.Deadline = false, origin }, Skipped, Wait, Wait},
+	} {
+		r := newRig(fast)
+		first, second := r.open(order.Spec{}), r.open(order.Spec{})
+		c.change(r, first)
+		r.wait(fast)
+		r.Cursor++
+		r.line.Follow(first, &r.View)
+		if a, b := Decide(first, &r.line, &r.View), Decide(second, &r.line, &r.View); r.line.Standing != c.standing || a.Verb != c.first || b.Verb != c.second {
+			t.Errorf("%s: it stands at %d, and the slots get %+v and %+v", name, r.line.Standing, a, b)
+		}
+	}
+}
+
+func onEachPace(t *testing.T, name string, test func(t *testing.T, r *rig)) {
+	t.Helper()
+	for _, blockTime := range []time.Duration{fast, 2 * time.Second, slow} {
+		t.Run(name+"/"+blockTime.String(), func(t *testing.T) { test(t, newRig(blockTime)) })
+	}
+}
+
+func TestWaitingIsNoReasonForANoop(t *testing.T) {
+	for name, c := range map[string]struct {
+		pass   func(r *rig)
+		bumped bool
+	}{
+		"its turn":           {pass: func(r *rig) { r.Head.GasUsed, r.Progress.Mined = blockGas, r.Cursor+1; r.block() }},
+		"an outage":          {pass: func(r *rig) { r.wait(r.Profile.BlockTime); r.line.Follow(r.slots[0], &r.View) }},
+		"no endpoint":        {pass: func(r *rig) { r.Answering = false; r.block() }},
+		"past the ceiling":   {pass: func(r *rig) { r.Head.BaseFee = 200 * gwei; r.block() }},
+		"no funds":           {pass: func(r *rig) { r.Balance, r.Spare = 0, 0; r.block() }},
+		"others' great tips": {pass: func(r *rig) { r.Head.GasUsed, r.Prices.Tip = blockGas, [3]uint64{60 * gwei}; r.block() }, bumped: true},
+	} {
+		onEachPace(t, name, func(t *testing.T, r *rig) {
+			s, calm := r.open(order.Spec{}), r.View
+			for r.Now < 3*promise {
+				c.pass(r)
+			}
+			if bumped := len(s.Order.Attempts) > 1; isNoop(s.Order) || bumped != c.bumped {
+				t.Fatalf("its attempts are %+v", s.Order.Attempts)
+			}
+			calm.Now, calm.Wall, calm.Cursor, calm.Head.BlockRef = r.Now, r.Wall, r.Cursor, r.Head.BlockRef
+			r.View = calm
+			if r.block(); isNoop(s.Order) {
+				t.Fatalf("the first block after that ends it: %s", s.Order.Failure.Detail)
+			}
+		})
+	}
+}
+
+func TestEveryGapIsFilledInTime(t *testing.T) {
+	noopsAbove := func(tip uint64) func(*order.Order) bool {
+		return func(o *order.Order) bool { return isNoop(o) && o.Newest().Fees.Tip >= tip }
+	}
+	for name, c := range map[string]struct {
+		slots   int
+		spec    order.Spec
+		baseFee uint64
+		change  func(r *rig)
+		reason  order.Reason
+	}{
+		"a shunned call":              {slots: 1, change: func(r *rig) { r.takes = isNoop }},
+		"a line of them":              {slots: 128, change: func(r *rig) { r.takes = isNoop }},
+		"a no-op must tip 90 gwei":    {slots: 1, change: func(r *rig) { r.takes = noopsAbove(90 * gwei) }},
+		"or 50 at a base fee of 40":   {slots: 1, baseFee: 40 * gwei, change: func(r *rig) { r.takes = noopsAbove(50 * gwei) }},
+		"a sequencer keeps the call":  {slots: 1, change: func(r *rig) { r.takes, r.Profile.Replacement = isNoop, false }},
+		"an operator lowers ceilings": {slots: 1, change: func(r *rig) { r.takes, r.Ceilings = isNoop, order.Ceilings{Call: 1, Noop: 1} }},
+		"or the file does": {slots: 1, baseFee: 10 * gwei, change: func(r *rig) {
+			r.takes, r.Ceilings, r.Configured = isNoop, order.Ceilings{Call: 12 * gwei, Noop: 15 * gwei}, order.Ceilings{Call: 12 * gwei, Noop: 15 * gwei}
+		}},
+		"a line past their max_fee": {slots: 128, spec: withMaxFee(gwei / 5), reason: order.FeeLimit, change: func(r *rig) {
+			r.Head.BaseFee, r.Head.GasUsed, r.takes = gwei, blockGas, func(*order.Order) bool { return true }
+		}},
+	} {
+		for _, takeovers := range []time.Duration{time.Hour, 20 * time.Second, 5 * time.Second} {
+			onEachPace(t, name+"/takeovers every "+takeovers.String(), func(t *testing.T, r *rig) {
+				r.Head.BaseFee = max(r.Head.BaseFee, c.baseFee)
+				for range c.slots {
+					r.open(c.spec)
+				}
+				for c.change(r); len(r.slots) > 0 && r.Now < promise; r.block() {
+					if r.Now%takeovers < r.Profile.BlockTime {
+						r.takeOver()
+					}
+				}
+				if len(r.slots) > 0 {
+					t.Fatalf("%d slots are open, the first with %+v", len(r.slots), r.slots[0].Order.Attempts)
+				}
+				for _, o := range r.mined {
+					call, noop := o.LastCall(), o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
+					if o.Failure.Reason != cmp.Or(c.reason, order.Unincludable) || noop.At < origin.Add(24*time.Second) || noop.Fees.Cap < outbid(call.Fees.Cap) {
+						t.Fatalf("it ends as %+v by %+v", o.Failure, o.Attempts)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
+	for _, blockTime := range []time.Duration{fast, time.Second} {
+		r := newRig(blockTime)
+		r.takes = func(o *order.Order) bool { return o.Nonce >= 4 || isNoop(o) }
+		for range 128 {
+			r.open(order.Spec{})
+		}
+		r.run(promise)
+		if noops := len(slices.DeleteFunc(r.mined, func(o *order.Order) bool { return !isNoop(o) })); noops != 4 || len(r.slots) > 0 {
+			t.Errorf("with blocks of %s, %d got no-ops and %d are open", blockTime, noops, len(r.slots))
+		}
+	}
+}
+
+func TestALaneFindsTheTipThatAChainWants(t *testing.T) {
+	for name, c := range map[string]struct {
+		floor, hint uint64
+		blocks      time.Duration
+	}{
+		"a little more":        {gwei / 100, 0, 5},
+		"a thousand times":     {gwei, 0, 50},
+		"which nodes suggest":  {gwei, gwei, 7},
+		"a wild suggestion":    {gwei / 100, 1000 * gwei, 5},
+		"no more than offered": {gwei / 1000, gwei, 1},
+	} {
+		r := newRig(fast)
+		r.hint, r.takes = c.hint, func(o *order.Order) bool { return o.Newest().Fees.Tip >= c.floor }
+		for range 200 {
+			r.open(order.Spec{})
+		}
+		if r.run(promise); len(r.slots) > 0 || r.minedAt > c.blocks*fast {
+			t.Errorf("%s: %d are open, and the last was mined at %s", name, len(r.slots), r.minedAt)
+		}
+		for _, o := range r.mined {
+			if paid := o.Newest().Fees.Tip; isNoop(o) || paid > max(2*c.floor, gwei/4) {
+				t.Fatalf("%s: a slot paid a tip of %d with %+v", name, paid, o.Attempts)
+			}
+		}
+	}
+}
+
+func TestTheFirstRaiseDoublesTipAndCap(t *testing.T) {
+	r := newRig(fast)
+	r.Profile.FeeHeadroom = 200
+	s := r.open(order.Spec{})
+	r.run(2 * fast)
+	if first, last := s.Order.Attempts[0].Fees, s.Attempt.Fees; last.Tip < 2*first.Tip || last.Cap < 2*first.Cap {
+		t.Errorf("%+v follows %+v", last, first)
+	}
+}
+
+func TestATipThatCreepsUpDoesNotUseUpTheAttempts(t *testing.T) {
+	r := newRig(fast)
+	r.Head.GasUsed, r.Prices.Tip[order.Normal] = blockGas, gwei/1000
+	s := r.open(order.Spec{})
+	for r.Prices.Tip[order.Normal] < gwei {
+		r.Prices.Tip[order.Normal] += r.Prices.Tip[order.Normal] / 8
+		r.Progress.Mined = r.Cursor + 1
+		r.block()
+	}
+	if len(s.Order.Attempts) > order.MaxCallAttempts-spareAttempts || s.Attempt.Fees.Tip < gwei/2 {
+		t.Errorf("after %d attempts it tips %d", len(s.Order.Attempts), s.Attempt.Fees.Tip)
+	}
+}
+
+func TestANewHolderKnowsThatItsLaneIsStuck(t *testing.T) {
+	for waited, want := range map[time.Duration]bool{time.Second: false, 20 * time.Second: true} {
+		r := newRig(fast)
+		r.open(order.Spec{})
+		r.run(waited)
+		if r.takeOver(); r.line.Stuck(&r.View) != want {
+			t.Errorf("after %s, stuck is %v", waited, !want)
+		}
+	}
+}
+
+func TestASignedStopHasFiredForAMinute(t *testing.T) {
+	for name, c := range map[string]struct {
+		after    time.Duration
+		progress wire.Progress
+		want     bool
+	}{
+		"at once":                     {0, wire.Progress{Cursor: 5}, true},
+		"a minute later":              {time.Minute, wire.Progress{Cursor: 5}, false},
+		"its block was removed":       {0, wire.Progress{Cursor: 5, Unfired: []order.Nonce{0}}, false},
+		"its block is not yet placed": {0, wire.Progress{Cursor: 4}, false},
+	} {
+		r := newRig(fast)
+		r.Head.Number, r.Progress = 5, c.progress
+		if got := r.open(order.Spec{}).HasFired(&r.View, order.Margin{}.Around(origin.Add(c.after))); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
