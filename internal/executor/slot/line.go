@@ -11,14 +11,16 @@ import (
 // Standing is why the last block did not mine a lane's first open slot.
 type Standing uint8
 
-// The standings. Only Skipped counts towards a no-op, and only it and Outbid towards a higher tip.
+// The standings. Only Skipped counts towards a no-op.
 const (
 	// Moving means that no block has left the slot out yet.
 	Moving Standing = iota
 	// Queued waits behind our own earlier transactions. A higher tip would only outbid those.
 	Queued
-	// Outbid was left out of a full block, or waits on a chain that makes no block without a transaction that suits it.
+	// Outbid was left out of a full block.
 	Outbid
+	// Idle is on a chain that makes no block without a transaction that suits it. A halt looks the same.
+	Idle
 	// Skipped blocks a nonce that the chain would take.
 	Skipped
 	// Unreachable means that no node is answering sends.
@@ -29,6 +31,9 @@ const (
 	Paused
 )
 
+// passedOver reports whether a higher tip might help.
+func (s Standing) passedOver() bool { return s == Outbid || s == Idle || s == Skipped }
+
 // Line follows a lane's first open slot from block to block. Only that one can be slow for a reason of its own.
 // The zero Line is ready for use.
 type Line struct {
@@ -36,7 +41,7 @@ type Line struct {
 	front
 
 	// lost is the time in all for which the lane has been Skipped, and passes counts the blocks in which it
-	// was that or Outbid. Time lost before forgiven counts against no slot.
+	// was passed over. Time lost before forgiven counts against no slot.
 	lost, forgiven time.Duration
 	passes         int
 	// inherited means that the counts are still only an estimate from the journal.
@@ -163,7 +168,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 
 // passedOver reports whether this holder has seen the first slot left out for a round, with no excuse but perhaps its tip.
 func (l *Line) passedOver(v *View) bool {
-	return (l.Standing == Skipped || l.Standing == Outbid) && l.seenPasses >= v.round()
+	return l.Standing.passedOver() && l.seenPasses >= v.round()
 }
 
 // doubts rises when the first slot has had its first round, and then once in each trial.
@@ -175,7 +180,7 @@ func (l *Line) doubts(v *View) int {
 }
 
 func (l *Line) count(blocks int, open time.Duration) {
-	if l.Standing == Skipped || l.Standing == Outbid {
+	if l.Standing.passedOver() {
 		l.passes, l.seenPasses = l.passes+blocks, l.seenPasses+blocks
 	}
 	switch {
@@ -214,7 +219,7 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 	// The call of an ended order, whose final block was undone, cannot be bumped, so only a no-op gets past a silent drop.
 	// Nor can one that is barred or at its own max_fee. A halt looks the same, so that counts only while others wait behind it.
 	case idle && !refused && s.isCall() && !s.Order.Ended() && (s.Order.Nonce+1 == v.Next || !s.heldDown(v)):
-		return Outbid
+		return Idle
 	case idle || overtaken || outbidding:
 		return Skipped
 	case (v.full() || !v.Profile.Replacement) && v.Progress.Mined >= v.Cursor:
@@ -276,6 +281,9 @@ func givenUp(o *order.Order) bool {
 // Stuck reports whether the lane has been skipped for longer than a well-priced transaction waits.
 // A new holder takes the journal's word for that until it has seen a block.
 func (l *Line) Stuck(v *View) bool {
+	if l.Standing == Idle {
+		return uint64(l.seenPasses) >= v.Profile.InclusionBlocks
+	}
 	return (l.Standing == Skipped || l.Standing == Moving && l.waited >= trial) && uint64(l.skips) >= v.Profile.InclusionBlocks
 }
 
