@@ -41,7 +41,9 @@ func startCluster(t *testing.T, options devnet.Options) *cluster {
 	for _, count := range []*int{&options.Stores, &options.Signers, &options.Executors, &options.Keys} {
 		*count = cmp.Or(*count, 1)
 	}
-	options.Chains = []simchain.Config{simchain.Default(simulatedID)}
+	if options.Chains == nil {
+		options.Chains = []simchain.Config{simchain.Default(simulatedID)}
+	}
 	started := devnettest.Start(t, options)
 	return &cluster{started, newUser(t, started.Info())}
 }
