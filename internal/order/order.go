@@ -25,10 +25,12 @@ func (o *Order) Slot() Slot { return Slot{Lane: LaneID{o.Spec.ChainID, o.Signer}
 // Newest returns the last attempt of an order that has a slot.
 func (o *Order) Newest() *Attempt { return &o.Attempts[len(o.Attempts)-1] }
 
-// LastCall returns the last attempt that is not a no-op, or nil.
-func (o *Order) LastCall() (call *Attempt) {
-	for i := 0; i < len(o.Attempts) && o.Attempts[i].Kind != Noop; i++ {
-		call = &o.Attempts[i]
+// DearestCall returns the attempt with the highest cap that is not a no-op, or nil.
+func (o *Order) DearestCall() (call *Attempt) {
+	for i := range o.Attempts {
+		if a := &o.Attempts[i]; a.Kind != Noop && (call == nil || a.Fees.Cap > call.Fees.Cap) {
+			call = a
+		}
 	}
 	return call
 }

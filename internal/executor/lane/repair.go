@@ -200,7 +200,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 		tx.Kind, tx.Call = order.FeeBump, o.Spec.Call
 	case action.Verb == slot.Cancel:
 		tx.Kind, tx.Why = order.Noop, action.Why
-		if call := o.LastCall(); call != nil {
+		if call := o.DearestCall(); call != nil {
 			tx.Replaces = &wire.Replaced{Call: o.Spec.Call, Fees: call.Fees, Signature: call.Signature}
 		}
 	}

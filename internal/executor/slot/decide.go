@@ -120,11 +120,11 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 	if !l.replaceable(s, v) && l.blocked(s, v) < v.inTime(patience) || len(s.Order.Attempts) >= order.MaxAttempts {
 		return Action{}
 	}
-	last, limit := s.Order.Newest().Fees, s.noopLimit(v.NoopGas, v)
+	last, limit := s.highest(), s.noopLimit(v.NoopGas, v)
 	want := order.Fees{Gas: v.NoopGas, Tip: l.tipFor(s, v)}
 	fees, ok := v.replacement(last, want, limit)
 	if !ok && fees.Cap < outbid(last.Cap) {
-		fees, ok = v.reissue(last, want, limit)
+		fees, ok = v.reissue(s.Order.Newest().Fees, want, limit)
 	}
 	if !ok {
 		return Action{}
@@ -145,7 +145,7 @@ func (v *View) lastOffer(fees order.Fees, limit uint64) order.Fees {
 // a chain that will not have it at the market's price, or to change its gas limit.
 func (l *Line) bump(s *Slot, v *View) Action {
 	action, kind, most := Action{Verb: Replace, Raise: l.slow(s, v)}, order.FeeBump, order.MaxCallAttempts
-	last, want := s.Order.Newest().Fees, order.Fees{Gas: s.Gas, Tip: l.tipFor(s, v)}
+	last, want := s.highest(), order.Fees{Gas: s.Gas, Tip: l.tipFor(s, v)}
 	limit := s.callLimit(v)
 	if !s.isCall() {
 		if s.Complaint == chain.BadGas {
@@ -168,7 +168,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	if ok && kind == order.Noop {
 		fees = v.lastOffer(fees, limit)
 	} else if !ok && action.Raise && len(s.Order.Attempts) < most-spareAttempts && l.mayBeDropped(s, v) {
-		fees, ok = v.reissue(last, want, limit)
+		fees, ok = v.reissue(s.Order.Newest().Fees, want, limit)
 	}
 	fees, funded := v.afford(fees, last, s.funds(kind, v))
 	if action.Fees = fees; !ok || !funded {
@@ -248,7 +248,7 @@ func (s *Slot) canRaise(v *View) bool {
 
 // hasRoom reports whether the limits on fees and attempts allow a call another bump that a block could take.
 func (s *Slot) hasRoom(v *View) bool {
-	return s.callLimit(v) >= max(outbid(s.Attempt.Fees.Cap), v.Head.BaseFee) && len(s.Order.Attempts) < order.MaxCallAttempts
+	return s.callLimit(v) >= max(outbid(s.highest().Cap), v.Head.BaseFee) && len(s.Order.Attempts) < order.MaxCallAttempts
 }
 
 // heldDown reports whether something of the order's own keeps its call from another bump.
@@ -260,10 +260,20 @@ func (s *Slot) affordsBump(v *View) bool {
 	return s.funds(order.FeeBump, v)/max(s.Gas, 1) >= max(outbid(s.Attempt.Fees.Cap), v.Price())
 }
 
+// highest returns the fees that a new attempt must outbid, since a pool may hold any earlier one.
+func (s *Slot) highest() order.Fees {
+	fees := s.Order.Newest().Fees
+	for i := range s.Order.Attempts {
+		earlier := &s.Order.Attempts[i].Fees
+		fees.Tip, fees.Cap = max(fees.Tip, earlier.Tip), max(fees.Cap, earlier.Cap)
+	}
+	return fees
+}
+
 func (s *Slot) callLimit(v *View) uint64 { return min(v.Ceilings.Call, ownLimit(s.Order.Spec, s.Gas)) }
 
 func (s *Slot) noopLimit(gas uint64, v *View) uint64 {
-	if call := s.Order.LastCall(); call != nil {
+	if call := s.Order.DearestCall(); call != nil {
 		return v.NoopLimit(gas, call.Fees.Cap)
 	}
 	return v.NoopLimit(gas, 0)

@@ -104,7 +104,7 @@ func (s *Slot) Stopping() bool { return s.isCall() && (s.Lapsed != nil || s.Orde
 
 func (s *Slot) isCall() bool { return s.Attempt.Kind != order.Noop }
 
-// attemptToSend returns the newest attempt, which outbids the others. If a reorg of a final block
+// attemptToSend returns the newest attempt. If a reorg of a final block
 // has reopened a confirmed order's slot, it returns the one that the order ended with, so that the
 // answer already given comes true again. A failed order's call is stopped, for the same reason.
 func attemptToSend(o *order.Order) *order.Attempt {

@@ -299,7 +299,7 @@ func TestEveryGapIsFilledInTime(t *testing.T) {
 					t.Fatalf("%d slots are open, the first with %+v", len(r.slots), r.slots[0].Order.Attempts)
 				}
 				for _, o := range r.mined {
-					call, noop := o.LastCall(), o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
+					call, noop := o.DearestCall(), o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
 					if o.Failure.Reason != cmp.Or(c.reason, order.Unincludable) || noop.At < origin.Add(24*time.Second) || noop.Fees.Cap < outbid(call.Fees.Cap) {
 						t.Fatalf("it ends as %+v by %+v", o.Failure, o.Attempts)
 					}
