@@ -90,3 +90,19 @@ func TestAFenceOutbidsALostTransactionThatOnlyHoldsItsPlace(t *testing.T) {
 		})
 	}
 }
+
+// A no-op of the lost history has a cap at the calls' ceiling, and a tip that is too low. The market's tip is tiny,
+// and a no-op whose cap only followed its tip took up to a minute to outbid that cap.
+func TestAFenceOutbidsAHighCapOnACheapChain(t *testing.T) {
+	scenario(t, idlePool, func(w *world, c *modelChain) {
+		w.goBack(w.mark(), true)
+		signer := w.lanes[0].Signer
+		lost := &transaction{from: signer, call: order.Call{To: signer}, fees: order.Fees{Gas: 21_000, Tip: 1_500_000, Cap: 50 * gwei}}
+		for _, n := range c.nodes {
+			n.pool[keyOf(signer)][0] = lost
+		}
+		c.tipFloor = 20_000_000
+		require(w.until(30*time.Second, func() bool { return c.head.nonces[keyOf(signer)] > 0 }), "the first nonce is still blocked")
+		w.awaitResumed()
+	}, smallWindow)
+}
