@@ -195,4 +195,4 @@ new seeds on the same code found three more. So about one seed in 100,000 still 
 
 Neither of the last two gave a wrong answer. Each is a recovery that has not finished 60 s after healing. In seed 809574 an order is still held, after several
 restores and rollbacks. In seed 839365 a fence's first no-op is not mined after ten attempts, on a chain without empty blocks. A lost no-op that is already
-at the ceiling would explain that, but it has not been shown.
+at the ceiling would explain that, but it has not been shown. Both were [traced later](safe-recovery.md#the-two-seeds-that-were-open).
