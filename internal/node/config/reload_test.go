@@ -186,7 +186,8 @@ func TestAFileThatIsCutAnywhereIsNotReloaded(t *testing.T) {
 			r.read()
 		}
 	}
-	start := twoShards[:strings.Index(twoShards, "[[chain.allow]]")] + "max_gas = 5000000\n"
+	start, _, _ := strings.Cut(twoShards, "[[chain.allow]]")
+	start += "max_gas = 5000000\n"
 	if settle(start); len(r.node.Current().Chain(1).Policy.Allow) > 0 {
 		t.Errorf("a table that stays deleted gives %v", r.node.Warnings.List())
 	}

@@ -163,13 +163,14 @@ var (
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (s *Selector) UnmarshalText(text []byte) error {
 	written := punctuation.ReplaceAllString(strings.TrimSpace(string(text)), "$1")
-	if digits := hexSelector.FindStringSubmatch(written); digits != nil {
+	switch digits := hexSelector.FindStringSubmatch(written); {
+	case digits != nil:
 		*s = Selector{Bytes: [4]byte(common.Hex2Bytes(digits[1]))}
-	} else if written == anyData {
+	case written == anyData:
 		*s = Selector{Any: true}
-	} else if signature.MatchString(written) {
+	case signature.MatchString(written):
 		*s = Selector{Bytes: [4]byte(crypto.Keccak256([]byte(written)))}
-	} else {
+	default:
 		return mistake(text, `expected a selector such as "0xa9059cbb", or a signature with full types and no parameter names, such as "transfer(address,uint256)"`)
 	}
 	return nil

@@ -146,6 +146,17 @@ func (l *Ledger) match(outside []*Outside, chosen func(key string) bool) (matche
 			m.keys = append(m.keys, candidate{o.Spec, o.Failure != nil, unheard})
 		}
 	}
+	l.matchClaims(matches, chosen)
+	for _, m := range matches {
+		m.arrange()
+		for _, c := range m.keys {
+			calls[c.Key]++
+		}
+	}
+	return matches, calls
+}
+
+func (l *Ledger) matchClaims(matches map[chainCall]*match, chosen func(key string) bool) {
 	for key, claims := range l.recovery.claims {
 		for _, c := range claims {
 			if m := matches[c.call]; m != nil && chosen(key) {
@@ -155,18 +166,14 @@ func (l *Ledger) match(outside []*Outside, chosen func(key string) bool) (matche
 			}
 		}
 	}
-	for _, m := range matches {
-		slices.SortStableFunc(m.keys, func(a, b candidate) int {
-			return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Revision, a.Revision))
-		})
-		m.keys = slices.CompactFunc(m.keys, func(a, b candidate) bool { return a.Key == b.Key })
-		for _, c := range m.keys {
-			calls[c.Key]++
-		}
-		slices.SortStableFunc(m.keys, func(a, b candidate) int { return cmp.Compare(a.NotBefore, b.NotBefore) })
-		slices.SortStableFunc(m.transactions, func(a, b *Outside) int { return cmp.Compare(a.Inclusion.Block.Number, b.Inclusion.Block.Number) })
-	}
-	return matches, calls
+}
+
+// arrange keeps each key's latest revision, and puts keys and transactions in the order of time.
+func (m *match) arrange() {
+	slices.SortStableFunc(m.keys, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Revision, a.Revision)) })
+	m.keys = slices.CompactFunc(m.keys, func(a, b candidate) bool { return a.Key == b.Key })
+	slices.SortStableFunc(m.keys, func(a, b candidate) int { return cmp.Compare(a.NotBefore, b.NotBefore) })
+	slices.SortStableFunc(m.transactions, func(a, b *Outside) int { return cmp.Compare(a.Inclusion.Block.Number, b.Inclusion.Block.Number) })
 }
 
 // alike reports whether the keys differ only in when they run, so that it matters how many ran, and not which.
