@@ -84,6 +84,8 @@ type Request struct {
 	tries []*Try
 	// led is the first try that led and was answered.
 	led *Try
+	// contested means that one answer is of no use, whatever need says.
+	contested bool
 	// starting and wake are the results of the Step that is running.
 	starting []*Try
 	wake     time.Time
@@ -116,7 +118,7 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	}
 	r.starting, r.wake = nil, now.Add(time.Second)
 	need := r.need
-	if p.contested {
+	if r.contested = p.contested; p.contested {
 		need = needAgreed
 	}
 	r.noteOverdue(need, now)
@@ -258,7 +260,7 @@ func (r *Request) mayAsk(e *Endpoint, leads bool, now time.Time) bool {
 		return false
 	case last == nil:
 		return r.has(e) || r.subject == Queries && r.set.mayHaveUnshown(e, r.block, now)
-	case last.running && r.need == needAgreed:
+	case last.running && (r.need == needAgreed || r.contested):
 		return r.led != nil && now.Sub(last.began) >= max(repeatGap, 2*e.usual(r.subject))
 	case !r.mayRetry(last, count) || !r.has(e):
 		return false
