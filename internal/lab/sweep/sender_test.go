@@ -149,6 +149,7 @@ func (s *sender) addShard(shards int) {
 	h := &shard{sender: s, state: order.Chain{ID: s.profile.ID, Window: uint64(s.profile.Window)}, queued: map[order.ID]*order.Order{}}
 	h.Scheduler = schedule.New(config.DefaultTuning(), shards, h, h, nil, s.clock())
 	h.queue = h.Track(&h.state, &s.profile)
+	h.queue.Ceiling = s.ceilings.Call
 	for range keys / shards {
 		ln := &lane{shard: h, state: order.Lane{ID: order.LaneID{ChainID: s.profile.ID, Signer: common.Address{byte(len(s.lanes))}}}}
 		ln.queue = h.queue.AddLane(&ln.state, nil, func() bool { return true })

@@ -41,6 +41,9 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 func (l *Leader) reviewQueues() {
 	var warnings []wire.Warning
 	for _, c := range l.chains {
+		if rules := l.rules(c.state.ID); rules != nil {
+			c.queue.Ceiling = rules.Ceilings.Call
+		}
 		l.schedule.Tick(c.queue, l.now)
 		warnings = append(warnings, c.queue.LackingRights(l.now.Monotonic)...)
 	}

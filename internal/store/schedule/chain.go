@@ -28,9 +28,11 @@ type Chain struct {
 	quarantine                    quarantine
 	functions                     functions
 
-	market market
-	floor  floorLesson
-	meter  meter
+	// Ceiling is the configured one for calls, or zero if that is not known.
+	Ceiling uint64
+	market  market
+	floor   floorLesson
+	meter   meter
 	// offered are the prices for the next block. They only rise until it is seen.
 	offered wire.Prices
 	pacing
@@ -131,7 +133,7 @@ func (c *Chain) reprice(u usage) {
 	for p, tip := range c.offered.Tip {
 		prices.Tip[p] = max(prices.Tip[p], tip)
 	}
-	c.offered = prices
+	c.offered = c.market.under(c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call, prices)
 }
 
 // Prices returns what the chain's lanes are to offer.

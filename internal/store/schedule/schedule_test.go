@@ -239,3 +239,14 @@ func TestAFloodThatNamesItsSignersLeavesAnotherTagHalfItsShare(t *testing.T) {
 		t.Errorf("%d of %d orders were the other tag's", others, all)
 	}
 }
+
+func TestATipLeavesTheCallUnderItsCeiling(t *testing.T) {
+	r := newRig(16)
+	r.queue.Ceiling = 3 * baseFee
+	r.block(wire.Load{BaseFee: baseFee, GasUsed: blockGas / 2, Bids: []wire.Bid{{Tip: 10 * baseFee, Gas: blockGas / 2}}})
+	r.flood("f", 1000, order.Spec{})
+	r.sign()
+	if got := r.queue.Prices().Tip; got[order.Normal] != 1.8*baseFee || got[order.Urgent] != 2*baseFee {
+		t.Fatalf("the tips are %v", got)
+	}
+}

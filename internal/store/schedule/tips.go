@@ -72,6 +72,22 @@ func (m *market) prices(wanted float64) wire.Prices {
 	return wire.Prices{Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip}}
 }
 
+// under lowers tips to what a ceiling leaves above the base fee, if it is known. Winning part of a dear block is
+// better than signing nothing. Urgent orders keep a margin over the rest.
+func (m *market) under(ceiling uint64, prices wire.Prices) wire.Prices {
+	room := ceiling - min(max(m.BaseFee, m.last.BaseFee), ceiling)
+	for p, tip := range prices.Tip {
+		most := room - room/10
+		if order.Priority(p) == order.Urgent {
+			most = room
+		}
+		if ceiling != 0 {
+			prices.Tip[p] = min(tip, max(most, m.leastTip()))
+		}
+	}
+	return prices
+}
+
 // times multiplies a price. The bound is far above any ceiling, and keeps an endpoint's wild figure from overflowing.
 func times(price uint64, by float64) uint64 { return uint64(min(float64(price)*by, 1<<60)) }
 
