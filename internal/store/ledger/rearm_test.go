@@ -209,3 +209,23 @@ func TestAPolicyEndsNoUnsignedOrderFromVersion4(t *testing.T) {
 		})
 	}
 }
+
+func TestAReplayIsRepeatedUntilItsSuccessorIsHeld(t *testing.T) {
+	run(t, func(r *rig) {
+		crowd := make([]ledger.Submission, 20_000)
+		for i := range crowd {
+			crowd[i].Spec = spec(fmt.Sprint(i))
+		}
+		r.do(ledger.Op{Submit: crowd})
+		r.submit(spec("a", rearms(1)), wire.Saved)
+		r.endByNoop("a", order.FeeLimit)
+		r.restore()
+		r.submit(spec("a", rearms(1)), wire.Overloaded)
+		for r.HasWork(r.now) {
+			r.pass(0)
+		}
+		if r.submit(spec("a", rearms(1)), wire.AlreadySaved); r.Order("a/1").Hold != order.Wanted {
+			r.Fatalf("the successor is %+v", r.Order("a/1"))
+		}
+	})
+}

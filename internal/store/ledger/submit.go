@@ -38,7 +38,9 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	spec := s.Spec
 	if saved != nil && saved.Successor != "" && compareSaved(saved, spec) == wire.AlreadySaved {
 		newest := l.newest(spec.Key) // A client's replay after a recovery vouches for it.
-		l.save(newest, Submission{Spec: newest.Spec})
+		if heard := l.save(newest, Submission{Spec: newest.Spec}); heard.Status == wire.Overloaded {
+			return heard
+		}
 	}
 	l.claimIfSignedInVain(saved)
 	switch {
