@@ -38,11 +38,12 @@ func TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire(t *testing.T) 
 		stops = append(stops, c.stopAtZero(fmt.Sprint("stop-", i)))
 	}
 	c.submit(stops...)
-	var allowed []config.AllowFile
-	editTOML(t, c.Paths().Config(), func(f *config.File) {
-		allowed = f.Chains[0].Allow
-		f.Chains[0].Allow = []config.AllowFile{{To: config.Address(perps.Address), Selectors: &[]config.Selector{selector(t, "0x01020304")}}}
-	})
+	allow := func(selector [4]byte) {
+		editTOML(t, c.Paths().Config(), func(f *config.File) {
+			f.Chains[0].Allow = []config.AllowFile{{To: config.Address(perps.Address), Selectors: &[]config.Selector{{Bytes: selector}}}}
+		})
+	}
+	allow([4]byte{1, 2, 3, 4})
 	c.awaitStatus("the leader warns", func(s *client.Status) bool {
 		return s.Health == "degraded" && warnsOf(s, "orders_forbidden", fmt.Sprintf("20 call function 0x%x", []byte(stops[0].Data[:4])))
 	})
@@ -65,14 +66,9 @@ func TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire(t *testing.T) 
 			return o.Queue == nil || o.Queue.WaitingFor != "policy"
 		})
 	})
-	editTOML(t, c.Paths().Config(), func(f *config.File) { f.Chains[0].Allow = allowed })
+	allow([4]byte(stops[0].Data))
 	c.finish()
 	c.awaitStatus("the warning ends", func(s *client.Status) bool { return !warnsOf(s, "orders_forbidden", "") })
-}
-
-func selector(t *testing.T, text string) (s config.Selector) {
-	must.Do(t, s.UnmarshalText([]byte(text)))
-	return s
 }
 
 func TestAStopWhoseCheckLapsesAfterSigningComesBack(t *testing.T) {
@@ -110,6 +106,9 @@ func TestAStopWhoseCheckLapsesAfterSigningComesBack(t *testing.T) {
 	c.setPrice(2, 5)
 	if o := c.reach(client.Confirmed, "runs/1"); o.Priority != client.Urgent || o.Rearm != 0 || c.fills() != 1 {
 		t.Fatalf("%d trades were made, and the successor is %+v", c.fills(), o)
+	}
+	if shown := c.command("order", "runs", "--wait", "confirmed", "--dir", c.Dir()); !strings.Contains(shown, "runs/1") {
+		t.Errorf("waiting for the first key shows %s", shown)
 	}
 	if result, _ := c.api.Cancel(c.ctx(), "runs"); result.Status != http.StatusConflict || result.Order.Key != "runs/1" {
 		t.Fatalf("cancelling the first key is answered %+v", result)
@@ -157,6 +156,15 @@ func TestAnOrderIsSentByTheSignerThatItNames(t *testing.T) {
 	if o := c.order(orders[59].Key); o.Signer != own[1] || o.Nonce != nil || o.Queue.WaitingFor != "lane" {
 		t.Fatalf("an order for a drained lane is %+v", o)
 	}
+	var keys []config.KeyFile
+	editTOML(t, c.Paths().Config(), func(f *config.File) {
+		keys = slices.Clone(f.Keys)
+		f.Keys = slices.DeleteFunc(f.Keys, func(k config.KeyFile) bool { return k.Address == config.Address(own[1]) })
+	})
+	c.awaitStatus("the retired key is warned of", func(s *client.Status) bool {
+		return warnsOf(s, "orders_forbidden", own[1].Hex()+" has left the configuration")
+	})
+	editTOML(t, c.Paths().Config(), func(f *config.File) { f.Keys = keys })
 	must.Get(c.api.SetLane(c.ctx(), simulatedID, own[1], client.Settings{Mode: client.Active}))
 	c.finish()
 	for i := range orders {

@@ -49,9 +49,12 @@ func (c *orderCommand) find(ctx context.Context, api *client.Client) (*client.Or
 	return api.Order(ctx, c.Key)
 }
 
-// awaitOrder counts an order that fails as an error, unless that is what was waited for.
+// awaitOrder counts an order that fails as an error, unless that is what was waited for. It goes on with any successor.
 func awaitOrder(ctx context.Context, api *client.Client, key string, state client.State) (*client.Order, error) {
 	order, err := api.Wait(ctx, key, state)
+	if err == nil && order.Successor != "" && state != client.Failed {
+		return awaitOrder(ctx, api, order.Successor, state)
+	}
 	switch {
 	case order != nil && errors.Is(err, context.DeadlineExceeded):
 		err = fmt.Errorf("%s is not yet %s, but %s; `kestrel lanes` and `kestrel status` show what holds orders up", key, state, order.State)

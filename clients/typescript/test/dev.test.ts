@@ -65,6 +65,8 @@ test("every field comes back as it was sent", async () => {
     simulate: false,
     exclusive: true,
     oco: "exit",
+    priority: "urgent",
+    rearm: 3,
     revision: 3,
   };
   await kestrel.submit(full);
@@ -101,6 +103,16 @@ test("a batch of more than one request is saved, listed and cancelled by prefix"
 
   assert.deepEqual(await unhedged.cancelPrefix("many+"), { cancelled: keys.length, mayExecute: 0, confirmed: 0 });
   assert((await kestrel.list("many+").next()).done);
+});
+
+test("failed orders are listed by their reason, and events followed by a prefix", async () => {
+  for (const key of ["{c}first", "{d}other", "{c}second"]) await kestrel.cancel(key);
+  const listed: string[] = [];
+  for await (const { key } of kestrel.list("{c}", { reason: "cancelled" })) listed.push(key);
+  assert.deepEqual(listed, ["{c}second", "{c}first"]);
+  const streamed: string[] = [];
+  for await (const { key } of kestrel.events({ cursor: "oldest", prefix: "{c}" })) if (streamed.push(key) === 2) break;
+  assert.deepEqual(streamed, ["{c}first", "{c}second"]);
 });
 
 test("the event stream resumes from a cursor", async () => {

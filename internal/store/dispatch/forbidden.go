@@ -32,8 +32,16 @@ type census struct {
 	next order.ID
 }
 
+// permit is what a chain's orders are held against. It never changes.
+type permit struct {
+	// rules is nil for a chain that this node's file lacks.
+	rules *policy.Rules
+	// retired are the addresses that have left the configuration.
+	retired []common.Address
+}
+
 type chainCensus struct {
-	rules     *policy.Rules
+	permit
 	forbidden int
 	functions []forbiddenFunction
 }
@@ -46,12 +54,15 @@ type forbiddenFunction struct {
 	orders int
 }
 
-// broken returns the rule that forbids an order, or nil. rules is nil for a chain that this node's file lacks.
-func broken(rules *policy.Rules, spec *order.Spec) error {
-	if rules == nil {
+// broken returns the rule that forbids an order, or nil.
+func (p permit) broken(spec *order.Spec) error {
+	switch {
+	case spec.Signer != nil && slices.Contains(p.retired, *spec.Signer):
+		return &policy.Violation{Field: "signer", Rule: spec.Signer.Hex() + " has left the configuration"}
+	case p.rules == nil:
 		return nil
 	}
-	return cmp.Or(rules.Call(spec.Call), rules.Gas(spec.GasLimit))
+	return cmp.Or(p.rules.Call(spec.Call), p.rules.Gas(spec.GasLimit))
 }
 
 func unsigned(o *order.Order) bool { return o != nil && o.State <= order.Queued }
@@ -73,7 +84,7 @@ func (c *census) count(o *order.Order, times int) {
 	if chain == nil {
 		return
 	}
-	rule := broken(chain.rules, o.Spec)
+	rule := chain.broken(o.Spec)
 	if rule == nil {
 		return
 	}
@@ -87,23 +98,28 @@ func (c *census) count(o *order.Order, times int) {
 	}
 }
 
-func (l *Leader) rules(chainID uint64) *policy.Rules {
-	if l.cfg.Policy == nil {
-		return nil
+func (l *Leader) permit(c *chainState) (p permit) {
+	if l.cfg.Policy != nil {
+		p.rules = l.cfg.Policy(c.state.ID)
 	}
-	return l.cfg.Policy(chainID)
+	for _, ln := range c.lanes {
+		if !ln.configured {
+			p.retired = append(p.retired, ln.id.Signer)
+		}
+	}
+	return p
 }
 
 // reviewPolicy leaves the last count's warnings standing until the next count is whole.
 func (l *Leader) reviewPolicy() {
 	c := &l.census
 	if slices.ContainsFunc(l.chains, func(chain *chainState) bool {
-		counted := c.chains[chain.state.ID]
-		return counted == nil || counted.rules != l.rules(chain.state.ID)
+		counted, now := c.chains[chain.state.ID], l.permit(chain)
+		return counted == nil || counted.rules != now.rules || !slices.Equal(counted.retired, now.retired)
 	}) {
 		*c = census{chains: map[uint64]*chainCensus{}}
 		for _, chain := range l.chains {
-			c.chains[chain.state.ID] = &chainCensus{rules: l.rules(chain.state.ID)}
+			c.chains[chain.state.ID] = &chainCensus{permit: l.permit(chain)}
 		}
 	}
 	if c.next = l.ledger.WalkUnsigned(c.next, censusSteps, func(o *order.Order) { c.count(o, 1) }); uint64(c.next) <= l.ledger.Keys() {

@@ -44,7 +44,7 @@ type Config struct {
 	Log *slog.Logger
 	// Witnesses, if set, is what executors and signers have told this store of its past.
 	Witnesses *witness.Panel
-	// Policy, if set, returns a chain's rules as they are in this store's file now, or nil. Any goroutine may call it.
+	// Policy, if set, returns a chain's rules as they are in this store's file now, or nil.
 	Policy func(chainID uint64) *policy.Rules
 }
 

@@ -41,7 +41,7 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 func (l *Leader) reviewQueues() {
 	var warnings []wire.Warning
 	for _, c := range l.chains {
-		if rules := l.rules(c.state.ID); rules != nil {
+		if rules := l.permit(c).rules; rules != nil {
 			c.queue.Ceiling = rules.Ceilings.Call
 		}
 		l.schedule.Tick(c.queue, l.now)

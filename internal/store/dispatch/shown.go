@@ -11,11 +11,12 @@ import (
 
 // shower returns what prepares an order for a client. Any goroutine may call that.
 func (l *Leader) shower() func(*order.Order) order.Redacted {
-	unreadable, now := l.unreadableTriggers(), l.now.Wall
+	// A new count makes a new map.
+	unreadable, counts, now := l.unreadableTriggers(), l.census.chains, l.now.Wall
 	return func(o *order.Order) order.Redacted {
-		if o.State == order.Waiting {
-			if rule := broken(l.rules(o.Spec.ChainID), o.Spec); rule != nil {
-				return order.Redact(delayed(o, now, fmt.Sprintf("the policy has come to forbid it (%v), so it cannot be sent when it falls due", rule)))
+		if chain := counts[o.Spec.ChainID]; chain != nil && o.State <= order.Queued {
+			if rule := chain.broken(o.Spec); rule != nil {
+				return order.Redact(delayed(o, now, fmt.Sprintf("the policy has come to forbid it (%v), so it cannot be sent", rule)))
 			}
 		}
 		return unreadable.shown(o)

@@ -61,7 +61,11 @@ export function drawOrder(order: Order): Child[] {
   const summary = facts([
     ["Key", code(order.key)],
     ["State", chip(tones[order.state], order.state)],
+    ["Queue", order.queue && `${count(order.queue.ahead)} ahead, waiting for ${order.queue.waitingFor}`],
+    ["Due to be signed", instant(order.queue?.eta)],
     ["Failure", failure(order.failure)],
+    ["Revert data", code(order.failure?.revertData)],
+    ["Successor", code(order.successor)],
     ["Stopping", failure(order.stopping)],
     ["Outcome", [order.outcome, order.revertReason].filter(Boolean).join(": ")],
     [
@@ -83,6 +87,9 @@ export function drawOrder(order: Order): Child[] {
     ["Data", code(order.data)],
     ["Trigger", order.trigger && condition(order.trigger)],
     ["Preconditions", preconditions.length > 0 && h("div", {}, ...preconditions.map(condition))],
+    ["Priority", order.priority],
+    ["Rearm", order.rearm ? String(order.rearm) : undefined],
+    ["Must be sent by", order.signerNamed && code(order.signer)],
     ["OCO set", order.oco],
     ["Exclusive", order.exclusive && "yes"],
     ["Revision", order.revision ? String(order.revision) : undefined],
