@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -260,4 +261,43 @@ func TestOrdersEndBesideAnEndpointThatAnswersButDoesNotWork(t *testing.T) {
 			c.confirm(c.trades("later", 40)...)
 		})
 	}
+}
+
+func TestOrdersEndThroughEveryDialect(t *testing.T) {
+	t.Parallel()
+	for name, faults := range map[string]simchain.EndpointFaults{
+		"a batch limit in other words": {Dialect: simchain.DialectWords, BatchLimit: 10},
+		"a rate limit in other words":  {Dialect: simchain.DialectWords, RateLimit: 150},
+		"one call a request":           {BatchLimit: 1},
+		"the socket is ahead":          {Dialect: simchain.DialectSocketAhead},
+		"no pending nonce":             {Dialect: simchain.DialectNoPending},
+		"few methods":                  {Dialect: simchain.DialectFewMethods},
+		"no price in receipts":         {Dialect: simchain.DialectNoPrice},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startInDialect(t, faults)
+			stops := c.stops(10)
+			c.confirm(c.trades("plain", 40)...)
+			must.Get(c.control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(0, 1)}))
+			c.reach(client.Confirmed, stops...)
+		})
+	}
+}
+
+func TestAChainWithoutABaseFeeIsNamed(t *testing.T) {
+	t.Parallel()
+	c := startInDialect(t, simchain.EndpointFaults{})
+	c.confirm(c.trade("before"))
+	must.Do(t, c.control().SetEndpointFaults(c.ctx(), simchain.AllEndpoints, simchain.EndpointFaults{Dialect: simchain.DialectLegacy}))
+	c.awaitEndpointWarning("endpoint_wrong")
+	c.lanesSay("chain_unreachable")
+}
+
+// startInDialect gives both endpoints the same faults from the start.
+func startInDialect(t *testing.T, faults simchain.EndpointFaults) *cluster {
+	chain := simchain.Default(simulatedID)
+	chain.Endpoints[0].Faults, chain.Endpoints[1].Faults = faults, faults
+	started := devnettest.Start(t, devnet.Options{Layout: devnet.Layout{Stores: 1, Signers: 1, Executors: 1, Keys: 8}, Chains: []simchain.Config{chain}})
+	return &cluster{started, newUser(t, started.Info())}
 }

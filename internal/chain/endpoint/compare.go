@@ -71,6 +71,8 @@ func takeWorse(q *chain.Query, a, other *chain.Answer) {
 func compareAnswers(q *chain.Query, a, b *chain.Answer) relation {
 	alike := a.Status == b.Status
 	switch x, y := a.Number.Float64(), b.Number.Float64(); {
+	case !alike && q.Kind == chain.Estimate:
+		return apart // Some clients estimate in the next block, or at the real base fee.
 	case !alike || a.Status == chain.Reverted || q.Kind == chain.Tip:
 	case q.Kind == chain.Estimate:
 		alike = max(x, y) <= estimateSpread*min(x, y)

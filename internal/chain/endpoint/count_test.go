@@ -120,7 +120,7 @@ func TestAHardForkDoesNotFavourTheNodeThatMissedIt(t *testing.T) {
 		for number := uint64(1); number < 20; number++ {
 			now := start.Add(time.Duration(number) * 250 * ms)
 			for _, e := range s.all {
-				header := Header{block(number), Test{1, true}}
+				header := Header{Head: block(number), Hashes: Test{1, true}}
 				if old := e.Place == tc.endpoints-1; number > 3 && old {
 					header.Hash[9], header.Parent[9] = 1, byte(min(number-4, 1))
 				} else if number > 3 {

@@ -27,6 +27,8 @@ type Header struct {
 	chain.Head
 	// Hashes is whether its fields give its hash.
 	Hashes Test
+	// Legacy means that it has no base fee, not even zero.
+	Legacy bool
 }
 
 // sighting is a block and when we first saw it, on any endpoint.
@@ -98,6 +100,9 @@ func (s *Set) report(e *Endpoint, header Header, now, wall time.Time) bool {
 	block := s.sight(header.Head, now, wall)
 	news := block.Hash != e.last.Hash
 	e.last, e.intact, e.garbled = block, header.Hashes.Passed, e.fails(header.Hashes)
+	if header.Legacy {
+		e.Refute("its blocks have no base fee, and Kestrel signs only EIP-1559 transactions", now)
+	}
 	if block.GasUsed == 0 && block.Number > 0 && (s.all.alone(e, Heads, now) || s.seconded(e)) {
 		s.sawEmpty = true
 	}

@@ -44,6 +44,13 @@ type Reading struct {
 	compared []int
 	// accounts means that the batch reads balances, and wary that even simulations need two endpoints.
 	accounts, wary bool
+	// splits are the estimates that pass on one endpoint and revert on another. A sequel settles those of its original.
+	splits, settles []split
+}
+
+type split struct {
+	index   int
+	passing chain.Answer
 }
 
 // Part is what is asked of one block.
@@ -238,10 +245,59 @@ func (p *Part) answer(i int, owed bool, now time.Time) chain.Answer {
 
 // Answers writes the answers, once every part is done or its time is up.
 func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
+	if r.settles == nil {
+		r.conclude(answers, now)
+		return
+	}
+	calls := make([]chain.Answer, len(r.settles))
+	r.conclude(calls, now)
+	for k, s := range r.settles {
+		if call := calls[k]; call.Agreed && call.Status == chain.Answered {
+			answers[s.index] = s.passing
+		} else if call.Agreed {
+			answers[s.index] = call
+		}
+	}
+}
+
+// Sequel returns the reading that must follow Answers, or nil. It runs as calls the estimates that are split,
+// since clients run those alike. Its Answers writes to the same list.
+func (r *Reading) Sequel(now time.Time) *Reading {
+	if len(r.splits) == 0 {
+		return nil
+	}
+	calls := make([]chain.Query, len(r.splits))
+	for k, s := range r.splits {
+		calls[k] = r.queries[s.index]
+		calls[k].Kind, calls[k].Decisive = chain.Call, true
+	}
+	first := r.Parts[0]
+	sequel := first.set.Read(r.purpose, first.block, calls, first.limit*4/3, now)
+	sequel.settles = r.splits
+	return sequel
+}
+
+// passing returns an estimate that one endpoint gave where another saw a revert, if there is one.
+func (p *Part) passing(i int) (passing chain.Answer, split bool) {
+	var reverted bool
+	for _, o := range p.responses {
+		if a := o.answers[i]; !o.by.wrong() && a.Status == chain.Answered && !a.Number.Lt(&passing.Number) {
+			passing = chain.Answer{Status: chain.Answered, Number: a.Number, Lowest: a.Number}
+		}
+		reverted = reverted || !o.by.wrong() && o.answers[i].Status == chain.Reverted
+	}
+	return passing, reverted && passing.Status == chain.Answered
+}
+
+func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 	first := r.Parts[0]
 	owed := first.owed(now)
 	for _, i := range first.wanted {
-		answers[i] = first.answer(i, owed, now)
+		if answers[i] = first.answer(i, owed, now); answers[i].Status == chain.Unknown && r.queries[i].Kind == chain.Estimate {
+			if passing, isSplit := first.passing(i); isSplit {
+				r.splits = append(r.splits, split{i, passing})
+			}
+		}
 	}
 	if len(r.Parts) == 1 {
 		return

@@ -23,7 +23,8 @@ type canary uint8
 const (
 	// hashCanary has the SHA-256 precompile hash the block's hash, so no constant or echo passes.
 	hashCanary canary = iota
-	// failingCanary estimates a call that must fail: adding a point that is not on the curve.
+	// failingCanary estimates a call that must fail: creation code that reverts at once. Gateways retry
+	// failures that they do not know, and hold the whole batch meanwhile.
 	failingCanary
 	// passingCanary estimates the call of hashCanary.
 	passingCanary
@@ -36,8 +37,7 @@ var (
 	everyCanary = []canary{hashCanary, failingCanary, passingCanary, nonceCanary}
 
 	sha256Precompile = common.Address{19: 2}
-	ecAddPrecompile  = common.Address{19: 6}
-	offCurve         = bytes.Repeat(common.Hash{31: 1}.Bytes(), 4)
+	revertingCode    = common.FromHex("60006000fd")
 	keyless          = common.BytesToAddress([]byte("kestrel nonce canary"))
 )
 
@@ -59,7 +59,7 @@ func (k canary) query(at order.BlockRef) *chain.Query {
 	hash := order.Call{To: sha256Precompile, Data: at.Hash[:]}
 	return &[]chain.Query{
 		hashCanary:    {Kind: chain.Call, Call: hash},
-		failingCanary: {Kind: chain.Estimate, Call: order.Call{To: ecAddPrecompile, Data: offCurve}},
+		failingCanary: {Kind: chain.Estimate, Call: order.Call{Data: revertingCode}},
 		passingCanary: {Kind: chain.Estimate, Call: hash},
 		nonceCanary:   {Kind: chain.Nonce, From: keyless},
 	}[k]

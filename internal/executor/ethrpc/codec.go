@@ -42,7 +42,10 @@ func (r *request) pin(hash common.Hash) {
 
 // call writes a call with no gas price, so that neither the base fee nor the sender's means can fail it.
 func (r *request) call(q *chain.Query) *request {
-	r.text(`{"to":`).hex(q.Call.To[:]).text(`,"data":`).hex(q.Call.Data)
+	r.text(`{"data":`).hex(q.Call.Data)
+	if creates := q.Kind == chain.Estimate && q.From == (common.Address{}) && q.Call.To == q.From; !creates {
+		r.text(`,"to":`).hex(q.Call.To[:])
+	}
 	if q.From != (common.Address{}) {
 		r.text(`,"from":`).hex(q.From[:])
 	}

@@ -12,7 +12,8 @@ import (
 
 // checkedHeader reads a head, and tests it against its hash.
 func (d *decoder) checkedHeader(block *fastjson.Value) endpoint.Header {
-	return endpoint.Header{Head: d.header(block), Hashes: endpoint.Test{Format: format(block), Passed: hashesRight(block)}}
+	hashes := endpoint.Test{Format: format(block), Passed: hashesRight(block)}
+	return endpoint.Header{Head: d.header(block), Hashes: hashes, Legacy: isNull(block.Get("baseFeePerGas"))}
 }
 
 // format identifies the fields that a header has, in whatever order.

@@ -41,7 +41,9 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 	read := func(queries []chain.Query, answers []chain.Answer) {
 		var reading *endpoint.Reading
 		c.locked(func(now time.Time) { reading = c.set.Read(purpose, at, queries, maxAge, now) })
-		c.carryOut(ctx, reading, purpose == endpoint.Watch, answers)
+		for reading != nil {
+			reading = c.carryOut(ctx, reading, purpose == endpoint.Watch, answers)
+		}
 	}
 	answers := make([]chain.Answer, len(queries))
 	size := max(c.profile().MaxBatch-int(canaryKinds), 1)
@@ -62,7 +64,7 @@ func (c *Client) inParts(ctx context.Context, purpose endpoint.Purpose, at order
 }
 
 // carryOut runs a reading's parts, and puts an Unknown answer that has no detail down to their failure.
-func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, patient bool, answers []chain.Answer) {
+func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, patient bool, answers []chain.Answer) (sequel *endpoint.Reading) {
 	run := func(part *endpoint.Part) error {
 		a := asking{Client: c, request: &part.Request, patient: patient, prepare: func(try *endpoint.Try) attempt { return c.tryPart(part, try) }}
 		return a.run(ctx)
@@ -72,12 +74,16 @@ func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, patien
 		others.Go(func() error { return run(part) })
 	}
 	err := cmp.Or(run(reading.Parts[0]), others.Wait())
-	c.locked(func(now time.Time) { reading.Answers(answers, now) })
+	c.locked(func(now time.Time) {
+		reading.Answers(answers, now)
+		sequel = reading.Sequel(now)
+	})
 	for i := range answers {
 		if a := &answers[i]; a.Status == chain.Unknown && a.Detail == "" {
 			a.Detail = err.Error()
 		}
 	}
+	return sequel
 }
 
 func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {

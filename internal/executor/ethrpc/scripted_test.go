@@ -48,8 +48,8 @@ func (call scriptedCall) canary() string {
 	case json.Unmarshal(call.Params[0], &account) == nil && account == keyless:
 		return `"result":"0x0"`
 	case json.Unmarshal(call.Params[0], &message) != nil:
-	case message.To == ecAddPrecompile:
-		return `"error":{"code":-32000,"message":"point is not on curve"}`
+	case bytes.Equal(message.Data, revertingCode):
+		return `"error":{"code":3,"message":"execution reverted"}`
 	case message.To == sha256Precompile && call.Method == "eth_call":
 		return fmt.Sprintf(`"result":"%#x"`, sha256.Sum256(message.Data))
 	case message.To == sha256Precompile:
@@ -81,7 +81,7 @@ type script struct {
 func hashOf(n uint64) common.Hash { return common.Hash{0xb, byte(n), byte(n >> 8)} }
 
 func blockJSON(number uint64, transactions string) string {
-	return fmt.Sprintf(`{"number":"%#x","hash":"%s","parentHash":"%s","timestamp":"0x1","gasLimit":"0x1","gasUsed":"0x0","transactions":%s}`,
+	return fmt.Sprintf(`{"number":"%#x","hash":"%s","parentHash":"%s","timestamp":"0x1","gasLimit":"0x1","baseFeePerGas":"0x1","gasUsed":"0x0","transactions":%s}`,
 		number, hashOf(number), hashOf(number-1), transactions)
 }
 

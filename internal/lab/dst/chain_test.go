@@ -229,7 +229,7 @@ func (c *modelChain) calm() {
 	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [maxKeys]bool{}, callFaults{}
 	c.suggestedTip = max(c.tipFloor, usualTip)
 	for _, n := range c.nodes {
-		n.lag, n.delay = 0, 0
+		n.lag, n.delay, n.hangs = 0, 0, false
 		n.tell("")
 	}
 	if c.crowd != nil {

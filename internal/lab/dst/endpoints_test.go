@@ -97,7 +97,7 @@ func (r *rpcClient) announce() {
 // push tells the client of a node's new head.
 func (r *rpcClient) push(n *node, place int) {
 	header := endpoint.Header{Head: n.head.Head}
-	if n == r.hidden || n.lie == silence || !r.reaches(r.chain.host) {
+	if n == r.hidden || n.hangs || n.lie == silence || !r.reaches(r.chain.host) {
 		r.troubled(n, n.chain.MaxHeadAge)
 		return
 	}
@@ -245,25 +245,37 @@ func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []
 	if purpose == endpoint.Check {
 		maxAge = timeout
 	}
-	reading := r.set.Read(purpose, at, queries, maxAge, r.clock())
-	running, lies := len(reading.Parts), map[int]bool{}
-	for _, part := range reading.Parts {
-		r.ask(&part.Request, timeout, purpose == endpoint.Watch, func(try *endpoint.Try) attempt { return r.tryPart(purpose, part, try, lies) }, func() {
-			if running--; running > 0 {
-				return
-			}
-			answers := make([]chain.Answer, len(queries))
-			reading.Answers(answers, r.clock())
-			// A lie that no canary shows may pass once the other nodes have failed. That takes two faults, and is not promised against.
-			for i := range answers {
-				if lies[i] && answers[i].Alone && purpose != endpoint.Confirm && r.excuses(purpose, began) {
-					answers[i] = chain.Answer{}
-					r.w.counts["lies that two faults would pass"]++
+	answers, lies := make([]chain.Answer, len(queries)), map[int]bool{}
+	var run func(*endpoint.Reading)
+	run = func(reading *endpoint.Reading) {
+		running := len(reading.Parts)
+		for _, part := range reading.Parts {
+			prepare := func(try *endpoint.Try) attempt { return r.tryPart(purpose, part, try, lies) }
+			r.ask(&part.Request, began+timeout-r.w.now, purpose == endpoint.Watch, prepare, func() {
+				if running--; running > 0 {
+					return
 				}
-			}
-			done(answers)
-		})
+				reading.Answers(answers, r.clock())
+				if sequel := reading.Sequel(r.clock()); sequel != nil {
+					run(sequel)
+				} else {
+					done(r.withoutDoubleFaults(answers, lies, purpose, began))
+				}
+			})
+		}
 	}
+	run(r.set.Read(purpose, at, queries, maxAge, r.clock()))
+}
+
+// withoutDoubleFaults takes out the lies that passed because the other nodes had truly failed. Nothing is promised against that.
+func (r *rpcClient) withoutDoubleFaults(answers []chain.Answer, lies map[int]bool, purpose endpoint.Purpose, began time.Duration) []chain.Answer {
+	for i := range answers {
+		if lies[i] && answers[i].Alone && purpose != endpoint.Confirm && r.excuses(purpose, began) {
+			answers[i] = chain.Answer{}
+			r.w.counts["lies that two faults would pass"]++
+		}
+	}
+	return answers
 }
 
 func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try, lies map[int]bool) attempt {
@@ -323,6 +335,9 @@ func (r *rpcClient) call(n *node, timeout time.Duration, hangs float64, serve fu
 		r.troubled(n, fails)
 		r.after(fails, func() { reply(false) })
 		return
+	case n.hangs:
+		there, back = time.Hour, timeout
+		r.troubled(n, timeout)
 	case w.chance(hangs):
 		w.counts["calls hung"]++
 		there, back = pick(w, there, w.upTo(2*timeout), time.Hour), timeout

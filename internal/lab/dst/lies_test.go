@@ -187,3 +187,40 @@ func TestAProvedLiarOrASilentEndpointDoesNotStopTheChain(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopIsSentWithinThreeRoundTripsOfTheSlowerEndpoint(t *testing.T) {
+	const quick, slow = 20 * time.Millisecond, 250 * time.Millisecond
+	for name, tc := range map[string]struct {
+		// hangs is the node that stops answering as the price moves, or -1.
+		hangs int
+		limit time.Duration
+	}{
+		"both answer":     {-1, 3*slow + 50*time.Millisecond},
+		"the quick hangs": {0, 6*slow + quick + 350*time.Millisecond},
+		"the slow hangs":  {1, 6*quick + slow + 350*time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.addNode()
+				c.nodes[0].slowBy(quick)
+				c.nodes[1].slowBy(slow)
+				w.confirms(w.send(c))
+				stop := w.newOrder(c, 1)
+				stop.Trigger, c.price = priceIs(order.Lt, 1), 5
+				w.run(3 * time.Second)
+				w.submit(stop)
+				w.run(3 * time.Second)
+				c.price = 0
+				sends := w.counts["sends"]
+				w.await("the price moves", func() bool { return c.head.market.price == 0 })
+				if tc.hangs >= 0 {
+					c.nodes[tc.hangs].hangs = true
+				}
+				moved := w.now
+				w.await("the stop is sent", func() bool { return w.counts["sends"] > sends })
+				w.logf("TOOK %s", w.now-moved)
+				require(w.now-moved <= tc.limit, "it took %s", w.now-moved)
+			})
+		})
+	}
+}

@@ -26,6 +26,8 @@ type node struct {
 	lag, importAt time.Duration
 	// delay is added to each round trip. Its last head reaches a client at pushedAt.
 	delay, pushedAt time.Duration
+	// hangs means that it answers nothing, and refuses nothing either.
+	hangs bool
 	// slowness is its lag and delay when the last block was made.
 	slowness time.Duration
 	pool     [maxKeys]map[order.Nonce]*transaction
