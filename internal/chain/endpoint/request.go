@@ -362,15 +362,15 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 	case result == Lacks && t.early:
 		e.timidUntil = now.Add(disputeLasts)
 	case result <= Lacks && r.subject == Queries:
-		if result == Lacks && e.subscribed && e.highest.BlockRef == r.block {
-			e.hintsUntil = now.Add(maxPollGap)
+		if result == Lacks {
+			s.poll(e)
 		}
 		s.examine(e) // A test at its own head will show whose fault it is.
 	default:
 		if record.late = true; counts {
 			record.missed(t.began, now)
 		}
-		if result == Failed {
+		if result != Limited {
 			s.poll(e)
 		}
 	}

@@ -29,7 +29,9 @@ type watch struct {
 	answered, identified time.Time
 
 	subscribed bool
-	pushed     time.Time
+	// pushed is when it last pushed a head, and pushedNumber which.
+	pushed       time.Time
+	pushedNumber uint64
 	// missed counts the new heads that polls have found since the last push.
 	missed int
 	// Until hintsUntil a push only causes a poll, because requests reach a node that is behind the one that pushes.
@@ -106,6 +108,8 @@ type Poll struct {
 	// Identify means that it must ask for the chain ID too.
 	Identify bool
 	began    time.Time
+	// pushed is the head that had been pushed when it began.
+	pushed uint64
 }
 
 // BeginPoll must be followed by Polled, within chain.SilenceLimit.
@@ -115,7 +119,7 @@ func (s *Set) BeginPoll(e *Endpoint, now time.Time) Poll {
 	}
 	e.lastPoll, e.polling, e.nudged = now, true, false
 	s.Review(now)
-	return Poll{e.pollFailed || now.Sub(e.identified) > chain.SilenceLimit, now}
+	return Poll{e.pollFailed || now.Sub(e.identified) > chain.SilenceLimit, now, e.pushedNumber}
 }
 
 func (e *Endpoint) failPoll(result Result, now time.Time) {
@@ -155,6 +159,9 @@ func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, 
 	if s.firstAnswer.IsZero() {
 		s.firstAnswer = now
 	}
+	if header.Number < poll.pushed && e.subscribed {
+		e.hintsUntil = now.Add(maxPollGap)
+	}
 	hinted := now.Before(e.hintsUntil)
 	if !hinted && e.pushed.After(poll.began) && header.Number <= e.last.Number {
 		return false // The subscription's news is newer.
@@ -175,7 +182,7 @@ func (s *Set) Subscribed(e *Endpoint, subscribed bool) {
 
 // Pushed takes a head from e's subscription.
 func (s *Set) Pushed(e *Endpoint, header Header, now, wall time.Time) {
-	if e.pushed, e.missed = now, 0; now.Before(e.hintsUntil) {
+	if e.pushed, e.pushedNumber, e.missed = now, header.Number, 0; now.Before(e.hintsUntil) {
 		e.missed = 1
 		s.poll(e)
 		return
@@ -255,7 +262,7 @@ func (s *Set) Examined(e *Endpoint, x *Exam, found Findings, now time.Time) {
 		q.late, e.answered = false, now
 		q.heard(now)
 	} else {
-		q.late = true
+		q.late = q.late || q.owing || found.Canaries != Lacks // A reorg may have taken that head away.
 		q.missed(x.began, now)
 		s.poll(e)
 	}

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -245,7 +246,7 @@ func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []
 	if purpose == endpoint.Check {
 		maxAge = timeout
 	}
-	answers, lies := make([]chain.Answer, len(queries)), map[int]bool{}
+	answers, lies := make([]chain.Answer, len(queries)), map[int]chain.Answer{}
 	var run func(*endpoint.Reading)
 	run = func(reading *endpoint.Reading) {
 		running := len(reading.Parts)
@@ -268,9 +269,9 @@ func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []
 }
 
 // withoutDoubleFaults takes out the lies that passed because the other nodes had truly failed. Nothing is promised against that.
-func (r *rpcClient) withoutDoubleFaults(answers []chain.Answer, lies map[int]bool, purpose endpoint.Purpose, began time.Duration) []chain.Answer {
-	for i := range answers {
-		if lies[i] && answers[i].Alone && purpose != endpoint.Confirm && r.excuses(purpose, began) {
+func (r *rpcClient) withoutDoubleFaults(answers []chain.Answer, lies map[int]chain.Answer, purpose endpoint.Purpose, began time.Duration) []chain.Answer {
+	for i, lie := range lies {
+		if a := &answers[i]; a.Alone && (alike(a, &lie) || a.Earlier != nil && alike(a.Earlier, &lie)) && purpose != endpoint.Confirm && r.excuses(purpose, began) {
 			answers[i] = chain.Answer{}
 			r.w.counts["lies that two faults would pass"]++
 		}
@@ -278,7 +279,11 @@ func (r *rpcClient) withoutDoubleFaults(answers []chain.Answer, lies map[int]boo
 	return answers
 }
 
-func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try, lies map[int]bool) attempt {
+func alike(a, b *chain.Answer) bool {
+	return a.Status == b.Status && a.Number == b.Number && bytes.Equal(a.Data, b.Data)
+}
+
+func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try, lies map[int]chain.Answer) attempt {
 	queries, indexes := part.Asks(try)
 	accounts := slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Balance })
 	return func(n *node) func() endpoint.Result {
@@ -300,8 +305,10 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 				r.troubled(n, 0)
 				continue
 			}
-			answers[k], result = n.falsify(q, c.answer(b, q), purpose == endpoint.Confirm), endpoint.Answered
-			lies[indexes[k]] = lies[indexes[k]] || n.lie != "" && !accounts
+			truth := c.answer(b, q)
+			if answers[k], result = n.falsify(q, truth, purpose == endpoint.Confirm), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {
+				lies[indexes[k]] = answers[k]
+			}
 		}
 		return func() endpoint.Result {
 			part.Enter(try, indexes, answers, r.clock())
