@@ -216,8 +216,8 @@ var planted = []struct {
 		o := w.accept("k", 2)
 		w.sign(o, original, 2)
 		w.txs = nil
-		w.sign(o, noop, 30)
-		o.mine(31, client.Failed, "unincludable")
+		w.sign(o, noop, 130)
+		o.mine(131, client.Failed, "unincludable")
 	}},
 	{"nobody cancelled it", falseReason, func(w *world) { w.accept("k", 2).become(client.Failed, "cancelled", moment(3, 0)) }},
 	{"a refused cancellation by prefix takes effect", falseReason, func(w *world) {

@@ -51,7 +51,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 		if s.chain.hopeless(lane.sent[nonce], limit, from, until) {
 			return ""
 		}
-		objection = fmt.Sprintf("nonce %d was only outbid, and could have paid more", nonce)
+		objection = fmt.Sprintf("nonce %d was not sent, or was only outbid and could have paid more", nonce)
 	}
 	return objection
 }
@@ -63,13 +63,13 @@ func (f *chainFacts) hopeless(sent []sighting, limit uint64, from, until int64) 
 	sent = slices.DeleteFunc(slices.Clone(sent), func(seen sighting) bool { return seen.arrived >= until })
 	kept, rejections, shunned := false, 0, 0
 	for _, seen := range sent {
-		kept, rejections = kept || seen.kept, rejections+seen.rejections
+		kept, rejections = kept || seen.kept && !seen.noop, rejections+seen.rejections
 	}
 	for _, b := range f.blocks[f.headAt(from)+1 : max(f.headAt(from), f.headAt(until))+1] {
 		if b.least > f.Ceiling {
 			continue
 		}
-		if !kept || rejections >= leastShunned || slices.ContainsFunc(sent, func(seen sighting) bool {
+		if !kept && rejections > 0 || rejections >= leastShunned || slices.ContainsFunc(sent, func(seen sighting) bool {
 			// A cap at its limit cannot be replaced, so its tip cannot rise either.
 			spent := seen.feeCap+seen.feeCap/bumpDivisor >= limit
 			return seen.arrived < b.made && (spent || min(seen.feeCap, b.baseFee+seen.tipCap) >= b.asks(seen.gas))
