@@ -22,6 +22,7 @@ type chaosCommand struct {
 	Minutes  float64 `default:"2" help:"How long mixed faults, or an attached load, go on."`
 	Rate     uint16  `help:"Orders a second, instead of the scenario's."`
 	Shape    string  `default:"small" enum:"small,brief" help:"The cluster's shape: small or brief."`
+	Model    string  `name:"chain-model" placeholder:"NAME" help:"Play it on this model chain: ethereum, base, arbitrum, arbitrum-async or 9001-cut."`
 	Shards   uint8   `default:"1" help:"How many shards."`
 	Short    bool    `help:"Shrink pauses, backlogs and the rate, for a small machine."`
 	Dir      string  `type:"path" help:"A new directory for the cluster and the record, which is kept. By default a temporary one is kept only on failure."`
@@ -34,7 +35,7 @@ type chaosCommand struct {
 func (c *chaosCommand) Run(ctx context.Context) (err error) {
 	if c.List {
 		for _, scenario := range chaos.Scenarios {
-			fmt.Printf("%-18s%s\n", scenario.Name, scenario.About)
+			fmt.Printf("%-23s%s\n", scenario.Name, scenario.About)
 		}
 		return nil
 	}
@@ -74,7 +75,7 @@ func (c *chaosCommand) Run(ctx context.Context) (err error) {
 func (c *chaosCommand) play(ctx context.Context, dir string) (*chaos.Result, error) {
 	options := chaos.Options{
 		Dir: dir, Scenario: c.Scenario, Seed: uint64(*c.Seed), Duration: time.Duration(c.Minutes * float64(time.Minute)), Rate: int(c.Rate),
-		Layout: devnet.Layout{Shape: c.Shape, Shards: int(c.Shards)}, Short: c.Short, Failpoints: failpoint.Enabled, Log: os.Stderr,
+		Layout: devnet.Layout{Shape: c.Shape, Shards: int(c.Shards)}, Model: c.Model, Short: c.Short, Failpoints: failpoint.Enabled, Log: os.Stderr,
 	}
 	if c.Attach == "" {
 		return chaos.Run(ctx, options)
@@ -97,6 +98,9 @@ func (c *chaosCommand) replay() string {
 	}
 	if c.Attach != "" {
 		return command + " --attach CLUSTER.JSON (of a new cluster: this one has the seed's keys)"
+	}
+	if c.Model != "" {
+		command += " --chain-model " + c.Model
 	}
 	if c.Short {
 		command += " --short"

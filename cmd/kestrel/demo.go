@@ -1,11 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"runtime"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/bench"
+	"github.com/kestrel-perps/kestrel/internal/lab/chaos"
 )
 
 type demoCmd struct {
@@ -22,5 +27,30 @@ func (c *demoCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Print("\n", result.Summary())
-	return result.Err()
+	if err := result.Err(); err != nil {
+		return err
+	}
+	return c.fullChain(ctx)
+}
+
+// fullChain is the demo's second part.
+func (c *demoCmd) fullChain(ctx context.Context) error {
+	fmt.Print("\nThose chains had room for everything. A real one does not, so now a model of Base.\n\n")
+	dir, err := os.MkdirTemp("", "kestrel-demo-")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = os.RemoveAll(dir) }() // The system clears what is left.
+	const coresForFullSize = 4
+	result, err := chaos.Run(ctx, chaos.Options{
+		Dir: dir, Scenario: chaos.Liquidation, Seed: *cmp.Or(c.Seed, new(uint64(rand.Uint32()))),
+		Short: runtime.GOMAXPROCS(0) < coresForFullSize, Log: os.Stdout,
+	})
+	if err != nil {
+		return err
+	}
+	if fmt.Print("\n", result); !result.OK() {
+		return errors.New("the run on a full chain failed")
+	}
+	return nil
 }

@@ -25,7 +25,7 @@ func TestDemoPassesAndCleansUp(t *testing.T) {
 	scratch := t.TempDir()
 	output, err := demoIn(t, scratch).CombinedOutput()
 	left, _ := os.ReadDir(scratch)
-	if err != nil || len(left) > 0 || !strings.Contains(string(output), "passed: 0 violations") {
+	if err != nil || len(left) > 0 || !strings.Contains(string(output), "passed: 0 violations") || !strings.Contains(string(output), "passed the flood") {
 		t.Fatalf("%v, and it left %v:\n%s", err, left, output)
 	}
 }

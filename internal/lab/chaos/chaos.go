@@ -44,6 +44,8 @@ type Options struct {
 	// Rate replaces the scenario's orders a second.
 	Rate   int
 	Layout devnet.Layout
+	// Model names a model chain to run in place of the scenario's chains. See simchain.Model.
+	Model string
 	// Short shrinks pauses and backlogs, for small machines.
 	Short bool
 	// Binary is the kestrel executable, by default the running one. Failpoints says that it was
@@ -98,20 +100,23 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if entries, _ := os.ReadDir(options.Dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty", options.Dir)
 	}
-	options.Rate = cmp.Or(options.Rate, scenario.rateFor(options.Short))
+	options.Model = cmp.Or(options.Model, scenario.model)
+	chains, err := scenario.chainConfigs(&options)
+	if err != nil {
+		return nil, err
+	}
 	options.Layout.Stores = cmp.Or(scenario.stores, options.Layout.Stores)
 	options.Layout.Keys = cmp.Or(scenario.keys, options.Layout.Keys)
 
 	t := newTrial(ctx, options)
-	t.network = partition.New()
+	t.network, t.configs = partition.New(), chains
 	defer t.network.Close()
 	var configure func(*config.File)
 	if scenario.excused != nil && options.Short {
 		configure = shortenFences
 	}
-	var err error
 	t.cluster, err = devnet.Start(ctx, devnet.Options{
-		Dir: options.Dir, Binary: options.Binary, Layout: options.Layout, Chains: scenario.chainConfigs(options),
+		Dir: options.Dir, Binary: options.Binary, Layout: options.Layout, Chains: chains,
 		Route: t.network.Route, OnExit: t.exited, Configure: configure,
 	})
 	if err != nil {
@@ -133,6 +138,9 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 // something else causes the faults and has undone them by then. It saves the record, and audits it
 // if the chains' directories are on this machine. clockError bounds how much the machines' clocks differ.
 func Attach(ctx context.Context, options Options, info devnet.Info, clockError time.Duration) (*Result, error) {
+	if options.Model != "" {
+		return nil, errors.New("a cluster that is already up keeps its own chains: leave out the model")
+	}
 	options.Rate = cmp.Or(options.Rate, standardRate)
 	t := newTrial(ctx, options)
 	scenario := Scenario{everything: true, play: func(t *trial) {
@@ -168,6 +176,9 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 	scenario.play(t)
 	t.logf("waiting for orders to end")
 	stopLoad()
+	if t.Model != "" && scenario.excused == nil {
+		t.drain()
+	}
 
 	ctx, cancel := context.WithTimeout(t.ctx, collectLimit)
 	defer cancel()
@@ -200,6 +211,7 @@ func (t *trial) judge(scenario Scenario) (*Result, error) {
 
 // expectNoFailures is for a load of sound orders, of which only those that the scenario doomed may fail.
 func (t *trial) expectNoFailures(report *audit.Report) {
+	t.expect(!t.wantsNoNoops || report.Noops == 0, "%d no-ops were signed", report.Noops)
 	var failed []audit.Order
 	for _, o := range report.Orders {
 		if o.Verdict != audit.Confirmed && !slices.Contains(t.doomed, o.Key) && !slices.Contains(t.tolerated, o.Reason) {

@@ -142,11 +142,15 @@ func (t *trial) awaitCaughtUp(shard int, names ...string) {
 	})
 }
 
+// nextNumber numbers the orders that a scenario submits itself.
+func (t *trial) nextNumber() (n uint64) {
+	t.locked(func() { t.probed, n = t.probed+1, t.probed })
+	return n
+}
+
 // probe submits a sound order, and returns its key.
 func (t *trial) probe(chainID uint64) string {
-	var n uint64
-	t.locked(func() { t.probed, n = t.probed+1, t.probed })
-	order := t.probes.Order(n*uint64(len(t.chainIDs)) + uint64(slices.Index(t.chainIDs, chainID)))
+	order := t.probes.Order(t.nextNumber()*uint64(len(t.chainIDs)) + uint64(slices.Index(t.chainIDs, chainID)))
 	t.await("a new order is accepted", func(ctx context.Context) error {
 		_, err := t.api.Submit(ctx, order)
 		return err

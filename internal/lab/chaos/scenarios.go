@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -35,7 +36,8 @@ type Scenario struct {
 	// excused marks a scenario that goes beyond the fault model, and lists the only rules of the audit
 	// that may break there.
 	excused []string
-	// stores, keys, rate and chainID replace the defaults.
+	// stores, keys, rate, chainID and model replace the defaults.
+	model              string
 	stores, keys, rate int
 	chainID            uint64
 }
@@ -48,6 +50,8 @@ var Scenarios = []Scenario{
 	{Name: "paused-leader", About: "the store's leader freezes for 30 s before and after it journals", play: pauseLeader, failpoints: true},
 	{Name: "stuck-bump", About: "2,400 orders wait behind one nonce until a fee bump clears it", play: clearByBump, keys: 1, rate: laneRate, chainID: 9001},
 	{Name: "stuck-noop", About: "2,400 orders wait behind one nonce until a no-op clears it", play: clearByNoop, keys: 1, rate: laneRate, chainID: 9001},
+	{Name: "full-chain", About: "nodes fail and blocks are replaced while a flood drains, and urgent orders pass it", play: failWhileFull, keys: 16, model: "base"},
+	{Name: Liquidation, About: "one account floods a full chain, and a liquidation passes its orders", play: passBacklog, keys: 16, model: "base"},
 	{Name: "restart-pending", About: "every executor is killed with 5,000 pending and 2% of sends hanging", play: restartWithPending},
 	{Name: "rolling-restart", About: "each node is stopped and started in turn, and no order fails", play: restartInTurn},
 	{Name: "full-restart", About: "the whole cluster is stopped and started, then killed and started", play: restartEverything},
@@ -65,6 +69,7 @@ var Scenarios = []Scenario{
 	{Name: "restore", About: "every store is destroyed and restored from a backup, and clients replay", play: restoreFromBackup, excused: byLostHistory},
 	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, excused: byLostHistory},
 	{Name: "wrong-endpoint", About: "one endpoint of two lies in each way, is named, and no order fails", play: tellEachLie, chainID: 9001},
+	{Name: "poor-endpoint", About: "endpoints lose sends, stall finality, suggest a wild tip or speak a dialect, and no order fails", play: serveEachPoorly, rate: shortRate, chainID: 9001},
 	{Name: mixedRollback, About: "every disk is rolled back after random faults, and the executors or the signers forget", play: rollBackAmidFaults, excused: byLostHistory},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},
 	{Name: "outside-tx-twice", About: "strangers use two keys, which pauses the chain until it is resumed", play: haltTwoLanes, chainID: 9001},
@@ -72,23 +77,22 @@ var Scenarios = []Scenario{
 	{Name: "outside-tx-at-restart", About: "a stranger uses a key while every store is down, which pauses every chain until it is resumed", play: outsideTxAtRestart},
 }
 
-func (s Scenario) rateFor(short bool) int {
-	switch {
-	case s.rate != 0:
-		return s.rate
-	case short:
-		return shortRate
+// chainConfigs returns the scenario's chains, and fills in the rate.
+func (s Scenario) chainConfigs(options *Options) ([]simchain.Config, error) {
+	options.Rate = cmp.Or(options.Rate, s.rate)
+	if options.Model != "" {
+		return modelFor(options)
 	}
-	return standardRate
-}
-
-func (s Scenario) chainConfigs(options Options) []simchain.Config {
+	if options.Short {
+		options.Rate = cmp.Or(options.Rate, shortRate)
+	}
+	options.Rate = cmp.Or(options.Rate, standardRate)
 	configs := slices.DeleteFunc(simchain.Defaults(), func(c simchain.Config) bool { return s.chainID != 0 && c.ChainID != s.chainID })
 	for i := range configs {
 		configs[i].Seed += options.Seed
 		configs[i] = configs[i].SizedFor(options.Rate)
 	}
-	return configs
+	return configs, nil
 }
 
 func pauseHolder(t *trial) {

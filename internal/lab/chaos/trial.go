@@ -35,6 +35,7 @@ type trial struct {
 	cluster *devnet.Cluster
 	network *partition.Network
 
+	configs   []simchain.Config
 	info      devnet.Info
 	chainIDs  []uint64
 	chains    map[uint64]*simchain.Control
@@ -47,6 +48,7 @@ type trial struct {
 	drilled       *drill.Result
 	// doomed holds the keys, and tolerated the reasons, of the failures that the scenario causes.
 	doomed, tolerated []string
+	wantsNoNoops      bool
 
 	mu       sync.Mutex
 	findings []string
@@ -74,7 +76,11 @@ func (t *trial) connect(info devnet.Info, setup audit.Setup) (err error) {
 			return err
 		}
 		t.chainIDs = append(t.chainIDs, chain.ChainID)
-		setup.Chains = append(setup.Chains, audit.ChainOf(simchain.Default(chain.ChainID), chain.DataDir))
+		config := simchain.Default(chain.ChainID)
+		if t.Model != "" {
+			config = t.configs[0]
+		}
+		setup.Chains = append(setup.Chains, audit.ChainOf(config, chain.DataDir))
 	}
 	if t.probes, err = load.NewExchange(load.Config{Seed: t.Seed * seedsPerRun, Chains: t.chainIDs}); err != nil {
 		return err
