@@ -93,12 +93,17 @@ func TestReleasedDataIsOpenedAndFinished(t *testing.T) {
 	}
 }
 
-func finishReleasedData(t *testing.T, format int) {
-	t.Parallel()
+func startOnReleasedData(t *testing.T, format int) *cluster {
 	dir, paths := layOutReleased(t)
 	archive := must.Get(zip.OpenReader(releasedData(format)))
 	must.Do(t, cmp.Or(os.CopyFS(paths.Data(""), archive), archive.Close()))
-	c := startCluster(t, devnet.Options{Dir: dir})
+	editTOML(t, paths.Config(), func(f *config.File) { f.Chains[0].MaxInFlightPerSigner = new(16) }) // For a short fence.
+	return startCluster(t, devnet.Options{Dir: dir})
+}
+
+func finishReleasedData(t *testing.T, format int) {
+	t.Parallel()
+	c := startOnReleasedData(t, format)
 
 	// The chain was left draining, and its pool is gone.
 	c.unsigned("{tag}first", "{tag}other")
@@ -121,6 +126,38 @@ func finishReleasedData(t *testing.T, format int) {
 	}
 	if c.confirm(c.trade("new")); c.fills() != confirmed+1 {
 		t.Errorf("%d orders made %d trades", confirmed+1, c.fills())
+	}
+}
+
+func TestAnOrderOfVersion4RunsOnceThroughARollbackToVersion3(t *testing.T) {
+	t.Parallel()
+	c := startOnReleasedData(t, 3)
+	c.setMode(client.Active)
+	c.reach(client.Confirmed, "included", "sent", "{tag}first")
+	upgrade := func() { c.command("upgrade", "--timeout", patience.String(), "--config", c.Paths().Config()) }
+	urgent := c.trade("urgent")
+	urgent.Priority = client.Urgent
+	if got := c.post(urgent); got.code != client.CodeNeedsUpgrade {
+		t.Fatalf("at version 3 the order is answered %+v", got)
+	}
+	rollBack := c.snapshot()
+	upgrade()
+	c.confirm(urgent)
+	fills := c.fills()
+	rollBack()
+
+	c.awaitAdvice("is halted")
+	c.refused(urgent, http.StatusGatewayTimeout, client.CodeRecovering)
+	c.step(true, "Wait until", "fence")
+	upgrade()
+	c.awaitAdvice("adopt --unique")
+	c.step(true, "1 done", "adopt", "--unique")
+	c.step(true, "recover release", "resume")
+	if again := c.post(urgent); again.status != http.StatusOK {
+		t.Errorf("its repeat is answered %+v", again)
+	}
+	if c.confirm(c.trade("after")); c.fills() != fills+1 {
+		t.Errorf("%d trades followed the rollback", c.fills()-fills)
 	}
 }
 
