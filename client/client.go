@@ -37,7 +37,7 @@ type Config struct {
 	URLs  []string
 	Token string
 	// HedgeAfter is how long a try may go unanswered before another executor is asked too.
-	// The default is 250 ms.
+	// By default it is 250 ms, and as little as 50 ms for a small request while those are usually answered promptly.
 	HedgeAfter time.Duration
 	// Separate gives each Submit an HTTP request of its own, however many are made at once.
 	Separate bool
@@ -57,7 +57,10 @@ type Client struct {
 	executors []executor
 	turn      atomic.Uint64
 	hedgeDebt atomic.Int64
-	gatherer  gatherer
+	// usual is how long a small request takes, in nanoseconds. It is not kept if Config sets HedgeAfter.
+	usual    atomic.Int64
+	adaptive bool
+	gatherer gatherer
 }
 
 // New returns a client. It makes no connection yet.
@@ -69,6 +72,7 @@ func New(config Config) (*Client, error) {
 	if strings.ContainsFunc(token, unicode.IsControl) {
 		return nil, errors.New("the token holds a line break or a control character")
 	}
+	adaptive := config.HedgeAfter == 0
 	config.HedgeAfter = cmp.Or(config.HedgeAfter, defaultHedgeAfter)
 	if config.Transport == nil {
 		config.Transport = &http.Transport{
@@ -82,6 +86,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config:    config,
+		adaptive:  adaptive,
 		header:    http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/json"}},
 		executors: make([]executor, len(config.URLs)),
 	}

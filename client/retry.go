@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +23,10 @@ const (
 	// slow all over does, and then gets a tenth more requests instead of several times as many.
 	hedgeCost    = 10
 	maxHedgeDebt = 512 * hedgeCost
+	// A request of up to smallBody bytes is first hedged after hedgeMargin times what such requests usually take,
+	// and no sooner than soonestHedge. usualSpan is how many of them that estimate spans.
+	smallBody, hedgeMargin, usualSpan = 16 << 10, 6, 32
+	soonestHedge                      = 50 * time.Millisecond
 )
 
 // started is the origin of executor.probeAt, which must not follow the wall clock.
@@ -140,7 +145,7 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 			t := &Try{Executor: next.url, Method: r.method, Path: r.path, Keys: r.keys, Body: r.body, Start: time.Now(), executor: next}
 			go func() { c.send(tries, t, r.patience+tryTimeout); done <- t }()
 			open, newest, next = open+1, t, nil
-			wait = r.patience + c.config.HedgeAfter*time.Duration(open)
+			wait = c.hedgeDelay(&r, open)
 		}
 		timer.Reset(wait)
 		select {
@@ -167,8 +172,24 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 	}
 	if end.answer == nil {
 		end.err = gaveUp(ctx, lastFailed)
+	} else if c.adaptive && r.small() {
+		took, usual := int64(min(end.answer.End.Sub(end.answer.Start), c.config.HedgeAfter)), c.usual.Load()
+		usual = cmp.Or(usual, took)
+		c.usual.Store(usual + (took-usual)/usualSpan) // A sample that a race loses is not missed.
 	}
 	return end
+}
+
+// small reports whether a request is a write that should take about as long as any other like it.
+func (r *request) small() bool { return len(r.keys) > 0 && r.patience == 0 && len(r.body) <= smallBody }
+
+// hedgeDelay returns how long the newest of a request's open tries gets. Early hedges stop at half of the debt, so that
+// a stall of the whole cluster leaves some for an executor that hangs.
+func (c *Client) hedgeDelay(r *request, open int) time.Duration {
+	if usual := time.Duration(c.usual.Load()); open == 1 && usual != 0 && r.small() && c.hedgeDebt.Load() < maxHedgeDebt/2 {
+		return min(max(hedgeMargin*usual, soonestHedge), c.config.HedgeAfter)
+	}
+	return r.patience + c.config.HedgeAfter*time.Duration(open)
 }
 
 func (c *Client) mayHedge() bool {

@@ -163,6 +163,8 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 		e.dropLeases(shard)
 		e.stamps[shard].Store(nil)
 		e.beatNow()
+	case m.Ask:
+		e.beatNow()
 	case m.Standing != nil:
 		e.node.Heard(shard, m.Standing)
 	case m.Stamp != nil:

@@ -62,6 +62,9 @@ type Message struct {
 
 	// From the leader to an executor or a signer, and from those to any store.
 	Commit *Commit
+
+	// From the leader to an executor, which answers with a Heartbeat at once.
+	Ask bool
 }
 
 // Member is a voter of a shard.

@@ -110,6 +110,8 @@ func (e *executor) fromLeader(m *wire.Message) {
 		clear(e.followers)
 		e.stamp = nil
 		e.beat()
+	case m.Ask:
+		e.beat()
 	case m.Stamp != nil:
 		e.stamp, e.stampAt = m.Stamp, e.w.now
 	case m.LaneState != nil:

@@ -77,6 +77,8 @@ type Leader struct {
 	now, began Clock
 	// agreedAt is when the voters last agreed on the time.
 	lastTick, agreedAt time.Duration
+	// slowestEcho is the longest that an executor has lately taken to answer.
+	slowestEcho time.Duration
 	// reachedAt is when an executor and a signer were last both connected.
 	reachedAt time.Duration
 
@@ -116,6 +118,7 @@ type session struct {
 	behindSince map[uint64]time.Duration
 	leases      int
 	closed      bool
+	silence
 }
 
 // New begins a term. The ledger must have applied everything from earlier terms.
@@ -158,7 +161,7 @@ func (l *Leader) Disconnect(peer Peer, now Clock) {
 func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 	l.now = now
 	s := l.byPeer[peer]
-	s.heard = now.Monotonic // Under load, a heartbeat may be far back in the line.
+	l.hear(s) // Under load, a heartbeat may be far back in the line.
 	m = l.screen(s, m)
 	switch executor := s.Role == pki.Executor; {
 	case m.Request != nil && m.Request.Upgrade != nil && s.Role == pki.Operator:
@@ -233,9 +236,11 @@ func (l *Leader) tick() {
 		l.began.Monotonic += stalled
 		for _, s := range l.sessions {
 			s.heard = min(s.heard+stalled, l.now.Monotonic)
+			s.askedAt = 0
 		}
 	}
 	l.lastTick = l.now.Monotonic
+	l.reviewSilences()
 	l.reviewLeases()
 	l.reviewFollowing()
 	l.reviewQueues()

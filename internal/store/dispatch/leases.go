@@ -111,6 +111,7 @@ func (l *Leader) heartbeat(s *session, beat *wire.Heartbeat) {
 	s.Send(&wire.Message{Stamp: new(l.stamp())})
 	if former == nil {
 		l.adopt(s)
+		l.ask(s) // Its first answer shows how far away it is.
 	}
 	if former == nil || former.Leaving != beat.Leaving || former.Deaf != beat.Deaf || former.CanSign != beat.CanSign || !slices.Equal(former.Chains, beat.Chains) {
 		s.steady = l.now.Monotonic
@@ -131,7 +132,7 @@ func (l *Leader) adopt(s *session) {
 }
 
 func (l *Leader) alive(s *session) bool {
-	return s != nil && !s.closed && s.beat != nil && l.now.Monotonic-s.heard <= l.cfg.Tuning.Lease
+	return s != nil && !s.closed && !s.mute && s.beat != nil && l.now.Monotonic-s.heard <= l.cfg.Tuning.Lease
 }
 
 // fit reports whether an executor can serve a lease. Following a chain needs no signer.

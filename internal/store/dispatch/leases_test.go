@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -28,4 +29,46 @@ func TestASilentHolderKeepsItsLeaseUntilAnotherCanServe(t *testing.T) {
 	expectHolder("other")
 	s.Disconnect(other, s.now)
 	expectHolder("")
+}
+
+func TestAHolderThatFallsSilentWithABatchIsAskedAndThenReplaced(t *testing.T) {
+	const step = 20 * time.Millisecond
+	for _, c := range []struct {
+		name                        string
+		batch, answers, othersHeard bool
+		// echo is how long its first answer took.
+		echo time.Duration
+		want string
+	}{
+		{"it does not answer", true, false, true, 0, "other"},
+		{"it answers", true, true, true, 0, "executor"},
+		{"it has no batch", false, false, true, 0, "executor"},
+		{"nobody is heard", true, false, false, 0, "executor"},
+		{"answers have been slow", true, false, true, 100 * time.Millisecond, "executor"},
+	} {
+		s, other := startedShard(t), &peer{}
+		beat := func(from *peer) {
+			s.Receive(from, &wire.Message{Heartbeat: &wire.Heartbeat{Chains: []uint64{lane.ChainID}, CanSign: true}}, s.now)
+		}
+		s.Connect(other, pki.Identity{Name: "other", Role: pki.Executor})
+		beat(other)
+		for range c.echo / step {
+			s.pass(t, step)
+		}
+		if beat(other); c.batch {
+			s.submit("a", 1)
+		}
+		for range 10 {
+			s.executor.heard = nil
+			if s.pass(t, step); c.othersHeard {
+				beat(other)
+			}
+			if c.answers && slices.ContainsFunc(s.executor.heard, func(m *wire.Message) bool { return m.Ask }) {
+				beat(s.executor)
+			}
+		}
+		if got := s.ledger.Lanes()[0].Holder; got != c.want {
+			t.Errorf("%s: the holder is %q, want %q", c.name, got, c.want)
+		}
+	}
 }

@@ -170,7 +170,9 @@ func (l *Ledger) matchClaims(matches map[chainCall]*match, chosen func(key strin
 
 // arrange keeps each key's latest revision, and puts keys and transactions in the order of time.
 func (m *match) arrange() {
-	slices.SortStableFunc(m.keys, func(a, b candidate) int { return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Revision, a.Revision)) })
+	slices.SortStableFunc(m.keys, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Revision, a.Revision))
+	})
 	m.keys = slices.CompactFunc(m.keys, func(a, b candidate) bool { return a.Key == b.Key })
 	slices.SortStableFunc(m.keys, func(a, b candidate) int { return cmp.Compare(a.NotBefore, b.NotBefore) })
 	slices.SortStableFunc(m.transactions, func(a, b *Outside) int { return cmp.Compare(a.Inclusion.Block.Number, b.Inclusion.Block.Number) })

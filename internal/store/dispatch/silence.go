@@ -1,0 +1,64 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A holder that is paused or cut off closes no connection, and its heartbeats take a whole lease to be missed. So one
+// that falls silent with orders in hand is asked to speak at once, and loses its leases if it does not.
+// journal/silent-holders.md has the measurements.
+
+const (
+	// askAfter is the silence after which a holder with a batch is asked.
+	askAfter = 25 * time.Millisecond
+	// An answer is awaited for echoMargin times the slowest recent one, and at least leastEchoWait.
+	leastEchoWait, echoMargin = 40 * time.Millisecond, 3
+	// echoFade is how long the slowest answer takes to be forgotten, by a factor of e.
+	echoFade = 30 * time.Second
+	// answersFrom is the version from which every executor answers.
+	answersFrom = 4
+)
+
+// silence is what the leader knows of an executor's last question.
+type silence struct {
+	// askedAt is zero once it has spoken.
+	askedAt time.Duration
+	// mute means that its answer is overdue.
+	mute bool
+}
+
+func (l *Leader) ask(s *session) {
+	if l.ledger.Version() >= answersFrom {
+		s.askedAt = l.now.Monotonic
+		s.Send(&wire.Message{Ask: true})
+	}
+}
+
+// hear takes any message as an answer. A late one lengthens the patience, unless it would have lost its leases anyway.
+func (l *Leader) hear(s *session) {
+	if echo := l.now.Monotonic - s.askedAt; s.askedAt != 0 && echo <= l.cfg.Tuning.Lease {
+		l.slowestEcho = max(l.slowestEcho, echo)
+	}
+	s.heard, s.silence = l.now.Monotonic, silence{}
+}
+
+func (l *Leader) reviewSilences() {
+	now := l.now.Monotonic
+	l.slowestEcho -= l.slowestEcho / (echoFade / tickPeriod)
+	patience := max(leastEchoWait, echoMargin*l.slowestEcho)
+	for _, c := range l.chains {
+		for _, ln := range c.lanes {
+			switch s := ln.holder; {
+			case s == nil || s.mute:
+			case s.askedAt == 0 && ln.queue.Busy() && now-s.heard >= askAfter:
+				l.ask(s)
+			case s.askedAt != 0 && now-s.askedAt >= patience:
+				// Unless others are heard, it may be this leader that is not listening.
+				s.mute = slices.ContainsFunc(l.sessions, func(other *session) bool { return other.beat != nil && other.heard > s.askedAt+patience/2 })
+			}
+		}
+	}
+}
