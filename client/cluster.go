@@ -49,9 +49,10 @@ type Warning struct {
 	Kind string `json:"kind"`
 	// Urgent means that orders wait, or could be lost, until someone acts.
 	Urgent bool `json:"urgent"`
-	// Node and ChainID say where the fault is, if it is in one place.
-	Node    string `json:"node,omitzero"`
-	ChainID uint64 `json:"chain_id,omitzero"`
+	// Node, ChainID and Signer say where the fault is, if it is in one place.
+	Node    string         `json:"node,omitzero"`
+	ChainID uint64         `json:"chain_id,omitzero"`
+	Signer  common.Address `json:"signer,omitzero"`
 	// Detail is what was found. Why and Advice say what the kind means, and what to do about it.
 	Detail string `json:"detail"`
 	Why    string `json:"why"`
@@ -121,9 +122,12 @@ type Status struct {
 	// Node is the executor that answered.
 	Node string    `json:"node"`
 	Now  time.Time `json:"now"`
-	// Health is Healthy only while every node is up, every lane takes orders or has been stuck for under 10 s, and no warning stands.
+	// Health is Healthy only while there are no Warnings and no Troubles.
 	Health   string    `json:"health" jsonschema:"enum=healthy,enum=degraded"`
 	Warnings []Warning `json:"warnings"`
+	// Troubles are the shards with no leader, the nodes that are down, and the chains and lanes that take no orders.
+	// The kind of a chain's or a lane's is its health. A lane that has been stuck for under 10 s is left out.
+	Troubles []Warning `json:"troubles"`
 	Shards   []Shard   `json:"shards"`
 	// Executors and Signers are healthy if they are connected to some shard's leader.
 	Executors []Node  `json:"executors"`
@@ -164,7 +168,7 @@ type Store struct {
 	Match uint64 `json:"match"`
 }
 
-// Chain is one chain. Where shards differ, it shows the least advanced and the least healthy.
+// Chain is one chain. It is healthy only while some lane of each shard takes orders. Where shards differ, it shows the least advanced and the least healthy.
 type Chain struct {
 	ChainID uint64 `json:"chain_id"`
 	Settings
@@ -176,8 +180,35 @@ type Chain struct {
 	Followers  []string `json:"followers"`
 	HeadBlock  uint64   `json:"head_block"`
 	FinalBlock uint64   `json:"final_block"`
-	// Queued is how many due orders wait for a lane.
-	Queued int `json:"queued"`
+	// Queued is how many due orders are not signed yet.
+	Queued int   `json:"queued"`
+	Queue  Queue `json:"queue"`
+	Fees   Fees  `json:"fees"`
+}
+
+// Queue is a chain's due orders that are not signed yet, in all shards.
+type Queue struct {
+	Urgent int `json:"urgent"`
+	Normal int `json:"normal"`
+	Low    int `json:"low"`
+	// Forbidden of them wait for the policy, and PricedOut for lower fees.
+	Forbidden int `json:"forbidden"`
+	PricedOut int `json:"priced_out"`
+	// DrainMS is how long the rest should take to be signed.
+	DrainMS int64 `json:"drain_ms"`
+}
+
+// Fees is what a chain charges, in wei per gas, and what has been paid on it.
+type Fees struct {
+	// BaseFee is the newest block's, and OwnFee the part of it that Kestrel's gas has caused.
+	BaseFee Amount `json:"base_fee" jsonschema:"format=uint64"`
+	OwnFee  Amount `json:"own_fee" jsonschema:"format=uint64"`
+	// Tip is what normal orders offer.
+	Tip Amount `json:"tip" jsonschema:"format=uint64"`
+	// Ceiling is the one in force for calls, whether it is configured or set.
+	Ceiling Amount `json:"ceiling" jsonschema:"format=uint64"`
+	// Spent is the wei that final transactions have paid in fees, since version 4.
+	Spent Amount `json:"spent"`
 }
 
 // Counts holds how many orders are in each state.

@@ -53,14 +53,28 @@ groups:
           runbook: docs/operations.md#kestrelnoncegap
 
       - alert: KestrelRunOfReverts
-        expr: |
-          sum(increase(kestrel_orders_ended_total{reason="reverted"}[5m])) > 10
-          and
-          sum(increase(kestrel_orders_ended_total{reason="reverted"}[5m])) > 0.05 * sum(increase(kestrel_orders_ended_total[5m]))
+        expr: max by (chain) (kestrel_warning{kind="orders_reverting"}) == 1
+        keep_firing_for: 30s
         labels: {severity: page}
         annotations:
-          summary: Over 5% of the orders that ended in the last 5 minutes paid for gas and reverted.
+          summary: Over 5% of the calls mined on chain {{ $labels.chain }} in the last 2 minutes paid for gas and reverted.
           runbook: docs/operations.md#kestrelrunofreverts
+
+      - alert: KestrelOrdersLost
+        expr: max by (chain) (kestrel_warning{kind="orders_lost"}) == 1
+        keep_firing_for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Due orders on chain {{ $labels.chain }} have failed as expired, fee_limit, policy or unincludable.
+          runbook: docs/operations.md#kestrelorderslost
+
+      - alert: KestrelOrdersNotRun
+        # Unlike KestrelOrdersLost, it counts resting orders that expire, and it outlasts an election.
+        expr: sum by (reason) (increase(kestrel_orders_ended_total{reason=~"expired|fee_limit|policy|unincludable"}[5m])) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: Orders have ended as {{ $labels.reason }} in the last 5 minutes.
+          runbook: docs/operations.md#kestrelordersnotrun
 
       - alert: KestrelLowBalance
         # One coin. Set it to what a signer spends in a day on your dearest chain.
@@ -81,6 +95,17 @@ groups:
           summary: No lane takes orders for chain {{ $labels.chain }}.
           runbook: docs/operations.md#kestrelnohealthylane
 
+      - alert: KestrelChainUnhealthy
+        expr: |
+          min by (chain) (kestrel_chain_healthy) == 0
+          unless on (chain) (kestrel_chain_halted == 1 or max by (chain) (kestrel_lane_healthy) == 0)
+        for: 15s
+        keep_firing_for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Chain {{ $labels.chain }} is not followed, or one shard has no lane for it. `kestrel status` says which.
+          runbook: docs/operations.md#kestrelchainunhealthy
+
       - alert: KestrelOrdersWaiting
         expr: histogram_quantile(0.99, sum by (le) (rate(kestrel_order_wait_seconds_bucket[2m]))) > 1
         for: 2m
@@ -90,8 +115,7 @@ groups:
           runbook: docs/operations.md#kestrelorderswaiting
 
       - alert: KestrelTriggersUnreadable
-        # The chain's follower exports it, and that lease moves between executors.
-        expr: max by (chain) (kestrel_executor_unreadable_triggers) > 0
+        expr: max by (chain) (kestrel_warning{kind="triggers_unreadable"}) == 1
         for: 1m
         keep_firing_for: 30s
         labels: {severity: warn}
@@ -108,7 +132,7 @@ groups:
           runbook: docs/operations.md#kestreldisklow
 
       - alert: KestrelUrgentWarning
-        expr: max by (kind, node, chain) (kestrel_warning{severity="page"}) == 1
+        expr: max by (kind, node, chain) (kestrel_warning{severity="page", kind!~"orders_lost|orders_reverting"}) == 1
         for: 15s
         keep_firing_for: 30s
         labels: {severity: page}
@@ -118,7 +142,7 @@ groups:
 
       - alert: KestrelWarning
         # A minute lets a new cluster.toml reach every host.
-        expr: max by (kind, node, chain) (kestrel_warning{severity="warn"}) == 1
+        expr: max by (kind, node, chain) (kestrel_warning{severity="warn", kind!="triggers_unreadable"}) == 1
         for: 1m
         keep_firing_for: 30s
         labels: {severity: warn}

@@ -91,36 +91,61 @@ tests:
       - {eval_time: 105s, alertname: KestrelNonceGap, exp_alerts: *gap}
       - {eval_time: 4m, alertname: KestrelNonceGap}
 
-  - name: a run of reverts pages
+  - name: a run of reverts pages once
     interval: 15s
     input_series:
-      - {series: 'kestrel_orders_ended_total{state="confirmed",reason=""}', values: '0+100x20'}
-      - {series: 'kestrel_orders_ended_total{state="failed",reason="reverted"}', values: '0+10x20'}
+      - {series: 'kestrel_warning{kind="orders_reverting",severity="page",node="",chain="1"}', values: '0 1x4'}
     alert_rule_test:
-      - eval_time: 5m
+      - {eval_time: 0s, alertname: KestrelRunOfReverts}
+      - {eval_time: 1m, alertname: KestrelUrgentWarning}
+      - eval_time: 1m
         alertname: KestrelRunOfReverts
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: page, chain: "1"}
             exp_annotations:
-              summary: Over 5% of the orders that ended in the last 5 minutes paid for gas and reverted.
+              summary: Over 5% of the calls mined on chain 1 in the last 2 minutes paid for gas and reverted.
               runbook: docs/operations.md#kestrelrunofreverts
 
-  - name: a trickle of reverts in a cascade is silent
+  - name: one due order that is lost pages, any expiry warns, and cancellations are silent
     interval: 15s
     input_series:
-      - {series: 'kestrel_orders_ended_total{state="confirmed",reason=""}', values: '0+45000x20'}
-      - {series: 'kestrel_orders_ended_total{state="failed",reason="reverted"}', values: '0+10x20'}
-      - {series: 'kestrel_orders_ended_total{state="failed",reason="precondition_failed"}', values: '0+9000x20'}
+      - {series: 'kestrel_warning{kind="orders_lost",severity="page",node="",chain="1"}', values: '0 0 1 1'}
+      - {series: 'kestrel_orders_ended_total{state="failed",reason="expired"}', values: '0 0 1 1'}
+      - {series: 'kestrel_orders_ended_total{state="failed",reason="cancelled"}', values: '0 5 10 15'}
     alert_rule_test:
-      - {eval_time: 5m, alertname: KestrelRunOfReverts}
+      - {eval_time: 15s, alertname: KestrelOrdersLost}
+      - {eval_time: 15s, alertname: KestrelOrdersNotRun}
+      - eval_time: 30s
+        alertname: KestrelOrdersLost
+        exp_alerts:
+          - exp_labels: {severity: page, chain: "1"}
+            exp_annotations:
+              summary: Due orders on chain 1 have failed as expired, fee_limit, policy or unincludable.
+              runbook: docs/operations.md#kestrelorderslost
+      - eval_time: 30s
+        alertname: KestrelOrdersNotRun
+        exp_alerts:
+          - exp_labels: {severity: warn, reason: expired}
+            exp_annotations:
+              summary: Orders have ended as expired in the last 5 minutes.
+              runbook: docs/operations.md#kestrelordersnotrun
 
-  - name: one revert on a quiet day is silent
+  - name: a chain that is not followed pages, unless it has paged for its lanes
     interval: 15s
     input_series:
-      - {series: 'kestrel_orders_ended_total{state="confirmed",reason=""}', values: '0x20'}
-      - {series: 'kestrel_orders_ended_total{state="failed",reason="reverted"}', values: '0x10 1x9'}
+      - {series: 'kestrel_chain_healthy{chain="1"}', values: '1 0x4'}
+      - {series: 'kestrel_lane_healthy{chain="1",signer="0xa"}', values: '1x5'}
+      - {series: 'kestrel_chain_healthy{chain="2"}', values: '1 0x4'}
+      - {series: 'kestrel_lane_healthy{chain="2",signer="0xa"}', values: '1 0x4'}
     alert_rule_test:
-      - {eval_time: 5m, alertname: KestrelRunOfReverts}
+      - {eval_time: 15s, alertname: KestrelChainUnhealthy}
+      - eval_time: 45s
+        alertname: KestrelChainUnhealthy
+        exp_alerts:
+          - exp_labels: {severity: page, chain: "1"}
+            exp_annotations:
+              summary: Chain 1 is not followed, or one shard has no lane for it. `kestrel status` says which.
+              runbook: docs/operations.md#kestrelchainunhealthy
 
   - name: a low balance warns on time across an election
     interval: 15s
@@ -169,12 +194,12 @@ tests:
               summary: Over 1% of due orders wait more than a second to be signed.
               runbook: docs/operations.md#kestrelorderswaiting
 
-  - name: triggers that stay unreadable warn, whichever executor follows the chain
+  - name: triggers that stay unreadable warn, whichever store leads
     interval: 15s
     input_series:
-      - {series: 'kestrel_executor_unreadable_triggers{chain="9001",shard="0",instance="e1"}', values: '2 2 2 0x12'}
-      - {series: 'kestrel_executor_unreadable_triggers{chain="9001",shard="0",instance="e2"}', values: '_ _ _ 2 2 0 2 0x8'}
-      - {series: 'kestrel_executor_unreadable_triggers{chain="9002",shard="0",instance="e1"}', values: '0 0 0 0 9 9 0x9'}
+      - {series: 'kestrel_warning{kind="triggers_unreadable",severity="warn",node="",chain="9001",instance="s1"}', values: '1 1 1 0x12'}
+      - {series: 'kestrel_warning{kind="triggers_unreadable",severity="warn",node="",chain="9001",instance="s2"}', values: '_ _ _ 1 1 0 1 0x8'}
+      - {series: 'kestrel_warning{kind="triggers_unreadable",severity="warn",node="",chain="9002",instance="s1"}', values: '0 0 0 0 1 1 0x9'}
     alert_rule_test:
       - {eval_time: 45s, alertname: KestrelTriggersUnreadable}
       - eval_time: 75s

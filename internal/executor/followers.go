@@ -23,8 +23,6 @@ const (
 	followPoll = 100 * time.Millisecond
 	// warnAfter is how long a follower's reads may fail before it says so, and then says so again.
 	warnAfter = 5 * time.Second
-	// unreadableWarnAfter is longer, since one client's mistake can last as long as its order.
-	unreadableWarnAfter = time.Minute
 )
 
 type followerID struct {
@@ -39,8 +37,8 @@ type follower struct {
 	stop        context.CancelFunc
 	told        chan *wire.ChainState
 	headChanged chan struct{}
-	// noFinal and blind time an unreadable final block, and unreadable triggers.
-	noFinal, blind trouble
+	// noFinal times an unreadable final block.
+	noFinal trouble
 }
 
 // source is a chain as its follower reads it, for as long as the lease lasts.
@@ -189,9 +187,6 @@ func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
 			}
 			if seen.At != (order.BlockRef{}) {
 				unreadable.Set(float64(len(seen.Unreadable)))
-				if f.blind.lasts(len(seen.Unreadable) > 0, e.now(), unreadableWarnAfter) {
-					e.node.Log.Warn("cannot read some triggers, so their orders cannot fire", "chain", id.chainID, "calls", len(seen.Unreadable), "first", seen.Unreadable[0].Detail)
-				}
 			}
 		}
 	}

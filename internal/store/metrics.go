@@ -16,18 +16,25 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 }
 
 var (
-	storeLeader = describe("store_leader", "1 on the shard's leader.", "shard")
-	diskFree    = describe("store_disk_free_bytes", "Free space under the data directory.")
-	ordersIn    = describe("orders", "Orders in each state.", "state")
-	chainHalted = describe("chain_halted", "1 if the chain is paused because the journal may be wrong.", "chain")
-	chainQueued = describe("chain_queued", "Due orders that have no slot yet.", "chain")
-	laneGap     = describe("lane_gap_seconds", "How long the first unmined nonce has been the first.", "chain", "signer")
-	laneBalance = describe("lane_balance_wei", "The signer's balance.", "chain", "signer")
-	laneHalted  = describe("lane_halted", "1 if the lane is paused because chain and journal disagree.", "chain", "signer")
-	laneHealthy = describe("lane_healthy", "1 if the lane takes new orders.", "chain", "signer")
-	warnings    = describe("warning", "1 while a warning stands.", "kind", "severity", "node", "chain")
-	backupLag   = describe("backup_lag_seconds", "The age of the oldest commit that the backup lacks.", "shard")
-	laneUnmined = describe("lane_unmined", "Slots that wait for a block.", "chain", "signer")
+	storeLeader  = describe("store_leader", "1 on the shard's leader.", "shard")
+	diskFree     = describe("store_disk_free_bytes", "Free space under the data directory.")
+	ordersIn     = describe("orders", "Orders in each state.", "state")
+	chainHalted  = describe("chain_halted", "1 if the chain is paused because the journal may be wrong.", "chain")
+	chainQueued  = describe("chain_queued", "Due orders that have no slot yet.", "chain")
+	chainHealthy = describe("chain_healthy", "1 if the chain's health is healthy.", "chain")
+	chainQueue   = describe("chain_queue_orders", "Due orders that have no slot yet, by priority.", "chain", "priority")
+	chainDrain   = describe("chain_queue_drain_seconds", "How long the queue should take to be signed.", "chain")
+	chainBaseFee = describe("chain_base_fee_wei", "The newest block's base fee.", "chain")
+	chainOwnFee  = describe("chain_own_fee_wei", "The part of the base fee that Kestrel's gas has caused.", "chain")
+	chainTip     = describe("chain_tip_wei", "The tip that normal orders offer.", "chain")
+	chainSpent   = describe("chain_spent_wei_total", "The fees that the shard's final transactions have paid.", "chain")
+	laneGap      = describe("lane_gap_seconds", "How long the first unmined nonce has been the first.", "chain", "signer")
+	laneBalance  = describe("lane_balance_wei", "The signer's balance.", "chain", "signer")
+	laneHalted   = describe("lane_halted", "1 if the lane is paused because chain and journal disagree.", "chain", "signer")
+	laneHealthy  = describe("lane_healthy", "1 if the lane takes new orders.", "chain", "signer")
+	warnings     = describe("warning", "1 while a warning stands.", "kind", "severity", "node", "chain")
+	backupLag    = describe("backup_lag_seconds", "The age of the oldest commit that the backup lacks.", "shard")
+	laneUnmined  = describe("lane_unmined", "Slots that wait for a block.", "chain", "signer")
 )
 
 // metrics reports lanes, chains and ended orders from the leader only, so that sums count each once.
@@ -50,7 +57,9 @@ func newMetrics(s *store, registry prometheus.Registerer) *metrics {
 	}
 	// A series that appears with its first failure would hide that one from rate().
 	m.ended.WithLabelValues(order.Confirmed.String(), "")
-	m.ended.WithLabelValues(order.Failed.String(), string(order.Reverted))
+	for _, reason := range []order.Reason{order.Reverted, order.Expired, order.FeeLimit, order.Policy, order.Unincludable} {
+		m.ended.WithLabelValues(order.Failed.String(), string(reason))
+	}
 	registry.MustRegister(m, m.ended, m.wait)
 	return m
 }
@@ -102,7 +111,16 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for _, c := range view.Chains {
 		id := strconv.FormatUint(c.Chain.ID, 10)
 		gauge(chainHalted, flag[c.Chain.Halt != ""], id)
+		gauge(chainHealthy, flag[c.Health == wire.Healthy], id)
 		gauge(chainQueued, float64(c.Queued), id)
+		for priority, count := range c.Queue.Orders {
+			gauge(chainQueue, float64(count), id, order.Priority(priority).String())
+		}
+		gauge(chainDrain, c.Queue.Drain.Seconds(), id)
+		gauge(chainBaseFee, float64(c.Queue.BaseFee), id)
+		gauge(chainOwnFee, float64(c.Queue.OwnFee), id)
+		gauge(chainTip, float64(c.Queue.Tip), id)
+		out <- prometheus.MustNewConstMetric(chainSpent, prometheus.CounterValue, c.Chain.Spent.Float64(), id)
 	}
 	for _, l := range view.Lanes {
 		labels := []string{strconv.FormatUint(l.Lane.ID.ChainID, 10), l.Lane.ID.Signer.Hex()}

@@ -526,10 +526,11 @@ export interface Warning {
    */
   urgent: boolean;
   /**
-   * `node` and `chainId` say where the fault is, if it is in one place.
+   * `node`, `chainId` and `signer` say where the fault is, if it is in one place.
    */
   node?: string;
   chainId?: number;
+  signer?: Address;
   /**
    * `detail` is what was found. `why` and `advice` say what the kind means, and what to do about it.
    */
@@ -600,7 +601,48 @@ export interface Node {
 }
 
 /**
- * One chain. Where shards differ, it shows the least advanced and the least healthy.
+ * A chain's due orders that are not signed yet, in all shards.
+ */
+export interface Queue {
+  urgent: number;
+  normal: number;
+  low: number;
+  /**
+   * `forbidden` of them wait for the policy, and `pricedOut` for lower fees.
+   */
+  forbidden: number;
+  pricedOut: number;
+  /**
+   * `drainMs` is how long the rest should take to be signed.
+   */
+  drainMs: number;
+}
+
+/**
+ * What a chain charges, in wei per gas, and what has been paid on it.
+ */
+export interface Fees {
+  /**
+   * `baseFee` is the newest block's, and `ownFee` the part of it that Kestrel's gas has caused.
+   */
+  baseFee: bigint;
+  ownFee: bigint;
+  /**
+   * `tip` is what normal orders offer.
+   */
+  tip: bigint;
+  /**
+   * `ceiling` is the one in force for calls, whether it is configured or set.
+   */
+  ceiling: bigint;
+  /**
+   * `spent` is the wei that final transactions have paid in fees, since version 4.
+   */
+  spent: bigint;
+}
+
+/**
+ * One chain. It is healthy only while some lane of each shard takes orders. Where shards differ, it shows the least advanced and the least healthy.
  */
 export interface Chain {
   chainId: number;
@@ -645,9 +687,11 @@ export interface Chain {
   headBlock: number;
   finalBlock: number;
   /**
-   * `queued` is how many due orders wait for a lane.
+   * `queued` is how many due orders are not signed yet.
    */
   queued: number;
+  queue: Queue;
+  fees: Fees;
 }
 
 /**
@@ -674,10 +718,14 @@ export interface Status {
   node: string;
   now: Date;
   /**
-   * `health` is `healthy` only while every node is up, every lane takes orders or has been stuck for under 10 s, and no warning stands.
+   * `health` is `healthy` only while there are no `warnings` and no `troubles`.
    */
   health: "healthy" | "degraded";
   warnings: Warning[];
+  /**
+   * `troubles` are the shards with no leader, the nodes that are down, and the chains and lanes that take no orders. The kind of a chain's or a lane's is its health. A lane that has been stuck for under 10 s is left out.
+   */
+  troubles: Warning[];
   shards: Shard[];
   /**
    * `executors` and `signers` are healthy if they are connected to some shard's leader.

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -25,9 +26,8 @@ func Lanes(w io.Writer, list client.LaneList) error {
 			if b := l.Blocking; b != nil {
 				blocking = fmt.Sprintf("nonce %d for %s (%s)", b.Nonce, time.Duration(b.ForMS)*time.Millisecond, b.Key)
 			}
-			balance := new(big.Rat).SetFrac(l.Balance.Big(), big.NewInt(params.Ether)).FloatString(4)
 			t.row(l.ChainID, l.Signer, l.Holder, l.Epoch, l.Mode, l.Health, l.NextNonce,
-				l.NextNonce-min(l.MinedNonce, l.NextNonce), balance, ceilings(l.Settings), blocking)
+				l.NextNonce-min(l.MinedNonce, l.NextNonce), coins(l.Balance), ceilings(l.Settings), blocking)
 			causes.add(fmt.Sprintf("%d/%s", l.ChainID, l.Signer), withHalt(l.Diagnosis, l.Halt, l.Version), l.Changed)
 		}
 		causes.print(t)
@@ -51,7 +51,25 @@ func ceilings(s client.Settings) string {
 	if s.FeeCeiling == "" && s.NoopFeeCeiling == "" {
 		return ""
 	}
-	return fmt.Sprintf("call %s, no-op %s", cmp.Or(s.FeeCeiling, "-"), cmp.Or(s.NoopFeeCeiling, "-"))
+	return fmt.Sprintf("call %s, no-op %s", gwei(s.FeeCeiling), gwei(s.NoopFeeCeiling))
+}
+
+func coins(wei client.Amount) string { return inUnits(wei, params.Ether, 4) }
+
+func gwei(wei client.Amount) string {
+	if wei == "" {
+		return "-"
+	}
+	return strings.TrimSuffix(strings.TrimRight(inUnits(wei, params.GWei, 3), "0"), ".") + " gwei"
+}
+
+// inUnits gives at least so many decimals, and more if a small amount needs them for two digits.
+func inUnits(wei client.Amount, unit int64, decimals int) string {
+	amount := cmp.Or(wei, "0").Big()
+	if amount.Sign() > 0 {
+		decimals = max(decimals, len(fmt.Sprint(unit))-len(amount.String())+1)
+	}
+	return new(big.Rat).SetFrac(amount, big.NewInt(unit)).FloatString(decimals)
 }
 
 type explanation struct {
@@ -67,7 +85,7 @@ func (e *explanations) add(subject string, d client.Diagnosis, changed *client.C
 	}
 	var cause *explanation
 	for _, known := range *e {
-		if known.Health == d.Health {
+		if known.Health == d.Health && known.Advice == d.Advice {
 			cause = known
 		}
 	}
@@ -96,28 +114,51 @@ func (e explanations) print(t table) {
 
 // Chain prints one chain.
 func Chain(w io.Writer, chain *client.Chain) error {
-	return write(w, func(t table) { t.chains([]client.Chain{*chain}, nil) })
+	return write(w, func(t table) {
+		t.chains([]client.Chain{*chain}, nil)
+		var causes explanations
+		causes.add(fmt.Sprint(chain.ChainID), withHalt(chain.Diagnosis, chain.Halt, chain.Version), chain.Changed)
+		causes.print(t)
+	})
 }
 
-func (t table) chains(chains []client.Chain, warnings []client.Warning) {
+func (t table) chains(chains []client.Chain, faults []client.Warning) {
 	t.header("CHAIN MODE HEALTH HEAD FINAL QUEUED CEILINGS FOLLOWERS")
-	var causes explanations
 	for _, c := range chains {
 		health := c.Health
-		if health == client.Healthy && slices.ContainsFunc(warnings, func(w client.Warning) bool { return w.ChainID == c.ChainID }) {
+		if health == client.Healthy && slices.ContainsFunc(faults, func(w client.Warning) bool { return w.ChainID == c.ChainID }) {
 			health = client.Degraded
 		}
 		t.row(c.ChainID, c.Mode, health, c.HeadBlock, c.FinalBlock, c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
-		causes.add(fmt.Sprint(c.ChainID), withHalt(c.Diagnosis, c.Halt, c.Version), c.Changed)
 	}
-	causes.print(t)
+	t.row()
+	t.row("CHAIN", "URGENT", "NORMAL", "LOW", "DRAINS IN", "BASE FEE", "OURS", "TIP", "CEILING", "SPENT")
+	for _, c := range chains {
+		q, f := c.Queue, c.Fees
+		t.row(c.ChainID, q.Urgent, q.Normal, q.Low, drain(q), gwei(f.BaseFee), gwei(f.OwnFee), gwei(f.Tip), gwei(f.Ceiling), coins(f.Spent)+" coins")
+	}
+}
+
+func drain(q client.Queue) string {
+	var parts []string
+	if q.DrainMS > 0 {
+		parts = append(parts, (time.Duration(q.DrainMS) * time.Millisecond).Round(100*time.Millisecond).String())
+	}
+	if q.PricedOut > 0 {
+		parts = append(parts, fmt.Sprintf("%d priced out", q.PricedOut))
+	}
+	if q.Forbidden > 0 {
+		parts = append(parts, fmt.Sprintf("%d forbidden", q.Forbidden))
+	}
+	return strings.Join(parts, ", ")
 }
 
 // Status prints the state of a cluster.
 func Status(w io.Writer, s *client.Status) error {
 	return write(w, func(t table) {
 		t.row("cluster", s.Health)
-		t.warnings(s.Warnings)
+		faults := slices.Concat(s.Troubles, s.Warnings)
+		t.warnings(faults)
 		t.row()
 		t.header("SHARD LEADER TERM APPLIED VERSION STORES")
 		var answered int
@@ -135,13 +176,6 @@ func Status(w io.Writer, s *client.Status) error {
 			nodes = append(nodes, stores...)
 			answered++
 		}
-		if answered < len(s.Shards) {
-			t.row()
-			t.row("no leader", "Such a shard accepts and signs nothing. What it accepted is safe while a majority of its stores have their disks.")
-			t.row("  to do", "Start all of its stores. The log of a restarted one says whom it waits for.")
-			t.row("  to do", "Check the network between them, and from this executor to them.")
-			t.row("  to do", "If most of their disks are lost, see `kestreld store force-recover`. If all are, run `kestreld restore` on one store's host.")
-		}
 		if answered == 0 {
 			return
 		}
@@ -149,16 +183,19 @@ func Status(w io.Writer, s *client.Status) error {
 		t.row("executors", census(s.Executors))
 		t.row("signers", census(s.Signers))
 		t.field("builds", builds(nodes))
-		n := s.Counts
-		t.row("orders", fmt.Sprintf("%d waiting, %d queued, %d sent, %d included, %d confirmed, %d failed",
-			n.Waiting, n.Queued, n.Sent, n.Included, n.Confirmed, n.Failed))
+		n, scope := s.Counts, ""
+		if answered < len(s.Shards) {
+			scope = fmt.Sprintf(", in the %d of %d shards that answer", answered, len(s.Shards))
+		}
+		t.row("orders", fmt.Sprintf("%d waiting, %d queued, %d sent, %d included, %d confirmed, %d failed%s",
+			n.Waiting, n.Queued, n.Sent, n.Included, n.Confirmed, n.Failed, scope))
 		if len(s.History) > 0 {
 			last := s.History[len(s.History)-1]
 			t.row("last second", fmt.Sprintf("%d accepted, %d sent, %d confirmed, %d failed; wait p50 %.1f ms, p99 %.1f ms",
 				last.Accepted, last.Sent, last.Confirmed, last.Failed, last.WaitP50MS, last.WaitP99MS))
 		}
 		t.row()
-		t.chains(s.Chains, s.Warnings)
+		t.chains(s.Chains, faults)
 	})
 }
 
@@ -173,7 +210,10 @@ func (t table) warnings(warnings []client.Warning) {
 		if w.ChainID != 0 {
 			where = append(where, fmt.Sprint("chain ", w.ChainID))
 		}
-		causes.add(cmp.Or(strings.Join(where, ", "), "cluster"), client.Diagnosis{Health: w.Kind, Why: w.Why, Advice: w.Advice, Detail: w.Detail}, nil)
+		if w.Signer != (common.Address{}) {
+			where = append(where, w.Signer.Hex())
+		}
+		causes.add(cmp.Or(strings.Join(where, ", "), "cluster"), client.Diagnosis{Health: w.Kind, Why: w.Why, Advice: w.Advice, Detail: cmp.Or(w.Detail, strings.ReplaceAll(w.Kind, "_", " "))}, nil)
 	}
 	causes.print(t)
 }

@@ -33,18 +33,32 @@ func TestLanesExplainEachCauseOnce(t *testing.T) {
 
 func TestStatusAdvisesOnceOnShardsWithNoLeader(t *testing.T) {
 	led, silent := client.Shard{Leader: "store-1"}, client.Shard{Problem: "no answer"}
+	trouble := client.Warning{Kind: "no_leader", Advice: "Start all of its stores."}
 	for _, c := range []struct {
-		shards         []client.Shard
-		advice, counts int
+		status                  client.Status
+		advice, counts, partial int
 	}{
-		{[]client.Shard{led}, 0, 1},
-		{[]client.Shard{led, silent}, 1, 1},
-		{[]client.Shard{silent, silent}, 1, 0},
+		{client.Status{Shards: []client.Shard{led}}, 0, 1, 0},
+		{client.Status{Shards: []client.Shard{led, silent}, Troubles: []client.Warning{trouble}}, 1, 1, 1},
+		{client.Status{Shards: []client.Shard{silent, silent}, Troubles: []client.Warning{trouble, trouble}}, 1, 0, 0},
 	} {
 		var out strings.Builder
-		err := Status(&out, &client.Status{Shards: c.shards})
-		if got := out.String(); err != nil || strings.Count(got, "Start all of its stores") != c.advice || strings.Count(got, "0 queued") != c.counts {
+		err := Status(&out, &c.status)
+		got := out.String()
+		if err != nil || strings.Count(got, trouble.Advice) != c.advice || strings.Count(got, "0 queued") != c.counts || strings.Count(got, "1 of 2 shards") != c.partial {
 			t.Errorf("%v:\n%s", err, got)
 		}
+	}
+}
+
+func TestAChainShowsItsQueueAndFeesInGweiAndCoins(t *testing.T) {
+	var out strings.Builder
+	err := Chain(&out, &client.Chain{
+		ChainID: 1, Queue: client.Queue{Urgent: 2, Normal: 900, Low: 30, PricedOut: 4, DrainMS: 61_234},
+		Fees: client.Fees{BaseFee: "12500000000", OwnFee: "0", Tip: "1200", Ceiling: "200000000000", Spent: "31000000000000"},
+	})
+	const want = "1 2 900 30 1m1.2s, 4 priced out 12.5 gwei 0 gwei 0.0000012 gwei 200 gwei 0.000031 coins"
+	if got := strings.Join(strings.Fields(out.String()), " "); err != nil || !strings.Contains(got, want) {
+		t.Errorf("%v:\n%s", err, got)
 	}
 }

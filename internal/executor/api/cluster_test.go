@@ -180,7 +180,7 @@ func (c *live) commands(ctx context.Context, t *testing.T) {
 	run(true, "--prefix", "help", "cancel")
 	run(true, "NONCE", "journal", "9001", signer)
 	run(true, "3 of 3 up", "status")
-	run(true, "call 50000000000", "set", "lane", "9002", signer, "--mode=draining", "--fee-ceiling=50gwei")
+	run(true, "call 50 gwei", "set", "lane", "9002", signer, "--mode=draining", "--fee-ceiling=50gwei")
 	run(true, "takes no new orders", "lanes", "--unhealthy")
 	run(true, `"mode":"paused"`, "set", "chain", "9003", "--mode=paused", "--json")
 	run(false, "with its unit", "set", "chain", "9003", "--fee-ceiling=50")

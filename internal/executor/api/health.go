@@ -1,17 +1,12 @@
 package api
 
 import (
-	"slices"
 	"strings"
-	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/warning"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
-
-// stuckPatience is how long a stuck lane leaves the cluster healthy. Under load, some lane misses a block most of the time.
-const stuckPatience = 10 * time.Second
 
 // diagnoses explains each cause once, for the API, the command line and the web page alike.
 var diagnoses = map[wire.Health]struct{ why, advice string }{
@@ -51,6 +46,10 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 		"The chain's base fee and suggested tip together are above the fee ceiling.",
 		"Raise the ceiling, or let orders wait until fees fall or they expire.",
 	},
+	wire.NotFollowed: {
+		"Executors see new blocks, but none can read them, so no trigger fires and no order ends.",
+		"Read the log of the chain's follower, and check that the RPC endpoints serve blocks and their receipts.",
+	},
 	wire.Halted: {
 		"The chain and the journal disagree, so only no-ops are signed.",
 		"Find out what else used the key, or whether the store lost data. Then set the mode to active, with the settings version, on the chain too if it is halted.",
@@ -67,9 +66,15 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 
 func diagnose(health wire.Health, detail string) client.Diagnosis {
 	known := diagnoses[health]
-	if health == wire.Halted && strings.Contains(detail, wire.RecoveryHint) {
+	switch {
+	case health != wire.Halted:
+	case strings.Contains(detail, wire.RecoveryHint):
 		known.why = "The stores have gone back in time, so only no-ops are signed."
 		known.advice = "Run `kestrel recover`, which says what to do next. Setting the mode does not clear this halt."
+	case strings.HasPrefix(detail, "final block"):
+		known.why = "The endpoints no longer show a block that was final, so only no-ops are signed."
+		known.advice = "Check against another source that they are on the real chain, and mend them if not. Otherwise set the chain's mode to active, " +
+			"with the settings version, and check the orders that ended in the lost blocks."
 	}
 	return client.Diagnosis{Health: string(health), Why: known.why, Advice: known.advice, Detail: detail}
 }
@@ -88,23 +93,4 @@ func warningsOf(overviews []*wire.Overview) (warnings []client.Warning) {
 		})
 	}
 	return warnings
-}
-
-// healthOf calls a cluster healthy only if there is nothing at all to mend.
-func healthOf(status *client.Status, overviews []*wire.Overview) string {
-	well := len(overviews) == len(status.Shards) && len(status.Warnings) == 0 &&
-		!slices.ContainsFunc(slices.Concat(status.Executors, status.Signers), func(n client.Node) bool { return !n.Healthy }) &&
-		!slices.ContainsFunc(status.Chains, func(c client.Chain) bool { return c.Health != client.Healthy })
-	for _, overview := range overviews {
-		well = well && !slices.ContainsFunc(overview.Stores, func(s wire.StoreView) bool { return !s.Healthy }) &&
-			!slices.ContainsFunc(overview.Lanes, needsMending)
-	}
-	if well {
-		return client.Healthy
-	}
-	return client.Degraded
-}
-
-func needsMending(lane wire.LaneView) bool {
-	return lane.Health != wire.Healthy && (lane.Health != wire.Stuck || lane.BlockedFor >= stuckPatience)
 }

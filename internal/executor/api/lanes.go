@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -13,11 +14,15 @@ import (
 // lanes fails as a whole if any shard does: a partial list would pass for a complete one.
 func (s *server) lanes(x *exchange) *client.Problem {
 	overviews, refusals := overviewsOf(x.request.Context(), s.Store.Shards)
-	if refusal := cmp.Or(refusals...); refusal != nil {
+	partial, err := strconv.ParseBool(cmp.Or(x.query.Get("partial"), "false"))
+	if err != nil {
+		return fieldProblem(client.CodeInvalidField, "partial", "must be true or false")
+	}
+	if refusal := cmp.Or(refusals...); refusal != nil && (!partial || !slices.Contains(refusals, nil)) {
 		return refusal
 	}
 	var list client.LaneList
-	for _, overview := range overviews {
+	for _, overview := range slices.DeleteFunc(overviews, func(o *wire.Overview) bool { return o == nil }) {
 		for i := range overview.Lanes {
 			list.Lanes = append(list.Lanes, laneOf(overview.Shard, &overview.Lanes[i]))
 		}

@@ -176,6 +176,9 @@ func overviewOf(shard int) *wire.Overview {
 		Lanes:   []wire.LaneView{{Lane: lane, Health: wire.Healthy}},
 		History: []wire.Second{{At: order.Time(5e6 + shard), Accepted: 10, WaitP99: time.Duration(shard+1) * time.Millisecond}},
 	}
+	o.Chains[0].Chain.Spent.SetUint64(100)
+	o.Chains[0].Queue = wire.QueueView{PricedOut: 1, Drain: time.Duration(shard+1) * time.Second, BaseFee: uint64(8 + shard), OwnFee: 6, Tip: 1}
+	o.Chains[0].Queue.Orders[order.Urgent], o.Chains[0].Queue.Orders[order.Low] = 1, 1
 	if shard == 1 {
 		lane.ID.Signer = signerAddress
 		o.Chains[0].Health = wire.ChainUnreachable
@@ -200,8 +203,15 @@ func TestStatusAndLanesMergeShards(t *testing.T) {
 		!slices.Equal(status.History, []client.Second{{At: time.Unix(5, 0).UTC(), Accepted: 20, WaitP99MS: 2}}) {
 		t.Errorf("got %+v", status)
 	}
+	if fees := chain.Fees; chain.Queue != (client.Queue{Urgent: 2, Low: 2, PricedOut: 2, DrainMS: 2000}) ||
+		fees.BaseFee != "8" || fees.OwnFee != "6" || fees.Tip != "1" || fees.Spent != "200" || fees.Ceiling == "0" || status.Health != client.Degraded {
+		t.Errorf("got %+v", chain)
+	}
 
 	r.stopShard[1]()
+	if lanes := as[client.LaneList](t, r.expect("GET /v1/lanes?partial=true", "", 200, "")).Lanes; len(lanes) != 1 {
+		t.Errorf("got %+v", lanes)
+	}
 	status = as[client.Status](t, r.expect("GET /v1/status", "", 200, ""))
 	if silent := status.Shards[1]; status.Shards[0].Leader != "store-1" || silent.Leader != "" || silent.Problem == "" || len(silent.Stores) != 1 {
 		t.Errorf("got %+v", status.Shards)

@@ -38,7 +38,7 @@ func (s *server) routes() []route {
 		{"GET /v1/transactions/{hash}", s.transaction, tokens.Read, &l.pages, 0, nil},
 		{"GET /v1/events", s.events, tokens.Read, &l.streams, 0, []string{"cursor", "prefix"}},
 		{"GET /v1/lanes/{chain_id}/{signer}/journal", s.journal, tokens.Read, &l.pages, 0, []string{"from", "limit"}},
-		{"GET /v1/lanes", s.lanes, tokens.Read, &l.admin, 0, nil},
+		{"GET /v1/lanes", s.lanes, tokens.Read, &l.admin, 0, []string{"partial"}},
 		{"GET /v1/lanes/{chain_id}/{signer}", s.lane, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/chains/{chain_id}", s.chain, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/status", s.status, tokens.Read, &l.admin, 0, nil},

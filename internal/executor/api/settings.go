@@ -111,7 +111,7 @@ func (s *server) setChain(x *exchange) *client.Problem {
 	change.Lane.ChainID = id
 	overviews, refusal := s.configure(x, s.Store.Shards, change)
 	if refusal == nil {
-		x.sendValue(chainOf(id, overviews))
+		x.sendValue(s.chainOf(id, overviews))
 	}
 	return refusal
 }

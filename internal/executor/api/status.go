@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/holiman/uint256"
+
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -61,7 +63,7 @@ func (s *server) status(x *exchange) *client.Problem {
 	answered := slices.DeleteFunc(slices.Clone(overviews), func(o *wire.Overview) bool { return o == nil })
 	if len(answered) > 0 {
 		for _, chain := range cluster.Chains {
-			status.Chains = append(status.Chains, chainOf(chain.ID, overviews))
+			status.Chains = append(status.Chains, s.chainOf(chain.ID, overviews))
 		}
 	}
 	for _, nodes := range []roster{executors, signers} {
@@ -70,8 +72,10 @@ func (s *server) status(x *exchange) *client.Problem {
 		}
 	}
 	status.Executors, status.Signers, status.History = executors, signers, historyOf(answered)
-	status.Warnings = warningsOf(answered)
-	status.Health = healthOf(&status, answered)
+	status.Warnings, status.Troubles = warningsOf(answered), troublesOf(&status, answered)
+	if status.Health = client.Healthy; len(status.Warnings)+len(status.Troubles) > 0 {
+		status.Health = client.Degraded
+	}
 	x.sendValue(status)
 	return nil
 }
@@ -86,7 +90,7 @@ func (s *server) chain(x *exchange) *client.Problem {
 	if !slices.Contains(refusals, nil) {
 		return refusals[0]
 	}
-	x.sendValue(chainOf(id, overviews))
+	x.sendValue(s.chainOf(id, overviews))
 	return nil
 }
 
@@ -153,12 +157,15 @@ func addCounts(total *client.Counts, byState []uint64) {
 	total.Failed += counts[order.Failed]
 }
 
-// chainOf merges the shards' views of a chain, showing the worst of each figure. A shard that did not answer is nil.
-func chainOf(id uint64, overviews []*wire.Overview) client.Chain {
+// chainOf merges the shards' views of a chain. It sums queues and spending, and shows the worst of the rest. A shard that did not answer is nil.
+func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 	merged := client.Chain{ChainID: id}
 	worst := order.Chain{Mode: order.Active}
 	var health wire.Health
 	var halts []string
+	var market wire.QueueView
+	var newest uint64
+	var spent uint256.Int
 	versions := make(version, len(overviews))
 	for shard, overview := range overviews {
 		i := findChain(overview, id)
@@ -185,11 +192,33 @@ func chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		worst.Mode, worst.Ceilings, versions[shard] = max(worst.Mode, chain.Mode), worst.Ceilings.Lower(chain.Ceilings), &chain.SettingsVersion
 		merged.HeadBlock, merged.FinalBlock = min(merged.HeadBlock, chain.Cursor.Number), min(merged.FinalBlock, chain.Final)
 		merged.Queued += view.Queued
+		addQueue(&merged.Queue, &view.Queue)
+		if spent.Add(&spent, &chain.Spent); chain.Cursor.Number >= newest {
+			market, newest = view.Queue, chain.Cursor.Number
+		}
+	}
+	ceilings := worst.Ceilings
+	if configured := s.Node.Current().Chain(id); configured != nil {
+		ceilings = configured.Policy.Ceilings.Lower(ceilings)
+	}
+	merged.Fees = client.Fees{
+		BaseFee: amountOf(market.BaseFee), OwnFee: amountOf(market.OwnFee), Tip: amountOf(market.Tip),
+		Ceiling: amountOf(ceilings.Call), Spent: client.Amount(spent.Dec()),
 	}
 	merged.Settings, merged.Changed = settingsOf(worst.Mode, worst.Ceilings, versions), changeOf(worst.Changed)
 	merged.Halt = strings.Join(halts, "; ")
 	merged.Diagnosis = diagnose(cmp.Or(health, wire.NoHolder), merged.Halt)
 	return merged
+}
+
+// addQueue takes the longest time to drain, since each shard's allows for the others' share of the chain.
+func addQueue(total *client.Queue, view *wire.QueueView) {
+	total.Urgent += view.Orders[order.Urgent]
+	total.Normal += view.Orders[order.Normal]
+	total.Low += view.Orders[order.Low]
+	total.Forbidden += view.Forbidden
+	total.PricedOut += view.PricedOut
+	total.DrainMS = max(total.DrainMS, view.Drain.Milliseconds())
 }
 
 func historyOf(overviews []*wire.Overview) []client.Second {

@@ -144,18 +144,17 @@ func TestAFollowerThatDoesNotAdvanceIsReplaced(t *testing.T) {
 
 func TestAChainThatNobodyCanFollowSaysSo(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		health := func() wire.Health { return w.leader().running.leader.Overview().Chains[0].Health }
 		for _, e := range w.executors {
 			e.failsBlocks = true
 		}
 		epoch := w.leader().running.ledger.Chain(c.ID).Epoch
 		w.run(time.Minute)
 		moves := w.leader().running.ledger.Chain(c.ID).Epoch - epoch
-		require(health() == wire.NotFollowed && moves <= 6, "it is %s after %d moves", health(), moves)
+		require(w.chainHealth() == wire.NotFollowed && moves <= 6, "it is %s after %d moves", w.chainHealth(), moves)
 		for _, e := range w.executors {
 			e.failsBlocks = false
 		}
-		w.await("its health", func() bool { return health() == wire.Healthy })
+		w.await("its health", func() bool { return w.chainHealth() == wire.Healthy })
 	})
 }
 

@@ -87,6 +87,34 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
 		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",
 	},
+	wire.OrdersHeld: {
+		Urgent: true,
+		Why:    "Orders were open when the stores went back in time, or an outside transaction made their call. A stop among them cannot fire.",
+		Advice: "Run `kestrel recover`, which says what they wait for.",
+	},
+	wire.OrdersStalled: {
+		Urgent: true,
+		Why:    "Orders are due and lanes would take them, but none is being signed.",
+		Advice: "Read the last check of a queued order, with `kestrel order KEY`. It names the cause: often a call that the endpoints cannot answer, or a value that no signer can pay.",
+	},
+	wire.OrdersLost: {
+		Urgent: true,
+		Why:    "Orders that were due have failed for want of time, of a high enough fee or of permission. Their positions may be unprotected.",
+		Advice: "Tell the exchange, which finds them in the events. Look at the chain's queue and fee, and at the ceilings, max_fee_lift and the allow list.",
+	},
+	wire.OrdersReverting: {
+		Urgent: true,
+		Why:    "More than 10 calls, and more than 5% of those mined, have reverted. Each paid for gas, and none is tried again.",
+		Advice: "Read some revert reasons with `kestrel order KEY`. If the contract is paused or someone is burning your gas, pause the chain.",
+	},
+	wire.TriggersUnreadable: {
+		Why:    "Some triggers' calls give no value, so their orders cannot fire whatever the price does.",
+		Advice: "Each such order shows the cause as its last check. Have its owner revise or cancel it, or add a faster endpoint if the call is not answered.",
+	},
+	wire.FinalityStalled: {
+		Why:    "Blocks come but none becomes final, so included orders do not end.",
+		Advice: "Compare the endpoints' finalized block with a block explorer's, and replace one that is stuck. If the chain itself has stopped finalizing, wait.",
+	},
 	wire.ClocksDisagree: {
 		Urgent: true,
 		Why:    "No majority of the stores agrees on the time, so orders with not_before or expires_at wait.",

@@ -28,6 +28,7 @@ type following struct {
 	// outliving means that a proposal to take back the chain's restart is on its way.
 	outliving bool
 	advance   advance
+	symptoms  symptoms
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
 	// deferred means that the follower is not told to begin until the witnesses agree. A recovery has to

@@ -25,7 +25,7 @@ const (
 	selectorSize = 4
 )
 
-// census counts the unsigned orders that a policy forbids.
+// census counts the unsigned orders that a policy forbids, and those that are held.
 type census struct {
 	chains map[uint64]*chainCensus
 	// next is the first order that has not been counted.
@@ -42,8 +42,8 @@ type permit struct {
 
 type chainCensus struct {
 	permit
-	forbidden int
-	functions []forbiddenFunction
+	forbidden, held int
+	functions       []forbiddenFunction
 }
 
 type forbiddenFunction struct {
@@ -67,9 +67,11 @@ func (p permit) broken(spec *order.Spec) error {
 
 func unsigned(o *order.Order) bool { return o != nil && o.State <= order.Queued }
 
+func held(o *order.Order) bool { return o.Hold != 0 && o.Failure == nil }
+
 func (c *census) changed(change ledger.Change) {
 	old, fresh := change.Old, change.New
-	if fresh.ID >= c.next || unsigned(old) && unsigned(fresh) && old.Spec == fresh.Spec {
+	if fresh.ID >= c.next || unsigned(old) && unsigned(fresh) && old.Spec == fresh.Spec && held(old) == held(fresh) {
 		return
 	}
 	c.count(old, -1)
@@ -83,6 +85,9 @@ func (c *census) count(o *order.Order, times int) {
 	chain := c.chains[o.Spec.ChainID]
 	if chain == nil {
 		return
+	}
+	if held(o) {
+		chain.held += times
 	}
 	rule := chain.broken(o.Spec)
 	if rule == nil {

@@ -79,6 +79,8 @@ type Leader struct {
 	lastTick, agreedAt time.Duration
 	// slowestEcho is the longest that an executor has lately taken to answer.
 	slowestEcho time.Duration
+	// symptomsAt is when they are next reviewed.
+	symptomsAt time.Duration
 	// reachedAt is when an executor and a signer were last both connected.
 	reachedAt time.Duration
 
@@ -195,6 +197,9 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 	for _, change := range changes {
 		l.history.count(change)
 		l.census.changed(change)
+		if c := l.chain(change.New.Spec.ChainID); c != nil {
+			c.symptoms.count(change, now.Monotonic)
+		}
 		l.schedule.Changed(change, now)
 		l.streamChange(change.New)
 		l.answerReached(change.New)
@@ -250,6 +255,7 @@ func (l *Leader) tick() {
 	l.compareFiles()
 	l.reviewWindows()
 	l.reviewPolicy()
+	l.reviewSymptoms()
 	l.reviewClocks()
 	l.reviewWitnesses()
 	l.showCommit()

@@ -65,11 +65,26 @@ func (l *Leader) leaseHealth(ls *lease) wire.Health {
 }
 
 func (l *Leader) chainHealth(c *chainState) wire.Health {
-	health := wire.Healthy
+	var health wire.Health
 	if !c.compared {
 		health = wire.Reconciling
 	}
-	return cmp.Or(modeHealth(c.state.Halt, c.state.Mode), l.leaseHealth(&c.lease), l.followerHealth(c), health)
+	return cmp.Or(modeHealth(c.state.Halt, c.state.Mode), l.leaseHealth(&c.lease), l.followerHealth(c), health, l.lanesHealth(c))
+}
+
+// lanesHealth is Healthy if any of a chain's lanes takes orders, and otherwise their commonest cause.
+func (l *Leader) lanesHealth(c *chainState) wire.Health {
+	counts, commonest := map[wire.Health]int{}, wire.Healthy
+	for _, ln := range c.lanes {
+		view := l.laneView(ln)
+		if !view.NeedsMending() {
+			return wire.Healthy
+		}
+		if counts[view.Health]++; counts[view.Health] > counts[commonest] {
+			commonest = view.Health
+		}
+	}
+	return commonest
 }
 
 func (l *Leader) laneView(ln *laneState) wire.LaneView {

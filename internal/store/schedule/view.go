@@ -15,6 +15,11 @@ func (c *Chain) Queued() (count int) {
 	return count
 }
 
+// Movable returns how many of them wait for nothing but room, a lane or a check.
+func (c *Chain) Movable() int {
+	return c.ready() + c.sleeping[wire.ForLane] + c.sleeping[wire.ForCheck]
+}
+
 // Forbidden returns how many queued orders wait for the policy. They count against max_waiting, not max_queued.
 func (s *Scheduler) Forbidden() (count int) {
 	for _, c := range s.chains {

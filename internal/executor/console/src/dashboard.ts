@@ -2,8 +2,8 @@
 import type { Chain, Diagnosis, Lane, Node, Status } from "./api.ts";
 import { chart, type Series } from "./chart.ts";
 import { byId, type Child, type Column, chip, code, facts, h, show, table } from "./dom.ts";
-import { coins, count, duration, plural } from "./format.ts";
-import { bySeverity, problems, toneOf, words } from "./problems.ts";
+import { coins, count, duration, gwei, plural } from "./format.ts";
+import { bySeverity, faults, problems, toneOf, words } from "./problems.ts";
 
 /** Below this, a healthy lane's first unmined nonce is only waiting for the next block. */
 const blockingAfterMs = 4000;
@@ -29,7 +29,35 @@ const chainColumns: Column<Chain>[] = [
   ["Mode", (chain) => chain.mode],
   ["Head", (chain) => count(chain.headBlock), "number"],
   ["Final", (chain) => count(chain.finalBlock), "number"],
-  ["Queued", (chain) => count(chain.queued), "number"],
+];
+
+const note = (text: string | false) => text && h("div", { class: "muted" }, text);
+const queued = (n: number) => (n > 0 ? count(n) : h("span", { class: "muted" }, "0"));
+
+function ourShare({ fees: { baseFee, ownFee } }: Chain): Child[] {
+  const percent = Math.round((100 * Number(ownFee)) / Number(baseFee));
+  return [gwei(ownFee), percent > 0 && h("span", { class: "muted" }, ` ${percent}%`)];
+}
+
+const queueColumns: Column<Chain>[] = [
+  ["Chain", (chain) => String(chain.chainId)],
+  ["Urgent", ({ queue }) => queued(queue.urgent), "number"],
+  ["Normal", ({ queue }) => queued(queue.normal), "number"],
+  ["Low", ({ queue }) => queued(queue.low), "number"],
+  [
+    "Drains in",
+    ({ queue: { drainMs, pricedOut, forbidden } }) => [
+      drainMs > 0 ? duration(drainMs) : "–",
+      note(pricedOut > 0 && `${count(pricedOut)} wait for lower fees`),
+      note(forbidden > 0 && `${count(forbidden)} forbidden`),
+    ],
+    "number",
+  ],
+  ["Base fee, gwei", ({ fees }) => gwei(fees.baseFee), "number"],
+  ["Caused by us", ourShare, "number"],
+  ["Tip, gwei", ({ fees }) => gwei(fees.tip), "number"],
+  ["Ceiling, gwei", ({ fees }) => gwei(fees.ceiling), "number"],
+  ["Spent, coins", ({ fees }) => coins(fees.spent), "number"],
 ];
 
 function blocking({ blocking, health }: Lane): Child[] {
@@ -44,7 +72,7 @@ const laneColumns: Column<Lane>[] = [
   ["Signer", (lane) => code(lane.signer)],
   ["Holder", (lane) => [lane.holder || "none", h("span", { class: "muted" }, ` epoch ${lane.epoch}`)]],
   ["Mode", (lane) => lane.mode],
-  ["Balance", (lane) => coins(lane.balance), "number"],
+  ["Balance, coins", (lane) => coins(lane.balance), "number"],
   ["Next nonce", (lane) => String(lane.nextNonce), "number"],
   ["Unmined", (lane) => count(Math.max(lane.nextNonce - lane.minedNonce, 0)), "number"],
   ["Blocked by", (lane) => [...blocking(lane), lane.detail && h("div", { class: "muted" }, lane.detail)], "prose"],
@@ -65,6 +93,15 @@ function nodes(members: Node[], known: boolean, leader?: string): Element {
   return h("div", { class: "chips" }, many && total, ...chips);
 }
 
+/** Names nodes only while their versions differ. */
+function builds({ shards, signers, executors }: Status): string {
+  const all = [...shards.flatMap(({ stores }) => stores), ...signers, ...executors].filter(({ version }) => version);
+  const versions = [...new Set(all.map(({ version }) => version))].sort();
+  if (versions.length === 1) return `all version ${versions[0]}`;
+  const named = (version?: number) => all.filter((node) => node.version === version).map(({ name }) => name);
+  return versions.map((version) => `version ${version}: ${named(version).join(", ")}`).join("; ");
+}
+
 function drawLanes(lanes: Lane[]): void {
   const terms = words(byId<HTMLInputElement>("filter").value.toLowerCase()).split(/\s+/);
   const rows = lanes.filter((lane) => {
@@ -78,19 +115,31 @@ function drawLanes(lanes: Lane[]): void {
 
 /** Returns how many problems it shows. */
 export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: string): number {
-  const found = problems(status, lanesProblem ? [] : lanes);
-  if (lanesProblem) found.push({ tone: "warn", title: "Lanes are stale", text: lanesProblem });
+  const found = problems(status);
+  if (lanesProblem) found.push({ tone: "warn", title: "Lanes are stale", text: lanesProblem, details: [] });
   const fine = {
     tone: "good",
     title: "All healthy",
     text: `Every node is up, and all ${plural(lanes.length, "lane")} take orders.`,
+    details: [],
   };
-  const entries = (found.length > 0 ? found : [fine]).map(({ tone, title, text }) =>
-    h("div", { class: `problem ${tone}` }, h("strong", {}, title), h("p", {}, text)),
+  const entries = (found.length > 0 ? found : [fine]).map(({ tone, title, text, details }) =>
+    h(
+      "div",
+      { class: `problem ${tone}` },
+      h("strong", {}, title),
+      h("div", {}, h("p", {}, text), ...details.map((detail) => h("p", { class: "detail" }, detail))),
+    ),
   );
   show("problems", ...entries);
 
-  const known = status.shards.some((shard) => shard.leader);
+  const answered = status.shards.filter((shard) => shard.leader).length;
+  const known = answered > 0;
+  const partial = known && answered < status.shards.length;
+  show(
+    "partial",
+    partial && `Counts, queues and lanes are of the ${answered} of ${status.shards.length} shards that answer.`,
+  );
   const counts = Object.entries(status.counts).map(([state, n]) =>
     h("div", {}, ...facts([[state, known ? count(n) : "–"]])),
   );
@@ -103,13 +152,15 @@ export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: stri
     ...facts([
       ["Signers", nodes(status.signers, known)],
       ["Executors", nodes(status.executors, known)],
+      ["Builds", builds(status)],
     ]),
   );
   const chains = status.chains.map((chain) => {
-    const warned = chain.health === "healthy" && status.warnings.some(({ chainId }) => chainId === chain.chainId);
+    const warned = chain.health === "healthy" && faults(status).some(({ chainId }) => chainId === chain.chainId);
     return warned ? { ...chain, health: "degraded" } : chain;
   });
   show("chains", table(chainColumns, chains));
+  show("queues", table(queueColumns, chains));
   drawLanes(lanes);
   byId("lanes").classList.toggle("stale", lanesProblem !== undefined);
   return found.length;

@@ -26,6 +26,8 @@ interface View {
 let view: View | undefined;
 /** The order that the dialog follows. Replacing it ends its polling. */
 let lookup: { query: string } | undefined;
+/** The order that the address named, until there is a token to look it up with. */
+let linked: string | null = null;
 
 /** Runs `step` now and a second after each run, until it returns false. A hidden tab asks nothing of the cluster. */
 async function poll(step: () => Promise<boolean>): Promise<void> {
@@ -53,7 +55,10 @@ function draw(): void {
 
 async function refresh(mine: View): Promise<boolean> {
   if (view !== mine) return false;
-  const [status, lanes] = await Promise.allSettled([read<Status>("status"), read<{ lanes: Lane[] }>("lanes")]);
+  const [status, lanes] = await Promise.allSettled([
+    read<Status>("status"),
+    read<{ lanes: Lane[] }>("lanes?partial=true"),
+  ]);
   if (view !== mine) return false;
   if (status.status === "rejected" && status.reason instanceof ApiError && [401, 403].includes(status.reason.status)) {
     signOut(`The token was refused: ${status.reason.message}`);
@@ -67,6 +72,7 @@ async function refresh(mine: View): Promise<boolean> {
     mine.lanesProblem = lanes.status === "rejected" ? messageOf(lanes.reason) : undefined;
   }
   draw();
+  openLinked();
   return true;
 }
 
@@ -122,9 +128,14 @@ function takeFragment(): void {
   history.replaceState(null, "", location.pathname);
   const token = fragment.get("token") ?? (view ? null : sessionStorage.getItem(tokenItem));
   if (token) signIn(token);
-  const key = fragment.get("order");
+  linked = fragment.get("order");
   if (!view) signOut("");
-  else if (key) openOrder(key);
+  else if (view.status) openLinked();
+}
+
+function openLinked(): void {
+  if (linked) openOrder(linked);
+  linked = null;
 }
 
 function onSubmit(id: string, handle: () => void): void {

@@ -1,5 +1,5 @@
 // Finds one order and draws its history.
-import type { Attempt, Condition, Failure, Order } from "../../../../clients/typescript/src/types.ts";
+import type { Attempt, Condition, Failure, Order, Place } from "../../../../clients/typescript/src/types.ts";
 import { ApiError } from "./api.ts";
 import { type Child, type Column, chip, code, facts, h, table } from "./dom.ts";
 import { coins, count, gwei, instant } from "./format.ts";
@@ -34,6 +34,10 @@ const tones = {
 const operators = { eq: "=", ne: "≠", lt: "<", lte: "≤", gt: ">", gte: "≥" };
 
 const failure = (f?: Failure) => f && [words(f.reason), f.detail].filter(Boolean).join(": ");
+const place = ({ waitingFor, ahead, eta }: Place) =>
+  [`waiting for ${waitingFor}`, `${count(ahead)} ahead`, eta && `signed by about ${instant(eta)}`]
+    .filter(Boolean)
+    .join(", ");
 const condition = (c: Condition) =>
   h(
     "div",
@@ -57,15 +61,17 @@ function attemptColumns(order: Order): Column<Attempt>[] {
 }
 
 export function drawOrder(order: Order): Child[] {
-  const { lastCheck, preconditions = [], feePaid } = order;
+  const { lastCheck, preconditions = [], feePaid, queue, successor } = order;
   const summary = facts([
     ["Key", code(order.key)],
     ["State", chip(tones[order.state], order.state)],
-    ["Queue", order.queue && `${count(order.queue.ahead)} ahead, waiting for ${order.queue.waitingFor}`],
-    ["Due to be signed", instant(order.queue?.eta)],
+    ["Priority", order.priority],
+    ["Queue", queue && place(queue)],
+    ["Held", order.held && "until it is submitted again or released"],
     ["Failure", failure(order.failure)],
     ["Revert data", code(order.failure?.revertData)],
-    ["Successor", code(order.successor)],
+    ["Successor", successor && h("a", { href: `#order=${encodeURIComponent(successor)}` }, code(successor))],
+    ["Adopted", order.adoptedBy && h("span", {}, code(order.txHash), ` by ${order.adoptedBy}`)],
     ["Stopping", failure(order.stopping)],
     ["Outcome", [order.outcome, order.revertReason].filter(Boolean).join(": ")],
     [
@@ -79,15 +85,14 @@ export function drawOrder(order: Order): Child[] {
     ["Chain", order.chainId?.toString()],
     ["Slot", order.nonce !== undefined && h("span", {}, `nonce ${order.nonce} of `, code(order.signer))],
     ["Block", order.blockNumber !== undefined && h("span", {}, `${count(order.blockNumber)} `, code(order.blockHash))],
-    ["Gas paid", feePaid !== undefined && `${gwei(feePaid)} gwei for ${count(order.gasUsed ?? 0)} gas`],
+    ["Gas paid", feePaid !== undefined && `${coins(feePaid)} coins for ${count(order.gasUsed ?? 0)} gas`],
   ]);
   const request = facts([
     ["To", code(order.to)],
-    ["Value", order.value ? coins(order.value) : undefined],
+    ["Value", order.value ? `${coins(order.value)} coins` : undefined],
     ["Data", code(order.data)],
     ["Trigger", order.trigger && condition(order.trigger)],
     ["Preconditions", preconditions.length > 0 && h("div", {}, ...preconditions.map(condition))],
-    ["Priority", order.priority],
     ["Rearm", order.rearm ? String(order.rearm) : undefined],
     ["Must be sent by", order.signerNamed && code(order.signer)],
     ["OCO set", order.oco],

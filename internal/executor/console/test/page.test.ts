@@ -1,7 +1,6 @@
 // The page in Chromium, against a real cluster. Set CHROMIUM if the browser is not `chromium` on the PATH.
 import assert from "node:assert/strict";
 import { after, type TestContext, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { Kestrel } from "@kestrel-perps/client";
 import { chromium, type Page } from "playwright-core";
 import { parseEther, toHex } from "viem";
@@ -90,11 +89,32 @@ test("an order is found by key or hash, and a key made of HTML stays text", asyn
   assert.match((await page.locator("#wait path").first().getAttribute("d")) ?? "", /^M[\d.]+ [\d.]+h0$/);
 });
 
+test("a link to an order outlasts the sign-in, and its key keeps its spaces", async (t) => {
+  const key = "two  spaces";
+  await kestrel.submit(buy(key, chain));
+  const page = await open(t, `#order=${encodeURIComponent(key)}`);
+  await page.keyboard.type(`${dev.token}\n`);
+  await sees(page, "#history", /coins for [\d,]+ gas/);
+  assert.equal(await page.locator("#history dd").first().innerText(), key);
+});
+
+test("with a shard down, counts are not shown as totals", async (t) => {
+  const page = await open(t);
+  await sees(page, "#nodes", /all version \d/);
+  await page.route("**/v1/status", async (route) => {
+    const status = await (await route.fetch()).json();
+    status.shards.push({ ...status.shards[0], shard: 1, leader: "" });
+    await route.fulfill({ json: status });
+  });
+  await sees(page, "#partial", "the 1 of 2 shards that answer");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("an unfunded lane comes first, with its advice, until it is funded", async (t) => {
   const page = await open(t);
   const signer = dev.addresses[2];
   await sim(chain, "sim_setBalance", signer, "0x0");
-  await sees(page, "#problems", /1 lane: unfunded.*Send the chain's native coin/);
+  await sees(page, "#problems", new RegExp(`1 lane: unfunded.*Send the chain's native coin.*${signer}`, "i"));
   await sees(page, "#lanes tbody tr:first-child", new RegExp(`unfunded${chain.chain_id}${signer}`, "i"));
   await sim(chain, "sim_setBalance", signer, toHex(parseEther("100")));
   await sees(page, "#problems", "All healthy");
@@ -113,27 +133,38 @@ test("a blocking nonce links to its order, and keeps the focus across refreshes"
   await sees(page, "#history", /held a\+b&c.*original/);
 });
 
-test("a paused chain is one problem, and the orders that it delayed are another", async (t) => {
+test("a paused chain is one problem that says who paused it, and its queue shows by priority", async (t) => {
   const page = await open(t);
   const setMode = (mode: string) => run(dev.binary, ["set", "chain", "9002", `--mode=${mode}`, `--dir=${dev.dir}`]);
   await sees(page, "#problems", "All healthy");
   await setMode("paused");
-  await sees(page, "#problems", "Chain 9002: paused");
-  await kestrel.submit({ ...buy("delayed", chain), chainId: 9002 });
-  await sleep(1500);
+  await sees(page, "#problems", /chain 9002: paused.*settings changed by \S+ at/);
+  await kestrel.submit({ ...buy("delayed", chain), chainId: 9002, priority: "urgent" });
+  const cells = page.locator("#queues tbody tr").nth(1).locator("td");
+  await until("its queue", async () => (await cells.allInnerTexts()).slice(0, 4).join() === "9002,1,0,0");
+  await lookUp(page, "delayed");
+  await sees(page, "#history", /PriorityurgentQueuewaiting for/);
   await until("one problem", async () => (await page.locator(".problem").count()) === 1);
   await setMode("active");
-  await sees(page, "#problems", "Orders are waiting");
+  await until("its fee", async () => Number(await cells.last().innerText()) > 0);
 });
 
 test("a warning is a problem, with its advice, and its text stays text", async (t) => {
   const page = await open(t);
   await page.route("**/v1/status", async (route) => {
     const warning = { kind: "new_kind", urgent: true, node: "store-2", chain_id: 9001, detail: "<hr>" };
-    const warnings = [{ ...warning, why: "It is odd.", advice: "Mend it." }];
+    const warnings = [warning, { ...warning, node: "store-3", detail: "endpoint 1" }].map((w) => ({
+      ...w,
+      why: "It is odd.",
+      advice: "Mend it.",
+    }));
     await route.fulfill({ json: { ...(await (await route.fetch()).json()), health: "degraded", warnings } });
   });
-  await sees(page, "#problems .bad", /store-2, chain 9001: new kind.*It is odd. Mend it. \(<hr>\)/);
+  await sees(
+    page,
+    "#problems .bad",
+    /2 places: new kind.*It is odd. Mend it.store-2, chain 9001: <hr>store-3, chain 9001: endpoint 1/,
+  );
   await sees(page, "#chains", "degraded");
   assert.doesNotMatch(await page.locator("#problems").innerText(), /healthy/i);
   await page.unrouteAll({ behavior: "ignoreErrors" });
@@ -141,7 +172,7 @@ test("a warning is a problem, with its advice, and its text stays text", async (
 
 test("of 480 lanes, the unhealthy one is first and a filter finds any other", async (t) => {
   const page = await open(t);
-  await page.route("**/v1/lanes", async (route) => {
+  await page.route("**/v1/lanes?*", async (route) => {
     const [model] = (await (await route.fetch()).json()).lanes;
     const lanes = Array.from({ length: 480 }, (_, i) => {
       const health = i === 400 ? "new_cause" : "healthy";
@@ -160,9 +191,9 @@ test("it shows dead nodes, a lost quorum and an unreachable API, and recovers", 
   const page = await open(t);
   await sees(page, "#problems", "All healthy");
   await dev.kill("store-1");
-  await sees(page, "#problems", /store-1\. Shard 0 stops if it loses another/);
+  await sees(page, "#problems", /store-1: store down.*Start it.*shard 0 stops if it loses another/);
   await dev.kill("store-2");
-  await sees(page, "#problems", /Shard 0 has no leader.*Start all of its stores.*Lanes are stale/);
+  await sees(page, "#problems", /no leader.*Start all of its stores.*kestrel restore.*Lanes are stale/);
 
   await dev.kill("executor-1");
   await sees(page, "#stale", /Stale since .* unreachable/);

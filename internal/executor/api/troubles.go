@@ -1,0 +1,92 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// passing are the causes that an operator chose, or that end unaided.
+var passing = []wire.Health{wire.Starting, wire.Reconciling, wire.Draining, wire.Paused}
+
+// troublesOf lists every reason but its warnings for which a cluster is not healthy. overviews are the shards' that answered.
+func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []client.Warning) {
+	for _, shard := range status.Shards {
+		troubles = append(troubles, shardTroubles(&shard)...)
+	}
+	if len(overviews) == 0 {
+		return troubles // Only a leader knows who is connected.
+	}
+	troubles = append(troubles, nodesDown("signer", status.Signers, "Any signer that is up serves every lane.")...)
+	troubles = append(troubles, nodesDown("executor", status.Executors, "Lanes move to the executors that are up.")...)
+	chainHealth := map[uint64]string{}
+	for _, c := range status.Chains {
+		if chainHealth[c.ChainID] = c.Health; c.Health != client.Healthy {
+			troubles = append(troubles, troubleOf(c.ChainID, c.Diagnosis, c.Halt, c.Version, c.Changed))
+		}
+	}
+	for _, overview := range overviews {
+		for i := range overview.Lanes {
+			// A lane that only shares its chain's trouble adds nothing.
+			view := &overview.Lanes[i]
+			if l := laneOf(overview.Shard, view); view.NeedsMending() && (l.Health != chainHealth[l.ChainID] || l.Halt != "") {
+				trouble := troubleOf(l.ChainID, l.Diagnosis, l.Halt, l.Version, l.Changed)
+				trouble.Signer = l.Signer
+				troubles = append(troubles, trouble)
+			}
+		}
+	}
+	return troubles
+}
+
+// troubleOf puts beside a halt the version that clears it, and beside a mode who set it.
+func troubleOf(chainID uint64, d client.Diagnosis, halt, version string, changed *client.Change) client.Warning {
+	health := wire.Health(d.Health)
+	if halt != "" {
+		d.Detail = fmt.Sprintf("%s (settings version %s)", halt, version)
+	} else if changed != nil && (health == wire.Paused || health == wire.Draining) {
+		d.Detail = cmp.Or(d.Detail, fmt.Sprintf("settings changed by %s at %s", changed.By, changed.At.UTC().Format("2006-01-02 15:04:05 UTC")))
+	}
+	return client.Warning{Kind: d.Health, Urgent: !slices.Contains(passing, health), ChainID: chainID, Detail: d.Detail, Why: d.Why, Advice: d.Advice}
+}
+
+func shardTroubles(shard *client.Shard) []client.Warning {
+	if shard.Leader == "" {
+		return []client.Warning{{
+			Kind: "no_leader", Urgent: true, Detail: fmt.Sprintf("shard %d: %s", shard.Shard, shard.Problem),
+			Why: "A shard with no leader accepts and signs nothing. What it accepted is on its stores' disks.",
+			Advice: "Start all of its stores, and check the network between them and from this executor. The log of a restarted one says whom it waits for. " +
+				"If most of its disks are gone for good, see `kestrel store force-recover`, or `kestrel restore` if all are.",
+		}}
+	}
+	var stores []client.Node
+	spare := -(len(shard.Stores)/2 + 1)
+	for _, store := range shard.Stores {
+		if stores = append(stores, store.Node); store.Healthy {
+			spare++
+		}
+	}
+	troubles := nodesDown("store", stores, "Its shard runs while a majority of its stores does.")
+	for i := range troubles {
+		if troubles[i].Detail = fmt.Sprintf("shard %d can lose %d more", shard.Shard, spare); spare <= 0 {
+			troubles[i].Detail = fmt.Sprintf("shard %d stops if it loses another", shard.Shard)
+		}
+	}
+	return troubles
+}
+
+func nodesDown(role string, nodes []client.Node, consequence string) (troubles []client.Warning) {
+	someUp := slices.ContainsFunc(nodes, func(n client.Node) bool { return n.Healthy })
+	for _, node := range nodes {
+		if !node.Healthy {
+			troubles = append(troubles, client.Warning{
+				Kind: role + "_down", Urgent: !someUp, Node: node.Name, Why: "The leader does not hear from it. " + consequence,
+				Advice: "Start it, or read its log and check the network between it and the stores.",
+			})
+		}
+	}
+	return troubles
+}

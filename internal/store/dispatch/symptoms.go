@@ -1,0 +1,168 @@
+package dispatch
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A chain is judged by what becomes of its orders, whatever the cause. These warnings are the one
+// source for the API's status, the page and the alerts.
+
+const (
+	symptomsPeriod = time.Second
+	// Outcomes are counted in tallies of tallySpan. A loss is shown for the last two, and reverts for all.
+	tallySpan, tallies = 30 * time.Second, 4
+	// A run of reverts is more than fewReverts calls, and more than one in revertShare of those mined.
+	fewReverts, revertShare = 10, 20
+	unreadablePatience      = 5 * time.Second
+	// Due orders have stalled once none has been signed for stallPatience and for stallBlocks.
+	stallPatience, stallBlocks = 15 * time.Second, 5
+	finalityPatience           = 30 * time.Second
+)
+
+// lossReasons end an order that its client still wanted, and whose checks had not failed.
+var lossReasons = [...]order.Reason{order.Expired, order.FeeLimit, order.Policy, order.Unincludable}
+
+type tally struct {
+	lost            [len(lossReasons)]int
+	mined, reverted int
+}
+
+type symptoms struct {
+	// tallies begin with the newest, which began at talliedAt.
+	tallies   [tallies]tally
+	talliedAt time.Duration
+	// readableAt is when every trigger last had a value, and flowingAt when an order was last signed or none could be.
+	readableAt, flowingAt time.Duration
+	// final became the final block at finalAt, with the cursor at finalCursor.
+	final, finalCursor uint64
+	finalAt            time.Duration
+}
+
+func (s *symptoms) count(change ledger.Change, now time.Duration) {
+	old, o, t := change.Old, change.New, &s.tallies[0]
+	if old == nil || old.Ended() {
+		return
+	}
+	if o.HasSlot() && !old.HasSlot() {
+		s.flowingAt = now
+	}
+	if o.Inclusion != nil && old.Inclusion == nil {
+		if t.mined++; o.Inclusion.Outcome == order.CallReverted {
+			t.reverted++
+		}
+	}
+	// A resting order that reaches its expiry has done as it was told.
+	if o.State == order.Failed && old.State != order.Waiting && o.Successor == "" {
+		if i := slices.Index(lossReasons[:], o.Failure.Reason); i >= 0 {
+			t.lost[i]++
+		}
+	}
+}
+
+func (l *Leader) reviewSymptoms() {
+	if l.now.Monotonic < l.symptomsAt {
+		return
+	}
+	l.symptomsAt = l.now.Monotonic + symptomsPeriod
+	var warnings []wire.Warning
+	for _, c := range l.chains {
+		s, now := &c.symptoms, l.now.Monotonic
+		if now-s.talliedAt >= tallySpan {
+			copy(s.tallies[1:], s.tallies[:])
+			s.tallies[0], s.talliedAt = tally{}, now
+		}
+		for _, w := range []wire.Warning{
+			{Kind: wire.OrdersHeld, Detail: l.heldOrders(c)},
+			{Kind: wire.OrdersStalled, Detail: l.stalledOrders(c)},
+			{Kind: wire.OrdersLost, Detail: s.losses()},
+			{Kind: wire.OrdersReverting, Detail: s.reverts()},
+			{Kind: wire.TriggersUnreadable, Detail: c.unreadableCalls(now)},
+			{Kind: wire.FinalityStalled, Detail: c.stalledFinality(now)},
+		} {
+			if w.Detail != "" {
+				if w.ChainID = c.state.ID; l.cfg.Shards > 1 {
+					w.Detail = fmt.Sprintf("in shard %d, %s", l.cfg.Shard, w.Detail)
+				}
+				warnings = append(warnings, w)
+			}
+		}
+	}
+	l.warnings.Set("symptoms", warnings...)
+}
+
+func (l *Leader) heldOrders(c *chainState) string {
+	if counted := l.census.chains[c.state.ID]; counted != nil && counted.held > 0 {
+		return fmt.Sprintf("the orders that are held number %d", counted.held)
+	}
+	return ""
+}
+
+// stalledOrders is silent while the chain's health names a cause.
+func (l *Leader) stalledOrders(c *chainState) string {
+	s, now, movable := &c.symptoms, l.now.Monotonic, c.queue.Movable()
+	if s.flowingAt == 0 || movable == 0 || l.chainHealth(c) != wire.Healthy {
+		s.flowingAt = now
+	}
+	if now-s.flowingAt < max(stallPatience, stallBlocks*c.profile.BlockTime) {
+		return ""
+	}
+	return fmt.Sprintf("no order has been signed for %s, with %d due", (now - s.flowingAt).Round(time.Second), movable)
+}
+
+func (s *symptoms) losses() string {
+	var parts []string
+	for i, reason := range lossReasons {
+		if count := s.tallies[0].lost[i] + s.tallies[1].lost[i]; count > 0 {
+			parts = append(parts, fmt.Sprintf("%d as %s", count, reason))
+		}
+	}
+	if parts == nil {
+		return ""
+	}
+	return "in the last minute, due orders failed: " + strings.Join(parts, ", ")
+}
+
+func (s *symptoms) reverts() string {
+	var mined, reverted int
+	for _, t := range s.tallies {
+		mined, reverted = mined+t.mined, reverted+t.reverted
+	}
+	if reverted <= max(fewReverts, mined/revertShare) {
+		return ""
+	}
+	return fmt.Sprintf("%d of the %d transactions mined in the last two minutes reverted", reverted, mined)
+}
+
+func (c *chainState) unreadableCalls(now time.Duration) string {
+	s := &c.symptoms
+	if s.readableAt == 0 || len(c.unreadable) == 0 {
+		s.readableAt = now
+	}
+	if now-s.readableAt < unreadablePatience {
+		return ""
+	}
+	first := slices.MinFunc(slices.Collect(maps.Values(c.unreadable)), func(a, b *order.LastCheck) int { return cmp.Compare(a.Failure.Detail, b.Failure.Detail) })
+	return fmt.Sprintf("the trigger calls with no value number %d; one %s", len(c.unreadable), first.Failure.Detail)
+}
+
+// stalledFinality waits until the final block trails the cursor twice as far as when it last moved,
+// since some chains finalize in steps of many minutes. A young chain has no final block yet.
+func (c *chainState) stalledFinality(now time.Duration) string {
+	s, cursor := &c.symptoms, c.state.Cursor.Number
+	if c.state.Final != s.final || c.state.Final == 0 || c.state.Halt != "" {
+		s.final, s.finalCursor, s.finalAt = c.state.Final, cursor, now
+	}
+	if now-s.finalAt < finalityPatience || cursor <= s.finalCursor+max(s.finalCursor-s.final, stallBlocks) {
+		return ""
+	}
+	return fmt.Sprintf("block %d has been the last final one for %s, and the head is %d", s.final, (now - s.finalAt).Round(time.Second), cursor)
+}

@@ -1,0 +1,19 @@
+package wire
+
+import "time"
+
+// The warnings about orders that do not move, or end badly.
+const (
+	OrdersHeld         WarningKind = "orders_held"
+	OrdersStalled      WarningKind = "orders_stalled"
+	OrdersLost         WarningKind = "orders_lost"
+	OrdersReverting    WarningKind = "orders_reverting"
+	TriggersUnreadable WarningKind = "triggers_unreadable"
+	FinalityStalled    WarningKind = "finality_stalled"
+)
+
+// NeedsMending reports whether a lane's health is worth an operator's attention. Under load, some lane misses a block most of the time.
+func (l *LaneView) NeedsMending() bool {
+	const stuckPatience = 10 * time.Second
+	return l.Health != Healthy && (l.Health != Stuck || l.BlockedFor >= stuckPatience)
+}
