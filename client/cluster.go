@@ -207,7 +207,7 @@ type Fees struct {
 	Tip Amount `json:"tip" jsonschema:"format=uint64"`
 	// Ceiling is the one in force for calls, whether it is configured or set.
 	Ceiling Amount `json:"ceiling" jsonschema:"format=uint64"`
-	// Spent is the wei that final transactions have paid in fees, since version 4.
+	// Spent is the wei that mined transactions have paid in fees, since version 4.
 	Spent Amount `json:"spent"`
 }
 

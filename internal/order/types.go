@@ -380,7 +380,7 @@ type Chain struct {
 	Window uint64
 	// Debt is as of Cursor, and lets a new leader go on with the last one's budget.
 	Debt Debt
-	// Spent is the wei that the shard's final transactions have paid in fees.
+	// Spent is the wei that the shard's mined transactions have paid in fees.
 	Spent uint256.Int
 }
 

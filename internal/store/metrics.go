@@ -27,7 +27,7 @@ var (
 	chainBaseFee = describe("chain_base_fee_wei", "The newest block's base fee.", "chain")
 	chainOwnFee  = describe("chain_own_fee_wei", "The part of the base fee that Kestrel's gas has caused.", "chain")
 	chainTip     = describe("chain_tip_wei", "The tip that normal orders offer.", "chain")
-	chainSpent   = describe("chain_spent_wei_total", "The fees that the shard's final transactions have paid.", "chain")
+	chainSpent   = describe("chain_spent_wei", "The fees that the shard's mined transactions have paid. A reorg can lower it.", "chain")
 	laneGap      = describe("lane_gap_seconds", "How long the first unmined nonce has been the first.", "chain", "signer")
 	laneBalance  = describe("lane_balance_wei", "The signer's balance.", "chain", "signer")
 	laneHalted   = describe("lane_halted", "1 if the lane is paused because chain and journal disagree.", "chain", "signer")
@@ -120,7 +120,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(chainBaseFee, float64(c.Queue.BaseFee), id)
 		gauge(chainOwnFee, float64(c.Queue.OwnFee), id)
 		gauge(chainTip, float64(c.Queue.Tip), id)
-		out <- prometheus.MustNewConstMetric(chainSpent, prometheus.CounterValue, c.Chain.Spent.Float64(), id)
+		gauge(chainSpent, c.Chain.Spent.Float64(), id)
 	}
 	for _, l := range view.Lanes {
 		labels := []string{strconv.FormatUint(l.Lane.ID.ChainID, 10), l.Lane.ID.Signer.Hex()}

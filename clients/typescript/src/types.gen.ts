@@ -636,7 +636,7 @@ export interface Fees {
    */
   ceiling: bigint;
   /**
-   * `spent` is the wei that final transactions have paid in fees, since version 4.
+   * `spent` is the wei that mined transactions have paid in fees, since version 4.
    */
   spent: bigint;
 }

@@ -5,15 +5,14 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/big"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // Lanes prints a line for each lane, and then explains each cause of ill health once.
@@ -54,22 +53,13 @@ func ceilings(s client.Settings) string {
 	return fmt.Sprintf("call %s, no-op %s", gwei(s.FeeCeiling), gwei(s.NoopFeeCeiling))
 }
 
-func coins(wei client.Amount) string { return inUnits(wei, params.Ether, 4) }
+func coins(wei client.Amount) string { return order.Coins(cmp.Or(wei, "0").Big()) }
 
 func gwei(wei client.Amount) string {
 	if wei == "" {
 		return "-"
 	}
-	return strings.TrimSuffix(strings.TrimRight(inUnits(wei, params.GWei, 3), "0"), ".") + " gwei"
-}
-
-// inUnits gives at least so many decimals, and more if a small amount needs them for two digits.
-func inUnits(wei client.Amount, unit int64, decimals int) string {
-	amount := cmp.Or(wei, "0").Big()
-	if amount.Sign() > 0 {
-		decimals = max(decimals, len(fmt.Sprint(unit))-len(amount.String())+1)
-	}
-	return new(big.Rat).SetFrac(amount, big.NewInt(unit)).FloatString(decimals)
+	return order.Gwei(wei.Big().Uint64())
 }
 
 type explanation struct {

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"math/big"
 	"slices"
 	"time"
 
@@ -102,11 +103,11 @@ func (l *Lane) room() (int, wire.Health, string) {
 	case l.fence.refusal != "" && l.fenceRoom() > 0:
 		return 0, wire.NoSigner, "the signers refuse the recovery's no-ops: " + l.fence.refusal
 	case l.line.Standing == slot.Unfunded:
-		return 0, wire.Unfunded, fmt.Sprintf("nonce %d: the balance of %s wei does not cover its fees", l.state.Mined, l.state.Balance.Dec())
+		return 0, wire.Unfunded, fmt.Sprintf("the balance does not cover the fees of nonce %d", l.state.Mined)
 	case v.Spare <= least && len(l.slots) == 0:
-		return 0, wire.Unfunded, fmt.Sprintf("a slot needs at least %d wei, and the balance is %s", v.Reserve()+least, l.state.Balance.Dec())
+		return 0, wire.Unfunded, fmt.Sprintf("a slot needs at least %s coins", order.Coins(new(big.Int).SetUint64(v.Reserve()+least)))
 	case v.TooHigh() || l.line.Standing == slot.PricedOut:
-		return 0, wire.FeesTooHigh, fmt.Sprintf("the base fee is %d wei and the tip %d, and the ceiling is %d", l.head.BaseFee, v.Tip(order.Normal), v.Ceilings.Call)
+		return 0, wire.FeesTooHigh, fmt.Sprintf("the base fee is %s and the tip %s, and the ceiling is %s", order.Gwei(l.head.BaseFee), order.Gwei(v.Tip(order.Normal)), order.Gwei(v.Ceilings.Call))
 	case l.line.Stuck(v):
 		return 0, wire.Stuck, l.trouble(l.state.Mined)
 	case l.unsent():

@@ -335,7 +335,7 @@ func (s *Slot) obstacle(v *View) *order.Failure {
 	case s.Barred != nil && (state == Unsent || s.underpriced(v)):
 		return s.Barred
 	case s.underpriced(v) && !s.hasRoom(v):
-		detail := fmt.Sprintf("it was not mined at a cap of %d wei a gas, and its limit is %d", fees.Cap, s.callLimit(v))
+		detail := fmt.Sprintf("it was not mined at a cap of %s a gas, and its limit is %s", order.Gwei(fees.Cap), order.Gwei(s.callLimit(v)))
 		return &order.Failure{Reason: order.FeeLimit, Detail: detail}
 	}
 	return nil

@@ -127,7 +127,7 @@ func (v *View) first(gas, tip, limit, funds uint64) (fees order.Fees, funded boo
 }
 
 func (v *View) describe(tip, limit uint64) string {
-	return fmt.Sprintf("the base fee is %d wei and the tip %d, and its limit allows %d a gas", v.Head.BaseFee, tip, limit)
+	return fmt.Sprintf("the base fee is %s and the tip %s, and its limit allows %s a gas", order.Gwei(v.Head.BaseFee), order.Gwei(tip), order.Gwei(limit))
 }
 
 // replacement prices an attempt that outbids last and offers at least want, as far as limit allows.

@@ -181,9 +181,6 @@ func (l *Ledger) end(o *order.Order) {
 			l.nameSuccessor(o)
 		}
 	})
-	if spent := &l.chains[o.Spec.ChainID].Spent; l.version >= 4 {
-		spent.Add(spent, &o.Inclusion.Fee)
-	}
 	if o.Successor != "" {
 		l.createSuccessor(o)
 	}

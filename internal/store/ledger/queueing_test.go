@@ -52,16 +52,17 @@ func TestAnOrderIsDueForAsLongAsItStaysQueued(t *testing.T) {
 	})
 }
 
-func TestAChainKeepsItsDebtAndItsFinalFeesFromVersion4(t *testing.T) {
+func TestAChainKeepsItsDebtAndItsFeesFromVersion4(t *testing.T) {
 	for version, want := range map[uint8]uint64{3: 0, 4: 7} {
 		runAt(t, version, func(r *rig) {
 			r.submit(spec("a"), wire.Saved)
 			receipt := r.sign(laneA, "a", order.Original)
 			receipt.Fee.SetUint64(7)
 			r.observe(wire.Observation{Blocks: []wire.Block{r.block(firstBlock+1, receipt)}, Debt: &order.Debt{Gas: 7}})
-			if !r.Chain(1).Spent.IsZero() {
-				r.Fatal("a fee counted before it was final")
+			if got := r.Chain(1).Spent.Uint64(); got != want {
+				r.Fatalf("before it is final, %d is spent", got)
 			}
+			r.observe(wire.Observation{Blocks: []wire.Block{r.block(firstBlock+1, receipt)}}) // A reorg mines it again.
 			r.finalize()
 			if c := r.Chain(1); c.Debt.Gas != want || c.Spent.Uint64() != want || (r.Order("a").DueAt != 0) != (version == 4) {
 				r.Fatalf("at version %d: %+v", version, c)

@@ -166,7 +166,22 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 	} else if inclusion != nil {
 		state = order.Included
 	}
+	if l.version >= 4 {
+		l.chains[ln.ID.ChainID].spend(o.Inclusion, inclusion)
+	}
 	l.update(o, func(o *order.Order) { o.State, o.Inclusion = state, inclusion })
+}
+
+// spend counts one inclusion's fee in place of another's, which may be from before fees were counted. Either may be nil.
+func (c *chain) spend(undone, done *order.Inclusion) {
+	if undone != nil {
+		if _, short := c.Spent.SubOverflow(&c.Spent, &undone.Fee); short {
+			c.Spent.Clear()
+		}
+	}
+	if done != nil {
+		c.Spent.Add(&c.Spent, &done.Fee)
+	}
 }
 
 // suspectLostJournal looks for an outside transaction of the newest block that made the very call
