@@ -48,6 +48,10 @@ type broadcast struct {
 	nextAt   time.Duration
 	// answering means that the last send that came back had reached a node.
 	answering bool
+	// A send without a known answer may have met an outage or a refusal in words that we do not know. Repeating a mined
+	// transaction, at testAt, tells which. deaf means that it got no answer either, nor has any since.
+	deaf   bool
+	testAt time.Duration
 
 	// pending is the chain's pending nonce, once probed. It is next read at probeAt, unless a send reads it first.
 	probed  bool
@@ -68,6 +72,7 @@ type send struct {
 	at       time.Duration
 	patience time.Duration
 	txs      []sentTx
+	test     bool
 }
 
 type sentTx struct {
@@ -82,7 +87,7 @@ func newBroadcast(profile *chain.Profile) broadcast {
 		limits.Least = min(time.Duration(profile.InclusionBlocks)*profile.BlockTime, time.Second)
 		limits.Most += limits.Least
 	}
-	return broadcast{window: maxWindow, showsPool: profile.PendingNonce, hedge: hedge.Policy{Limits: limits}}
+	return broadcast{window: maxWindow, testAt: never, showsPool: profile.PendingNonce, hedge: hedge.Policy{Limits: limits}}
 }
 
 func (b *broadcast) active() bool { return len(b.sends) > 0 && !b.overdue || b.pooledAt != 0 }
@@ -124,7 +129,10 @@ func (l *Lane) stepBroadcast() {
 	}
 	next := &send{at: l.now}
 	var raws [][]byte
-	if b.probed && !b.probesInstead() {
+	if l.now >= b.testAt {
+		b.testAt, raws = never, l.minedAgain()
+	}
+	if next.test = len(raws) > 0; !next.test && b.probed && !b.probesInstead() {
 		next.txs, raws = l.dueSlots()
 	}
 	settled := b.probed && len(l.slots) == 0 && b.pending <= max(l.state.Next, l.state.Mined)
@@ -135,6 +143,16 @@ func (l *Lane) stepBroadcast() {
 	again := b.overdue || b.elsewhere
 	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
 	l.world.Send(next.id, raws, again)
+}
+
+// minedAgain returns the lane's last mined transaction, if that is known and would do no harm should a reorg have undone it.
+func (l *Lane) minedAgain() [][]byte {
+	o := l.line.Previous()
+	if o == nil || o.Nonce >= l.state.Mined || o.Failure != nil && o.Newest().Kind != order.Noop {
+		l.broadcast.deaf = false
+		return nil
+	}
+	return [][]byte{o.Raw(o.Newest())}
 }
 
 // probesInstead makes the repeat of a send that hangs a bare read of the pending nonce: every other time, and when repeats
@@ -178,12 +196,15 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 		return
 	}
 	sent, newest := b.sends[i], i == len(b.sends)-1
-	answered := result.HasPending || slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
-	if !newest && !answered {
+	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
+	answered := heard || result.HasPending
+	if b.deaf = !heard && (b.deaf || sent.test); !newest && !answered {
 		b.sends = slices.Delete(b.sends, i, i+1)
 		return
 	}
-	b.sends, b.answering = b.sends[i+1:], answered
+	if b.sends = b.sends[i+1:]; answered || l.cfg.Profile.PendingNonce || len(sent.txs) == 0 {
+		b.answering = answered
+	}
 	refused := l.noteClasses(sent, &result)
 	if answered {
 		b.hedge.Took(now-sent.at, len(sent.txs))
@@ -280,6 +301,9 @@ func (l *Lane) suspectDrop(slow bool) {
 	b := &l.broadcast
 	if b.showsPool || !b.answering {
 		b.probeAt = 0
+	}
+	if first := l.slots[l.state.Mined]; b.deaf || slow && !first.Sent && first.Complaint == chain.Unanswered {
+		b.testAt = min(b.testAt, l.now+time.Second)
 	}
 	if !slow {
 		return

@@ -22,6 +22,12 @@ func (l *Lane) spare() uint256.Int {
 	return less(less(l.state.Balance, l.reserved), *uint256.NewInt(l.view.Reserve()))
 }
 
+// share returns what each slot of a full window may offer for its gas.
+func (l *Lane) share() uint64 {
+	each := less(l.state.Balance, *uint256.NewInt(l.view.Reserve()))
+	return l.forGas(*each.Div(&each, uint256.NewInt(uint64(l.window()))), order.Call{})
+}
+
 // forGas returns how much of a budget a new slot with this call may offer for its gas.
 func (l *Lane) forGas(budget uint256.Int, call order.Call) uint64 {
 	return saturated(new(less(budget, l.cost(order.Tx{Call: call}))))

@@ -167,9 +167,9 @@ func (l *Lane) look() {
 	v, b, rules := &l.view, &l.broadcast, l.cfg.Policy
 	v.Now, v.Wall, v.Head, v.Next = l.now, l.stamp.Wall, l.head, l.state.Next
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
-	v.Answering, v.Pending, v.ShowsPool = b.answering && l.current, b.pending, b.showsPool
+	v.Answering, v.Pending, v.ShowsPool = b.answering && !b.deaf && l.current, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
-	v.Share = saturated(new(uint256.Int).Div(&l.state.Balance, uint256.NewInt(uint64(l.window()))))
+	v.Share = l.share()
 	if v.Paused, v.Reached, v.Awaited = l.state.ModeOn(&l.chain) == order.Paused, b.reached, 0; v.Paused {
 		for s := range l.unmined(l.state.Mined) {
 			if s.State(v) != slot.Withheld {

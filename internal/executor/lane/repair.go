@@ -25,6 +25,8 @@ const (
 type repair struct {
 	job   *job
 	cases []repairCase
+	// cancelling means that the last cases were no-ops.
+	cancelling bool
 	// nonce, noopGas and hint are the indexes of those answers, or -1.
 	nonce, noopGas, hint int
 	// most is how many calls to check at once. It halves when a check runs out of time, since any one of them may be the cause.
@@ -55,8 +57,11 @@ func (l *Lane) stepRepair() {
 	}
 	r.nextAt, r.lastAt = l.now+reviewPeriod, l.now
 	noops, calls, raise := l.review()
-	// No-ops go by themselves, since they need no check and must not wait for a slow one.
-	if r.cases = noops; len(noops) == 0 {
+	// No-ops go by themselves, since they need no check and must not wait for a slow one. They take turns
+	// with the calls, whose resends must not wait for a signer.
+	if r.cancelling = len(noops) > 0 && (!r.cancelling || len(calls) == 0); r.cancelling {
+		r.cases = noops
+	} else {
 		r.cases = calls
 	}
 	if len(r.cases) == 0 {
@@ -64,12 +69,15 @@ func (l *Lane) stepRepair() {
 	}
 	j := l.newJob(l.stamp, func() { r.job, r.cases = nil, nil })
 	j.refused = func(refusal *wire.Refusal) { l.repairRefused(j, refusal) }
+	if len(noops) > 0 && len(calls) > 0 || len(noops) == maxBatch {
+		r.hurry(l.now)
+	}
 	signer := l.state.ID.Signer
 	r.job, r.nonce, r.noopGas, r.hint = j, j.plan.Nonce(signer), -1, -1
 	if raise {
 		r.hint = j.plan.Add(chain.Query{Kind: chain.Tip})
 	}
-	if len(noops) > 0 {
+	if r.cancelling {
 		r.noopGas = j.plan.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: order.Call{To: signer}})
 	} else {
 		for i := range calls {
@@ -147,7 +155,7 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 	r := &l.repair
 	if l.now-j.began > l.cfg.MaxCheckAge*9/10 {
 		r.most = max(len(r.cases)/2, 1)
-	} else if len(r.cases) >= r.most || r.noopGas >= 0 {
+	} else if len(r.cases) >= r.most {
 		r.most = min(2*r.most, maxBatch)
 		r.hurry(l.now)
 	}
@@ -156,7 +164,7 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 		return
 	}
 	r.consumed, r.consumedAt = order.Nonce(answers[r.nonce].Number.Uint64()), j.head.Number
-	if r.noopGas >= 0 {
+	if r.cancelling {
 		l.noteNoopGas(&answers[r.noopGas])
 	}
 	l.look()
@@ -170,6 +178,9 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 			view.Spend(c.Attempt.Fees, tx.Fees)
 			txs = append(txs, tx)
 		}
+	}
+	if r.cancelling && len(txs) > 0 { // Slots behind may go with these.
+		r.hurry(l.now)
 	}
 	l.sign(j, txs)
 }

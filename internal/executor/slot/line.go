@@ -90,6 +90,9 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 // Mined takes the last slot that a block has mined.
 func (l *Line) Mined(o *order.Order) { l.previous = o }
 
+// Previous returns the last slot that was mined, or nil.
+func (l *Line) Previous() *order.Order { return l.previous }
+
 // Inherit dates the slots that a new holder finds open by the journal. That does not say why they waited, so it counts as lost
 // time only if the next block skips the first of them too.
 func (l *Line) Inherit(slots []*Slot, v *View) {

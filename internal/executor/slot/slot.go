@@ -35,7 +35,7 @@ type View struct {
 	// Next is the lane's next nonce, and Ends one past its last slot of each priority.
 	Next order.Nonce
 	Ends [order.Priorities]order.Nonce
-	// Answering means that a node answered the last send.
+	// Answering means that nodes are answering sends.
 	Answering bool
 	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.
 	Pending   order.Nonce

@@ -1,0 +1,310 @@
+package lane
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	tick    = 10 * time.Millisecond
+	callGas = 400_000
+	// ethereumID has 12 s blocks, baseID a private pool, and simulatedID 250 ms blocks.
+	ethereumID, baseID, simulatedID = 1, 8453, 9001
+)
+
+// rig is a lane's world. It makes a block at each block time, and answers each request at the next tick.
+type rig struct {
+	*Lane
+	clock   time.Duration
+	head    chain.Head
+	state   wire.LaneState
+	orders  []*order.Order
+	replies []func()
+	// node answers a send of these nonces, or hangs. mines says whether blocks take a slot.
+	node  func(nonces []order.Nonce) (sent chain.Sent, hangs bool)
+	mines func(o *order.Order) bool
+	// slowChecks has every read with a simulation run out of time, and noSigner leaves every write unanswered.
+	slowChecks, noSigner bool
+
+	ready                      wire.Ready
+	sends, probes, simulations int
+}
+
+func newRig(chainID uint64) *rig {
+	profile, ceilings, _ := chain.DefaultProfile(chainID)
+	r := &rig{clock: time.Hour, head: chain.Head{BlockRef: order.BlockRef{Number: 1, Hash: common.Hash{1}}, BaseFee: params.GWei / 200, GasLimit: 30_000_000}}
+	r.node, r.mines = r.answering(chain.Acknowledged), func(*order.Order) bool { return false }
+	r.state.Lane = order.Lane{ID: order.LaneID{ChainID: chainID}, Started: true, Balance: uint256.Int{params.Ether}}
+	r.state.Chain.Cursor = r.head.BlockRef
+	r.Lane = New(Config{Profile: profile, Policy: &policy.Rules{Ceilings: ceilings, MaxGas: 1 << 20}, MaxCheckAge: time.Second / 2}, r)
+	r.tell()
+	r.run(2 * tick)
+	return r
+}
+
+// answering is a node that says the same of every transaction, and whose pending nonce counts those that it acknowledges.
+func (r *rig) answering(class chain.Class) func([]order.Nonce) (chain.Sent, bool) {
+	pending := r.state.Lane.Mined
+	return func(nonces []order.Nonce) (chain.Sent, bool) {
+		sent := chain.Sent{HasPending: r.cfg.Profile.PendingNonce || len(nonces) == 0}
+		for _, nonce := range nonces {
+			if sent.Classes = append(sent.Classes, class); class == chain.Acknowledged && nonce == pending {
+				pending++
+			}
+		}
+		if sent.Pending = r.state.Lane.Mined; r.cfg.Profile.PendingNonce {
+			sent.Pending = max(pending, sent.Pending)
+		}
+		return sent, false
+	}
+}
+
+func (r *rig) tell(orders ...*order.Order) {
+	m := r.state
+	m.Orders = orders
+	r.State(&m, r.clock)
+}
+
+func (r *rig) run(d time.Duration) {
+	for end := r.clock + d; r.clock < end; r.Step(r.clock) {
+		if r.clock += tick; r.clock%r.cfg.Profile.BlockTime == 0 {
+			r.head.Number++
+			r.state.Chain.Cursor = r.head.BlockRef
+			for lane := &r.state.Lane; lane.Mined < lane.Next && r.mines(r.orders[lane.Mined]); {
+				lane.Mined++
+			}
+			r.tell()
+		}
+		replies := r.replies
+		r.replies = nil
+		for _, reply := range replies {
+			reply()
+		}
+	}
+}
+
+// offer hands the lane a batch, and lets it sign and send what it will.
+func (r *rig) offer(count int) {
+	work := &wire.Work{Batch: r.ready.Batch + 1}
+	for i := range count {
+		work.Items = append(work.Items, wire.Item{Order: order.ID(len(r.orders) + i + 1), Spec: &order.Spec{ChainID: r.cfg.Profile.ID, GasLimit: callGas}})
+	}
+	r.Work(work, r.clock)
+	r.run(10 * tick)
+}
+
+func (r *rig) cancel(nonce order.Nonce) {
+	o := *r.orders[nonce]
+	o.Failure, r.orders[nonce] = &order.Failure{Reason: order.Cancelled}, &o
+	r.tell(&o)
+}
+
+func (r *rig) hasNoop(nonce order.Nonce) bool { return r.orders[nonce].Newest().Kind == order.Noop }
+
+func (r *rig) Head() (chain.Head, bool)                    { return r.head, true }
+func (*rig) Stamp() (wire.Stamp, bool)                     { return wire.Stamp{}, true }
+func (r *rig) Ready(ready *wire.Ready)                     { r.ready = *ready }
+func (*rig) Addresses() []common.Address                   { return nil }
+func (*rig) Signers() int                                  { return 1 }
+func (*rig) Confirm(uint64, order.BlockRef, []chain.Query) {}
+
+func (r *rig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
+	answers, slow := make([]chain.Answer, len(queries)), false
+	for i, q := range queries {
+		switch answers[i].Status = chain.Answered; q.Kind {
+		case chain.Call:
+			r.simulations, slow = r.simulations+1, r.slowChecks
+		case chain.Nonce:
+			answers[i].Number.SetUint64(uint64(r.state.Lane.Mined))
+		case chain.Estimate:
+			answers[i].Number.SetUint64(plainGas)
+		default:
+		}
+	}
+	r.replies = append(r.replies, func() {
+		if slow {
+			r.clock += r.cfg.MaxCheckAge
+			clear(answers)
+		}
+		r.Answered(id, answers, r.clock)
+	})
+}
+
+func (r *rig) Sign(request *wire.Sign, again bool, _ []string) bool {
+	if r.noSigner || again {
+		return false
+	}
+	r.replies = append(r.replies, func() {
+		m := r.state
+		for _, tx := range request.Txs {
+			if tx.Kind == order.Original {
+				r.orders = append(r.orders, &order.Order{ID: tx.Order, Nonce: tx.Nonce, State: order.Sent, Spec: &order.Spec{ChainID: r.cfg.Profile.ID, GasLimit: callGas}})
+				r.state.Lane.Next++
+			}
+			o := *r.orders[tx.Nonce]
+			o.Attempts = append(slices.Clone(o.Attempts), order.Attempt{Kind: tx.Kind, Fees: tx.Fees, Hash: common.Hash{byte(tx.Position)}, Checked: request.Checked})
+			r.orders[tx.Nonce], m.Orders = &o, append(m.Orders, &o)
+		}
+		m.Lane, m.Write = r.state.Lane, request.Write
+		r.State(&m, r.clock)
+	})
+	return true
+}
+
+func (r *rig) Send(id uint64, raws [][]byte, _ bool) {
+	var nonces []order.Nonce
+	for _, raw := range raws {
+		var tx types.Transaction
+		must.Succeed(tx.UnmarshalBinary(raw))
+		nonces = append(nonces, order.Nonce(tx.Nonce()))
+	}
+	if r.sends += len(raws); len(raws) == 0 {
+		r.probes++
+	}
+	if sent, hangs := r.node(nonces); !hangs {
+		r.replies = append(r.replies, func() { r.Sent(id, sent, r.clock) })
+	}
+}
+
+func everything(*order.Order) bool { return true }
+
+func TestALaneTakesAsMuchOfABatchAsItHasRoomFor(t *testing.T) {
+	r := newRig(ethereumID)
+	r.offer(10)
+	if r.offer(10); len(r.orders) != 16 || r.ready.Room != 0 || r.ready.Health != wire.Healthy {
+		t.Fatalf("it signed %d, and says %+v", len(r.orders), r.ready)
+	}
+}
+
+func TestAFiftiethOfACoinFillsAWindowOnBase(t *testing.T) {
+	r := newRig(baseID)
+	r.state.Lane.Balance, r.state.Chain.Window = uint256.Int{params.Ether / 50}, 128
+	r.tell()
+	if r.offer(200); len(r.orders) != 128 {
+		t.Fatalf("it signed %d", len(r.orders))
+	}
+}
+
+func TestAnOrderThatWaitsForItsBlockCostsNoMoreCalls(t *testing.T) {
+	for _, chainID := range []uint64{ethereumID, baseID} {
+		r := newRig(chainID)
+		r.mines, r.probes = everything, 0
+		r.offer(5)
+		if r.run(time.Minute); r.sends != 5 || r.simulations != 5 || r.probes != 0 {
+			t.Errorf("chain %d: %d sends, %d simulations and %d probes", chainID, r.sends, r.simulations, r.probes)
+		}
+	}
+}
+
+func TestCallsThatANodeKeepsRefusingAreNotAllCheckedOverAndOver(t *testing.T) {
+	r := newRig(simulatedID)
+	r.node = r.answering(chain.Unanswered)
+	r.offer(200)
+	if r.run(20 * time.Second); r.simulations > 3*200 {
+		t.Fatalf("200 calls were simulated %d times", r.simulations)
+	}
+}
+
+func TestOnlyACallThatNodesSingleOutIsGivenUp(t *testing.T) {
+	for _, chainID := range []uint64{simulatedID, baseID} {
+		for name, others := range map[string]chain.Class{"every send fails": chain.Unanswered, "only its own does": chain.NonceLow} {
+			r := newRig(chainID)
+			r.mines = everything
+			r.offer(1)
+			r.run(3 * time.Second)
+			failing := r.answering(chain.Unanswered)
+			r.mines, r.node = func(*order.Order) bool { return false }, func(nonces []order.Nonce) (chain.Sent, bool) {
+				sent, _ := failing(nonces)
+				if slices.Equal(nonces, []order.Nonce{0}) {
+					sent.Classes[0] = others
+				}
+				return sent, false
+			}
+			r.offer(1)
+			if r.run(50 * time.Second); r.hasNoop(1) != (others != chain.Unanswered) {
+				t.Errorf("chain %d, %s: its attempts are %+v", chainID, name, r.orders[1].Attempts)
+			}
+		}
+	}
+}
+
+func TestAPendingNonceThatOmitsOurSendsIsNoticed(t *testing.T) {
+	r := newRig(ethereumID)
+	r.mines, r.node = everything, func(nonces []order.Nonce) (chain.Sent, bool) {
+		return chain.Sent{Classes: slices.Repeat([]chain.Class{chain.Acknowledged}, len(nonces)), HasPending: true, Pending: r.state.Lane.Mined}, false
+	}
+	r.offer(1)
+	r.run(13 * time.Second)
+	r.sends = 0
+	r.offer(5)
+	if r.run(5 * time.Second); r.sends != 5 || r.ready.Health != wire.Healthy {
+		t.Fatalf("5 orders took %d sends, and the lane says %+v", r.sends, r.ready)
+	}
+}
+
+func TestASendThatASequencerHoldsDoesNotHideTheGapBeforeIt(t *testing.T) {
+	r := newRig(simulatedID)
+	r.offer(2)
+	// It has forgotten both, and holds whatever comes ahead of them.
+	forgetful, filled := r.answering(chain.Acknowledged), false
+	r.node = func(nonces []order.Nonce) (chain.Sent, bool) {
+		filled = filled || slices.Equal(nonces, []order.Nonce{0, 1, 2})
+		sent, _ := forgetful(nonces)
+		return sent, len(nonces) > 0 && nonces[0] > 0
+	}
+	r.offer(1)
+	if r.run(10 * tick); !filled {
+		t.Fatal("the gap was not filled")
+	}
+}
+
+func TestAReplacementDoesNotWaitOutTheRefusalsOfItsPredecessor(t *testing.T) {
+	r := newRig(ethereumID)
+	r.node = r.answering(chain.Cheap)
+	r.offer(1)
+	r.run(5 * time.Second)
+	for sends := r.sends; r.sends == sends; {
+		r.run(tick)
+	}
+	r.run(2 * tick)
+	sends := r.sends
+	r.cancel(0)
+	if r.run(5 * tick); !r.hasNoop(0) || r.sends == sends {
+		t.Fatal("the no-op was not sent at once")
+	}
+}
+
+func TestASlowRecheckDoesNotKeepAnEarlierSlotFromItsNoop(t *testing.T) {
+	r := newRig(simulatedID)
+	r.offer(2)
+	r.slowChecks, r.head.BaseFee = true, 20*params.GWei
+	r.run(time.Second)
+	r.cancel(0)
+	if r.run(2 * time.Second); !r.hasNoop(0) {
+		t.Fatal("no no-op was signed")
+	}
+}
+
+func TestANoopThatWaitsForASignerDoesNotKeepACallFromBeingResent(t *testing.T) {
+	r := newRig(simulatedID)
+	r.offer(2)
+	r.noSigner = true
+	r.cancel(1)
+	r.run(2 * time.Second)
+	r.node, r.sends = r.answering(chain.Acknowledged), 0
+	if r.run(2 * time.Second); r.sends == 0 {
+		t.Fatal("the dropped call was not sent again")
+	}
+}
