@@ -214,7 +214,7 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 		refused = l.notePending(result.Pending, sent.at) || refused
 	case b.showsPool:
 		b.probeAt = 0
-	case answered:
+	case answered && b.probed:
 		b.probeAt = never
 	}
 	if !newest {
