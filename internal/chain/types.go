@@ -49,9 +49,9 @@ type Profile struct {
 	// MaxBlockReceipts, unless zero, is the most transactions in a block whose receipts are asked
 	// for in one call. Those of a larger block are asked for by hash.
 	MaxBlockReceipts int
-	// MinTip is the least tip in wei per gas, whatever endpoints suggest.
+	// MinTip is the least tip in wei per gas.
 	MinTip uint64
-	// FeeHeadroom is how many times the base fee a first cap covers, ceilings permitting.
+	// FeeHeadroom is the most times the base fee that a cap covers.
 	FeeHeadroom uint64
 	// L1FeeReserve is the wei set aside for each transaction's L1 fee, on rollups that add one.
 	L1FeeReserve uint64

@@ -251,7 +251,7 @@ const (
 	Stuck            Health = "stuck"
 	// SlowChecks means that checks keep exceeding max_check_age.
 	SlowChecks Health = "slow_checks"
-	// FeesTooHigh means that the base fee and the suggested tip together are above the ceiling.
+	// FeesTooHigh means that the base fee and the tip together are above the ceiling.
 	FeesTooHigh Health = "fees_too_high"
 	// NotFollowed means that executors know of blocks that the chain's follower does not report.
 	NotFollowed Health = "not_followed"

@@ -43,7 +43,7 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 		"Look for a slow RPC endpoint or signer, or raise max_check_age.",
 	},
 	wire.FeesTooHigh: {
-		"The chain's base fee and suggested tip together are above the fee ceiling.",
+		"The chain's base fee and tip together are above the fee ceiling.",
 		"Raise the ceiling, or let orders wait until fees fall or they expire.",
 	},
 	wire.NotFollowed: {

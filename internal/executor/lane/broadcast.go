@@ -209,13 +209,10 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	if answered {
 		b.hedge.Took(now-sent.at, len(sent.txs))
 	}
-	switch {
-	case result.HasPending:
+	if result.HasPending {
 		refused = l.notePending(result.Pending, sent.at) || refused
-	case b.showsPool:
+	} else if b.showsPool {
 		b.probeAt = 0
-	case answered && b.probed:
-		b.probeAt = never
 	}
 	if !newest {
 		return

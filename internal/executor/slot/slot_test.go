@@ -260,6 +260,25 @@ func TestWaitingIsNoReasonForANoop(t *testing.T) {
 	}
 }
 
+// fills requires no-ops to clear the lane within the promise, and no sooner than they must.
+func (r *rig) fills(t *testing.T, takeovers time.Duration, reason order.Reason) {
+	t.Helper()
+	for ; len(r.slots) > 0 && r.Now < promise; r.block() {
+		if r.Now%takeovers < r.Profile.BlockTime {
+			r.takeOver()
+		}
+	}
+	if len(r.slots) > 0 {
+		t.Fatalf("%d slots are open, the first with %+v", len(r.slots), r.slots[0].Order.Attempts)
+	}
+	for _, o := range r.mined {
+		noop := o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
+		if o.Failure.Reason != reason || noop.At < origin.Add(24*time.Second) || noop.Fees.Cap < outbid(o.DearestCall().Fees.Cap) {
+			t.Fatalf("it ends as %+v by %+v", o.Failure, o.Attempts)
+		}
+	}
+}
+
 func TestEveryGapIsFilledInTime(t *testing.T) {
 	noopsAbove := func(tip uint64) func(*order.Order) bool {
 		return func(o *order.Order) bool { return isNoop(o) && o.Newest().Fees.Tip >= tip }
@@ -290,20 +309,8 @@ func TestEveryGapIsFilledInTime(t *testing.T) {
 				for range c.slots {
 					r.open(c.spec)
 				}
-				for c.change(r); len(r.slots) > 0 && r.Now < promise; r.block() {
-					if r.Now%takeovers < r.Profile.BlockTime {
-						r.takeOver()
-					}
-				}
-				if len(r.slots) > 0 {
-					t.Fatalf("%d slots are open, the first with %+v", len(r.slots), r.slots[0].Order.Attempts)
-				}
-				for _, o := range r.mined {
-					call, noop := o.DearestCall(), o.Attempts[slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })]
-					if o.Failure.Reason != cmp.Or(c.reason, order.Unincludable) || noop.At < origin.Add(24*time.Second) || noop.Fees.Cap < outbid(call.Fees.Cap) {
-						t.Fatalf("it ends as %+v by %+v", o.Failure, o.Attempts)
-					}
-				}
+				c.change(r)
+				r.fills(t, takeovers, cmp.Or(c.reason, order.Unincludable))
 			})
 		}
 	}
@@ -326,7 +333,7 @@ func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
 func TestALaneFindsTheTipThatAChainWants(t *testing.T) {
 	for name, c := range map[string]struct {
 		floor, hint uint64
-		blocks      time.Duration
+		blocks      int
 	}{
 		"a little more":        {gwei / 100, 0, 5},
 		"a thousand times":     {gwei, 0, 50},
@@ -339,7 +346,7 @@ func TestALaneFindsTheTipThatAChainWants(t *testing.T) {
 		for range 200 {
 			r.open(order.Spec{})
 		}
-		if r.run(promise); len(r.slots) > 0 || r.minedAt > c.blocks*fast {
+		if r.run(promise); len(r.slots) > 0 || int(r.minedAt/fast) > c.blocks {
 			t.Errorf("%s: %d are open, and the last was mined at %s", name, len(r.slots), r.minedAt)
 		}
 		for _, o := range r.mined {
