@@ -29,6 +29,8 @@ const (
 	checkLifetime = time.Second
 	// blindAfter is how often a pending nonce must have missed a transaction that is then mined, to show that it omits our sends.
 	blindAfter = 3
+	// A slot without an answer is tested every testPeriod, and counts as ignored after so many tests in a row.
+	testPeriod, ignoredAfter = 4 * time.Second, 2
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -48,9 +50,7 @@ type broadcast struct {
 	nextAt   time.Duration
 	// answering means that the last send that came back had reached a node.
 	answering bool
-	// A send without a known answer may have met an outage or a refusal in words that we do not know. Repeating a mined
-	// transaction, at testAt, tells which. deaf means that it got no answer either, nor has any since.
-	deaf   bool
+	// testAt is when the first slot is next tested, should it still be unanswered.
 	testAt time.Duration
 
 	// pending is the chain's pending nonce, once probed. It is next read at probeAt, unless a send reads it first.
@@ -72,7 +72,8 @@ type send struct {
 	at       time.Duration
 	patience time.Duration
 	txs      []sentTx
-	test     bool
+	// tested is the slot for which this repeats a mined transaction, or nil.
+	tested *openSlot
 }
 
 type sentTx struct {
@@ -87,7 +88,7 @@ func newBroadcast(profile *chain.Profile) broadcast {
 		limits.Least = min(time.Duration(profile.InclusionBlocks)*profile.BlockTime, time.Second)
 		limits.Most += limits.Least
 	}
-	return broadcast{window: maxWindow, testAt: never, showsPool: profile.PendingNonce, hedge: hedge.Policy{Limits: limits}}
+	return broadcast{window: maxWindow, showsPool: profile.PendingNonce, hedge: hedge.Policy{Limits: limits}}
 }
 
 func (b *broadcast) active() bool { return len(b.sends) > 0 && !b.overdue || b.pooledAt != 0 }
@@ -129,10 +130,7 @@ func (l *Lane) stepBroadcast() {
 	}
 	next := &send{at: l.now}
 	var raws [][]byte
-	if l.now >= b.testAt {
-		b.testAt, raws = never, l.minedAgain()
-	}
-	if next.test = len(raws) > 0; !next.test && b.probed && !b.probesInstead() {
+	if next.tested, raws = l.test(); next.tested == nil && b.probed && !b.probesInstead() {
 		next.txs, raws = l.dueSlots()
 	}
 	settled := b.probed && len(l.slots) == 0 && b.pending <= max(l.state.Next, l.state.Mined)
@@ -145,14 +143,29 @@ func (l *Lane) stepBroadcast() {
 	l.world.Send(next.id, raws, again)
 }
 
-// minedAgain returns the lane's last mined transaction, if that is known and would do no harm should a reorg have undone it.
-func (l *Lane) minedAgain() [][]byte {
-	o := l.line.Previous()
-	if o == nil || o.Nonce >= l.state.Mined || o.Failure != nil && o.Newest().Kind != order.Noop {
-		l.broadcast.deaf = false
-		return nil
+// test returns the first slot and the transaction before it, if it is time to send that again. A slot without an answer may have
+// met an outage, a rate limit, or a refusal in words that we do not know. The answer for a mined one tells them apart.
+func (l *Lane) test() (*openSlot, [][]byte) {
+	b, first := &l.broadcast, l.slots[l.state.Mined]
+	if first == nil || first.Sent || first.Complaint != chain.Unanswered || first.Stopping() || l.view.Paused {
+		b.testAt = l.now + testPeriod
+		return nil, nil
 	}
-	return [][]byte{o.Raw(o.Newest())}
+	// A reorg may have undone it unseen, so it must not be a call that was to be stopped.
+	o := l.line.Previous()
+	if l.now < max(b.testAt, first.learntAt+testPeriod) || o == nil || o.Nonce >= l.state.Mined || o.Failure != nil && o.Newest().Kind != order.Noop {
+		return nil, nil
+	}
+	b.testAt = l.now + testPeriod
+	return first, [][]byte{o.Raw(o.Newest())}
+}
+
+// noteOthers takes whether nodes answered for another transaction, when they had not for this one.
+func (s *openSlot) noteOthers(answered bool) {
+	if s.singledOut++; !answered {
+		s.singledOut = 0
+	}
+	s.Ignored = s.singledOut >= ignoredAfter
 }
 
 // probesInstead makes the repeat of a send that hangs a bare read of the pending nonce: every other time, and when repeats
@@ -198,12 +211,18 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	sent, newest := b.sends[i], i == len(b.sends)-1
 	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
 	answered := heard || result.HasPending
-	if b.deaf = !heard && (b.deaf || sent.test); !newest && !answered {
+	if sent.tested != nil {
+		sent.tested.noteOthers(heard)
+	}
+	if !newest && !answered {
 		b.sends = slices.Delete(b.sends, i, i+1)
 		return
 	}
 	if b.sends = b.sends[i+1:]; answered || l.cfg.Profile.PendingNonce || len(sent.txs) == 0 {
 		b.answering = answered
+	}
+	if len(sent.txs) > 0 && heard {
+		sent.txs[0].noteOthers(result.Classes[0] == chain.Unanswered)
 	}
 	refused := l.noteClasses(sent, &result)
 	if answered {
@@ -298,9 +317,6 @@ func (l *Lane) suspectDrop(slow bool) {
 	b := &l.broadcast
 	if b.showsPool || !b.answering {
 		b.probeAt = 0
-	}
-	if first := l.slots[l.state.Mined]; b.deaf || slow && !first.Sent && first.Complaint == chain.Unanswered {
-		b.testAt = min(b.testAt, l.now+time.Second)
 	}
 	if !slow {
 		return

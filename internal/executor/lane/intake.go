@@ -113,6 +113,10 @@ func (l *Lane) room() (int, wire.Health, string) {
 	case l.unsent():
 		return 0, wire.Stuck, l.trouble(b.pooled)
 	}
+	// Behind a rate limit, more would only wait signed, and need checking again.
+	if s := l.slots[l.broadcast.reached]; s != nil && l.now-s.learntAt > checkLifetime {
+		return 0, wire.Healthy, ""
+	}
 	// What is mined gives its reserve back, so a lane that is short of funds only keeps fewer slots open.
 	affordable := v.Spare / max(l.intake.usualCost, least, 1)
 	if len(l.slots) == 0 {

@@ -103,6 +103,8 @@ type openSlot struct {
 	cost uint256.Int
 	// takenAt is when a node last took its attempt.
 	takenAt time.Duration
+	// singledOut counts the times in a row that nodes answered for another transaction, and not for this.
+	singledOut int
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
 	checkedAt time.Duration
 	checkedOn order.BlockRef
@@ -167,7 +169,7 @@ func (l *Lane) look() {
 	v, b, rules := &l.view, &l.broadcast, l.cfg.Policy
 	v.Now, v.Wall, v.Head, v.Next = l.now, l.stamp.Wall, l.head, l.state.Next
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
-	v.Answering, v.Pending, v.ShowsPool = b.answering && !b.deaf && l.current, b.pending, b.showsPool
+	v.Answering, v.Pending, v.ShowsPool = b.answering && l.current, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
 	v.Share = l.share()
 	if v.Paused, v.Reached, v.Awaited = l.state.ModeOn(&l.chain) == order.Paused, b.reached, 0; v.Paused {

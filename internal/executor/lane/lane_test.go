@@ -240,6 +240,17 @@ func TestOnlyACallThatNodesSingleOutIsGivenUp(t *testing.T) {
 	}
 }
 
+func TestACallThatNoNodeHasHadIsNotGivenUp(t *testing.T) {
+	for _, chainID := range []uint64{simulatedID, baseID} {
+		r := newRig(chainID)
+		r.node = r.answering(chain.Unanswered)
+		r.offer(5)
+		if r.run(2 * time.Minute); r.hasNoop(0) || r.ready.Room != 0 {
+			t.Errorf("chain %d: its attempts are %+v, and the lane says %+v", chainID, r.orders[0].Attempts, r.ready)
+		}
+	}
+}
+
 func TestAPendingNonceThatOmitsOurSendsIsNoticed(t *testing.T) {
 	r := newRig(ethereumID)
 	r.mines, r.node = everything, func(nonces []order.Nonce) (chain.Sent, bool) {

@@ -329,7 +329,7 @@ func (s *Slot) obstacle(v *View) *order.Failure {
 		}
 	case fees.Gas > v.Head.GasLimit:
 		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Gas, v.Head.GasLimit))
-	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.NoFunds):
+	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.NoFunds || s.Ignored):
 		return unincludable(s.Trouble())
 	case s.pricedOut(v):
 	case s.Barred != nil && (state == Unsent || s.underpriced(v)):

@@ -23,7 +23,7 @@ const (
 	Idle
 	// Skipped blocks a nonce that the chain would take.
 	Skipped
-	// Unreachable means that no node is answering sends.
+	// Unreachable means that no node is answering sends, or that none has had this one yet.
 	Unreachable
 	// PricedOut is under the market because of the ceiling, as every other call would be. It and the rest restart the count.
 	PricedOut
@@ -219,6 +219,8 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return Unfunded
 	case s.obstacle(v) != nil:
 		return Skipped
+	case state == Unsent && s.Complaint == chain.Unanswered && !s.Ignored && !s.Stopping():
+		return Unreachable
 	// The call of an ended order, whose final block was undone, cannot be bumped, so only a no-op gets past a silent drop.
 	// Nor can one that is barred or at its own max_fee. A halt looks the same, so that counts only while others wait behind it.
 	case idle && !refused && s.isCall() && !s.Order.Ended() && (s.Order.Nonce+1 == v.Next || !s.heldDown(v)):

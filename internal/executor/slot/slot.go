@@ -60,6 +60,8 @@ type Slot struct {
 	// Sent means that a node took Attempt, and is not known to have dropped it. Complaint is what a node last said of it.
 	Sent      bool
 	Complaint chain.Class
+	// Ignored means that nodes give no answer for Attempt, and do for others.
+	Ignored bool
 	// Gas is the limit that the call needs now.
 	Gas uint64
 	// Lapsed is a failed check that counts. Barred is why the call cannot be signed again for the present.
