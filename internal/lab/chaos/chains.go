@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -129,13 +130,18 @@ func (t *trial) harmEndpoints(d dice, chainID uint64) {
 		simchain.EndpointFaults{Lag: 1 + d.Uint64N(3), LagVaries: d.coin(), SeparatePool: d.coin()},
 		simchain.EndpointFaults{NullReceipts: 0.5}, simchain.EndpointFaults{Indexing: true},
 		simchain.EndpointFaults{ShuffleBatches: true, PartialBatches: 0.2}, simchain.EndpointFaults{BatchLimit: 10},
-		simchain.EndpointFaults{Send: d.sendFaults()})
+		simchain.EndpointFaults{Send: d.sendFaults()}, simchain.EndpointFaults{Send: simchain.SendFaults{Drop: 1}},
+		simchain.EndpointFaults{FinalStuck: true, SuggestedTip: wildTip}, simchain.Provider(10_000),
+		// Kestrel signs no transaction that a chain without EIP-1559 would take.
+		simchain.EndpointFaults{Dialect: pick(d, slices.DeleteFunc(slices.Clone(simchain.Dialects), isLegacy)...), BatchLimit: pick(d, 0, 10)})
 	t.fault(onChain(chainID, endpoint == simchain.AllEndpoints, "endpoint %d %s for %s", endpoint, describe(faults), span), func() {
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, endpoint, faults))
 		t.sleep(span)
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, endpoint, simchain.EndpointFaults{}))
 	})
 }
+
+func isLegacy(dialect simchain.Dialect) bool { return dialect == simchain.DialectLegacy }
 
 // useKey spends one of a signer's nonces behind Kestrel's back.
 func (t *trial) useKey(chainID uint64, signer common.Address, byDelegation bool) {

@@ -50,6 +50,7 @@ var Scenarios = []Scenario{
 	{Name: "paused-leader", About: "the store's leader freezes for 30 s before and after it journals", play: pauseLeader, failpoints: true},
 	{Name: "stuck-bump", About: "2,400 orders wait behind one nonce until a fee bump clears it", play: clearByBump, keys: 1, rate: laneRate, chainID: 9001},
 	{Name: "stuck-noop", About: "2,400 orders wait behind one nonce until a no-op clears it", play: clearByNoop, keys: 1, rate: laneRate, chainID: 9001},
+	{Name: "gap-promise", About: "no-ops clear a line of shunned calls, and one at its ceiling, within 60 s of takeovers and elections", play: keepGapPromise, keys: 2, rate: 30},
 	{Name: "full-chain", About: "nodes fail and blocks are replaced while a flood drains, and urgent orders pass it", play: failWhileFull, keys: 16, model: "base"},
 	{Name: Liquidation, About: "one account floods a full chain, and a liquidation passes its orders", play: passBacklog, keys: 16, model: "base"},
 	{Name: "restart-pending", About: "every executor is killed with 5,000 pending and 2% of sends hanging", play: restartWithPending},

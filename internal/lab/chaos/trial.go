@@ -48,7 +48,9 @@ type trial struct {
 	drilled       *drill.Result
 	// doomed holds the keys, and tolerated the reasons, of the failures that the scenario causes.
 	doomed, tolerated []string
-	wantsNoNoops      bool
+	// holds are those whose orders only a no-op can clear.
+	holds        []heldSlots
+	wantsNoNoops bool
 
 	mu       sync.Mutex
 	findings []string
