@@ -103,7 +103,7 @@ func isMined(o *client.Order) bool { return o.Outcome == "succeeded" }
 func failWhileFull(t *trial) {
 	t.wantsNoNoops = true
 	chainID, signer := t.chainIDs[0], t.cluster.Names(devnet.RoleSigner)[0]
-	low := t.heavy("saver", client.Low)
+	low := t.heavy("whale", client.Low) // Its tag puts it on the flood's shard.
 	t.flood()
 	t.submit(low)
 	urgent := func(older string) { t.overtake(t.heavy("liquidator", client.Urgent), older) }
