@@ -3,35 +3,34 @@ package endpoint
 import "time"
 
 const (
-	// maxQueue is the longest that a call waits for its turn.
-	maxQueue = 5 * time.Second
-	// burst is how much unused time a budget saves up.
-	burst = 250 * time.Millisecond
-	// A refusal cuts the rate to cutTo of what got through, and once in cutGap at most. While the rate is in full use,
-	// it grows by growth each second.
-	cutTo, growth, cutGap = 0.8, 0.1, 500 * time.Millisecond
-	// minRate is in calls a second.
-	minRate       = 2
-	maxRetryAfter = 30 * time.Second
+	// A refusal cuts a rate to a share of what got through, once in cutGap at most. Sends lose the less.
+	sendsKeep, readsKeep, cutGap = 0.85, 0.7, time.Second
+	// While a rate is in full use it grows each second by this share for each second since it was cut. So it stays
+	// near a quota that it has just met, and soon takes up what another process has stopped using.
+	growth = 0.05
+	// The least rates, in calls a second.
+	minSends, minReads = 1, 10
+	// saved is how much unused time a rate saves up, and the most that it may owe.
+	saved = time.Second
+	// An endpoint that refuses everything is left alone for minHold, and twice as long at each repeat.
+	minHold, maxHold, maxRetryAfter = 20 * time.Millisecond, 2 * time.Second, 30 * time.Second
 	// limitLasts is how long a learnt limit holds without a refusal. One bad moment must not slow all for ever.
 	limitLasts = time.Minute
 )
 
 // Budget is how many calls an endpoint takes, in a second and in a request, as learnt from its refusals. Processes
-// that share a provider's quota each cut their rate when refused and raise it when not, and so divide it.
+// that share a provider's quota each cut their rates when refused and raise them when not, and so divide it.
+//
+// Providers weigh methods differently, so sends and reads each have a rate. Of reads only checks wait their turn:
+// the rest are few, and nothing moves without them.
 type Budget struct {
-	// rate is in calls a second. It holds until rateEnd, and was last cut at cut.
-	rate         float64
-	rateEnd, cut time.Time
-	// next is when the calls that have been granted will have been paid for.
-	next time.Time
-	// heldUntil is how long the endpoint has asked to be left alone.
+	sends, reads rate
+	cut          time.Time
+	// It is sent nothing until heldUntil, which was hold after the last refusal.
 	heldUntil time.Time
+	hold      time.Duration
 	// refusing means that no call has got through since the last refusal.
 	refusing bool
-	// taken counts the calls that got through in the second from second, and in the one before.
-	taken  [2]int
-	second time.Time
 
 	// batch is the most calls in a request, until batchEnd, which is batchLasts after it was learnt.
 	batch      int
@@ -39,61 +38,107 @@ type Budget struct {
 	batchLasts time.Duration
 }
 
-// wait returns how long a read would wait for its turn.
-func (b *Budget) wait(now time.Time) time.Duration {
-	return max(later(b.next, b.heldUntil).Sub(now), 0)
+type rate struct {
+	// perSecond holds until end.
+	perSecond float64
+	end       time.Time
+	// paid is when the calls so far will have been paid for.
+	paid time.Time
+	// taken counts the calls that got through in the second from second, and in the one before.
+	taken  [2]int
+	second time.Time
 }
 
-// Take returns how long to wait before making some calls, or false if that is too long. Sends never wait
-// their turn, so reads pay for them: fewer checks then mean fewer sends.
-func (b *Budget) Take(calls int, sends bool, now time.Time) (wait time.Duration, granted bool) {
-	if wait = b.wait(now); sends {
-		wait = max(b.heldUntil.Sub(now), 0)
+func (r *rate) spend(calls int, now time.Time) {
+	if !now.Before(r.end) {
+		return
 	}
-	if wait > maxQueue || sends && wait > burst {
-		return 0, false
+	cost := float64(calls) / r.perSecond
+	r.paid = earlier(later(r.paid, now.Add(-saved)).Add(time.Duration(cost*float64(time.Second))), now.Add(saved))
+	if r.paid.After(now.Add(-saved / 2)) {
+		sinceCut := now.Sub(r.end.Add(-limitLasts)).Seconds()
+		r.perSecond += max(r.perSecond, minReads) * min(growth*sinceCut, 1) * min(cost, 1)
 	}
-	if now.Before(b.rateEnd) {
-		cost := float64(calls) / b.rate
-		if b.next.After(now.Add(-burst)) && !b.refusing {
-			b.rate *= 1 + growth*min(cost, 1)
+}
+
+func (r *rate) took(calls int, now time.Time) {
+	switch since := now.Sub(r.second); {
+	case since >= 2*time.Second:
+		r.taken, r.second = [2]int{}, now
+	case since >= time.Second:
+		r.taken, r.second = [2]int{0, r.taken[0]}, r.second.Add(time.Second)
+	}
+	r.taken[0] += calls
+}
+
+// cut leaves alone a rate that has not been used.
+func (r *rate) cut(keep, least float64, now time.Time) {
+	r.took(0, now)
+	through := float64(r.taken[0]) + float64(r.taken[1])*(1-now.Sub(r.second).Seconds())
+	if now.Before(r.end) {
+		through = r.perSecond
+		if r.paid.Before(now.Add(-saved)) {
+			return
 		}
-		b.next = earlier(later(b.next, now.Add(-burst)).Add(time.Duration(cost*float64(time.Second))), now.Add(maxQueue+burst))
 	}
-	return wait, true
+	r.perSecond, r.end, r.paid = max(keep*through, least), now.Add(limitLasts), later(r.paid, now.Add(-saved/4))
+}
+
+// Held returns for how long the endpoint must be sent nothing.
+func (b *Budget) Held(now time.Time) time.Duration { return max(b.heldUntil.Sub(now), 0) }
+
+// checkWait returns how long a check must wait for its turn.
+func (b *Budget) checkWait(now time.Time) time.Duration {
+	return max(b.reads.paid.Sub(now), b.Held(now))
+}
+
+// grant returns how many of some transactions may be sent now, and counts them as sent. One who is starved may go into debt.
+func (b *Budget) grant(count int, starved bool, now time.Time) int {
+	if r := &b.sends; b.Held(now) > minHold {
+		return 0
+	} else if now.Before(r.end) {
+		credit := max(int(min(now.Sub(r.paid), saved).Seconds()*r.perSecond), 0)
+		if starved {
+			credit = max(credit, int(r.perSecond/2), 1)
+		}
+		count = min(count, credit)
+		r.spend(count, now)
+	}
+	return count
 }
 
 // Took notes how many calls of a request got through, and whether the rate limit refused any.
 // retryAfter is how long the endpoint asked to be left alone, if it did.
-func (b *Budget) Took(calls int, refused bool, retryAfter time.Duration, now time.Time) {
-	switch since := now.Sub(b.second); {
-	case since >= 2*time.Second:
-		b.taken, b.second = [2]int{}, now
-	case since >= time.Second:
-		b.taken, b.second = [2]int{0, b.taken[0]}, b.second.Add(time.Second)
+func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, now time.Time) {
+	if sends {
+		b.sends.took(calls, now)
+	} else {
+		b.reads.took(calls, now)
+		b.reads.spend(calls, now)
 	}
-	b.taken[0] += calls
-	if b.refusing = calls == 0 && (refused || b.refusing); !refused {
+	if b.refusing = calls == 0 && (refused || b.refusing); !b.refusing {
+		b.hold = 0
+	}
+	if !refused {
 		return
 	}
-	b.heldUntil = later(b.heldUntil, now.Add(min(max(retryAfter, minPollGap), maxRetryAfter)))
-	if now.Sub(b.cut) < cutGap {
-		return
+	if b.Held(now) == 0 && (!sends || retryAfter > 0) { // Requests that are refused together count once.
+		b.hold = min(max(2*b.hold, minHold), maxHold)
+		b.heldUntil = now.Add(max(b.hold, min(retryAfter, maxRetryAfter)))
 	}
-	through := float64(b.taken[0]) + float64(b.taken[1])*(1-now.Sub(b.second).Seconds())
-	if now.Before(b.rateEnd) {
-		through = min(max(through, b.rate/2), b.rate)
+	if now.Sub(b.cut) >= cutGap {
+		b.cut = now
+		b.reads.cut(readsKeep, minReads, now)
+		if sends || now.Sub(b.sends.second) < 2*time.Second {
+			b.sends.cut(sendsKeep, minSends, now)
+		}
 	}
-	b.rate, b.cut, b.rateEnd, b.next = max(cutTo*through, minRate), now, now.Add(limitLasts), later(b.next, now)
 }
 
-// Batch returns the most calls for one request. One that is larger than a quota's bucket would never get through.
+// Batch returns the most calls for one request.
 func (b *Budget) Batch(most int, now time.Time) int {
 	if now.Before(b.batchEnd) {
 		most = min(most, b.batch)
-	}
-	if now.Before(b.rateEnd) {
-		most = min(most, max(int(b.rate/2), 2))
 	}
 	return max(most, 1)
 }

@@ -63,6 +63,8 @@ type Part struct {
 	// wanted and compared index the queries that are asked of one who leads, and of one who seconds.
 	wanted, compared []int
 	responses        []response
+	// unproved is the first try, if it led without canaries.
+	unproved *Try
 }
 
 // response is an endpoint's answers, by query. Tested ones came with a canary.
@@ -72,8 +74,8 @@ type response struct {
 	tested  []bool
 }
 
-// Read plans a reading. Each answer will be from an endpoint that passed a canary in the same batch. Those
-// that decide an order's fate are compared, and so is a sample of the rest. maxAge is max_check_age, for a Check.
+// Read plans a reading. Answers that decide an order's fate are compared, and so is a sample of the rest. One that
+// decides it alone must come with a canary. maxAge is max_check_age, for a Check.
 func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, maxAge time.Duration, now time.Time) *Reading {
 	r := &Reading{purpose: purpose, queries: queries}
 	need, disputed := r.chooseCompared(s, now), s.all.inDispute(now)
@@ -175,8 +177,13 @@ func (s *Set) commonBlock(p *Part, now time.Time) (block order.BlockRef, behind 
 // Block returns the block to ask about.
 func (p *Part) Block() order.BlockRef { return p.block }
 
-// Asks returns a try's queries, and their indexes for Enter. It is called as the try starts.
-func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int) {
+// Asks returns a try's queries, their indexes for Enter, and whether canaries must go with them. It is called as the
+// try starts. While another endpoint is there to second what matters, canaries go only with a sample.
+func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int, canaries bool) {
+	seconded := p.need == needSound && slices.ContainsFunc(p.set.all, func(e *Endpoint) bool { return e != t.Endpoint && p.waitsFor(e, needSound, t.began) })
+	if canaries = t.Leads; t == p.tries[0] && t.Leads && seconded && t.began.Sub(t.proved) < simulationPeriod {
+		canaries, p.unproved = false, t
+	}
 	if indexes = p.compared; t.Leads && !p.whole {
 		indexes = slices.DeleteFunc(slices.Clone(p.wanted), p.isAnswered)
 	}
@@ -184,7 +191,7 @@ func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int) {
 	for k, i := range indexes {
 		queries[k] = &p.reading.queries[i]
 	}
-	return queries, indexes
+	return queries, indexes, canaries
 }
 
 // isAnswered reports whether there is a tested answer to a query.
@@ -197,6 +204,9 @@ func (p *Part) Enter(t *Try, indexes []int, answers []chain.Answer, now time.Tim
 	at := slices.IndexFunc(p.responses, func(o response) bool { return o.by == t.Endpoint })
 	if size := len(p.reading.queries); at < 0 {
 		at, p.responses = len(p.responses), append(p.responses, response{t.Endpoint, make([]chain.Answer, size), make([]bool, size)})
+	}
+	if t.Leads && t != p.unproved {
+		t.proved = now
 	}
 	o := p.responses[at]
 	for k, i := range indexes {
@@ -219,12 +229,26 @@ func (p *Part) count(i int, now time.Time) (chain.Answer, outcome) {
 }
 
 func (p *Part) progress(now time.Time) (so progress) {
-	so.open = slices.ContainsFunc(p.wanted, func(i int) bool { return !p.isAnswered(i) })
+	abandoned := p.unproved != nil && !p.unproved.running && !p.owed(now)
 	for _, i := range p.compared {
 		_, outcome := p.count(i, now)
+		if abandoned && (outcome == tentative || outcome == unopposed) && p.reading.decides(i) {
+			p.distrust()
+		}
 		so.wanting, so.contested = so.wanting || !outcome.agreed(), so.contested || outcome == doubtful
 	}
+	so.open = slices.ContainsFunc(p.wanted, func(i int) bool { return !p.isAnswered(i) })
 	return so
+}
+
+// distrust has answers that nobody seconded asked for again, with canaries.
+func (p *Part) distrust() {
+	for _, o := range p.responses {
+		if o.by == p.unproved.Endpoint && p.unproved.Leads {
+			clear(o.tested)
+			p.unproved.Leads = false
+		}
+	}
 }
 
 // answer returns what may be believed of a query. owed means that an endpoint has not had its say.

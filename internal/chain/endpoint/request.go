@@ -74,7 +74,7 @@ type Request struct {
 	block order.BlockRef
 	// whole means that those who second are asked the same as those who lead.
 	whole bool
-	// limit, unless zero, is the longest usual time for which an endpoint is waited for.
+	// limit is zero except for a check. It is the longest usual time for which an endpoint is waited for.
 	limit time.Duration
 	tally func(now time.Time) progress
 	// keepsSilence says whether a try's end may change its endpoint's silence. Nil means yes.
@@ -189,9 +189,8 @@ func (r *Request) lead(now time.Time) {
 			last = t
 		}
 	}
-	rank := func(e *Endpoint) time.Duration { return e.pace(r.subject) + e.Budget.wait(now) }
 	e := r.set.all.best(func(e *Endpoint) bool { return r.mayAsk(e, true, now) }, func(a, b *Endpoint) int {
-		return cmp.Or(cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(rank(a), rank(b)))
+		return cmp.Or(cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(a.pace(r.subject), b.pace(r.subject)))
 	})
 	if e == nil {
 		return
@@ -252,11 +251,20 @@ func (r *Request) asked(e *Endpoint, leads bool) (last *Try, count int) {
 	return last, count
 }
 
+// turn returns how long the request must wait for e's budget.
+func (r *Request) turn(e *Endpoint, now time.Time) time.Duration {
+	if r.limit != 0 {
+		return e.Budget.checkWait(now)
+	}
+	return e.Budget.Held(now)
+}
+
 // mayAsk reports whether e may be sent a try now.
 func (r *Request) mayAsk(e *Endpoint, leads bool, now time.Time) bool {
 	last, count := r.asked(e, leads)
 	switch {
-	case !e.reachable || e.Budget.wait(now) > cmp.Or(r.limit, 2*maxQueue)/2:
+	case !e.reachable || r.turn(e, now) > 0:
+		r.wakeAt(now.Add(r.turn(e, now)), now)
 		return false
 	case last == nil:
 		return r.has(e) || r.subject == Queries && r.set.mayHaveUnshown(e, r.block, now)
@@ -288,7 +296,6 @@ func (s *Set) mayHaveUnshown(e *Endpoint, block order.BlockRef, now time.Time) b
 func (r *Request) mayYetAnswer(e *Endpoint, leads bool, now time.Time) bool {
 	last, count := r.asked(e, leads)
 	if last == nil {
-		r.wakeAt(now.Add(min(e.Budget.wait(now), near)), now)
 		return !e.contradicts(r.block) || r.has(e)
 	}
 	return last.running || r.mayRetry(last, count)
@@ -306,7 +313,8 @@ func (r *Request) awaitsLead(e *Endpoint, now time.Time) bool {
 		return r.mayYetAnswer(e, true, now)
 	}
 	r.wakeAt(r.began.Add(grace), now)
-	return e.State(r.subject, now) == Sound && now.Sub(r.began) < grace && r.mayYetAnswer(e, true, now)
+	rationed := e.reachable && r.turn(e, now) > 0 && r.turn(e, now) <= cmp.Or(r.limit, maxHold)
+	return (rationed || e.State(r.subject, now) == Sound && now.Sub(r.began) < grace) && r.mayYetAnswer(e, true, now)
 }
 
 // waitsFor reports whether e's answer is worth waiting for, once there is another.
@@ -317,7 +325,7 @@ func (r *Request) waitsFor(e *Endpoint, need need, now time.Time) bool {
 	case need == needOne || state != Sound:
 		return false
 	case need == needSound:
-		return !e.tooSlow(r.limit) && e.Budget.wait(now) <= cmp.Or(r.limit, 2*maxQueue)/2
+		return !e.tooSlow(r.limit) && r.turn(e, now) <= cmp.Or(r.limit, maxHold)
 	}
 	return e.reachable && (r.has(e) || r.set.soonHas(e, r.block, near, now)) && !slices.ContainsFunc(r.set.all, func(quick *Endpoint) bool {
 		return quick.reachable && quick.State(r.subject, now) == Sound &&

@@ -44,7 +44,8 @@ type node struct {
 	hangs bool
 	// price answers every call. It is 1 if nil.
 	price func(block uint64) byte
-	asked int
+	// canaries counts the reads that came with them.
+	canaries int
 }
 
 // rig runs a set against nodes, a millisecond at a time. The chain has a block every 250 ms.
@@ -96,7 +97,7 @@ func (r *rig) call(e *Endpoint, done func(result Result, head uint64)) {
 		result, back = Failed, chain.SilenceLimit/2
 	}
 	r.pending = append(r.pending, reply{r.now.Add(back), func() {
-		e.Budget.Took(0, result == Limited, 0, r.now)
+		e.Budget.Took(0, false, result == Limited, 0, r.now)
 		e.Budget.refusing = result == Limited
 		done(result, head)
 	}})
@@ -170,8 +171,10 @@ func (r *rig) step(p *Part) (done bool) {
 	tries, _, done := p.Step(r.now)
 	for _, try := range tries {
 		n := r.nodes[try.Place]
-		_, indexes := p.Asks(try)
-		n.asked++
+		_, indexes, canaries := p.Asks(try)
+		if canaries {
+			n.canaries++
+		}
 		r.call(try.Endpoint, func(result Result, head uint64) {
 			if result == Answered && head < p.block.Number {
 				result = Lacks

@@ -16,6 +16,8 @@ const (
 	maxOvertaken = 3
 	// An endpoint that has lost maxLost sends in a row is avoided, and shown, for lossLasts.
 	maxLost, lossLasts = 2, 30 * time.Second
+	// maxStarved is the longest that other signers may take all of the budgets.
+	maxStarved = 2 * time.Second
 )
 
 // sends is what has become of the transactions that an endpoint was sent.
@@ -41,6 +43,8 @@ type route struct {
 	leftAt order.Nonce
 	// overtaken counts the retries since home last answered a send.
 	overtaken int
+	// refusedSince is zero unless no budget has had room for it since then.
+	refusedSince time.Time
 }
 
 // Span is the nonces from From up to, but not including, To.
@@ -88,13 +92,27 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 	return e
 }
 
+// Allow returns how many of a signer's transactions the budget of the endpoint that Route gave has room for.
+func (s *Set) Allow(signer common.Address, e *Endpoint, count int, now time.Time) int {
+	r := s.routes[signer]
+	granted := e.Budget.grant(count, !r.refusedSince.IsZero() && now.Sub(r.refusedSince) >= maxStarved, now)
+	if granted > 0 {
+		r.refusedSince = time.Time{}
+	} else if count > 0 && r.refusedSince.IsZero() {
+		r.refusedSince = now
+	}
+	return granted
+}
+
 // Sent takes the end of a send.
 func (s *Set) Sent(signer common.Address, e *Endpoint, nonces Span, result Result, now time.Time) {
-	if result > Lacks {
+	if result > Limited {
 		s.poll(e) // One send says little of the endpoint. A poll decides.
 		return
 	}
-	e.answered = now
+	if result != Limited {
+		e.answered = now
+	}
 	switch r := s.routes[signer]; {
 	case r.home != e || nonces.empty():
 	case r.given.empty():

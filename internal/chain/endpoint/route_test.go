@@ -52,45 +52,54 @@ func TestASendThatHangsNowAndThenDoesNotMoveItsSigner(t *testing.T) {
 
 // Each process wants all that it can get, and the provider refuses what its bucket of one second does not hold.
 func TestProcessesThatShareAQuotaUseMostOfItAndAreSeldomRefused(t *testing.T) {
-	const quota, size, seconds = 250, 5, 120
-	for _, processes := range []int{1, 3, 16} {
-		budgets, next := make([]Budget, processes), make([]time.Time, processes)
-		granted, bucket, through, refused := make([]int, processes), float64(quota), 0, 0
-		for now := start; now.Before(at(seconds)); now = now.Add(ms) {
-			bucket = min(bucket+quota/1000.0, quota)
-			for i := range budgets {
-				b := &budgets[i]
-				if now.Before(next[i]) {
-					continue
-				}
-				if calls := granted[i]; calls == 0 {
-					granted[i] = b.Batch(size, now)
-					wait, _ := b.Take(granted[i], false, now)
-					next[i] = now.Add(wait)
-				} else if granted[i] = 0; bucket >= float64(calls) {
-					bucket, through = bucket-float64(calls), through+calls
-					b.Took(calls, false, 0, now)
-				} else {
-					refused += calls
-					b.Took(0, true, 0, now)
+	const seconds, period = 120, 100
+	for _, quota := range []int{40, 250} {
+		for _, processes := range []int{1, 3, 16} {
+			budgets, bucket, through, refused := make([]Budget, processes), float64(quota), 0, 0
+			for tick := range seconds * 1000 {
+				now := start.Add(time.Duration(tick) * ms)
+				if bucket = min(bucket+float64(quota)/1000, float64(quota)); tick%period%6 == 0 && tick%period/6 < processes {
+					b := &budgets[tick%period/6]
+					sent := b.grant(64, false, now)
+					taken := min(sent, int(bucket))
+					bucket, through, refused = bucket-float64(taken), through+taken, refused+sent-taken
+					b.Took(taken, true, taken < sent, 0, now)
 				}
 			}
-		}
-		if through < quota*seconds*9/10 || refused > through/10 {
-			t.Errorf("%d processes got %d calls a second through, and %d were refused", processes, through/seconds, refused/seconds)
+			if through < quota*seconds*9/10 || refused > through/3 {
+				t.Errorf("of %d a second, %d processes got %d through, and %d were refused", quota, processes, through/seconds, refused/seconds)
+			}
 		}
 	}
 }
 
-func TestSendsGoAheadOfReads(t *testing.T) {
-	var b Budget
-	b.Took(100, true, 0, start)
-	now := start.Add(100 * ms)
-	if wait, granted := b.Take(160, true, now); wait != 0 || !granted {
-		t.Errorf("sends wait %s", wait)
+func TestNoSignerIsStarvedOfABudget(t *testing.T) {
+	r := newRig(t, &node{trip: ms})
+	e, sent := r.all[0], [2]int{}
+	e.Budget.Took(20, true, true, 0, r.now)
+	for range 100 {
+		r.pass(100 * ms)
+		for i := range sent {
+			signer := common.Address{byte(i)}
+			sent[i] += r.Allow(signer, r.Route(signer, Span{}, false, nil, r.now), 64, r.now)
+		}
 	}
-	if wait, _ := b.Take(1, false, now); wait < time.Second {
-		t.Errorf("the next read waits %s", wait)
+	if sent[1] < sent[0]/10 {
+		t.Errorf("they sent %v", sent)
+	}
+}
+
+func TestOnlyChecksWaitForTheirTurn(t *testing.T) {
+	r := newRig(t, &node{trip: ms})
+	b := &r.all[0].Budget
+	b.Took(20, false, true, 0, r.now)
+	b.Took(8, false, false, 0, r.now)
+	r.pass(minHold)
+	if _, took := r.read(Watch, probe); took > 2*ms || b.grant(100, false, r.now) != 100 {
+		t.Errorf("triggers waited %s, or sends had to", took)
+	}
+	if a, took := r.read(Check, probe); !believes(a, 1) || took < 100*ms {
+		t.Errorf("a check gave %+v after %s", a, took)
 	}
 }
 

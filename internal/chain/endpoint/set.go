@@ -54,7 +54,7 @@ func (s *Set) Review(now time.Time) {
 	for _, e := range s.all {
 		s.noteLag(e, now)
 		old, heads := s.leftBehind(e, now), &e.records[Heads]
-		switch heads.late = e.polled && (!e.reachable || e.pollFailed) || old; {
+		switch heads.late = e.polled && (!e.reachable || e.pollEnd != Answered && e.pollEnd != Limited) || old; {
 		case !e.polled || heads.late || e.Budget.refusing:
 			heads.missed(now, now)
 		case allSilent && heads.long():

@@ -24,7 +24,7 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		}
 		if e.wrong() {
 			warn(wire.EndpointWrong, "RPC endpoint %d is not used, because %s%s", e.Place, e.evidence, s.without(e, Queries, now))
-		} else if e.elsewhere {
+		} else if e.pollEnd == OtherChain {
 			warn(wire.EndpointWrong, "RPC endpoint %d is not used, because it serves another chain%s", e.Place, s.without(e, Queries, now))
 		} else if trouble := s.trouble(e, now); trouble != "" && len(s.all) > 1 {
 			warn(wire.Degraded, "RPC endpoint %d %s", e.Place, trouble)

@@ -23,8 +23,10 @@ type watch struct {
 	// reachable means that it answers, and serves the right chain. polled is set once the first poll has ended.
 	reachable, polled bool
 	// The last poll began at lastPoll. Another is wanted soon if nudged.
-	lastPoll                               time.Time
-	polling, pollFailed, elsewhere, nudged bool
+	lastPoll        time.Time
+	polling, nudged bool
+	// pollEnd is how the last that ended did.
+	pollEnd Result
 	// answered is when it last answered anything, and identified when it last gave its chain ID.
 	answered, identified time.Time
 
@@ -86,11 +88,11 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 	switch {
 	case e.polling:
 		return e.lastPoll.Add(max(time.Second, 4*e.roundTrip(), 2*e.records[Heads].times.latest[0]))
-	case e.elsewhere:
+	case e.pollEnd == OtherChain:
 		return e.lastPoll.Add(time.Second)
 	case e.nudged:
 		next = e.lastPoll
-	case e.pollFailed:
+	case e.pollEnd != Answered:
 		next = e.lastPoll.Add(failedPollGap)
 	case e.subscribed && e.missed == 0:
 		next = earlier(later(next, e.pushed.Add(quiet)), e.lastPoll.Add(maxPollGap))
@@ -119,14 +121,16 @@ func (s *Set) BeginPoll(e *Endpoint, now time.Time) Poll {
 	}
 	e.lastPoll, e.polling, e.nudged = now, true, false
 	s.Review(now)
-	return Poll{e.pollFailed || now.Sub(e.identified) > chain.SilenceLimit, now, e.pushedNumber}
+	// A subscription checks the chain ID too, and one to another chain would soon contradict the polls.
+	identify := e.pollEnd != Answered || !e.polled || now.Sub(e.identified) > chain.SilenceLimit && (!e.subscribed || e.missed > 0)
+	return Poll{identify, now, e.pushedNumber}
 }
 
 func (e *Endpoint) failPoll(result Result, now time.Time) {
 	// An endpoint that answers other requests is busy or rationed, not gone.
-	busy := e.answered.After(e.lastPoll) || result != Failed && now.Sub(e.answered) < chain.SilenceLimit
-	e.polled, e.pollFailed, e.elsewhere = true, true, result == OtherChain
-	e.reachable = e.reachable && busy && !e.elsewhere
+	busy := result == Limited || e.answered.After(e.lastPoll) || result != Failed && now.Sub(e.answered) < chain.SilenceLimit
+	e.polled, e.pollEnd = true, result
+	e.reachable = e.reachable && busy && result != OtherChain
 }
 
 // Polled takes the end of a poll, which alone decides whether an endpoint is reachable. It reports whether
@@ -141,10 +145,10 @@ func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, 
 		}
 		return false
 	}
-	if !latest && e.answered.After(e.lastPoll) && e.reachable || e.elsewhere && !poll.Identify {
+	if !latest && e.answered.After(e.lastPoll) && e.reachable || e.pollEnd == OtherChain && !poll.Identify {
 		return false // A later one has said more.
 	}
-	e.polled, e.pollFailed, e.elsewhere = true, false, false
+	e.polled, e.pollEnd = true, Answered
 	if !e.reachable {
 		s.examine(e)
 	}

@@ -26,6 +26,8 @@ const (
 	requestTimeout = 15 * time.Second
 	// maxRationed is how many requests of one exchange may meet a rate limit in a row with nothing getting through.
 	maxRationed = 3
+	// maxWait is the longest that a request waits for an endpoint that has asked to be left alone.
+	maxWait = time.Second
 	// wordingLasts is how long a refusal's words are taken for a rate limit.
 	wordingLasts = time.Minute
 )
@@ -34,7 +36,7 @@ const (
 type batch struct {
 	// bulky means that the reply may be very large.
 	bulky bool
-	// sends means that it goes ahead of reads when calls are rationed.
+	// sends means that it holds transactions, which the caller has budgeted and will repeat.
 	sends bool
 	// sure means that its calls cannot fail on their own account, so a refusal shows how the endpoint words a limit.
 	sure bool
@@ -85,11 +87,12 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 	// halved is the size of a request that got through, after a larger one was refused whole.
 	most, halving, halved, rationed := c.profile().MaxBatch, false, 0, 0
 	for len(calls) > 0 {
-		count, bare, err := c.awaitTurn(ctx, e, b, len(calls), most)
+		limit, err := c.awaitTurn(ctx, e, b, most)
 		if err != nil {
 			return err
 		}
-		count, again, err := c.post(ctx, e, b, calls[:count], bare)
+		bare := limit == 1
+		count, again, err := c.post(ctx, e, b, calls[:min(len(calls), limit)], bare)
 		switch {
 		case errors.Is(err, errTooLarge) && (count > 1 || !bare && errors.Is(err, errBatchLimit)):
 			// A large reply is the fault of its calls, and says nothing of the next batch.
@@ -97,11 +100,13 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 			continue
 		case errors.Is(err, errBatchLimit) && len(calls) == b.size:
 			return err
-		case errors.Is(err, errRateLimited):
+		case errors.Is(err, errRateLimited) && !b.sends:
 			if rationed++; len(again) < count {
 				rationed = 0
 			} else if rationed == maxRationed {
 				return err
+			} else if count > 2 {
+				most = count / 2 // A request that is larger than the quota's bucket would never get through.
 			}
 			calls = append(again, calls[count:]...)
 			continue
@@ -121,18 +126,14 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 	return failure
 }
 
-// awaitTurn returns how many calls to send now, and whether the endpoint takes only one at a time.
-func (c *Client) awaitTurn(ctx context.Context, e *remote, b batch, calls, most int) (count int, bare bool, err error) {
+// awaitTurn waits out a short hold, and returns the most calls for a request.
+func (c *Client) awaitTurn(ctx context.Context, e *remote, b batch, most int) (int, error) {
 	var wait time.Duration
-	var granted bool
-	c.locked(func(now time.Time) {
-		most = e.Budget.Batch(most, now)
-		wait, granted = e.Budget.Take(min(calls, most), b.sends, now)
-	})
-	if !granted || wait > 0 && !sleep(ctx, wait, nil) {
-		return 0, false, errRateLimited
+	c.locked(func(now time.Time) { most, wait = e.Budget.Batch(most, now), e.Budget.Held(now) })
+	if wait > 0 && !b.sends && (wait > maxWait || !sleep(ctx, wait, nil)) {
+		return 0, errRateLimited
 	}
-	return min(calls, most), most == 1, nil
+	return most, nil
 }
 
 // post sends as many of the calls as fit one request. It returns how many that is, and those that met a rate limit.
@@ -170,7 +171,7 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	if responded(err) || len(rationed) > 0 {
 		asked, _ := errors.AsType[retryAfter](err)
 		c.locked(func(now time.Time) {
-			e.Budget.Took(len(calls)-len(rationed), len(rationed) > 0, time.Duration(asked), now)
+			e.Budget.Took(len(calls)-len(rationed), b.sends, len(rationed) > 0, time.Duration(asked), now)
 		})
 	}
 	return len(calls), rationed, err

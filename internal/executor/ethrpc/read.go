@@ -87,10 +87,10 @@ func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, patien
 }
 
 func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
-	queries, indexes := part.Asks(try)
+	queries, indexes, tested := part.Asks(try)
 	return func(ctx context.Context, e *remote) (func(time.Time), error) {
 		var canaries []canary
-		if try.Leads {
+		if tested {
 			canaries = canariesFor(queries, part.Strict)
 		}
 		answers, err := c.query(ctx, e, part.Block(), queries, canaries)

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,20 +15,37 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Send sends one signer's transactions in order, then reads its pending nonce from the same endpoint, if that
-// counts them or there are none. It moves to another endpoint if one fails, but waits for one that hangs: the caller repeats a slow send with retry set,
-// which goes elsewhere. So does a nonce that an endpoint has been given before.
+// Send sends one signer's transactions in order, then reads its pending nonce from the same endpoint, if that counts
+// them or there are none. What one endpoint fails at or has no budget for goes to the next, or else is Unanswered. It
+// waits for one that hangs: the caller repeats a slow send with retry set, which goes elsewhere. So does a nonce
+// that an endpoint has been given before.
 func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte, retry bool) chain.Sent {
-	sent, nonces := chain.Sent{Classes: make([]chain.Class, len(raws))}, endpoint.SpanOf(raws)
-	for tried := []*endpoint.Endpoint{}; ctx.Err() == nil; {
+	sent := chain.Sent{Classes: make([]chain.Class, len(raws))}
+	for tried, rest := []*endpoint.Endpoint{}, sent.Classes; ctx.Err() == nil; {
 		var e *remote
-		c.locked(func(now time.Time) { e = c.remoteOf(c.set.Route(signer, nonces, retry, tried, now)) })
+		var count int
+		nonces := endpoint.SpanOf(raws)
+		c.locked(func(now time.Time) {
+			if e = c.remoteOf(c.set.Route(signer, nonces, retry, tried, now)); e != nil {
+				count = c.set.Allow(signer, e.Endpoint, len(raws), now)
+			}
+		})
 		if e == nil {
 			break
 		}
-		err := c.sendTo(ctx, e, signer, raws, &sent)
+		if tried = append(tried, e.Endpoint); count == 0 && len(raws) > 0 {
+			continue
+		}
+		part := chain.Sent{Classes: rest}
+		err := c.sendTo(ctx, e, signer, raws[:count], &part)
+		if sent.Pending, sent.HasPending = part.Pending, part.HasPending; !responded(err) {
+			count = max(slices.Index(rest[:count], chain.Unanswered), 0)
+		}
+		if count < len(raws) {
+			nonces = endpoint.SpanOf(raws[:count])
+		}
 		c.locked(func(now time.Time) { c.set.Sent(signer, e.Endpoint, nonces, resultOf(ctx, err), now) })
-		if tried = append(tried, e.Endpoint); responded(err) {
+		if raws, rest = raws[count:], rest[count:]; responded(err) && len(raws) == 0 {
 			break
 		}
 	}
@@ -43,7 +61,6 @@ func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, r
 	if len(raws) > 0 {
 		failpoint.Reach(failpoint.InBroadcast)
 	}
-	sent.Pending, sent.HasPending = 0, false
 	if p := c.profile(); p.Replacement || p.PendingNonce || len(raws) < 2 {
 		return c.exchange(ctx, e, sendBatch(signer, raws, sent, p.PendingNonce || len(raws) == 0))
 	}
