@@ -57,7 +57,7 @@ func (r *rate) spend(calls int, now time.Time) {
 	r.paid = earlier(later(r.paid, now.Add(-saved)).Add(time.Duration(cost*float64(time.Second))), now.Add(saved))
 	if r.paid.After(now.Add(-saved / 2)) {
 		sinceCut := now.Sub(r.end.Add(-limitLasts)).Seconds()
-		r.perSecond += max(r.perSecond, minReads) * min(growth*sinceCut, 1) * min(cost, 1)
+		r.perSecond += max(r.perSecond, 2*minSends) * min(growth*sinceCut, 1) * min(cost, 1)
 	}
 }
 

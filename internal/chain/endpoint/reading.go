@@ -314,6 +314,11 @@ func (p *Part) passing(i int) (passing chain.Answer, split bool) {
 }
 
 func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
+	for _, p := range r.Parts {
+		if p.unproved != nil {
+			p.progress(now) // Its second may have failed just now.
+		}
+	}
 	first := r.Parts[0]
 	owed := first.owed(now)
 	for _, i := range first.wanted {

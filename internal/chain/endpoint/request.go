@@ -121,7 +121,9 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	if r.contested = p.contested; p.contested {
 		need = needAgreed
 	}
-	r.noteOverdue(need, now)
+	if r.noteOverdue(need, now) {
+		p = r.tally(now)
+	}
 	if p.open {
 		r.lead(now)
 	}
@@ -162,7 +164,7 @@ func (r *Request) due(t *Try) time.Time {
 	return t.began.Add(t.usual(r.subject) + work + grace)
 }
 
-func (r *Request) noteOverdue(need need, now time.Time) {
+func (r *Request) noteOverdue(need need, now time.Time) (found bool) {
 	for _, t := range r.tries {
 		if last, _ := r.asked(t.Endpoint, false); !t.running || !last.running || r.led == nil {
 			continue
@@ -175,10 +177,11 @@ func (r *Request) noteOverdue(need need, now time.Time) {
 		if !record.late {
 			r.set.poll(t.Endpoint)
 		}
-		if record.late = true; need == needAgreed {
+		if record.late, found = true, true; need == needAgreed {
 			record.missed(t.began, now)
 		}
 	}
+	return found
 }
 
 // lead starts a try that leads if none is running, or if the last is slow and a hedge can be afforded.
