@@ -132,7 +132,7 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	}
 	done = true
 	for _, e := range r.set.all {
-		if p.open && r.awaitsLead(e, now) || p.wanting && r.waitsFor(e, need, now) && r.mayYetAnswer(e, false, now) {
+		if p.open && r.awaitsLead(e, now) || p.wanting && r.waitsFor(e, need, now) && r.mayYetAnswer(e, false) {
 			done = false
 			r.wakeAt(e.headDue, now)
 		}
@@ -296,7 +296,7 @@ func (s *Set) mayHaveUnshown(e *Endpoint, block order.BlockRef, now time.Time) b
 }
 
 // mayYetAnswer reports whether e has a try running, or may still be sent one.
-func (r *Request) mayYetAnswer(e *Endpoint, leads bool, now time.Time) bool {
+func (r *Request) mayYetAnswer(e *Endpoint, leads bool) bool {
 	last, count := r.asked(e, leads)
 	if last == nil {
 		return !e.contradicts(r.block) || r.has(e)
@@ -311,13 +311,13 @@ func (r *Request) awaitsLead(e *Endpoint, now time.Time) bool {
 	case e.wrong():
 		return false
 	case r.led != nil:
-		return last != nil && r.waitsFor(e, max(r.need, needSound), now) && r.mayYetAnswer(e, true, now)
+		return last != nil && r.waitsFor(e, max(r.need, needSound), now) && r.mayYetAnswer(e, true)
 	case last != nil:
-		return r.mayYetAnswer(e, true, now)
+		return r.mayYetAnswer(e, true)
 	}
 	r.wakeAt(r.began.Add(grace), now)
 	rationed := e.reachable && r.turn(e, now) > 0 && r.turn(e, now) <= cmp.Or(r.limit, maxHold)
-	return (rationed || e.State(r.subject, now) == Sound && now.Sub(r.began) < grace) && r.mayYetAnswer(e, true, now)
+	return (rationed || e.State(r.subject, now) == Sound && now.Sub(r.began) < grace) && r.mayYetAnswer(e, true)
 }
 
 // waitsFor reports whether e's answer is worth waiting for, once there is another.

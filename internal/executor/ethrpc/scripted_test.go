@@ -81,7 +81,7 @@ type script struct {
 func hashOf(n uint64) common.Hash { return common.Hash{0xb, byte(n), byte(n >> 8)} }
 
 func blockJSON(number uint64, transactions string) string {
-	return fmt.Sprintf(`{"number":"%#x","hash":"%s","parentHash":"%s","timestamp":"0x1","gasLimit":"0x1","baseFeePerGas":"0x1","gasUsed":"0x0","transactions":%s}`,
+	return fmt.Sprintf(`{"number":"%#x","hash":"%s","parentHash":"%s","timestamp":"0x1","gasLimit":"0x1","baseFeePerGas":"0x0","gasUsed":"0x0","transactions":%s}`,
 		number, hashOf(number), hashOf(number-1), transactions)
 }
 

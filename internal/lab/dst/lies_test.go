@@ -56,7 +56,7 @@ func wrongEndpoint(w *world, c *modelChain) {
 
 func slowEndpoints(w *world, c *modelChain) {
 	n := c.anyNode()
-	change(w, &n.delay, pick[time.Duration](w, 100, 250, 1200)*time.Millisecond, 0)
+	change(w, &n.delay, pick(w, 100*time.Millisecond, 250*time.Millisecond, 1200*time.Millisecond), 0)
 	n.noteSlowness()
 }
 
