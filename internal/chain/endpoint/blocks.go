@@ -45,7 +45,7 @@ func (s *Set) Blocks(from, last uint64, strict bool, now time.Time) *Ballot[[]Bl
 		if t.result != Answered || !t.records[Blocks].owing {
 			return strict || t.records[Blocks].long()
 		}
-		return (strict || t.records[Blocks].long()) && slices.ContainsFunc(b.votes, func(list vote[[]Block]) bool {
+		return (strict || b.contested || t.records[Blocks].long()) && slices.ContainsFunc(b.votes, func(list vote[[]Block]) bool {
 			return list.by == t.Endpoint && slices.ContainsFunc(list.value, func(b Block) bool { return len(b.Receipts) > 0 })
 		})
 	}

@@ -168,13 +168,18 @@ type silence struct {
 	owing  bool
 	length time.Duration
 	until  time.Time
+	// heardAt is when the last silence ended.
+	heardAt time.Time
 }
 
-func (s *silence) heard(now time.Time) { *s = silence{until: now} }
+func (s *silence) heard(now time.Time) { *s = silence{until: now, heardAt: now} }
 
 // missed notes a question that has got no usable answer. Time in which none was asked is not silence. No
 // one miss makes an endpoint silent, since it may be this process that stood still.
 func (s *silence) missed(asked, now time.Time) {
+	if asked.Before(s.heardAt) {
+		return // The question was lost, and others have been answered since.
+	}
 	if asked.Sub(s.until) > chain.SilenceLimit {
 		s.owing, s.length = false, 0
 	}

@@ -224,3 +224,17 @@ func TestAStopIsSentWithinThreeRoundTripsOfTheSlowerEndpoint(t *testing.T) {
 		})
 	}
 }
+
+// While two endpoints disagree, each read needs both, so one that is lost must be asked again.
+func TestALostRequestDoesNotLeaveAWrongEndpointUnopposed(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.addNode()
+		w.confirms(w.send(c))
+		c.nodes[1].tell(wrongStatus)
+		spec := w.send(c)
+		w.rates.hungRead = 0.02
+		w.run(2 * time.Minute)
+		c.nodes[1].tell("")
+		w.confirms(spec)
+	})
+}
