@@ -41,6 +41,8 @@ type route struct {
 	// left is the former home, if the nonce leftAt had to be repeated and is not yet mined.
 	left   *Endpoint
 	leftAt order.Nonce
+	// movedAt, unless zero, is when home's trial with leftAt began.
+	movedAt time.Time
 	// overtaken counts the retries since home last answered a send.
 	overtaken int
 	// refusedSince is zero unless no budget has had room for it since then.
@@ -51,6 +53,11 @@ type route struct {
 type Span struct{ From, To order.Nonce }
 
 func (s Span) empty() bool { return s.To <= s.From }
+
+// trial is how long an endpoint gets to have a repeated nonce mined, before another does.
+func (s *Set) trial() time.Duration {
+	return max(time.Duration(s.profile.InclusionBlocks)*s.profile.BlockTime, time.Second)
+}
 
 // Route returns the endpoint for a signer's next send, or nil if none is left to try. retry means that
 // the last send hangs or met a limit of its node. tried are those that have just failed at this one.
@@ -74,8 +81,14 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 	case !slices.Contains(s.all, r.home) || !r.home.counts(),
 		!bad(e) && (bad(r.home) || e.lost <= r.home.lost && r.home.roundTrip() > 3*e.roundTrip()+near && r.left == nil):
 		*r = route{home: e, last: r.last, mined: r.mined}
-	case other != nil && (!other.losesSends(now) || bad(r.home)) && !nonces.empty() && nonces.From >= max(r.given.From, r.mined) && nonces.From < r.given.To:
-		*r = route{home: other, last: r.last, mined: r.mined, left: r.home, leftAt: nonces.From}
+	case other == nil || nonces.empty() || nonces.From < max(r.given.From, r.mined) || nonces.From >= r.given.To: // It repeats nothing.
+	case now.Sub(r.movedAt) < s.trial() && r.leftAt >= r.mined: // A bump may follow a resend at once.
+	case r.leftAt >= r.mined && !r.movedAt.IsZero(): // Both have had it, so whichever gets it mined shows nothing of the other.
+		*r = route{home: other, last: r.last, mined: r.mined, leftAt: nonces.From, movedAt: now}
+	case !other.losesSends(now) || bad(r.home):
+		*r = route{home: other, last: r.last, mined: r.mined, left: r.home, leftAt: nonces.From, movedAt: now}
+	default:
+		r.leftAt, r.movedAt = nonces.From, now // Its bad name may be out of date, so it gets the nonce after a trial.
 	}
 	if untried(r.home) {
 		e = r.home

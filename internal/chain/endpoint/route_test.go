@@ -113,3 +113,25 @@ func TestABatchLimitIsBelievedForLongerEachTime(t *testing.T) {
 		}
 	}
 }
+
+func TestABumpRightAfterAResendBlamesNoSoundEndpoint(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+	home := r.send(0, 0, 1, false)
+	if resend, bump := r.send(0, 0, 1, false), r.send(0, 0, 1, false); resend == home || bump != resend {
+		t.Fatalf("the sends went to endpoints %d, %d and %d", home, resend, bump)
+	}
+	if r.Mined(common.Address{}, 1, r.now); r.all[home].lost != 1 || r.all[1-home].lost != 0 {
+		t.Errorf("the endpoints have lost %d and %d", r.all[home].lost, r.all[1-home].lost)
+	}
+}
+
+func TestAStuckNonceReachesEvenAnEndpointWithABadName(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+	r.all[1].sends = sends{lost: maxLost, lostAt: r.now}
+	if first, resend := r.send(0, 0, 1, false), r.send(0, 0, 1, false); first != 0 || resend != 0 {
+		t.Fatalf("the sends went to endpoints %d and %d", first, resend)
+	}
+	if r.pass(r.trial()); r.send(0, 0, 1, false) != 1 {
+		t.Error("the other endpoint is never tried")
+	}
+}
