@@ -50,6 +50,7 @@ type broadcast struct {
 	nextAt   time.Duration
 	// answering means that the last send that came back had reached a node.
 	answering bool
+	silence   silence
 	// testAt is when the first slot is next tested, should it still be unanswered.
 	testAt time.Duration
 
@@ -123,7 +124,9 @@ func (l *Lane) stepBroadcast() {
 		}
 		// One transaction can hang a whole request, so a smaller one is likelier to get through.
 		b.overdue, b.window, b.probeAt = true, max(len(last.txs)/2, gapWindow), 0
-		b.setbacks++
+		if b.setbacks++; len(last.txs) > 0 {
+			b.silence.missed(l.now)
+		}
 	}
 	if l.now < b.nextAt || !l.state.Started {
 		return
@@ -204,12 +207,15 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	l.now = now
 	b := &l.broadcast
+	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
+	if len(result.Classes) > 0 {
+		b.silence.note(heard, now)
+	}
 	i := slices.IndexFunc(b.sends, func(s *send) bool { return s.id == id })
 	if i < 0 {
 		return
 	}
 	sent, newest := b.sends[i], i == len(b.sends)-1
-	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
 	answered := heard || result.HasPending
 	if sent.tested != nil {
 		sent.tested.noteOthers(heard)

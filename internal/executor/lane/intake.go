@@ -94,6 +94,10 @@ func (l *Lane) room() (int, wire.Health, string) {
 		return 0, wire.ChainUnreachable, fmt.Sprintf("the endpoints are at block %d, and the store has seen %d: they are behind, or the chain was reset", l.head.Number, l.floor)
 	case !l.current:
 		return 0, wire.ChainUnreachable, "no endpoint has a current head"
+	case len(l.slots) > 0 && b.silence.lasts(l.now):
+		return 0, wire.ChainUnreachable, "no endpoint answers its sends"
+	case l.reads.lasts(l.now):
+		return 0, wire.ChainUnreachable, "no endpoint answers its checks"
 	case !l.state.Started:
 		return 0, wire.Starting, ""
 	case len(l.slots) < l.state.Unmined() || !b.probed:

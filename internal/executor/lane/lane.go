@@ -89,6 +89,7 @@ type Lane struct {
 	following bool
 
 	gasFacts
+	reads       silence
 	signing     signing
 	intake      intake
 	repair      repair
@@ -214,6 +215,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 			l.line.Mined(s.Order)
 			l.reserved.Sub(&l.reserved, &s.cost)
 			delete(l.slots, nonce)
+			l.broadcast.silence = silence{} // Only the replies are lost.
 		}
 	}
 	l.now, l.state, l.chain, l.floor = now, m.Lane, m.Chain, m.Chain.Cursor.Number
@@ -282,6 +284,9 @@ func (l *Lane) unmined(from order.Nonce) func(yield func(*openSlot) bool) {
 // Answered takes the answers to a Read or a Confirm.
 func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	l.now = now
+	if id != l.crossChecks.id {
+		l.reads.note(anyAnswered(answers), now)
+	}
 	if j := l.intake.job; j != nil && j.id == id {
 		l.checked(j, answers)
 	} else if j := l.repair.job; j != nil && j.id == id {

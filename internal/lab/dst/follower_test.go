@@ -112,6 +112,9 @@ func (f *follower) report(core *follow.Follower) bool {
 				b.Receipts = append(slices.Clip(b.Receipts), ballast)
 			}
 		}
+		if n := len(seen.Blocks); n > 0 {
+			f.w.logf("%s reports blocks %d to %d of chain %d", f.Name, seen.Blocks[0].Ref.Number, seen.Blocks[n-1].Ref.Number, seen.ChainID)
+		}
 		f.executor.store.send(&wire.Message{Observation: seen})
 	}
 	return err == nil

@@ -372,3 +372,19 @@ func TestALapsedCallIsSettledOnAnIdleChainOnceItsTagsEarlierCallIsMined(t *testi
 		w.fails(order.PreconditionFailed, lapsing)
 	}, func(w *world) { w.keys = 2 })
 }
+
+// Where the pending nonce omits our sends, a send does not read it.
+func TestAFalsePendingNonceIsReadAgainAfterASend(t *testing.T) {
+	scenario(t, privatePool, func(w *world, c *modelChain) {
+		c.shunned = everything
+		first := w.send(c)
+		w.cancel(first.Key)
+		w.awaitAttempts(first, 2)
+		c.nodes[0].tell(hugeNonce)
+		w.restartExecutors()
+		w.run(time.Second)
+		c.nodes[0].tell("")
+		c.shunned = nil
+		w.confirms(w.send(c))
+	})
+}

@@ -50,12 +50,13 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 		if c.head.nonces[key] > before.nonces[key] || c.head.BaseFee > max(ceiling, r.order().Newest().Fees.Cap) {
 			continue
 		}
-		if clock.total += c.BlockTime; !k.w.healed || k.doubting() {
+		// A nonce that an outsider has used without a transaction takes the stores several blocks to believe.
+		if clock.total += c.BlockTime; k.doubting() || c.meddled && k.lane(id).Mined < c.head.nonces[key] {
 			clock.healthyAt = clock.total
 		}
 		// The slot may have been journaled at the very end of the first block time that counted.
 		stood := min(k.stoodStill(r.order()), clock.total-clock.healthyAt) - c.BlockTime
-		require(stood < gapLimit || c.finalReorged(), "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
+		require(stood < gapLimit || !k.w.healed || c.finalReorged(), "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
 	}
 }
 

@@ -19,6 +19,20 @@ type defects struct {
 
 // lastingFaults each break one part of a cluster that has a spare of everything. Nothing mends them.
 var lastingFaults = []fault{
+	{name: "an endpoint swallows sends", strike: func(w *world) { w.chains[0].anyNode().swallows = true }},
+	{name: "an endpoint's head is stuck", strike: func(w *world) {
+		// On a chain that may be idle, the blocks that only one endpoint has may be false. They wait for a second.
+		if c := w.chains[0]; !c.EmptyBlocks && len(c.nodes) == 2 {
+			c.addNode()
+			w.restartExecutors()
+		}
+		w.chains[0].anyNode().lag = time.Hour
+	}},
+	{name: "an endpoint's final block is stuck", strike: func(w *world) { w.chains[0].anyNode().stuckFinal = true }},
+	{name: "an endpoint fails its canaries", strike: func(w *world) { w.chains[0].anyNode().tell(pick(w, plainLies...)) }},
+	{name: "the follower cannot read blocks", strike: func(w *world) { w.follower(w.chains[0]).failsBlocks = true }},
+	{name: "a holder's sends are lost", strike: func(w *world) { w.holder().losesSends = true }},
+	{name: "a holder's checks fail", strike: func(w *world) { w.holder().failsChecks = true }},
 	{name: "an endpoint refuses sends", strike: func(w *world) { w.chains[0].feeCapped = w.chains[0].anyNode() }},
 	{name: "an endpoint is silent", strike: func(w *world) { w.chains[0].anyNode().tell(silence) }},
 	{name: "the follower cannot reach its chain", strike: func(w *world) { w.cut(w.follower(w.chains[0]), w.chains[0].host) }},

@@ -25,8 +25,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 			k.w.counts["grants"]++
 			k.lane(op.Grant.Lane).epoch++
 		case op.Configure != nil && !outcomes[i].Missing:
-			settings := k.lane(op.Configure.Lane)
-			settings.mode = cmp.Or(op.Configure.Mode, settings.mode)
+			k.configured(op.Configure)
 		case op.Journal != nil:
 			k.auditWrite(op.Journal, outcomes[i])
 		}
@@ -42,6 +41,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		whole := k.lane(order.LaneID{ChainID: chain.ID})
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
+		whole.SettingsVersion = chain.SettingsVersion
 		whole.alarmed, whole.added = whole.alarmed || alarm, cmp.Or(whole.added, k.w.now)
 		if n := len(whole.cursors); n == 0 || whole.cursors[n-1].BlockRef != chain.Cursor {
 			whole.cursors = append(whole.cursors, followed{chain.Cursor, k.w.now})
@@ -51,6 +51,17 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		}
 		require(lane.Halt == "" || model.meddled || model.misled, "a false alarm halts lane %s: %s", lane.ID, lane.Halt)
 		require(chain.Halt == "" || alarm && model.finalReorged() || !alarm && k.w.causeOf(chain.Halt), "a false alarm halts chain %d: %s", chain.ID, chain.Halt)
+	}
+}
+
+// configured follows a change of settings. One that names a version is dropped if they have had another since.
+func (k *checker) configured(change *wire.Configure) {
+	settings := k.lane(change.Lane)
+	if change.Version == nil {
+		settings.mode = cmp.Or(change.Mode, settings.mode)
+	} else if *change.Version == settings.SettingsVersion {
+		settings.mode = cmp.Or(change.Mode, settings.mode)
+		settings.SettingsVersion++
 	}
 }
 

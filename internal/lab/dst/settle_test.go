@@ -25,6 +25,9 @@ func (w *world) heal() {
 		if c.finalReorged() { // A confirmed order's call is sent again as it was, since it can have no bump.
 			c.tipFloor = 0
 		}
+		for key := range c.standstills {
+			c.standstills[key].healthyAt = c.standstills[key].total
+		}
 		c.calm()
 	}
 	w.mendNetwork()
@@ -95,7 +98,7 @@ func (w *world) operate() {
 	for _, c := range w.chains {
 		for _, id := range append(slices.Clone(w.lanes[c.index*w.keys:][:w.keys]), order.LaneID{ChainID: c.ID}) {
 			if lane := w.checker.lane(id); lane.Halt != "" && !w.haltsAreFalse() || lane.mode != order.Active || lane.Ceilings != (order.Ceilings{}) {
-				w.configure(wire.Configure{Lane: id, Mode: order.Active, CallCeiling: new(uint64), NoopCeiling: new(uint64)})
+				w.configure(wire.Configure{Lane: id, Mode: order.Active, CallCeiling: new(uint64), NoopCeiling: new(uint64), Version: new(lane.SettingsVersion)})
 			}
 		}
 	}

@@ -17,38 +17,32 @@ const (
 	stalledAfter = 5 * time.Second
 	// An executor lags once its head has stayed below the cursor of lagAge ago for lagFor, and for a block.
 	lagAge, lagFor = 250 * time.Millisecond, 2 * time.Second
-	// stayFor is how long a lease that a follower has lost is not moved back for the sake of balance.
-	stayFor = time.Minute
 )
 
 // advance judges a chain's follower by its cursor. One that answers and reads nothing fires no trigger.
 type advance struct {
 	cursor order.BlockRef
-	// owedSince is since when an executor has known a later block, or zero. triedSince is the same for this follower.
-	owedSince, triedSince time.Duration
-	patience              time.Duration
+	// owedSince is since when an executor has known a later block, or zero.
+	owedSince time.Duration
 	// applying means that the follower waits for the ledger.
 	applying bool
-	// lostAt is when each executor last lost the lease for not advancing, and settledAt is stayFor after the last did.
-	lostAt    map[string]time.Duration
-	settledAt time.Duration
 	// recent is the cursor's number as of recentAt, and lagged the one before.
 	recent, lagged uint64
 	recentAt       time.Duration
 }
 
-func (c *chainState) busy(now time.Duration) bool { return now < c.advance.settledAt }
+func (c *chainState) busy() bool { return false }
 
 func (a *advance) stalled(now time.Duration) bool {
 	return a.owedSince != 0 && now-a.owedSince >= stalledAfter
 }
 
 // answered takes the ledger's answer to an observation.
-func (a *advance) answered(seen *wire.Observation, stopped bool, now time.Duration) {
+func (c *chainState) answered(seen *wire.Observation, stopped bool, now time.Duration) {
 	if n := len(seen.Blocks); n > 0 && seen.Blocks[n-1].More && !stopped {
-		a.triedSince = now // A large block takes several observations.
+		c.triedSince = now // A large block takes several observations.
 	}
-	a.applying = false
+	c.advance.applying = false
 }
 
 // head returns the number of a chain's head as an executor last told it, if it did.
@@ -91,29 +85,15 @@ func (l *Leader) reviewAdvance(c *chainState) {
 	}
 	if c.state.Cursor != a.cursor && c.matched {
 		a.cursor, a.owedSince = c.state.Cursor, 0
-		a.patience, a.triedSince = max(a.patience/2, patienceFactor*(now-cmp.Or(a.triedSince, now))), 0
+		c.patience, c.triedSince = max(c.patience/2, patienceFactor*(now-cmp.Or(c.triedSince, now))), 0
 	}
 	// A halted chain may be on a fork that the ledger refuses.
 	if c.holder == nil || c.deferred || c.state.Halt != "" || !slices.ContainsFunc(l.sessions, func(s *session) bool { return l.knowsMore(s, c) }) {
-		a.owedSince, a.triedSince = 0, 0
+		a.owedSince, c.triedSince = 0, 0
 		return
 	}
-	a.patience = min(max(a.patience, leastPatience), mostPatience)
-	if a.owedSince, a.triedSince = cmp.Or(a.owedSince, now), cmp.Or(a.triedSince, now); now-a.triedSince < a.patience || c.granting || a.applying {
-		return
-	}
-	var next *session
-	for _, s := range l.sessions {
-		if s != c.holder && l.knowsMore(s, c) && (next == nil || a.lostAt[s.Name] < a.lostAt[next.Name]) {
-			next = s
-		}
-	}
-	if next != nil {
-		if a.lostAt == nil {
-			a.lostAt = map[string]time.Duration{}
-		}
-		a.lostAt[c.holder.Name], a.settledAt, a.patience = now, now+stayFor, 2*a.patience
-		l.grant(&c.lease, next)
+	if a.owedSince = cmp.Or(a.owedSince, now); !a.applying {
+		l.rotate(&c.lease, func(s *session) bool { return l.knowsMore(s, c) })
 	}
 }
 

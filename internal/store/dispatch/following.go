@@ -45,11 +45,14 @@ func (l *Leader) reviewFollowing() {
 	for _, c := range l.chains {
 		l.reviewRestart(c)
 		l.reviewAdvance(c)
+		for _, ln := range c.lanes {
+			l.reviewHolder(ln)
+		}
 	}
 }
 
 func (c *chainState) attach(l *Leader) {
-	c.advance.triedSince, c.advance.applying = 0, false
+	c.triedSince, c.advance.applying = 0, false
 	if c.toldProbes, c.deferred = 0, !l.witnessesAgree(); !c.deferred {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1})
 	}
@@ -86,7 +89,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 			}
 			if i == len(ops)-1 && out.Followed != nil {
 				l.schedule.Followed(c.queue, seen.Loads, from, l.now)
-				c.advance.answered(seen, answer.Stopped, l.now.Monotonic)
+				c.answered(seen, answer.Stopped, l.now.Monotonic)
 				l.observed(c, s, *answer)
 			}
 		})

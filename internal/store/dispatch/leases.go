@@ -31,6 +31,7 @@ type lease struct {
 	// unfitSince is when the holder was first unable to serve, or zero.
 	unfitSince time.Duration
 	user       leaseUser
+	rotation
 }
 
 // leaseUser is a lane or a chain.
@@ -39,7 +40,7 @@ type leaseUser interface {
 	attach(l *Leader)
 	detach(l *Leader)
 	// busy means that a move now would waste work.
-	busy(now time.Duration) bool
+	busy() bool
 }
 
 type chainState struct {
@@ -184,7 +185,7 @@ func (l *Leader) review(ls *lease, fewest int) {
 		}
 	default:
 		ls.unfitSince = 0
-		if ls.holder.leases > fewest+1 && !ls.user.busy(now) {
+		if ls.holder.leases > fewest+1 && !ls.user.busy() && now >= ls.settledAt {
 			if next := l.candidate(ls, settleIn); next != nil && ls.holder.leases > next.leases+1 {
 				l.grant(ls, next)
 			}

@@ -25,7 +25,7 @@ func (l scheduleHost) Waited(wait time.Duration) {
 	l.host.Waited(wait)
 }
 
-func (ln *laneState) busy(time.Duration) bool { return ln.queue.Busy() }
+func (ln *laneState) busy() bool { return ln.queue.Busy() }
 
 // open reports whether a lane may be given new orders, once its next nonce is free.
 func (ln *laneState) open() bool {
