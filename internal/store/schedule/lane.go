@@ -141,6 +141,9 @@ func (s *Scheduler) betterElsewhere(ln *Lane, t *Ticket) bool {
 func (c *Chain) reserve(u usage) {
 	c.reserved = nil
 	c.backlog = c.market.known() && (u.gas+float64(c.ready())*c.functions.typical() > c.market.budget(order.Normal) || c.ready() > len(c.lanes)*c.laneWindow())
+	if !c.market.known() { // Nothing is held back yet, so a flood would fill every lane.
+		c.backlog = u.orders+c.ready() > c.laneWindow()
+	}
 	if c.backlog && u.working >= leastLanesToReserve {
 		for _, ln := range c.lanes {
 			if ln.working() {

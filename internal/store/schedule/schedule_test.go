@@ -140,6 +140,18 @@ func TestOthersNeedNotWaitBehindAFlood(t *testing.T) {
 	}
 }
 
+func TestALaneIsKeptBeforeAnyBlockIsSeen(t *testing.T) {
+	r := newRig(4)
+	r.state.Debt = order.Debt{}
+	r.elect()
+	r.flood("f", 4*laneRoom, order.Spec{})
+	r.sign()
+	r.submit(specs("liquidation!")[0])
+	if later := r.sign(); len(later) != 1 || later[0].Nonce != 0 {
+		t.Fatalf("%v were signed, and not first in their lanes", keysOf(later))
+	}
+}
+
 func TestAStuckLaneUsesNoneOfTheDepth(t *testing.T) {
 	r := newRig(16)
 	r.flood("f", 1000, order.Spec{})
