@@ -55,6 +55,32 @@ These were rejected by reasoning, and not built.
 - **Arbitrum's fee is a sawtooth,** since backlogs are paid off once a second. A first test expected ten blocks in a row above the ceiling, and one seed had a single block before the first dip.
 - **Counting a sender's queue by gas limits would have been kind.** On a first-come chain its share of a block follows from what it has queued, and generous limits would have bought room. Each counts as an order's gas at most.
 
+## Fault runs on them
+
+Four scenarios and one test were written beside the code that they judge, and each failed before that was whole. They ran on a busy machine, once each unless a row says otherwise.
+
+| Run | What it demands | Before | After |
+|---|---|---|---|
+| `liquidation` | An urgent order passes 8,000 of one account on Base. | It came in the last of seven blocks. | The next block |
+| `full-chain` | The same through eight faults, and for another account's order. No no-op, no failure. | An urgent order took 11 blocks. | It passes on all five models (three faults on `ethereum` and `9001-cut`). |
+| `gap-promise` | Four shunned calls in a row, and one at its ceiling, with a takeover and an election every 20 s | A gap of 65 s on 9002, ended only by the harness | 26 s |
+| `poor-endpoint` | Orders confirm through eleven ways of serving poorly. | A lane stood for the whole 60 s on an endpoint that swallowed sends. | It passes. |
+| A cascade on go-ethereum and anvil, against 24 signed bidders | No loss, no no-op, and an urgent order in two blocks | On go-ethereum the urgent order was not signed until a block made room. | It passes on both. |
+
+They compare positions in blocks, and no times, so that they hold on a slow machine. A flood is topped up before each fault: otherwise a quick chain drains it, and the rest of the run proves nothing.
+
+They also found faults in the new code:
+
+- **Before its first block a cluster held nothing back,** and kept no lane for urgent orders. A test that waits for the cluster to settle never meets that.
+- **Clearing a line of shunned calls together destroyed sound ones.** Once two in a row had been given up, every open slot went with them: 117 sound orders behind 4 shunned ones on Base. The audit's
+  five promises held, so the scenario also names the only slots that may fail.
+- **After a takeover a blocked lane looked healthy,** and took new orders behind its blocked nonce.
+- **An endpoint without `eth_getBlockReceipts` cost 3 s for every block,** so the follower fell behind without bound. The fallback had been tested on one block.
+- **A receipt without `effectiveGasPrice` stopped the follower,** with every lane healthy.
+
+Two failures were the scenarios' own. A `low` order on another shard than the flood rightly goes first. And `mixed` at 100 orders a second on a shrunk `9001-cut` with other users is more than the budget carries, so its
+probe rightly queued for over a minute.
+
 ## What it does not show
 
 The demand is invented, with elasticities from 0.03 to 1.5. Published estimates for Ethereum and Arbitrum lie at or below the low end. Tips follow one smooth curve, with no bundles and no private flow.
