@@ -301,3 +301,24 @@ func startInDialect(t *testing.T, faults simchain.EndpointFaults) *cluster {
 	started := devnettest.Start(t, devnet.Options{Layout: devnet.Layout{Stores: 1, Signers: 1, Executors: 1, Keys: 8}, Chains: []simchain.Config{chain}})
 	return &cluster{started, newUser(t, started.Info())}
 }
+
+// The staging fork has the chain's ID and contracts, is far ahead, and has another price.
+func TestAURLOfAStagingForkFiresNoStop(t *testing.T) {
+	t.Parallel()
+	c := startWithEndpoints(t, func(*config.ChainFile) {})
+	stops := c.stops(5)
+	c.confirm(c.trade("before"))
+	staging := must.Get(simchain.Start(simchain.Default(simulatedID), t.TempDir()))
+	t.Cleanup(func() { _ = staging.Close() })
+	must.Get(staging.Control().MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(0, 1)}))
+	must.Get(staging.Control().Mine(c.ctx(), int(must.Get(c.control().Status(c.ctx())).Head)+40))
+	list := func(url string) {
+		editTOML(t, c.info.Config, func(f *config.File) { f.Chains[0].RPC[0] = url })
+	}
+	list(staging.URLs()[0])
+	c.awaitEndpointWarning("endpoints_disagree")
+	c.stillRest(stops)
+	list(c.info.Chains[0].RPC[0])
+	c.confirm(c.trade("after"))
+	c.stillRest(stops)
+}

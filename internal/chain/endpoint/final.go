@@ -25,7 +25,7 @@ type finals struct {
 // Finalizes notes the endpoint's newest final block, which takes back any higher one. It returns the numbers of the
 // others' final blocks that it should be asked for: they lie below its own, so it holds them final too if they are on its chain.
 func (s *Set) Finalizes(e *Endpoint, block order.BlockRef, now time.Time) (numbers []uint64) {
-	outrun := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w.final.Number > block.Number })
+	outrun := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w.final.Number > block.Number && (!s.mayIdle(e) || e.Has(w.final)) })
 	if block.Number > e.final.Number || !outrun {
 		e.stuckSince = time.Time{}
 	} else if e.stuckSince.IsZero() {
