@@ -68,6 +68,8 @@ type Follower struct {
 	finality finality
 	// failed means that the last blocks could not be read, and stateless that the last observation lacks the head's state.
 	failed, stateless bool
+	// repeated means that the last observation was of a head that had been observed before.
+	repeated bool
 	// observedAt and accountsAt are when the last observation began, and the last that had the accounts, of accountsOf.
 	observedAt, accountsAt time.Duration
 	accountsOf             order.BlockRef
@@ -103,12 +105,14 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	if head.Number < cursor.Number {
 		return false // These endpoints are behind those of the last follower.
 	}
-	return head.BlockRef != cursor || f.state.Compare || f.state.Stopped || f.stateless || f.agreement.ready() || now-f.observedAt >= idlePeriod
+	// A new trigger may already be true. Each block is read again at most once for such.
+	newTrigger := f.probes.unread && !f.repeated
+	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.agreement.ready() || now-f.observedAt >= idlePeriod
 }
 
 // Observe reads the chain up to head, or part of the way.
 func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Duration) (*wire.Observation, error) {
-	f.observedAt = now
+	f.observedAt, f.repeated = now, head.BlockRef == f.state.Chain.Cursor
 	seen := &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}
 	if f.state.Settled != nil {
 		return seen, f.findBase(ctx, head, seen)

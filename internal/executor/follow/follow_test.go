@@ -391,3 +391,20 @@ func TestSlowFinalityIsReadSeldom(t *testing.T) {
 		t.Fatalf("it was read %d times, and is %v", r.finalReads, seen.Final)
 	}
 }
+
+func TestANewTriggerIsReadWithoutWaitingForABlockButOnceABlock(t *testing.T) {
+	r := newRig(t)
+	r.passes(1)
+	head := chain.Head{BlockRef: ref(r.head)}
+	for i, want := range []bool{false, true, false} {
+		r.watch(common.Address{9, byte(i)}, i)
+		state := r.state
+		state.NewProbes = true
+		if r.Tell(&state); r.Due(head, 0) != want {
+			t.Fatalf("after %d new triggers, due should be %t", i, want)
+		}
+		if want {
+			r.expect(must.Get(r.Observe(t.Context(), head, 0)), 1, 0)
+		}
+	}
+}

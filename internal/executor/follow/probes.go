@@ -34,6 +34,8 @@ type probes struct {
 	// doubted went unanswered among others, and slow went unanswered alone. They are kept apart
 	// so that many slow calls do not stand in the way of one that only met a passing fault.
 	doubted, slow quarantine
+	// unread means that some have come since the last read.
+	unread bool
 }
 
 type probe struct {
@@ -65,7 +67,7 @@ func (p *probes) replace(list []order.Probe) {
 		digest := call.Digest()
 		if p.byDigest[digest] = former[digest]; former[digest] == nil {
 			p.byDigest[digest] = &probe{Probe: call, digest: digest}
-			p.prompt = append(p.prompt, p.byDigest[digest])
+			p.prompt, p.unread = append(p.prompt, p.byDigest[digest]), true
 		}
 	}
 	for _, list := range []*[]*probe{&p.prompt, &p.doubted.waiting, &p.slow.waiting} {
@@ -77,7 +79,7 @@ func (p *probes) gone(one *probe) bool { return p.byDigest[one.digest] != one }
 
 // read reports every probe as either a reading or unreadable.
 func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation) {
-	p.prompt = slices.Concat(p.collect(&p.slow), p.collect(&p.doubted), p.prompt)
+	p.prompt, p.unread = slices.Concat(p.collect(&p.slow), p.collect(&p.doubted), p.prompt), false
 	if len(p.prompt) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, ProbesTimeout) //nolint:forbidigo // It only bounds a call of the Source.
 		defer cancel()
