@@ -94,6 +94,7 @@ type Leader struct {
 
 	proposals  proposals
 	schedule   *schedule.Scheduler
+	ration     schedule.Ration
 	early      early
 	waits      waits
 	history    history

@@ -84,18 +84,17 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 
 // room returns why there is no room for a new order, or zero.
 func (l *Leader) room(spec *order.Spec) wire.Status {
-	counts := l.ledger.Counts()
-	full := !l.schedule.HasRoom(spec)
+	used, full := float64(l.ledger.SpecBytes())/maxSpecBytes, false
 	if spec.Trigger != nil || spec.NotBefore > l.now.Interval().Earliest {
-		full = int(counts[order.Waiting])+l.schedule.Forbidden() >= l.cfg.Tuning.MaxWaiting
-	}
-	if spec.Trigger != nil {
-		full = full || !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)
+		used = max(used, float64(int(l.ledger.Counts()[order.Waiting])+l.schedule.Forbidden())/float64(l.cfg.Tuning.MaxWaiting))
+		full = spec.Trigger != nil && !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)
+	} else {
+		full = !l.schedule.HasRoom(spec)
 	}
 	switch {
 	case l.host.DiskFull():
 		return wire.DiskFull
-	case full || l.ledger.SpecBytes() > maxSpecBytes:
+	case full || !l.ration.Take(spec, used, l.now.Monotonic):
 		return wire.Overloaded
 	}
 	return 0

@@ -23,12 +23,8 @@ type line struct {
 	served  uint64
 }
 
-const (
-	// fewTickets is how many orders a tag can have queued and still be accepted into a full queue.
-	fewTickets = 100
-	// maxFloods is how many tags a newcomer may pass.
-	maxFloods = 16
-)
+// maxFloods is how many tags a newcomer may pass.
+const maxFloods = 16
 
 type tag struct {
 	name    string

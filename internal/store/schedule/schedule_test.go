@@ -262,3 +262,30 @@ func TestATipLeavesTheCallUnderItsCeiling(t *testing.T) {
 		t.Fatalf("the tips are %v", got)
 	}
 }
+
+func TestTheEndOfABoundIsRationed(t *testing.T) {
+	var r Ration
+	for _, c := range []struct {
+		key         string
+		used        float64
+		at          time.Duration
+		tried, want int
+	}{
+		{"{f}", 0.5, 0, 500, 500},
+		{"{f}", 0.95, 0, 500, 100},
+		{"{other}", 0.95, time.Second, 3, 3},
+		{"{other}-", 0.95, time.Second, 3, 0},
+		{"{f}", 0.95, time.Minute, 500, 100},
+		{"{other}!", 1, time.Minute, 3, 0},
+	} {
+		taken := 0
+		for range c.tried {
+			if r.Take(&specs(c.key)[0], c.used, c.at) {
+				taken++
+			}
+		}
+		if taken != c.want {
+			t.Errorf("%+v: %d were taken", c, taken)
+		}
+	}
+}

@@ -23,22 +23,12 @@ func (c *Chain) Movable() int {
 // Forbidden returns how many queued orders wait for the policy. They count against max_waiting, not max_queued.
 func (s *Scheduler) Forbidden() (count int) {
 	for _, c := range s.chains {
-		count += c.sleeping[wire.ForPolicy]
+		count += c.forbidden()
 	}
 	return count
 }
 
-// HasRoom reports whether a due order may be accepted. Once max_queued wait, each higher priority still
-// has that much room for the tags that have only a few, so no flood shuts those out.
-func (s *Scheduler) HasRoom(spec *order.Spec) bool {
-	c := s.Chain(spec.ChainID)
-	if c.Queued()-c.sleeping[wire.ForPolicy] < s.tuning.MaxQueued {
-		return true
-	}
-	l := &c.lines[spec.Priority]
-	own := l.tags[tagOf(spec)]
-	return spec.Priority != order.Low && l.few < s.tuning.MaxQueued && (own == nil || own.tickets < min(fewTickets, s.tuning.MaxQueued))
-}
+func (c *Chain) forbidden() int { return c.sleeping[wire.ForPolicy] }
 
 // Place returns where an order stands, or nil if it is not queued.
 func (s *Scheduler) Place(id order.ID) *wire.Place {
@@ -72,7 +62,7 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 // View describes the queue and its market.
 func (c *Chain) View() wire.QueueView {
 	m := &c.market
-	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees]}
+	view := wire.QueueView{Forbidden: c.forbidden(), PricedOut: c.sleeping[wire.ForFees]}
 	ahead := 0
 	for _, p := range serviceOrder {
 		view.Orders[p] = c.lines[p].tickets
