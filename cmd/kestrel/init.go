@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -31,13 +32,21 @@ type initCmd struct {
 	FirstPort      uint16   `default:"7400" help:"Ports count up from this one."`
 	BehindTLSProxy bool     `name:"behind-tls-proxy" help:"Serve the API over plain HTTP, for a proxy that adds TLS. Otherwise, off loopback, it gets a self-signed certificate."`
 	Chain          []string `sep:"none" placeholder:"ID=RPC[,RPC…]" help:"A real chain. An RPC endpoint is a URL, env:NAME or file:PATH. Repeat it for each chain."`
+	KeyURI         []string `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel key add --uri'. Repeat it for each. No other key is made, unless --keys asks for more."`
 	policyFlags
 }
 
-func (c *initCmd) Run() error {
+func (c *initCmd) Run(ctx context.Context) error {
 	plan, err := c.plan()
 	if err != nil {
 		return err
+	}
+	for i, uri := range c.KeyURI {
+		key, err := setup.RemoteKey(ctx, config.Paths(c.Dir), uri)
+		if err != nil {
+			return fmt.Errorf("--key-uri number %d: %w", i+1, err)
+		}
+		plan.RemoteKeys = append(plan.RemoteKeys, key)
 	}
 	cluster, err := setup.Create(c.Dir, plan)
 	if err != nil {
@@ -63,7 +72,7 @@ func (c *initCmd) plan() (setup.Plan, error) {
 	plan.Stores = countOr(c.Stores, cmp.Or(len(plan.StoreHosts)/plan.Shards, 3))
 	plan.Signers = countOr(c.Signers, cmp.Or(len(plan.SignerHosts), 2))
 	plan.Executors = countOr(c.Executors, cmp.Or(len(plan.ExecutorHosts), 3))
-	plan.Keys = countOr(c.Keys, max(4, plan.Shards))
+	plan.Keys = countOr(c.Keys, cmp.Or(len(c.KeyURI), max(4, plan.Shards)))
 	for i, flag := range c.Chain {
 		id, list, _ := strings.Cut(flag, "=")
 		chainID, err := strconv.ParseUint(strings.TrimSpace(id), 10, 64)
@@ -113,8 +122,12 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 	for _, store := range cluster.Stores {
 		node(pki.Store, store.Endpoint, "")
 	}
+	keystore := ""
+	if len(cluster.KeyURIs) < len(cluster.Keys) {
+		keystore = " signer/keystore secrets/passphrase"
+	}
 	for _, signer := range cluster.Signers {
-		node(pki.Signer, signer.Endpoint, " signer/keystore secrets/passphrase")
+		node(pki.Signer, signer.Endpoint, keystore)
 	}
 	scheme, files := "http", " executor/tokens"
 	if cluster.Executors[0].TLSCert != "" {
@@ -131,7 +144,9 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 	}
 	fmt.Printf("\nThe API will be at %s://%s, and its admin token is in %s.\n", scheme, cluster.Executors[0].Address, paths.AdminToken())
 	fmt.Printf("Back up %s, and keep %s off the nodes' hosts.\n", filepath.Dir(paths.Keystore()), filepath.Dir(paths.AuthorityKey()))
-	fmt.Printf("The keys are useless without %s. Keep a copy of it in a secret manager, never with that backup.\n", paths.Passphrase())
+	if keystore != "" {
+		fmt.Printf("The keys are useless without %s. Keep a copy of it in a secret manager, never with that backup.\n", paths.Passphrase())
+	}
 	if len(plan.Allow) > 0 {
 		fmt.Println("Orders may send no coin to the allowed addresses. To permit it, raise max_value in the configuration.")
 	}

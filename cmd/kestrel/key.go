@@ -1,14 +1,17 @@
 package main
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/cli"
 	"github.com/kestrel-perps/kestrel/internal/cli/setup"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
@@ -16,17 +19,30 @@ import (
 
 type keyCmd struct {
 	cli.ConfigFlag
-	Add    keyAddCmd    `cmd:"" help:"Make a key and print its address."`
+	Add    keyAddCmd    `cmd:"" help:"Make a key, or name one in a KMS or an HSM, and print its address."`
 	Import keyImportCmd `cmd:"" help:"Take over an existing key, which nothing else may use from then on."`
 	List   keyListCmd   `cmd:"" help:"List the addresses and their shards."`
 }
 
-type keyAddCmd struct {
+type keyFlags struct {
 	Shard                  *int   `placeholder:"N" help:"The shard that owns the key's lanes (default: the one with the fewest keys)."`
 	KeystorePassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of the cluster's keystore (default: secrets/passphrase or signer/passphrase, beside the configuration)."`
 }
 
-func (c *keyAddCmd) Run(parent *keyCmd) error {
+type keyAddCmd struct {
+	keyFlags
+	URI string `name:"uri" placeholder:"URI" help:"Use this key, which stays where it is: awskms:KEY?region=REGION, or pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE."`
+}
+
+func (c *keyAddCmd) Run(ctx context.Context, parent *keyCmd) error {
+	if c.URI != "" {
+		key, err := setup.AddRemoteKey(ctx, parent.Config, c.URI, c.Shard)
+		if err != nil {
+			return err
+		}
+		printAdded(key, "Let the signers reach it, and copy the configuration to every host.")
+		return nil
+	}
 	private, err := crypto.GenerateKey()
 	if err != nil {
 		return err
@@ -34,19 +50,22 @@ func (c *keyAddCmd) Run(parent *keyCmd) error {
 	return c.add(parent.Config, private)
 }
 
-func (c *keyAddCmd) add(configFile string, private *ecdsa.PrivateKey) error {
+func (c *keyFlags) add(configFile string, private *ecdsa.PrivateKey) error {
 	key, err := setup.AddKey(configFile, c.KeystorePassphraseFile, private, c.Shard, keys.Standard)
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Added a key to shard %d. Copy the keystore to the signers, and the configuration to every host.\n"+
-		"Nodes take it up without a restart. Then fund this address:\n", key.Shard)
-	fmt.Println(key.Address)
+	printAdded(key, "Copy the keystore to the signers, and the configuration to every host.")
 	return nil
 }
 
+func printAdded(key config.Key, next string) {
+	fmt.Fprintf(os.Stderr, "Added a key to shard %d. %s\nNodes take it up without a restart. Then fund this address:\n", key.Shard, next)
+	fmt.Println(key.Address)
+}
+
 type keyImportCmd struct {
-	keyAddCmd
+	keyFlags
 	File           string `arg:"" help:"An Ethereum keystore file, or a file that holds a private key as 64 hex digits."`
 	PassphraseFile string `type:"path" placeholder:"FILE" help:"The passphrase of that keystore file: this file's first line, spaces and all."`
 }
@@ -77,7 +96,7 @@ func (*keyListCmd) Run(parent *keyCmd) error {
 		return err
 	}
 	for _, key := range cluster.Keys {
-		fmt.Printf("%s  shard %d\n", key.Address, key.Shard)
+		fmt.Println(strings.TrimSpace(fmt.Sprintf("%s  shard %d  %s", key.Address, key.Shard, tables.Escape(cluster.KeyURIs[key.Address]))))
 	}
 	return nil
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // Decide signs the longest prefix of a request that rules permit. It returns the write for the
-// leader, if anything was signed, and the refusal for the executor, if anything was left out.
+// leader, if anything was signed, and the refusal for the executor, if it may not or cannot sign.
 // key or rules is nil if this signer does not know the lane's address or chain.
 //
 // Its result depends only on its arguments, and it does not change request.
@@ -36,9 +36,12 @@ func Decide(ctx context.Context, request *wire.Sign, key keys.Key, rules *policy
 		txs[i] = order.NewTx(order.Slot{Lane: request.Lane, Nonce: unsigned.Nonce}, unsigned.Kind, unsigned.Call, unsigned.Fees)
 		digests[i] = txs[i].Digest()
 	}
-	signatures, err := key.Sign(ctx, digests)
+	signatures, err := key.Sign(keys.WithPriority(ctx, request.Priority), digests)
 	if err != nil {
 		return nil, decline(request, "the key store failed: "+err.Error())
+	}
+	if len(signatures) < len(permitted) { // The lane asks for the rest again, after a new check.
+		permitted, refusal = permitted[:len(signatures)], nil
 	}
 	journal := &wire.Journal{
 		Lane: request.Lane, Epoch: request.Epoch, Write: request.Write, Stamp: request.Stamp, Checked: request.Checked,

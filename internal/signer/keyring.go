@@ -1,14 +1,17 @@
 package signer
 
 import (
+	"context"
 	"crypto/ecdsa"
-	"slices"
+	"fmt"
+	"maps"
 	"sync/atomic"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys/remote"
 )
 
 // Backend turns a decrypted key into what signs with it.
@@ -17,16 +20,19 @@ type Backend func(*config.Cluster, *ecdsa.PrivateKey) keys.Key
 // InProcess is the Backend that signs in this process.
 func InProcess(_ *config.Cluster, private *ecdsa.PrivateKey) keys.Key { return keys.Local(private) }
 
-// keyring holds the decrypted keys that the configuration lists. Any goroutine may look one up.
+// keyring holds the keys that the configuration lists. Any goroutine may look one up.
 type keyring struct {
 	node    *config.Node
 	backend Backend
+	stores  remote.Stores
 	held    atomic.Pointer[map[common.Address]heldKey]
 }
 
 type heldKey struct {
 	key   keys.Key
 	shard int
+	// uri is empty for a key of the keystore.
+	uri string
 }
 
 // find returns no key for an address that is not held.
@@ -37,19 +43,35 @@ func (r *keyring) find(address common.Address) heldKey {
 	return heldKey{}
 }
 
-// load decrypts the keys that are new, and forgets those that are retired. After an error nothing has changed.
+// load opens the keys that are new or have moved, and forgets those that are retired. After an error nothing has changed.
 func (r *keyring) load(cluster *config.Cluster) error {
-	fresh, err := r.decrypt(slices.DeleteFunc(cluster.Addresses(), func(a common.Address) bool { return r.find(a).key != nil }))
+	fresh := map[common.Address]keys.Key{}
+	var encrypted []common.Address
+	for _, address := range cluster.Addresses() {
+		switch held, uri := r.find(address), cluster.KeyURIs[address]; {
+		case held.key != nil && held.uri == uri:
+			fresh[address] = held.key
+		case uri == "":
+			encrypted = append(encrypted, address)
+		default:
+			key, err := r.stores.Open(context.Background(), uri)
+			if err == nil && key.Address != address {
+				err = fmt.Errorf("its uri names the key of %s", key.Address)
+			}
+			if err != nil {
+				return fmt.Errorf("[[key]] %s: %w", address, err)
+			}
+			fresh[address] = key
+		}
+	}
+	decrypted, err := r.decrypt(encrypted)
 	if err != nil {
 		return err
 	}
+	maps.Copy(fresh, decrypted)
 	held := make(map[common.Address]heldKey, len(cluster.Keys))
 	for _, listed := range cluster.Keys {
-		key, isNew := fresh[listed.Address]
-		if !isNew {
-			key = r.find(listed.Address).key
-		}
-		held[listed.Address] = heldKey{key, listed.Shard}
+		held[listed.Address] = heldKey{fresh[listed.Address], listed.Shard, cluster.KeyURIs[listed.Address]}
 	}
 	r.held.Store(&held)
 	return nil

@@ -15,6 +15,8 @@ const (
 	causeUnable   = "unable"
 	causeNoLeader = "no_leader"
 	causeOverload = "overload"
+	// causeKeyStoreBusy is a request of which only the first part was signed in time.
+	causeKeyStoreBusy = "key_store_busy"
 )
 
 type metrics struct {
@@ -36,7 +38,7 @@ func newMetrics(connected *executors) *metrics {
 	m.refusals = with.NewCounterVec(prometheus.CounterOpts{
 		Name: "kestrel_signer_refusals_total", Help: "Requests not signed in full. \"unable\" is an unknown key or chain, or a failed key store.",
 	}, []string{"cause"})
-	for _, cause := range []string{causePolicy, causeUnable, causeNoLeader, causeOverload} {
+	for _, cause := range []string{causePolicy, causeUnable, causeNoLeader, causeOverload, causeKeyStoreBusy} {
 		m.refusals.WithLabelValues(cause) // An alert on an increase needs the zero.
 	}
 	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "kestrel_signer_executors", Help: "Connected executors."}, connected.count)

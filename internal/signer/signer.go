@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
@@ -37,6 +38,8 @@ type signer struct {
 	executors *executors
 	pending   *semaphore.Weighted
 	metrics   *metrics
+	// unable spaces the log's lines about a key or a key store, which fails for every request alike.
+	unable rate.Sometimes
 }
 
 // Run serves as the signer that node names, until ctx ends.
@@ -63,6 +66,8 @@ func Run(ctx context.Context, node *config.Node, backend Backend) error {
 
 func newSigner(node *config.Node, backend Backend) (*signer, error) {
 	s := &signer{log: node.Log, node: node, keys: keyring{node: node, backend: backend}, executors: newExecutors(), pending: semaphore.NewWeighted(maxPending)}
+	s.unable.Interval = 5 * time.Second
+	s.keys.stores.Paths, s.keys.stores.MaxCheckAge = node.Paths(), node.Cluster.Tuning.MaxCheckAge
 	s.stores = storeclient.New(node, func(shard int, m *wire.Message) {
 		if m.Leader != nil {
 			s.executors.setReach(shard, m.Leader.Term != 0)
@@ -126,7 +131,9 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 	held := s.keys.find(request.Lane.Signer)
 	journal, refusal := Decide(ctx, request, held.key, s.rules(request.Lane.ChainID))
 	if journal != nil {
-		s.metrics.signed(len(journal.Txs), time.Since(began))
+		if s.metrics.signed(len(journal.Txs), time.Since(began)); refusal == nil && len(journal.Txs) < len(request.Txs) {
+			s.metrics.refusals.WithLabelValues(causeKeyStoreBusy).Inc()
+		}
 		failpoint.Reach(failpoint.AfterSign)
 		if !s.stores.Shards[held.shard].Send(&wire.Message{Journal: journal}) {
 			// A policy refusal would claim that the transactions before it were handed over.
@@ -137,6 +144,7 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 	switch {
 	case refusal == nil:
 	case refusal.Kind() != wire.PolicyForbids:
+		s.unable.Do(func() { s.log.Warn("cannot sign", "lane", request.Lane, "cause", refusal.Detail) })
 		s.refuse(conn, causeUnable, refusal)
 	default:
 		s.log.Warn("policy forbids a transaction", "executor", conn.Peer.Name, "lane", request.Lane, "rule", refusal.Detail)

@@ -215,7 +215,7 @@ func TestASlowRequestHoldsUpNoOtherUntilTheSignerIsFull(t *testing.T) {
 	const room = 10
 	key := gatedKey{make(chan struct{})}
 	r := newRig(t, func(s *signer) {
-		s.keys.held.Store(&map[common.Address]heldKey{lane.Signer: {key, 1}})
+		s.keys.held.Store(&map[common.Address]heldKey{lane.Signer: {key: key, shard: 1}})
 		s.pending.TryAcquire(maxPending - room)
 	})
 	executor := r.serving()

@@ -116,6 +116,8 @@ type Sign struct {
 	Stamp   Stamp
 	Checked order.BlockRef
 	Txs     []Unsigned
+	// Priority is that of its most urgent transaction, for a key store with a quota.
+	Priority order.Priority
 }
 
 // Unsigned is one transaction to sign.

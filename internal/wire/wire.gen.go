@@ -9341,8 +9341,8 @@ func (z *Second) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sign) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -9371,6 +9371,11 @@ func (z *Sign) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Txs", za0001)
 			return
 		}
+	}
+	o, err = z.Priority.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Priority")
+		return
 	}
 	return
 }
@@ -9449,6 +9454,14 @@ func (z *Sign) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Priority.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Priority")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9467,6 +9480,7 @@ func (z *Sign) Msgsize() (s int) {
 	for za0001 := range z.Txs {
 		s += z.Txs[za0001].Msgsize()
 	}
+	s += z.Priority.Msgsize()
 	return
 }
 

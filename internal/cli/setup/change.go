@@ -2,17 +2,25 @@ package setup
 
 import (
 	"cmp"
+	"context"
 	"crypto/ecdsa"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/gofrs/flock"
+	"github.com/pelletier/go-toml/v2"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys/remote"
 )
 
 // AddKey saves a key in the keystore, and appends it to the configuration, whose comments and
@@ -20,13 +28,45 @@ import (
 // passphraseFile, the usual one is read.
 func AddKey(configFile, passphraseFile string, private *ecdsa.PrivateKey, shard *int, strength keys.Strength) (config.Key, error) {
 	paths := config.PathsOf(configFile)
-	key := config.Key{Address: crypto.PubkeyToAddress(private.PublicKey)}
 	keystore, err := keys.Open(paths.Keystore(), cmp.Or(passphraseFile, paths.Passphrase()))
 	if err != nil {
-		return key, err
+		return config.Key{}, err
 	}
-	lock := flock.New(paths.Keystore() + ".lock")
-	if err := lock.Lock(); err != nil {
+	return appendKey(configFile, config.KeyFile{Address: config.Address(crypto.PubkeyToAddress(private.PublicKey))}, shard, func(cluster *config.Cluster) error {
+		// A key saved under a mistaken passphrase would keep every signer from starting.
+		saved := slices.DeleteFunc(cluster.Addresses(), func(a common.Address) bool { return cluster.KeyURIs[a] != "" })
+		if _, err := keystore.Load(saved[:min(len(saved), 1)]); err != nil {
+			return err
+		}
+		_, err := keystore.Save(private, strength)
+		return err
+	})
+}
+
+// AddRemoteKey is AddKey for a key that stays in its KMS or HSM.
+func AddRemoteKey(ctx context.Context, configFile, uri string, shard *int) (config.Key, error) {
+	table, err := RemoteKey(ctx, config.PathsOf(configFile), uri)
+	if err != nil {
+		return config.Key{}, err
+	}
+	return appendKey(configFile, table, shard, func(*config.Cluster) error { return nil })
+}
+
+// RemoteKey asks a key's store for its address.
+func RemoteKey(ctx context.Context, paths config.Paths, uri string) (config.KeyFile, error) {
+	uri = strings.TrimSpace(uri)
+	key, err := (&remote.Stores{Paths: paths}).Open(ctx, uri)
+	if err != nil {
+		return config.KeyFile{}, err
+	}
+	return config.KeyFile{Address: config.Address(key.Address), URI: uri}, nil
+}
+
+// appendKey calls save once the new configuration is known to be sound.
+func appendKey(configFile string, table config.KeyFile, shard *int, save func(*config.Cluster) error) (config.Key, error) {
+	key, keystore := config.Key{Address: common.Address(table.Address)}, config.PathsOf(configFile).Keystore()
+	lock := flock.New(keystore + ".lock")
+	if err := errors.Join(os.MkdirAll(filepath.Dir(keystore), 0o700), lock.Lock()); err != nil {
 		return key, err
 	}
 	defer func() { _ = lock.Unlock() }() // The lock ends with the process anyway.
@@ -41,18 +81,19 @@ func AddKey(configFile, passphraseFile string, private *ecdsa.PrivateKey, shard 
 	if slices.Contains(cluster.Addresses(), key.Address) {
 		return key, fmt.Errorf("%s is already one of the cluster's keys", key.Address)
 	}
-	// A key saved under a mistaken passphrase would keep every signer from starting.
-	if _, err := keystore.Load(cluster.Addresses()[:1]); err != nil {
-		return key, err
-	}
 	if key.Shard = emptiestShard(cluster); shard != nil {
 		key.Shard = *shard
 	}
-	text = fmt.Appendf(text, "\n[[key]]\naddress = '%s'\nshard = %d\n", key.Address, key.Shard)
+	table.Shard = key.Shard
+	lines, err := toml.Marshal(table)
+	if err != nil {
+		return key, err
+	}
+	text = fmt.Appendf(text, "\n[[key]]\n%s", lines)
 	if _, err := config.Parse(configFile, text); err != nil {
 		return key, fmt.Errorf("with the new key: %w", err)
 	}
-	if _, err := keystore.Save(private, strength); err != nil {
+	if err := save(cluster); err != nil {
 		return key, err
 	}
 	return key, textfile.Replace(configFile, text)

@@ -44,7 +44,9 @@ type Plan struct {
 	// Confirmations sets every chain's finality to a depth.
 	Confirmations *uint64
 
-	Strength keys.Strength
+	// RemoteKeys are the first of Keys, and are in a KMS or an HSM. The others are made.
+	RemoteKeys []config.KeyFile
+	Strength   keys.Strength
 	// Configure, if set, changes the file before it is checked and written.
 	Configure func(*config.File)
 }

@@ -31,7 +31,11 @@ func Create(dir string, plan Plan) (*config.Cluster, error) {
 	}
 	file.ID = strings.ToLower(rand.Text())
 	// Stand-in addresses let the plan be checked before the slow work of making keys.
-	for i := range plan.Keys {
+	for i, key := range plan.RemoteKeys {
+		key.Shard = i % plan.Shards
+		file.Keys = append(file.Keys, key)
+	}
+	for i := len(file.Keys); i < plan.Keys; i++ {
 		file.Keys = append(file.Keys, config.KeyFile{Address: config.Address{1, byte(i >> 8), byte(i)}, Shard: i % plan.Shards})
 	}
 	if plan.Configure != nil {
@@ -40,12 +44,8 @@ func Create(dir string, plan Plan) (*config.Cluster, error) {
 	if _, err := file.Check(paths.Config()); err != nil {
 		return nil, err
 	}
-	addresses, err := plan.createKeys(paths, len(file.Keys))
-	if err != nil {
+	if err := plan.createKeys(paths, file.Keys); err != nil {
 		return nil, err
-	}
-	for i, address := range addresses {
-		file.Keys[i].Address = config.Address(address)
 	}
 	cluster, err := file.Check(paths.Config())
 	if err != nil {
@@ -57,25 +57,39 @@ func Create(dir string, plan Plan) (*config.Cluster, error) {
 	if err := createAPIAccess(paths, cluster, plan.ExecutorHosts); err != nil {
 		return nil, err
 	}
-	if err := writeSimulators(paths, plan.Simulated, addresses); err != nil {
+	if err := writeSimulators(paths, plan.Simulated, cluster.Addresses()); err != nil {
 		return nil, err
 	}
 	return cluster, config.WriteTOML(paths.Config(), file)
 }
 
-func (p *Plan) createKeys(paths config.Paths, count int) ([]common.Address, error) {
+// createKeys gives its address to each key that has no URI. Without such keys there is no keystore.
+func (p *Plan) createKeys(paths config.Paths, all []config.KeyFile) error {
+	var local []*config.KeyFile
+	for i := range all {
+		if all[i].URI == "" {
+			local = append(local, &all[i])
+		}
+	}
+	if len(local) == 0 {
+		return nil
+	}
 	passphrase := paths.Passphrase()
 	if p.Development {
 		passphrase = paths.PassphraseBesideKeys()
 	}
 	if err := textfile.Replace(passphrase, []byte(rand.Text()+"\n")); err != nil {
-		return nil, err
+		return err
 	}
 	keystore, err := keys.Open(paths.Keystore(), passphrase)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return keystore.Generate(count, p.Strength)
+	addresses, err := keystore.Generate(len(local), p.Strength)
+	for i, address := range addresses {
+		local[i].Address = config.Address(address)
+	}
+	return err
 }
 
 func createCertificates(paths config.Paths, cluster *config.Cluster) error {

@@ -149,6 +149,7 @@ func (l *Lane) check(work *wire.Work, items []wire.Item) {
 			l.intakeRefused(j, refusal)
 		}
 	}
+	j.priority = items[0].Spec.Priority // A batch is in the order of service.
 	in.job, in.checks = j, make([]check.Check, len(items))
 	in.sizing, in.places = check.Sizing{Gas: l.gas(&j.head)}, make([]int, len(items))
 	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {

@@ -23,6 +23,8 @@ type job struct {
 	began time.Duration
 	head  chain.Head
 	plan  check.Plan
+	// priority is urgent unless it signs new orders, since a slot that waits holds up its whole lane.
+	priority order.Priority
 
 	request *wire.Sign
 	// askedAt is when request was first sent, and hedgeAt when it is next.
@@ -52,7 +54,7 @@ func newSigning(maxCheckAge time.Duration) signing {
 
 // newJob starts a check of the head. finish is called once, whatever comes of it.
 func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
-	return &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, finish: finish}
+	return &job{id: l.nextID(), stamp: stamp, began: l.now, head: l.head, priority: order.Urgent, finish: finish}
 }
 
 // mayRestOn reports whether a call may be signed on a check that has passed. Sending it again needs no more than the pass.
@@ -66,7 +68,7 @@ func (l *Lane) sign(j *job, txs []wire.Unsigned) {
 		j.finish()
 		return
 	}
-	j.request = &wire.Sign{Lane: l.state.ID, Epoch: l.state.Epoch, Write: j.id, Stamp: j.stamp, Checked: j.head.BlockRef, Txs: txs}
+	j.request = &wire.Sign{Lane: l.state.ID, Epoch: l.state.Epoch, Write: j.id, Stamp: j.stamp, Checked: j.head.BlockRef, Txs: txs, Priority: j.priority}
 	j.askedAt, j.hedgeAt = l.now, l.now+l.hedgeDelay(j)
 	l.signing.jobs = append(l.signing.jobs, j)
 	l.world.Sign(j.request, false, nil)

@@ -62,6 +62,7 @@ func (f *File) Check(path string) (*Cluster, error) {
 		c.require(key.Address != Address{}, place, "address: missing")
 		c.unique(place, "address "+common.Address(key.Address).Hex())
 		cluster.Keys = append(cluster.Keys, Key{Address: common.Address(key.Address), Shard: c.shard(place, key.Shard, cluster)})
+		c.keyURI(place, key, cluster)
 	}
 	c.require(len(f.Chains) > 0, "[[chain]]", "there must be at least one")
 	for i := range f.Chains {
@@ -136,6 +137,20 @@ func (c *checker) endpoint(place string, f NodeFile) Endpoint {
 }
 
 var validHost = regexp.MustCompile(`^[\w.:%-]*$`)
+
+// keyURI leaves the details to the signers, since only they reach the key.
+func (c *checker) keyURI(place string, key KeyFile, cluster *Cluster) {
+	if key.URI == "" {
+		return
+	}
+	scheme, _, _ := strings.Cut(key.URI, ":")
+	c.require(scheme == AWSKMS || scheme == PKCS11, place, "uri: must start with %s: or %s:", AWSKMS, PKCS11)
+	c.require(!strings.Contains(key.URI, "pin-value"), place, "uri: every host has this file, so put the PIN in a file of its own, and name that with pin-source")
+	if cluster.KeyURIs == nil {
+		cluster.KeyURIs = map[common.Address]string{}
+	}
+	cluster.KeyURIs[common.Address(key.Address)] = key.URI
+}
 
 func (c *checker) hostPort(place, key, value string) string {
 	value = strings.TrimSpace(value)

@@ -20,10 +20,12 @@ type Cluster struct {
 	Signers   []Signer
 	Executors []Executor
 	Keys      []Key
-	Chains    []Chain
-	Tuning    Tuning
-	Backup    Backup
-	Lab       Lab
+	// KeyURIs names the keys that are in a KMS or an HSM, and not in the keystore.
+	KeyURIs map[common.Address]string
+	Chains  []Chain
+	Tuning  Tuning
+	Backup  Backup
+	Lab     Lab
 }
 
 // Lab holds the settings that only package lab reads. They have no effect in kestreld.
@@ -72,6 +74,12 @@ type Executor struct {
 	// BehindTLSProxy allows plain HTTP off loopback.
 	BehindTLSProxy bool
 }
+
+// The schemes of a key's URI.
+const (
+	AWSKMS = "awskms"
+	PKCS11 = "pkcs11"
+)
 
 // Key is a signer address. It has one lane on every chain, all owned by one shard.
 type Key struct {

@@ -59,6 +59,7 @@ type ExecutorFile struct {
 type KeyFile struct {
 	Address Address `toml:"address"`
 	Shard   int     `toml:"shard,omitempty"`
+	URI     string  `toml:"uri,omitempty"`
 }
 
 // ChainFile is a [[chain]] table. Its defaults are the preset for its ID.

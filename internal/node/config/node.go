@@ -88,3 +88,6 @@ func (n *Node) Watch(ctx context.Context, apply func(*Cluster)) {
 		}
 	}
 }
+
+// Paths returns the directory of the node's configuration.
+func (n *Node) Paths() Paths { return PathsOf(n.file) }

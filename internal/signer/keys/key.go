@@ -10,6 +10,8 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // minShare is the fewest signatures that are worth waking another thread for.
@@ -18,10 +20,24 @@ const minShare = 8
 // Signature is r, s and the recovery bit.
 type Signature = [crypto.SignatureLength]byte
 
-// Key signs for one address. A remote key store would implement it too.
+// Key signs for one address.
 type Key interface {
-	// Sign returns a signature for every digest, or an error.
+	// Sign returns signatures for the first digests, or an error. Only a key store that is short of time or quota
+	// leaves some out, and never all.
 	Sign(ctx context.Context, digests []common.Hash) ([]Signature, error)
+}
+
+type priorityKey struct{}
+
+// WithPriority tells a key store that has a quota how urgent a request is.
+func WithPriority(ctx context.Context, priority order.Priority) context.Context {
+	return context.WithValue(ctx, priorityKey{}, priority)
+}
+
+// PriorityOf returns what WithPriority said, or order.Normal.
+func PriorityOf(ctx context.Context) order.Priority {
+	priority, _ := ctx.Value(priorityKey{}).(order.Priority)
+	return priority
 }
 
 // Local returns a key that signs in this process. The same digest always gets the same signature.

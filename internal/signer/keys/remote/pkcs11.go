@@ -1,0 +1,214 @@
+//go:build cgo
+
+package remote
+
+import (
+	"context"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"math/big"
+	"net/url"
+	"strings"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/miekg/pkcs11"
+
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/textfile"
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
+)
+
+// pkcs11Calls is how many sessions sign at once on one token.
+const pkcs11Calls = 16
+
+// A process may initialise a module, and log in to a token, only once. So these are shared, and never closed.
+var loaded = struct {
+	sync.Mutex
+	modules map[string]*pkcs11.Ctx
+	tokens  map[[2]string]*token
+}{modules: map[string]*pkcs11.Ctx{}, tokens: map[[2]string]*token{}}
+
+type token struct {
+	module *pkcs11.Ctx
+	label  string
+
+	mu   sync.Mutex
+	idle []*session
+	// refused is a PIN that the token has refused. Trying it again would lock the token.
+	refused *string
+}
+
+// session remembers the objects that it has found, since their handles may not outlive it.
+type session struct {
+	handle  pkcs11.SessionHandle
+	private map[*tokenKey]pkcs11.ObjectHandle
+}
+
+// tokenKey is a key pair on a token, named as in RFC 7512: pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE.
+type tokenKey struct {
+	*token
+	names   []*pkcs11.Attribute
+	pinFile string
+}
+
+// openPKCS11 also returns a name for the token.
+func openPKCS11(uri *url.URL, paths config.Paths) (device, string, error) {
+	path, err := url.ParseQuery(strings.NewReplacer(";", "&", "&", "%26", "+", "%2B").Replace(uri.Opaque))
+	query := uri.Query()
+	if err := errors.Join(err, only(path, "token", "object", "id"), only(query, "module-path", "pin-source")); err != nil {
+		return nil, "", err
+	}
+	key := &tokenKey{pinFile: paths.Resolve(strings.TrimPrefix(query.Get("pin-source"), "file:"))}
+	for name, attribute := range map[string]uint{"object": pkcs11.CKA_LABEL, "id": pkcs11.CKA_ID} {
+		if path.Has(name) {
+			key.names = append(key.names, pkcs11.NewAttribute(attribute, path.Get(name)))
+		}
+	}
+	if key.names == nil || !path.Has("token") || !query.Has("module-path") || !query.Has("pin-source") {
+		return nil, "", errors.New("write a key on a token as pkcs11:token=LABEL;object=LABEL?module-path=FILE&pin-source=FILE")
+	}
+	key.token, err = loadToken(query.Get("module-path"), path.Get("token"))
+	return key, query.Get("module-path") + " " + path.Get("token"), err
+}
+
+func loadToken(modulePath, label string) (*token, error) {
+	loaded.Lock()
+	defer loaded.Unlock()
+	if loaded.modules[modulePath] == nil {
+		module := pkcs11.New(modulePath)
+		if module == nil {
+			return nil, fmt.Errorf("%s cannot be loaded as a PKCS#11 module", modulePath)
+		}
+		if err := module.Initialize(); err != nil && !is(err, pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED) {
+			return nil, fmt.Errorf("starting %s: %w", modulePath, err)
+		}
+		loaded.modules[modulePath] = module
+	}
+	name := [2]string{modulePath, label}
+	if loaded.tokens[name] == nil {
+		loaded.tokens[name] = &token{module: loaded.modules[modulePath], label: label}
+	}
+	return loaded.tokens[name], nil
+}
+
+func is(err error, code uint) bool { return errors.Is(err, pkcs11.Error(code)) }
+
+// with lends a session. One that has failed is closed, so a token that was reset or put back is found and logged in to anew.
+func (k *tokenKey) with(use func(*session) error) error {
+	s, err := k.take()
+	if err != nil {
+		return err
+	}
+	if err := use(s); err != nil {
+		_ = k.module.CloseSession(s.handle) // It may be gone already.
+		return err
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.idle = append(k.idle, s)
+	return nil
+}
+
+func (k *tokenKey) take() (*session, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if last := len(k.idle) - 1; last >= 0 {
+		s := k.idle[last]
+		k.idle = k.idle[:last]
+		return s, nil
+	}
+	slots, err := k.module.GetSlotList(true)
+	for _, slot := range slots {
+		if info, err := k.module.GetTokenInfo(slot); err == nil && info.Label == k.label {
+			return k.logIn(slot, &info)
+		}
+	}
+	return nil, errors.Join(fmt.Errorf("the module has no token named %q", k.label), err)
+}
+
+func (k *tokenKey) logIn(slot uint, info *pkcs11.TokenInfo) (*session, error) {
+	text, err := textfile.ReadSecret(k.pinFile)
+	pin := keys.Passphrase(text)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("the token's PIN: %w", err)
+	case k.refused != nil && *k.refused == pin:
+		return nil, fmt.Errorf("the token has refused the PIN in %s", k.pinFile)
+	case info.Flags&pkcs11.CKF_USER_PIN_FINAL_TRY != 0: // A signer that is restarted for ever would use it up.
+		return nil, errors.New("one more wrong PIN would lock the token: log in to it by hand")
+	}
+	handle, err := k.module.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION)
+	if is(err, pkcs11.CKR_SESSION_COUNT) {
+		return nil, errThrottled
+	} else if err != nil {
+		return nil, err
+	}
+	if err := k.module.Login(handle, pkcs11.CKU_USER, pin); err != nil && !is(err, pkcs11.CKR_USER_ALREADY_LOGGED_IN) {
+		if _ = k.module.CloseSession(handle); is(err, pkcs11.CKR_PIN_INCORRECT) { // The login's error says more.
+			k.refused = &pin
+		}
+		return nil, fmt.Errorf("logging in with the PIN in %s: %w", k.pinFile, err)
+	}
+	return &session{handle, map[*tokenKey]pkcs11.ObjectHandle{}}, nil
+}
+
+func (k *tokenKey) find(s *session, class uint, half string) (pkcs11.ObjectHandle, error) {
+	if err := k.module.FindObjectsInit(s.handle, append([]*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_CLASS, class)}, k.names...)); err != nil {
+		return 0, err
+	}
+	found, _, err := k.module.FindObjects(s.handle, 2)
+	switch err := errors.Join(err, k.module.FindObjectsFinal(s.handle)); {
+	case err != nil:
+		return 0, err
+	case len(found) == 0:
+		return 0, fmt.Errorf("the token has no such %s key", half)
+	case len(found) > 1:
+		return 0, fmt.Errorf("the token has several such %s keys: name one with id=", half)
+	}
+	return found[0], nil
+}
+
+func (k *tokenKey) public(context.Context) (point []byte, err error) {
+	err = k.with(func(s *session) error {
+		if _, err := k.find(s, pkcs11.CKO_PRIVATE_KEY, "private"); err != nil {
+			return err
+		}
+		object, err := k.find(s, pkcs11.CKO_PUBLIC_KEY, "public")
+		if err != nil {
+			return err
+		}
+		values, err := k.module.GetAttributeValue(s.handle, object, []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_EC_POINT, nil)})
+		if err != nil {
+			return fmt.Errorf("the key has no point on a curve: %w", err)
+		}
+		const uncompressed = 65
+		if point = values[0].Value; len(point) != uncompressed { // The standard wraps it, and some tokens do not.
+			_, err = asn1.Unmarshal(values[0].Value, &point)
+		}
+		return err
+	})
+	return point, err
+}
+
+// sign cannot be interrupted. A token that hangs keeps its places in the queue, so the threads that wait for it are bounded.
+func (k *tokenKey) sign(_ context.Context, digest common.Hash) (r, s *big.Int, err error) {
+	var signature []byte
+	err = k.with(func(in *session) (err error) {
+		private, known := in.private[k]
+		if !known {
+			if private, err = k.find(in, pkcs11.CKO_PRIVATE_KEY, "private"); err != nil {
+				return err
+			}
+			in.private[k] = private
+		}
+		if err := k.module.SignInit(in.handle, []*pkcs11.Mechanism{pkcs11.NewMechanism(pkcs11.CKM_ECDSA, nil)}, private); err != nil {
+			return err
+		}
+		signature, err = k.module.Sign(in.handle, digest[:])
+		return err
+	})
+	half := len(signature) / 2
+	return new(big.Int).SetBytes(signature[:half]), new(big.Int).SetBytes(signature[half:]), err
+}
