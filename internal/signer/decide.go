@@ -38,7 +38,9 @@ func Decide(ctx context.Context, request *wire.Sign, key keys.Key, rules *policy
 	}
 	signatures, err := key.Sign(keys.WithPriority(ctx, request.Priority), digests)
 	if err != nil {
-		return nil, decline(request, "the key store failed: "+err.Error())
+		refusal = decline(request, "the key store failed: "+err.Error())
+		refusal.Throttled = errors.Is(err, keys.ErrThrottled)
+		return nil, refusal
 	}
 	if len(signatures) < len(permitted) { // The lane asks for the rest again, after a new check.
 		permitted, refusal = permitted[:len(signatures)], nil

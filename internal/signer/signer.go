@@ -30,6 +30,9 @@ import (
 // its check would be too old by its turn, and another signer may be idle.
 const maxPending = 16_384
 
+// workingAfter is when an executor is told that a KMS or an HSM is still signing, which is before it would ask another signer.
+const workingAfter = 20 * time.Millisecond
+
 type signer struct {
 	log       *slog.Logger
 	node      *config.Node
@@ -129,6 +132,11 @@ func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) 
 		return
 	}
 	held := s.keys.find(request.Lane.Signer)
+	if held.uri != "" {
+		working := decline(request, "")
+		working.Working = true
+		defer time.AfterFunc(workingAfter, func() { _ = conn.SendMessage(&wire.Message{Refusal: working}) }).Stop() // Like a refusal.
+	}
 	journal, refusal := Decide(ctx, request, held.key, s.rules(request.Lane.ChainID))
 	if journal != nil {
 		if s.metrics.signed(len(journal.Txs), time.Since(began)); refusal == nil && len(journal.Txs) < len(request.Txs) {

@@ -156,6 +156,9 @@ type Refusal struct {
 	Abstains bool
 	// Forbidden means that policy forbids the transaction. Order cannot say so of a fence's no-op, which has none.
 	Forbidden bool
+	// Working refuses nothing: the key store is still signing. Throttled means that it had no quota for any of it.
+	// Signers share a key store, so in neither case is another worth asking.
+	Working, Throttled bool
 }
 
 // Journal is a signer's write. The ledger commits its longest valid prefix.

@@ -7609,8 +7609,8 @@ func (z RecoveryStep) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -7632,6 +7632,8 @@ func (z *Refusal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Signer)
 	o = msgp.AppendBool(o, z.Abstains)
 	o = msgp.AppendBool(o, z.Forbidden)
+	o = msgp.AppendBool(o, z.Working)
+	o = msgp.AppendBool(o, z.Throttled)
 	return
 }
 
@@ -7716,6 +7718,22 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Working, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Working")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Throttled, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Throttled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7730,7 +7748,7 @@ func (z *Refusal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Refusal) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Order.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize + msgp.StringPrefixSize + len(z.Signer) + msgp.BoolSize + msgp.BoolSize
+	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Order.Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize + msgp.StringPrefixSize + len(z.Signer) + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -122,7 +123,14 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 	}
 	j := l.signing.jobs[i]
 	if refusal.Kind() == wire.SignerUnavailable {
-		j.hedgeAt = 0
+		switch {
+		case refusal.Working:
+			j.hedgeAt = math.MaxInt64
+		case refusal.Throttled:
+			l.written(j.id, true)
+		default:
+			j.hedgeAt = 0
+		}
 		return
 	}
 	if j.request.Txs[0].Order != refusal.Order || slices.Contains(j.refusers, refusal.Signer) {

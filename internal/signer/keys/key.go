@@ -5,6 +5,7 @@ package keys
 import (
 	"context"
 	"crypto/ecdsa"
+	"errors"
 	"runtime"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -16,6 +17,9 @@ import (
 
 // minShare is the fewest signatures that are worth waking another thread for.
 const minShare = 8
+
+// ErrThrottled means that a key store had no quota left. Asking another signer would only use up more.
+var ErrThrottled = errors.New("it is throttling requests")
 
 // Signature is r, s and the recovery bit.
 type Signature = [crypto.SignatureLength]byte

@@ -21,6 +21,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/kms"
 	"github.com/aws/aws-sdk-go-v2/service/kms/types"
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 )
 
 const (
@@ -92,7 +94,7 @@ func (k *kmsKey) sign(ctx context.Context, digest common.Hash) (r, s *big.Int, e
 	request := &kms.SignInput{KeyId: &k.id, Message: digest[:], MessageType: types.MessageTypeDigest, SigningAlgorithm: types.SigningAlgorithmSpecEcdsaSha256}
 	answer, err := k.client.Sign(ctx, request, func(o *kms.Options) { o.Retryer, o.RetryMaxAttempts = aws.NopRetryer{}, 0 })
 	if err != nil && retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool() {
-		return nil, nil, errThrottled
+		return nil, nil, keys.ErrThrottled
 	} else if err != nil {
 		return nil, nil, err
 	}

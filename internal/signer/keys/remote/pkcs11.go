@@ -141,7 +141,7 @@ func (k *tokenKey) logIn(slot uint, info *pkcs11.TokenInfo) (*session, error) {
 	}
 	handle, err := k.module.OpenSession(slot, pkcs11.CKF_SERIAL_SESSION)
 	if is(err, pkcs11.CKR_SESSION_COUNT) {
-		return nil, errThrottled
+		return nil, keys.ErrThrottled
 	} else if err != nil {
 		return nil, err
 	}

@@ -31,8 +31,9 @@ type batch struct {
 	// todo is sorted. started counts the calls that have run or are running, and were not throttled.
 	todo             []int
 	started, running int
-	// closing means that only the first digest is still worth a new call.
+	// closing means that only the digests up to needed are still worth a new call: the first, and those that leave a gap.
 	closing    bool
+	needed     int
 	signatures []keys.Signature
 	signed     []bool
 	err        error
@@ -67,7 +68,7 @@ func (q *queue) run(ctx context.Context, priority order.Priority, count int, ope
 	return slices.Clone(b.signatures[:count]), nil
 }
 
-func (b *batch) wants() bool { return len(b.todo) > 0 && (!b.closing || b.todo[0] == 0) }
+func (b *batch) wants() bool { return len(b.todo) > 0 && (!b.closing || b.todo[0] <= b.needed) }
 
 // change makes a change under the lock, and then ends the batches that are complete and starts the calls that may.
 func (q *queue) change(change func()) {
@@ -98,7 +99,7 @@ func (q *queue) change(change func()) {
 
 func (q *queue) call(b *batch, i int) {
 	signature, err := b.sign(i)
-	throttled := errors.Is(err, errThrottled)
+	throttled := errors.Is(err, keys.ErrThrottled)
 	q.change(func() {
 		switch b.running--; {
 		case throttled:
@@ -109,7 +110,7 @@ func (q *queue) call(b *batch, i int) {
 		case err != nil:
 			b.todo, b.closing, b.err = slices.DeleteFunc(b.todo, func(later int) bool { return later > i }), true, err
 		default:
-			b.signatures[i], b.signed[i] = signature, true
+			b.signatures[i], b.signed[i], b.needed = signature, true, max(b.needed, i)
 			q.limit = min(q.limit+1, q.most)
 		}
 		q.running--

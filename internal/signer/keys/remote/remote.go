@@ -24,13 +24,11 @@ import (
 // openTimeout bounds the reading of a public key.
 const openTimeout = 30 * time.Second
 
-var errThrottled = errors.New("it is throttling requests")
-
 // device is one key in its store.
 type device interface {
 	// public returns the key's point, uncompressed.
 	public(ctx context.Context) ([]byte, error)
-	// sign returns any valid ECDSA signature. The error wraps errThrottled if it only means "not now".
+	// sign returns any valid ECDSA signature. The error wraps keys.ErrThrottled if it only means "not now".
 	sign(ctx context.Context, digest common.Hash) (r, s *big.Int, err error)
 }
 

@@ -104,7 +104,7 @@ func (d scripted) sign(_ context.Context, digest common.Hash) (r, s *big.Int, er
 	case digest == d.broken:
 		return nil, nil, errors.New("it is broken")
 	case d.quota != nil && !d.quota.Allow():
-		return nil, nil, errThrottled
+		return nil, nil, keys.ErrThrottled
 	}
 	raw := must.Get(crypto.Sign(digest[:], scriptedKey))
 	return new(big.Int).SetBytes(raw[:32]), new(big.Int).SetBytes(raw[32:64]), nil
