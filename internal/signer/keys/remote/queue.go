@@ -12,14 +12,22 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/signer/keys"
 )
 
-// throttledRest is how long a call that was throttled keeps its place among those that run.
-const throttledRest = 10 * time.Millisecond
+const (
+	// throttledRest is how long a call that was throttled keeps its place among those that run.
+	throttledRest = 10 * time.Millisecond
+	// The limit grows by an eighth with each round of calls. A refusal leaves a gap that wastes the signatures after it,
+	// so it must not overshoot the quota by much.
+	growth, cut = 1.0 / 8, 0.7
+)
 
 // queue spends one store's quota: by priority, and within one evenly among batches, so that every lane moves.
-// The quota is not known, so the number of calls at once falls with each refusal and rises with each success.
+// The quota is not known, so the number of calls at once falls after a refusal and rises with each success.
 type queue struct {
-	mu                   sync.Mutex
-	running, limit, most int
+	mu          sync.Mutex
+	running     int
+	limit, most float64
+	// cuts counts the times that limit was cut. Calls that began before the last say nothing new.
+	cuts int
 	// batches is oldest first.
 	batches []*batch
 }
@@ -31,18 +39,20 @@ type batch struct {
 	// todo is sorted. started counts the calls that have run or are running, and were not throttled.
 	todo             []int
 	started, running int
-	// closing means that only the digests up to needed are still worth a new call: the first, and those that leave a gap.
-	closing    bool
-	needed     int
-	signatures []keys.Signature
-	signed     []bool
-	err        error
-	done       chan struct{}
+	// closing means that only the first digest is still worth a new call, and over that not even that one is.
+	// A gap before lastSigned always is.
+	closing, over bool
+	lastSigned    int
+	signatures    []keys.Signature
+	signed        []bool
+	err           error
+	done          chan struct{}
 }
 
 var ranks = [order.Priorities]int{order.Urgent: 0, order.Normal: 1, order.Low: 2}
 
-// run returns the first signatures of count, or an error if it has none. It starts calls during open.
+// run returns the first signatures of count, or an error if it has none. It starts calls during open, and tries for as
+// long again to get a first signature. A later try would spend quota on an answer that comes too late.
 func (q *queue) run(ctx context.Context, priority order.Priority, count int, open time.Duration, sign func(int) (keys.Signature, error)) ([]keys.Signature, error) {
 	b := &batch{
 		rank: ranks[min(priority, order.Low)], sign: sign, todo: make([]int, count),
@@ -53,6 +63,7 @@ func (q *queue) run(ctx context.Context, priority order.Priority, count int, ope
 	}
 	q.change(func() { q.batches = append(q.batches, b) })
 	defer time.AfterFunc(open, func() { q.change(func() { b.closing = true }) }).Stop()
+	defer time.AfterFunc(2*open, func() { q.change(func() { b.over = true }) }).Stop()
 	select {
 	case <-b.done:
 	case <-ctx.Done():
@@ -60,15 +71,20 @@ func (q *queue) run(ctx context.Context, priority order.Priority, count int, ope
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.batches = slices.DeleteFunc(q.batches, func(other *batch) bool { return other == b })
-	if gap := slices.Index(b.signed, false); gap == 0 {
-		return nil, cmp.Or(b.err, errors.New("it did not sign within max_check_age"))
-	} else if gap > 0 {
+	switch gap := slices.Index(b.signed, false); {
+	case gap > 0:
 		count = gap
+	case gap == 0 && b.err == nil && b.started == 0 && q.limit < q.most: // It waited behind calls that were refused.
+		return nil, keys.ErrThrottled
+	case gap == 0:
+		return nil, cmp.Or(b.err, errors.New("it did not sign within max_check_age"))
 	}
 	return slices.Clone(b.signatures[:count]), nil
 }
 
-func (b *batch) wants() bool { return len(b.todo) > 0 && (!b.closing || b.todo[0] <= b.needed) }
+func (b *batch) wants() bool {
+	return len(b.todo) > 0 && (!b.closing || b.todo[0] == 0 && !b.over || b.todo[0] < b.lastSigned)
+}
 
 // change makes a change under the lock, and then ends the batches that are complete and starts the calls that may.
 func (q *queue) change(change func()) {
@@ -82,7 +98,7 @@ func (q *queue) change(change func()) {
 		}
 		return complete
 	})
-	for q.running < q.limit {
+	for q.running < int(q.limit) {
 		var next *batch
 		for _, b := range q.batches {
 			if b.wants() && (next == nil || cmp.Or(cmp.Compare(b.rank, next.rank), cmp.Compare(b.started, next.started)) < 0) {
@@ -92,12 +108,12 @@ func (q *queue) change(change func()) {
 		if next == nil {
 			return
 		}
-		go q.call(next, next.todo[0])
+		go q.call(next, next.todo[0], q.cuts)
 		next.todo, next.started, next.running, q.running = next.todo[1:], next.started+1, next.running+1, q.running+1
 	}
 }
 
-func (q *queue) call(b *batch, i int) {
+func (q *queue) call(b *batch, i, cuts int) {
 	signature, err := b.sign(i)
 	throttled := errors.Is(err, keys.ErrThrottled)
 	q.change(func() {
@@ -105,13 +121,15 @@ func (q *queue) call(b *batch, i int) {
 		case throttled:
 			place, _ := slices.BinarySearch(b.todo, i)
 			b.todo, b.started, b.err = slices.Insert(b.todo, place, i), b.started-1, err
-			q.limit = max(q.limit/2, 1)
+			if cuts == q.cuts {
+				q.limit, q.cuts = max(q.limit*cut, 1), cuts+1
+			}
 			return
 		case err != nil:
 			b.todo, b.closing, b.err = slices.DeleteFunc(b.todo, func(later int) bool { return later > i }), true, err
 		default:
-			b.signatures[i], b.signed[i], b.needed = signature, true, max(b.needed, i)
-			q.limit = min(q.limit+1, q.most)
+			b.signatures[i], b.signed[i], b.lastSigned = signature, true, max(b.lastSigned, i)
+			q.limit = min(q.limit+growth, q.most)
 		}
 		q.running--
 	})

@@ -61,7 +61,7 @@ func (s *Stores) Open(ctx context.Context, uri string) (*Key, error) {
 	}
 	key := &Key{useful: s.MaxCheckAge}
 	var store string
-	var most int
+	var most float64
 	switch parsed.Scheme {
 	case config.AWSKMS:
 		key.device, store, err = openKMS(ctx, parsed)

@@ -112,7 +112,7 @@ func (d scripted) sign(_ context.Context, digest common.Hash) (r, s *big.Int, er
 
 const checkAge = 500 * time.Millisecond
 
-func (d scripted) key(limit int) *Key {
+func (d scripted) key(limit float64) *Key {
 	return &Key{Address: crypto.PubkeyToAddress(scriptedKey.PublicKey), device: d, queue: &queue{limit: limit, most: limit}, useful: checkAge}
 }
 
