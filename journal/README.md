@@ -12,7 +12,7 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | A full chain | [Our own lift of the base fee](own-lift.md), [how much to sign ahead](lane-depth.md), [where the tip comes from](tips.md) |
 | Lanes | [Batching](batching.md), [checking an order while it is being saved](early-handout.md), [the first fee cap](fee-cap.md), [following a chain](following.md), [leases](leases.md), [a holder that falls silent](silent-holders.md), [counting raises](counting-raises.md), [slow reads](slow-reads.md), [overload](overload.md) |
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [anvil](anvil.md), [the simulator](simulator.md), [model chains](model-chains.md) |
-| Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md) |
+| Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md), [keys in a KMS or an HSM](remote-keys.md) |
 | API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [successors, forbidden orders and listings](rearm.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [separate machines](separate-machines.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md) |

@@ -167,7 +167,9 @@ func TestAStopThatWasCancelledAfterASnapshotDoesNotTrade(t *testing.T) {
 	if o := c.order("forgotten"); !o.Held || o.State != client.Waiting {
 		t.Errorf("a stop that nobody asked for again is %+v", o)
 	}
-	c.awaitStatus("a warning of the held stop", func(s *client.Status) bool { return s.Health == client.Degraded && warnsOf(s, "orders_held", "number 1") })
+	c.awaitStatus("a warning of the held stop", func(s *client.Status) bool {
+		return s.Health == client.Degraded && warnsOf(s, "orders_held", "number 1")
+	})
 	c.step(true, "Released", "release", "--all", "--accept-risk", "1")
 	c.awaitStatus("its end", func(s *client.Status) bool { return !warnsOf(s, "orders_held", "") })
 }

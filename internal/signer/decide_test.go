@@ -166,3 +166,24 @@ func TestANoopPassesALoweredCeilingOnlyToReplaceTheKeysOwnCall(t *testing.T) {
 		}
 	}
 }
+
+// short signs only so many digests of a request, and is throttled if that is none.
+type short int
+
+func (n short) Sign(ctx context.Context, digests []common.Hash) ([]keys.Signature, error) {
+	if n == 0 || keys.PriorityOf(ctx) != order.Urgent {
+		return nil, keys.ErrThrottled
+	}
+	return keys.Local(private).Sign(ctx, digests[:n])
+}
+
+func TestAKeyStoreThatIsShortOfQuotaBlamesNoOrder(t *testing.T) {
+	sign := request(1, 5)
+	sign.Priority, sign.Txs[4].Call.To = order.Urgent, common.Address{1}
+	if journal, refusal := Decide(t.Context(), sign, short(2), rules); refusal != nil || len(journal.Txs) != 2 {
+		t.Errorf("got %+v and %+v", journal, refusal)
+	}
+	if journal, refusal := Decide(t.Context(), sign, short(0), rules); journal != nil || !refusal.Throttled || refusal.Kind() != wire.SignerUnavailable {
+		t.Errorf("got %+v and %+v", journal, refusal)
+	}
+}

@@ -195,3 +195,16 @@ func TestAFileThatIsCutAnywhereIsNotReloaded(t *testing.T) {
 		t.Error("a number that is cut short is in force")
 	}
 }
+
+func TestAKeysURIHasNoPINAndIsNotCompared(t *testing.T) {
+	withURI := func(uri string) []byte { return edited(`1111"}`, `1111", uri = "`+uri+`"}`) }
+	for uri, want := range map[string]string{"vault:key": "must start with", "pkcs11:token=a?pin-value=4711": "pin-source"} {
+		if _, err := Parse("f", withURI(uri)); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "4711") {
+			t.Errorf("%s: got %v", uri, err)
+		}
+	}
+	cluster := must.Get(Parse("f", withURI("awskms:alias/a")))
+	if cluster.KeyURIs[cluster.Keys[0].Address] != "awskms:alias/a" || !reflect.DeepEqual(cluster.Describe(), must.Get(Parse("f", []byte(twoShards))).Describe()) {
+		t.Errorf("got %+v", cluster)
+	}
+}
