@@ -21,8 +21,8 @@ One run each, at a load of 20 to 60 on 32 cores, so small differences mean nothi
 | Change | 8,000 at 1,000/s, 100 ms | 2,000 at 200/s, 50 ms | 200 at 20/s, 20 ms | 8,000 at 1,000/s, 200 ms |
 |---|---|---|---|---|
 | The quota's own limit | 8.0 | 10.0 | 10.0 | 8.0 |
-| Halve the calls at once at each refusal, add one at each success (FIRST) | 16.1; 11,148 | 13.9; 2,541 | 31.4; 613 | 22.5; 11,922 |
-| Tell the lane that the store is working, and go back for gaps (SECOND) | 13.9; 9,141 | 10.8; 2,121 | 21.0; 419 | 21.7; 8,757 |
+| Halve the calls at once at each refusal, add one at each success (607c316) | 16.1; 11,148 | 13.9; 2,541 | 31.4; 613 | 22.5; 11,922 |
+| Tell the lane that the store is working, and go back for gaps (07fefef) | 13.9; 9,141 | 10.8; 2,121 | 21.0; 419 | 21.7; 8,757 |
 | Halve only once a round | 10.0; 9,552 | 11.2; 2,225 | 21.9; 437 | 18.7; 9,425 |
 | Start no call after half the check's life | 16.7; 16,360 | 12.6; 2,520 | 10.5; 212 | 16.5; 9,118 |
 | **Gaps are exempt from that; cut to 0.7, and grow by an eighth a round** | 9.0; 8,644 | 10.6; 2,107 | 10.9; 217 | 15.9; 8,931 |
