@@ -72,6 +72,8 @@ They compare positions in blocks, and no times, so that they hold on a slow mach
 They also found faults in the new code:
 
 - **Before its first block a cluster held nothing back,** and kept no lane for urgent orders. A test that waits for the cluster to settle never meets that.
+- **One shard's flood outbid another's liquidation.** The flood left others under a tenth of the block, so the idle shard found no bid to pass, and let its own least tip stand: 0.002 gwei
+  against the flood's 0.01. It took three blocks, and now two, with an election in the first. A shard now starts from the lowest tip that the others paid. Both fade it alike, so they cannot bid each other up.
 - **Clearing a line of shunned calls together destroyed sound ones.** Once two in a row had been given up, every open slot went with them: 117 sound orders behind 4 shunned ones on Base. The audit's
   five promises held, so the scenario also names the only slots that may fail.
 - **After a takeover a blocked lane looked healthy,** and took new orders behind its blocked nonce.

@@ -25,15 +25,19 @@ func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, sha
 	var bids []wire.Bid
 	var shards []int
 	for _, p := range payments {
+		tip := p.Price - min(p.Price, block.BaseFee)
 		switch shard, ours := shardOf[p.From]; {
 		case signers[p.From]:
 			load.OurGas += p.Gas
 		case ours:
+			if len(shards) == 0 || tip < load.ShardsTip {
+				load.ShardsTip = tip
+			}
 			if load.OurGas += p.Gas; !slices.Contains(shards, shard) {
 				shards = append(shards, shard)
 			}
 		case p.Gas > 0:
-			bids = append(bids, wire.Bid{Tip: p.Price - min(p.Price, block.BaseFee), Gas: p.Gas})
+			bids = append(bids, wire.Bid{Tip: tip, Gas: p.Gas})
 		}
 	}
 	// Under some forks, receipts add up to more than the header shows.

@@ -17,12 +17,12 @@ func TestALoadCountsEveryShardsGasAndOnlyOthersTips(t *testing.T) {
 		{From: own, Gas: 100, Price: 99},
 		{From: stranger, Gas: 100, Price: 13},
 		{From: second, Gas: 100, Price: 99},
-		{From: second, Gas: 100, Price: 99},
+		{From: second, Gas: 100, Price: 50},
 		{From: stranger, Gas: 100, Price: 17},
 		{From: stranger, Gas: 100, Price: 13},
 	}, map[common.Address]bool{own: true}, map[common.Address]int{second: 1, third: 2})
 	want := &wire.Load{
-		Time: 5, BaseFee: 10, GasLimit: 1000, GasUsed: 700, OurGas: 300, OtherShards: 1,
+		Time: 5, BaseFee: 10, GasLimit: 1000, GasUsed: 700, OurGas: 300, OtherShards: 1, ShardsTip: 40,
 		Bids: []wire.Bid{{Tip: 7, Gas: 100}, {Tip: 3, Gas: 200}, {Gas: 100}},
 	}
 	if !reflect.DeepEqual(got, want) {

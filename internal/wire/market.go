@@ -16,6 +16,8 @@ type Load struct {
 	// Bids are everyone else's transactions, the highest tip first. Neighbours may be merged under their lowest tip.
 	// They may be left out if others used under a twentieth of the block.
 	Bids []Bid
+	// ShardsTip is the lowest tip that the other shards paid, or zero if none is known.
+	ShardsTip uint64
 }
 
 // Bid is gas that paid at least a tip.

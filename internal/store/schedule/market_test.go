@@ -93,6 +93,14 @@ func TestTheTips(t *testing.T) {
 	}
 }
 
+func TestAShardMatchesTheTipAtWhichAnotherFillsBlocks(t *testing.T) {
+	m := marketAfter(1, baseFee/2)
+	m.see(&wire.Load{Block: 1, BaseFee: baseFee / 2, GasLimit: blockGas, GasUsed: blockGas, OurGas: blockGas, OtherShards: 1, ShardsTip: 1e9})
+	if got := m.prices(300_000).Tip; got[order.Normal] != 0.9e9 || got[order.Urgent] != 1.8e9 {
+		t.Errorf("the tips are %v", got)
+	}
+}
+
 func TestTheLeastTipKeepsUpWithTheBaseFeeInDoublings(t *testing.T) {
 	for fee, want := range map[uint64]uint64{5e8: 1e7, 10e9: 1 << 28, 17e9: 1 << 28, 18e9: 1 << 29} {
 		if got := marketAfter(1, fee, blocks{1, 0, 30, 0}).leastTip(); got != want {

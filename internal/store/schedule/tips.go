@@ -56,8 +56,8 @@ func (m *market) tipFor(gas float64, former uint64) uint64 {
 			return max(times(bid.Tip, outbid), m.leastTip())
 		}
 	}
-	if m.full() {
-		return max(times(former, fade), m.leastTip())
+	if m.full() { // Another shard may have filled it, at a tip that this one never had to offer.
+		return max(times(max(former, m.last.ShardsTip), fade), m.leastTip())
 	}
 	return m.leastTip()
 }
