@@ -14,6 +14,8 @@ import (
 const (
 	// maxOvertaken is how many retries in a row move a signer off an endpoint that is otherwise well.
 	maxOvertaken = 3
+	// probesPerExam is how many reads of a pending nonce in a row cause a test of their endpoint.
+	probesPerExam = 8
 	// An endpoint that has lost maxLost sends in a row is avoided, and shown, for lossLasts.
 	maxLost, lossLasts = 2, 30 * time.Second
 	// maxStarved is the longest that other signers may take all of the budgets.
@@ -45,6 +47,8 @@ type route struct {
 	movedAt time.Time
 	// overtaken counts the retries since home last answered a send.
 	overtaken int
+	// probes counts the sends in a row that held no transaction.
+	probes int
 	// refusedSince is zero unless no budget has had room for it since then.
 	refusedSince time.Time
 }
@@ -100,6 +104,12 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		if r.overtaken++; r.overtaken >= maxOvertaken && e != r.home {
 			*r = route{home: e, mined: r.mined}
 		}
+	}
+	// A lane that only asks for its pending nonce may be stopped by a false one, and makes no read that would show it.
+	if r.probes++; !nonces.empty() {
+		r.probes = 0
+	} else if r.probes%probesPerExam == 0 {
+		s.examine(e)
 	}
 	r.last = e
 	return e

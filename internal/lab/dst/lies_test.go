@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -237,4 +238,20 @@ func TestALostRequestDoesNotLeaveAWrongEndpointUnopposed(t *testing.T) {
 		c.nodes[1].tell("")
 		w.confirms(spec)
 	})
+}
+
+func TestAFalsePendingNonceStopsALaneOnlyUntilItsEndpointIsTested(t *testing.T) {
+	for liar := range 2 {
+		t.Run(fmt.Sprint(liar), func(t *testing.T) {
+			scenario(t, sequencer, func(w *world, c *modelChain) {
+				c.addNode()
+				w.confirms(w.send(c))
+				w.ambush(inBroadcast, func(*host) { c.nodes[liar].tell(everyNonce) })
+				w.confirms(w.send(c))
+				since := w.now
+				w.send(c)
+				require(w.now-since < 5*time.Second, "the next order waited %s", w.now-since)
+			})
+		})
+	}
 }
