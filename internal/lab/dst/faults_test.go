@@ -46,6 +46,7 @@ var faults = append([]fault{
 	}},
 	{"clock jump", 2, (*world).jumpClock},
 	{"clock wrong by hours", 2, (*world).breakClock},
+	{"policy that forbids trades", 1, func(w *world) { w.after(w.outage(), w.forbidTrades()) }},
 	{"odd configuration", 1, (*world).misconfigure},
 	{"mode", 1, func(w *world) {
 		id := pick(w, w.lanes...)

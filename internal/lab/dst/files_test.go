@@ -17,6 +17,8 @@ import (
 type files struct {
 	usual, odd *file
 	oddHost    *host
+	// forbidding is the signers' file while they refuse trades.
+	forbidding *file
 }
 
 type file struct {
@@ -71,6 +73,9 @@ func (h *host) file() *file {
 	files := &h.w.files
 	if h.isOdd() {
 		return files.odd
+	}
+	if h.Role == pki.Signer && files.forbidding != nil {
+		return files.forbidding
 	}
 	if files.usual == nil {
 		files.usual = h.w.writeFile(func(*config.Cluster) {})
@@ -207,4 +212,15 @@ func TestALowCeilingThatOneExecutorReloadsEndsNoSignedOrder(t *testing.T) {
 		c.shunned = nil
 		w.confirms(spec)
 	})
+}
+
+// forbidTrades has every signer refuse trades, and returns the way back.
+func (w *world) forbidTrades() (allow func()) {
+	w.signerPolicy.Allow[0].Selectors, w.tradesForbidden = [][4]byte{{broken}, {trap}}, true
+	w.files.forbidding = w.writeFile(emptyAllowList.make)
+	return w.allowTrades
+}
+
+func (w *world) allowTrades() {
+	w.signerPolicy.Allow[0].Selectors, w.files.forbidding = [][4]byte{{trade}, {broken}, {trap}}, nil
 }

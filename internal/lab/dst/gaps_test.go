@@ -19,7 +19,7 @@ const (
 // it makes blocks, at a base fee that the lane may pay. So waiting one's turn, or for a lower fee, takes no time.
 type standstill struct {
 	total time.Duration
-	// healthyAt is total when the lane's signer last became healthy.
+	// healthyAt is total when the lane's signer last became healthy, or had a call mined.
 	healthyAt time.Duration
 	// lowestCeiling is the lowest ceiling for calls that the lane has had.
 	lowestCeiling uint64
@@ -41,6 +41,10 @@ func (k *checker) callCeiling(id order.LaneID) uint64 {
 func (k *checker) timeGaps(c *modelChain, before *block) {
 	for key := range k.w.keys {
 		id, clock := c.laneOf(key), &c.standstills[key]
+		// Slots that are only cleared by no-ops are one gap, however many they are.
+		if c.head != before && slices.ContainsFunc(c.head.receipts, func(r *receipt) bool { return r.from == id.Signer && !r.noop() }) {
+			clock.healthyAt = clock.total
+		}
 		r := k.slots[order.Slot{Lane: id, Nonce: c.head.nonces[key]}]
 		if r == nil {
 			continue

@@ -2,7 +2,6 @@ package dst
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -193,15 +192,6 @@ func TestASignedStopHasFired(t *testing.T) {
 		c.price = -1
 		w.runsWithoutNoop(stop)
 	})
-}
-
-// forbidTrades has every signer refuse trades, and returns the way back.
-func (w *world) forbidTrades() (allow func()) {
-	selectors := &w.signerPolicy.Allow[0].Selectors
-	usual := *selectors
-	*selectors = slices.DeleteFunc(slices.Clone(usual), func(s [4]byte) bool { return s[0] == trade })
-	w.tradesForbidden = true
-	return func() { *selectors = usual }
 }
 
 func TestAPolicyHoldsOrders(t *testing.T) {

@@ -32,6 +32,7 @@ func (w *world) heal() {
 	}
 	w.mendNetwork()
 	w.mendClocks()
+	w.allowTrades()
 	for _, s := range w.stores {
 		s.stalledUntil, s.full = 0, false
 	}

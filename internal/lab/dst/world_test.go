@@ -107,9 +107,7 @@ func newWorld(seed uint64) *world {
 	w.policy = policy.Rules{Allow: []policy.Allow{allow}, Ceilings: order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}, MaxGas: params.MaxTxGas}
 	w.signerPolicy = w.policy
 	w.signerPolicy.Allow = []policy.Allow{allow}
-	for _, function := range []byte{trade, broken, trap} {
-		w.signerPolicy.Allow[0].Selectors = append(w.signerPolicy.Allow[0].Selectors, [4]byte{function})
-	}
+	w.allowTrades()
 	w.checker = newChecker(w)
 	return w
 }
