@@ -156,10 +156,10 @@ func (l *Lane) test() (*openSlot, [][]byte) {
 	}
 	// A reorg may have undone it unseen, so it must not be a call that was to be stopped.
 	o := l.line.Previous()
-	if l.now < max(b.testAt, first.learntAt+testPeriod) || o == nil || o.Nonce >= l.state.Mined || o.Failure != nil && o.Newest().Kind != order.Noop {
+	if !first.tried || l.now < max(b.testAt, first.learntAt+testPeriod) || o == nil || o.Nonce >= l.state.Mined || o.Failure != nil && o.Newest().Kind != order.Noop {
 		return nil, nil
 	}
-	b.testAt = l.now + testPeriod
+	b.testAt, first.tried = l.now+testPeriod, false
 	return first, [][]byte{o.Raw(o.Newest())}
 }
 
@@ -257,7 +257,7 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 		if s.Attempt != s.offered {
 			continue
 		}
-		switch s.Complaint = result.Classes[i]; s.Complaint {
+		switch s.Complaint, s.tried = result.Classes[i], true; s.Complaint {
 		case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
 			s.Sent, s.takenAt, b.reached = true, l.now, max(b.reached, s.Order.Nonce+1)
 			b.showsPool = b.showsPool || l.cfg.Profile.PendingNonce && s.Complaint == chain.Acknowledged && s.Order.Nonce < result.Pending

@@ -106,6 +106,8 @@ type openSlot struct {
 	takenAt time.Duration
 	// singledOut counts the times in a row that nodes answered for another transaction, and not for this.
 	singledOut int
+	// tried means that since its last test it has been sent, or kept back by a check that went wrong for it alone.
+	tried bool
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
 	checkedAt time.Duration
 	checkedOn order.BlockRef

@@ -27,16 +27,19 @@ const (
 // rig is a lane's world. It makes a block at each block time, and answers each request at the next tick.
 type rig struct {
 	*Lane
-	clock   time.Duration
-	head    chain.Head
-	state   wire.LaneState
-	orders  []*order.Order
-	replies []func()
+	// blockAt is when the last block was due.
+	clock, blockAt time.Duration
+	head           chain.Head
+	state          wire.LaneState
+	orders         []*order.Order
+	replies        []func()
 	// node answers a send of these nonces, or hangs. mines says whether blocks take a slot.
 	node  func(nonces []order.Nonce) (sent chain.Sent, hangs bool)
 	mines func(o *order.Order) bool
 	// slowChecks has every read with a simulation run out of time, and noSigner leaves every write unanswered.
 	slowChecks, noSigner bool
+	// mostQueries, unless zero, is the largest read that a rate limit lets through.
+	mostQueries int
 
 	ready                      wire.Ready
 	sends, probes, simulations int
@@ -44,7 +47,7 @@ type rig struct {
 
 func newRig(chainID uint64) *rig {
 	profile, ceilings, _ := chain.DefaultProfile(chainID)
-	r := &rig{clock: time.Hour, head: chain.Head{BlockRef: order.BlockRef{Number: 1, Hash: common.Hash{1}}, BaseFee: params.GWei / 200, GasLimit: 30_000_000}}
+	r := &rig{clock: time.Hour, blockAt: time.Hour, head: chain.Head{BlockRef: order.BlockRef{Number: 1, Hash: common.Hash{1}}, BaseFee: params.GWei / 200, GasLimit: 30_000_000}}
 	r.node, r.mines = r.answering(chain.Acknowledged), func(*order.Order) bool { return false }
 	r.state.Lane = order.Lane{ID: order.LaneID{ChainID: chainID}, Started: true, Balance: uint256.Int{params.Ether}}
 	r.state.Chain.Cursor = r.head.BlockRef
@@ -79,8 +82,8 @@ func (r *rig) tell(orders ...*order.Order) {
 
 func (r *rig) run(d time.Duration) {
 	for end := r.clock + d; r.clock < end; r.Step(r.clock) {
-		if r.clock += tick; r.clock%r.cfg.Profile.BlockTime == 0 {
-			r.head.Number++
+		if r.clock += tick; r.clock >= r.blockAt+r.cfg.Profile.BlockTime {
+			r.head.Number, r.blockAt = r.head.Number+1, r.blockAt+r.cfg.Profile.BlockTime
 			r.state.Chain.Cursor = r.head.BlockRef
 			for lane := &r.state.Lane; lane.Mined < lane.Next && r.mines(r.orders[lane.Mined]); {
 				lane.Mined++
@@ -136,6 +139,8 @@ func (r *rig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	r.replies = append(r.replies, func() {
 		if slow {
 			r.clock += r.cfg.MaxCheckAge
+		}
+		if slow || r.mostQueries != 0 && len(queries) > r.mostQueries {
 			clear(answers)
 		}
 		r.Answered(id, answers, r.clock)
@@ -247,6 +252,37 @@ func TestACallThatNoNodeHasHadIsNotGivenUp(t *testing.T) {
 		r.offer(5)
 		if r.run(2 * time.Minute); r.hasNoop(0) || r.ready.Room != 0 {
 			t.Errorf("chain %d: its attempts are %+v, and the lane says %+v", chainID, r.orders[0].Attempts, r.ready)
+		}
+	}
+}
+
+func TestACallThatWaitsForItsRecheck(t *testing.T) {
+	for name, c := range map[string]struct {
+		mostQueries       int
+		slow, sent, noops bool
+	}{
+		"goes out if small reads are served": {mostQueries: 3, sent: true},
+		"waits if none is":                   {mostQueries: 1},
+		"is given up if its own is too slow": {slow: true, noops: true},
+	} {
+		r := newRig(baseID)
+		r.mines = everything
+		r.offer(1)
+		r.run(3 * time.Second)
+		// One holder fails to send it, and the next must check it first.
+		r.mines, r.node = func(*order.Order) bool { return false }, r.answering(chain.Unanswered)
+		r.offer(50)
+		r.run(2 * time.Second)
+		r.Lane, r.replies = New(r.cfg, r), nil
+		r.state.Progress = &wire.Progress{Previous: r.orders[0]}
+		r.tell(r.orders[1:]...)
+		r.mostQueries, r.slowChecks, r.node = c.mostQueries, c.slow, r.answering(chain.Acknowledged)
+		r.run(10 * time.Second)
+		if r.slots[1].Sent != c.sent {
+			t.Errorf("%s: sent is %v", name, !c.sent)
+		}
+		if r.run(2 * time.Minute); !c.sent && r.hasNoop(1) != c.noops {
+			t.Errorf("%s: its attempts are %+v", name, r.orders[1].Attempts)
 		}
 	}
 }

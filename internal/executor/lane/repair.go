@@ -29,7 +29,7 @@ type repair struct {
 	cancelling bool
 	// nonce, noopGas and hint are the indexes of those answers, or -1.
 	nonce, noopGas, hint int
-	// most is how many calls to check at once. It halves when a check runs out of time, since any one of them may be the cause.
+	// most is how many calls to check at once. It halves when the first gets no result, since any of the others, or their number, may be the cause.
 	most int
 	// nextAt is when to look over the slots again, and lastAt when that was last done.
 	nextAt, lastAt time.Duration
@@ -153,11 +153,8 @@ func withoutTrigger(spec *order.Spec) *order.Spec {
 
 func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 	r := &l.repair
-	if l.now-j.began > l.cfg.MaxCheckAge*9/10 {
-		r.most = max(len(r.cases)/2, 1)
-	} else if len(r.cases) >= r.most {
-		r.most = min(2*r.most, maxBatch)
-		r.hurry(l.now)
+	if !r.cancelling {
+		l.fitRechecks(answers, l.now-j.began > l.cfg.MaxCheckAge*9/10)
 	}
 	if answers[r.nonce].Status != chain.Answered {
 		j.finish()
@@ -183,6 +180,22 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 		r.hurry(l.now)
 	}
 	l.sign(j, txs)
+}
+
+// fitRechecks sets the size of the next recheck by what came of this one's first call.
+func (l *Lane) fitRechecks(answers []chain.Answer, late bool) {
+	r := &l.repair
+	first, served := r.cases[0], answers[r.nonce].Status == chain.Answered
+	switch result := first.check.Result(answers); {
+	case late || !served || !result.Passed && result.Failure.Reason == order.Undecided:
+		if r.most == 1 && (late || served) { // The trouble is its own, so those behind it get their turn.
+			first.tried, first.restUntil = true, l.now+restPeriod
+		}
+		r.most = max(len(r.cases)/2, 1)
+	case len(r.cases) >= r.most:
+		r.most = min(2*r.most, maxBatch)
+		r.hurry(l.now)
+	}
 }
 
 // remedy returns the transaction that a slot needs, if it needs one.
@@ -241,6 +254,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		l.repair.hurry(l.now)
 		return false
 	case result.Failure.Reason != order.Undecided:
+		s.tried = true
 		l.weigh(s, &result, &j.head, j.began)
 		return false
 	case !result.Passed:

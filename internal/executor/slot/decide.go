@@ -96,7 +96,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return s.Order.Nonce < l.shunnedBelow || givenUp(l.first.Order) && s.obstacle(v) != nil
 	case l.Standing != Skipped:
 		return false
-	case s.Order.Nonce < l.shunnedBelow, l.behindGap() && (s.obstacle(v) != nil || l.seenSkips > v.round() || blocked >= v.inTime(lastClearing)):
+	case s.Order.Nonce <= l.shunnedBelow && l.shunnedBelow != 0, l.behindGap() && (s.obstacle(v) != nil || l.seenSkips > v.round() || blocked >= v.inTime(lastClearing)):
 		return true
 	case blocked >= v.inTime(lastResort) && l.seenFor >= trial && l.seenSkips >= trialRounds:
 		return true

@@ -51,7 +51,7 @@ type Line struct {
 	// floor is a tip that the chain has shown that it wants, for the slots below floorBelow.
 	floor      uint64
 	floorBelow order.Nonce
-	// shunnedBelow ends a run of slots whose calls the chain ignores.
+	// shunnedBelow ends a run of slots whose calls the chain ignores. The next joins it once a block has skipped that too.
 	shunnedBelow order.Nonce
 }
 
@@ -267,7 +267,7 @@ func (l *Line) follow(before *order.Order, s *Slot, v *View) {
 // it may be sound, so it is as few as will still clear them all in time.
 func (l *Line) shunnedRun(v *View) order.Nonce {
 	const growthBits = 3
-	steps := max(v.inTime(lastClearing)-l.blocked(l.first, v), 0) / v.blockTimes(uint64(v.round()+1))
+	steps := max(v.inTime(lastClearing)-l.blocked(l.first, v), 0) / v.blockTimes(uint64(v.round()))
 	return max((v.Next-l.first.Order.Nonce)>>(growthBits*steps), 1)
 }
 

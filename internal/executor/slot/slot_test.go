@@ -317,14 +317,17 @@ func TestEveryGapIsFilledInTime(t *testing.T) {
 }
 
 func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
-	for _, blockTime := range []time.Duration{fast, time.Second} {
+	for _, blockTime := range []time.Duration{fast, time.Second, 2 * time.Second} {
 		r := newRig(blockTime)
-		r.takes = func(o *order.Order) bool { return o.Nonce >= 4 || isNoop(o) }
+		r.takes = func(o *order.Order) bool { return o.Nonce >= 6 || isNoop(o) }
 		for range 128 {
 			r.open(order.Spec{})
 		}
-		r.run(promise)
-		if noops := len(slices.DeleteFunc(r.mined, func(o *order.Order) bool { return !isNoop(o) })); noops != 4 || len(r.slots) > 0 {
+		for range 3 {
+			r.run(promise / 3)
+			r.takeOver()
+		}
+		if noops := len(slices.DeleteFunc(r.mined, func(o *order.Order) bool { return !isNoop(o) })); noops != 6 || len(r.slots) > 0 {
 			t.Errorf("with blocks of %s, %d got no-ops and %d are open", blockTime, noops, len(r.slots))
 		}
 	}
