@@ -103,6 +103,8 @@ type Query struct {
 	Words uint64
 	// Series is what Simulate runs.
 	Series *Series
+	// Accounts are those of a Fingerprint.
+	Accounts []common.Address
 }
 
 // Simulates reports whether the query runs an order's own call.
@@ -127,6 +129,8 @@ const (
 	Simulate
 	// SlotPrice is the gas that filling an empty storage slot costs. It answers in Number.
 	SlotPrice
+	// Fingerprint is the sum of some accounts' balances, and of a number for each one's code. Zero means that there is none.
+	Fingerprint
 )
 
 // Answer is a Query's result.

@@ -141,7 +141,7 @@ func (r *Reading) decides(i int) bool {
 		return q.Decisive || !q.Simulates() || r.wary
 	case chain.Nonce:
 		return !r.accounts
-	case chain.Balance, chain.Tip:
+	case chain.Balance, chain.Tip, chain.Fingerprint:
 		return false
 	default:
 		return true

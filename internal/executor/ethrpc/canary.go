@@ -50,7 +50,7 @@ func canaryFor(kind chain.QueryKind) (canary, bool) {
 		return failingCanary, true
 	case chain.Nonce:
 		return nonceCanary, true
-	case chain.Balance, chain.Tip:
+	case chain.Balance, chain.Tip, chain.Fingerprint:
 	}
 	return 0, false
 }

@@ -27,6 +27,8 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 		r.series(q.Series, at)
 	case chain.SlotPrice:
 		r.slotPrice(at)
+	case chain.Fingerprint:
+		r.fingerprint(q.Accounts, at)
 	default:
 		panic("ethrpc: query of no kind")
 	}
@@ -41,6 +43,8 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 		if a.Status, a.Limit = refused.meaning(q); q.Kind == chain.Simulate && a.Limit == 0 && refused.limit() == nil {
 			a.Limit = chain.BadSeries
 			return nil // The endpoint is not at fault.
+		} else if q.Kind == chain.Fingerprint && refused.limit() == nil {
+			a.Status = chain.Answered // With zero, which is no fingerprint. Some chains let nobody run creation code.
 		} else if a.Status == chain.Unknown {
 			return refused
 		}

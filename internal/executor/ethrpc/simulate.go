@@ -35,6 +35,19 @@ func (r *request) slotPrice(at order.BlockRef) {
 	r.method("eth_call").text(`{"data":`).hex(slotPricer).text(`,"gas":`).quantity(gas).text("}").pin(at.Hash)
 }
 
+// These are creation code. The first adds to the first word of memory the balance of the address on the stack,
+// and its code's hash, shortened so that the sum never begins with 0xef, as no code may. The second returns the sum.
+var addAccount, returnSum = common.FromHex("8031903f60201c0160005101600052"), common.FromHex("60206000f3")
+
+func (r *request) fingerprint(accounts []common.Address, at order.BlockRef) {
+	const push20, baseGas, accountGas = 0x73, 500_000, 20_000
+	var code []byte
+	for _, account := range accounts {
+		code = append(append(append(code, push20), account[:]...), addAccount...)
+	}
+	r.method("eth_call").text(`{"data":`).hex(append(code, returnSum...)).text(`,"gas":`).quantity(baseGas + accountGas*uint64(len(accounts))).text("}").pin(at.Hash)
+}
+
 func (d *decoder) runs(result *fastjson.Value, count int) []chain.Run {
 	runs, blocks := make([]chain.Run, 0, count), result.GetArray()
 	for _, block := range blocks[min(1, len(blocks)):] {

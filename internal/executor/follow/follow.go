@@ -19,12 +19,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// idlePeriod is how often a head that has not changed is read again, for new triggers and lanes.
-	idlePeriod = time.Second
-	// accountsPeriod is how often the signers' accounts are read. The ledger counts nonces and fees in between.
-	accountsPeriod = 2 * time.Second
-)
+// idlePeriod is how often a head that has not changed is read again, for new triggers and lanes.
+const idlePeriod = time.Second
 
 var errUnconfirmed = errors.New("a block is not confirmed")
 
@@ -70,14 +66,14 @@ type Follower struct {
 	failed, stateless bool
 	// repeated means that the last observation was of a head that had been observed before.
 	repeated bool
-	// observedAt and accountsAt are when the last observation began, and the last that had the accounts, of accountsOf.
-	observedAt, accountsAt time.Duration
-	accountsOf             order.BlockRef
+	// observedAt is when the last observation began.
+	observedAt time.Duration
+	accounts   accounts
 }
 
 // New returns a follower, which must be told the chain's state before anything else.
 func New(profile chain.Profile, source Source, partSize int) *Follower {
-	return &Follower{profile: profile, source: source, partSize: partSize, observedAt: -idlePeriod, accountsAt: -accountsPeriod}
+	return &Follower{profile: profile, source: source, partSize: partSize, observedAt: -idlePeriod, accounts: accounts{lookedAt: -accountsPeriod}}
 }
 
 // Tell takes the leader's answer to the last observation.
@@ -87,7 +83,7 @@ func (f *Follower) Tell(state *wire.ChainState) {
 		f.probes.replace(state.Probes)
 	}
 	if state.Stopped {
-		f.rest = nil
+		f.rest, f.accounts = nil, accounts{lookedAt: f.accounts.lookedAt}
 	}
 	f.signers = make(map[common.Address]bool, len(state.Signers))
 	for _, signer := range state.Signers {
@@ -107,7 +103,8 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	}
 	// A new trigger may already be true. Each block is read again at most once for such.
 	newTrigger := f.probes.unread && !f.repeated
-	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.agreement.ready() || now-f.observedAt >= idlePeriod
+	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained ||
+		f.agreement.ready() || now-f.observedAt >= idlePeriod
 }
 
 // Observe reads the chain up to head, or part of the way.
@@ -121,7 +118,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		f.finality = finality{}
 	}
 	// The head's state is read beside the blocks, if they are likely to reach it.
-	state := &wire.Observation{At: head.BlockRef}
+	state, look := &wire.Observation{At: head.BlockRef}, f.nextLook(head, now)
 	var err error
 	reads := []func(Source){func(source Source) { err = f.readBlocks(ctx, source, head, seen) }}
 	if f.state.Tag && f.finality.due(head, &f.profile, now) {
@@ -129,8 +126,8 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	if f.stateless = f.failed || f.begun() && head.Number >= f.state.Next+chain.MaxBlocks; !f.stateless {
 		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
-		if f.accountsDue(head, now) {
-			reads = append(reads, func(source Source) { f.readAccounts(ctx, source, state) })
+		if look != nil {
+			reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
 		}
 	}
 	f.source.Together(reads...)
@@ -149,13 +146,12 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		last, whole = seen.Blocks[n-1].Ref, !seen.Blocks[n-1].More
 	}
 	seen.Final = f.finality.reached(last, head)
+	f.accounts.debit(seen.Blocks)
 	if !f.stateless && last == head.BlockRef && whole {
 		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
 		seen.Accounts, seen.Pools, seen.Compared = state.Accounts, state.Pools, state.Compared
-		if f.accountsDue(head, now) {
-			if f.accountsAt = now; len(seen.Accounts) == len(f.state.Signers) {
-				f.accountsOf = head.BlockRef
-			}
+		if look != nil {
+			f.accounts.take(look, seen, len(f.state.Signers), now)
 		}
 	}
 	f.confirmFirstNonces(seen, now)
@@ -233,42 +229,4 @@ func explain(ctx context.Context, source Source, blocks []wire.Block) ([]wire.Bl
 		}
 	}
 	return blocks, nil
-}
-
-// accountsDue reports whether to read the signers' accounts. On a chain that may be idle, such as
-// a developer's, a balance can change without a block.
-func (f *Follower) accountsDue(head chain.Head, now time.Duration) bool {
-	changed := head.BlockRef != f.accountsOf || !f.profile.EmptyBlocks || f.state.Pools
-	return f.state.Compare || len(f.state.Unstarted) > 0 || changed && now-f.accountsAt >= accountsPeriod
-}
-
-// readAccounts leaves out whatever it cannot read.
-func (f *Follower) readAccounts(ctx context.Context, source Source, seen *wire.Observation) {
-	signers := f.state.Signers
-	if len(signers) == 0 {
-		return
-	}
-	var queries []chain.Query
-	for _, signer := range signers {
-		queries = append(queries, chain.Query{Kind: chain.Nonce, From: signer}, chain.Query{Kind: chain.Balance, From: signer})
-	}
-	answers := source.Read(ctx, seen.At, queries)
-	var everywhere []chain.Nonces
-	if f.state.Compare || len(f.state.Unstarted) > 0 || f.state.Pools {
-		everywhere, _ = source.Nonces(ctx, signers) // Without them, nothing is compared or started this time.
-	}
-	for i, signer := range signers {
-		nonce, balance := &answers[2*i], &answers[2*i+1]
-		if nonce.Status != chain.Answered || balance.Status != chain.Answered {
-			continue
-		}
-		account := wire.Account{Signer: signer, Nonce: order.Nonce(nonce.Number.Uint64()), Balance: balance.Number}
-		if everywhere != nil {
-			account.Pending = everywhere[i].Highest
-			account.Quiet = everywhere[i] == chain.Nonces{Lowest: account.Nonce, Highest: account.Nonce}
-		}
-		seen.Accounts = append(seen.Accounts, account)
-	}
-	seen.Pools = everywhere != nil
-	seen.Compared = f.state.Compare && seen.Pools && len(seen.Accounts) == len(signers)
 }

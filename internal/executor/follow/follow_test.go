@@ -383,6 +383,50 @@ func TestAgreementKeepsUpBesideAnEndpointThatTakesThirtyBlocksToAnswer(t *testin
 	}
 }
 
+// funded is a chain whose accounts have a fingerprint.
+type funded struct {
+	*rig
+	fingerprint *uint64
+}
+
+func (f funded) Together(reads ...func(follow.Source)) {
+	for _, read := range reads {
+		read(f)
+	}
+}
+
+func (f funded) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) []chain.Answer {
+	answers := f.answer(queries)
+	answers[len(queries)-1].Number.SetUint64(*f.fingerprint)
+	return answers
+}
+
+func TestAccountsAreReadWhenOurFeesDoNotExplainThemAndOtherwiseSeldom(t *testing.T) {
+	const fee = 7
+	r, fingerprint := newRig(t), uint64(1000)
+	r.Follower, r.state.Signers = follow.New(chain.Profile{}, funded{r, &fingerprint}, follow.PartSize), []common.Address{{1}}
+	r.receipts = make([]wire.Receipt, 1)
+	r.receipts[0].Fee.SetUint64(fee)
+	var read []int
+	for second := range 36 {
+		switch fingerprint -= fee; {
+		case second == 5: // Someone funds a key.
+			fingerprint += 100
+		case second >= 30: // The endpoint gives none.
+			fingerprint = 0
+		}
+		r.Tell(&r.state)
+		r.head++
+		if seen := must.Get(r.Observe(t.Context(), chain.Head{BlockRef: ref(r.head)}, time.Duration(second)*time.Second)); len(seen.Accounts) > 0 {
+			read = append(read, second)
+		}
+		r.state.Chain.Cursor, r.state.Next, r.state.AgreedTo = ref(r.head), r.head+1, r.head
+	}
+	if want := []int{0, 7, 27, 32, 34}; !slices.Equal(read, want) {
+		t.Errorf("they were read at %v s, want %v", read, want)
+	}
+}
+
 func TestSlowFinalityIsReadSeldom(t *testing.T) {
 	r := newRig(t)
 	r.Follower = follow.New(chain.Profile{BlockTime: time.Second}, r, follow.PartSize)

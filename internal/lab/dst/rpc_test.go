@@ -189,6 +189,10 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 			return chain.Answer{}
 		}
 		number = b.balance(keyOf(q.From))
+	case chain.Fingerprint:
+		for _, account := range q.Accounts {
+			number += b.balance(keyOf(account))
+		}
 	case chain.Tip:
 		number = c.suggestedTip
 	case chain.Call, chain.Estimate:
