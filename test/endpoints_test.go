@@ -2,6 +2,7 @@ package test_test
 
 import (
 	"fmt"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -321,4 +322,24 @@ func TestAURLOfAStagingForkFiresNoStop(t *testing.T) {
 	list(c.info.Chains[0].RPC[0])
 	c.confirm(c.trade("after"))
 	c.stillRest(stops)
+}
+
+func TestDoctorNamesWhatAnEndpointLacksAndSendsNothing(t *testing.T) {
+	t.Parallel()
+	c := startWithEndpoints(t, func(*config.ChainFile) {})
+	doctor := func(faults simchain.EndpointFaults, sound bool, lines ...string) {
+		t.Helper()
+		must.Do(t, c.control().SetEndpointFaults(c.ctx(), 1, faults))
+		output, err := exec.CommandContext(c.ctx(), devnettest.Binary(t), "doctor", "--config", c.info.Config).CombinedOutput()
+		said := strings.Join(strings.Fields(string(output)), " ")
+		if (err == nil) != sound || slices.ContainsFunc(lines, func(line string) bool { return !strings.Contains(said, line) }) {
+			t.Errorf("it ended with %v, and should say %q:\n%s", err, lines, output)
+		}
+	}
+	doctor(simchain.EndpointFaults{Dialect: simchain.DialectFewMethods, BatchLimit: 10}, true,
+		"endpoint 0 ok receipts", "endpoint 1 warn receipts", "endpoint 1 warn eth_simulateV1", "endpoint 1 warn new heads", "all ok agreement", "At most")
+	doctor(simchain.EndpointFaults{Lie: simchain.LieZero}, false, "endpoint 0 ok state", "endpoint 1 FAIL state")
+	if sends := must.Get(c.control().Status(c.ctx())).Calls["eth_sendRawTransaction"]; sends > 0 {
+		t.Errorf("%d transactions were sent", sends)
+	}
 }

@@ -1,0 +1,136 @@
+package ethrpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Grade is how a Finding bears on Kestrel's work.
+type Grade string
+
+// The grades.
+const (
+	Works    Grade = "ok"
+	Costs    Grade = "warn"
+	Prevents Grade = "FAIL"
+)
+
+// Finding is what one trial has shown.
+type Finding struct {
+	Grade         Grade
+	Trial, Detail string
+}
+
+// Survey is what Kestrel can do with a chain's endpoints.
+type Survey struct {
+	// Endpoints has the findings of each that is used, by its place in the list, and Together those of all.
+	Endpoints map[int][]Finding
+	Together  []Finding
+	// GasLimit is that of the newest block, or zero if there is none.
+	GasLimit uint64
+}
+
+// Try asks each endpoint the kinds of thing that an executor does, but sends no transaction.
+func Try(ctx context.Context, profile chain.Profile, urls []string) Survey {
+	ctx, cancel := context.WithTimeout(ctx, 3*chain.SilenceLimit)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	c, s := New(profile, urls, slog.New(slog.DiscardHandler), nil, nil), Survey{Endpoints: map[int][]Finding{}}
+	remotes := c.remotes
+	running.Go(func() { c.Run(ctx) })
+
+	var trials sync.WaitGroup
+	for _, e := range remotes {
+		trials.Go(func() {
+			findings := c.try(ctx, e)
+			c.locked(func(time.Time) { s.Endpoints[e.Place] = findings })
+		})
+	}
+	trials.Wait()
+	head, current := c.Current()
+	for waited := time.Now(); !current && time.Since(waited) < 3*time.Second && sleep(ctx, 50*time.Millisecond, nil); {
+		head, current = c.Current()
+	}
+	s.GasLimit = head.GasLimit
+	limited, stop := context.WithTimeout(ctx, chain.SilenceLimit/2)
+	defer stop()
+	switch {
+	case !current:
+		s.Together = []Finding{{Prevents, "agreement", "no endpoint has a current head"}}
+	case len(remotes) == 1:
+		s.Together = []Finding{{Costs, "agreement", "there is one endpoint, so a plausible wrong answer is believed"}}
+	default:
+		a := c.Confirm(limited, head.BlockRef, []chain.Query{*nonceCanary.query(head.BlockRef)})[0]
+		s.Together = []Finding{graded("agreement", a.Status == chain.Answered && !a.Alone, Prevents, "two give the same state", "no two give the same state")}
+	}
+	c.locked(func(now time.Time) {
+		for _, w := range slices.Concat(c.listing, c.set.Warnings(now)) {
+			s.Together = append(s.Together, Finding{Costs, string(w.Kind), w.Detail})
+		}
+	})
+	return s
+}
+
+func graded(trial string, works bool, otherwise Grade, yes, no string) Finding {
+	if works {
+		return Finding{Works, trial, yes}
+	}
+	return Finding{otherwise, trial, no}
+}
+
+func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
+	note := func(trial string, err error, otherwise Grade, yes, cost string) {
+		found = append(found, graded(trial, err == nil, otherwise, yes, fmt.Sprintf("%v; %s", err, cost)))
+	}
+	header, err := c.askHead(ctx, e, true)
+	if err == nil && header.Legacy {
+		err = errors.New("its blocks have no base fee")
+	}
+	if note("head", err, Prevents, fmt.Sprint("block ", header.Number), "it cannot be used"); err != nil {
+		return found
+	}
+	at, began := header.BlockRef, time.Now()
+	_, err = c.query(ctx, e, at, nil, everyCanary)
+	note("state", err, Prevents, fmt.Sprint("right answers in ", time.Since(began).Round(time.Millisecond)), "it cannot check orders")
+
+	blocks, err := c.outlines(ctx, e, at.Number, 1)
+	if err == nil {
+		_, err = scanner{Client: c, e: e}.receiptsOfBlock(ctx, blocks[0])
+	}
+	note("receipts", err, Costs, "one call for a block", "each transaction in a block costs a call")
+	if !c.profile().FinalByDepth {
+		final, err := fetchFrom(ctx, c, e, false, func(r *request) { r.method("eth_getBlockByNumber").text(`"finalized",false`) }, (*decoder).ref)
+		note("finality", err, Prevents, fmt.Sprint(at.Number-min(final.Number, at.Number), " blocks behind the head"), "set confirmations")
+	}
+	call := chain.Query{Kind: chain.Call, From: keyless, Call: order.Call{To: sha256Precompile}, Gas: 100_000}
+	series := chain.Query{Kind: chain.Simulate, Series: &chain.Series{Calls: []chain.Query{call}, Start: c.profile().NextTime(header.Time)}}
+	answers, err := c.query(ctx, e, at, []*chain.Query{&series}, nil)
+	if err == nil && answers[0].Status != chain.Answered {
+		err = errors.New(answers[0].Detail)
+	}
+	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "gas limits rest on estimates alone")
+
+	most := c.profile().MaxBatch
+	err = c.exchange(ctx, e, batch{size: most, write: func(r *request, _ int) { r.method("eth_chainId") }, read: decoding(func(*decoder, int, *fastjson.Value) {})})
+	c.locked(func(now time.Time) { most = e.Budget.Batch(most, now) })
+	note("batches", err, Costs, fmt.Sprint(most, " calls in a request"), "a burst of orders will meet this too")
+	conn, err := e.dial(ctx)
+	if err == nil {
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+		_, err = e.ask(conn, new(scratch), `"eth_subscribe","params":["newHeads"]`)
+		_ = conn.Close()
+	}
+	note("new heads", err, Costs, "pushed over WebSocket", "every executor polls it")
+	return found
+}
