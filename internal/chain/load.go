@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -43,6 +44,21 @@ func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, sha
 	// Under some forks, receipts add up to more than the header shows.
 	load.OurGas, load.OtherShards, load.Bids = min(load.OurGas, load.GasUsed), len(shards), merged(bids)
 	return load
+}
+
+// Cheaper reports whether one account of a block has its gas cost less than another does. Either may be nil.
+// One that has no prices for others' gas is never the cheaper, since some nodes' receipts lack them.
+func Cheaper(a, b *wire.Load) bool {
+	if a == nil || b == nil {
+		return false
+	}
+	tips := func(l *wire.Load) (sum float64) {
+		for _, bid := range l.Bids {
+			sum += float64(bid.Tip) * float64(bid.Gas)
+		}
+		return sum
+	}
+	return cmp.Or(cmp.Compare(a.BaseFee, b.BaseFee), cmp.Compare(cmp.Or(tips(a), math.Inf(1)), cmp.Or(tips(b), math.Inf(1)))) < 0
 }
 
 // merged sorts bids, the highest first, and joins neighbours under their lowest tip.

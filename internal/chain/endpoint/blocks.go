@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -66,6 +67,11 @@ func (s *Set) countBlocks(lists []vote[[]Block], now time.Time) (c Counted) {
 		}
 		if c.Blocks = append(c.Blocks, *block); outcome.agreed() && c.Agreed == i {
 			c.Agreed++
+		}
+		for _, v := range votes { // Prices are not compared, so no one endpoint may raise them.
+			if taken := &c.Blocks[i]; v.value.Ref == taken.Ref && !v.by.wrong() && chain.Cheaper(v.value.Load, taken.Load) {
+				taken.Load = v.value.Load
+			}
 		}
 	}
 }

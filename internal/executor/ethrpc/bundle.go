@@ -46,7 +46,6 @@ var bundler = common.FromHex("5a333014600857005b6000358060ff1c605957818111919003
 type bundle struct {
 	from    common.Address
 	members []int
-	input   []byte
 	gas     uint64
 }
 
@@ -77,18 +76,23 @@ func (b *bundle) add(i int, q *chain.Query, gas uint64) bool {
 	if gas > params.MaxTxGas || b.gas+needed > params.MaxTxGas {
 		return false
 	}
-	value := q.Call.Value.Bytes32()
-	b.input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(b.input, uint32(len(q.Call.Data))), gas)
-	b.input = append(append(append(b.input, q.Call.To[:]...), value[:]...), q.Call.Data...)
 	b.members, b.gas = append(b.members, i), b.gas+needed
 	return true
 }
 
-func (r *request) bundle(b *bundle, at order.BlockRef) {
-	expected := b.input[common.HashLength-4 : common.HashLength]
-	clear(expected) // Priced as zeros, these bytes make a surcharge seem a little more, never less.
-	binary.BigEndian.PutUint32(expected, uint32(b.gas-intrinsicGas(b.input)))
-	r.method("eth_call").call(&chain.Query{From: b.from, Call: order.Call{To: b.from, Data: b.input}, Gas: b.gas}).pin(at.Hash)
+func (r *request) bundle(b *bundle, queries []*chain.Query, at order.BlockRef) {
+	var room [1024]byte
+	input := room[:common.HashLength]
+	for _, i := range b.members {
+		call := &queries[i].Call
+		gas, _ := gasInBundle(queries[i])
+		value := call.Value.Bytes32()
+		input = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(input, uint32(len(call.Data))), gas)
+		input = append(append(append(input, call.To[:]...), value[:]...), call.Data...)
+	}
+	// The first word is priced as zeros, which makes a surcharge seem a little more, never less.
+	binary.BigEndian.PutUint64(input[common.HashLength-8:], b.gas-intrinsicGas(input))
+	r.method("eth_call").call(&chain.Query{From: b.from, Call: order.Call{To: b.from, Data: input}, Gas: b.gas}).pin(at.Hash)
 	r.text(",{").hex(b.from[:]).text(`:{"code":`).hex(bundler).text("}}")
 }
 
@@ -127,7 +131,7 @@ func (m *misfits) bundles(queries []*chain.Query) (bundles []*bundle, plain []in
 		if !ok || len(m.keys) > 0 && (m.keys[callKey(q)] || m.keys[functionKey(q)]) {
 			plain = append(plain, i)
 		} else if !slices.ContainsFunc(bundles, func(b *bundle) bool { return b.from == q.From && b.add(i, q, gas) }) {
-			if next := (&bundle{from: q.From, input: make([]byte, common.HashLength, 1024), gas: entryGas}); next.add(i, q, gas) {
+			if next := (&bundle{from: q.From, gas: entryGas}); next.add(i, q, gas) {
 				bundles = append(bundles, next)
 			} else {
 				plain = append(plain, i)
@@ -158,7 +162,7 @@ func (c *Client) exchangeBundled(ctx context.Context, e *remote, at order.BlockR
 		size: len(bundles) + len(plain),
 		write: func(r *request, k int) {
 			if k < len(bundles) {
-				r.bundle(bundles[k], at)
+				r.bundle(bundles[k], queries, at)
 			} else {
 				calls.write(r, plain[k-len(bundles)])
 			}
