@@ -17,8 +17,8 @@ const (
 	shunnedLine = 4
 	// takeoverPeriod is shorter than any wait for a no-op, so a clock that a takeover restarts never runs out.
 	takeoverPeriod = 20 * time.Second
-	// nearCeiling lifts a default chain's base fee to 40 gwei. Calls may pay 50, and no-ops 100.
-	nearCeiling = 400
+	// nearCeiling lifts dearChain's base fee to 40 gwei. Calls may pay 50, and no-ops 100.
+	dearChain, nearCeiling = 9003, 400
 )
 
 // heldSlots are nonces of one lane.
@@ -36,12 +36,14 @@ func (t *trial) shunned(o audit.Order) bool {
 // wants half as much again.
 func keepGapPromise(t *trial) {
 	signer := t.info.Addresses[len(t.info.Addresses)-1]
+	if dear := t.chains[dearChain]; dear != nil {
+		t.check(dear.SetFaults(t.ctx, simchain.Faults{FeeSpike: simchain.FeeSpike{BaseFeeFactor: nearCeiling}}))
+		t.awaitOrder(t.probe(dearChain), "is mined at the new fee", isMined)
+	}
 	for _, chainID := range t.chainIDs {
 		hold := simchain.Hold{Sender: signer, Calls: shunnedLine}
-		if chainID == 9003 {
+		if chainID == dearChain {
 			hold.Calls, hold.OutbidPercent = 0, 50
-			t.check(t.chains[chainID].SetFaults(t.ctx, simchain.Faults{FeeSpike: simchain.FeeSpike{BaseFeeFactor: nearCeiling}}))
-			t.awaitOrder(t.probe(chainID), "is mined at the new fee", isMined)
 		}
 		nonce, err := t.chains[chainID].Hold(t.ctx, hold)
 		t.check(err)
@@ -61,8 +63,13 @@ func keepGapPromise(t *trial) {
 			}
 		}
 	})
+	// The line is what was signed while the first nonce blocked. A call that is signed later has 60 s of its own.
+	lineEnds := map[audit.Lane]uint64{}
 	t.awaitHeld("the held nonces are cleared", func(lane client.Lane, h heldSlots) bool {
-		return lane.MinedNonce >= min(lane.NextNonce, h.first+h.count)
+		if lane.MinedNonce <= h.first || lineEnds[h.Lane] == 0 {
+			lineEnds[h.Lane] = min(lane.NextNonce, h.first+h.count)
+		}
+		return lane.MinedNonce >= lineEnds[h.Lane]
 	})
 	stop()
 	takeovers.Wait()
