@@ -83,3 +83,50 @@ already has the block is asked for nonces (`b5edc78`).
 Replies hold up checks and sends that share their link. At 70,000 orders/s, reads were slow only on the machines that followed that chain, and only just after
 its blocks. With 8, 2 and 1 requests of 256 in flight, runs of 12 s had a p99 of 138; 168 and 120; and 112 ms. That is within the noise. Two are used, which still
 leaves room to catch up.
+
+## The load of a block
+
+The scheduler needs each block's base fee, the gas of all shards' keys, and others' tips. All are in the header and the receipts, so one shard pays nothing for them.
+A shard that reads only its own receipts lacks the others'.
+
+| Option | Verdict |
+|---|---|
+| `eth_feeHistory` | Its tips include ours, which the scheduler must never read, and it does not say whose gas it was. |
+| The block with its transactions | It has gas limits, and not the gas used. |
+| **The other shards' nonces, before and after** | Kept. If they account for every other transaction, the rest of the gas is ours. If not, the block is read whole, and so is the next. |
+
+On a public chain every block has outsiders, so each shard reads it whole. That is one call, where its own receipts were one each.
+Prices are not compared between endpoints, so the cheaper account of a block is taken. While only one endpoint has shown a block, its prices stand.
+
+A pass used to read blocks, finality, accounts and triggers in turn, which is five round trips before the leader had the load. They now run together, in two.
+
+## A follower that answers and reads nothing
+
+It kept its lease for ever, and no stop fired. Heartbeats now carry each executor's heads. If one is past the cursor and the cursor has not moved for a second, the lease moves.
+
+A fixed second would move it for ever on a chain whose blocks take longer to read, and each move starts the read again. So each move doubles the time, and each advance
+sets it to three times what that took. With no executor able to read blocks, the lease moves at most six times in the first minute.
+
+The heads showed a second stall. Once the lease went to the executor with the newest head, a lane whose holder was a second behind could check nothing, and kept its
+lease. Lanes now leave an executor that stays behind the cursor.
+
+An executor that did not hear the leader still sent heartbeats, so it kept its leases until its connection timed out, after 4 s. It now says that it is deaf.
+
+## Finality beside a slow endpoint
+
+Blocks that one endpoint had shown were read again from both, 16 at a time and one read at a time. That is slower than a 250 ms chain once the second endpoint needs
+over a second for each request. Up to eight such reads now run at once. On `kestrel dev` at 10 orders/s, with the second endpoint 1.5 s slow:
+
+| Blocks from the head to the final one | After 35 s | After 70 s |
+|---|---|---|
+| 61c641e | 82 | 159 |
+| Eight reads at once | 30 | 17 |
+
+That broke the judging of an endpoint that serves no receipts. It answered the later reads, of empty blocks, so it was never silent and no order ended. Only an answer
+with our receipts now clears what it owes.
+
+## A restart of a majority
+
+A new leader that has applied no live command must suppose that every store restarted, and then all chains wait for a dead one. It did so even if two of five had run all
+along. Each store now reports since which term it has followed live leaders, and the ledger takes back any later mark. My first version kept that in the leader's memory,
+and a hand-over 40 ms after the restart lost it.

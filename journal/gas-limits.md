@@ -32,7 +32,7 @@ simulation tries a guess, in the same request: the last limit signed for that fu
 goes back to the leader with a better limit, for a check of its own. The 1.1 above is the first batch, which has no guess.
 
 Sixteen calls share a simulation, since go-ethereum gives them one cap of 50 million gas. So a backlog costs an eighth of a call more for each estimated order, and a lone order two. In T1, where a tenth of
-the orders are estimated, there were 0.095 simulations an order. Calls in one simulation see each other's effects, so it never decides a verdict: one that fails there gets the wide margin.
+the orders are estimated, there were 0.095 simulations an order. Calls in one simulation see each other's effects, so it never decides a verdict.
 
 ## Wrong guesses
 
@@ -40,6 +40,24 @@ the orders are estimated, there were 0.095 simulations an order. Calls in one si
 - When a run differed, later ones in its simulation were at first not trusted to raise their own limits, and limits doubled. A batch of gated calls took 18 round trips. Trusting them, and raising four times, takes 4.
 - The header's `blockAccessListHash` was to show Amsterdam. go-ethereum's development chain has the dear storage without it. Each lane now runs a few bytes of creation code once a minute, which
   measure a slot's price on any chain. Always assuming Amsterdam would have taken the plain call from 95,000 gas to 271,000.
+
+## One call spoilt its neighbours
+
+A call that is invalid, such as one whose value the signer cannot pay, fails the whole `eth_simulateV1`. Its neighbours then got the wide margin, and beside one such order all
+11 gated ones confirmed and did nothing, on all three nodes. A call that fails only because of an earlier one, or is left short of the shared 50 million gas, was treated the same.
+
+| Option | Verdict |
+|---|---|
+| Simulate calls with a value alone | It cures one cause of three. |
+| Split a failed simulation within the check | A second round trip puts the whole batch past `max_check_age` on a distant endpoint. |
+| **Send the order back, and simulate any order that comes back alone** | Kept. It needs no new message. Each such order costs two more calls on each endpoint. |
+
+The wide margin is now only for a call that fails alone, or for endpoints that cannot simulate. A simulation that is not answered signs nothing.
+
+## anvil still lost one upkeep order in 40
+
+While anvil adds a block, it answers for the parent from the new state. The contract then already holds the next block's number, so a call simulated in that block skips its upkeep.
+I simulated beside a loop that mined every 20 ms. In the next block, 347 of 7,899 runs showed 45,812 gas for 533,239. In the one after it, none did. Each simulation now starts with an empty block.
 
 ## What is left
 
