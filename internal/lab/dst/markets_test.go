@@ -9,7 +9,7 @@ import (
 )
 
 // TestMarkets runs a cascade into a full chain, with at most one failure of a machine. No order may be lost.
-func TestMarkets(t *testing.T) { sweep(t, *seedCount/15, (*world).market) }
+func TestMarkets(t *testing.T) { sweep(t, *seedCount/10, (*world).market) }
 
 // singleFailures each take one machine out for longer than any lease.
 var singleFailures = []fault{

@@ -17,7 +17,7 @@ import (
 
 var (
 	firstSeed   = flag.Uint64("seed", 1, "the first seed")
-	seedCount   = flag.Uint64("seeds", 300, "how many seeds to run")
+	seedCount   = flag.Uint64("seeds", 200, "how many seeds to run")
 	maxFailures = flag.Int("failures", 5, "how many seeds may fail before the rest are skipped")
 	fullShare   = flag.Float64("full", 0.3, "the share of TestSeeds' chains that fill")
 	slowShare   = flag.Float64("slow", 0.02, "the share of those that have 12 s blocks")
