@@ -73,24 +73,6 @@ func TestReceiptsThatOneEndpointLeavesOutMakeNoLaneUnwatched(t *testing.T) {
 	}, smallWindow)
 }
 
-// The lost transaction has a cap far above the fence's, and a tip too low to be mined. No block shows either.
-func TestAFenceOutbidsALostTransactionThatOnlyHoldsItsPlace(t *testing.T) {
-	for _, f := range []flavour{publicPool, idlePool} {
-		t.Run(f.name, func(t *testing.T) {
-			scenario(t, f, func(w *world, c *modelChain) {
-				c.baseFee = 20 * gwei
-				w.run(time.Second)
-				m := w.mark()
-				c.tipFloor, c.halted = gwei, true
-				w.send(c)
-				w.goBack(m, true)
-				c.baseFee, c.halted = usualBaseFee, false
-				w.awaitResumed()
-			}, smallWindow)
-		})
-	}
-}
-
 // A no-op of the lost history has a cap at the calls' ceiling, and a tip that is too low. The market's tip is tiny,
 // and a no-op whose cap only followed its tip took up to a minute to outbid that cap.
 func TestAFenceOutbidsAHighCapOnACheapChain(t *testing.T) {

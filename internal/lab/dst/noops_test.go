@@ -204,6 +204,14 @@ func TestAPolicyHoldsOrders(t *testing.T) {
 		allow()
 		w.runsWithoutNoop(specs...)
 	})
+	variant(t, "not for long after a slip that no report showed", func(w *world, c *modelChain) {
+		allow := w.forbidTrades()
+		w.files.forbidding = nil
+		spec := w.submitPlain(c, 1)[0]
+		w.await("its being held", func() bool { return w.order(spec).LastCheck != nil })
+		allow()
+		require(w.until(3*time.Second, func() bool { return w.order(spec).HasSlot() }), "it is still held")
+	})
 	variant(t, "and they hold up no sibling", func(w *world, c *modelChain) {
 		held, sibling := w.newOrder(c, 0), w.newOrder(c, 0)
 		held.Call = w.call(forbidden, 0, anyPrice)

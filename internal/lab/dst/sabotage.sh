@@ -33,8 +33,11 @@ without() {
 without "the epoch check" store/ledger/journal.go ' || ln.Epoch != write.Epoch' ''
 without "commit before broadcast" store/dispatch/stream.go 'failpoint.Reach(failpoint.BeforePropose)' '
   for _, s := range write.Txs {
-    if t := l.queue.tickets[s.Tx.Order]; t != nil {
-      o, m := *t.order, ln.header()
+    for _, queued := range l.ledger.Queued() {
+      if queued.ID != s.Tx.Order {
+        continue
+      }
+      o, m := *queued, ln.header()
       o.Signer, o.Nonce = ln.id.Signer, s.Tx.Nonce
       o.Attempts = []order.Attempt{{Kind: s.Tx.Kind, Fees: s.Tx.Fees, Hash: s.Hash, Signature: s.Signature}}
       m.Orders = []*order.Order{&o}

@@ -167,10 +167,11 @@ func TestAHeldOrderIsNotCheckedUntilItsCauseEnds(t *testing.T) {
 	for _, c := range []struct {
 		verdict wire.Verdict
 		want    wire.Obstacle
+		checks  int
 		end     func(*rig)
 	}{
-		{wire.Verdict{Needs: baseFee / 2}, wire.ForFees, func(r *rig) { r.block(wire.Load{BaseFee: baseFee / 3}) }},
-		{wire.Verdict{Failure: order.Failure{Reason: order.Policy}}, wire.ForPolicy, (*rig).PolicyChanged},
+		{wire.Verdict{Needs: baseFee / 2}, wire.ForFees, 1, func(r *rig) { r.block(wire.Load{BaseFee: baseFee / 3}) }},
+		{wire.Verdict{Failure: order.Failure{Reason: order.Policy}}, wire.ForPolicy, 2, (*rig).PolicyChanged},
 	} {
 		r, checks := newRig(1), 0
 		r.verdict = func(*order.Spec) *wire.Verdict { checks++; return new(c.verdict) }
@@ -179,7 +180,7 @@ func TestAHeldOrderIsNotCheckedUntilItsCauseEnds(t *testing.T) {
 			r.sign()
 			r.block(wire.Load{BaseFee: baseFee, GasUsed: blockGas / 2})
 		}
-		if got := r.Place(id).WaitingFor; checks != 1 || got != c.want || len(r.ruled) != 1 || r.ruled[0].Failure.Reason != order.Undecided {
+		if got := r.Place(id).WaitingFor; checks != c.checks || got != c.want || len(r.ruled) != c.checks || r.ruled[0].Failure.Reason != order.Undecided {
 			t.Errorf("%s: after %d checks it waits for %s, with the rulings %+v", c.want, checks, got, r.ruled)
 		}
 		r.verdict = nil

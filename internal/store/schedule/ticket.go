@@ -40,6 +40,8 @@ type Ticket struct {
 	company int
 	// slow counts its checks in a row that ran out of time although it was alone.
 	slow int
+	// held means that the policy has forbidden it before.
+	held bool
 }
 
 // state says where a ticket is.

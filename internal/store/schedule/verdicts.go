@@ -117,7 +117,11 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 
 // hold sets an order aside that the policy has come to forbid.
 func (s *Scheduler) hold(t *Ticket, block uint64, rule string, r *rulings) {
-	s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + heldFor})
+	span := heldFor
+	if !t.held { // A slip that is mended between two reports never shows as a change.
+		span, t.held = 2*wire.ReportPeriod, true
+	}
+	s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + span})
 	if delay, shown := (order.Failure{Detail: "the policy now forbids it: " + rule}), t.order.LastCheck; shown == nil || shown.Failure != delay {
 		r.add(t, block, delay)
 	}
