@@ -193,6 +193,6 @@ minutes on 128 or 160 cores.
 Runs of a few thousand seeds had passed before the first. The clean third sweep says less than it seems to, since its seeds had been mended against twice:
 new seeds on the same code found three more. So about one seed in 100,000 still met a fault of the product, each time through several faults at once.
 
-Neither of the last two gave a wrong answer. Each is a recovery that has not finished 60 s after healing. In seed 809574 an order is still held, after several
-restores and rollbacks. In seed 839365 a fence's first no-op is not mined after ten attempts, on a chain without empty blocks. A lost no-op that is already
-at the ceiling would explain that, but it has not been shown. Both were [traced later](safe-recovery.md#the-two-seeds-that-were-open).
+Each of the last two failed as a recovery that had not finished 60 s after healing. In seed 809574 an order is still held, after several
+restores and rollbacks. In seed 839365 a fence's first no-op is not mined after ten attempts, on a chain without empty blocks. Both were
+[traced later](simulating-full-chains.md#the-two-seeds-that-were-left-open), and the first was a wrong answer after all. Both were [traced later](safe-recovery.md#the-two-seeds-that-were-open).

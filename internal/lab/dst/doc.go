@@ -1,7 +1,7 @@
 // Package dst runs the whole system in one goroutine, on simulated time, from one seed. It has only tests.
 //
-// The production code under test is the ledger, the dispatcher, the consensus core with its restart
-// gate, the lanes, the followers and signer.Decide. The shells around them (store, replica,
+// The production code under test is the ledger, the dispatcher, the scheduler, the consensus core with its restart
+// gate, the lanes, the followers, the endpoint core and signer.Decide. The shells around them (store, replica,
 // storeclient, executor, signer and ethrpc.Client) have stand-ins here, which must change when they do.
 //
 // Seeds tell three kinds of story. The checker (checker_test.go, rules_test.go, gaps_test.go) judges every step of each.

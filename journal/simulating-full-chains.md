@@ -1,0 +1,83 @@
+# Simulating full chains, and parts that stay broken
+
+## Problem
+
+[The simulation](simulation.md) had passed 100,000 seeds while real cascades lost most of their orders. It could not have seen that, for three reasons.
+
+1. Its blocks never filled, and came every 100 to 500 ms.
+2. Its checker took `fee_limit` from any signed order, and `unincludable` from any that was 25 s old.
+3. It mended every fault before it asked for progress.
+
+## What changed
+
+**The chain.** Every block now has a gas limit, and takes transactions by tip, or on a sequencer by arrival. Three chains in ten also have blocks of 16 to 50
+orders, an EIP-1559 fee, and a crowd that bids for room and leaves as the fee rises. Some have 12 s blocks with missed slots, a finality of 32 blocks, or a pool of
+16 for each sender. The crowd is invented, and shares no code with the model chains or the scheduler.
+
+**One clock for each lane** (`gaps_test.go`). It runs while the lane has a journaled slot, and the chain makes blocks at a base fee under the ceiling that do not move
+the lane. Waiting one's turn, a halt and a high fee therefore take no time. Both promises read this clock:
+
+- A gap must be filled before it shows 60 s. Takeovers do not restart it, and neither does a no-op, so a line of shunned slots is one gap.
+- A no-op for `fee_limit`, `unincludable` or `policy` needs 20 s on it since the order was signed. Any other reason is checked when the no-op is signed, and no longer only if it wins.
+
+**Three more rules.** An unsigned order never fails as `policy`. Once faults have ended, a plain order is not passed by lower priorities for over a second. An order and its successors have one effect
+between them, and no successor follows a cancellation. One rule was relaxed, as the design asks: a bump may skip its trigger for 60 s, unless the stores know that its block was reorganised away.
+
+**Two more stories.** `TestMarkets` floods a full chain from one tag, with at most one failure, spike or halt. No order may be lost or get a no-op. `TestLastingFaults` breaks one part
+for good, in one of 20 ways. After 20 s a stop must fire and new orders must be mined within 3 s and four blocks.
+
+Before the scheduler, the slot's decision and the endpoint core, the new checks failed 9 of 20 markets, and 7 of the first 17 lasting faults on two seeds each.
+
+## Rules that were tried and dropped
+
+| Rule | Why it was dropped |
+|---|---|
+| A queued order may not be passed by a lower priority once it is 2 s old | When a stuck lane frees, an order's gas limit is tried in one batch and signed in the next, 5 ms later. That failed 14 of 1,500 seeds. Time now counts from the first passing. |
+| A slot's whole wait counts as one gap | On 12 s blocks a deep lane that shares blocks with another stood still for five separate blocks. A mined call now restarts the gap's clock. |
+| An urgent order is mined within four blocks whenever there are four lanes | Not if a pool holds fewer than a lane's window: the lanes then look stuck, and the flood gets the reserved one. No preset is like that, so such markets get the bound for normal orders. |
+| Slow blocks on a chain without empty blocks | A holder can raise its tip only every 24 s there, and missed the 60 s under a hidden tip floor. No preset is like that either, and the seeds do not draw it. |
+| The simulated operator resumes without naming a version | A retry cleared a halt in the entry that raised it. The API refuses that. |
+
+## What it found
+
+Each is now held by a scenario, a lasting fault or a unit test, except the two about priorities, which only seeds show.
+
+| Bug | Harm | Found by |
+|---|---|---|
+| While two endpoints disagreed, a lost request was not asked again, and counted as the honest one's silence. After 10 s the other's false receipts were believed. | An order that ran was reported as reverted | 2 of 4,500 seeds |
+| After the first fix, lost requests still counted when they timed out, although the endpoint had answered others since. | The same | 2 of 12 seeds of the first fix's scenario |
+| On a chain without empty blocks, an overspent gas budget waited for a block that only a transaction would bring. | Normal and low orders waited for ever | 1 of 300 seeds |
+| On such a chain, a call at its own `max_fee` never counted as blocking. A recheck waited for another block. | The lane waited for ever | 11 of 2,000 seeds |
+| A wave of urgent orders waited for the one clear lane, and normal ones took the room in the others. | Priority was inverted | 3 of 1,000 markets |
+| Low orders passed a normal line whose first order waited for another lane. | The same | 4 of 2,000 seeds |
+| A bump right after a resend went back to the endpoint that swallows sends. The sound one was blamed, and then avoided. | Every lane stopped | 8 of 30 lasting faults of that kind |
+| An executor that got heads, and no answer to its sends or checks, kept its lanes. | Those lanes stopped | 30 of 30, and 8 of 30 |
+| A false pending nonce stopped a lane, which then made no read that would show the lie. | The lane stopped | 2 of 40 |
+| A leader that no executor or no signer reached kept leading. | The shard stopped | Every seed |
+| A slip in the signers' policy that was mended between two of their reports held orders for a minute. | Orders waited | 4 of 4,000 seeds |
+
+## Handing over the leadership
+
+Each store now reports a handicap: none, a low disk, or no executor or no signer connected. A leader hands over only to a voter with a lesser one. That replaced a rule that handed over for
+a low disk every 10 s, which went on for ever when every disk was low.
+
+It goes by connections, and a silent one takes about 5 s to close. With 2 s of patience, a cut therefore costs about 7 s. Missed heartbeats would show it within a second, but so would executors that
+are only frozen, and each such pause would cost an election. That was weighed by argument, and not built.
+
+## The two seeds that were left open
+
+Both were traced at 61c641e.
+
+**809574** looked like a slow recovery, and was a rollback that nobody noticed. A partition held up all that one leader said to the only signer. The signer then heard a later leader, and witnessed entry 38.
+The stores went back to entry 28. The first leader's messages then arrived, and replaced 38 with 28. After a power cut no witness knew better, and a cancelled order was open again.
+A witness now never goes back within one process. What it loads from disk can still be replaced, since that may be torn or of another cluster.
+
+**839365** had a lost no-op in the pool, with a cap of 50 gwei and a tip under the miners' floor. Its replacement's cap only followed its tip, and had reached 28 gwei after a minute.
+The earlier guess, that the fence's no-op was at its ceiling, was wrong. A raise now doubles the cap too.
+
+## What still waits
+
+- On a chain that may be idle and has two endpoints, one whose head is stuck holds up triggers and finality until it mends or is removed. The other's blocks may be false, so that is by design. The
+  lasting fault gives such a chain a third endpoint.
+- A lie that no canary shows is not among the lasting faults. With two endpoints, whatever they disagree on waits.
+- Seeds have one shard, at most four keys, no rate limits, and orders that all use the same gas.
