@@ -61,7 +61,7 @@ Each is now held by a scenario, a lasting fault or a unit test, except the two a
 Each store now reports a handicap: none, a low disk, or no executor or no signer connected. A leader hands over only to a voter with a lesser one. That replaced a rule that handed over for
 a low disk every 10 s, which went on for ever when every disk was low.
 
-It goes by connections, and a silent one takes about 5 s to close. With 2 s of patience, a cut therefore costs about 7 s. Missed heartbeats would show it within a second, but so would executors that
+It goes by connections, and a silent one takes about 5 s to close. With 2 s of patience, a cut should therefore cost about 7 s. One took 4.5 s in the simulation, whose connections close after 3 s. Missed heartbeats would show it within a second, but so would executors that
 are only frozen, and each such pause would cost an election. That was weighed by argument, and not built.
 
 ## The two seeds that were left open

@@ -207,7 +207,7 @@ func (w *world) addLimits(spec *order.Spec) {
 		spec.MaxFee = uint256.Int{pick[uint64](w, 1, 3, 30) * usualBaseFee * 120_000}
 	}
 	if spec.NotBefore != 0 || !spec.MaxFee.IsZero() && w.chance(0.5) || w.chance(0.2) {
-		spec.ExpiresAt = max(w.wall(), spec.NotBefore).Add(w.upTo(w.pace * pick(w, 300*time.Millisecond, 5*time.Second)))
+		spec.ExpiresAt = max(w.wall(), spec.NotBefore).Add(w.upTo(w.paced(300*time.Millisecond, 5*time.Second)))
 	}
 }
 

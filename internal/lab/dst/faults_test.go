@@ -120,7 +120,7 @@ func change[T any](w *world, value *T, to, back T) {
 }
 
 func (w *world) outage() time.Duration {
-	return w.upTo(w.pace * pick(w, 100*time.Millisecond, 600*time.Millisecond, 600*time.Millisecond, 2*time.Second, 6*time.Second))
+	return w.upTo(w.paced(100*time.Millisecond, 600*time.Millisecond, 600*time.Millisecond, 2*time.Second, 6*time.Second))
 }
 
 func (w *world) anyHost() *host {
@@ -274,9 +274,9 @@ func (w *world) drawFaults() (deck []fault) {
 func (w *world) storm() {
 	w.drawWorld()
 	w.found()
-	deck, end := w.drawFaults(), w.pace*pick(w, 4*time.Second, 8*time.Second, 8*time.Second, 16*time.Second)
+	deck, end := w.drawFaults(), w.paced(4*time.Second, 8*time.Second, 8*time.Second, 16*time.Second)
 	if w.chance(0.02) {
-		end, w.pace = 80*time.Second, pick[time.Duration](w, 1, 12) // Long enough to give up on a slot, and to forget old blocks.
+		end, w.pace = 80*time.Second, pick(w, 1, 12) // Long enough to give up on a slot, and to forget old blocks.
 	}
 	repeat := func(meanGap time.Duration, act func()) {
 		var again func()
@@ -292,11 +292,11 @@ func (w *world) storm() {
 	if w.chance(0.03) {
 		w.after(w.upTo(end), w.cascade)
 	}
-	repeat(w.pace*pick(w, 200*time.Millisecond, time.Second), func() {
+	repeat(w.paced(200*time.Millisecond, time.Second), func() {
 		c := pick(w, w.chains...)
 		c.price = min(max(c.price+w.rand.Int64N(5)-2, -20), 20)
 	})
-	repeat(w.pace*pick(w, 150*time.Millisecond, 400*time.Millisecond, time.Second), func() {
+	repeat(w.paced(150*time.Millisecond, 400*time.Millisecond, time.Second), func() {
 		if len(deck) > 0 {
 			f := pick(w, deck...)
 			w.logf("fault: %s", f.name)

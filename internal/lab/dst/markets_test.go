@@ -33,9 +33,9 @@ func (w *world) market() {
 	w.healed, w.healedAt = true, -time.Minute
 
 	blocks := pick(w, 3, 8)
-	flood := make([]*order.Spec, blocks*int(c.capacity/tradeGas))
-	for i := range flood {
-		flood[i] = w.newOrder(c, 0)
+	var flood []*order.Spec
+	for i := range blocks * int(c.capacity/tradeGas) {
+		flood = append(flood, w.newOrder(c, 0))
 		flood[i].Priority = pick(w, order.Normal, order.Normal, order.Normal, order.Low)
 	}
 	w.submit(flood...)

@@ -14,10 +14,10 @@ import (
 // These hold two promises against each other: a gap is filled within 60 s, and a no-op needs a reason.
 
 // onEachPace runs a script on a public pool with each of these block times.
-func onEachPace(t *testing.T, script func(w *world, c *modelChain), reshape ...func(*world)) {
+func onEachPace(t *testing.T, script func(w *world, c *modelChain)) {
 	t.Helper()
 	for _, every := range []time.Duration{blockTime, 2 * time.Second, slowBlockTime} {
-		t.Run(every.String(), func(t *testing.T) { pacedScenario(t, publicPool, every, script, reshape...) })
+		t.Run(every.String(), func(t *testing.T) { pacedScenario(t, publicPool, every, script) })
 	}
 }
 
@@ -45,8 +45,8 @@ func TestAGapIsFilledWithin60SecondsThroughRepeatedTakeovers(t *testing.T) {
 				c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && calls(tx) }
 				w.send(c)
 				since, behind := w.now, w.send(c)
-				for i := range time.Duration(6) {
-					w.after((9*i+7)*time.Second, func() { takeOver(w); w.after(time.Second, w.startAll) })
+				for at := 7 * time.Second; at < gapLimit; at += 9 * time.Second {
+					w.after(at, func() { takeOver(w); w.after(time.Second, w.startAll) })
 				}
 				w.fills(c, 1, since)
 				w.runsWithoutNoop(behind)

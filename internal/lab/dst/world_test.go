@@ -90,7 +90,7 @@ type world struct {
 	healed   bool
 	healedAt time.Duration
 	// pace stretches outages and the orders' times, to suit slow blocks.
-	pace time.Duration
+	pace int
 	// timeError is the most by which a majority of the stores' clocks may have been wrong.
 	timeError time.Duration
 	// recovery is how long settle took.
@@ -157,6 +157,11 @@ func (w *world) chance(p float64) bool { return p > 0 && w.rand.Float64() < p }
 
 func (w *world) upTo(d time.Duration) time.Duration {
 	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+// paced picks a duration, and stretches it by the world's pace.
+func (w *world) paced(among ...time.Duration) time.Duration {
+	return time.Duration(w.pace) * pick(w, among...)
 }
 
 func pick[T any](w *world, among ...T) T { return among[w.rand.IntN(len(among))] }
