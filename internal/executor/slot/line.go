@@ -284,12 +284,17 @@ func givenUp(o *order.Order) bool {
 }
 
 // Stuck reports whether the lane has been skipped for longer than a well-priced transaction waits.
-// A new holder takes the journal's word for that until it has seen a block.
+// A new holder takes the journal's word only for a long wait, since a short one ends with its first resend.
 func (l *Line) Stuck(v *View) bool {
-	if l.Standing == Idle {
-		return uint64(l.seenPasses) >= v.Profile.InclusionBlocks
+	seen, skips := l.seenSkips, l.skips
+	switch l.Standing {
+	case Idle:
+		seen, skips = l.seenPasses, l.seenPasses
+	case Moving, Skipped:
+	default:
+		return false
 	}
-	return (l.Standing == Skipped || l.Standing == Moving && l.waited >= trial) && uint64(l.skips) >= v.Profile.InclusionBlocks
+	return uint64(seen) >= v.Profile.InclusionBlocks || l.waited >= trial && uint64(skips) >= v.Profile.InclusionBlocks
 }
 
 // blocked returns for how long the lane has been skipped with this slot open.
