@@ -36,7 +36,7 @@ An endpoint is late when it is 200 ms over its usual time. That estimate must le
 These were reasoned, and only the last was built. A heavy batch is slow everywhere, so the first answer's excess over its own usual time is added to the others' allowance.
 
 An idle executor polls once a minute, so its estimate could be stale when an order comes. We meant to use WebSocket pings, but a gateway may answer
-those itself, and the simulator does not delay them. Pushed heads are free too: one that comes 50 ms later than usual causes a poll, and a poll that surprises causes a second.
+those itself, and the simulator does not delay them. Pushed heads are free too: one that comes 100 ms later than usual causes a poll, and a poll that surprises causes a second.
 
 ## An endpoint that is behind
 
@@ -105,8 +105,10 @@ second fails in mid-read, the first is asked again with canaries. Three builds r
 | With the core | 3.29 to 3.45 | 1.10, 0.81, 0.70 | 41, 160, 225 |
 | With fewer canaries, and other changes of that hour | 3.00 to 3.15 | 1.09, 0.81, 0.71 | 56, 122, 244 |
 
-The load average rose to 98 meanwhile, so only the comparison means anything. Idle on the Base model with 24 executors, an endpoint got no canaries and about one poll a second.
-The follower's reads of accounts were then 9 of the busier endpoint's 10.7 calls a second, against a target of 2.
+The load average rose to 98 meanwhile, so only the comparison means anything.
+
+Idle on the Base model with 24 executors, the busier endpoint gets 3.9 calls a second over the first 24 s, and **the target of 2 is missed**. One burst of about 100 polls just after
+the start, which we did not trace, is in that figure. After it each endpoint gets about 2.4 a second, which appear to be the follower's, and no canary of the executors' own.
 
 ## What the simulation found in the core
 

@@ -114,8 +114,8 @@ func (s *Set) report(e *Endpoint, header Header, now, wall time.Time) bool {
 	}
 	if block.Number > e.highest.Number && e.showsAny() {
 		lag := now.Sub(block.seen)
-		if lag > e.lags.high()+near {
-			s.poll(e) // It may have become slower at answering too.
+		if lag > e.lags.high()+grace/2 {
+			s.poll(e) // Its round trip may have grown by twice as much.
 		}
 		e.lags.push(lag)
 	}

@@ -131,7 +131,7 @@ func TestWhatCannotBeUndoneWaitsTenSeconds(t *testing.T) {
 
 func TestAnEndpointThatBecomesSlowIsSoonWaitedForAgain(t *testing.T) {
 	r := newRig(t, &node{trip: ms}, &node{trip: ms})
-	r.nodes[1].trip = 300 * ms
+	r.nodes[1].trip = 250 * ms
 	r.pass(1500 * ms) // With no reads at all.
 	r.nodes[0].price = always(9)
 	if a, _ := r.read(Check, probe); believes(a, 9) {

@@ -95,9 +95,9 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 	case e.pollEnd != Answered:
 		next = e.lastPoll.Add(failedPollGap)
 	case e.subscribed && e.missed == 0:
-		next = earlier(later(next, e.pushed.Add(quiet)), e.lastPoll.Add(maxPollGap))
+		next = earlier(later(next, later(e.pushed, e.advanced).Add(quiet)), e.lastPoll.Add(maxPollGap))
 		if e.lastPoll.Before(e.behindSince) && e.pushed.Before(e.behindSince) {
-			next = earlier(next, e.behindSince.Add(e.lags.high()+near))
+			next = earlier(next, e.behindSince.Add(e.lags.high()+grace/2))
 		}
 	case e.lastPoll.Before(e.behindSince):
 		next = e.lastPoll
