@@ -133,7 +133,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 func (s *Scheduler) betterElsewhere(ln *Lane, t *Ticket) bool {
 	own := s.prospect(ln, t)
 	return own != suited && t.order.Spec.Signer == nil && slices.ContainsFunc(ln.chain.lanes, func(other *Lane) bool {
-		return other.working() && s.prospect(other, t) < own
+		return other.working() && s.ledger.NextNonceFree(other.state.ID) && s.prospect(other, t) < own
 	})
 }
 
