@@ -102,16 +102,12 @@ func loseBlocks(c *modelChain, depth uint64) {
 
 func TestLanesAreNotComparedAtTheParentOfAnUnfinishedBlock(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.addNode()
 		specs := w.fillLanes(c, 1)
-		c.nodes[1].lag = 2 * time.Second
 		w.leaveUnfinished(c)
+		c.nodes[0].head = c.head.parent // The next follower's node is a block behind.
 		w.startAll()
-		for _, client := range c.clients {
-			client.hidden = c.nodes[0]
-		}
 		doubted := func() bool { return w.leader() != nil && len(w.leader().running.ledger.Wanted(c.ID).Doubted) > 0 }
-		require(!w.until(2*time.Second, doubted), "a lane was held against its nonce at the parent")
+		require(!w.until(3*time.Second, doubted), "a lane was held against its nonce at the parent")
 		c.calm()
 		w.confirms(specs...)
 	}, inParts)

@@ -26,7 +26,7 @@ without() {
     return
   fi
   awk '/^--- FAIL/ && $3 != "TestSeeds" { if (n++ < 3) names = names " " $3 } END { print "  " n + 0 " scenarios failed" names }' "$scratch/out"
-  sed -nE 's/.*: ([0-9]+ of [0-9]+ seeds failed).*/  \1/p' "$scratch/out"
+  awk '/ seeds failed;/ { failed += $2; ran += $4 } END { if (ran) print "  " failed " of " ran " seeds failed" }' "$scratch/out"
   grep -A1 -m1 'run TestSeeds' "$scratch/out" | sed -n '2s/^ */  for example, /p' || true
 }
 
