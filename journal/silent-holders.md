@@ -28,3 +28,19 @@ A slow signer or endpoint leaves a holder silent too, but it answers the questio
 asked as it connects, so distance is known before it matters. And nobody is judged unless another executor has been heard meanwhile, since it may be the leader that is not listening.
 
 A follower that holds no lane, or only idle ones, still costs a lease. The TypeScript client still hedges after a fixed 250 ms.
+
+## On separate machines
+
+Five stores of 2 cores, three machines of 4 with a signer and four executors each, and one of 8 for the chains and the load, with round trips of at least 2 ms. The load was 3,000/s, and every audit was clean.
+
+| Fault, one run each | Longest wait |
+|---|---|
+| One executors' machine is paused for 3 s | 248 ms |
+| The leader is cut off from the executors and signers, but not from the other stores | 8,759 ms |
+| The same, once the leader goes by heartbeats | 997 ms |
+
+The leader already handed over when no executor was connected. But a silent connection takes 4 s to close, and it then waited 2 s more. It now hands over when several executors are connected and all have missed a lease.
+A cut between the leader and the signers alone still takes the 6 s.
+
+Without faults there were no needless lease moves or elections in seven runs of 20 to 30 s. Their p99 was 159, 115, 77, 146, 110, 127 and 97 ms. 61c641e, in turn on the same machines, had 61, 100, 79, 72 and 73.
+**So the tail is longer than at the release there,** with about the same median and CPU. The 127 was with the release's client, so the earlier hedges are not the cause. It is not traced.

@@ -34,13 +34,33 @@ func HandicapOf(peers iter.Seq[pki.Identity], diskFull bool) wire.Handicap {
 	return wire.NoHandicap
 }
 
+// hearsNoExecutor reports whether several executors are connected, and all have missed their heartbeats. It is then
+// likely the leader that is cut off, and their connections would take seconds more to close.
+func (l *Leader) hearsNoExecutor() bool {
+	silent := 0
+	for _, s := range l.sessions {
+		if s.beat == nil {
+			continue
+		}
+		if l.lastTick-s.heard <= l.cfg.Tuning.Lease {
+			return false
+		}
+		silent++
+	}
+	return silent > 1
+}
+
 // Heir names the voter that should lead instead, and says why, or returns "". The host asks a few times a
 // second. Leadership only ever moves to a lesser handicap, so voters that are as badly off do not pass it around.
 func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
 	if own != wire.Unreached {
 		l.reachedAt = now.Monotonic
 	}
-	if own == wire.NoHandicap || now.Monotonic-l.began.Monotonic < handOverAfter || own == wire.Unreached && now.Monotonic-l.reachedAt < handOverAfter {
+	sure := own == wire.LowDisk || now.Monotonic-l.reachedAt >= handOverAfter
+	if l.hearsNoExecutor() {
+		own, sure = wire.Unreached, true
+	}
+	if !sure || now.Monotonic-l.began.Monotonic < handOverAfter {
 		return "", ""
 	}
 	stores := l.host.Stores()

@@ -72,3 +72,30 @@ func TestAHolderThatFallsSilentWithABatchIsAskedAndThenReplaced(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatHearsNoneOfItsExecutorsHandsOver(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		executors int
+		oneSpeaks bool
+		want      string
+	}{{"all are silent", 2, false, "fitter"}, {"one is heard", 2, true, ""}, {"the only one may be at fault", 1, false, ""}} {
+		fitter := wire.StoreView{Member: wire.Member{Name: "fitter"}, Healthy: true}
+		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, lease: 400 * time.Millisecond, stores: []wire.StoreView{fitter}}
+		s.restart(t)
+		beat := &wire.Message{Heartbeat: &wire.Heartbeat{Chains: []uint64{lane.ChainID}, CanSign: true}}
+		if other := new(peer); c.executors > 1 {
+			s.Connect(other, pki.Identity{Name: "other", Role: pki.Executor})
+			s.Receive(other, beat, s.now)
+		}
+		for range 100 {
+			if s.pass(t, 20*time.Millisecond); c.oneSpeaks {
+				s.Receive(s.executor, beat, s.now)
+			}
+		}
+		s.Reported(pki.Identity{Name: "fitter", Role: pki.Store}, &wire.Report{Wall: s.now.Wall}, s.now)
+		if heir, _ := s.Heir(wire.NoHandicap, s.now); heir != c.want {
+			t.Errorf("%s: the heir is %q, want %q", c.name, heir, c.want)
+		}
+	}
+}
