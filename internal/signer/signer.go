@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"net"
 	"sync"
 	"time"
 
@@ -22,6 +21,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/node/tcp"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -52,7 +52,7 @@ func Run(ctx context.Context, node *config.Node, backend Backend) error {
 		return err
 	}
 	self := node.Cluster.Signer(node.Name)
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", self.Listen)
+	listener, err := tcp.Listen(ctx, self.Listen)
 	if err != nil {
 		return err
 	}

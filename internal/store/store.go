@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -23,6 +22,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/tcp"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
@@ -87,7 +87,7 @@ func run(ctx context.Context, node *config.Node) error {
 	if err != nil {
 		return err
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", self.Listen)
+	listener, err := tcp.Listen(ctx, self.Listen)
 	if err != nil {
 		return err
 	}

@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/node/tcp"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -69,7 +70,7 @@ func Serve(ctx context.Context, deps Deps) error {
 
 func listen(ctx context.Context, self *config.Executor) (net.Listener, error) {
 	if self.TLSCert == "" {
-		return new(net.ListenConfig).Listen(ctx, "tcp", self.Listen)
+		return tcp.Listen(ctx, self.Listen)
 	}
 	chain, chainErr := textfile.Read(self.TLSCert)
 	key, keyErr := textfile.ReadSecret(self.TLSKey)
@@ -80,7 +81,11 @@ func listen(ctx context.Context, self *config.Executor) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s, with %s: %w", self.TLSCert, self.TLSKey, err)
 	}
-	return tls.Listen("tcp", self.Listen, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12})
+	listener, err := tcp.Listen(ctx, self.Listen)
+	if err != nil {
+		return nil, err
+	}
+	return tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}), nil
 }
 
 func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits) error {

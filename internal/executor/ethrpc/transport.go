@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/gorilla/websocket"
+
+	"github.com/kestrel-perps/kestrel/internal/node/tcp"
 )
 
 const (
@@ -61,7 +63,7 @@ func newTransport(rawURL string) (*transport, error) {
 		host:    strings.ToLower(u.Hostname()),
 		http: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			DialContext:         dialTCP,
 			TLSHandshakeTimeout: dialTimeout,
 			MaxIdleConnsPerHost: maxIdleConns,
 			IdleConnTimeout:     idleTimeout,
@@ -81,6 +83,12 @@ func newTransport(rawURL string) (*transport, error) {
 	}
 	t.socketURL = u.String()
 	return t, nil
+}
+
+func dialTCP(ctx context.Context, _, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return tcp.Dial(ctx, address)
 }
 
 func redactor(u *url.URL) *strings.Replacer {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/tcp"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 func Dial(ctx context.Context, creds *tls.Config, address string, want pki.Identity) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := tcp.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
