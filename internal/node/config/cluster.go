@@ -107,7 +107,7 @@ type Tuning struct {
 	Lease time.Duration
 	// ElectionTimeout is how long a store waits for its leader before it campaigns.
 	ElectionTimeout time.Duration
-	// BatchInterval is the least time between two batches of one chain, unless a full one waits.
+	// BatchInterval is the least time between two batches of one chain, unless a full one waits or the load is light.
 	BatchInterval time.Duration
 	// MaxQueued bounds a shard's due orders for each chain, and MaxWaiting all of its resting orders.
 	MaxQueued  int

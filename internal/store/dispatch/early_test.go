@@ -38,6 +38,13 @@ func (s *shard) sign(work *wire.Work) {
 	s.Receive(s.signer, &wire.Message{Journal: write}, s.now)
 }
 
+func (s *shard) makeEntriesFrequent(t *testing.T) {
+	for range 20 {
+		s.request(wire.Request{Overview: true})
+		s.pass(t, 0)
+	}
+}
+
 // journaled commits everything, and returns how many signatures entered the log.
 func (s *shard) journaled(t *testing.T) (signatures int) {
 	for range 3 {
@@ -71,8 +78,7 @@ func TestAnOrderIsSignedWhileItIsBeingSaved(t *testing.T) {
 // Both submissions make the same call at the same revision, so the ledger could not tell them apart.
 func TestACheckOfARefusedSubmissionDoesNotServeTheNext(t *testing.T) {
 	s := startedShard(t)
-	s.request(wire.Request{Overview: true})
-	s.Step(s.now) // The next entry must wait its interval, and by then the first submission has expired.
+	s.makeEntriesFrequent(t) // The next must wait its interval, and by then the first submission has expired.
 	s.submitSpecs(&order.Spec{Key: "k", ChainID: 1, ExpiresAt: s.now.Wall + 1},
 		&order.Spec{Key: "k", ChainID: 1, Preconditions: []order.Condition{{Op: order.Eq}}})
 	s.sign(s.work())
@@ -140,8 +146,7 @@ func TestAnAliasOfAnotherTermNamesNoOrder(t *testing.T) {
 
 func TestAnEarlyOrderIsNotSignedIfTheClockStepsBackBeforeItsTime(t *testing.T) {
 	s := startedShard(t)
-	s.request(wire.Request{Overview: true})
-	s.Step(s.now) // The next entry must wait its interval.
+	s.makeEntriesFrequent(t) // The next must wait its interval.
 	s.submitSpecs(&order.Spec{Key: "k", ChainID: 1, NotBefore: s.now.Wall})
 	s.sign(s.work())
 	s.now.Wall--

@@ -19,8 +19,8 @@ const (
 
 const (
 	never = time.Duration(math.MaxInt64)
-	// proposalInterval is the least time between log entries. Each costs every voter a wake-up
-	// and an fsync, whatever its size.
+	// proposalInterval is the least time between log entries, while they are frequent. Each costs every
+	// voter a wake-up and an fsync, whatever its size.
 	proposalInterval = 2 * time.Millisecond
 	// maxProposalBytes is the size past which an entry takes no more operations.
 	maxProposalBytes = 1 << 20
@@ -48,8 +48,9 @@ type proposals struct {
 	// paced are the blocks and parts of observations that have several. They are not in pendingBytes.
 	paced    []proposal
 	inFlight []entry
-	// lastSent is when the last entry was proposed, and took how long the last took to be applied.
-	lastSent, took time.Duration
+	// nextAt is when the next entry may be proposed, and took how long the last took to be applied.
+	nextAt, took time.Duration
+	pacer        schedule.Pacer
 }
 
 type entry struct {
@@ -105,8 +106,8 @@ func (l *Leader) sendProposal() time.Duration {
 	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledger.HasWork(l.timerMargin().Around(l.now.Wall).Earliest)) {
 		return never
 	}
-	if at := p.lastSent + proposalInterval; l.now.Monotonic < at {
-		return at
+	if l.now.Monotonic < p.nextAt {
+		return p.nextAt
 	}
 	l.sendCommand()
 	return never
@@ -124,7 +125,8 @@ func (l *Leader) sendCommand() {
 			command.Ops[i] = next.op
 		}
 	}
-	p.inFlight, p.lastSent, p.pendingBytes = append(p.inFlight, sent), l.now.Monotonic, p.pendingBytes-size
+	p.inFlight, p.pendingBytes = append(p.inFlight, sent), p.pendingBytes-size
+	p.nextAt = sent.sentAt + p.pacer.After(sent.sentAt, proposalInterval)
 	l.host.Propose(command)
 }
 

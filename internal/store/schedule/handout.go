@@ -59,14 +59,22 @@ func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 		}
 		waiting := c.ready()
 		if s.fill(ln, min(most, ln.room), &u) {
-			// When batches are slow, as with a remote key store, spacing them evenly keeps a lane
-			// coming free all the time instead of all at once.
-			c.nextAt, declined = now.Monotonic+max(s.tuning.BatchInterval, c.cycle/time.Duration(max(u.working, 1))), 0
+			c.nextAt, declined = now.Monotonic+s.batchGap(c, u), 0
 		} else if c.ready() == waiting {
 			declined += passed
 		}
 	}
 	return never
+}
+
+// batchGap notes that a batch has gone out, and returns how long the next must wait.
+func (s *Scheduler) batchGap(c *Chain, u usage) time.Duration {
+	// When batches are slow, as with a remote key store, spacing them evenly keeps a lane
+	// coming free all the time instead of all at once.
+	if even := c.cycle / time.Duration(max(u.working, 1)); even > s.tuning.BatchInterval {
+		return even
+	}
+	return c.pacer.After(s.now.Monotonic, s.tuning.BatchInterval)
 }
 
 // batchLimit returns the most orders for one batch. It spreads what may be signed over the lanes, since

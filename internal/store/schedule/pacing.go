@@ -30,6 +30,7 @@ type pacing struct {
 	nextAt time.Duration
 	// cycle is how long a lane usually takes over a batch.
 	cycle time.Duration
+	pacer Pacer
 	// lastLane is the index of the lane that got the last batch.
 	lastLane int
 	// tiedWent means that the last turn between tied orders and the lines went to a tied one.
