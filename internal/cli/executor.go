@@ -24,5 +24,8 @@ func (c *executorCmd) Run(ctx context.Context) error {
 			node.Log.Warn("this chain has no preset, so generic defaults apply: review its fee_ceiling, block_time and finality", "chain", chain.ID)
 		}
 	}
-	return c.Serve(executorSlackMiB, func() error { return executor.Run(ctx, node) })
+	return c.Serve(executorSlackMiB, func() error {
+		go fitThreads(ctx)
+		return executor.Run(ctx, node)
+	})
 }

@@ -1,0 +1,62 @@
+package cli
+
+import (
+	"context"
+	"runtime"
+	"syscall"
+	"time"
+)
+
+const (
+	// loadPeriod is how often a process looks at the CPU time that it has used.
+	loadPeriod = 100 * time.Millisecond
+	// A process takes all its threads after one period above busyCores, and goes back to one after
+	// calmPeriods in a row below calmCores.
+	busyCores, calmCores = 0.5, 0.3
+	calmPeriods          = 10
+)
+
+// fitThreads runs Go code on one thread while that is plenty, until ctx ends. With a second thread idle, the runtime
+// wakes it for each goroutine that becomes ready, which costs more than most of them do. See journal/roofline.md.
+func fitThreads(ctx context.Context) {
+	most := runtime.GOMAXPROCS(0)
+	defer runtime.GOMAXPROCS(most)
+	ticker := time.NewTicker(loadPeriod)
+	defer ticker.Stop()
+	var load threadLoad
+	for at, used := time.Now(), cpuTime(); ctx.Err() == nil; {
+		<-ticker.C
+		lastAt, lastUsed := at, used
+		at, used = time.Now(), cpuTime()
+		if load.note(used-lastUsed, at.Sub(lastAt)); load.light {
+			runtime.GOMAXPROCS(1)
+		} else {
+			runtime.GOMAXPROCS(most)
+		}
+	}
+}
+
+// threadLoad judges whether one thread is plenty.
+type threadLoad struct {
+	light bool
+	calm  int
+}
+
+// note takes the CPU time used in one period. A period that ends late counts as busy, since a starved process uses little.
+func (l *threadLoad) note(used, period time.Duration) {
+	switch cores := used.Seconds() / period.Seconds(); {
+	case cores > busyCores || period > loadPeriod*3/2:
+		l.light, l.calm = false, 0
+	case cores > calmCores:
+		l.calm = 0
+	default:
+		l.calm++
+		l.light = l.light || l.calm >= calmPeriods
+	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
