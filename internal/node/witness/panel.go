@@ -44,6 +44,8 @@ type Panel struct {
 	// names no commit may only have restarted with the stores, so it starts no countdown.
 	deadline time.Duration
 	changes  uint64
+	// all means that every expected witness is among heard. A leader asks at each step.
+	all bool
 }
 
 // Hear takes a commit whose signature has been checked, or an empty one.
@@ -58,6 +60,7 @@ func (p *Panel) Hear(who pki.Identity, commit wire.Commit, now time.Duration) {
 	i := p.find(name)
 	if i < 0 {
 		p.heard = append(p.heard, Attestation{name, commit})
+		p.all = !slices.ContainsFunc(p.Expected, func(name string) bool { return !p.Heard(name) })
 		return
 	}
 	// An executor that restarts has forgotten what it said, and that may not have been judged yet.
@@ -78,5 +81,5 @@ func (p *Panel) Attestations() (all []Attestation, changes uint64) { return p.he
 
 // Complete reports whether every witness has been heard, or has had the time to be.
 func (p *Panel) Complete(now time.Duration) bool {
-	return p.deadline != 0 && now >= p.deadline || !slices.ContainsFunc(p.Expected, func(name string) bool { return !p.Heard(name) })
+	return p.all || len(p.Expected) == 0 || p.deadline != 0 && now >= p.deadline
 }
