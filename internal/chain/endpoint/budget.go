@@ -87,6 +87,9 @@ func (r *rate) cut(keep, least float64, now time.Time) {
 // Held returns for how long the endpoint must be sent nothing.
 func (b *Budget) Held(now time.Time) time.Duration { return max(b.heldUntil.Sub(now), 0) }
 
+// Rationed reports whether the endpoint has lately refused a call for its rate.
+func (b *Budget) Rationed(now time.Time) bool { return now.Before(b.reads.end) }
+
 // checkWait returns how long a check must wait for its turn.
 func (b *Budget) checkWait(now time.Time) time.Duration {
 	return max(b.reads.paid.Sub(now), b.Held(now))

@@ -104,7 +104,7 @@ func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]endpoint
 	scans.SetLimit(maxParallel / 4) // Receipts are large.
 	for i, o := range outlines {
 		scans.Go(func() error {
-			found[i], errs[i] = s.scan(ctx, o, s.readsByHash(o))
+			found[i], errs[i] = s.scanOnce(ctx, o)
 			return errs[i]
 		})
 		// Scans by hash take turns and stop at a failure, since only one that failed is remembered.

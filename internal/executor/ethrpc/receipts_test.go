@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -68,6 +69,25 @@ func TestAnEndpointWithoutTheMethodIsNotAskedForEachBlock(t *testing.T) {
 	for want := 1; want <= 2; want++ {
 		if blocks, err := c.Blocks(t.Context(), 0, 2, ours, nil); len(blocks) != want {
 			t.Fatalf("got %d blocks, want %d: %v", len(blocks), want, err)
+		}
+	}
+}
+
+func TestOnlyARationedEndpointIsNotAskedForReceiptsAgain(t *testing.T) {
+	for rationed, want := range map[bool]int64{false: 4, true: 2} {
+		var asked atomic.Int64
+		c := largeBlocks(t, 2, func(_ uint64, reply string) string { asked.Add(1); return reply })
+		c.locked(func(now time.Time) { c.remotes[0].Budget.Took(1, true, rationed, 0, now) })
+		for range 2 {
+			if blocks := must.Get(c.Blocks(t.Context(), 0, 1, ours, nil)); len(blocks[0].Receipts) != 1 {
+				t.Fatalf("got %+v", blocks)
+			}
+		}
+		if asked.Load() != want {
+			t.Errorf("rationed %t: it was asked for %d receipts, want %d", rationed, asked.Load(), want)
+		}
+		if blocks := must.Get(c.Blocks(t.Context(), 0, 1, nil, nil)); len(blocks[0].Receipts) != 0 {
+			t.Errorf("rationed %t: other signers got %+v", rationed, blocks)
 		}
 	}
 }

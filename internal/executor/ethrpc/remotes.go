@@ -36,6 +36,7 @@ type remote struct {
 	pollMoved, examMoved chan struct{}
 	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
 	unfinished atomic.Pointer[partialScan]
+	kept       keptScans
 	failing    atomic.Pointer[failingBlock]
 	// lacksWhole is when it last said that it has no eth_getBlockReceipts.
 	lacksWhole atomic.Pointer[time.Time]
