@@ -32,6 +32,9 @@ These ran on 120 other markets for each chain. Each cell is the percentage met, 
 
 I took 1.25, a tenth and 0.9, between the first two. Leaving more to others is cheaper only on Base. On Ethereum it is dearer, because the cascade lasts longer while others hold the fee up.
 
+Fading the tip's *ratio* to the base fee looked better still: on Ethereum the fee rises an eighth a block, so every second block outbids a fading tip. It gained a point in C1. But a tip that creeps up by
+less than a tenth makes new transactions pass older ones that cannot yet be replaced. C2 on Ethereum fell from 99% to 63%, and one order was given up. It was dropped.
+
 ## Two additions
 
 - **The tip follows the gas that is wanted,** not the budget. The model always priced a whole budget, so a lone order on a calm chain would have outbid nine tenths of a block.
