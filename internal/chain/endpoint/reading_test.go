@@ -257,8 +257,12 @@ func TestHonestDifferencesAreNoDispute(t *testing.T) {
 		"a word that nobody reads": {chain.Query{Kind: chain.Call, Words: 1}, words(1, 2), words(1, 3), func(a chain.Answer) bool { return a.Data[0] == 1 }},
 		"a word that is read":      {chain.Query{Kind: chain.Call, Words: 3}, words(1, 2), words(1, 3), nil},
 		"coming blocks": {
-			chain.Query{Kind: chain.Simulate}, runs(chain.Run{Succeeded: true, GasUsed: 30}), runs(chain.Run{GasUsed: 70}),
-			func(a chain.Answer) bool { return a.Runs[0] == chain.Run{GasUsed: 70} },
+			chain.Query{Kind: chain.Simulate},
+			runs(chain.Run{Succeeded: true, GasUsed: 30}, chain.Run{Succeeded: true, GasUsed: 50}, chain.Run{GasUsed: 10}),
+			runs(chain.Run{Succeeded: true, GasUsed: 70}, chain.Run{GasUsed: 40}, chain.Run{Succeeded: true, GasUsed: 20}),
+			func(a chain.Answer) bool {
+				return slices.Equal(a.Runs, []chain.Run{{Succeeded: true, GasUsed: 70}, {GasUsed: 50}, {GasUsed: 20}})
+			},
 		},
 	} {
 		p := newSet(2).all

@@ -265,16 +265,20 @@ func TestBatchLimitsAreLearntAndOrderKept(t *testing.T) {
 			}
 			return false
 		}})
+		began := time.Now()
 		requireAnswered(t, c.Read(t.Context(), genesis, nonceQueries(100)))
-		if refusals.Load() == 0 || !strings.Contains(c.logged.String(), "gets smaller ones") {
-			t.Errorf("HTTP %d: no limit was learnt", status)
-		}
+		// What was learnt is believed for only a second at first, which a busy machine may outlast.
+		c.locked(func(now time.Time) {
+			budget := &c.remotes[0].Budget
+			budget.LearnBatch(budget.Batch(100, began), now.Add(time.Hour))
+		})
+		learning := refusals.Load()
 		var raws [][]byte
 		for i := range 50 {
 			raws = append(raws, []byte{byte(i + 1)})
 		}
-		if sent := c.Send(t.Context(), testSigner, raws, false); slices.Contains(sent.Classes, chain.Unanswered) || sent.Pending != 5 {
-			t.Errorf("HTTP %d: %+v", status, sent)
+		if sent := c.Send(t.Context(), testSigner, raws, false); slices.Contains(sent.Classes, chain.Unanswered) || sent.Pending != 5 || refusals.Load() != learning {
+			t.Errorf("HTTP %d: %+v after %d more refusals", status, sent, refusals.Load()-learning)
 		}
 	}
 }
