@@ -95,14 +95,20 @@ func (s *Scheduler) batchLimit(c *Chain, u usage) int {
 func (c *Chain) wantsLane(u usage) bool {
 	t, _ := c.exception(u)
 	return t != nil || slices.ContainsFunc(serviceOrder[:], func(p order.Priority) bool {
-		return c.lines[p].ready+c.sleeping[wire.ForLane] > 0 && c.admits(p, u, 0)
+		return c.lines[p].ready+c.sleeping[wire.ForLane] > 0 && c.serves(p, u)
 	})
+}
+
+// serves reports whether a priority may have another order now. Low ones wait while a normal one is ready,
+// since that may be waiting for a certain lane, and all of its line with it.
+func (c *Chain) serves(p order.Priority, u usage) bool {
+	return (p != order.Low || c.lines[order.Normal].ready == 0) && c.admits(p, u, 0)
 }
 
 // nextLane returns a free lane that an order is waiting for, or else the next free one in turn. It also returns how many lanes that passed.
 func (s *Scheduler) nextLane(c *Chain, u usage) (free *Lane, passed int) {
 	for i := 0; c.sleeping[wire.ForLane] > 0 && i < len(c.lanes); i++ {
-		if t, ok := c.lanes[i].tied.Min(); ok && c.admits(t.priority(), u, 0) && s.free(c.lanes[i]) {
+		if t, ok := c.lanes[i].tied.Min(); ok && c.serves(t.priority(), u) && s.free(c.lanes[i]) {
 			return c.lanes[i], 1
 		}
 	}
@@ -132,10 +138,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	c := ln.chain
 	f := &filling{lane: ln, usage: u, limit: limit}
 	for _, p := range serviceOrder {
-		if p == order.Low && c.lines[order.Normal].ready > 0 {
-			break // The next normal order may be waiting for another lane, and all of its line with it.
-		}
-		for f.hasRoom() && c.admits(p, *u, 0) {
+		for f.hasRoom() && c.serves(p, *u) {
 			t := ln.next(p)
 			if t == nil || !s.offer(f, t, true) {
 				break

@@ -142,6 +142,16 @@ func TestAFloorIsLearntOnlyFromBlocksThatTookNothingCheaper(t *testing.T) {
 	}
 }
 
+func TestAFloorThatIsLearntEarlyInATermLasts(t *testing.T) {
+	r := newRig(1)
+	m, lesson := &r.queue.market, &r.queue.floor
+	lesson.needed = 2 * m.leastTip()
+	lesson.conclude(m, r.clock.Monotonic)
+	if lesson.conclude(m, r.clock.Monotonic+firstFloorLife/2); m.TipFloor == 0 {
+		t.Fatal("it was given up at once")
+	}
+}
+
 func TestShardsShareABudgetByNeed(t *testing.T) {
 	for _, c := range []struct {
 		own, others float64

@@ -61,7 +61,7 @@ func (c *Chain) survey() usage {
 	u := usage{orders: c.out}
 	for _, ln := range c.lanes {
 		u.orders += ln.state.Unmined()
-		if ln.Health != wire.Stuck && ln.Health != wire.FeesTooHigh {
+		if ln.Health != wire.Stuck && ln.Health != wire.FeesTooHigh && ln.Health != wire.Unfunded {
 			u.gas += float64(ln.state.Unmined()) * ln.meanGas
 		}
 		if ln.batch != nil {

@@ -152,14 +152,38 @@ func TestALaneIsKeptBeforeAnyBlockIsSeen(t *testing.T) {
 	}
 }
 
-func TestAStuckLaneUsesNoneOfTheDepth(t *testing.T) {
-	r := newRig(16)
-	r.flood("f", 1000, order.Spec{})
+func TestABlockedLaneUsesNoneOfTheDepth(t *testing.T) {
+	for _, health := range []wire.Health{wire.Stuck, wire.FeesTooHigh, wire.Unfunded} {
+		r := newRig(16)
+		r.flood("f", 1000, order.Spec{})
+		r.sign()
+		blocked := r.queue.lanes[1]
+		r.Ready(blocked, &wire.Ready{Health: health}, r.clock)
+		if got, want := len(r.sign()), blocked.state.Unmined(); got != want || got == 0 {
+			t.Errorf("beside a lane that is %s, %d more were signed, want %d", health, got, want)
+		}
+	}
+}
+
+func TestALowOrderThatWaitsForTheReservedLaneHoldsUpNoOthers(t *testing.T) {
+	r := newRig(4)
+	last := r.queue.lanes[3]
+	r.Ready(last, &wire.Ready{Health: wire.Healthy}, r.clock) // It has no room.
+	r.submit(order.Spec{Key: "named", Priority: order.Low, Signer: &last.state.ID.Signer})
 	r.sign()
-	stuck := r.queue.lanes[1]
-	r.Ready(stuck, &wire.Ready{Health: wire.Stuck}, r.clock)
-	if got, want := len(r.sign()), stuck.state.Unmined(); got != want || got == 0 {
-		t.Fatalf("%d more were signed, want %d", got, want)
+	r.tell(last, wire.Ready{})
+	r.flood("f", 1000, order.Spec{})
+	if got := len(r.sign()); got != 3*laneRoom {
+		t.Fatalf("%d were signed, want %d", got, 3*laneRoom)
+	}
+}
+
+func TestBeforeVersion4APolicyEndsAnOrder(t *testing.T) {
+	r := newRig(1)
+	r.version, r.verdict = 3, func(*order.Spec) *wire.Verdict { return &wire.Verdict{Failure: order.Failure{Reason: order.Policy}} }
+	r.submit(order.Spec{Key: "forbidden"})
+	if r.sign(); len(r.ruled) != 1 || r.ruled[0].Failure.Reason != order.Policy {
+		t.Fatalf("the rulings are %+v", r.ruled)
 	}
 }
 

@@ -120,7 +120,7 @@ func (f *floorLesson) mined(o *order.Order, m *market) {
 func (f *floorLesson) conclude(m *market, now time.Duration) {
 	switch {
 	case f.needed != 0 && !f.cheap && f.hadRoom && !m.full():
-		if now > f.until+f.life {
+		if f.life == 0 || now > f.until+f.life {
 			f.life = firstFloorLife
 		} else if now > f.until {
 			f.life = min(f.life*floorLifeGrowth, maxFloorLife)
