@@ -10,7 +10,7 @@ A failed check used to count once it had repeated on a later block. Real process
 | One node's cap on fees | a no-op at once | the same |
 | One signer's older allow-list | `policy` | `TestOneSignersFileDecidesNoOrder` |
 
-Rechecks of signed orders were worse: one failure brought a no-op. Both now go through `check.Doubt.Weigh`, whose standings name what a
+Rechecks of signed orders were worse: one failure brought a no-op. Both now go through `evidence.Failures.Weigh`, whose standings name what a
 failure still lacks: `Lone`, `Old`, `Unconfirmed`, `Senders`, and then `Own`. The options below that lost were weighed by reasoning, and not built.
 
 ## Knowing that a block is newer than the order

@@ -71,11 +71,11 @@ func TestARehearsalTakesNeitherTheDefaultNorANumberNorTheBackupFromProduction(t 
 
 func TestTwoWritersDoNotBothGetANumber(t *testing.T) {
 	r, _ := inDirectory(t)
-	claim := func(writer string) error {
-		return r.shelf().claim(t.Context(), label{series: seriesID{number: 1}, keys: "0", writer: writer}.named(r.shelf().prefix))
+	reserve := func(writer string) error {
+		return r.shelf().reserve(t.Context(), label{series: seriesID{number: 1}, keys: "0", writer: writer}.named(r.shelf().prefix))
 	}
-	must.Do(t, claim("first"))
-	if expectText(t, claim("second"), "first has begun series 1"); r.catalog().newest().label.writer != "first" {
+	must.Do(t, reserve("first"))
+	if expectText(t, reserve("second"), "first has begun series 1"); r.catalog().newest().label.writer != "first" {
 		t.Error("the second did not withdraw")
 	}
 }

@@ -81,8 +81,8 @@ func (s Shelf) putLabel(ctx context.Context, l label) error {
 	return nil
 }
 
-// claim takes a series' number. Of two writers that try at once, at least one sees the other's label, and withdraws.
-func (s Shelf) claim(ctx context.Context, l label) error {
+// reserve takes a series' number. Of two writers that try at once, at least one sees the other's label, and withdraws.
+func (s Shelf) reserve(ctx context.Context, l label) error {
 	if err := s.putLabel(ctx, l); err != nil {
 		return err
 	}

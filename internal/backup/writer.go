@@ -257,13 +257,13 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	return w.begin(ctx, found, best, parent, err)
 }
 
-// begin claims a new series. Its log starts at a store's newest commit, and the upkeep then gives it a base.
+// begin starts a new series. Its log starts at a store's newest commit, and the upkeep then gives it a base.
 func (w *writer) begin(ctx context.Context, found *catalog, store polled, parent Point, why error) (again bool, err error) {
 	id := seriesID{cmp.Or(found.newest(), &series{}).number + 1, store.Generation, errors.Is(why, errForked)}
 	l := label{series: id, parent: parent, keys: digestOf(w.recipients), writer: writerName(w.host)}.named(w.shelf.prefix)
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
-	if err := w.shelf.claim(ctx, l); err != nil {
+	if err := w.shelf.reserve(ctx, l); err != nil {
 		return false, err
 	}
 	level := slog.LevelInfo

@@ -33,7 +33,7 @@ type (
 	ID uint64
 	// Nonce is a signer's sequence number on one chain.
 	Nonce uint64
-	// Epoch is a lease's fencing token. Every grant raises it.
+	// Epoch numbers the grants of a lease. A write that carries an earlier one is refused.
 	Epoch uint64
 	// Time is Unix microseconds on the stores' agreed clock. Zero means none.
 	Time int64

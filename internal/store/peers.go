@@ -60,7 +60,7 @@ func (s *store) join(p *peer) {
 	s.peers[p] = struct{}{}
 	s.leadLocked(func(dispatch.Clock) {
 		s.leader.Connect(p, p.Peer)
-		p.Send(s.claim())
+		p.Send(s.announcement())
 	})
 }
 
@@ -72,19 +72,19 @@ func (s *store) part(p *peer) {
 	s.leadLocked(func(now dispatch.Clock) { s.leader.Disconnect(p, now) })
 }
 
-func (s *store) claim() *wire.Message {
-	claim := &wire.Leader{Term: s.term}
+func (s *store) announcement() *wire.Message {
+	announcement := &wire.Leader{Term: s.term}
 	for _, view := range s.Stores() {
-		claim.Members = append(claim.Members, view.Member)
+		announcement.Members = append(announcement.Members, view.Member)
 	}
-	return &wire.Message{Leader: claim}
+	return &wire.Message{Leader: announcement}
 }
 
 // announce tells every peer whether this node leads, and who the voters are.
 func (s *store) announce() {
-	claim := s.claim()
+	announcement := s.announcement()
 	for p := range s.peers {
-		p.Send(claim)
+		p.Send(announcement)
 	}
 }
 

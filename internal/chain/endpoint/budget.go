@@ -12,8 +12,8 @@ const (
 	minSends, minReads = 1, 10
 	// saved is how much unused time a rate saves up, and the most that it may owe.
 	saved = time.Second
-	// An endpoint that refuses everything is left alone for minHold, and twice as long at each repeat.
-	minHold, maxHold, maxRetryAfter = 20 * time.Millisecond, 2 * time.Second, 30 * time.Second
+	// An endpoint that refuses everything is left alone for minRest, and twice as long at each repeat.
+	minRest, maxRest, maxRetryAfter = 20 * time.Millisecond, 2 * time.Second, 30 * time.Second
 	// limitLasts is how long a learnt limit holds without a refusal. One bad moment must not slow all for ever.
 	limitLasts = time.Minute
 )
@@ -26,9 +26,9 @@ const (
 type Budget struct {
 	sends, reads rate
 	cut          time.Time
-	// It is sent nothing until heldUntil, which was hold after the last refusal.
-	heldUntil time.Time
-	hold      time.Duration
+	// It is sent nothing until restUntil, which was rest after the last refusal.
+	restUntil time.Time
+	rest      time.Duration
 	// refusing means that no call has got through since the last refusal.
 	refusing bool
 
@@ -84,20 +84,20 @@ func (r *rate) cut(keep, least float64, now time.Time) {
 	r.perSecond, r.end, r.paid = max(keep*through, least), now.Add(limitLasts), later(r.paid, now.Add(-saved/4))
 }
 
-// Held returns for how long the endpoint must be sent nothing.
-func (b *Budget) Held(now time.Time) time.Duration { return max(b.heldUntil.Sub(now), 0) }
+// Rest returns for how long the endpoint must be sent nothing.
+func (b *Budget) Rest(now time.Time) time.Duration { return max(b.restUntil.Sub(now), 0) }
 
 // Rationed reports whether the endpoint has lately refused a call for its rate.
 func (b *Budget) Rationed(now time.Time) bool { return now.Before(b.reads.end) }
 
 // checkWait returns how long a check must wait for its turn.
 func (b *Budget) checkWait(now time.Time) time.Duration {
-	return max(b.reads.paid.Sub(now), b.Held(now))
+	return max(b.reads.paid.Sub(now), b.Rest(now))
 }
 
 // grant returns how many of some transactions may be sent now, and counts them as sent. One who is starved may go into debt.
 func (b *Budget) grant(count int, starved bool, now time.Time) int {
-	if r := &b.sends; b.Held(now) > minHold {
+	if r := &b.sends; b.Rest(now) > minRest {
 		return 0
 	} else if now.Before(r.end) {
 		credit := max(int(min(now.Sub(r.paid), saved).Seconds()*r.perSecond), 0)
@@ -120,14 +120,14 @@ func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, 
 		b.reads.spend(calls, now)
 	}
 	if b.refusing = calls == 0 && (refused || b.refusing); !b.refusing {
-		b.hold = 0
+		b.rest = 0
 	}
 	if !refused {
 		return
 	}
-	if b.Held(now) == 0 && (!sends || retryAfter > 0) { // Requests that are refused together count once.
-		b.hold = min(max(2*b.hold, minHold), maxHold)
-		b.heldUntil = now.Add(max(b.hold, min(retryAfter, maxRetryAfter)))
+	if b.Rest(now) == 0 && (!sends || retryAfter > 0) { // Requests that are refused together count once.
+		b.rest = min(max(2*b.rest, minRest), maxRest)
+		b.restUntil = now.Add(max(b.rest, min(retryAfter, maxRetryAfter)))
 	}
 	if now.Sub(b.cut) >= cutGap {
 		b.cut = now

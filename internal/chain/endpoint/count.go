@@ -35,8 +35,8 @@ const (
 	unanswered outcome = iota
 	// disputed means that votes differ, and none prevails.
 	disputed
-	// doubtful is one vote, while the endpoints are in dispute.
-	doubtful
+	// unbacked is one vote, while the endpoints are in dispute.
+	unbacked
 	// tentative is one vote, with another still expected. What can be undone may rest on it.
 	tentative
 	// unopposed is one vote with no other expected, and seconded is two. Anything may rest on them.
@@ -61,7 +61,7 @@ func count[T any](p panel, subject Subject, votes []vote[T], compare func(a, b T
 		dispute(subject, votes, compare, now)
 		return value, disputed
 	case most == 1 && !p.alone(leader.by, subject, now) && p.inDispute(now):
-		return value, doubtful
+		return value, unbacked
 	case most == 1 && !p.alone(leader.by, subject, now):
 		return leader.value, tentative
 	}

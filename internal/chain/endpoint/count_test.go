@@ -138,7 +138,7 @@ func TestAHardForkDoesNotFavourTheNodeThatMissedIt(t *testing.T) {
 func TestNothingRestsOnOneEndpointDuringADispute(t *testing.T) {
 	p := newSet(2).all
 	p.vote(at(0), 7, 8)
-	if _, outcome := p.vote(at(9), 7, 0); outcome != doubtful {
+	if _, outcome := p.vote(at(9), 7, 0); outcome != unbacked {
 		t.Errorf("outcome %d", outcome)
 	}
 	if _, outcome := p.vote(at(11), 7, 0); outcome != tentative {

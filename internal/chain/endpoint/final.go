@@ -13,8 +13,8 @@ const rememberedFinals = 16
 
 // finals is what an endpoint holds final.
 type finals struct {
-	// held are such blocks, oldest report first, and final is the newest of them.
-	held  []order.BlockRef
+	// known are such blocks, oldest report first, and final is the newest of them.
+	known []order.BlockRef
 	final order.BlockRef
 	// finalHead is its head when it last reported final.
 	finalHead uint64
@@ -32,10 +32,10 @@ func (s *Set) Finalizes(e *Endpoint, block order.BlockRef, now time.Time) (numbe
 		e.stuckSince = now
 	}
 	e.final, e.finalHead = block, e.last.Number
-	e.held = slices.DeleteFunc(e.held, func(held order.BlockRef) bool { return held.Number > block.Number })
+	e.known = slices.DeleteFunc(e.known, func(other order.BlockRef) bool { return other.Number > block.Number })
 	e.HoldsFinal(block)
 	for _, w := range s.all {
-		if len(w.held) > 0 && w.final.Number < block.Number && !slices.Contains(e.held, w.final) {
+		if len(w.known) > 0 && w.final.Number < block.Number && !slices.Contains(e.known, w.final) {
 			numbers = append(numbers, w.final.Number)
 		}
 	}
@@ -44,9 +44,9 @@ func (s *Set) Finalizes(e *Endpoint, block order.BlockRef, now time.Time) (numbe
 
 // HoldsFinal notes a block that the endpoint has at or below its newest final one.
 func (f *finals) HoldsFinal(block order.BlockRef) {
-	f.held = slices.DeleteFunc(f.held, func(held order.BlockRef) bool { return held.Number == block.Number })
-	if f.held = append(f.held, block); len(f.held) > rememberedFinals {
-		f.held = slices.Delete(f.held, 0, 1)
+	f.known = slices.DeleteFunc(f.known, func(other order.BlockRef) bool { return other.Number == block.Number })
+	if f.known = append(f.known, block); len(f.known) > rememberedFinals {
+		f.known = slices.Delete(f.known, 0, 1)
 	}
 }
 
@@ -70,8 +70,8 @@ func (s *Set) Final(now time.Time) *Ballot[struct{}, order.BlockRef] {
 
 func (s *Set) final(now time.Time) (final order.BlockRef, agreed bool) {
 	for _, e := range s.all {
-		for _, block := range e.held {
-			seconded := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && !w.wrong() && slices.Contains(w.held, block) })
+		for _, block := range e.known {
+			seconded := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && !w.wrong() && slices.Contains(w.known, block) })
 			// Only the newest is known to be no leftover of a time when it was contradicted.
 			alone := block == e.final && e.State(Finality, now) < Silent && s.all.alone(e, Finality, now)
 			if !e.wrong() && (seconded || alone) && (!agreed || block.Number > final.Number) {

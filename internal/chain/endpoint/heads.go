@@ -151,11 +151,11 @@ func (s *Set) chooseHead(now time.Time) {
 	var best *Endpoint
 	var highest uint64
 	for _, e := range s.all {
-		doubted := e.wrong() || s.garbledAlone(e, now)
-		if doubted || s.retracted(e, now) {
+		distrusted := e.wrong() || s.garbledAlone(e, now)
+		if distrusted || s.retracted(e, now) {
 			e.highest = e.last
 		}
-		if doubted || !e.showsAny() || s.retracted(e, now) {
+		if distrusted || !e.showsAny() || s.retracted(e, now) {
 			continue
 		}
 		highest = max(highest, e.highest.Number)
@@ -254,16 +254,16 @@ func (v *view) supersedes(w *view) bool {
 // not the chain's: it was a false report, or the chain reorged to a shorter one. An endpoint that
 // is merely behind shows nothing, because its blocks are older.
 func (s *Set) retracted(e *Endpoint, now time.Time) bool {
-	claim := &e.highest
-	if now.Sub(claim.seen) < max(4*s.profile.BlockTime, time.Second) {
+	top := &e.highest
+	if now.Sub(top.seen) < max(4*s.profile.BlockTime, time.Second) {
 		return false
 	}
 	return slices.ContainsFunc(s.all, func(w *Endpoint) bool {
-		if !w.counts() || w.last.Number >= claim.Number {
+		if !w.counts() || w.last.Number >= top.Number {
 			return false
 		}
 		// Where blocks need transactions a true head stands still too, so only its source can retract it.
-		absurd := claim.Number-w.last.Number > absurdLead && (s.profile.EmptyBlocks || w == e)
-		return absurd || w.last.Time > claim.Time
+		absurd := top.Number-w.last.Number > absurdLead && (s.profile.EmptyBlocks || w == e)
+		return absurd || w.last.Time > top.Time
 	})
 }

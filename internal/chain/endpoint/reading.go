@@ -235,7 +235,7 @@ func (p *Part) progress(now time.Time) (so progress) {
 		if abandoned && (outcome == tentative || outcome == unopposed) && p.reading.decides(i) {
 			p.distrust()
 		}
-		so.wanting, so.contested = so.wanting || !outcome.agreed(), so.contested || outcome == doubtful
+		so.wanting, so.contested = so.wanting || !outcome.agreed(), so.contested || outcome == unbacked
 	}
 	so.open = slices.ContainsFunc(p.wanted, func(i int) bool { return !p.isAnswered(i) })
 	return so
@@ -259,7 +259,7 @@ func (p *Part) answer(i int, owed bool, now time.Time) chain.Answer {
 		if tip, known := p.set.tip(now); known {
 			return chain.Answer{Status: chain.Answered, Number: tip}
 		}
-	case outcome == disputed, outcome == doubtful, outcome == tentative && (p.Strict || owed && p.reading.decides(i)):
+	case outcome == disputed, outcome == unbacked, outcome == tentative && (p.Strict || owed && p.reading.decides(i)):
 		return chain.Answer{Detail: NotAgreed}
 	case kind == chain.Estimate && a.Status == chain.Reverted && !p.Strict:
 		a.Agreed = false // Only Confirm shows that the endpoint can estimate anything.

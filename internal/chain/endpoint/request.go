@@ -259,7 +259,7 @@ func (r *Request) turn(e *Endpoint, now time.Time) time.Duration {
 	if r.limit != 0 {
 		return e.Budget.checkWait(now)
 	}
-	return e.Budget.Held(now)
+	return e.Budget.Rest(now)
 }
 
 // mayAsk reports whether e may be sent a try now.
@@ -316,7 +316,7 @@ func (r *Request) awaitsLead(e *Endpoint, now time.Time) bool {
 		return r.mayYetAnswer(e, true)
 	}
 	r.wakeAt(r.began.Add(grace), now)
-	rationed := e.reachable && r.turn(e, now) > 0 && r.turn(e, now) <= cmp.Or(r.limit, maxHold)
+	rationed := e.reachable && r.turn(e, now) > 0 && r.turn(e, now) <= cmp.Or(r.limit, maxRest)
 	return (rationed || e.State(r.subject, now) == Sound && now.Sub(r.began) < grace) && r.mayYetAnswer(e, true)
 }
 
@@ -328,7 +328,7 @@ func (r *Request) waitsFor(e *Endpoint, need need, now time.Time) bool {
 	case need == needOne || state != Sound:
 		return false
 	case need == needSound:
-		return !e.tooSlow(r.limit) && r.turn(e, now) <= cmp.Or(r.limit, maxHold)
+		return !e.tooSlow(r.limit) && r.turn(e, now) <= cmp.Or(r.limit, maxRest)
 	}
 	return e.reachable && (r.has(e) || r.set.soonHas(e, r.block, near, now)) && !slices.ContainsFunc(r.set.all, func(quick *Endpoint) bool {
 		return quick.reachable && quick.State(r.subject, now) == Sound &&
@@ -406,5 +406,5 @@ func (r *Request) learn(t *Try) {
 
 // Unsettled reports whether an End has left something for Review to act on.
 func (s *Set) Unsettled(now time.Time) bool {
-	return slices.ContainsFunc(s.all, func(e *Endpoint) bool { return e.exam == examRests && s.doubted(e, now) })
+	return slices.ContainsFunc(s.all, func(e *Endpoint) bool { return e.exam == examRests && s.suspect(e, now) })
 }

@@ -94,7 +94,7 @@ func TestOnlyChecksWaitForTheirTurn(t *testing.T) {
 	b := &r.all[0].Budget
 	b.Took(20, false, true, 0, r.now)
 	b.Took(8, false, false, 0, r.now)
-	r.pass(minHold)
+	r.pass(minRest)
 	if _, took := r.read(Watch, probe); took > 2*ms || b.grant(100, false, r.now) != 100 {
 		t.Errorf("triggers waited %s, or sends had to", took)
 	}

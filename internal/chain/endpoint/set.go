@@ -70,7 +70,7 @@ func (s *Set) Review(now time.Time) {
 		for i := range e.records {
 			e.records[i].lapse(now)
 		}
-		if s.doubted(e, now) && e.exam == examRests {
+		if s.suspect(e, now) && e.exam == examRests {
 			s.examine(e)
 		}
 	}

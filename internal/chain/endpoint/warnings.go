@@ -83,7 +83,7 @@ func (s *Set) without(e *Endpoint, subject Subject, now time.Time) string {
 // finalityApart returns two endpoints whose final blocks have long differed by more than their heads, or nils.
 func (s *Set) finalityApart(now time.Time) (early, late *Endpoint) {
 	for _, e := range s.all {
-		if len(e.held) == 0 || e.State(Finality, now) >= Silent {
+		if len(e.known) == 0 || e.State(Finality, now) >= Silent {
 			continue
 		}
 		if early == nil || e.final.Number > early.final.Number {

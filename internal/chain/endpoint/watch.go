@@ -14,8 +14,8 @@ const (
 	maxMissedHeads = 3
 	// examGap is the least time between tests of an endpoint.
 	examGap = 250 * time.Millisecond
-	// minClaimPatience outlasts a load balancer whose nodes are a little behind the one that announces heads.
-	minClaimPatience = 2 * time.Second
+	// minDenial outlasts a load balancer whose nodes are a little behind the one that announces heads.
+	minDenial = 2 * time.Second
 )
 
 // watch is how an endpoint is polled and tested.
@@ -45,8 +45,8 @@ type watch struct {
 	examined time.Time
 	// named is set once it has been asked for its software's name.
 	named bool
-	// claim is a block number that it alone has reported, and has failed to serve since deniedSince.
-	claim       uint64
+	// lone is a block number that it alone has reported, and has failed to serve since deniedSince.
+	lone        uint64
 	deniedSince time.Time
 }
 
@@ -102,7 +102,7 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 	case e.lastPoll.Before(e.behindSince):
 		next = e.lastPoll
 	}
-	return later(later(next, e.lastPoll.Add(minPollGap)), e.Budget.heldUntil)
+	return later(later(next, e.lastPoll.Add(minPollGap)), e.Budget.restUntil)
 }
 
 // Poll is one request for an endpoint's head.
@@ -218,8 +218,8 @@ type Findings struct {
 	Named, MinesOnDemand bool
 }
 
-// doubted reports whether anything speaks against an endpoint.
-func (s *Set) doubted(e *Endpoint, now time.Time) bool {
+// suspect reports whether anything speaks against an endpoint.
+func (s *Set) suspect(e *Endpoint, now time.Time) bool {
 	q := &e.records[Queries]
 	leadsFar := s.unproved(e, s.blocksIn(time.Second)) || s.unproved(e, unprovedLead/4)
 	return e.wrong() || e.disputing(now) || q.late || q.owing || leadsFar || len(e.disowned) > 0 || !e.deniedSince.IsZero()
@@ -227,7 +227,7 @@ func (s *Set) doubted(e *Endpoint, now time.Time) bool {
 
 // NextExam returns when e should next be tested, and false while there is no reason to.
 func (s *Set) NextExam(e *Endpoint) (time.Time, bool) {
-	return later(e.examined.Add(examGap), e.Budget.heldUntil), e.exam == examWanted && e.reachable
+	return later(e.examined.Add(examGap), e.Budget.restUntil), e.exam == examWanted && e.reachable
 }
 
 // BeginExam must be followed by Examined.
@@ -235,10 +235,10 @@ func (s *Set) BeginExam(e *Endpoint, now time.Time) *Exam {
 	e.exam = examRuns
 	x := &Exam{Head: e.last.BlockRef, Name: !e.named && !s.profile.EmptyBlocks && s.profile.Idling != chain.Idles, began: now}
 	rival, found := s.highestBut(e)
-	if e.deniedSince.IsZero() || e.claim > e.highest.Number || e.claim <= rival {
-		e.claim, e.deniedSince = e.highest.Number, time.Time{}
+	if e.deniedSince.IsZero() || e.lone > e.highest.Number || e.lone <= rival {
+		e.lone, e.deniedSince = e.highest.Number, time.Time{}
 	}
-	if !found || e.claim <= rival {
+	if !found || e.lone <= rival {
 		return x
 	}
 	// If it is far ahead on a fork, nothing else shows that: the others would only look behind.
@@ -247,7 +247,7 @@ func (s *Set) BeginExam(e *Endpoint, now time.Time) *Exam {
 			x.lower, x.Numbers = append(x.lower, w.last.BlockRef), append(x.Numbers, w.last.Number)
 		}
 	}
-	x.Numbers = append(x.Numbers, e.claim)
+	x.Numbers = append(x.Numbers, e.lone)
 	return x
 }
 
@@ -276,7 +276,7 @@ func (s *Set) Examined(e *Endpoint, x *Exam, found Findings, now time.Time) {
 	}
 }
 
-// noteAncestry reports whether e has served the block that it claims, and refutes it if it keeps denying that.
+// noteAncestry reports whether e has served the block that it alone reports, and refutes it if it keeps denying that.
 func (s *Set) noteAncestry(e *Endpoint, x *Exam, blocks []order.BlockRef, now time.Time) (served bool) {
 	e.disowned = nil
 	for i, theirs := range x.lower {
@@ -287,10 +287,10 @@ func (s *Set) noteAncestry(e *Endpoint, x *Exam, blocks []order.BlockRef, now ti
 	switch {
 	case len(blocks) == 0:
 	case blocks[len(blocks)-1] != order.BlockRef{}:
-		e.served, e.deniedSince = e.claim, time.Time{}
+		e.served, e.deniedSince = e.lone, time.Time{}
 	case e.deniedSince.IsZero():
 		e.deniedSince = now
-	case now.Sub(e.deniedSince) >= max(minClaimPatience, 2*s.profile.BlockTime):
+	case now.Sub(e.deniedSince) >= max(minDenial, 2*s.profile.BlockTime):
 		e.Refute("it reports a head that it does not have", now)
 	}
 	return e.deniedSince.IsZero()

@@ -129,7 +129,7 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 // awaitTurn waits out a short hold, and returns the most calls for a request.
 func (c *Client) awaitTurn(ctx context.Context, e *remote, b batch, most int) (int, error) {
 	var wait time.Duration
-	c.locked(func(now time.Time) { most, wait = e.Budget.Batch(most, now), e.Budget.Held(now) })
+	c.locked(func(now time.Time) { most, wait = e.Budget.Batch(most, now), e.Budget.Rest(now) })
 	if wait > 0 && !b.sends && (wait > maxWait || !sleep(ctx, wait, nil)) {
 		return 0, errRateLimited
 	}

@@ -31,9 +31,9 @@ type probes struct {
 	// prompt are read for each block. Those that went unanswered last come first, so that an
 	// endpoint too slow for all of them does not always cut off the same.
 	prompt []*probe
-	// doubted went unanswered among others, and slow went unanswered alone. They are kept apart
+	// suspect went unanswered among others, and slow went unanswered alone. They are kept apart
 	// so that many slow calls do not stand in the way of one that only met a passing fault.
-	doubted, slow quarantine
+	suspect, slow quarantine
 	// unread means that some have come since the last read.
 	unread bool
 }
@@ -70,7 +70,7 @@ func (p *probes) replace(list []order.Probe) {
 			p.prompt, p.unread = append(p.prompt, p.byDigest[digest]), true
 		}
 	}
-	for _, list := range []*[]*probe{&p.prompt, &p.doubted.waiting, &p.slow.waiting} {
+	for _, list := range []*[]*probe{&p.prompt, &p.suspect.waiting, &p.slow.waiting} {
 		*list = slices.DeleteFunc(*list, p.gone)
 	}
 }
@@ -79,7 +79,7 @@ func (p *probes) gone(one *probe) bool { return p.byDigest[one.digest] != one }
 
 // read reports every probe as either a reading or unreadable.
 func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation) {
-	p.prompt, p.unread = slices.Concat(p.collect(&p.slow), p.collect(&p.doubted), p.prompt), false
+	p.prompt, p.unread = slices.Concat(p.collect(&p.slow), p.collect(&p.suspect), p.prompt), false
 	if len(p.prompt) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, ProbesTimeout) //nolint:forbidigo // It only bounds a call of the Source.
 		defer cancel()
@@ -87,14 +87,14 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 		p.prompt = asked[:0]
 		for i, answer := range source.Read(ctx, seen.At, queries(asked)) {
 			if answer.Status == chain.Unknown {
-				p.doubted.admit(asked[i], &answer)
+				p.suspect.admit(asked[i], &answer)
 			} else {
 				asked[i].report(&answer, seen)
 				p.prompt = append(p.prompt, asked[i])
 			}
 		}
 	}
-	for _, w := range []*quarantine{&p.doubted, &p.slow} {
+	for _, w := range []*quarantine{&p.suspect, &p.slow} {
 		w.report(seen)
 		w.try(source, seen.At)
 	}

@@ -85,7 +85,7 @@ func (l *Lane) heard(answers []chain.Answer) {
 		case result.Failure.Reason == order.Undecided:
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
-		case c.slot.doubt.Strength < evidence.Unconfirmed: // It has passed a check since.
+		case c.slot.failures.Strength < evidence.Unconfirmed: // It has passed a check since.
 		case answers[c.nonce].Status == chain.Answered && order.Nonce(answers[c.nonce].Number.Uint64()) <= c.slot.Order.Nonce:
 			l.weigh(c.slot, &result, &h.head, l.now)
 		}
@@ -106,7 +106,7 @@ func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head
 // weigh takes a signed order's failed check, which began at a time. Until it counts, the call is neither sent nor stopped.
 func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began time.Duration) {
 	if l.behind(s) {
-		s.doubt = evidence.Doubt{}
+		s.failures = evidence.Failures{}
 		l.putOff(s, head, "an earlier call of its tag is not mined, and "+result.Failure.Detail)
 		return
 	}
@@ -118,7 +118,7 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 		due = evidence.DueAt(item.Spec, s.learntAt, l.now, order.AnyTime)
 	}
 	s.checkedAt, s.checkedOn = 0, order.BlockRef{}
-	standing := s.doubt.Weigh(new(l.verdictOn(&item, result, head)), due, began, l.now)
+	standing := s.failures.Weigh(new(l.verdictOn(&item, result, head)), due, began, l.now)
 	if standing == evidence.Senders {
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)}
 	}

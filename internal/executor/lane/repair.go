@@ -119,8 +119,8 @@ func (l *Lane) needsCheck(s *openSlot, verb slot.Verb) bool {
 		// It may have expired, and waits until the stores know.
 	case l.head.Number < s.Attempt.Checked.Number:
 		// An earlier holder saw further. This head may be from before the order's reason to act.
-	case s.doubt.Waits(l.head.Number, l.now) || s.waitsPast == l.head.BlockRef && s.wasBehind == l.behind(s):
-	case verb == slot.Replace || s.doubt.Strength != 0 || l.missized(s):
+	case s.failures.Waits(l.head.Number, l.now) || s.waitsPast == l.head.BlockRef && s.wasBehind == l.behind(s):
+	case verb == slot.Replace || s.failures.Strength != 0 || l.missized(s):
 		return true
 	case verb == slot.Resend && !l.sendable(s):
 		// Each is checked once, so that all that have lapsed are found together. After that, only what the next send can carry.
@@ -246,7 +246,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	gas, need := s.Attempt.Fees.Gas, l.gas(&j.head).Estimate(&result)
 	switch {
 	case result.TriggerFalse:
-		s.doubt = evidence.Doubt{}
+		s.failures = evidence.Failures{}
 		l.putOff(s, &j.head, "it cannot be sent again while its "+result.Failure.Detail)
 		return false
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
@@ -260,7 +260,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	case !result.Passed:
 		return false
 	}
-	if s.doubt = (evidence.Doubt{}); s.Barred != nil && s.Barred.Reason == order.Unincludable {
+	if s.failures = (evidence.Failures{}); s.Barred != nil && s.Barred.Reason == order.Unincludable {
 		s.Barred = nil
 	}
 	if !c.resizing || need <= gas && gas <= j.head.GasLimit {
@@ -289,7 +289,7 @@ func (l *Lane) settleLapse(s *openSlot) {
 	if !l.behind(s) {
 		s.Lapsed = s.lapse
 	}
-	s.lapse, s.doubt = nil, evidence.Doubt{}
+	s.lapse, s.failures = nil, evidence.Failures{}
 }
 
 func (l *Lane) behind(s *openSlot) bool {

@@ -251,8 +251,8 @@ func (s *Slot) hasRoom(v *View) bool {
 	return s.callLimit(v) >= max(outbid(s.highest().Cap), v.Head.BaseFee) && len(s.Order.Attempts) < order.MaxCallAttempts
 }
 
-// heldDown reports whether something of the order's own keeps its call from another bump.
-func (s *Slot) heldDown(v *View) bool {
+// capped reports whether something of the order's own keeps its call from another bump.
+func (s *Slot) capped(v *View) bool {
 	return s.Barred != nil || ownLimit(s.Order.Spec, s.Gas) < min(outbid(s.Attempt.Fees.Cap), v.Ceilings.Call)
 }
 

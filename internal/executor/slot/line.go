@@ -127,7 +127,7 @@ func (l *Line) begin(first *Slot, v *View) {
 }
 
 // Follow takes the lane's first open slot, or nil, at any time. It reports whether another block has left that slot out,
-// and whether it is time to doubt that nodes still hold what they took.
+// and whether it is time to send again what nodes may have dropped.
 func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if first != l.first {
 		next := first != nil && l.first != nil && l.first.Order == l.previous && l.previous.Nonce+1 == first.Order.Nonce
@@ -157,7 +157,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 			return false, false
 		}
 	}
-	doubts := l.doubts(v)
+	resends := l.resends(v)
 	l.Standing = l.judge(first, idle, v)
 	l.count(int(blocks), open)
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
@@ -166,7 +166,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if l.behindGap() && first.isCall() && l.overdue(first, v) && first.obstacle(v) == nil && first.Barred == nil {
 		l.shunnedBelow = first.Order.Nonce + l.shunnedRun(v)
 	}
-	return true, l.doubts(v) > doubts
+	return true, l.resends(v) > resends
 }
 
 // passedOver reports whether this holder has seen the first slot left out for a round, with no excuse but perhaps its tip.
@@ -174,8 +174,8 @@ func (l *Line) passedOver(v *View) bool {
 	return l.Standing.passedOver() && l.seenPasses >= v.round()
 }
 
-// doubts rises when the first slot has had its first round, and then once in each trial.
-func (l *Line) doubts(v *View) int {
+// resends rises when the first slot has had its first round, and then once in each trial.
+func (l *Line) resends(v *View) int {
 	if l.seenPasses < v.round() {
 		return 0
 	}
@@ -223,7 +223,7 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return Unreachable
 	// The call of an ended order, whose final block was undone, cannot be bumped, so only a no-op gets past a silent drop.
 	// Nor can one that is barred or at its own max_fee. A halt looks the same, so that counts only while others wait behind it.
-	case idle && !refused && s.isCall() && !s.Order.Ended() && (s.Order.Nonce+1 == v.Next || !s.heldDown(v)):
+	case idle && !refused && s.isCall() && !s.Order.Ended() && (s.Order.Nonce+1 == v.Next || !s.capped(v)):
 		return Idle
 	case idle || overtaken || outbidding:
 		return Skipped

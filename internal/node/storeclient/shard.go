@@ -244,24 +244,24 @@ func (s *Shard) receive(ctx context.Context, conn *link.Conn, m *wire.Message) {
 	}
 }
 
-// announce follows the connected store that claims the highest term.
-func (s *Shard) announce(ctx context.Context, conn *link.Conn, claim *wire.Leader) {
+// announce follows the connected store that announces the highest term.
+func (s *Shard) announce(ctx context.Context, conn *link.Conn, news *wire.Leader) {
 	s.delivering.Lock()
 	defer s.delivering.Unlock()
 	leader := conn
 	switch {
-	case claim.Term == 0 && conn == s.leader:
+	case news.Term == 0 && conn == s.leader:
 		leader = nil
-	case claim.Term == 0:
+	case news.Term == 0:
 		return
-	case claim.Term < s.term:
-		// Dialing again hears its claim anew, in case the present leader goes away.
+	case news.Term < s.term:
+		// Dialing again hears it anew, in case the present leader goes away.
 		conn.Close()
 		return
 	default:
-		s.connect(ctx, claim.Members)
+		s.connect(ctx, news.Members)
 	}
-	if leader == s.leader && claim.Term == s.term {
+	if leader == s.leader && news.Term == s.term {
 		return // Only the members changed.
 	}
 	if leader != nil && s.serves() {
@@ -270,7 +270,7 @@ func (s *Shard) announce(ctx context.Context, conn *link.Conn, claim *wire.Leade
 	}
 	s.mu.Lock()
 	close(s.changed)
-	s.leader, s.term, s.changed, s.since = leader, claim.Term, make(chan struct{}), time.Now()
+	s.leader, s.term, s.changed, s.since = leader, news.Term, make(chan struct{}), time.Now()
 	s.mu.Unlock()
-	s.listen(s.Number, &wire.Message{Leader: claim})
+	s.listen(s.Number, &wire.Message{Leader: news})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // Signers judge an order only when it is due, which for a stop is too late to mend a slip in the allow list. So
-// after each reload the leader holds every unsigned order against its own file, and then keeps the count up to date.
+// after each reload the leader tests every unsigned order against its own file, and then keeps the count up to date.
 
 const (
 	// censusSteps is how many orders a tick looks at, which takes a few milliseconds.
@@ -32,7 +32,7 @@ type census struct {
 	next order.ID
 }
 
-// permit is what a chain's orders are held against. It never changes.
+// permit is what a chain's orders are tested against. It never changes.
 type permit struct {
 	// rules is nil for a chain that this node's file lacks.
 	rules *policy.Rules

@@ -60,7 +60,7 @@ func (ln *laneState) header() *wire.LaneState {
 // journal admits a signer's write. What it refuses never reaches the log or anyone else.
 func (l *Leader) journal(write *wire.Journal) {
 	ln := l.lanes[write.Lane]
-	if ln == nil || ln.holder == nil || ln.retired() || l.ledger.Fenced(write) || slices.Contains(ln.proposed[:], write.Write) {
+	if ln == nil || ln.holder == nil || ln.retired() || l.ledger.WrongEpoch(write) || slices.Contains(ln.proposed[:], write.Write) {
 		return
 	}
 	if l.refuseLate(ln, write) {

@@ -10,21 +10,21 @@ import (
 
 // Why a journal write, or the rest of one, is refused.
 var (
-	ErrFenced   = errors.New("not the lane's current epoch")
-	ErrMode     = errors.New("the lane's mode forbids it")
-	ErrNonce    = errors.New("not the lane's next nonce")
-	ErrWindow   = errors.New("the lane has a whole window of unmined slots")
-	ErrOrder    = errors.New("the order is not as it was when checked")
-	ErrGroup    = errors.New("another order of its tag or oco set came first")
-	ErrSlot     = errors.New("the slot is not as it was when checked")
-	ErrStopped  = errors.New("only a no-op may fill the slot")
-	ErrOldCheck = errors.New("the checked block is older than the order's min_block")
-	ErrFees     = errors.New("the fees exceed a ceiling")
-	ErrCall     = errors.New("the signature is not for the order's call")
+	ErrWrongEpoch = errors.New("not the lane's current epoch")
+	ErrMode       = errors.New("the lane's mode forbids it")
+	ErrNonce      = errors.New("not the lane's next nonce")
+	ErrWindow     = errors.New("the lane has a whole window of unmined slots")
+	ErrOrder      = errors.New("the order is not as it was when checked")
+	ErrGroup      = errors.New("another order of its tag or oco set came first")
+	ErrSlot       = errors.New("the slot is not as it was when checked")
+	ErrStopped    = errors.New("only a no-op may fill the slot")
+	ErrOldCheck   = errors.New("the checked block is older than the order's min_block")
+	ErrFees       = errors.New("the fees exceed a ceiling")
+	ErrCall       = errors.New("the signature is not for the order's call")
 )
 
-// Fenced reports whether a write lacks its lane's current epoch.
-func (l *Ledger) Fenced(write *wire.Journal) bool {
+// WrongEpoch reports whether a write lacks its lane's current epoch.
+func (l *Ledger) WrongEpoch(write *wire.Journal) bool {
 	_, ln := l.lane(write.Lane)
 	return ln == nil || !ln.Started || ln.Holder == "" || ln.Epoch != write.Epoch
 }
@@ -40,8 +40,8 @@ func (ln *lane) nextFree() bool { return ln.unused() == ln.Next }
 
 // journal commits a write's longest valid prefix.
 func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error) {
-	if l.Fenced(write) {
-		return 0, ErrFenced
+	if l.WrongEpoch(write) {
+		return 0, ErrWrongEpoch
 	}
 	c, ln := l.lane(write.Lane)
 	for i := range write.Txs {

@@ -32,7 +32,7 @@ func (l *Ledger) Wanted(chainID uint64) Wanted {
 	return w
 }
 
-// observe brings a chain up to what its follower saw. It returns nil for a fenced follower.
+// observe brings a chain up to what its follower saw. It returns nil for a follower of another epoch.
 func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	if l.version < 3 {
 		return l.observe2(seen)

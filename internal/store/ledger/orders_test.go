@@ -61,7 +61,7 @@ func TestJournalRefusals(t *testing.T) {
 		r.submit(spec("b"), wire.Saved)
 		stale, rival, sameNonce := r.write(laneA, "a", order.Original), r.write(laneB, "a", order.Original), r.write(laneA, "b", order.Original)
 		r.do(ledger.Op{Grant: &ledger.Grant{Lane: laneA, Holder: "sibling"}})
-		r.journal(stale, ledger.ErrFenced)
+		r.journal(stale, ledger.ErrWrongEpoch)
 
 		otherCall := r.write(laneA, "a", order.Original)
 		otherCall.Txs[0].Hash = sameNonce.Txs[0].Hash

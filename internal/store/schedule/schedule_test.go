@@ -187,7 +187,7 @@ func TestBeforeVersion4APolicyEndsAnOrder(t *testing.T) {
 	}
 }
 
-func TestAHeldOrderIsNotCheckedUntilItsCauseEnds(t *testing.T) {
+func TestAnOrderThatIsSetAsideIsNotCheckedUntilItsCauseEnds(t *testing.T) {
 	for _, c := range []struct {
 		verdict wire.Verdict
 		want    wire.Obstacle

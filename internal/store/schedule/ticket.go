@@ -30,8 +30,8 @@ type Ticket struct {
 	expected float64
 
 	// naps counts the checks that ended without a verdict.
-	naps  int
-	doubt evidence.Doubt
+	naps     int
+	failures evidence.Failures
 	// reverts holds the latest from each address that its simulation has failed from.
 	reverts []revert
 	// gasLimit, unless zero, is the limit that its next check should try.
@@ -40,8 +40,8 @@ type Ticket struct {
 	company int
 	// slow counts its checks in a row that ran out of time although it was alone.
 	slow int
-	// held means that the policy has forbidden it before.
-	held bool
+	// wasForbidden means that the policy has forbidden it before.
+	wasForbidden bool
 }
 
 // state says where a ticket is.

@@ -16,13 +16,13 @@ const (
 	firstNap       = 5 * time.Millisecond
 	maxDoubling    = 8
 	napsUntilShown = 5
-	// heldFor is how long an order waits for a price or a policy before it is tried anyway.
-	heldFor = time.Minute
+	// setAsideFor is how long an order waits for a price or a policy before it is tried anyway.
+	setAsideFor = time.Minute
 	// shownFor is how long the cause of a delay stands before another replaces it. Its text may hold
 	// prices, which would otherwise make a log entry of every check.
 	shownFor = 10 * time.Second
-	// policyHoldsFrom is the version from which a policy holds an accepted order instead of ending it.
-	policyHoldsFrom = 4
+	// policyWaitsFrom is the version from which an accepted order that a policy forbids waits, and does not end.
+	policyWaitsFrom = 4
 )
 
 // rulings are what one message of a lane leads to.
@@ -45,11 +45,11 @@ func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
 		return
 	}
 	ln.batch = nil
-	held := s.now.Monotonic - b.handedAt
-	took := cmp.Or(b.took, held)
+	span := s.now.Monotonic - b.handedAt
+	took := cmp.Or(b.took, span)
 	late := took > s.tuning.MaxCheckAge*9/10
 	if !late { // One slow order must not space out everyone's batches.
-		c.cycle += (held - c.cycle) / cycleSmoothing
+		c.cycle += (span - c.cycle) / cycleSmoothing
 	}
 	c.finished(b, len(c.lanes), took, s.tuning.MaxCheckAge)
 	c.meter.spend(-b.gas)
@@ -66,7 +66,7 @@ func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
 		switch {
 		case t.state == gone:
 		case verdict != nil && verdict.Gas != 0:
-			t.gasLimit, t.doubt = verdict.Gas, evidence.Doubt{}
+			t.gasLimit, t.failures = verdict.Gas, evidence.Failures{}
 			s.enter(t, ready)
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)
@@ -89,16 +89,16 @@ func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
 func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) {
 	switch reason := verdict.Failure.Reason; {
 	case reason == order.Undecided:
-		t.doubt = evidence.Doubt{}
+		t.failures = evidence.Failures{}
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
-			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + heldFor, price: verdict.Needs})
+			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + setAsideFor, price: verdict.Needs})
 		} else if s.nap(t); t.naps <= napsUntilShown {
 			return
 		}
 		s.show(t, verdict.Block, verdict.Failure, r)
 		return
-	case reason == order.Policy && s.ledger.Version() >= policyHoldsFrom:
-		s.hold(t, verdict.Block, verdict.Failure.Detail, r)
+	case reason == order.Policy && s.ledger.Version() >= policyWaitsFrom:
+		s.awaitPolicy(t, verdict.Block, verdict.Failure.Detail, r)
 		return
 	case reason == order.PreconditionFailed, reason == order.SimulationReverted:
 		// A write can outlast its batch, so another order of the tag or set may have got a slot during the check.
@@ -115,11 +115,11 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	r.add(t, verdict.Block, verdict.Failure).TriggerFalse = verdict.TriggerFalse
 }
 
-// hold sets an order aside that the policy has come to forbid.
-func (s *Scheduler) hold(t *Ticket, block uint64, rule string, r *rulings) {
-	span := heldFor
-	if !t.held { // A slip that is mended between two reports never shows as a change.
-		span, t.held = 2*wire.ReportPeriod, true
+// awaitPolicy sets an order aside that the policy has come to forbid.
+func (s *Scheduler) awaitPolicy(t *Ticket, block uint64, rule string, r *rulings) {
+	span := setAsideFor
+	if !t.wasForbidden { // A slip that is mended between two reports never shows as a change.
+		span, t.wasForbidden = 2*wire.ReportPeriod, true
 	}
 	s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + span})
 	if delay, shown := (order.Failure{Detail: "the policy now forbids it: " + rule}), t.order.LastCheck; shown == nil || shown.Failure != delay {
@@ -143,7 +143,7 @@ func (s *Scheduler) show(t *Ticket, block uint64, delay order.Failure, r *ruling
 // counts reports whether a failed check is to be ruled on. If not, it arranges what the check still lacks.
 func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) bool {
 	spec, now := t.order.Spec, s.now.Monotonic
-	standing := t.doubt.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
+	standing := t.failures.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
 	retry := s.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == evidence.Senders)
 	switch {
 	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterElsewhere(ln, t):
@@ -158,13 +158,13 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	case standing == evidence.Own:
 		return true
 	case standing >= evidence.Unconfirmed && verdict.Support == wire.OneView:
-		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, OtherSender: t.chain.functions.otherSender(spec, ln, t.doubt.Since)}
+		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, OtherSender: t.chain.functions.otherSender(spec, ln, t.failures.Since)}
 		r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
 	}
-	if now-t.doubt.Since > shownFor {
+	if now-t.failures.Since > shownFor {
 		s.show(t, verdict.Block, order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}, r)
 	}
-	s.sleep(t, nap{reason: wire.ForCheck, until: t.doubt.RetryAt, block: t.doubt.RetryBlock})
+	s.sleep(t, nap{reason: wire.ForCheck, until: t.failures.RetryAt, block: t.failures.RetryBlock})
 	return false
 }
 
@@ -192,7 +192,7 @@ func (s *Scheduler) heard(ln *Lane, findings []wire.Verdict) {
 	var r rulings
 	for i := range findings {
 		finding, t := &findings[i], s.tickets[findings[i].Order]
-		if t == nil || t.state != ready && t.state != asleep || t.doubt.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+		if t == nil || t.state != ready && t.state != asleep || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
 			continue
 		}
 		if item, blockedBy := s.item(t); blockedBy == "" && item.Turn == finding.Turn {

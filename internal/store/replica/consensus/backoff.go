@@ -15,11 +15,11 @@ type Backoff struct{ Doublings int }
 type backoff struct {
 	doublings  int
 	strainedAt int // when the plain timeouts would last have run out
-	doubt      doubt
+	deposed    deposed
 }
 
-// doubt is a reign that this node gave up on, which may be its own.
-type doubt struct {
+// deposed is a reign that this node gave up on, which may be its own.
+type deposed struct {
 	leader    ID
 	term      uint64
 	until     int // a leader that is heard after this was really gone
@@ -36,17 +36,17 @@ func (c *Core) stretch(ticks, tries int) int {
 	return ticks << max(min(tries, maxRetryDoublings), c.backoff.doublings)
 }
 
-func (c *Core) doubtLeader() {
-	c.backoff.doubt = doubt{leader: c.leader, term: c.log.State.Term, until: c.now + c.longestTimeout(), doublings: c.backoff.doublings}
+func (c *Core) noteDeposed() {
+	c.backoff.deposed = deposed{leader: c.leader, term: c.log.State.Term, until: c.now + c.longestTimeout(), doublings: c.backoff.doublings}
 }
 
-// settleDoubt follows a message. A leader that gave up on itself is cleared by hearing anyone.
-func (c *Core) settleDoubt(from ID) {
-	d := c.backoff.doubt
+// hearDeposed follows a message. A leader that gave up on itself is cleared by hearing anyone.
+func (c *Core) hearDeposed(from ID) {
+	d := c.backoff.deposed
 	if c.now >= d.until || c.log.State.Term == d.term || d.leader != from && d.leader != c.id {
 		return
 	}
-	c.backoff.doubt = doubt{}
+	c.backoff.deposed = deposed{}
 	c.backOff(d.doublings + 1)
 	for _, s := range c.log.Roster.Seats {
 		if id := IDOf(s.Name); id != c.id {

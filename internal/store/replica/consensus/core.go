@@ -170,7 +170,7 @@ func (c *Core) Receive(m Message) {
 		c.step(m.Raft)
 	}
 	c.advance()
-	c.settleDoubt(m.From)
+	c.hearDeposed(m.From)
 }
 
 func (c *Core) step(m *pb.Message) {
@@ -251,7 +251,7 @@ func (c *Core) advance() {
 			c.reign.announced = c.proposeBarrier() == nil
 		}
 	}
-	c.enforceFences()
+	c.shutOutReplaced()
 	if c.role == raft.StateLeader {
 		c.machine.limit = c.log.Commit
 		c.grantFloors()

@@ -16,16 +16,16 @@ const (
 // election times a follower. Raft's own timer draws from an unseeded source over a whole timeout, so followers never
 // tick Raft: they forget the leader together, and then stand in turn.
 type election struct {
-	heardAt      int // when a leader last spoke
-	lastLeader   ID
-	standAt      int
-	failures     int         // elections that this node has voted in since then
-	floorsAsked  int         // times that it has gone back to the gate since then
-	postponed    bool        // it has already waited for another's pre-vote
-	yielded      bool        // it has dropped its pre-vote for a better one
-	early        *pb.Message // a pre-vote that came while the leader still seemed alive
-	retired      bool
-	leaderFenced bool // a later incarnation of the leader has just become known
+	heardAt        int // when a leader last spoke
+	lastLeader     ID
+	standAt        int
+	failures       int         // elections that this node has voted in since then
+	floorsAsked    int         // times that it has gone back to the gate since then
+	postponed      bool        // it has already waited for another's pre-vote
+	yielded        bool        // it has dropped its pre-vote for a better one
+	early          *pb.Message // a pre-vote that came while the leader still seemed alive
+	retired        bool
+	leaderReplaced bool // a later incarnation of the leader has just become known
 }
 
 func (c *Core) heardLeader(id ID) {
@@ -50,7 +50,7 @@ func (c *Core) tickFollower() {
 	switch {
 	case c.leader != raft.None:
 		if silence >= c.timeout() {
-			c.doubtLeader()
+			c.noteDeposed()
 			c.loseLeader()
 		}
 	case c.belowFloor():

@@ -14,7 +14,7 @@ const (
 	Starting Standing = iota
 	// Passed is a process that has passed its gate.
 	Passed
-	// Absent is no process. It takes the place of a voter that did not report, and so fences it.
+	// Absent is no process. It takes the place of a voter that did not report, and so shuts it out.
 	Absent
 	// Waived is Absent on an operator's command.
 	Waived

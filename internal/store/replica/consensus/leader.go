@@ -143,7 +143,7 @@ func (c *Core) tickLeader() {
 	}
 	switch {
 	case !c.answeredWithin(c.timeout() * 3 / 2): // An answer travels twice as far as a heartbeat.
-		c.doubtLeader()
+		c.noteDeposed()
 		c.stepDown()
 	case c.reign.resigning != "":
 		c.handOver()
@@ -151,13 +151,13 @@ func (c *Core) tickLeader() {
 		c.Retire()
 	case c.taskStalled():
 		if heir, _ := c.heir(); heir != raft.None {
-			c.doubtLeader()
+			c.noteDeposed()
 			c.resign("its state machine has stalled")
 		}
 	case c.writeStalled():
 		// When every disk is as slow, an election would only add to the wait.
 		if _, match := c.heir(); match > c.log.written {
-			c.doubtLeader()
+			c.noteDeposed()
 			c.resign("its disk has stalled")
 		}
 	}

@@ -33,15 +33,15 @@ func (c *Core) electorate() []string {
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return c.gate.roster.removed(IDOf(name)) })
 }
 
-// reportOf returns a voter's report if it counts: the voter has not restarted since, and had fenced every process that
+// reportOf returns a voter's report if it counts: the voter has not restarted since, and had shut out every process that
 // this node knows to be over. Such a process may have led, and gone on to commit with the voter after the report.
 func (c *Core) reportOf(name string) *Report {
 	if name == c.cfg.Name {
 		return c.report(0)
 	}
 	r, ok := c.gate.reports[IDOf(name)]
-	unfenced := func(i Incarnation) bool { return i.ID != c.id && i.ID != r.from.ID && !r.Incarnations.of(i.ID).is(i) }
-	if !ok || r.Leading || !c.current(r.from) || slices.ContainsFunc(c.log.Incarnations, unfenced) {
+	stillHeard := func(i Incarnation) bool { return i.ID != c.id && i.ID != r.from.ID && !r.Incarnations.of(i.ID).is(i) }
+	if !ok || r.Leading || !c.current(r.from) || slices.ContainsFunc(c.log.Incarnations, stillHeard) {
 		return nil
 	}
 	return r.Report
@@ -87,7 +87,7 @@ func (c *Core) poll() {
 	c.election.standAt = c.now + 1 + c.turn()
 }
 
-// excused reports whether the missing voters are few enough, and fenced. One that is only paused could otherwise win a vote
+// excused reports whether the missing voters are few enough, and shut out. One that is only paused could otherwise win a vote
 // or a commit that the reports do not show.
 func (c *Core) excused(s census) bool {
 	standing := Waived
@@ -101,8 +101,8 @@ func (c *Core) excused(s census) bool {
 	return c.spares(s, standing)
 }
 
-// fenceMissing declares the missing voters absent, if the gate could then open. The next Asks tell the others.
-func (c *Core) fenceMissing(standing Standing) (absent []string, err error) {
+// leaveOutMissing declares the missing voters absent, if the gate could then open. The next Asks tell the others.
+func (c *Core) leaveOutMissing(standing Standing) (absent []string, err error) {
 	for _, name := range c.electorate() {
 		id := IDOf(name)
 		switch r, reported := c.gate.reports[id]; {
@@ -147,5 +147,5 @@ func (c *Core) OpenWithMajority() (absent []string, err error) {
 	case c.raft != nil:
 		return nil, errors.New("this store is not waiting at its restart gate")
 	}
-	return c.fenceMissing(Waived)
+	return c.leaveOutMissing(Waived)
 }

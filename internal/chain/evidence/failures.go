@@ -58,9 +58,9 @@ func (d Due) precedes(v *wire.Verdict, began time.Duration) bool {
 	return d.Named || stamped || began >= d.At+v.MaxHeadAge+chainClockError
 }
 
-// Doubt follows one order's failed checks until one counts. The zero Doubt has seen none.
+// Failures follows one order's failed checks until one counts. The zero value has seen none.
 // Times are on the owner's monotonic clock.
-type Doubt struct {
+type Failures struct {
 	Strength Strength
 	// The order should be checked again at RetryAt, or when the chain reaches RetryBlock if that is set.
 	RetryAt    time.Duration
@@ -73,35 +73,35 @@ type Doubt struct {
 // Weigh is the one rule for when a failed check counts: it has repeated on a later block, that block
 // was made after the order fell due, and a cross-check has confirmed it. Where no block comes, the same one
 // a block time later is a later one. began is no later than the start of the check.
-func (d *Doubt) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Strength {
-	if d.Strength == 0 {
-		d.Since, d.block = began, v.Block
+func (f *Failures) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Strength {
+	if f.Strength == 0 {
+		f.Since, f.block = began, v.Block
 	}
 	switch {
-	case v.Block <= d.block && began < d.Since+v.BlockTime:
-		d.Strength = Lone
+	case v.Block <= f.block && began < f.Since+v.BlockTime:
+		f.Strength = Lone
 	case !due.precedes(v, began):
-		d.Strength = Old
+		f.Strength = Old
 	case v.Support == wire.Refuted:
-		d.Strength = Senders
+		f.Strength = Senders
 	case v.Support == wire.Confirmed:
-		d.Strength = Own
-	case d.Strength != Senders: // Only another cross-check can end that.
-		d.Strength = Unconfirmed
+		f.Strength = Own
+	case f.Strength != Senders: // Only another cross-check can end that.
+		f.Strength = Unconfirmed
 	}
-	// Checks thin out as the doubt ages, since nearly every one now fails in the end.
-	wait := min(now-d.Since, maxRetry)
-	if d.Strength >= Unconfirmed {
+	// Checks thin out as time passes, since nearly every one now fails in the end.
+	wait := min(now-f.Since, maxRetry)
+	if f.Strength >= Unconfirmed {
 		wait = maxRetry
 	}
-	d.RetryAt, d.RetryBlock = now+max(wait, v.BlockTime), 0
+	f.RetryAt, f.RetryBlock = now+max(wait, v.BlockTime), 0
 	if wait <= v.BlockTime {
-		d.RetryBlock = v.Block + 1
+		f.RetryBlock = v.Block + 1
 	}
-	return d.Strength
+	return f.Strength
 }
 
 // Waits reports whether another check would come too soon.
-func (d *Doubt) Waits(head uint64, now time.Duration) bool {
-	return now < d.RetryAt && (d.RetryBlock == 0 || head < d.RetryBlock)
+func (f *Failures) Waits(head uint64, now time.Duration) bool {
+	return now < f.RetryAt && (f.RetryBlock == 0 || head < f.RetryBlock)
 }

@@ -30,7 +30,7 @@ func TestWhenAFailedCheckCounts(t *testing.T) {
 		"no head is current for longer":       {disputed, 7, 900, 4000 * ms, wire.Confirmed, Own},
 		"the client named its block":          {named, 8, 900, 10 * ms, wire.Confirmed, Own},
 	} {
-		var d Doubt
+		var d Failures
 		v := wire.Verdict{Block: 7, Made: c.made, Support: wire.Confirmed, BlockTime: 250 * ms, MaxHeadAge: 3 * time.Second}
 		if first := d.Weigh(&v, c.due, 0, 0); first != Lone || !d.Waits(7, ms) || d.Waits(8, ms) {
 			t.Errorf("%s: the first failure gives %+v", name, d)

@@ -19,13 +19,13 @@ const (
 	rivalPatience = 10
 )
 
-// identity is this process's claim to its name.
+// identity is which process of its name this is.
 type identity struct {
 	self   Incarnation
 	served bool // it has passed a gate
 	outbid bool // it has taken a higher number
 
-	rival    Incarnation // the latest other claim
+	rival    Incarnation // the latest other process of that name
 	outbidAt int
 }
 
@@ -59,7 +59,7 @@ func (c *Core) store(i Incarnation) {
 	known := c.log.Incarnations.of(i.ID)
 	if merged := known.merge(i); merged != known {
 		c.log.Incarnations, c.writes.dirty = c.log.Incarnations.with(merged), true
-		c.election.leaderFenced = c.election.leaderFenced || i.ID == c.leader && i.ID != c.id && !merged.is(known)
+		c.election.leaderReplaced = c.election.leaderReplaced || i.ID == c.leader && i.ID != c.id && !merged.is(known)
 	}
 }
 
@@ -80,7 +80,7 @@ func (c *Core) learnRival(i Incarnation) {
 	me.rival = me.rival.merge(i)
 }
 
-// giveWay deals with a later claim to this node's name.
+// giveWay deals with a later process of this node's name.
 func (c *Core) giveWay() {
 	me := &c.identity
 	if c.raft != nil {
@@ -130,7 +130,7 @@ func (c *Core) admit(m Message) bool {
 			c.learn(m.Report.Incarnations...)
 		}
 	case m.Receiver.Standing != Passed:
-		// Two nodes that ignore each other must both find out. But a fenced one stops no process: it may come from a
+		// Two nodes that ignore each other must both find out. But one that is shut out stops no process: it may come from a
 		// history that the others have lost.
 		c.learn(m.Receiver)
 	}
@@ -197,14 +197,14 @@ func (c *Core) learnFromBarriers(entries []*pb.Entry) {
 	}
 }
 
-// enforceFences acts on what learn has noted, which must wait until Raft has nothing left to say.
-func (c *Core) enforceFences() {
-	fenced := c.election.leaderFenced
-	c.election.leaderFenced = false
+// shutOutReplaced acts on what learn has noted, which must wait until Raft has nothing left to say.
+func (c *Core) shutOutReplaced() {
+	replaced := c.election.leaderReplaced
+	c.election.leaderReplaced = false
 	switch {
 	case c.identity.superseded():
 		c.giveWay()
-	case fenced && c.leader != raft.None && c.leader != c.id:
+	case replaced && c.leader != raft.None && c.leader != c.id:
 		c.loseLeader()
 		c.advance()
 	}
