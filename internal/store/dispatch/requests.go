@@ -84,7 +84,8 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 
 // room returns why there is no room for a new order, or zero.
 func (l *Leader) room(spec *order.Spec) wire.Status {
-	used, full := float64(l.ledger.SpecBytes())/maxSpecBytes, false
+	var full bool
+	used := float64(l.ledger.SpecBytes()) / maxSpecBytes
 	if spec.Trigger != nil || spec.NotBefore > l.now.Interval().Earliest {
 		used = max(used, float64(int(l.ledger.Counts()[order.Waiting])+l.schedule.Forbidden())/float64(l.cfg.Tuning.MaxWaiting))
 		full = spec.Trigger != nil && !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)
