@@ -1,0 +1,86 @@
+# Measuring a cascade on a full chain
+
+**Problem.** The first benchmarks gave every chain room for 5,000 orders a second, and real chains take 17 to 667. On a full chain orders must queue,
+so no fixed wait can be a target: 108 s is perfect on Ethereum and terrible on Base. The audit was no help either. It found no violation
+in a run that destroyed 12,319 of 20,000 orders ([why](audit.md#what-went-wrong)).
+
+## The yardstick
+
+Each run is held against an ideal sender, replayed afterwards on the same seeded market with the same orders and their real gas.
+[docs/benchmarks.md](../docs/benchmarks.md#full-chains) defines it and the cases. Two checks show that the replay and the chains agree. In C4 the ideal needs 77.2 s
+and Kestrel 77.2 s. In C1 on Arbitrum both need 27.0 s, at 0.3483 gwei.
+
+| Choice | What else was tried or weighed | Why |
+|---|---|---|
+| C4's orders use exactly 80,000 gas | The plain order, which uses about 55,000 | With those the chain has room for over 700 a second. 61c641e then lost nothing at 400/s and paid 9 times the floor. At 80,000 it loses 6,872 and pays 342 times. |
+| Blocks are hurried to finality after the last order lands | A shallow finality throughout | Kestrel carries every order as `included` for the whole run, as it would for real, and the audit's rules do not change. |
+| What is left of C2's flood is withdrawn after 180 s, for the ideal too | Draining it | That takes a quarter of an hour on Ethereum, and the case times only the other tags. So C2 does not show that a flood ends. |
+| A run waits for the ideal's time plus 10 minutes | 10 minutes in all | In C3 on Ethereum the ideal itself needs 420 to 1,716 s over 16 seeds, since the fee falls slowly from the ceiling. A fixed limit would have called those orders lost. |
+| In C3 the ideal obeys the choppy price | Ignoring it | A sender may not sign a stop whose trigger is false, so a fifth of the blocks would have been a handicap and no finding. |
+| One cluster serves three models | A cluster for each | 17 clusters instead of 41, and one chain's flood can harm another's orders, as it could for real. |
+
+## The baseline and the result
+
+Seed 1, the `small` shape with 16 keys, one run each. 61c641e ran on a busy machine, and without priorities, which it lacks. b32a6b6 ran all cases at once on a quiet
+32-core AMD EPYC, in 349 s. A wait is the p99 until inclusion, or in C4 the time to drain. Cost is over the ideal's, or in C4 over the floor.
+
+| Case | Chain | Ideal's wait | 61c641e: lost | wait | cost | b32a6b6: lost | wait | cost |
+|---|---|---|---|---|---|---|---|---|
+| C1 | ethereum | 108 s | 8 | 132 s | 1.00 | 0 | 108 s | 1.06 |
+| | base | 20 s | 0 | 22 s | 1.04 | 0 | 18 s | 1.03 |
+| | arbitrum | 27 s | 0 | 176 s | 0.06 | 0 | 27 s | 1.00 |
+| | arbitrum-async | 27 s | 0 | 27 s | 0.99 | 0 | 27 s | 1.00 |
+| C2, other tags | ethereum | 11.8 s | 196 | never | 1.13 | 0 | 35.5 s | 1.11 |
+| | base | 2.0 s | 246 | never | 1.02 | 0 | 5.6 s | 1.01 |
+| | arbitrum | 0.4 s | 5,757 | never | 0.03 | 0 | 0.72 s | 0.97 |
+| C2, urgent | ethereum | 12.0 s | | never | | | 18.5 s | |
+| | base | 1.9 s | | 88.6 s | | | 2.0 s | |
+| | arbitrum | 0.25 s | | never | | | 0.49 s | |
+| C3 | ethereum | 444 s; 228 s with 6 s blocks | 315 | never | 1.00 | 0 | 234 s with 6 s blocks | 1.05 |
+| | base | 224 s | 1,024 | never | 1.01 | 0 | 226 s | 1.00 |
+| | arbitrum | 67 s | 10,526 | never | 0.48 | 0 | 68.5 s | 1.00 |
+| C4 | 1,000/s | 77 s | 12,319 | never | 519 | 0 | 77 s | 3.50 |
+| | 400/s | 93 s | 6,872 | never | 342 | 0 | 93 s | 3.48 |
+
+In C2 an order that was still queued two minutes after the other tags stopped counts as lost. C3 with real 12 s blocks, at f65badd and seed 2, lost none, and took 444 s against the ideal's 420.
+At b32a6b6 C1 to C3 also met their targets at a lift of 4, and C5 met its own under all 18 faults. At f65badd, seeds 3, 4 and 6 met C1 and C3 on every chain, and lost nothing in C2.
+
+## What the runs found
+
+| Miss | Cause, from the slots' table and the audit's record | Change | Gain |
+|---|---|---|---|
+| C1 on Arbitrum, 6.5 times the ideal's time | A batch of sends is sequenced one block after another, so each lane landed one a block. | One request for each send | 176 s to 27 s |
+| C3 on Ethereum signed none of 1,500 in ten minutes | An idle lane heard of tips only with its next batch. The spike's tip priced it out, so it took no batch, for ever. The scheduler's and the lane's own tests had passed. | a88b93d tells such a lane of each block. | All land |
+| C3 signed nothing for 8 blocks under the ceiling | The tip that would win nine tenths of a block was itself over the ceiling. | d0840fa keeps the tip under it. | 258 s to 234 s with 6 s blocks, among other changes |
+| C2 on Arbitrum, other tags at 0.98 s against a bound of 0.81 | A stop on a new trigger call was read two blocks after it was submitted. TWAP slices took 0.48 s. | 92b2ec0 reads it at once. | `time_ratio` 1.95 to 0.96 at seed 4, and 1.02 to 0.54 at seed 1 |
+| C6 on Base lost 444 | Lanes signed 1,800 while the quota sent 70 a block. One lane's first call reached no node for 72 s, and was then given up with those behind it. | [Sends and checks are rationed apart](endpoint-core.md#rate-limits), and an unsent call is not given up. | None lost |
+| C6 on Arbitrum had 6,104 unsent after 13 minutes | Each endpoint served 10 to 15 `eth_getBlockReceipts` a second for 4 blocks, up to three quarters of its quota. A refusal made the follower read the whole range again, which brought more refusals. | b32a6b6 asks a rationed endpoint once. | 7 sends a second to 43; none lost |
+
+## What is still missed
+
+- **C2 on Arbitrum when others surge** (seed 3). Urgent p99 is 0.8 to 1.2 s against a bound of 0.75, and other tags' 1.4 to 1.8 s against 1.0. Others fill the sequencer's queue,
+  and an order that is ready in 10 ms then waits up to 1.2 s in it. Nothing overtakes there, whereas the ideal's urgent orders pass its own two queued blocks. Signing less ahead would
+  shorten the wait and give up C1's rate, since the queue is shared by what each side has in it.
+- **C2 on Ethereum, in some markets.** The p99 of 40 urgent or 150 other orders is the worst or the second worst. At seed 6 one urgent order had the highest tip in two blocks that both passed it over (29 s against a bound of 23), and three more
+  were signed behind it. In a surge at an elasticity of 0.04, other tags took 44 s against 39: they are spread over the flood's lanes, and wait whenever anything ahead is skipped or outbid.
+  The tip also fades by a tenth while the base fee rises by an eighth, so every second block outbids about 55 of ours.
+- **C6 reaches 0.79 on Base and 0.56 on Arbitrum,** against 0.9. On Arbitrum receipts take a fifth of the quota, which the ideal does not pay, and calls that wait for a send are checked again each second. An order takes 6.5 calls there.
+- **C7.** A cascade takes 2.1 calls an order on Ethereum, against 1.5; Base and Arbitrum take 1.2 and 1.4. An idle endpoint serves 2.7, 4.0 and 11.7 calls a second, against 2. With four blocks a second, a header and its receipts alone are 8.
+  At 61c641e those were 14, 6.6 and 86 an order, and 18, 16 and 33 a second. The case does not check that two endpoints are compared throughout.
+
+## Chains with room
+
+One short run each on the quiet machine, seed 1, the standard cluster. Every case met its target at 92b2ec0.
+
+| Case | Figure | 61c641e | 92b2ec0 |
+|---|---|---|---|
+| T1 | p99; cores; calls an order | 26.4 ms; 7.7; 6.9 | 20.2 ms; 7.1; 2.4 |
+| T2 | The burst is ready | 354 ms | 405 ms |
+| T3, killed and paused | The longest wait | 431 ms | 358 ms |
+| T4 | p99 | 46 ms | 46 ms |
+| T5 | An underpriced nonce is cleared; all are ready after a hold | 2,012 ms; 367 ms | 769 ms; 489 ms |
+| T6 | New orders are ready; all is reconciled | 308 ms; 2,493 ms | 377 ms; 2,322 ms |
+| T7 | p99 | 182 ms | 54 ms |
+| T8 | p99 | 164 ms | 156 ms |
+
+T2, T5's hold and T6's new orders are 15 to 33% slower. One run cannot tell that from noise, and it was not traced.
