@@ -22,7 +22,7 @@ const (
 	// Orders may take drainLimit longer to land than the ideal needs for a cascade, and those beside a flood floodLimit.
 	// The rest are cancelled, and count as lost.
 	drainLimit, floodLimit = 10 * time.Minute, 2 * time.Minute
-	floodTag   = "flood"
+	floodTag               = "flood"
 	// urgentShare of the other tags' orders are urgent, but at least leastUrgent a second, so that slow chains have some.
 	urgentShare, leastUrgent = 0.02, 0.2
 	// wickEvery is how often a choppy price is back above the stops: for one second or block in so many.
