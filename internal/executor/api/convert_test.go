@@ -25,6 +25,19 @@ func TestEveryFieldOfAnOrderIsSavedAndShown(t *testing.T) {
 	}
 }
 
+// ExpiresAt is the last field that version 3 has.
+func TestEveryLaterFieldWaitsForItsVersion(t *testing.T) {
+	full := reflect.ValueOf(*parsed(parseOrder([]byte(fullOrder))))
+	last, _ := full.Type().FieldByName("ExpiresAt")
+	for i := last.Index[0] + 1; i < full.NumField(); i++ {
+		var spec order.Spec
+		reflect.ValueOf(&spec).Elem().Field(i).Set(full.Field(i))
+		if version, _ := spec.NeedsVersion(); version < 4 || !spec.Plain().Equal(&order.Spec{}) {
+			t.Errorf("an older store would drop Spec.%s: name it in NeedsVersion and Plain", full.Type().Field(i).Name)
+		}
+	}
+}
+
 func TestRepliesShowZerosThatAreValues(t *testing.T) {
 	zeros := []string{
 		`"to":"0x` + strings.Repeat("0", 40) + `"`, `"data":"0x"`, `"value":"0"`, `"revision":0`,

@@ -15,8 +15,8 @@ const earlyShare = 8
 type early struct {
 	// keys are those of the tickets whose submissions are not yet applied.
 	keys map[string]struct{}
-	// held are the writes that wait for such a submission.
-	held []*wire.Journal
+	// waiting are the writes that wait for such a submission.
+	waiting []*wire.Journal
 }
 
 // queueEarly returns a ticket, or nil, for each submission.
@@ -53,11 +53,11 @@ func (l *Leader) confirmEarly(tickets []*schedule.Ticket, results []wire.Result)
 	}
 }
 
-// retryHeld offers the writes that were held back to the journal again.
-func (l *Leader) retryHeld() {
-	held := l.early.held
-	l.early.held = nil
-	for _, write := range held {
+// retryWaiting offers the writes that were waiting to the journal again.
+func (l *Leader) retryWaiting() {
+	writes := l.early.waiting
+	l.early.waiting = nil
+	for _, write := range writes {
 		l.journal(write)
 	}
 }

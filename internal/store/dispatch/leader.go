@@ -209,7 +209,7 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 		applied[i].then(outcomes[i])
 	}
 	l.flushStreams()
-	l.retryHeld()
+	l.retryWaiting()
 }
 
 // Step does whatever has become possible. Call it after any other method, and again by the time

@@ -68,7 +68,7 @@ func (l *Leader) journal(write *wire.Journal) {
 	}
 	named := ln.queue.Named(write)
 	if named == nil {
-		l.early.held = append(l.early.held, write)
+		l.early.waiting = append(l.early.waiting, write)
 		return
 	}
 	write = named

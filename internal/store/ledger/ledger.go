@@ -6,8 +6,10 @@
 //  2. A slot carries one call, for ever, or no-ops. After a no-op come only no-ops.
 //  3. A nonce is allocated by the write that journals its transaction, and in no other way.
 //  4. Every write for a lane or chain carries its current epoch.
-//  5. Only a final block ends an order that has a slot, and an ended order never changes its end.
-//  6. A lane signs no call beyond its chain's window of unmined nonces. A recovery's fence rests on that.
+//  5. Only a final block ends an order that has a slot, and only an adoption changes an order's end.
+//
+// For 5 it takes the follower's word on which blocks are agreed and final. It also keeps a lane from signing a call
+// beyond its chain's window of unmined nonces, which a recovery's fence rests on.
 //
 // Apply is deterministic: it depends on the state and the command alone, never on what happens to
 // be cached, and a bad command gets a refusal, never a panic. Open orders without a block live in
