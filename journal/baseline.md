@@ -120,7 +120,7 @@ Overload's late recoveries come 5 to 6.5 s after the flood, in old and new code 
 | `idle` | b7cb5eb | 4271860886, 3346215383, 2783140445 | Cores | 0.68, 0.69, 0.68 |
 | `rig --seconds 30` | b7cb5eb | 2017843634, not recorded, 2403396148 | p99 | **35.5 ms**, no result, **25.6 ms** |
 
-The host withheld 101, 274 and 95 s from the three together. A time limit on the round ended the second `rig` after 68 s; the other two took 68 and 69 s.
+The host withheld 101, 274 and 95 s from the three together. A time limit ended the second `rig` after 68 s; the other two took 68 and 69 s.
 
 ## Older comparisons
 
