@@ -4,7 +4,7 @@ Every batch costs a check request, a signing request, a journal write and a send
 but orders wait for them. And the more orders one lane carries, the more a stuck nonce strands.
 
 The leader hands a chain's due orders to the next free lane in turn, at most once in 4 ms (`batch_interval`). It proposes a log
-entry at most once in 2 ms. The other sides are in commit d5d52cc.
+entry at most once in 2 ms. The other sides are in commit d5d52cc. Both intervals have [since](roofline.md) been waived at a light load.
 
 ## Steady load
 
