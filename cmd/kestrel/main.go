@@ -13,6 +13,7 @@ func main() {
 		{Name: "cancel", Group: cli.GroupOrders, Help: "Cancel orders by key or by prefix.", Flags: &cancelCommand{}},
 		{Name: "chain", Group: cli.GroupNodes, Help: "Run a simulated chain, such as --name chain-9001.", Flags: &chainCmd{}},
 		{Name: "chaos", Group: cli.GroupTry, Help: "Run a cluster under load and faults, and audit it.", Flags: &chaosCommand{}},
+		{Name: "soak", Group: cli.GroupTry, Help: "Trade through an upgrade, a restore and mixed faults, and judge every answer.", Flags: &soakCommand{}},
 		{Name: "demo", Group: cli.GroupTry, Help: "Run a short cascade on a local cluster while its nodes fail, and audit it.", Flags: &demoCmd{}},
 		{Name: "dev", Group: cli.GroupTry, Help: "Run a whole cluster on this machine until Ctrl-C.", Flags: &devCmd{}},
 		{Name: "drill", Group: cli.GroupTry, Help: "Trade on a running test cluster while you restore its stores, recover it, and judge it from the chains.", Flags: &drillCommand{}},

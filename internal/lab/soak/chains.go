@@ -1,0 +1,134 @@
+package soak
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+
+	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
+)
+
+const (
+	word     = 32
+	selector = 4
+	// notOurs stands for the order of a no-op, or of a call of the other load.
+	notOurs = -1
+)
+
+var callSeed = maphash.MakeSeed()
+
+type slot struct {
+	from  common.Address
+	nonce uint64
+}
+
+// tx is a transaction that a chain received.
+type tx struct {
+	slot
+	hash    uint64
+	arrived int64
+	order   int
+	// call is a digest of what it does, or zero for a no-op.
+	call uint64
+	// altered means that it names an order, and is not that order's call.
+	altered bool
+}
+
+type block struct {
+	history.Header
+	// replaced is when the next block became the head.
+	replaced        int64
+	fired, guardLow bool
+	mined           []receipt
+}
+
+type receipt struct {
+	tx        *tx
+	block     *block
+	succeeded bool
+}
+
+// chainLog is what the judge needs of a chain's own logs.
+type chainLog struct {
+	Chain
+	orders    []*Order
+	txs       map[uint64]*tx
+	blocks    map[uint64]*block
+	canonical []*block
+	// reached holds when the chain first had each height.
+	reached []int64
+}
+
+func newChainLog(c Chain, orders []*Order) *chainLog {
+	return &chainLog{Chain: c, orders: orders, txs: map[uint64]*tx{}, blocks: map[uint64]*block{}}
+}
+
+func readChains(record *Record) (logs []*chainLog, err error) {
+	var reads errgroup.Group
+	for _, c := range record.Chains {
+		log := newChainLog(c, record.Orders)
+		logs = append(logs, log)
+		reads.Go(func() error {
+			// The chain may still run. Blocks come second, so they hold whatever became of each arrival.
+			if err := history.ReadWitness(c.Dir, log.addArrival); err != nil {
+				return err
+			}
+			return history.ReadBlocks(c.Dir, log.addBlock)
+		})
+	}
+	return logs, reads.Wait()
+}
+
+func argument(data []byte, i int) uint64 {
+	if end := selector + (i+1)*word; len(data) >= end {
+		return binary.BigEndian.Uint64(data[end-8:])
+	}
+	return 0
+}
+
+func (c *chainLog) addArrival(a *history.Arrival) error {
+	if a.Verdict == history.Outside {
+		return nil
+	}
+	hash := shortHash(a.Hash)
+	if known := c.txs[hash]; known != nil {
+		known.arrived = min(known.arrived, a.At)
+		return nil
+	}
+	t, data := &tx{slot: slot{a.From, a.Nonce}, hash: hash, arrived: a.At, order: notOurs}, a.Data()
+	if len(data) > 0 || a.Value != (common.Hash{}) {
+		t.call = maphash.Bytes(callSeed, bytes.Join([][]byte{a.To[:], a.Value[:], data}, nil))
+	}
+	if n := argument(data, 4) - firstLimit; argument(data, 2) == traded && n < uint64(len(c.orders)) {
+		o := c.orders[n]
+		t.order, t.altered = o.N, o.ChainID != c.ID || a.To != perps.Address || a.Value != (common.Hash{}) || !bytes.Equal(data, o.call())
+	}
+	c.txs[hash] = t
+	return nil
+}
+
+func (c *chainLog) addBlock(h *history.Block) error {
+	b := &block{Header: h.Header}
+	b.Ethereum = nil
+	if parent := c.blocks[shortHash(h.Parent)]; parent != nil {
+		b.fired, b.guardLow = parent.fired, parent.guardLow
+		c.canonical[len(c.canonical)-1].replaced = b.Time
+	}
+	move := perps.SetPrices(wave, nil)[:selector+word]
+	for i := range h.Txs {
+		if mined := &h.Txs[i]; mined.Succeeded && bytes.HasPrefix(mined.Data(), move) {
+			b.fired, b.guardLow = argument(mined.Data(), 3) < middle, argument(mined.Data(), 4) < middle
+		} else if t := c.txs[shortHash(mined.Hash)]; t != nil {
+			b.mined = append(b.mined, receipt{t, b, mined.Succeeded})
+		}
+	}
+	if b.Number == uint64(len(c.reached)) {
+		c.reached = append(c.reached, b.Time)
+	}
+	c.blocks[shortHash(b.Hash)], c.canonical = b, append(c.canonical[:b.Number], b)
+	return nil
+}

@@ -1,0 +1,271 @@
+package soak
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+)
+
+const (
+	tick = 20 * time.Millisecond
+	// patience is how long a client tries before it leaves a call's fate unknown.
+	patience = 8 * time.Second
+	readers  = 64
+)
+
+// afterwards is the longest that a client waits before it cancels or repeats an order.
+var afterwards = map[kind]time.Duration{dropped: 30 * time.Second, raced: 200 * time.Millisecond, repeated: 5 * time.Second, flood: 40 * time.Second}
+
+// call makes one call of the exchange, unless it is recovering, in which case it waits.
+func (r *run) call(do func(context.Context)) {
+	r.trading.RLock()
+	defer r.trading.RUnlock()
+	ctx, cancel := context.WithTimeout(r.ctx, patience)
+	defer cancel()
+	do(ctx)
+}
+
+// trade makes orders at the rate until ctx ends. It makes none during the recovery, and does not catch up on those.
+func (r *run) trade(ctx context.Context) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	random, last := r.dice(1), time.Now()
+	r.every(ctx, tick, func() {
+		r.trading.RLock()
+		defer r.trading.RUnlock()
+		pairs := int(min(time.Since(last), time.Second).Seconds() * float64(r.Rate) / 2)
+		if last = last.Add(time.Duration(2*pairs) * time.Second / time.Duration(r.Rate)); time.Since(last) > time.Second {
+			last = time.Now()
+		}
+		orders, api := make([]*Order, 2*pairs), r.api
+		if r.auditFrom.Load() != 0 {
+			api = r.audited
+		}
+		r.locked(func() {
+			for i := range orders {
+				orders[i] = newOrder(r.Seed, len(r.record.Orders), r.upgraded.Load())
+				r.record.Orders = append(r.record.Orders, orders[i])
+			}
+		})
+		calls.Go(func() { r.submit(api, true, orders...) })
+		for _, o := range orders {
+			if most := afterwards[o.Kind]; most != 0 {
+				wait := time.Duration(random.Int64N(int64(most)))
+				calls.Go(func() { r.followUp(ctx, api, o, wait) })
+			}
+		}
+	})
+}
+
+func (r *run) followUp(ctx context.Context, api *client.Client, o *Order, wait time.Duration) {
+	if load.Sleep(ctx, wait) != nil {
+		return
+	}
+	var skip bool
+	r.locked(func() { skip = o.Kind == flood && (o.Refused || len(o.Ends) > 0) || o.Kind == repeated && o.Accepted == 0 })
+	switch {
+	case skip:
+	case o.Kind == repeated:
+		r.submit(api, false, o)
+	default:
+		r.call(func(ctx context.Context) {
+			r.locked(func() { o.CancelSent = now() })
+			result, _ := api.Cancel(ctx, o.key()) // The result holds the error.
+			r.noteCancel(o, result)
+		})
+	}
+}
+
+func (r *run) submit(api *client.Client, first bool, orders ...*Order) {
+	requests := make([]client.Request, len(orders))
+	for i, o := range orders {
+		requests[i] = o.request()
+	}
+	r.call(func(ctx context.Context) {
+		results, _ := api.SubmitBatch(ctx, requests) // Each result has its error.
+		for i, result := range results {
+			r.noteSubmit(orders[i], result)
+			r.locked(func() { orders[i].Refused = first && !orders[i].Replayed && errors.Is(result.Err, client.ErrNotSaved) })
+		}
+	})
+}
+
+func (r *run) noteSubmit(o *Order, result client.Result) {
+	r.locked(func() {
+		if result.Err == nil && o.Accepted == 0 {
+			o.Accepted = now()
+		}
+	})
+	r.noteOrder(result.Order)
+}
+
+func (r *run) noteCancel(o *Order, result client.Result) {
+	r.locked(func() {
+		if result.Status == http.StatusOK && o.Never == 0 {
+			o.Never = now()
+		}
+	})
+	r.noteOrder(result.Order)
+}
+
+func (r *run) noteOrder(shown *client.Order) {
+	if shown == nil {
+		return
+	}
+	event := client.Event{Key: shown.Key, State: shown.State, Successor: shown.Successor}
+	if shown.Failure != nil {
+		event.Reason = shown.Failure.Reason
+	}
+	r.noteEvent(&event)
+}
+
+func (r *run) noteEvent(e *client.Event) {
+	if n, try, ours := parseKey(e.Key); ours && e.State.Ended() {
+		r.locked(func() { r.record.Orders[n].noteEnd(End{try, e.Reason, e.Successor != "", now()}) })
+	}
+}
+
+// followEvents notes ends until stopEvents is called.
+func (r *run) followEvents(cursor string) {
+	ctx, cancel := context.WithCancel(r.ctx)
+	var follower sync.WaitGroup
+	r.stopEvents = func() { cancel(); follower.Wait() }
+	follower.Go(func() {
+		for event, err := range r.api.Events(ctx, cursor) {
+			if err == nil {
+				r.noteEvent(event)
+			} else if ctx.Err() == nil {
+				r.check(fmt.Errorf("following events: %w", err))
+			}
+		}
+	})
+}
+
+// readJournals reads the slots that have become final. After an error, the next call goes on from the same place.
+func (r *run) readJournals() {
+	r.call(func(ctx context.Context) {
+		lanes, _ := r.api.Lanes(ctx)
+		var reads sync.WaitGroup
+		for _, lane := range lanes {
+			reads.Go(func() {
+				next, _ := r.nextInLanes.LoadOrStore(fmt.Sprint(lane.ChainID, lane.Signer), new(uint64))
+				r.readJournal(ctx, lane, next.(*uint64))
+			})
+		}
+		reads.Wait()
+	})
+}
+
+func (r *run) readJournal(ctx context.Context, lane client.Lane, next *uint64) {
+	if *next >= lane.FinalNonce {
+		return
+	}
+	for slot, err := range r.api.Journal(ctx, lane.ChainID, lane.Signer, *next) {
+		if err != nil || *slot.Nonce >= lane.FinalNonce {
+			return
+		}
+		*next = *slot.Nonce + 1
+		r.noteOrder(slot)
+		r.locked(func() {
+			for _, a := range slot.Attempts {
+				r.record.Journal[shortHash(a.TxHash)] = Attempt{a.Kind, shortHash(a.CheckedBlockHash), a.At.UnixNano()}
+			}
+		})
+	}
+}
+
+// awaitEnds waits until the cluster has nothing more to do. It then reads each order whose end it has not heard,
+// each that was refused, and one in a hundred of the others.
+func (r *run) awaitEnds() {
+	for deadline, quiet := time.Now().Add(endLimit), 0; time.Now().Before(deadline) && quiet < 3 && r.ctx.Err() == nil; r.sleep(time.Second) {
+		r.call(func(ctx context.Context) {
+			quiet++
+			for range r.api.Orders(ctx, "{soak-") {
+				quiet = 0
+				break
+			}
+			for range r.api.Orders(ctx, "{whale}") {
+				quiet = 0
+				break
+			}
+		})
+	}
+	var reads errgroup.Group
+	reads.SetLimit(readers)
+	for _, o := range r.record.Orders {
+		var heard bool
+		if r.locked(func() { heard = lastEnd(o.Ends) != nil }); !heard || o.N%100 == 0 {
+			reads.Go(func() error { return r.read(o) })
+		}
+	}
+	r.check(reads.Wait())
+}
+
+func (r *run) read(o *Order) error {
+	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
+	defer cancel()
+	for key := o.key(); key != ""; {
+		shown, err := r.api.Order(ctx, key)
+		if client.IsNotFound(err) {
+			r.locked(func() { o.Missing = true })
+			return nil
+		} else if err != nil {
+			return err
+		}
+		r.noteOrder(shown)
+		key = shown.Successor
+	}
+	return nil
+}
+
+// movePrices lets the guard lapse now and then, and fires the stops: for a block, or for a cascade. Once going has
+// ended, every stop must run. It repeats itself, since a reorg may forget a move.
+func (r *run) movePrices(ctx, going context.Context, chainID uint64) {
+	random := r.dice(2 * chainID)
+	hold := func(d time.Duration, wavePrice, guardPrice uint64) {
+		move := simchain.Outside{To: perps.Address, Data: perps.SetPrices(wave, []uint64{wavePrice, guardPrice}), InSlot: true}
+		for end := time.Now().Add(d); ctx.Err() == nil; {
+			_, _ = r.chains[chainID].MineOutside(ctx, move) // The judge reads the prices from the blocks.
+			if !time.Now().Before(end) {
+				return
+			}
+			r.sleep(min(time.Until(end), time.Second))
+		}
+	}
+	for going.Err() == nil {
+		hold(random.span(15*time.Second), high, high)
+		switch random.IntN(4) {
+		case 0:
+			hold(random.span(6*time.Second), high, low)
+		case 1:
+			hold(0, low, high)
+		case 2:
+			hold(0, low, high)
+			hold(random.span(10*time.Second), low, low)
+		default:
+			hold(random.span(10*time.Second), low, high)
+		}
+	}
+	hold(r.Duration+endLimit, low, high)
+}
+
+// tradeEverything adds a little of the lab's usual load, whose other kinds of order only the audit judges.
+func (r *run) tradeEverything(ctx context.Context) {
+	end, _ := ctx.Deadline()
+	generator, err := load.New(load.Config{
+		Seed: r.Seed, Chains: roomyChains, Mix: load.Everything(), Stages: []load.Stage{{Rate: r.Rate/50 + 1, Duration: max(time.Second, time.Until(end))}},
+	}, r.audited, r.audit)
+	if r.check(err) {
+		_ = generator.Run(r.ctx, time.Now()) // It fails only when the run is interrupted.
+	}
+}

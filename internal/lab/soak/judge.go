@@ -1,0 +1,355 @@
+package soak
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+const (
+	// These are from the documents.
+	gapLimit    = 60 * time.Second
+	maxCheckAge = 500 * time.Millisecond
+	firedFor    = 60 * time.Second
+	// blockedFor is how long a call must block its lane before a no-op may replace it, less a block.
+	blockedFor = 23 * time.Second
+
+	// clockSlack is how far the stores' agreed time may be from the true one.
+	clockSlack = 20 * time.Millisecond
+	// reloadTime is how long nodes may take to read a changed file.
+	reloadTime = 5 * time.Second
+	// standstill is how long a chain with room may go without any of our orders, though no fault blocks it.
+	standstill = 30 * time.Second
+	// An urgent order is passed if orders of the flood are signed this long after it was accepted, and as long before it was.
+	passedAfter = 3 * time.Second
+	examples    = 8
+)
+
+// verdict holds the broken rules with their first examples, and counts of what the run reached.
+type verdict struct {
+	broken   map[string]int
+	examples []string
+	counts   map[string]int
+	longest  map[string]time.Duration
+}
+
+func (v *verdict) String() string {
+	var b strings.Builder
+	b.WriteString("The soak's judge:\n")
+	for _, name := range slices.Sorted(maps.Keys(v.counts)) {
+		fmt.Fprintf(&b, "  %-36s%d\n", name, v.counts[name])
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.longest)) {
+		fmt.Fprintf(&b, "  %-36s%s\n", name, v.longest[name].Round(time.Millisecond))
+	}
+	for _, example := range slices.Sorted(slices.Values(v.examples)) {
+		fmt.Fprintln(&b, "BROKEN", example)
+	}
+	fmt.Fprintln(&b, "broken rules:", v.broken)
+	return b.String()
+}
+
+func (v *verdict) breaks(rule, format string, args ...any) {
+	if v.broken[rule]++; v.broken[rule] <= examples {
+		v.examples = append(v.examples, rule+": "+fmt.Sprintf(format, args...))
+	}
+}
+
+func (v *verdict) measure(name string, from, to int64) {
+	v.longest[name] = max(v.longest[name], time.Duration(to-from))
+}
+
+// story is what one chain knows of one order.
+type story struct {
+	calls []*tx
+	mined []receipt
+}
+
+// court judges one chain.
+type court struct {
+	*verdict
+	*Record
+	*chainLog
+	stories []story
+	// signed holds when each slot's first transaction was journaled, or else arrived, and noops the same for its first no-op.
+	signed, noops map[slot]int64
+	// guardLows holds the times at which a head had a low guard.
+	guardLows []Span
+}
+
+func judge(record *Record, logs []*chainLog) *verdict {
+	v := &verdict{broken: map[string]int{}, counts: map[string]int{"faults": len(record.Faults), "orders": len(record.Orders)}, longest: map[string]time.Duration{}}
+	for _, finding := range record.Findings {
+		v.breaks("finding", "%s", finding)
+	}
+	for _, log := range logs {
+		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders)), signed: map[slot]int64{}, noops: map[slot]int64{}}
+		c.judgeTransactions()
+		c.judgeBlocks()
+		for _, o := range record.Orders {
+			if o.ChainID == c.ID {
+				c.judgeOrder(o)
+			}
+		}
+		c.judgeUrgent()
+	}
+	return v
+}
+
+func (c *court) fails(o *Order, rule, format string, args ...any) {
+	c.breaks(rule, "%s (kind %d, chain %d, made %s, replayed %t): %s", o.key(), o.Kind, o.ChainID, clock(o.Born), o.Replayed, fmt.Sprintf(format, args...))
+}
+
+// faulted reports whether a fault of some kind touched the chain between two times.
+func (c *court) faulted(from, to int64, is func(Fault) bool) bool {
+	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return (f.ChainID == 0 || f.ChainID == c.ID) && f.overlaps(from, to) && is(f) })
+}
+
+func (c *court) signedAt(t *tx) int64 { return cmp.Or(c.Journal[t.hash].At, t.arrived) }
+
+func (c *court) judgeTransactions() {
+	calls := map[slot]uint64{}
+	for _, t := range c.txs {
+		at := c.signedAt(t)
+		c.signed[t.slot] = min(cmp.Or(c.signed[t.slot], math.MaxInt64), at)
+		if t.call == 0 {
+			c.noops[t.slot] = min(cmp.Or(c.noops[t.slot], math.MaxInt64), at)
+		} else if calls[t.slot] = cmp.Or(calls[t.slot], t.call); calls[t.slot] != t.call {
+			c.breaks("two_calls", "nonce %d of %s on chain %d", t.nonce, t.from, c.ID)
+		}
+		attempt, journaled := c.Journal[t.hash]
+		switch c.counts["transactions"]++; {
+		case !journaled && c.Lost.overlaps(t.arrived, t.arrived):
+			c.counts["transactions of the lost history"]++
+		case !journaled && (t.order != notOurs || t.arrived < c.Trading.To): // The other load may outlast the last read.
+			c.breaks("not_journaled", "nonce %d of %s on chain %d, which arrived at %s", t.nonce, t.from, c.ID, clock(t.arrived))
+		case journaled && ((attempt.Kind == "noop") != (t.call == 0) || t.arrived < at-int64(clockSlack)):
+			c.breaks("wrong_journal", "nonce %d of %s on chain %d arrived at %s, and is a %s of %s", t.nonce, t.from, c.ID, clock(t.arrived), attempt.Kind, clock(at))
+		}
+		if t.order != notOurs {
+			c.stories[t.order].calls = append(c.stories[t.order].calls, t)
+			if t.altered {
+				c.fails(c.Record.Orders[t.order], "wrong_call", "at nonce %d of %s", t.nonce, t.from)
+			}
+		}
+	}
+}
+
+// owed returns how much of the time between two blocks counts against Kestrel: that in which blocks had room at a price under the
+// ceiling, and no fault blocked the chain.
+func (c *court) owed(from int64, last *block) (owed time.Duration) {
+	for n := last.Number; n > 0 && c.canonical[n].Time > from; n-- {
+		b, start := c.canonical[n], max(from, c.canonical[n-1].Time)
+		if b.GasUsed+2*heavyGas <= b.GasLimit && b.BaseFee < c.Ceiling && !c.faulted(start, b.Time, func(f Fault) bool { return f.Blocking }) {
+			owed += time.Duration(b.Time - start)
+		}
+	}
+	return owed
+}
+
+func (c *court) judgeBlocks() {
+	for _, b := range c.blocks {
+		if b.guardLow {
+			c.guardLows = append(c.guardLows, Span{b.Time, cmp.Or(b.replaced, math.MaxInt64/2) + int64(c.MaxHeadAge)})
+		}
+	}
+	lastMined, lastOrder := map[common.Address]int64{}, c.Trading.From
+	for _, b := range c.canonical {
+		if b.GasUsed+2*heavyGas > b.GasLimit {
+			c.counts[fmt.Sprint("full blocks on ", c.ID)]++
+		}
+		if c.ID != fullChain && b.Time < c.Trading.To && b.Time-lastOrder > int64(time.Second) {
+			idle := c.owed(lastOrder, b)
+			if c.measure("longest standstill", 0, int64(idle)); idle > standstill {
+				c.breaks("standstill", "chain %d mined no order from %s to %s", c.ID, clock(lastOrder), clock(b.Time))
+				lastOrder = b.Time
+			}
+		}
+		for _, r := range b.mined {
+			if first := max(lastMined[r.tx.from], c.signed[r.tx.slot]); b.Time-first > int64(5*time.Second) {
+				gap := c.owed(first, b)
+				if c.measure("longest gap", 0, int64(gap)); gap > gapLimit {
+					c.breaks("long_gap", "nonce %d of %s on chain %d was first from %s to %s", r.tx.nonce, r.tx.from, c.ID, clock(first), clock(b.Time))
+				}
+			}
+			if lastMined[r.tx.from] = b.Time; r.tx.order != notOurs {
+				c.stories[r.tx.order].mined, lastOrder = append(c.stories[r.tx.order].mined, r), b.Time
+			}
+		}
+	}
+}
+
+func (c *court) ran(n int) bool {
+	return n < len(c.stories) && slices.ContainsFunc(c.stories[n].mined, func(r receipt) bool { return r.succeeded })
+}
+
+func (c *court) judgeOrder(o *Order) {
+	s, end := c.stories[o.N], lastEnd(o.Ends)
+	slots, tries := map[slot]bool{}, map[int]bool{}
+	for _, t := range s.calls {
+		slots[t.slot] = true
+		c.judgeSignature(o, t)
+	}
+	for _, e := range o.Ends {
+		tries[e.Try] = true
+	}
+	for _, e := range slices.Concat(o.LostEnds, o.Ends) {
+		c.judgeEnd(o, e)
+	}
+	switch {
+	case len(s.mined) > 1:
+		c.fails(o, "double_effect", "it was mined in blocks %d and %d", s.mined[0].block.Number, s.mined[1].block.Number)
+	case o.Kind == paired && c.ran(o.N) && c.ran(o.N^1):
+		c.fails(o, "oco_broken", "both of the pair ran")
+	case o.Never != 0 && c.ran(o.N):
+		c.fails(o, "ran_after_cancel", "it was answered at %s", clock(o.Never))
+	case o.Refused && (len(s.calls) > 0 || !o.Missing && o.CancelSent == 0):
+		c.fails(o, "refused_yet_saved", "it has %d transactions and the ends %v", len(s.calls), o.Ends)
+	case len(tries) < len(o.Ends):
+		c.fails(o, "end_changed", "%v", o.Ends)
+	case o.Missing && (o.Accepted != 0 || len(s.calls) > 0) && (!o.Replayed || end == nil || end.Reason != "expired"):
+		c.fails(o, "lost", "the cluster does not know it")
+	case !o.Missing && end == nil:
+		c.fails(o, "never_ended", "it has %d transactions and the ends %v", len(s.calls), o.Ends)
+	case end != nil && len(slots) > end.Try+1 && !o.Replayed:
+		c.fails(o, "second_nonce", "it has %d nonces and the ends %v", len(slots), o.Ends)
+	}
+	if o.Replayed {
+		c.counts["replayed"]++
+	}
+	if o.Never != 0 {
+		c.counts["answered never_executes"]++
+	}
+	if end == nil {
+		c.counts["never saved"]++
+		return
+	}
+	c.counts["ended "+cmp.Or(end.Reason, "confirmed")]++
+	if end.Try > 0 {
+		c.counts["rearmed"]++
+	}
+}
+
+// judgeSignature works a call's check out again, on the block that the journal names.
+func (c *court) judgeSignature(o *Order, t *tx) {
+	window, at := o.window(), c.signedAt(t)
+	a, journaled := c.Journal[t.hash]
+	if min(at, t.arrived) < window.From-int64(clockSlack) || journaled && window.To != 0 && at > window.To+int64(clockSlack) {
+		c.fails(o, "outside_its_time", "it was signed at %s", clock(at))
+	}
+	if journaled && c.faulted(at, at, func(f Fault) bool { return f.Forbids && at > f.From+int64(reloadTime) && at < f.To-int64(time.Second) }) {
+		c.fails(o, "against_policy", "it was signed at %s", clock(at))
+	}
+	b := c.blocks[a.CheckedBlock]
+	switch {
+	case o.Kind == untrue || o.Kind == unsound:
+		c.fails(o, "false_check", "it can pass no check, and was signed at %s", clock(at))
+	case !journaled:
+	case b == nil || b.Time > at+int64(clockSlack):
+		c.fails(o, "false_check", "it was signed at %s, on a block that the chain had not made", clock(at))
+	case at-b.Time > int64(c.MaxHeadAge+maxCheckAge+time.Second) && b.replaced != 0 && at-b.replaced > int64(maxCheckAge+clockSlack):
+		// A block's own timestamp is in whole seconds.
+		c.fails(o, "stale_check", "it was signed at %s, on block %d of %s", clock(at), b.Number, clock(b.Time))
+	case o.isGuarded() && b.guardLow:
+		c.fails(o, "false_check", "its precondition was false in block %d, and it was signed at %s", b.Number, clock(at))
+	case o.isStop() && !b.fired && (a.Kind == "original" || at-c.signed[t.slot] > int64(firedFor+time.Second)):
+		c.fails(o, "false_check", "its trigger was false in block %d, and its %s was signed at %s", b.Number, a.Kind, clock(at))
+	}
+}
+
+func (c *court) judgeEnd(o *Order, e End) {
+	s := c.stories[o.N]
+	switch {
+	case e.Reason == "" && !c.ran(o.N):
+		c.fails(o, "confirmed_without_effect", "as heard at %s", clock(e.Seen))
+	case e.Reason == "":
+		if final := s.mined[0].block.Number + c.FinalityDepth; final >= uint64(len(c.canonical)) || c.reached[final] > e.Seen {
+			c.fails(o, "ended_before_final", "block %d was not final at %s", s.mined[0].block.Number, clock(e.Seen))
+		}
+	case !e.Rearmed && c.ran(o.N):
+		c.fails(o, "failed_with_effect", "it failed as %s at %s, and ran in block %d", e.Reason, clock(e.Seen), s.mined[0].block.Number)
+	case !c.isTrue(o, e):
+		c.fails(o, "untrue_reason", "it failed as %s at %s, with %d transactions%s", e.Reason, clock(e.Seen), len(s.calls), c.where(s))
+	case e.Rearmed && (!o.isStop() || e.Try >= 2 || !slices.Contains([]string{"precondition_failed", "unincludable"}, e.Reason)):
+		c.fails(o, "wrong_rearm", "%v", e)
+	}
+}
+
+func (c *court) where(s story) string {
+	if len(s.calls) == 0 {
+		return ""
+	}
+	t := s.calls[0]
+	return fmt.Sprintf(", at nonce %d of %s, signed at %s", t.nonce, t.from, clock(c.signed[t.slot]))
+}
+
+// isTrue reports whether the chain and the record bear out a failure's reason. No order has a max_fee, so price is never one.
+func (c *court) isTrue(o *Order, e End) bool {
+	s := c.stories[o.N]
+	replaced := func(is func(t *tx, f Fault) bool) bool {
+		return slices.ContainsFunc(s.calls, func(t *tx) bool {
+			return c.faulted(c.signed[t.slot], e.Seen, func(f Fault) bool { return is(t, f) })
+		})
+	}
+	switch e.Reason {
+	case "cancelled":
+		return o.CancelSent != 0 && o.CancelSent < e.Seen
+	case "expired":
+		return o.window().To != 0 && o.window().To <= e.Seen+int64(clockSlack)
+	case "superseded":
+		return o.Kind == paired && c.ran(o.N^1)
+	case "simulation_reverted":
+		return o.Kind == unsound
+	case "precondition_failed":
+		lapsed := slices.ContainsFunc(c.guardLows, func(low Span) bool { return low.overlaps(o.Born, e.Seen) })
+		return o.Kind == untrue || o.isGuarded() && lapsed
+	case "unincludable":
+		return replaced(func(t *tx, f Fault) bool { return f.Shunned == t.from && c.noops[t.slot]-f.From >= int64(blockedFor) })
+	case "policy":
+		return replaced(func(_ *tx, f Fault) bool { return f.Forbids })
+	case "fenced", "nonce_taken":
+		return o.Replayed
+	}
+	return false
+}
+
+// judgeUrgent checks that no urgent order waited unsigned while the flood's went on being signed.
+func (c *court) judgeUrgent() {
+	firstSigned := func(o *Order) (first int64) {
+		for _, t := range c.stories[o.N].calls {
+			first = min(cmp.Or(first, math.MaxInt64), c.signed[t.slot])
+		}
+		return first
+	}
+	var floods []int64
+	waits := map[kind][]int64{}
+	for _, o := range c.Record.Orders {
+		if mined := c.stories[o.N].mined; len(mined) > 0 && o.Modern && o.Accepted != 0 {
+			if waits[o.Kind] = append(waits[o.Kind], mined[0].block.Time-o.Accepted); o.Kind == flood || o.Kind == lapsing {
+				floods = append(floods, firstSigned(o))
+			}
+		}
+	}
+	slices.Sort(floods)
+	for _, o := range c.Record.Orders {
+		if o.Kind != urgent || o.ChainID != c.ID || !o.Modern || o.Accepted == 0 || o.Replayed {
+			continue
+		}
+		from, _ := slices.BinarySearch(floods, o.Accepted+int64(passedAfter))
+		to, _ := slices.BinarySearch(floods, firstSigned(o)-int64(passedAfter))
+		if c.counts["urgent"]++; to > from {
+			c.fails(o, "urgent_passed", "%d of the flood were signed while it waited, until %s", to-from, clock(firstSigned(o)))
+		}
+	}
+	for k, name := range map[kind]string{urgent: "median wait when urgent", lapsing: "median wait in the flood"} {
+		if slices.Sort(waits[k]); len(waits[k]) > 0 {
+			c.measure(name, 0, waits[k][len(waits[k])/2])
+		}
+	}
+}

@@ -1,0 +1,238 @@
+package soak
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+)
+
+const (
+	// No other load uses these markets. Stops wait for wave to fall, and most preconditions need guard to be high.
+	traded, wave, guard = perps.Markets - 3, perps.Markets - 2, perps.Markets - 1
+	low, middle, high   = 100, 500, 1000
+	// An order's limit price is this plus its number, so that a chain's log names it.
+	firstLimit = 1 << 32
+	traders    = 40_000
+	heavyGas   = 300_000
+	fullChain  = 8453
+)
+
+var roomyChains = []uint64{9001, 9002}
+
+type kind uint8
+
+const (
+	plain     kind = iota
+	estimated      // has no gas limit
+	guarded        // its precondition comes and goes
+	untrue         // its precondition is never true
+	unsound        // its call always reverts
+	stop           // rests on a trigger, is guarded, and rearms
+	dropped        // a stop that is cancelled
+	raced          // cancelled as it is submitted
+	repeated       // submitted again
+	paired         // one of an oco pair
+	timed          // has a few seconds in which to run
+	flood          // one account's, cancelled if it waits long
+	lapsing        // the same account's, which expires instead
+	urgent
+)
+
+// The shares are in thousandths.
+var (
+	roomyShares = map[kind]int{plain: 690, estimated: 30, guarded: 50, untrue: 5, unsound: 5, stop: 40, dropped: 15, raced: 15, repeated: 10, paired: 20, timed: 20}
+	fullShares  = map[kind]int{flood: 60, lapsing: 20, plain: 5, guarded: 2, stop: 10, dropped: 1, raced: 1, urgent: 1}
+)
+
+// Record is all that clients sent and were told. Its times are Unix nanoseconds on their clock.
+type Record struct {
+	Orders []*Order
+	// Journal holds each transaction that the lanes' journals showed, by shortHash.
+	Journal map[uint64]Attempt
+	Faults  []Fault
+	// Trading is when the load ran, and Lost is the history that the restore lost, up to the end of the recovery.
+	Trading, Lost Span
+	Chains        []Chain
+	// Findings are what went wrong outside the record, such as a node that crashed.
+	Findings []string
+}
+
+// Chain says where a chain's logs are, and what Kestrel's documents say of it.
+type Chain struct {
+	ID, FinalityDepth, Ceiling uint64
+	MaxHeadAge                 time.Duration
+	Dir                        string
+}
+
+// Span is a stretch of time.
+type Span struct{ From, To int64 }
+
+func (s Span) overlaps(from, to int64) bool { return s.From <= to && from <= s.To }
+
+// Fault is something that the run did.
+type Fault struct {
+	Span
+	Name string
+	// Blocking means that the documents let orders wait meanwhile. ChainID narrows that, and the fields below, to one chain.
+	Blocking bool
+	ChainID  uint64
+	// Shunned is a sender whose calls miners ignored.
+	Shunned common.Address
+	// Forbids means that every node's policy forbade the chain's orders.
+	Forbids bool
+}
+
+// Order is one key and its successors. The times are zero for what never happened.
+type Order struct {
+	N       int
+	Kind    kind
+	ChainID uint64
+	// Modern means that the cluster had been upgraded, and so takes a priority and rearm.
+	Modern bool
+	// Refused means that no try was saved, and Missing that the last read found no such order.
+	Refused, Missing, Replayed bool
+	// Never is when a cancellation was answered "it will never execute".
+	Born, Accepted, CancelSent, Never int64
+	// Ends holds each different end that was shown. Those from before the order was replayed are in LostEnds.
+	Ends, LostEnds []End
+}
+
+// End is how a key, or its successor number Try, was said to have ended. Reason is empty if it confirmed.
+type End struct {
+	Try     int
+	Reason  string
+	Rearmed bool
+	Seen    int64
+}
+
+// Attempt is a journal's account of one transaction.
+type Attempt struct {
+	Kind         string
+	CheckedBlock uint64
+	At           int64
+}
+
+func now() int64 { return time.Now().UnixNano() }
+
+func shortHash(h common.Hash) (short uint64) {
+	for _, b := range h[:8] {
+		short = short<<8 | uint64(b)
+	}
+	return short
+}
+
+// newOrder gives the orders 2i and 2i+1 the same kind and chain, so that they can be a pair.
+func newOrder(seed uint64, n int, modern bool) *Order {
+	random := rand.New(rand.NewPCG(seed, uint64(n/2)*0x9e3779b97f4a7c15))
+	o, draw := &Order{N: n, Modern: modern, Born: now()}, random.IntN(1000)
+	for o.Kind = plain; ; o.Kind++ {
+		if draw -= roomyShares[o.Kind]; draw < 0 {
+			o.ChainID = roomyChains[random.IntN(len(roomyChains))]
+			return o
+		}
+		if draw -= fullShares[o.Kind]; draw < 0 {
+			o.ChainID = fullChain
+			return o
+		}
+	}
+}
+
+func (o *Order) key() string {
+	if o.Kind == flood || o.Kind == lapsing {
+		return fmt.Sprint("{whale}soak-", o.N)
+	}
+	return fmt.Sprintf("{soak-%d}soak-%d", o.N/2%traders, o.N)
+}
+
+// parseKey returns the number of one of the run's orders, and which of its successors the key names.
+func parseKey(key string) (n, try int, ok bool) {
+	_, rest, ok := strings.Cut(key, "}soak-")
+	number, successor, _ := strings.Cut(rest, "/")
+	n, _ = strconv.Atoi(number)
+	try, _ = strconv.Atoi(successor) // A first key has none.
+	return n, try, ok
+}
+
+func (o *Order) isStop() bool { return o.Kind == stop || o.Kind == dropped }
+
+func (o *Order) isGuarded() bool { return o.Kind == guarded || o.isStop() }
+
+// window returns not_before and expires_at.
+func (o *Order) window() (s Span) {
+	born := time.Unix(0, o.Born).Truncate(time.Millisecond)
+	if o.Kind == timed {
+		s = Span{born.Add(3 * time.Second).UnixNano(), born.Add(6 * time.Second).UnixNano()}
+	} else if o.Kind == lapsing {
+		s.To = born.Add(40 * time.Second).UnixNano()
+	}
+	return s
+}
+
+func (o *Order) call() []byte {
+	size := int64(1)
+	if o.Kind == unsound {
+		size = 0
+	}
+	data := perps.Execute(perps.KeyHash(o.key()), common.BytesToAddress(fmt.Append(nil, o.N/2%traders)), traded, size, firstLimit+uint64(o.N))
+	if o.ChainID == fullChain {
+		return perps.Heavy(data, heavyGas)
+	}
+	return data
+}
+
+func priceIs(market uint64, op client.Op, value int64) client.Condition {
+	return client.Condition{To: perps.Address, Data: perps.Price(market), Op: op, Value: client.Int(value)}
+}
+
+func (o *Order) request() client.Request {
+	r := client.Request{Key: o.key(), ChainID: o.ChainID, To: perps.Address, Data: o.call(), GasLimit: perps.OrderGas}
+	r.Preconditions = []client.Condition{priceIs(traded, client.Gt, 0)}
+	switch {
+	case o.Kind == estimated || o.Kind == unsound:
+		r.GasLimit = 0
+	case o.Kind == untrue:
+		r.Preconditions[0].Op = client.Eq
+	case o.Kind == paired:
+		r.OCO = fmt.Sprint("pair-", o.N/2)
+	case o.Kind == urgent && o.Modern:
+		r.Priority = client.Urgent
+	case o.isGuarded():
+		r.Preconditions[0] = priceIs(guard, client.Gt, middle)
+	}
+	if o.isStop() {
+		if r.Trigger = new(priceIs(wave, client.Lt, middle)); o.Modern {
+			r.Rearm = 2
+		}
+	}
+	if o.ChainID == fullChain {
+		r.GasLimit = heavyGas + heavyGas/20
+	}
+	if window := o.window(); window.To != 0 {
+		if r.ExpiresAt = time.Unix(0, window.To); window.From != 0 {
+			r.NotBefore = time.Unix(0, window.From)
+		}
+	}
+	return r
+}
+
+func (o *Order) noteEnd(end End) {
+	if !slices.ContainsFunc(o.Ends, func(e End) bool { e.Seen = end.Seen; return e == end }) {
+		o.Ends = append(o.Ends, end)
+	}
+}
+
+// lastEnd returns the end that has no successor, or nil.
+func lastEnd(ends []End) *End {
+	if i := slices.IndexFunc(ends, func(e End) bool { return !e.Rearmed }); i >= 0 {
+		return &ends[i]
+	}
+	return nil
+}

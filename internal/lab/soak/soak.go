@@ -1,0 +1,280 @@
+// Package soak is a second opinion on Kestrel's promises. It trades for a long time on real processes, through an
+// upgrade, a restore and mixed faults. It then holds what its clients sent and were told against the chains' own logs.
+//
+// Its judge was written from the documents, and shares nothing with the product or with package audit, which it runs too.
+package soak
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
+	"github.com/kestrel-perps/kestrel/internal/lab/partition"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+)
+
+const (
+	recordFile = "soak.gob"
+	// window is max_in_flight_per_signer on the chains with room. Their default would make a fence of 320,000 no-ops.
+	window = 512
+	// endLimit is how long orders have to end after the last fault.
+	endLimit = 3 * time.Minute
+)
+
+// Options describe one run.
+type Options struct {
+	// Dir must be new or empty. It gets the cluster, the backup and the records.
+	Dir      string
+	Seed     uint64
+	Duration time.Duration
+	Rate     int
+	// Released is the last release's executable, to start on and upgrade from. It may be empty.
+	Released string
+	Log      io.Writer
+}
+
+type run struct {
+	Options
+	ctx     context.Context
+	binary  string
+	cluster *devnet.Cluster
+	network *partition.Network
+	chains  map[uint64]*simchain.Control
+	// The audit knows of no lost history, so it sees only the orders that are made after the recovery. Those use audited.
+	api, audited *client.Client
+	auditConfig  client.Config
+	audit        *audit.Record
+	auditFrom    atomic.Int64
+	upgraded     atomic.Bool
+	// trading is held to read by each call of the exchange, and to write by a recovery.
+	trading     sync.RWMutex
+	stopEvents  func()
+	nextInLanes sync.Map
+
+	mu     sync.Mutex
+	record Record
+}
+
+// Run plays a soak with the running executable, which must have failpoints, and writes both verdicts to the log.
+func Run(ctx context.Context, options Options) error {
+	if entries, _ := os.ReadDir(options.Dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty", options.Dir)
+	}
+	r := &run{Options: options, ctx: ctx, network: partition.New(), chains: map[uint64]*simchain.Control{}}
+	r.record.Journal = map[uint64]Attempt{}
+	defer r.network.Close()
+	if err := r.start(); err != nil {
+		return err
+	}
+	defer r.cluster.Stop() //nolint:errcheck // Only after an early return does this do anything.
+	if err := r.connect(); err != nil {
+		return err
+	}
+	r.play()
+	r.logf("judging")
+	verdicts := make(chan error)
+	go func() { verdicts <- cmp.Or(r.save(), judgeAndTell(&r.record, r.Log)) }()
+	err := errors.Join(r.audit.Collect(ctx, r.auditConfig, time.Minute), r.cluster.Stop())
+	return errors.Join(err, r.runAudit(), <-verdicts)
+}
+
+// Judge judges the saved record of a run again.
+func Judge(dir string, log io.Writer) error {
+	file, err := os.Open(filepath.Join(dir, recordFile))
+	if err != nil {
+		return err
+	}
+	defer file.Close() //nolint:errcheck // It is only read.
+	var record Record
+	for parts := gob.NewDecoder(bufio.NewReader(file)); err == nil; {
+		var part Record
+		if err = parts.Decode(&part); len(part.Chains) > 0 {
+			record = part
+		} else {
+			record.Orders = append(record.Orders, part.Orders...)
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		return err
+	}
+	return judgeAndTell(&record, log)
+}
+
+// save writes the orders in parts, since gob bounds a message's size.
+func (r *run) save() error {
+	const partSize = 100_000
+	file, err := os.Create(filepath.Join(r.Dir, recordFile))
+	if err != nil {
+		return err
+	}
+	rest, parts := r.record, gob.NewEncoder(file)
+	rest.Orders = nil
+	err = parts.Encode(rest)
+	for orders := r.record.Orders; err == nil && len(orders) > 0; orders = orders[min(partSize, len(orders)):] {
+		err = parts.Encode(Record{Orders: orders[:min(partSize, len(orders))]})
+	}
+	return errors.Join(err, file.Close())
+}
+
+func judgeAndTell(record *Record, log io.Writer) error {
+	logs, err := readChains(record)
+	if err != nil {
+		return err
+	}
+	verdict := judge(record, logs)
+	if _, err = fmt.Fprint(log, verdict); err == nil && len(verdict.broken) > 0 {
+		err = errors.New("the soak's judge found broken promises")
+	}
+	return err
+}
+
+func (r *run) runAudit() error {
+	if err := r.audit.Save(filepath.Join(r.Dir, "record")); err != nil {
+		return err
+	}
+	report, err := audit.Check(r.audit)
+	if err != nil {
+		return err
+	}
+	_, _ = fmt.Fprint(r.Log, "The audit, of the orders made after the recovery:\n", report)
+	// It reads whole journals, which rightly lack the transactions of the lost history. The judge checks the others.
+	if report.Violations > report.ByRule["not_journaled"] {
+		return errors.New("the audit found broken promises")
+	}
+	return nil
+}
+
+func (r *run) link() string { return filepath.Join(r.Dir, "kestrel") }
+
+func (r *run) configs() (chains []simchain.Config) {
+	full, _ := simchain.Model("base") // It exists.
+	full.Market, full.FinalityDepth = market.Spec{Seed: r.Seed, Shape: market.Steady}, 8
+	for _, c := range []simchain.Config{simchain.Default(roomyChains[0]), simchain.Default(roomyChains[1]), full} {
+		c.Seed, c.FundCoins = c.Seed+r.Seed, 100_000
+		chains = append(chains, c)
+	}
+	return chains
+}
+
+func (r *run) start() (err error) {
+	if r.binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if err := cmp.Or(os.MkdirAll(r.Dir, 0o700), os.Symlink(cmp.Or(r.Released, r.binary), r.link())); err != nil {
+		return err
+	}
+	r.cluster, err = devnet.Start(r.ctx, devnet.Options{
+		Dir: r.Dir, Binary: r.link(), ChainBinary: r.binary, Chains: r.configs(), Route: r.network.Route,
+		Layout: devnet.Layout{Shape: "brief", Executors: 6},
+		OnExit: func(_ string, err error) { r.check(err) },
+		Configure: func(f *config.File) {
+			for i := range roomyChains {
+				f.Chains[i].MaxInFlightPerSigner = new(window)
+			}
+		},
+	})
+	return err
+}
+
+func (r *run) connect() (err error) {
+	info, setup := r.cluster.Info(), audit.Setup{Used: true}
+	for i, c := range r.configs() {
+		if r.chains[c.ChainID], err = simchain.NewControl(info.Chains[i].Control); err != nil {
+			return err
+		}
+		known := audit.ChainOf(c, info.Chains[i].DataDir)
+		setup.Chains = append(setup.Chains, known)
+		r.record.Chains = append(r.record.Chains, Chain{known.ID, known.FinalityDepth, known.Ceiling, known.MaxHeadAge, known.Dir})
+	}
+	r.audit, r.auditConfig = audit.NewRecord(setup), load.BoundSockets(client.Config{URLs: info.API, Token: info.Token})
+	if r.api, err = client.New(r.auditConfig); err != nil {
+		return err
+	}
+	r.auditConfig.OnTry = r.audit.Observe
+	r.audited, err = client.New(r.auditConfig)
+	return err
+}
+
+// play upgrades first, and restores a third of the way through.
+func (r *run) play() {
+	watching, stopWatching := context.WithCancel(r.ctx)
+	going, end := context.WithTimeout(r.ctx, r.Duration)
+	defer end()
+	var watchers, players sync.WaitGroup
+	r.record.Trading.From = now()
+	r.followEvents(client.FromOldest)
+	watchers.Go(func() { r.every(watching, time.Second, r.readJournals) })
+	players.Go(func() { r.trade(going) })
+	for id := range r.chains {
+		watchers.Go(func() { r.movePrices(watching, going, id) })
+	}
+	third, cancel := context.WithTimeout(going, r.Duration/3)
+	defer cancel()
+
+	r.upgrade()
+	stopBackup := r.startBackup()
+	for id := range r.chains {
+		players.Go(func() { r.deal(going, r.dice(id), r.weather(id)) })
+	}
+	parts := r.dice(0)
+	r.deal(third, parts, r.wrongParts())
+	r.restore(stopBackup)
+	players.Go(func() { r.tradeEverything(going) })
+	r.deal(going, parts, r.wrongParts())
+	r.locked(func() { r.record.Trading.To = now() })
+	r.logf("waiting for orders to end")
+	players.Wait()
+
+	r.check(second(r.chains[fullChain].SetMarket(r.ctx, market.Spec{Shape: market.Empty})))
+	r.awaitEnds()
+	stopWatching()
+	watchers.Wait()
+	r.stopEvents()
+	r.readJournals()
+}
+
+func (r *run) logf(format string, args ...any) {
+	_, _ = fmt.Fprintf(r.Log, "%s %s\n", clock(now()), fmt.Sprintf(format, args...))
+}
+
+func (r *run) locked(do func()) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	do()
+}
+
+// check notes an error as a finding, and reports whether there was none.
+func (r *run) check(err error) bool {
+	if err != nil {
+		r.logf("FINDING: %v", err)
+		r.locked(func() { r.record.Findings = append(r.record.Findings, err.Error()) })
+	}
+	return err == nil
+}
+
+func (r *run) sleep(d time.Duration) { _ = load.Sleep(r.ctx, d) } // An interrupted run goes through to its end.
+
+func (r *run) every(ctx context.Context, period time.Duration, do func()) {
+	for load.Sleep(ctx, period) == nil {
+		do()
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
+
+func clock(t int64) string { return time.Unix(0, t).UTC().Format("15:04:05.000") }
