@@ -1,0 +1,165 @@
+package soak
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
+)
+
+// world is a made-up run on a chain whose block n is made in second n, and is final two blocks later.
+type world struct {
+	Record
+	chain    Chain
+	arrivals []history.Arrival
+	mined    map[int][]history.Receipt
+	full     bool
+}
+
+const worldBlocks = 120
+
+var sender = common.Address{1}
+
+func at(second int) int64 { return time.Unix(1_800_000_000+int64(second), 0).UnixNano() }
+
+func hashOf(n int) (h common.Hash) {
+	binary.BigEndian.PutUint64(h[:], uint64(n+2))
+	return h
+}
+
+func (w *world) order(k kind, ends ...End) *Order {
+	o := &Order{N: len(w.Orders), Kind: k, ChainID: w.chain.ID, Modern: true, Born: at(1), Accepted: at(1), Ends: ends}
+	w.Orders = append(w.Orders, o)
+	return o
+}
+
+// sign journals and sends an order's call, or a no-op, checked on the head. It is mined in a block, unless that is 0.
+func (w *world) sign(o *Order, nonce uint64, second, minedIn int) uint64 {
+	tx, kind := history.Tx{Hash: hashOf(len(w.arrivals)), From: sender, Nonce: nonce, To: perps.Address}, "noop"
+	if o != nil {
+		tx.Raw, tx.DataLen, kind = o.call(), len(o.call()), "original"
+	}
+	w.arrivals = append(w.arrivals, history.Arrival{Tx: tx, At: at(second)})
+	w.Journal[shortHash(tx.Hash)] = Attempt{kind, shortHash(hashOf(second)), at(second)}
+	if minedIn != 0 {
+		w.mined[minedIn] = append(w.mined[minedIn], history.Receipt{Tx: tx, Succeeded: true})
+	}
+	return shortHash(tx.Hash)
+}
+
+// run is an order that rightly confirms.
+func (w *world) run(k kind) *Order {
+	o := w.order(k, ended("", 12))
+	w.sign(o, uint64(o.N), 5, 6)
+	return o
+}
+
+func (w *world) move(block int, wavePrice, guardPrice uint64) {
+	data := perps.SetPrices(wave, []uint64{wavePrice, guardPrice})
+	w.mined[block] = append(w.mined[block], history.Receipt{Tx: history.Tx{Raw: data, DataLen: len(data)}, Succeeded: true})
+}
+
+func ended(reason string, second int) End { return End{Reason: reason, Seen: at(second)} }
+
+func (w *world) judge() []string {
+	log := newChainLog(w.chain, w.Orders)
+	for i := range w.arrivals {
+		_ = log.addArrival(&w.arrivals[i])
+	}
+	for n := range worldBlocks {
+		header := history.Header{Number: uint64(n), Hash: hashOf(n), Parent: hashOf(n - 1), Time: at(n), GasLimit: 1e7}
+		if w.full {
+			header.GasUsed = header.GasLimit
+		}
+		_ = log.addBlock(&history.Block{Header: header, Txs: w.mined[n]})
+	}
+	return slices.Sorted(maps.Keys(judge(&w.Record, []*chainLog{log}).broken))
+}
+
+// replaced is an order whose call gave way to a no-op in some second, while miners shunned it.
+func (w *world) replaced(k kind, reason string, second int) *Order {
+	o := w.order(k, ended(reason, second+5))
+	w.Faults = append(w.Faults, Fault{Span: Span{at(4), at(60)}, Shunned: sender})
+	w.sign(o, 0, 5, 0)
+	w.sign(nil, 0, second, second+1)
+	return o
+}
+
+func (w *world) rearmed() *Order {
+	w.move(2, low, high)
+	o := w.replaced(stop, "unincludable", 30)
+	o.Ends[0].Rearmed = true
+	o.Ends = append(o.Ends, End{Try: 1, Seen: at(50)})
+	w.sign(o, 1, 40, 41)
+	return o
+}
+
+func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
+	late := func(w *world, k kind, signed, mined int) {
+		o := w.order(k, ended("", 100))
+		w.sign(o, uint64(o.N), signed, mined)
+	}
+	for _, c := range []struct {
+		name, rule string
+		plant      func(*world)
+	}{
+		{"a sound order", "", func(w *world) { w.run(plain) }},
+		{"a sound stop", "", func(w *world) { w.move(2, low, high); w.run(stop) }},
+		{"a sound successor", "", func(w *world) { w.rearmed() }},
+		{"a long wait on a full chain", "", func(w *world) { w.full = true; late(w, plain, 5, 90) }},
+		{"a long wait under a halt", "", func(w *world) { w.Faults = []Fault{{Span: Span{at(5), at(50)}, Blocking: true}}; late(w, plain, 5, 90) }},
+		{"two effects", "double_effect", func(w *world) { w.sign(w.run(plain), 1, 5, 7) }},
+		{"a key and its successor both run", "double_effect", func(w *world) { w.sign(w.rearmed(), 2, 42, 43) }},
+		{"a second nonce", "second_nonce", func(w *world) { w.sign(w.run(plain), 1, 5, 0) }},
+		{"two calls", "two_calls", func(w *world) { w.run(plain); w.sign(w.order(timed, ended("expired", 12)), 0, 5, 0) }},
+		{"an altered call", "wrong_call", func(w *world) { w.run(plain); w.arrivals[0].Raw[10]++ }},
+		{"not journaled", "not_journaled", func(w *world) { w.run(plain); clear(w.Journal) }},
+		{"sent before it is journaled", "wrong_journal", func(w *world) { w.run(plain); w.arrivals[0].At = at(4) }},
+		{"lost", "lost", func(w *world) { w.order(plain).Missing = true }},
+		{"never ended", "never_ended", func(w *world) { w.order(plain) }},
+		{"two ends", "end_changed", func(w *world) { w.order(timed, ended("expired", 9), ended("cancelled", 9)).CancelSent = at(2) }},
+		{"refused, and run", "refused_yet_saved", func(w *world) { w.run(plain).Refused = true }},
+		{"cancelled, and run", "ran_after_cancel", func(w *world) { w.run(plain).Never = at(3) }},
+		{"both of a pair", "oco_broken", func(w *world) { w.run(paired); w.run(paired) }},
+		{"confirmed for nothing", "confirmed_without_effect", func(w *world) { w.order(plain, ended("", 9)) }},
+		{"confirmed early", "ended_before_final", func(w *world) { w.run(plain).Ends[0].Seen = at(7) }},
+		{"failed, and run", "failed_with_effect", func(w *world) { w.run(timed).Ends[0].Reason = "expired" }},
+		{"failed before a restore, and run", "failed_with_effect", func(w *world) { w.run(timed).LostEnds = []End{ended("expired", 9)} }},
+		{"expired early", "untrue_reason", func(w *world) { w.order(timed, ended("expired", 5)) }},
+		{"cancelled by nobody", "untrue_reason", func(w *world) { w.order(plain, ended("cancelled", 5)) }},
+		{"a precondition that held", "untrue_reason", func(w *world) { w.order(guarded, ended("precondition_failed", 5)) }},
+		{"destroyed for price", "untrue_reason", func(w *world) { w.replaced(plain, "fee_limit", 30) }},
+		{"given up early", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 10) }},
+		{"ended unsigned by a policy", "untrue_reason", func(w *world) {
+			w.Faults = []Fault{{Span: Span{at(0), at(9)}, Forbids: true}}
+			w.order(plain, ended("policy", 5))
+		}},
+		{"signed against the policy", "against_policy", func(w *world) { w.Faults = []Fault{{Span: Span{at(-9), at(9)}, Forbids: true}}; w.run(plain) }},
+		{"a successor that was not asked for", "wrong_rearm", func(w *world) { w.rearmed().Kind = plain }},
+		{"a false precondition", "false_check", func(w *world) { w.move(2, high, low); w.run(guarded) }},
+		{"a false trigger", "false_check", func(w *world) { w.run(stop) }},
+		{"a call that reverts", "false_check", func(w *world) { w.run(unsound) }},
+		{"an old check", "stale_check", func(w *world) {
+			w.Journal[w.sign(w.order(plain, ended("", 30)), 0, 20, 21)] = Attempt{"original", shortHash(hashOf(5)), at(20)}
+		}},
+		{"signed early", "outside_its_time", func(w *world) { late(w, timed, 2, 3) }},
+		{"signed late", "outside_its_time", func(w *world) { late(w, timed, 8, 9) }},
+		{"a long gap", "long_gap", func(w *world) { late(w, plain, 5, 70) }},
+		{"a standstill", "standstill", func(w *world) { w.Trading.To = at(60); late(w, plain, 50, 51) }},
+		{"an urgent order behind the flood", "urgent_passed", func(w *world) { late(w, flood, 8, 9); late(w, urgent, 15, 16) }},
+		{"a crash", "finding", func(w *world) { w.Findings = []string{"store-1 ended"} }},
+	} {
+		w := &world{chain: Chain{ID: roomyChains[0], FinalityDepth: 2, Ceiling: 1, MaxHeadAge: 3 * time.Second}, mined: map[int][]history.Receipt{}}
+		w.Journal, w.Trading = map[uint64]Attempt{}, Span{at(0), at(20)}
+		c.plant(w)
+		if got := w.judge(); c.rule == "" && len(got) > 0 || c.rule != "" && !slices.Equal(got, []string{c.rule}) {
+			t.Errorf("%s: the judge finds %v, want %q", c.name, got, c.rule)
+		}
+	}
+}
