@@ -30,11 +30,15 @@ func (j *judge) checkLane(lane Lane, claims []claim) {
 			j.checkNeighbours(lane, claims[i-1], c)
 		}
 		journal[c.nonce] = c
-		j.checkKinds(lane, c)
+		if c.attempts[0].SignedAt >= j.Setup.RecoveredAt {
+			j.checkKinds(lane, c)
+		}
 	}
 	sent := chain.lanes[lane.Signer].sent
 	for _, nonce := range slices.Sorted(maps.Keys(sent)) {
-		j.checkSightings(lane, nonce, journal[nonce], sent[nonce])
+		if !slices.ContainsFunc(sent[nonce], func(s sighting) bool { return s.arrived < j.Setup.RecoveredAt }) {
+			j.checkSightings(lane, nonce, journal[nonce], sent[nonce])
+		}
 	}
 	j.measureGaps(lane, claims)
 }

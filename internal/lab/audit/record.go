@@ -68,6 +68,9 @@ type Setup struct {
 	// Used means that the cluster had orders before the record began. Those are checked only for
 	// their slots.
 	Used bool `json:"used"`
+	// RecoveredAt is when a recovery ended, before the record began. The journals lack its lost transactions and begin
+	// its fence with no-ops, so nonces that were first used earlier are not held against them.
+	RecoveredAt int64 `json:"recovered_at,omitempty"`
 }
 
 // Fault is something that the harness did, and undid at End.

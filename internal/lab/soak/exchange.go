@@ -1,6 +1,7 @@
 package soak
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,10 +48,7 @@ func (r *run) trade(ctx context.Context) {
 		if last = last.Add(time.Duration(2*pairs) * time.Second / time.Duration(r.Rate)); time.Since(last) > time.Second {
 			last = time.Now()
 		}
-		orders, api := make([]*Order, 2*pairs), r.api
-		if r.auditFrom.Load() != 0 {
-			api = r.audited
-		}
+		orders, api := make([]*Order, 2*pairs), cmp.Or(r.audited, r.api)
 		r.locked(func() {
 			for i := range orders {
 				orders[i] = newOrder(r.Seed, len(r.record.Orders), r.upgraded.Load())
@@ -72,7 +70,9 @@ func (r *run) followUp(ctx context.Context, api *client.Client, o *Order, wait t
 		return
 	}
 	var skip bool
-	r.locked(func() { skip = o.Kind == flood && (o.Refused || len(o.Ends) > 0) || o.Kind == repeated && o.Accepted == 0 })
+	r.locked(func() {
+		skip = o.Kind == flood && (o.Refused || len(o.Ends) > 0) || o.Kind == repeated && o.Accepted == 0
+	})
 	switch {
 	case skip:
 	case o.Kind == repeated:
@@ -189,14 +189,8 @@ func (r *run) readJournal(ctx context.Context, lane client.Lane, next *uint64) {
 func (r *run) awaitEnds() {
 	for deadline, quiet := time.Now().Add(endLimit), 0; time.Now().Before(deadline) && quiet < 3 && r.ctx.Err() == nil; r.sleep(time.Second) {
 		r.call(func(ctx context.Context) {
-			quiet++
-			for range r.api.Orders(ctx, "{soak-") {
+			if quiet++; r.mayHaveOpen(ctx, "{soak-") || r.mayHaveOpen(ctx, "{whale}") {
 				quiet = 0
-				break
-			}
-			for range r.api.Orders(ctx, "{whale}") {
-				quiet = 0
-				break
 			}
 		})
 	}
@@ -209,6 +203,13 @@ func (r *run) awaitEnds() {
 		}
 	}
 	r.check(reads.Wait())
+}
+
+func (r *run) mayHaveOpen(ctx context.Context, prefix string) bool {
+	for order, err := range r.api.Orders(ctx, prefix) {
+		return order != nil || err != nil
+	}
+	return false
 }
 
 func (r *run) read(o *Order) error {
@@ -250,7 +251,12 @@ func (r *run) movePrices(ctx, going context.Context, chainID uint64) {
 		case 1:
 			hold(0, low, high)
 		case 2:
+			// The stops are signed and mined, and a reorg leaves them to be sent again under a false precondition.
 			hold(0, low, high)
+			hold(0, low, high)
+			hold(0, low, high)
+			lapse := simchain.Outside{To: perps.Address, Data: perps.SetPrices(wave, []uint64{low, low})}
+			r.check(second(r.chains[chainID].Reorg(ctx, simchain.Reorg{Depth: 2, Orphans: simchain.OrphansForgotten, First: []simchain.Outside{lapse}})))
 			hold(random.span(10*time.Second), low, low)
 		default:
 			hold(random.span(10*time.Second), low, high)

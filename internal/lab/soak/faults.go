@@ -12,7 +12,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/market"
 	"github.com/kestrel-perps/kestrel/internal/lab/partition"
@@ -66,9 +65,6 @@ func (r *run) fault(f Fault, do func()) {
 	f.To = now()
 	r.logf("  undone: %s", f.Name)
 	r.locked(func() { r.record.Faults = append(r.record.Faults, f) })
-	r.audit.NoteFault(audit.Fault{
-		Name: f.Name, Start: time.Unix(0, f.From), End: time.Unix(0, f.To), ChainID: f.ChainID, Blocking: f.Blocking, Forbids: f.Forbids, Skew: clockSlack,
-	})
 }
 
 func named(format string, args ...any) Fault { return Fault{Name: fmt.Sprintf(format, args...)} }
@@ -106,7 +102,8 @@ func (r *run) wrongParts() (deck []card) {
 			name := r.some(d, role)
 			r.fault(named("pause %s %s", role, name), func() { r.check(r.cluster.Pause(name)); last(); r.check(r.cluster.Resume(name)) })
 		}, func(d dice, last func()) {
-			name, by := r.some(d, role), pick[time.Duration](d, -1, 1)*d.span(pick(d, 10*time.Second, 3*time.Hour, 240*time.Hour))
+			name, by := r.some(d, role), d.span(pick(d, 10*time.Second, 3*time.Hour, 240*time.Hour))
+			by = pick(d, by, -by)
 			r.fault(named("skew the clock of %s %s by %s", role, name, by), func() {
 				r.ask(http.MethodPost, name, "/debug/skew/"+by.String())
 				last()

@@ -135,7 +135,7 @@ func (c *court) judgeTransactions() {
 		if t.order != notOurs {
 			c.stories[t.order].calls = append(c.stories[t.order].calls, t)
 			if t.altered {
-				c.fails(c.Record.Orders[t.order], "wrong_call", "at nonce %d of %s", t.nonce, t.from)
+				c.fails(c.Orders[t.order], "wrong_call", "at nonce %d of %s", t.nonce, t.from)
 			}
 		}
 	}
@@ -329,7 +329,7 @@ func (c *court) judgeUrgent() {
 	}
 	var floods []int64
 	waits := map[kind][]int64{}
-	for _, o := range c.Record.Orders {
+	for _, o := range c.Orders {
 		if mined := c.stories[o.N].mined; len(mined) > 0 && o.Modern && o.Accepted != 0 {
 			if waits[o.Kind] = append(waits[o.Kind], mined[0].block.Time-o.Accepted); o.Kind == flood || o.Kind == lapsing {
 				floods = append(floods, firstSigned(o))
@@ -337,7 +337,7 @@ func (c *court) judgeUrgent() {
 		}
 	}
 	slices.Sort(floods)
-	for _, o := range c.Record.Orders {
+	for _, o := range c.Orders {
 		if o.Kind != urgent || o.ChainID != c.ID || !o.Modern || o.Accepted == 0 || o.Replayed {
 			continue
 		}

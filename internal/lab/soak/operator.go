@@ -141,7 +141,7 @@ func (r *run) restore(killBackup func()) {
 		cursor, err := r.api.Cursor(ctx)
 		r.check(err)
 		r.followEvents(cursor)
-		r.auditFrom.Store(now())
+		r.check(r.startAudit())
 	})
 }
 

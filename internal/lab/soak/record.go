@@ -168,9 +168,10 @@ func (o *Order) isGuarded() bool { return o.Kind == guarded || o.isStop() }
 // window returns not_before and expires_at.
 func (o *Order) window() (s Span) {
 	born := time.Unix(0, o.Born).Truncate(time.Millisecond)
-	if o.Kind == timed {
+	switch o.Kind {
+	case timed:
 		s = Span{born.Add(3 * time.Second).UnixNano(), born.Add(6 * time.Second).UnixNano()}
-	} else if o.Kind == lapsing {
+	case lapsing:
 		s.To = born.Add(40 * time.Second).UnixNano()
 	}
 	return s

@@ -32,6 +32,8 @@ const (
 	recordFile = "soak.gob"
 	// window is max_in_flight_per_signer on the chains with room. Their default would make a fence of 320,000 no-ops.
 	window = 512
+	// fullChainGas leaves room for 200 orders a second, where a tenth of the load asks for 300.
+	fullChainGas = 120_000_000
 	// endLimit is how long orders have to end after the last fault.
 	endLimit = 3 * time.Minute
 )
@@ -57,9 +59,9 @@ type run struct {
 	chains  map[uint64]*simchain.Control
 	// The audit knows of no lost history, so it sees only the orders that are made after the recovery. Those use audited.
 	api, audited *client.Client
-	auditConfig  client.Config
+	apiConfig    client.Config
+	auditSetup   audit.Setup
 	audit        *audit.Record
-	auditFrom    atomic.Int64
 	upgraded     atomic.Bool
 	// trading is held to read by each call of the exchange, and to write by a recovery.
 	trading     sync.RWMutex
@@ -89,7 +91,7 @@ func Run(ctx context.Context, options Options) error {
 	r.logf("judging")
 	verdicts := make(chan error)
 	go func() { verdicts <- cmp.Or(r.save(), judgeAndTell(&r.record, r.Log)) }()
-	err := errors.Join(r.audit.Collect(ctx, r.auditConfig, time.Minute), r.cluster.Stop())
+	err := errors.Join(r.audit.Collect(ctx, r.apiConfig, time.Minute), r.cluster.Stop())
 	return errors.Join(err, r.runAudit(), <-verdicts)
 }
 
@@ -144,6 +146,11 @@ func judgeAndTell(record *Record, log io.Writer) error {
 }
 
 func (r *run) runAudit() error {
+	for _, f := range r.record.Faults {
+		r.audit.NoteFault(audit.Fault{
+			Name: f.Name, Start: time.Unix(0, f.From), End: time.Unix(0, f.To), ChainID: f.ChainID, Blocking: f.Blocking, Forbids: f.Forbids, Skew: clockSlack,
+		})
+	}
 	if err := r.audit.Save(filepath.Join(r.Dir, "record")); err != nil {
 		return err
 	}
@@ -152,8 +159,7 @@ func (r *run) runAudit() error {
 		return err
 	}
 	_, _ = fmt.Fprint(r.Log, "The audit, of the orders made after the recovery:\n", report)
-	// It reads whole journals, which rightly lack the transactions of the lost history. The judge checks the others.
-	if report.Violations > report.ByRule["not_journaled"] {
+	if !report.OK() {
 		return errors.New("the audit found broken promises")
 	}
 	return nil
@@ -163,7 +169,7 @@ func (r *run) link() string { return filepath.Join(r.Dir, "kestrel") }
 
 func (r *run) configs() (chains []simchain.Config) {
 	full, _ := simchain.Model("base") // It exists.
-	full.Market, full.FinalityDepth = market.Spec{Seed: r.Seed, Shape: market.Steady}, 8
+	full.Market, full.FinalityDepth, full.GasLimit = market.Spec{Seed: r.Seed, Shape: market.Steady}, 8, fullChainGas
 	for _, c := range []simchain.Config{simchain.Default(roomyChains[0]), simchain.Default(roomyChains[1]), full} {
 		c.Seed, c.FundCoins = c.Seed+r.Seed, 100_000
 		chains = append(chains, c)
@@ -192,21 +198,25 @@ func (r *run) start() (err error) {
 }
 
 func (r *run) connect() (err error) {
-	info, setup := r.cluster.Info(), audit.Setup{Used: true}
+	info := r.cluster.Info()
 	for i, c := range r.configs() {
 		if r.chains[c.ChainID], err = simchain.NewControl(info.Chains[i].Control); err != nil {
 			return err
 		}
 		known := audit.ChainOf(c, info.Chains[i].DataDir)
-		setup.Chains = append(setup.Chains, known)
+		r.auditSetup.Chains = append(r.auditSetup.Chains, known)
 		r.record.Chains = append(r.record.Chains, Chain{known.ID, known.FinalityDepth, known.Ceiling, known.MaxHeadAge, known.Dir})
 	}
-	r.audit, r.auditConfig = audit.NewRecord(setup), load.BoundSockets(client.Config{URLs: info.API, Token: info.Token})
-	if r.api, err = client.New(r.auditConfig); err != nil {
-		return err
-	}
-	r.auditConfig.OnTry = r.audit.Observe
-	r.audited, err = client.New(r.auditConfig)
+	r.apiConfig = load.BoundSockets(client.Config{URLs: info.API, Token: info.Token})
+	r.api, err = client.New(r.apiConfig)
+	return err
+}
+
+func (r *run) startAudit() (err error) {
+	r.auditSetup.Used, r.auditSetup.RecoveredAt = true, now()
+	r.audit = audit.NewRecord(r.auditSetup)
+	r.apiConfig.OnTry = r.audit.Observe
+	r.audited, err = client.New(r.apiConfig)
 	return err
 }
 
