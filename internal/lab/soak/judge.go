@@ -79,6 +79,8 @@ type court struct {
 	stories []story
 	// signed holds when each slot's first transaction was journaled, or else arrived, and noops the same for its first no-op.
 	signed, noops map[slot]int64
+	// used holds when a canonical block used each slot.
+	used map[slot]int64
 	// guardLows holds the times at which a head had a low guard.
 	guardLows []Span
 }
@@ -89,7 +91,8 @@ func judge(record *Record, logs []*chainLog) *verdict {
 		v.breaks("finding", "%s", finding)
 	}
 	for _, log := range logs {
-		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders)), signed: map[slot]int64{}, noops: map[slot]int64{}}
+		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders))}
+		c.signed, c.noops, c.used = map[slot]int64{}, map[slot]int64{}, map[slot]int64{}
 		c.judgeTransactions()
 		c.judgeBlocks()
 		for _, o := range record.Orders {
@@ -125,7 +128,8 @@ func (c *court) judgeTransactions() {
 		}
 		attempt, journaled := c.Journal[t.hash]
 		switch c.counts["transactions"]++; {
-		case !journaled && c.Lost.overlaps(t.arrived, t.arrived):
+		// Signing is deterministic, so restored stores may journal a lost no-op again.
+		case c.Lost.overlaps(t.arrived, t.arrived) && (!journaled || t.call == 0 && attempt.Kind == "noop" && t.arrived < at):
 			c.counts["transactions of the lost history"]++
 		case !journaled && (t.order != notOurs || t.arrived < c.Trading.To): // The other load may outlast the last read.
 			c.breaks("not_journaled", "nonce %d of %s on chain %d, which arrived at %s", t.nonce, t.from, c.ID, clock(t.arrived))
@@ -178,7 +182,7 @@ func (c *court) judgeBlocks() {
 					c.breaks("long_gap", "nonce %d of %s on chain %d was first from %s to %s", r.tx.nonce, r.tx.from, c.ID, clock(first), clock(b.Time))
 				}
 			}
-			if lastMined[r.tx.from] = b.Time; r.tx.order != notOurs {
+			if lastMined[r.tx.from], c.used[r.tx.slot] = b.Time, b.Time; r.tx.order != notOurs {
 				c.stories[r.tx.order].mined, lastOrder = append(c.stories[r.tx.order].mined, r), b.Time
 			}
 		}
@@ -307,14 +311,40 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "simulation_reverted":
 		return o.Kind == unsound
 	case "precondition_failed":
-		lapsed := slices.ContainsFunc(c.guardLows, func(low Span) bool { return low.overlaps(o.Born, e.Seen) })
-		return o.Kind == untrue || o.isGuarded() && lapsed
+		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
 	case "unincludable":
-		return replaced(func(t *tx, f Fault) bool { return f.Shunned == t.from && c.noops[t.slot]-f.From >= int64(blockedFor) })
+		return replaced(func(t *tx, f Fault) bool { return f.Shunned == t.from && c.noops[t.slot]-f.From >= int64(blockedFor) }) ||
+			slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
 	case "policy":
 		return replaced(func(_ *tx, f Fault) bool { return f.Forbids })
 	case "fenced", "nonce_taken":
 		return o.Replayed
+	}
+	return false
+}
+
+func (c *court) lapsed(o *Order, from, to int64) bool {
+	return o.isGuarded() && slices.ContainsFunc(c.guardLows, func(low Span) bool { return low.overlaps(from, to) })
+}
+
+// keptBack reports whether a call's own checks kept it from being sent again for as long as it may block its lane. That takes
+// a trigger that no longer counts as fired, or a false precondition that an unmined earlier call of its tag might mend.
+func (c *court) keptBack(o *Order, t *tx) bool {
+	signed, replaced := c.signed[t.slot], c.noops[t.slot]
+	if replaced-signed < int64(blockedFor) {
+		return false
+	}
+	checked := c.blocks[c.Journal[t.hash].CheckedBlock]
+	unfired := checked != nil && c.canonical[checked.Number] != checked || replaced-signed > int64(firedFor-2*time.Second)
+	if o.isStop() && unfired {
+		return true
+	}
+	for pair := o.N / 2 % traders; 2*pair+1 < len(c.stories) && c.lapsed(o, signed, replaced); pair += traders {
+		for _, other := range slices.Concat(c.stories[2*pair].calls, c.stories[2*pair+1].calls) {
+			if c.signed[other.slot] < signed && c.used[other.slot] > signed+int64(blockedFor) {
+				return true
+			}
+		}
 	}
 	return false
 }

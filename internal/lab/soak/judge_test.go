@@ -135,6 +135,12 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"cancelled by nobody", "untrue_reason", func(w *world) { w.order(plain, ended("cancelled", 5)) }},
 		{"a precondition that held", "untrue_reason", func(w *world) { w.order(guarded, ended("precondition_failed", 5)) }},
 		{"destroyed for price", "untrue_reason", func(w *world) { w.replaced(plain, "fee_limit", 30) }},
+		{"a fired stop that is given up for no cause", "untrue_reason", func(w *world) {
+			w.move(2, low, high)
+			w.move(8, high, low)
+			w.replaced(stop, "unincludable", 30)
+			w.Faults = nil
+		}},
 		{"given up early", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 10) }},
 		{"ended unsigned by a policy", "untrue_reason", func(w *world) {
 			w.Faults = []Fault{{Span: Span{at(0), at(9)}, Forbids: true}}
