@@ -14,6 +14,6 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [real chains and providers](real-chains.md), [anvil](anvil.md), [the simulator](simulator.md), [model chains](model-chains.md) |
 | Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md), [keys in a KMS or an HSM](remote-keys.md) |
 | API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [successors, forbidden orders and listings](rearm.md) |
-| Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [separate machines](separate-machines.md) |
+| Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the soak](soak.md), [separate machines](separate-machines.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [the baseline](baseline.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |

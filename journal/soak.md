@@ -1,0 +1,61 @@
+# The soak
+
+[The last independent check](independent-check.md#the-check-of-parts-that-are-wrong) ran at 60 orders a second with no partitions, and was not
+committed. It missed a leader that executors could not reach. `kestrel soak` (`internal/lab/soak`) replaces it, at the brief's rate. A model that had written
+none of Kestrel wrote its judge from the documents, and read product code only to trace failures.
+
+## A run
+
+Five stores, three signers and six executors share 16 keys. Nine tenths of 3,000 orders a second go to the chains 9001 and 9002. The rest, of 300,000 gas each, go to a
+model of Base that is cut to 200 a second, and that other users bid for. Most of those are one account's flood.
+
+1. The cluster starts on the released binary, and is upgraded one node at a time under load.
+2. One part at a time is wrong: a node is killed, paused, skewed or cut from some or all others in one or both directions; an endpoint is slow, poor or lies; or every
+   policy forbids the full chain's call. One fault in eight lasts up to a twentieth of the run. Meanwhile each chain has its own reorgs, halts, lost sends, fee spikes,
+   shunned calls and markets, and prices fire the stops in wicks and cascades.
+3. A third of the way through, the backup dies, and 8 s later every store. The restore and the recovery follow the documents, and take no risky flag. The load rests during the recovery.
+4. The faults go on. At the end every stop is fired, and every order must end.
+
+## Promises and rules
+
+| Promise | Rules of the judge |
+|---|---|
+| A key has at most one effect, with all its successors | `double_effect`, `second_nonce`, `oco_broken`, `wrong_rearm` |
+| An accepted order is never lost, and ends once | `lost`, `never_ended`, `end_changed` |
+| Its end is true, and final | `confirmed_without_effect`, `failed_with_effect`, `untrue_reason`, `ended_before_final` |
+| "It will never execute", and "nothing was saved" | `ran_after_cancel`, `refused_yet_saved` |
+| One call for a nonce, journaled with its kind before it is sent | `two_calls`, `wrong_call`, `not_journaled`, `wrong_journal` |
+| Checked just before signing, and in its time | `false_check`, `stale_check`, `outside_its_time` |
+| A gap is filled within 60 s | `long_gap` |
+| No order is destroyed for price | `untrue_reason`: no order has a `max_fee`, so `fee_limit` is never true, and `unincludable` needs a cause |
+| Urgent orders pass a backlog | `urgent_passed` |
+| A policy holds orders, and does not end them | `against_policy`, `untrue_reason`, `never_ended` |
+| One wrong part costs time, and no answer | All of the above, with no excuse for any fault. `standstill`: a chain with room may not wait 30 s. |
+| A recovery doubles no key, and runs no cancelled order | The same rules, which also hold the ends that were heard before the restore |
+
+The judge's test plants 35 violations, and each must break its own rule alone. A build without the turns of `oco` sets broke `oco_broken` 194 times in one minute at 300 orders a second.
+
+The audit runs too, on the orders made after the recovery, since it knows of no lost history. Only it judges revisions, `exclusive`, `max_fee`, missed triggers and
+the order of replies. Neither covers several shards, wiped or rolled-back single disks, or 12 s blocks; the fault scenarios do. The judge takes the time and the block of each check
+from the journal, and holds them against the chain's blocks and the transaction's arrival.
+
+## First runs
+
+All shared their machine, so their waits say little. Each had the upgrade and the restore.
+
+| Seed | Minutes | Orders | Faults | Judge | Audit |
+|---|---|---|---|---|---|
+| 1 | 3 | 411,826 | 60 | Passed | It took the fence and the lost history for violations. It is now told when the recovery ended. |
+| 2 | 5 | 785,094 | 119 | **7 findings,** below | Passed |
+| 3 | 8 | 1,349,998 | 170 | Passed | Not finished: another program took all the machine's memory |
+
+The first run did not reach two of its cases. Base had room for the whole flood, which waited 1.6 s, and no stop was rearmed. So the chain was cut, and
+a reorg now undoes some cascades under a false precondition. The flood then waited 26 s at the median and urgent orders 1.6 s, and 11,657 stops were rearmed.
+
+The seven findings were the judge's. The same record passes with the two rules mended.
+
+- **Six no-ops reached the chain 20 s before the journal's date for them.** The lost history had sent them. Signing is deterministic, so the restored stores journaled the same
+  bytes again. That is now allowed for a no-op that first arrived in the lost time, and for no call.
+- **A stop failed as `unincludable` on a lane that no miner shunned.** A reorg undid its call and made its precondition false for 6 s. An earlier call of its tag was stuck on
+  another lane, so the failed check did not count, and the stop blocked its own lane for 25 s. Its second successor ran. The reason is true, but no page named that cause, and now
+  [one does](../docs/guarantees.md#the-60-seconds). So **one stuck lane can hold up a second through a tag.** The judge allows it only if the chain shows such an earlier call.
