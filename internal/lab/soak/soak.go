@@ -92,6 +92,7 @@ func Run(ctx context.Context, options Options) error {
 	verdicts := make(chan error)
 	go func() { verdicts <- cmp.Or(r.save(), judgeAndTell(&r.record, r.Log)) }()
 	err := errors.Join(r.audit.Collect(ctx, r.apiConfig, time.Minute), r.cluster.Stop())
+	r.logf("auditing")
 	return errors.Join(err, r.runAudit(), <-verdicts)
 }
 
