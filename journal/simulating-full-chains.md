@@ -40,7 +40,7 @@ Before the scheduler, the slot's decision and the endpoint core, the new checks 
 
 ## What it found
 
-Each is now held by a scenario, a lasting fault or a unit test, except the two about priorities, which only seeds show.
+Each is now held by a scenario, a lasting fault or a unit test, except the three about priorities, which only seeds show.
 
 | Bug | Harm | Found by |
 |---|---|---|
@@ -55,6 +55,7 @@ Each is now held by a scenario, a lasting fault or a unit test, except the two a
 | A false pending nonce stopped a lane, which then made no read that would show the lie. | The lane stopped | 2 of 40 |
 | A leader that no executor or no signer reached kept leading. | The shard stopped | Every seed |
 | A slip in the signers' policy that was mended between two of their reports held orders for a minute. | Orders waited | 4 of 4,000 seeds |
+| A lane whose next nonce was taken looked clear, so urgent orders waited for it. | Priority was inverted | 1 of 6,000 seeds |
 
 ## Handing over the leadership
 
@@ -74,6 +75,25 @@ A witness now never goes back within one process. What it loads from disk can st
 
 **839365** had a lost no-op in the pool, with a cap of 50 gwei and a tip under the miners' floor. Its replacement's cap only followed its tip, and had reached 28 gwei after a minute.
 The earlier guess, that the fence's no-op was at its ceiling, was wrong. A raise now doubles the cap too.
+
+## The last sweep
+
+At 8752039, on new seeds from 200,000: all of 1,200 markets and 2,400 lasting faults passed, and 7 of about 6,000 ordinary seeds failed. None of the seven ran a key twice or ended an order wrongly, and none is traced to its cause.
+
+| Seed | What happened |
+|---|---|
+| 205884 | **A false check passed.** One endpoint answered zero to every call, and a call whose gas limit was too low was signed, although its simulation reverts. |
+| 203032 | A lane stayed `reconciling` for four minutes after healing, over a pending nonce that no node had any more. |
+| 206048 | An order that the signers' policy had forbidden was still queued 60 s after healing. |
+| 200087 | A recovery had not ended 60 s after healing. |
+| 202634, 204482, 205183 | Orders had not ended 60 s after healing. No gap had lasted 60 s. |
+
+At 539c267 two others failed. In seed 103317 a recovery met several nonces that were used without a transaction, and took over 60 s. In market 100186 an urgent order waited 30 blocks, in a lane whose
+window was far above the 16 that the pool kept.
+
+The last sweep was stopped early, at 109 GB. A follower's coroutine that was stopped could start another, which kept its whole world in memory. That is mended.
+
+Of 37 safeguards that `sabotage.sh` now removes, a test noticed each. One scenario had stopped reaching its safeguard, and was rewritten. One more removal, of the second fix above, went unnoticed and has a unit test instead.
 
 ## What still waits
 

@@ -249,3 +249,14 @@ func TestAFinalBlockThatStandsStillIsWaitedForAsLongAsHonestOnesTake(t *testing.
 		}
 	}
 }
+
+func TestQuestionsThatWereLostBeforeAnAnswerAreNoSilence(t *testing.T) {
+	var s silence
+	s.heard(start.Add(time.Second))
+	for _, timedOut := range []time.Duration{15 * time.Second, 20 * time.Second, 25 * time.Second} {
+		s.missed(start, start.Add(timedOut))
+	}
+	if s.long() {
+		t.Errorf("it counts %s of silence", s.length)
+	}
+}

@@ -161,7 +161,7 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	if rechecked.GasLimit = attempt.Fees.Gas; attempt.Kind == order.FeeBump && k.hasFired(old, k.w.signatureAt(attempt.Signature[:]).check.began) {
 		rechecked.Trigger = nil
 	}
-	require(checked.market.permits(&rechecked), "%s is signed, though its check is false at block %d", r.key, checked.Number)
+	require(checked.market.permits(&rechecked), "%s is signed, though its check is false at block %d, where the price is %d: %+v", r.key, checked.Number, checked.market.price, *spec)
 	require(!old.Ended() && old.Failure == nil && (!old.HasSlot() || old.Newest().Kind != order.Noop), "%s gets a call after it was stopped", r.key)
 	proposed := wallOrigin.Add(k.w.signatureAt(attempt.Signature[:]).proposed)
 	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(proposed, spec.ExpiresAt), "%s is signed after its expiry", r.key)

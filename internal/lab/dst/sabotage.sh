@@ -79,5 +79,4 @@ without "a cancellation during a no-op" store/ledger/submit.go 'return l.disarm(
 without "stopping successors after a reorg" store/ledger/receipts.go 'l.stopSuccessors(o)' ''
 without "handing over" store/dispatch/handover.go 'len(fitter) == 0' 'true'
 without "moving a lease that achieves nothing" store/dispatch/rotation.go 'if next != nil {' 'if false {'
-without "telling a lost request from silence" chain/endpoint/endpoint.go 'asked.Before(s.heardAt)' 'false'
 exit "$unnoticed"

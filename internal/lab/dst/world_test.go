@@ -191,7 +191,10 @@ func (w *world) play(script func()) (failure string) {
 		default:
 			failure = fmt.Sprintf("at %s: panic: %v\n%s", w.now, cause, debug.Stack())
 		}
-		for _, stop := range w.coroutines {
+		// One that is stopped may start others as it ends, and any that is left would keep the whole world in memory.
+		for len(w.coroutines) > 0 {
+			stop := w.coroutines[0]
+			w.coroutines = w.coroutines[1:]
 			stop()
 		}
 	}()
