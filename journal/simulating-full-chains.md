@@ -78,15 +78,17 @@ The earlier guess, that the fence's no-op was at its ceiling, was wrong. A raise
 
 ## The last sweep
 
-At 8752039, on new seeds from 200,000: all of 1,200 markets and 2,400 lasting faults passed, and 7 of about 6,000 ordinary seeds failed. None of the seven ran a key twice or ended an order wrongly, and none is traced to its cause.
+At 8752039, on new seeds from 200,000: all of 1,200 markets and 2,400 lasting faults passed, and 7 of about 6,000 ordinary seeds failed. None of the seven ran a key twice or ended an order wrongly. Only the first is traced to its cause, and none is mended.
 
 | Seed | What happened |
 |---|---|
-| 205884 | **A false check passed.** One endpoint answered zero to every call, and a call whose gas limit was too low was signed, although its simulation reverts. |
+| 205884 | **A false check passed.** One endpoint answered zero to every call, and a call whose gas limit was too low was signed, although its simulation reverts. A plain order's simulation is compared only in a sample, and canaries now go only with a sample too. So for up to 2 s such an endpoint can pass one. |
 | 203032 | A lane stayed `reconciling` for four minutes after healing, over a pending nonce that no node had any more. |
 | 206048 | An order that the signers' policy had forbidden was still queued 60 s after healing. |
 | 200087 | A recovery had not ended 60 s after healing. |
 | 202634, 204482, 205183 | Orders had not ended 60 s after healing. No gap had lasted 60 s. |
+
+At 026d8f3, from seed 300,000, all of 300 markets and 600 lasting faults passed. Of 3,000 ordinary seeds only 301639 failed: its orders had not ended 60 s after healing.
 
 At 539c267 two others failed. In seed 103317 a recovery met several nonces that were used without a transaction, and took over 60 s. In market 100186 an urgent order waited 30 blocks, in a lane whose
 window was far above the 16 that the pool kept.
