@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/executor"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 )
 
 const executorSlackMiB = 48
@@ -25,7 +26,7 @@ func (c *executorCmd) Run(ctx context.Context) error {
 		}
 	}
 	return c.Serve(executorSlackMiB, func() error {
-		go fitThreads(ctx)
+		go threads.Fit(ctx)
 		return executor.Run(ctx, node)
 	})
 }

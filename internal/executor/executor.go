@@ -22,6 +22,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -172,6 +173,7 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 	case m.LaneState != nil:
 		e.laneState(shard, m.LaneState)
 	case m.Work != nil:
+		threads.Expect(len(m.Work.Items))
 		if held := e.lane(m.Work.Lane, m.Work.Epoch); held != nil {
 			held.do(func(now time.Duration) { held.core.Work(m.Work, now) })
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -114,6 +115,7 @@ func await(ctx context.Context, changed <-chan struct{}, limit time.Duration) bo
 }
 
 func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struct{}, request *wire.Request) *wire.Reply {
+	threads.Expect(len(request.Submit))
 	submits := len(request.Submit) > 0
 	s.mu.Lock()
 	if submits && time.Since(s.busyAt) < busyFor {

@@ -1,4 +1,5 @@
-package cli
+// Package threads fits the number of threads that run Go code to the load.
+package threads
 
 import (
 	"context"
@@ -16,19 +17,41 @@ const (
 	calmPeriods          = 10
 )
 
-// fitThreads runs Go code on one thread while that is plenty, until ctx ends. With a second thread idle, the runtime
+// burstOrders is how many orders at once are worth every thread.
+const burstOrders = 64
+
+var bursts = make(chan struct{}, 1)
+
+// Expect says that some orders are about to be worked on, so that a burst need not wait for the next period.
+func Expect(orders int) {
+	if orders < burstOrders {
+		return
+	}
+	select {
+	case bursts <- struct{}{}:
+		runtime.Gosched() // Fit may have no other thread to run on.
+	default:
+	}
+}
+
+// Fit runs Go code on one thread while that is plenty, until ctx ends. With a second thread idle, the runtime
 // wakes it for each goroutine that becomes ready, which costs more than most of them do. See journal/roofline.md.
-func fitThreads(ctx context.Context) {
+func Fit(ctx context.Context) {
 	most := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(most)
 	ticker := time.NewTicker(loadPeriod)
 	defer ticker.Stop()
 	var load threadLoad
 	for at, used := time.Now(), cpuTime(); ctx.Err() == nil; {
-		<-ticker.C
-		lastAt, lastUsed := at, used
-		at, used = time.Now(), cpuTime()
-		if load.note(used-lastUsed, at.Sub(lastAt)); load.light {
+		select {
+		case <-bursts:
+			load = threadLoad{}
+		case <-ticker.C:
+			lastAt, lastUsed := at, used
+			at, used = time.Now(), cpuTime()
+			load.note(used-lastUsed, at.Sub(lastAt))
+		}
+		if load.light {
 			runtime.GOMAXPROCS(1)
 		} else {
 			runtime.GOMAXPROCS(most)

@@ -1,4 +1,4 @@
-package cli
+package threads
 
 import (
 	"testing"
