@@ -3,8 +3,8 @@
 **Problem.** An order cost about 2 ms of CPU at 3,000/s, where its signature costs 0.03. An idle cluster used 1.3 cores. Go's own profiles were flat, and accounted for
 only 0.34 of the idle executors' 0.82 cores, and 2.5 of T1's 3.7.
 
-**Result.** Most of the difference is threads being woken, at about 30 µs each on this virtual machine. Two changes took out the wake-ups that did no work. Idle cores fell from 1.3 to 0.7, and T1's from
-about 6 to between 4.5 and 4.9. T12 is near its 0.7 cores. **T1's 2.8 cores are still missed, and neither row's p99 was seen to be met.**
+**Result.** Most of the difference is threads being woken, at about 30 µs each on this virtual machine. Two changes took out the wake-ups that did no work. Idle cores fell from 1.3 to 0.7, and T1's by
+a quarter, from 8.3 to 6.1 in the quietest pair of runs. T12's fell from 1.3 to 0.8. **Both rows are still missed, in cores and in p99.**
 
 Every run here lasted 8 s, with seed 1, on 32 cores shared with other work. *Load* is the load average. Above about 45 the waits say nothing, and cores read low, since late
 work forms larger batches. Counts are from `perf stat` over the stores, signers and executors. [Performance](../docs/performance.md) has the figures from a quiet machine.
@@ -23,7 +23,7 @@ The floor is reasoned, not measured. It takes T1 as it is defined: one HTTP requ
 | Messages | About 4.5: 2 with the client, 0.4 with the leader, 1.6 for a batch's way round, and 0.5 in Raft | 4.2 writes | The same messages |
 | System calls | About 11: a write, a wait and a read for each message that a node sends or takes | 62 | 52 |
 | Context switches | About 4 | 35 | 19 |
-| CPU | About 0.4 ms | 1.9 to 2.2 ms | 1.5 to 1.6 ms |
+| CPU | About 0.4 ms | 1.9 to 2.8 ms | 1.5 to 2.0 ms |
 
 T1's 2.8 cores are 0.93 ms an order.
 
@@ -40,7 +40,7 @@ Each row adds to the one above. Compare only runs of like load.
 |---|---|---|---|---|---|
 | Before | 1.33, 1.56 | 0.82, 0.93 | 31,700 | 57,200 | 52 |
 | Socket calls that do not wake the monitor (`node/tcp`) | 1.02 | 0.59 | 16,800 | 40,000 | 80 |
-| An executor on one thread while it needs under half a core (`cli/threads.go`) | 0.70 | 0.36 | 13,000 | 30,800 | 27 |
+| An executor on one thread while it needs under half a core (`node/threads`) | 0.70 | 0.36 | 13,000 | 30,800 | 27 |
 
 | T1 | Cores | Executors' | Switches a second | p50, p99 in ms | RPC requests an order | Load |
 |---|---|---|---|---|---|---|
@@ -66,7 +66,19 @@ The leader also compared 27 witnesses' names with 27 at each step, which was 2% 
 
 **The pacer** lets eight batches or entries go at once after a lull, and paces from half the rate that its interval allows. A plain token bucket would have let T1 rise to the full rate, and was not built.
 
-**One thread** has a price. A burst that meets a calm executor has one core for up to 200 ms, until the next look at its CPU time. A look that comes late also brings all threads back, since a starved process uses little.
+**One thread** has a price. At first a burst had one core until the next look at the executor's CPU time, up to 200 ms later, and T2 took 465 ms against 340 before. Now 64 orders at once bring every
+thread back, and T2 took 301 (one run each, load 13 to 16). So does a look that comes late, since a starved process uses little.
+
+All together, in turn, at a load of 11 to 15. The later build also holds a quarter of an hour of unrelated changes.
+
+| | Cores | Executors' | Stores' | Switches a second | System calls | p50, p99 in ms |
+|---|---|---|---|---|---|---|
+| T1 before | 8.29 | 4.66 | 3.19 | 117,000 | 249,300 | 11.3, 17.9 |
+| T1 after | 6.10 | 2.51 | 3.12 | 55,300 | 152,800 | 12.1, 33.5 |
+| T12 before | 1.31 | 0.53 | 0.69 | 18,600 | 35,000 | 10.4, 73 |
+| T12 after | 0.81 | 0.21 | 0.51 | 8,600 | 21,500 | 6.8, 12.3 |
+
+T1's p99 is worse in this pair, and was better in the earlier ones. Runs this short cannot say whether one thread lengthens the tail.
 
 ## What lost
 
