@@ -15,5 +15,5 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md), [keys in a KMS or an HSM](remote-keys.md) |
 | API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [successors, forbidden orders and listings](rearm.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the soak](soak.md), [separate machines](separate-machines.md) |
-| The code | [The tree, its layers, and invariants in types](tree.md) |
+| The code | [The tree, its layers, and invariants in types](tree.md), [the product's size at version 4](size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [the baseline](baseline.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
