@@ -74,6 +74,18 @@ type Request struct {
 	Rearm uint8 `json:"rearm,omitzero" jsonschema:"maximum=100,default=0"`
 	// Signer is the address that must send the order. The key's shard must own it. If it is left out, Kestrel chooses one.
 	Signer common.Address `json:"signer,omitzero"`
+	// Append names bytes that are fetched just before the check, and appended to Data, which must hold the selector.
+	Append *Feed `json:"append,omitzero"`
+	// After is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
+	After string `json:"after,omitzero" jsonschema:"format=key"`
+}
+
+// Feed names bytes that a source serves afresh each time, such as a signed price.
+type Feed struct {
+	// Source is the name of a source in the operator's configuration.
+	Source string `json:"source" jsonschema:"required,format=name"`
+	// ID tells the source what is wanted.
+	ID string `json:"id" jsonschema:"required,format=name"`
 }
 
 // Priority is an order's class in its chain's queue.
@@ -97,6 +109,8 @@ type Condition struct {
 	// Signed reads the word as two's complement. It makes no difference to Eq and Ne, and the other comparisons require it.
 	Signed bool   `json:"signed"`
 	Value  Amount `json:"value" jsonschema:"required,format=signed"`
+	// Append names bytes that are fetched for each read, and appended to Data.
+	Append *Feed `json:"append,omitzero"`
 }
 
 // Op is a comparison.

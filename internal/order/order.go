@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
@@ -56,6 +57,10 @@ func (s *Spec) NeedsVersion() (version uint8, field string) {
 		return 4, "rearm"
 	case s.Signer != nil:
 		return 4, "signer"
+	case s.After != "":
+		return 4, "after"
+	case s.Fetches():
+		return 4, "append"
 	}
 	return 0, ""
 }
@@ -63,7 +68,15 @@ func (s *Spec) NeedsVersion() (version uint8, field string) {
 // Plain returns a copy of the spec that every version can hold.
 func (s *Spec) Plain() *Spec {
 	plain := *s
-	plain.Priority, plain.Rearm, plain.Signer = Normal, 0, nil
+	plain.Priority, plain.Rearm, plain.Signer, plain.Append, plain.After = Normal, 0, nil, nil, ""
+	plain.Preconditions = slices.Clone(s.Preconditions)
+	for i := range plain.Preconditions {
+		plain.Preconditions[i].Probe.Append = nil
+	}
+	if s.Trigger != nil {
+		plain.Trigger = new(*s.Trigger)
+		plain.Trigger.Probe.Append = nil
+	}
 	return &plain
 }
 
@@ -111,10 +124,14 @@ func (p Probe) Read(result []byte) (word uint256.Int, ok bool) {
 	return word, true
 }
 
-// Digest names the probe. The log holds these names, so it must not change when Probe gains a field.
+// Digest names the probe. The log holds these names, so that of an older probe must not change when Probe gains a field.
 func (p Probe) Digest() common.Hash {
 	encoded := msgp.AppendBytes(msgp.AppendArrayHeader(make([]byte, 0, p.Msgsize()), 3), p.To[:])
-	return sha256.Sum256(msgp.AppendUint32(msgp.AppendBytes(encoded, p.Data), p.Word))
+	encoded = msgp.AppendUint32(msgp.AppendBytes(encoded, p.Data), p.Word)
+	if p.Append != nil {
+		encoded = msgp.AppendString(msgp.AppendString(encoded, p.Append.Source), p.Append.ID)
+	}
+	return sha256.Sum256(encoded)
 }
 
 // Holds reports whether the condition is true of word.

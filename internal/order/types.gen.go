@@ -776,15 +776,11 @@ func (z *Condition) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
 	o = append(o, 0x94)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = (*packedAddress)(&z.Probe.To).MarshalMsg(o)
+	o, err = z.Probe.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Probe", "To")
+		err = msgp.WrapError(err, "Probe")
 		return
 	}
-	o = msgp.AppendBytes(o, z.Probe.Data)
-	o = msgp.AppendUint32(o, z.Probe.Word)
 	o = msgp.AppendUint8(o, uint8(z.Op))
 	o = msgp.AppendBool(o, z.Signed)
 	o, err = (*packedAmount)(&z.Value).MarshalMsg(o)
@@ -804,56 +800,22 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Probe.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Probe")
 			return
-		}
-		for zb0002 > 0 {
-			bts, err = (*packedAddress)(&z.Probe.To).UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Probe", "To")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Probe.Data, bts, err = msgp.ReadBytesBytes(bts, z.Probe.Data)
-			if err != nil {
-				err = msgp.WrapError(err, "Probe", "Data")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Probe.Word, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Probe", "Word")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
 		{
-			var zb0003 uint8
-			zb0003, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Op")
 				return
 			}
-			z.Op = Op(zb0003)
+			z.Op = Op(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -888,7 +850,7 @@ func (z *Condition) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Condition) Msgsize() (s int) {
-	s = 1 + 1 + (*packedAddress)(&z.Probe.To).Msgsize() + msgp.BytesPrefixSize + len(z.Probe.Data) + msgp.Uint32Size + msgp.Uint8Size + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize()
+	s = 1 + z.Probe.Msgsize() + msgp.Uint8Size + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize()
 	return
 }
 
@@ -1204,6 +1166,59 @@ func (z *Failure) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Failure) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.StringPrefixSize + len(z.Detail) + msgp.StringPrefixSize + len(z.RevertData)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Feed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendString(o, z.Source)
+	o = msgp.AppendString(o, z.ID)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Feed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Source, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Source")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Feed) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Source) + msgp.StringPrefixSize + len(z.ID)
 	return
 }
 
@@ -2082,8 +2097,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -2154,6 +2169,7 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, int64(z.DueAt))
 	o = msgp.AppendString(o, z.Successor)
 	o = msgp.AppendString(o, string(z.Disarmed))
+	o = msgp.AppendBytes(o, z.Appended)
 	return
 }
 
@@ -2422,6 +2438,14 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Appended, bts, err = msgp.ReadBytesBytes(bts, z.Appended)
+		if err != nil {
+			err = msgp.WrapError(err, "Appended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2468,7 +2492,7 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += z.Adoption.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Successor) + msgp.StringPrefixSize + len(string(z.Disarmed))
+	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Successor) + msgp.StringPrefixSize + len(string(z.Disarmed)) + msgp.BytesPrefixSize + len(z.Appended)
 	return
 }
 
@@ -2531,8 +2555,8 @@ func (z Priority) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Probe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
@@ -2540,6 +2564,14 @@ func (z *Probe) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBytes(o, z.Data)
 	o = msgp.AppendUint32(o, z.Word)
+	if z.Append == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Append.Source)
+		o = msgp.AppendString(o, z.Append.ID)
+	}
 	return
 }
 
@@ -2576,6 +2608,51 @@ func (z *Probe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Append = nil
+		} else {
+			if z.Append == nil {
+				z.Append = new(Feed)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Append")
+				return
+			}
+			for zb0002 > 0 {
+				z.Append.Source, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Append", "Source")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Append.ID, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Append", "ID")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2591,6 +2668,11 @@ func (z *Probe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Probe) Msgsize() (s int) {
 	s = 1 + (*packedAddress)(&z.To).Msgsize() + msgp.BytesPrefixSize + len(z.Data) + msgp.Uint32Size
+	if z.Append == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID)
+	}
 	return
 }
 
@@ -2715,8 +2797,8 @@ func (z *Slot) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint64(o, z.ChainID)
 	// array header, size 3
@@ -2773,6 +2855,15 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Append == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendString(o, z.Append.Source)
+		o = msgp.AppendString(o, z.Append.ID)
+	}
+	o = msgp.AppendString(o, z.After)
 	return
 }
 
@@ -3002,6 +3093,59 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Append = nil
+		} else {
+			if z.Append == nil {
+				z.Append = new(Feed)
+			}
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Append")
+				return
+			}
+			for zb0007 > 0 {
+				z.Append.Source, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Append", "Source")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				z.Append.ID, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Append", "ID")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.After, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3031,6 +3175,12 @@ func (z *Spec) Msgsize() (s int) {
 	} else {
 		s += (*packedAddress)(z.Signer).Msgsize()
 	}
+	if z.Append == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Append.Source) + msgp.StringPrefixSize + len(z.Append.ID)
+	}
+	s += msgp.StringPrefixSize + len(z.After)
 	return
 }
 

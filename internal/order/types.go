@@ -20,7 +20,7 @@ import (
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
-//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe
+//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed
 
 type (
 	packedAddress [20]byte
@@ -74,6 +74,16 @@ type Spec struct {
 	Rearm uint8
 	// Signer, if set, is the only address that may send the order.
 	Signer *common.Address
+	// Append, if set, names bytes that are fetched just before the check, and follow Call.Data.
+	Append *Feed
+	// After is the key of an order with the same tag, which must have succeeded first.
+	After string
+}
+
+// Feed names bytes that a source serves afresh each time, such as a signed price.
+type Feed struct {
+	// Source is a name in the configuration. ID tells that source what is wanted.
+	Source, ID string
 }
 
 // Priority says which orders go first when a chain is full.
@@ -93,6 +103,8 @@ type Probe struct {
 	To   common.Address
 	Data []byte
 	Word uint32
+	// Append, if set, names bytes that are fetched for each read, and follow Data.
+	Append *Feed
 }
 
 // Condition compares a probe's word with Value, which is in two's complement when Signed.
@@ -150,10 +162,11 @@ const (
 	Policy             Reason = "policy"
 	NonceTaken         Reason = "nonce_taken"
 	Fenced             Reason = "fenced"
+	DependencyFailed   Reason = "dependency_failed"
 )
 
 // Reasons lists them.
-var Reasons = []Reason{PreconditionFailed, SimulationReverted, Reverted, Expired, Cancelled, Superseded, FeeLimit, Unincludable, Policy, NonceTaken, Fenced}
+var Reasons = []Reason{PreconditionFailed, SimulationReverted, Reverted, Expired, Cancelled, Superseded, FeeLimit, Unincludable, Policy, NonceTaken, Fenced, DependencyFailed}
 
 // Failure is a reason with its detail for people.
 type Failure struct {
@@ -198,6 +211,8 @@ type Order struct {
 	Successor string
 	// Disarmed is why an order that was already being stopped will have no successor.
 	Disarmed Reason
+	// Appended is the bytes of Spec.Append. They are set for ever with the first attempt.
+	Appended []byte
 }
 
 // Hold is why an order that was open when its store went back in time does not go on.

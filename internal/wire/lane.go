@@ -137,6 +137,8 @@ type Unsigned struct {
 	Why *order.Failure
 	// Replaces lets a no-op outbid a call that was signed under a higher ceiling. It is blank in a Journal.
 	Replaces *Replaced
+	// Appended, in an original, is the end of Call.Data that was fetched. A Journal keeps it.
+	Appended []byte
 }
 
 // Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.

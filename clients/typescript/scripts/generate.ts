@@ -33,6 +33,7 @@ const given: Record<string, string> = {
   Address: "Address",
   Condition: "Condition",
   ConditionInput: "Condition",
+  FeedInput: "Feed",
 };
 
 const definitions: Record<string, JSONSchema> = {};

@@ -80,6 +80,14 @@ export interface NewOrder {
    * `signer` is the address that must send the order. The key's shard must own it. If it is left out, Kestrel chooses one.
    */
   signer?: Address;
+  /**
+   * `append` names bytes that are fetched just before the check, and appended to `data`, which must hold the selector.
+   */
+  append?: Feed;
+  /**
+   * `after` is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
+   */
+  after?: string;
 }
 
 /**
@@ -106,6 +114,24 @@ export interface ConditionInput {
    */
   signed?: boolean;
   value: bigint;
+  /**
+   * `append` names bytes that are fetched for each read, and appended to `data`.
+   */
+  append?: Feed;
+}
+
+/**
+ * Names bytes that a source serves afresh each time, such as a signed price.
+ */
+export interface Feed {
+  /**
+   * `source` is the name of a source in the operator's configuration.
+   */
+  source: string;
+  /**
+   * `id` tells the source what is wanted.
+   */
+  id: string;
 }
 
 /**
@@ -130,6 +156,7 @@ export type Reason =
   | "policy"
   | "nonce_taken"
   | "fenced"
+  | "dependency_failed"
   | (string & {});
 
 /**
@@ -274,6 +301,14 @@ export interface Order {
    * `signer` and `nonce` are set for ever with the first attempt. Before that, `signer` is the one that the order named, if any.
    */
   signer?: Address;
+  /**
+   * `append` names bytes that are fetched just before the check, and appended to `data`, which must hold the selector.
+   */
+  append?: Feed;
+  /**
+   * `after` is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
+   */
+  after?: string;
   state: State;
   /**
    * `outcome` is "succeeded", "reverted" or "noop". It is provisional while the order is `included`.

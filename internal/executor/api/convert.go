@@ -32,6 +32,8 @@ func specOf(r *client.Request) *order.Spec {
 		NotBefore:     storedTime(r.NotBefore),
 		ExpiresAt:     storedTime(r.ExpiresAt),
 		Rearm:         r.Rearm,
+		Append:        (*order.Feed)(r.Append),
+		After:         r.After,
 	}
 	s.Priority, _ = order.ParsePriority(string(r.Priority))
 	if r.Signer != (common.Address{}) {
@@ -45,7 +47,7 @@ func specOf(r *client.Request) *order.Spec {
 
 func storedCondition(c *client.Condition) order.Condition {
 	op, _ := order.ParseOp(string(c.Op))
-	return order.Condition{Probe: order.Probe{To: c.To, Data: c.Data, Word: c.Word}, Op: op, Signed: c.Signed && isOrdering(c.Op), Value: wordOf(c.Value)}
+	return order.Condition{Probe: order.Probe{To: c.To, Data: c.Data, Word: c.Word, Append: (*order.Feed)(c.Append)}, Op: op, Signed: c.Signed && isOrdering(c.Op), Value: wordOf(c.Value)}
 }
 
 // spec writes the fields that client.Request describes.
@@ -82,6 +84,10 @@ func (o *object) spec(s *order.Spec) {
 	if s.Signer != nil { // appendOrder writes the address.
 		o.raw("signer_named", "true")
 	}
+	o.feed(s.Append)
+	if s.After != "" {
+		o.text("after", s.After)
+	}
 	o.time("not_before", s.NotBefore)
 	o.time("expires_at", s.ExpiresAt)
 	if s.Trigger != nil {
@@ -106,7 +112,17 @@ func (o *object) condition(c *order.Condition) {
 	o.text("op", c.Op.String())
 	o.raw("signed", strconv.FormatBool(c.Signed))
 	o.amount("value", &c.Value, c.Signed)
+	o.feed(c.Probe.Append)
 	o.close()
+}
+
+func (o *object) feed(f *order.Feed) {
+	if f != nil {
+		o.raw("append", "{")
+		o.text("source", f.Source)
+		o.text("id", f.ID)
+		o.close()
+	}
 }
 
 // wordOf returns an amount in two's complement. One that was left out is zero.

@@ -143,10 +143,16 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 	if chain == nil {
 		return fieldProblem(client.CodeUnknownChain, "chain_id", "chain %d is not configured", spec.ChainID)
 	}
+	if spec.After != "" {
+		return fieldProblem(client.CodeInvalidField, "after", "is not supported by this build")
+	}
 	if spec.Signer != nil {
 		if refusal := foreignSigner(cluster, spec); refusal != nil {
 			return refusal
 		}
+	}
+	for feed := range spec.Feeds() {
+		return fieldProblem(client.CodeInvalidField, "append", "source %q is not configured", feed.Source)
 	}
 	err := chain.Policy.Call(spec.Call)
 	if err == nil {

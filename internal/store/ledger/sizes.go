@@ -9,11 +9,21 @@ const (
 	conditionOverhead = 101
 )
 
-func probeSize(p *order.Probe) int { return probeOverhead + len(p.Data) }
+func probeSize(p *order.Probe) int { return probeOverhead + len(p.Data) + feedSize(p.Append) }
+
+func feedSize(f *order.Feed) int {
+	if f == nil {
+		return 0
+	}
+	return len(f.Source) + len(f.ID)
+}
 
 // specSize is the part of a spec's size that a revision can change.
 func specSize(s *order.Spec) int {
-	size := len(s.Call.Data) + len(s.OCO)
+	size := len(s.Call.Data) + len(s.OCO) + len(s.After)
+	for feed := range s.Feeds() {
+		size += feedSize(&feed)
+	}
 	for i := range s.Preconditions {
 		size += conditionOverhead + len(s.Preconditions[i].Probe.Data)
 	}

@@ -32,7 +32,7 @@ var (
 )
 
 // inputNames name the schemas of types that replies use too, where other fields are required.
-var inputNames = map[string]string{"Request": "OrderInput", "Condition": "ConditionInput", "Settings": "SettingsInput"}
+var inputNames = map[string]string{"Request": "OrderInput", "Condition": "ConditionInput", "Settings": "SettingsInput", "Feed": "FeedInput"}
 
 func main() {
 	if err := run(); err != nil {
