@@ -285,6 +285,15 @@ type Event struct {
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
 	// Successor is the key of the order that takes over from a Failed one.
 	Successor string `json:"successor,omitzero"`
+	// These describe the order's mined transaction, as in Order. They are provisional while the state is Included.
+	ChainID      uint64        `json:"chain_id,omitzero"`
+	TxHash       common.Hash   `json:"tx_hash,omitzero"`
+	BlockNumber  uint64        `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
+	BlockHash    common.Hash   `json:"block_hash,omitzero"`
+	GasUsed      uint64        `json:"gas_used,omitzero" jsonschema_extras:"x-bigint=true"`
+	FeePaid      Amount        `json:"fee_paid,omitzero"`
+	RevertReason string        `json:"revert_reason,omitzero"`
+	RevertData   hexutil.Bytes `json:"revert_data,omitzero"`
 	// Cursor resumes the stream after this event.
 	Cursor string `json:"cursor"`
 }

@@ -200,3 +200,8 @@ func (l LaneID) Compare(m LaneID) int {
 
 // FillsFence reports whether the order is no client's, and only holds a no-op of a recovery's fence.
 func (o *Order) FillsFence() bool { return o.HasSlot() && o.Attempts[0].Kind == Noop }
+
+// Ours reports whether there is an inclusion, and it names a transaction that counts as the order's.
+func (in *Inclusion) Ours() bool {
+	return in != nil && in.Outcome != TakenByOutsideTx && in.Hash != (common.Hash{})
+}

@@ -992,8 +992,8 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
@@ -1001,6 +1001,16 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, string(z.Reason))
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o = msgp.AppendString(o, z.Successor)
+	if z.Mined == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Mined.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Mined")
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.ChainID)
 	return
 }
 
@@ -1085,6 +1095,33 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Mined = nil
+		} else {
+			if z.Mined == nil {
+				z.Mined = new(Inclusion)
+			}
+			bts, err = z.Mined.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Mined")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1100,6 +1137,12 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Event) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + msgp.Uint8Size + msgp.Uint64Size + msgp.Int64Size + msgp.StringPrefixSize + len(string(z.Reason)) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Successor)
+	if z.Mined == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Mined.Msgsize()
+	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -419,4 +419,7 @@ type Event struct {
 	Outcome  Outcome
 	// Successor is the key of the order that takes over from a failed one.
 	Successor string
+	// Mined is set from version 4 on, with ChainID, if one of the order's transactions is in a block.
+	Mined   *Inclusion
+	ChainID uint64
 }

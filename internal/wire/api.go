@@ -31,6 +31,7 @@ type Request struct {
 	// Recover is answered with Recovery.
 	Recover *Recover
 	Upgrade *Upgrade
+	Deliver *Delivery
 }
 
 // Submission is an order to save.

@@ -1706,6 +1706,68 @@ func (z *Configure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Delivery) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Webhook)
+	o = msgp.AppendUint64(o, z.Through)
+	o = msgp.AppendString(o, z.Failure)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Webhook, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Webhook")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Through, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Through")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Failure, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Delivery) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Webhook) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Failure)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Events) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -8486,8 +8548,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -8594,6 +8656,15 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint8(o, z.Upgrade.To)
 		o = msgp.AppendBool(o, z.Upgrade.DryRun)
+	}
+	if z.Deliver == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Deliver.Webhook)
+		o = msgp.AppendUint64(o, z.Deliver.Through)
+		o = msgp.AppendString(o, z.Deliver.Failure)
 	}
 	return
 }
@@ -9007,6 +9078,59 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Deliver = nil
+		} else {
+			if z.Deliver == nil {
+				z.Deliver = new(Delivery)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deliver")
+				return
+			}
+			for zb0010 > 0 {
+				z.Deliver.Webhook, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deliver", "Webhook")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Deliver.Through, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deliver", "Through")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Deliver.Failure, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deliver", "Failure")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9079,6 +9203,11 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.Uint8Size + msgp.BoolSize
+	}
+	if z.Deliver == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Deliver.Webhook) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Deliver.Failure)
 	}
 	return
 }

@@ -412,6 +412,17 @@ export interface OrderEvent {
    */
   successor?: string;
   /**
+   * These describe the order's mined transaction, as in Order. They are provisional while the state is `included`.
+   */
+  chainId?: number;
+  txHash?: Hex;
+  blockNumber?: bigint;
+  blockHash?: Hex;
+  gasUsed?: bigint;
+  feePaid?: bigint;
+  revertReason?: string;
+  revertData?: Hex;
+  /**
    * `cursor` resumes the stream after this event.
    */
   cursor: string;

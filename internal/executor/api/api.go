@@ -112,6 +112,7 @@ func serve(ctx context.Context, deps Deps, listener net.Listener, limits *limits
 	defer background.Wait()
 	defer stop()
 	background.Go(func() { limits.pauses.watch(ctx) })
+	background.Go(func() { s.keepDelivering(ctx) })
 	background.Go(func() { known.Run(ctx, s.tokensRead) })
 	background.Go(func() {
 		<-ctx.Done()

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/holiman/uint256"
 
@@ -138,11 +137,14 @@ func (o *object) failure(name string, f *order.Failure) {
 func (o *object) slot(saved *order.Order, slot order.Slot) {
 	o.hex("signer", slot.Lane.Signer[:])
 	o.number("nonce", uint64(slot.Nonce))
-	mined := saved.Inclusion
-	if mined == nil || mined.Outcome == order.TakenByOutsideTx || mined.Hash == (common.Hash{}) {
+	if saved.Inclusion.Ours() {
+		o.mined(saved.Inclusion)
+	} else {
 		o.hex("tx_hash", saved.Newest().Hash[:])
-		return
 	}
+}
+
+func (o *object) mined(mined *order.Inclusion) {
 	o.hex("tx_hash", mined.Hash[:])
 	o.text("outcome", mined.Outcome.String())
 	o.number("block_number", mined.Block.Number)
@@ -200,13 +202,18 @@ func appendEvent(b []byte, e *order.Event, cursor string) []byte {
 	if e.State == order.Failed {
 		o.text("reason", string(e.Reason))
 	}
-	if e.Outcome != 0 && e.Outcome != order.TakenByOutsideTx {
+	if e.Mined != nil {
+		o.number("chain_id", e.ChainID)
+		o.mined(e.Mined)
+	} else if e.Outcome != 0 && e.Outcome != order.TakenByOutsideTx {
 		o.text("outcome", e.Outcome.String())
 	}
 	if e.Successor != "" {
 		o.text("successor", e.Successor)
 	}
-	o.text("cursor", cursor)
+	if cursor != "" {
+		o.text("cursor", cursor)
+	}
 	o.close()
 	return o
 }

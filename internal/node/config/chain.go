@@ -138,23 +138,29 @@ var variableName = regexp.MustCompile(`^\w+$`)
 // ResolveRPC returns the URL of an RPC endpoint that is written as a URL, "env:NAME" or
 // "file:PATH". No error repeats a URL.
 func (p Paths) ResolveRPC(source string) (string, error) {
-	endpoint, holder := strings.TrimSpace(source), "the value"
-	if name, ok := strings.CutPrefix(endpoint, fromEnv); ok {
-		if !variableName.MatchString(name) {
-			return "", errors.New(`"env:" must be followed by a variable's name`)
-		}
-		if endpoint, holder = os.Getenv(name), "$"+name; endpoint == "" {
-			return "", fmt.Errorf("%s is not set", holder)
-		}
-	} else if path, ok := strings.CutPrefix(endpoint, fromFile); ok {
-		text, err := textfile.Read(p.Resolve(path))
-		if err != nil {
-			return "", err
-		}
-		endpoint, holder = string(text), p.Resolve(path)
-	}
-	if endpoint = strings.TrimSpace(endpoint); !isEndpoint(endpoint) {
+	endpoint, holder, err := p.lookUp(source, textfile.Read)
+	if err == nil && !isEndpoint(endpoint) {
 		return "", fmt.Errorf("%s is not an http, https, ws or wss URL", holder)
 	}
-	return endpoint, nil
+	return endpoint, err
+}
+
+// lookUp returns a value that is written as itself, "env:NAME" or "file:PATH", and what to call it in a message.
+func (p Paths) lookUp(source string, read func(string) ([]byte, error)) (value, holder string, err error) {
+	value, holder = strings.TrimSpace(source), "the value"
+	if name, ok := strings.CutPrefix(value, fromEnv); ok {
+		if !variableName.MatchString(name) {
+			return "", "", errors.New(`"env:" must be followed by a variable's name`)
+		}
+		if value, holder = os.Getenv(name), "$"+name; value == "" {
+			return "", "", fmt.Errorf("%s is not set", holder)
+		}
+	} else if path, ok := strings.CutPrefix(value, fromFile); ok {
+		text, err := read(p.Resolve(path))
+		if err != nil {
+			return "", "", err
+		}
+		value, holder = string(text), p.Resolve(path)
+	}
+	return strings.TrimSpace(value), holder, nil
 }

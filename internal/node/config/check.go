@@ -68,6 +68,9 @@ func (f *File) Check(path string) (*Cluster, error) {
 	for i := range f.Chains {
 		cluster.Chains = append(cluster.Chains, c.chain(i, &f.Chains[i]))
 	}
+	for i, webhook := range f.Webhooks {
+		cluster.Webhooks = append(cluster.Webhooks, c.webhook(i, webhook))
+	}
 	c.coverage(cluster)
 	if len(c.mistakes) > 0 {
 		return nil, errors.Join(c.mistakes...)

@@ -21,11 +21,12 @@ type Cluster struct {
 	Executors []Executor
 	Keys      []Key
 	// KeyURIs names the keys that are in a KMS or an HSM, and not in the keystore.
-	KeyURIs map[common.Address]string
-	Chains  []Chain
-	Tuning  Tuning
-	Backup  Backup
-	Lab     Lab
+	KeyURIs  map[common.Address]string
+	Chains   []Chain
+	Webhooks []Webhook
+	Tuning   Tuning
+	Backup   Backup
+	Lab      Lab
 }
 
 // Lab holds the settings that only package lab reads. They have no effect in kestreld.

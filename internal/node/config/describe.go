@@ -36,6 +36,9 @@ func (c *Cluster) Describe() wire.Configuration {
 			part(wire.PartProfile, chain.ID, compared(chain.Profile)),
 		)
 	}
+	for _, w := range c.Webhooks {
+		told.Parts = append(told.Parts, part(wire.PartWebhook+w.Name, 0, []any{w.Prefix, w.States}))
+	}
 	return told
 }
 

@@ -25,6 +25,7 @@ type File struct {
 	Signers   []SignerFile   `toml:"signer,omitempty"`
 	Executors []ExecutorFile `toml:"executor,omitempty"`
 	Keys      []KeyFile      `toml:"key,omitempty" comment:"Add keys with 'kestrel key'. Never move one to another shard."`
+	Webhooks  []WebhookFile  `toml:"webhook,omitempty"`
 }
 
 // NodeFile is what every node's table has.

@@ -138,6 +138,12 @@ func (c *Cluster) seenBy(id pki.Identity, path string) (cluster *Cluster, err er
 			}
 		}
 	}
+	cluster.Webhooks = slices.Clone(c.Webhooks)
+	for i := 0; i < len(cluster.Webhooks) && id.Role == pki.Executor; i++ {
+		if err := cluster.Webhooks[i].resolve(PathsOf(path)); err != nil {
+			return nil, fmt.Errorf("%s: [[webhook]] %s: %w", path, cluster.Webhooks[i].Name, err)
+		}
+	}
 	return cluster, nil
 }
 

@@ -87,6 +87,10 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
 		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",
 	},
+	wire.WebhookLate: {
+		Why:    "A webhook's events have waited for over 15 s. No order is affected, and they wait for as long as events are kept.",
+		Advice: "Mend its receiver, or the way to it from the executors. Delivery goes on by itself.",
+	},
 	wire.OrdersHeld: {
 		Urgent: true,
 		Why:    "Orders were open when the stores went back in time, or an outside transaction made their call. A stop among them cannot fire.",

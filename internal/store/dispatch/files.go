@@ -73,6 +73,7 @@ func (l *Leader) compareFiles() {
 	standing := &wire.Standing{Placement: placement, Parts: prevailing(voting)}
 	if !reflect.DeepEqual(standing, f.standing) {
 		f.standing, f.told = standing, map[*session]bool{}
+		l.trackWebhooks()
 	}
 	for _, node := range f.live {
 		node.odd = differences(node.Parts, standing.Parts)

@@ -108,6 +108,7 @@ type Leader struct {
 	upgrades []askedUpgrade
 	warnings *warning.Board
 	files    files
+	webhooks []*webhook
 }
 
 // session is one connected node.
@@ -257,6 +258,7 @@ func (l *Leader) tick() {
 	l.reviewWindows()
 	l.reviewPolicy()
 	l.reviewSymptoms()
+	l.reviewWebhooks()
 	l.reviewClocks()
 	l.reviewWitnesses()
 	l.showCommit()

@@ -39,6 +39,8 @@ func (l *Leader) request(s *session, r *wire.Request) {
 			op.CancelRefusal = wire.DiskFull
 		}
 		l.proposeRequest(op, func(out ledger.Outcome) { s.reply(r, resultsReply(out.Results)) })
+	case r.Deliver != nil:
+		l.deliver(s, r)
 	case r.Recover != nil:
 		l.stepRecovery(s, r)
 	case r.Configure != nil:

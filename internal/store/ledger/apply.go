@@ -97,6 +97,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		}
 	case op.Window != nil:
 		l.setWindow(op.Window)
+	case op.Delivered != nil:
+		l.noteDelivered(op.Delivered)
 	case op.Restarted:
 		l.restarted(op.RestartedIn)
 	case op.Outlived != 0:

@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -279,6 +279,15 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.RestartedIn)
 	o = msgp.AppendUint64(o, z.Outlived)
+	if z.Delivered == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Delivered.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Delivered")
+			return
+		}
+	}
 	return
 }
 
@@ -629,6 +638,25 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Delivered = nil
+		} else {
+			if z.Delivered == nil {
+				z.Delivered = new(wire.Delivery)
+			}
+			bts, err = z.Delivered.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delivered")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -702,6 +730,11 @@ func (z *Op) Msgsize() (s int) {
 		s += z.Window.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.Uint64Size
+	if z.Delivered == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Delivered.Msgsize()
+	}
 	return
 }
 

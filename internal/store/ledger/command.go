@@ -51,6 +51,8 @@ type Op struct {
 	// RestartedIn is the Raft term of Restarted. Outlived is a term since which one store has run
 	// all along, which takes back the Restarted of any later one. Both count from version 4.
 	RestartedIn, Outlived uint64
+	// Delivered starts a webhook or moves it on, from version 4.
+	Delivered *wire.Delivery
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

@@ -44,7 +44,9 @@ func (l *Ledger) emit(o *order.Order) {
 		event.Reason, event.Successor = o.Failure.Reason, o.Successor
 	}
 	if o.State >= order.Included && o.Inclusion != nil {
-		event.Outcome = o.Inclusion.Outcome
+		if event.Outcome = o.Inclusion.Outcome; l.version >= 4 && o.Inclusion.Ours() {
+			event.Mined, event.ChainID = o.Inclusion, o.Spec.ChainID
+		}
 	}
 	log := &l.events
 	if log.taken == l.meta.LastEvent || len(log.pages[len(log.pages)-1].data)+event.Msgsize() > eventPageBytes {

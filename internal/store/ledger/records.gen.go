@@ -1179,8 +1179,8 @@ func (z *laneRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1198,6 +1198,14 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Ceded[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Ceded", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Delivered)))
+	for za0003 := range z.Delivered {
+		o, err = z.Delivered[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Delivered", za0003)
 			return
 		}
 	}
@@ -1286,6 +1294,27 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Delivered")
+			return
+		}
+		if cap(z.Delivered) >= int(zb0004) {
+			z.Delivered = (z.Delivered)[:zb0004]
+		} else {
+			z.Delivered = make([]wire.Delivery, zb0004)
+		}
+		for za0003 := range z.Delivered {
+			bts, err = z.Delivered[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Delivered", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1303,6 +1332,10 @@ func (z *meta) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + z.LastOrder.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (7 * (msgp.Uint64Size)) + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0002 := range z.Ceded {
 		s += z.Ceded[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Delivered {
+		s += z.Delivered[za0003].Msgsize()
 	}
 	return
 }

@@ -28,6 +28,8 @@ type meta struct {
 	Shards int
 	// Ceded are the keys that this shard has left to others for good.
 	Ceded []wire.KeyPlace
+	// Delivered says how far each webhook has come.
+	Delivered []wire.Delivery
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.
