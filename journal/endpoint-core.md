@@ -96,8 +96,8 @@ That figure includes the scheduler and the new lanes.
 
 ## Calls
 
-Canaries went with every batch, and to every endpoint each 10 s. They now go with one read in 2 s while a second endpoint is compared, and with every read that stands alone. If the
-second fails in mid-read, the first is asked again with canaries. Three builds ran T1 side by side at 1,000 orders/s, three times, so that they shared the machine's noise:
+Canaries went with every batch, and to every endpoint each 10 s. We first cut them to one read in 2 s while a second endpoint was compared. That was wrong: a read may also hold
+simulations that are not compared, and [a false one passed](simulating-full-chains.md#the-last-sweep). They go with every batch again, inside a [bundle](bundled-checks.md), where they cost no call. Three builds ran T1 side by side at 1,000 orders/s, three times, so that they shared the machine's noise:
 
 | | Calls an order | Executors' cores | p99 in ms |
 |---|---|---|---|

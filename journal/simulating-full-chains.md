@@ -78,11 +78,11 @@ The earlier guess, that the fence's no-op was at its ceiling, was wrong. A raise
 
 ## The last sweep
 
-At 8752039, on new seeds from 200,000: all of 1,200 markets and 2,400 lasting faults passed, and 7 of about 6,000 ordinary seeds failed. None of the seven ran a key twice or ended an order wrongly. Only the first is traced to its cause, and none is mended.
+At 8752039, on new seeds from 200,000: all of 1,200 markets and 2,400 lasting faults passed, and 7 of about 6,000 ordinary seeds failed. None of the seven ran a key twice or ended an order wrongly. Only the first is traced to its cause, and only it is mended.
 
 | Seed | What happened |
 |---|---|
-| 205884 | **A false check passed.** One endpoint answered zero to every call, and a call whose gas limit was too low was signed, although its simulation reverts. A plain order's simulation is compared only in a sample, and canaries now go only with a sample too. So for up to 2 s such an endpoint can pass one. |
+| 205884 | **A false check passed.** One endpoint answered zero to every call, and a call whose gas limit was too low was signed, although its simulation reverts. A plain order's simulation is compared only in a sample, and canaries went only with a sample too. So for up to 2 s such an endpoint could pass one. [Mended since](endpoint-core.md#calls). |
 | 203032 | A lane stayed `reconciling` for four minutes after healing, over a pending nonce that no node had any more. |
 | 206048 | An order that the signers' policy had forbidden was still queued 60 s after healing. |
 | 200087 | A recovery had not ended 60 s after healing. |

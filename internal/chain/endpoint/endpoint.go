@@ -75,8 +75,6 @@ type Endpoint struct {
 	// overtaken means that a hedge has beaten it since its last answer, so it is the last choice to lead.
 	overtaken bool
 	tip       suggestion
-	// proved is when it last passed canaries in a read.
-	proved time.Time
 
 	// evidence is why it is wrong, or empty.
 	evidence     string

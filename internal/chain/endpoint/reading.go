@@ -63,8 +63,6 @@ type Part struct {
 	// wanted and compared index the queries that are asked of one who leads, and of one who seconds.
 	wanted, compared []int
 	responses        []response
-	// unproved is the first try, if it led without canaries.
-	unproved *Try
 }
 
 // response is an endpoint's answers, by query. Tested ones came with a canary.
@@ -177,13 +175,9 @@ func (s *Set) commonBlock(p *Part, now time.Time) (block order.BlockRef, behind 
 // Block returns the block to ask about.
 func (p *Part) Block() order.BlockRef { return p.block }
 
-// Asks returns a try's queries, their indexes for Enter, and whether canaries must go with them. It is called as the
-// try starts. While another endpoint is there to second what matters, canaries go only with a sample.
-func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int, canaries bool) {
-	seconded := p.need == needSound && slices.ContainsFunc(p.set.all, func(e *Endpoint) bool { return e != t.Endpoint && p.waitsFor(e, needSound, t.began) })
-	if canaries = t.Leads; t == p.tries[0] && t.Leads && seconded && t.began.Sub(t.proved) < simulationPeriod {
-		canaries, p.unproved = false, t
-	}
+// Asks returns a try's queries, and their indexes for Enter. It is called as the try starts.
+// Canaries must go in the same request if the try leads.
+func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int) {
 	if indexes = p.compared; t.Leads && !p.whole {
 		indexes = slices.DeleteFunc(slices.Clone(p.wanted), p.isAnswered)
 	}
@@ -191,7 +185,7 @@ func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int, canaries boo
 	for k, i := range indexes {
 		queries[k] = &p.reading.queries[i]
 	}
-	return queries, indexes, canaries
+	return queries, indexes
 }
 
 // isAnswered reports whether there is a tested answer to a query.
@@ -204,9 +198,6 @@ func (p *Part) Enter(t *Try, indexes []int, answers []chain.Answer, now time.Tim
 	at := slices.IndexFunc(p.responses, func(o response) bool { return o.by == t.Endpoint })
 	if size := len(p.reading.queries); at < 0 {
 		at, p.responses = len(p.responses), append(p.responses, response{t.Endpoint, make([]chain.Answer, size), make([]bool, size)})
-	}
-	if t.Leads && t != p.unproved {
-		t.proved = now
 	}
 	o := p.responses[at]
 	for k, i := range indexes {
@@ -229,26 +220,12 @@ func (p *Part) count(i int, now time.Time) (chain.Answer, outcome) {
 }
 
 func (p *Part) progress(now time.Time) (so progress) {
-	abandoned := p.unproved != nil && !p.unproved.running && !p.owed(now)
 	for _, i := range p.compared {
 		_, outcome := p.count(i, now)
-		if abandoned && (outcome == tentative || outcome == unopposed) && p.reading.decides(i) {
-			p.distrust()
-		}
 		so.wanting, so.contested = so.wanting || !outcome.agreed(), so.contested || outcome == unbacked
 	}
 	so.open = slices.ContainsFunc(p.wanted, func(i int) bool { return !p.isAnswered(i) })
 	return so
-}
-
-// distrust has answers that nobody seconded asked for again, with canaries.
-func (p *Part) distrust() {
-	for _, o := range p.responses {
-		if o.by == p.unproved.Endpoint && p.unproved.Leads {
-			clear(o.tested)
-			p.unproved.Leads = false
-		}
-	}
 }
 
 // answer returns what may be believed of a query. owed means that an endpoint has not had its say.
@@ -314,11 +291,6 @@ func (p *Part) passing(i int) (passing chain.Answer, split bool) {
 }
 
 func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
-	for _, p := range r.Parts {
-		if p.unproved != nil {
-			p.progress(now) // Its second may have failed just now.
-		}
-	}
 	first := r.Parts[0]
 	owed := first.owed(now)
 	for _, i := range first.wanted {

@@ -100,19 +100,13 @@ func TestAFailureCostsTheUsualTimeAndGraceOnce(t *testing.T) {
 	}
 }
 
-func TestCanariesGoWithASampleAndWithWhatStandsAlone(t *testing.T) {
+func TestCanariesGoOnceWithEveryRead(t *testing.T) {
 	r := newRig(t, &node{trip: ms}, &node{trip: 5 * ms})
-	quick := r.nodes[0]
-	for range 20 {
-		r.read(Check, probe)
-	}
-	if quick.canaries != 1 {
-		t.Errorf("%d of 20 reads had canaries", quick.canaries)
-	}
-	r.nodes[1].hangs = true
-	for want := 2; want < 5; want++ {
-		if a, _ := r.read(Check, probe); !believes(a, 1) || quick.canaries != want {
-			t.Errorf("%+v after %d reads with canaries", a, quick.canaries)
+	quick, slow := r.nodes[0], r.nodes[1]
+	for want := 1; want < 24; want++ {
+		slow.hangs = want > 20
+		if a, _ := r.read(Check, probe); !believes(a, 1) || quick.canaries != want || slow.canaries != 0 {
+			t.Errorf("read %d gave %+v, and %d and %d have had canaries", want, a, quick.canaries, slow.canaries)
 		}
 	}
 }

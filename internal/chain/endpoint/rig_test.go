@@ -171,8 +171,8 @@ func (r *rig) step(p *Part) (done bool) {
 	tries, _, done := p.Step(r.now)
 	for _, try := range tries {
 		n := r.nodes[try.Place]
-		_, indexes, canaries := p.Asks(try)
-		if canaries {
+		_, indexes := p.Asks(try)
+		if try.Leads {
 			n.canaries++
 		}
 		r.call(try.Endpoint, func(result Result, head uint64) {

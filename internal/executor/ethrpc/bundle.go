@@ -119,14 +119,17 @@ func (b *bundle) returns(queries []*chain.Query, result *fastjson.Value) [][]byt
 	return returned
 }
 
-// bundles sorts queries into bundles of two or more, and the rest.
-func (m *misfits) bundles(queries []*chain.Query) (bundles []*bundle, plain []int) {
+// bundles sorts queries into bundles of two or more, and the rest. The canary joins any sender's, and so costs no call.
+func (m *misfits) bundles(queries []*chain.Query, canary int) (bundles []*bundle, plain []int) {
 	m.Lock()
 	defer m.Unlock()
 	if time.Since(m.since) > misfitPeriod || len(m.keys) > maxMisfits {
 		m.since, m.keys = time.Now(), map[uint64]bool{}
 	}
 	for i, q := range queries {
+		if i == canary {
+			continue
+		}
 		gas, ok := gasInBundle(q)
 		if !ok || len(m.keys) > 0 && (m.keys[callKey(q)] || m.keys[functionKey(q)]) {
 			plain = append(plain, i)
@@ -138,6 +141,9 @@ func (m *misfits) bundles(queries []*chain.Query) (bundles []*bundle, plain []in
 			}
 		}
 	}
+	if canary >= 0 && !slices.ContainsFunc(bundles, func(b *bundle) bool { return b.add(canary, queries[canary], probeGas) }) {
+		plain = append(plain, canary)
+	}
 	return slices.DeleteFunc(bundles, func(b *bundle) bool {
 		if len(b.members) == 1 {
 			plain = append(plain, b.members[0])
@@ -146,9 +152,10 @@ func (m *misfits) bundles(queries []*chain.Query) (bundles []*bundle, plain []in
 	}), plain
 }
 
-// exchangeBundled is exchange for a batch whose calls are queries at a block.
-func (c *Client) exchangeBundled(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, calls batch) error {
-	bundles, plain := e.misfits.bundles(queries)
+// exchangeBundled is exchange for a batch whose calls are queries at a block. canary is the index of the
+// hashCanary, or negative. It vouches only for its own request, so it goes with whatever is asked a second time, after a call of again.
+func (c *Client) exchangeBundled(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canary int, again func(), calls batch) error {
+	bundles, plain := e.misfits.bundles(queries, canary)
 	if len(bundles) == 0 {
 		return c.exchange(ctx, e, calls)
 	}
@@ -189,11 +196,17 @@ func (c *Client) exchangeBundled(ctx context.Context, e *remote, at order.BlockR
 	if len(rest) == 0 || !mayDislikeBundles(err) {
 		return cmp.Or(err, failure)
 	}
+	if canary >= 0 && read[canary] {
+		rest = append(rest, canary)
+		again()
+	}
 	return cmp.Or(c.exchange(ctx, e, batch{
 		size:  len(rest),
 		write: func(r *request, k int) { calls.write(r, rest[k]) },
 		read: func(k int, result *fastjson.Value, refused *refusal) error {
-			e.misfits.note(queries[rest[k]], refused == nil)
+			if rest[k] != canary {
+				e.misfits.note(queries[rest[k]], refused == nil)
+			}
 			return calls.read(rest[k], result, refused)
 		},
 	}), failure)

@@ -212,10 +212,10 @@ func TestWhatFailsInABundleIsAskedPlainlyAndThenAtOnce(t *testing.T) {
 			simulation(picky, 300_000, 0), simulation(picky, 300_000, 0, 1), simulation(picky, 300_000, 0, 0), simulation(snob, 300_000, 0),
 			probeOf(heavy), probeOf(counter),
 		}
-		if calls := n.expectAsPlain(t, queries); calls != 5 {
-			t.Errorf("two bundles and three misfits took %d calls", calls)
+		if calls := n.expectAsPlain(t, queries); calls != 6 {
+			t.Errorf("two bundles, three misfits and their canary took %d calls", calls)
 		}
-		if _, plain := n.remotes[0].misfits.bundles([]*chain.Query{&queries[0], &queries[1], &queries[2], new(simulation(snob, 300_000, 0, 0))}); !slices.Equal(plain, []int{1, 3}) {
+		if _, plain := n.remotes[0].misfits.bundles([]*chain.Query{&queries[0], &queries[1], &queries[2], new(simulation(snob, 300_000, 0, 0))}, -1); !slices.Equal(plain, []int{1, 3}) {
 			t.Errorf("%v are asked plainly", plain)
 		}
 	})

@@ -256,3 +256,24 @@ func TestAWrongEndpointCanBeReplacedWhileTheClientRuns(t *testing.T) {
 	c.Reconfigure(profileOf(9001), []string{urls[2], urls[1]})
 	eventually(t, "all is agreed", func() bool { return trader.step() && len(c.raised.List()) == 0 })
 }
+
+// The nonce is compared, and truly zero. Only a sample of the simulations is, so the lie begins just after one.
+func TestAnEndpointThatBeginsToAnswerZeroPassesNoSimulation(t *testing.T) {
+	t.Parallel()
+	c, control := startEndpoints(t, 9001, 2)
+	queries := []chain.Query{{Kind: chain.Nonce, From: testSigner}, {Kind: chain.Call, From: testSigner, Call: priceQuery.Call, Gas: 100_000}}
+	answered := func() bool {
+		head, _ := c.Current()
+		a := c.Check(t.Context(), head.BlockRef, queries, time.Minute)[1]
+		if a.Status == chain.Answered && common.BytesToHash(a.Data) == (common.Hash{}) {
+			t.Fatal("the lie was believed")
+		}
+		return a.Status == chain.Answered
+	}
+	must.Do(t, control.SetEndpointFaults(t.Context(), 1, simchain.EndpointFaults{Delay: simchain.Duration(20 * time.Millisecond)}))
+	for range 10 {
+		eventually(t, "the truth is read", answered)
+	}
+	must.Do(t, control.SetEndpointFaults(t.Context(), 0, simchain.EndpointFaults{Lie: simchain.LieZero}))
+	eventually(t, "the other endpoint answers", answered)
+}

@@ -87,10 +87,10 @@ func (c *Client) carryOut(ctx context.Context, reading *endpoint.Reading, patien
 }
 
 func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
-	queries, indexes, tested := part.Asks(try)
+	queries, indexes := part.Asks(try)
 	return func(ctx context.Context, e *remote) (func(time.Time), error) {
 		var canaries []canary
-		if tested {
+		if try.Leads {
 			canaries = canariesFor(queries, part.Strict)
 		}
 		answers, err := c.query(ctx, e, part.Block(), queries, canaries)
@@ -125,7 +125,8 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	var lack error
 	var passed [canaryKinds]bool
 	var evidence string
-	err := c.exchangeBundled(ctx, e, at, asked, batch{
+	again := func() { passed[hashCanary] = false }
+	err := c.exchangeBundled(ctx, e, at, asked, slices.Index(canaries, hashCanary), again, batch{
 		size:  len(asked),
 		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
 		read: func(i int, result *fastjson.Value, refused *refusal) error {

@@ -284,14 +284,14 @@ func alike(a, b *chain.Answer) bool {
 }
 
 func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try, lies map[int]chain.Answer) attempt {
-	queries, indexes, tested := part.Asks(try)
+	queries, indexes := part.Asks(try)
 	accounts := slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Balance })
 	return func(n *node) func() endpoint.Result {
 		c, b := r.chain, r.chain.blocks[part.Block().Hash]
 		switch {
 		case !n.has(part.Block()):
 			return func() endpoint.Result { return endpoint.Lacks }
-		case tested && n.failsCanary():
+		case try.Leads && n.failsCanary():
 			return func() endpoint.Result {
 				try.Refute(failedCanary, r.clock())
 				return endpoint.Failed
