@@ -7,7 +7,8 @@ import (
 )
 
 type certCmd struct {
-	Issue certIssueCmd `cmd:"" help:"Write a node's certificate and private key. It needs operator/ca.key."`
+	Issue  certIssueCmd  `cmd:"" help:"Write a node's certificate and private key. It needs operator/ca.key."`
+	Revoke certRevokeCmd `cmd:"" help:"List one certificate as revoked in the configuration, and issue its node another."`
 }
 
 type certIssueCmd struct {
@@ -20,6 +21,23 @@ func (c *certIssueCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s. Only the host of %s needs it.\n", file, c.Name)
+	fmt.Printf("Wrote %s. Only the hosts that run %s need it.\n", file, c.Name)
 	return nil
+}
+
+type certRevokeCmd struct {
+	ConfigFlag
+	Name string `arg:"" help:"A node's name, for the certificate beside the configuration, or the .pem file of an earlier one."`
+}
+
+func (c *certRevokeCmd) Run() error {
+	revoked, inUse, err := setup.RevokeCertificate(c.Config, c.Name)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("Revoked the certificate of %s with the serial %s. Copy %s to every host: each refuses it from then on.\n", revoked.Name, revoked.Serial, c.Config)
+	if !inUse {
+		return nil
+	}
+	return (&certIssueCmd{c.ConfigFlag, revoked.Name}).Run()
 }

@@ -36,7 +36,7 @@ type Command struct {
 func NodeCommands(keys signer.Backend) []Command {
 	return []Command{
 		{Name: "backup", Group: GroupNodes, Help: "Keep an encrypted copy of every shard in a directory or an object store.", Flags: &backupCmd{}},
-		{Name: "cert", Group: GroupSetup, Help: "Issue a certificate for a node that was added to the configuration.", Flags: &certCmd{}},
+		{Name: "cert", Group: GroupSetup, Help: "Issue a certificate for a node in the configuration, or revoke one.", Flags: &certCmd{}},
 		{Name: "doctor", Group: GroupSetup, Help: "Try each RPC endpoint in the configuration, without sending a transaction.", Flags: &doctorCmd{}},
 		{Name: "executor", Group: GroupNodes, Help: "Run an executor, which serves the API and works the lanes that it leases.", Flags: &executorCmd{}},
 		{Name: "restore", Group: GroupNodes, Help: "Rebuild a shard whose stores are all lost, from its backup. Run it on one of them.", Flags: &restoreCmd{}},

@@ -13,6 +13,7 @@ const executorSlackMiB = 48
 type executorCmd struct {
 	NodeFlags
 	ProcessFlags
+	Port uint16 `placeholder:"N" help:"Listen on this port in place of the configured one, for members of a pool that share a host."`
 }
 
 func (c *executorCmd) Run(ctx context.Context) error {
@@ -20,6 +21,7 @@ func (c *executorCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	node.Port = c.Port
 	for _, chain := range node.Cluster.Chains {
 		if !chain.Preset {
 			node.Log.Warn("this chain has no preset, so generic defaults apply: review its fee_ceiling, block_time and finality", "chain", chain.ID)

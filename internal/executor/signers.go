@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,9 @@ func newSigners(node *config.Node, registry prometheus.Registerer, refused func(
 	})
 	cluster := node.Cluster
 	first := slices.IndexFunc(cluster.Executors, func(e config.Executor) bool { return e.Name == node.Name })
+	if first < 0 { // A pool's member
+		first = rand.IntN(len(cluster.Signers))
+	}
 	for i := range cluster.Signers {
 		s.all = append(s.all, &signer{Endpoint: cluster.Signers[(first+i)%len(cluster.Signers)].Endpoint})
 	}

@@ -3,6 +3,8 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
@@ -69,6 +71,9 @@ func (s *store) part(p *peer) {
 	defer s.mu.Unlock()
 	s.readInbox()
 	delete(s.peers, p)
+	if !slices.ContainsFunc(slices.Collect(maps.Keys(s.peers)), func(other *peer) bool { return other.Peer == p.Peer }) {
+		s.witnesses.Left(p.Peer.Name)
+	}
 	s.leadLocked(func(now dispatch.Clock) { s.leader.Disconnect(p, now) })
 }
 

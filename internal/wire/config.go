@@ -115,6 +115,8 @@ const (
 	PartKeys   = "keys"
 	PartNodes  = "nodes"
 	PartTuning = "tuning"
+	// PartRevoked is left out while it is empty.
+	PartRevoked = "revoked certificates"
 	// Each chain has the rest.
 	PartAllow    = "allow list"
 	PartCeilings = "ceilings"

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/ecdsa"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -64,39 +66,52 @@ func RemoteKey(ctx context.Context, paths config.Paths, uri string) (config.KeyF
 
 // appendKey calls save once the new configuration is known to be sound.
 func appendKey(configFile string, table config.KeyFile, shard *int, save func(*config.Cluster) error) (config.Key, error) {
-	key, keystore := config.Key{Address: common.Address(table.Address)}, config.PathsOf(configFile).Keystore()
+	key := config.Key{Address: common.Address(table.Address)}
+	err := appendTable(configFile, "key", func(cluster *config.Cluster) (any, error) {
+		if slices.Contains(cluster.Addresses(), key.Address) {
+			return nil, fmt.Errorf("%s is already one of the cluster's keys", key.Address)
+		}
+		if key.Shard = emptiestShard(cluster); shard != nil {
+			key.Shard = *shard
+		}
+		table.Shard = key.Shard
+		return table, nil
+	}, save)
+	return key, err
+}
+
+// appendTable adds the table that compose returns, unless that is nil. It calls save once the result is known to be sound.
+func appendTable(configFile, array string, compose func(*config.Cluster) (any, error), save func(*config.Cluster) error) error {
+	keystore := config.PathsOf(configFile).Keystore()
 	lock := flock.New(keystore + ".lock")
 	if err := errors.Join(os.MkdirAll(filepath.Dir(keystore), 0o700), lock.Lock()); err != nil {
-		return key, err
+		return err
 	}
 	defer func() { _ = lock.Unlock() }() // The lock ends with the process anyway.
 	text, err := textfile.Read(configFile)
 	if err != nil {
-		return key, err
+		return err
 	}
 	cluster, err := config.Parse(configFile, text)
 	if err != nil {
-		return key, err
+		return err
 	}
-	if slices.Contains(cluster.Addresses(), key.Address) {
-		return key, fmt.Errorf("%s is already one of the cluster's keys", key.Address)
+	table, err := compose(cluster)
+	if table == nil {
+		return err
 	}
-	if key.Shard = emptiestShard(cluster); shard != nil {
-		key.Shard = *shard
-	}
-	table.Shard = key.Shard
 	lines, err := toml.Marshal(table)
 	if err != nil {
-		return key, err
+		return err
 	}
-	text = fmt.Appendf(text, "\n[[key]]\n%s", lines)
+	text = fmt.Appendf(text, "\n[[%s]]\n%s", array, lines)
 	if _, err := config.Parse(configFile, text); err != nil {
-		return key, fmt.Errorf("with the new key: %w", err)
+		return fmt.Errorf("with the new [[%s]] table: %w", array, err)
 	}
 	if err := save(cluster); err != nil {
-		return key, err
+		return err
 	}
-	return key, textfile.Replace(configFile, text)
+	return textfile.Replace(configFile, text)
 }
 
 func emptiestShard(cluster *config.Cluster) int {
@@ -128,6 +143,46 @@ func IssueCertificate(configFile, name string) (string, error) {
 		return "", err
 	}
 	return paths.Credential(all[i]), issue(paths, authority, all[i])
+}
+
+// RevokeCertificate lists as revoked the certificate in a file, or else the one that the directory holds for a name.
+// inUse means that it is the directory's, so its node needs another.
+func RevokeCertificate(configFile, nameOrFile string) (table config.RevokedFile, inUse bool, err error) {
+	paths := config.PathsOf(configFile)
+	err = appendTable(configFile, "revoked", func(cluster *config.Cluster) (any, error) {
+		file, all := nameOrFile, cluster.Identities()
+		if i := slices.IndexFunc(all, func(id pki.Identity) bool { return id.Name == nameOrFile }); i >= 0 {
+			file = paths.Credential(all[i])
+		}
+		cert, err := readCertificate(file)
+		if err != nil {
+			return nil, fmt.Errorf("give a node's name in %s, or the file of its certificate: %w", configFile, err)
+		}
+		id := pki.IdentityOf(cert)
+		if id.Role == "" {
+			return nil, fmt.Errorf("%s is not a node's certificate", file)
+		}
+		own, err := readCertificate(paths.Credential(id))
+		table, inUse = config.RevokedFile{Name: id.Name, Serial: pki.Serial(cert.SerialNumber)}, err == nil && own.Equal(cert) && slices.Contains(all, id)
+		if slices.Contains(cluster.Revoked, table.Serial) {
+			return nil, nil
+		}
+		return table, nil
+	}, func(*config.Cluster) error { return nil })
+	return table, inUse, err
+}
+
+func readCertificate(file string) (*x509.Certificate, error) {
+	text, err := textfile.Read(file)
+	if err != nil {
+		return nil, err
+	}
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			return x509.ParseCertificate(block.Bytes)
+		}
+	}
+	return nil, fmt.Errorf("%s holds no PEM certificate", file)
 }
 
 func issue(paths config.Paths, authority pki.Pair, id pki.Identity) error {

@@ -61,6 +61,10 @@ func Serve(ctx context.Context, deps Deps) error {
 	if self == nil {
 		return fmt.Errorf("the configuration has no executor named %q", deps.Node.Name)
 	}
+	if host, _, _ := net.SplitHostPort(self.Listen); deps.Node.Port != 0 {
+		self = new(*self)
+		self.Listen = net.JoinHostPort(host, fmt.Sprint(deps.Node.Port))
+	}
 	listener, err := listen(ctx, self)
 	if err != nil {
 		return fmt.Errorf("API: %w", err)

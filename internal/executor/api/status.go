@@ -45,7 +45,9 @@ func (s *server) status(x *exchange) *client.Problem {
 	status := client.Status{Cluster: cluster.ID, Node: s.Node.Name, Now: time.Now().UTC()}
 	var executors, signers roster
 	for _, executor := range cluster.Executors {
-		executors.add(false, executor.Name)
+		if !executor.Pool { // A member that has gone is not missed.
+			executors.add(false, executor.Name)
+		}
 	}
 	for _, signer := range cluster.Signers {
 		signers.add(false, signer.Name)

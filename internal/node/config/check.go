@@ -71,6 +71,7 @@ func (f *File) Check(path string) (*Cluster, error) {
 	for i, webhook := range f.Webhooks {
 		cluster.Webhooks = append(cluster.Webhooks, c.webhook(i, webhook))
 	}
+	cluster.Revoked = c.revoked(f.Revoked)
 	c.coverage(cluster)
 	if len(c.mistakes) > 0 {
 		return nil, errors.Join(c.mistakes...)
@@ -106,7 +107,13 @@ func (c *checker) nodes(f *File, cluster *Cluster) {
 
 func (c *checker) executor(place string, f ExecutorFile) Executor {
 	paths := PathsOf(c.path)
-	executor := Executor{Endpoint: c.endpoint(place, f.NodeFile), BehindTLSProxy: f.BehindTLSProxy}
+	executor := Executor{Pool: f.Pool, BehindTLSProxy: f.BehindTLSProxy}
+	if f.Pool && f.Address == "" { // Its members have no address in common.
+		listen := c.hostPort(place, "listen", f.Listen)
+		executor.Endpoint = Endpoint{Name: c.name(place, f.Name), Address: listen, Listen: listen}
+	} else {
+		executor.Endpoint = c.endpoint(place, f.NodeFile)
+	}
 	c.require((f.TLSCert == "") == (f.TLSKey == ""), place, "tls_cert and tls_key go together")
 	if f.TLSCert != "" {
 		executor.TLSCert, executor.TLSKey = paths.Resolve(f.TLSCert), paths.Resolve(f.TLSKey)
@@ -123,11 +130,15 @@ func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
 }
 
-func (c *checker) endpoint(place string, f NodeFile) Endpoint {
-	c.require(validName.MatchString(f.Name) && f.Name != Operator.Name, place,
+func (c *checker) name(place, name string) string {
+	c.require(validName.MatchString(name) && name != Operator.Name, place,
 		"name: expected up to 63 lower-case letters, digits and hyphens, and not %q", Operator.Name)
-	c.unique(place, "name "+f.Name)
-	endpoint := Endpoint{Name: f.Name, Address: c.hostPort(place, "address", f.Address)}
+	c.unique(place, "name "+name)
+	return name
+}
+
+func (c *checker) endpoint(place string, f NodeFile) Endpoint {
+	endpoint := Endpoint{Name: c.name(place, f.Name), Address: c.hostPort(place, "address", f.Address)}
 	if host, _, err := net.SplitHostPort(endpoint.Address); err == nil {
 		c.require(host != "" && !net.ParseIP(host).IsUnspecified(), place, "address: others dial it, so it needs a host; 0.0.0.0 belongs in listen")
 		c.unique(place, "address "+endpoint.Address)

@@ -24,9 +24,11 @@ type Cluster struct {
 	KeyURIs  map[common.Address]string
 	Chains   []Chain
 	Webhooks []Webhook
-	Tuning   Tuning
-	Backup   Backup
-	Lab      Lab
+	// Revoked has the serial numbers of the certificates that no longer count.
+	Revoked []string
+	Tuning  Tuning
+	Backup  Backup
+	Lab     Lab
 }
 
 // Lab holds the settings that only package lab reads. They have no effect in kestreld.
@@ -70,6 +72,8 @@ type Signer struct {
 // Executor is one executor. Its endpoint is the public API, which also serves health and metrics.
 type Executor struct {
 	Endpoint
+	// Pool means that any number of executors share this table and its certificate.
+	Pool bool
 	// TLSCert and TLSKey are the files with which the API serves TLS.
 	TLSCert, TLSKey string
 	// BehindTLSProxy allows plain HTTP off loopback.

@@ -36,6 +36,9 @@ func (c *Cluster) Describe() wire.Configuration {
 			part(wire.PartProfile, chain.ID, compared(chain.Profile)),
 		)
 	}
+	if len(c.Revoked) > 0 {
+		told.Parts = append(told.Parts, part(wire.PartRevoked, 0, c.Revoked))
+	}
 	for _, w := range c.Webhooks {
 		told.Parts = append(told.Parts, part(wire.PartWebhook+w.Name, 0, []any{w.Prefix, w.States}))
 	}

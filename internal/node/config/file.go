@@ -26,6 +26,7 @@ type File struct {
 	Executors []ExecutorFile `toml:"executor,omitempty"`
 	Keys      []KeyFile      `toml:"key,omitempty" comment:"Add keys with 'kestrel key'. Never move one to another shard."`
 	Webhooks  []WebhookFile  `toml:"webhook,omitempty"`
+	Revoked   []RevokedFile  `toml:"revoked,omitempty"`
 }
 
 // NodeFile is what every node's table has.
@@ -51,6 +52,7 @@ type SignerFile struct {
 // ExecutorFile is an [[executor]] table.
 type ExecutorFile struct {
 	NodeFile
+	Pool           bool   `toml:"pool,omitempty"`
 	TLSCert        string `toml:"tls_cert,omitempty"`
 	TLSKey         string `toml:"tls_key,omitempty"`
 	BehindTLSProxy bool   `toml:"behind_tls_proxy,omitempty"`

@@ -1,10 +1,13 @@
 package config
 
 import (
+	"cmp"
+	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -167,11 +170,27 @@ func (n *Node) loadCredential(paths Paths, id pki.Identity) error {
 		return err
 	}
 	if n.TLS, err = pki.TLS(authority, pki.Pair{Cert: credential, Key: credential}); err == nil {
-		err = pki.Verify(n.TLS, id)
+		err = cmp.Or(pki.Verify(n.TLS, id), n.Cluster.Revokes(n.TLS.Certificates[0].Leaf))
 	}
 	if err != nil {
 		return fmt.Errorf("%s, with %s: %w", paths.Credential(id), paths.AuthorityCert(), err)
 	}
+	n.TLS.VerifyConnection = n.verifyPeer
 	link.Offer(n.TLS, n.Cluster.ID, version.Oldest, version.Newest)
+	if table := n.Cluster.Executor(id.Name); table != nil && table.Pool {
+		suffix := memberSuffix()
+		n.Name = id.Member(suffix).Name
+		n.Log.Info("joining a pool", "as", n.Name)
+		link.JoinAs(n.TLS, suffix)
+	}
 	return nil
+}
+
+var notInName = regexp.MustCompile(`[^a-z0-9]+`)
+
+// memberSuffix is new for each process, and says which host it is on.
+func memberSuffix() string {
+	host, _ := os.Hostname() // Without one, the random part is enough.
+	host, _, _ = strings.Cut(host, ".")
+	return notInName.ReplaceAllString(strings.ToLower(fmt.Sprintf("%.63s-%.6s", host, rand.Text())), "-")
 }

@@ -14,8 +14,8 @@ func (c *Cluster) Store(name string) *Store { return named(c.Stores, name) }
 // Signer returns the signer with this name, or nil.
 func (c *Cluster) Signer(name string) *Signer { return named(c.Signers, name) }
 
-// Executor returns the executor with this name, or nil.
-func (c *Cluster) Executor(name string) *Executor { return named(c.Executors, name) }
+// Executor returns the executor with this name, or its pool, or nil.
+func (c *Cluster) Executor(name string) *Executor { return named(c.Executors, pki.CertName(name)) }
 
 // Chain returns the chain with this ID, or nil.
 func (c *Cluster) Chain(id uint64) *Chain {

@@ -24,8 +24,9 @@ type Node struct {
 	DataDir string
 	// KeystoreDir and PassphraseFile are a signer's.
 	KeystoreDir, PassphraseFile string
-	// TokensFile is an executor's.
+	// TokensFile is an executor's, and so is Port, which unless zero replaces the one that its table listens on.
 	TokensFile string
+	Port       uint16
 	// TokensDigest stands for the tokens that it has in force.
 	TokensDigest atomic.Uint64
 	Log          *slog.Logger

@@ -77,7 +77,7 @@ func (r *reloader) load() (*Cluster, error) {
 		}
 		r.text, r.parsed = text, parsed
 	}
-	return r.parsed.seenBy(pki.Identity{Name: n.Name, Role: n.role}, n.file) // A URL may be in a file of its own.
+	return r.parsed.seenBy(pki.Identity{Name: pki.CertName(n.Name), Role: n.role}, n.file) // A URL may be in a file of its own.
 }
 
 func (r *reloader) read() {

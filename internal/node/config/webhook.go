@@ -35,9 +35,7 @@ type Webhook struct {
 
 func (c *checker) webhook(index int, f WebhookFile) Webhook {
 	place := table("webhook", index, f.Name)
-	w := Webhook{Name: f.Name, URL: strings.TrimSpace(f.URL), Secret: strings.TrimSpace(f.Secret), Prefix: f.Prefix, States: []order.State{order.Confirmed, order.Failed}}
-	c.require(validName.MatchString(f.Name), place, "name: expected up to 63 lower-case letters, digits and hyphens")
-	c.unique(place, "name "+f.Name)
+	w := Webhook{Name: c.name(place, f.Name), URL: strings.TrimSpace(f.URL), Secret: strings.TrimSpace(f.Secret), Prefix: f.Prefix, States: []order.State{order.Confirmed, order.Failed}}
 	c.require(isIndirect(w.URL) || isWebURL(w.URL), place, `url: expected an http or https URL, "env:NAME" or "file:PATH"`)
 	c.require(isIndirect(w.Secret), place, `secret: expected "env:NAME" or "file:PATH", since every host has this file`)
 	if f.States != nil {

@@ -3,7 +3,7 @@
 //
 // Frames on one connection arrive in order, or the connection closes. Sending never blocks, so a
 // paused peer cannot slow its sender: frames queue, go out together in one write, and a full queue
-// closes the connection. A connection that falls silent closes too.
+// closes the connection. A connection that falls silent closes too, as does one whose peer's certificate is revoked.
 package link
 
 import (
@@ -69,6 +69,8 @@ type Conn struct {
 	silent atomic.Int32
 	wake   chan struct{}
 	closed chan struct{}
+	// verifier, if set, says whether the peer's certificate still counts.
+	verifier atomic.Pointer[func() error]
 
 	mu       sync.Mutex
 	queue    []byte
@@ -297,7 +299,17 @@ func (c *Conn) flush(out []byte, deferred []frame) (_ []byte, err error) {
 	}
 }
 
+func (c *Conn) verify() error {
+	if verifier := c.verifier.Load(); verifier != nil {
+		return (*verifier)()
+	}
+	return nil
+}
+
 func (c *Conn) watch() {
+	if err := c.verify(); err != nil {
+		c.Reject(refusal([]byte(err.Error())))
+	}
 	c.mu.Lock()
 	if c.silent.Add(1) > maxSilentPeriods {
 		c.closeLocked()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"sync"
 	"time"
@@ -35,7 +36,7 @@ func Dial(ctx context.Context, creds *tls.Config, address string, want pki.Ident
 	}
 	creds = creds.Clone()
 	creds.ServerName = want.Name
-	conn, err := handshake(ctx, tls.Client(socket, creds))
+	conn, err := handshake(ctx, tls.Client(socket, creds), creds)
 	if err == nil && conn.Peer != want {
 		conn.Close()
 		return nil, fmt.Errorf("%s has the certificate of a %s, not of a %s", want.Name, conn.Peer.Role, want.Role)
@@ -138,12 +139,13 @@ func (f *faultLog) note(peer string, cause error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if last := f.last[peer]; last.cause != cause.Error() || time.Since(last.at) >= faultPeriod {
+		maps.DeleteFunc(f.last, func(_ string, old loggedFault) bool { return time.Since(old.at) >= faultPeriod })
 		f.last[peer] = loggedFault{cause.Error(), time.Now()}
 		f.log.Error("connection dropped", "peer", peer, "error", cause)
 	}
 }
 
-func handshake(ctx context.Context, stream *tls.Conn) (*Conn, error) {
+func handshake(ctx context.Context, stream *tls.Conn, creds *tls.Config) (*Conn, error) {
 	if err := stream.HandshakeContext(ctx); err != nil {
 		_ = stream.NetConn().Close()
 		return nil, err
@@ -151,5 +153,8 @@ func handshake(ctx context.Context, stream *tls.Conn) (*Conn, error) {
 	state := stream.ConnectionState()
 	conn := newConn(stream, stream.NetConn(), pki.IdentityOf(state.PeerCertificates[0]))
 	conn.Version, _ = parseProtocol(state.NegotiatedProtocol)
+	if creds.VerifyConnection != nil {
+		conn.verifier.Store(new(func() error { return creds.VerifyConnection(state) }))
+	}
 	return conn, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,7 +20,10 @@ const (
 	// maxClusterBytes keeps a protocol's name within the 255 bytes that TLS allows it.
 	maxClusterBytes = 200
 	maxRefusalBytes = 1024
+	memberProtocol  = "kestrel-member/"
 )
+
+var validMember = regexp.MustCompile(`^` + memberProtocol + `[a-z0-9-]{1,80}$`)
 
 // errRefused marks a refusal by either end, which belongs in the log.
 var errRefused = errors.New("refused")
@@ -31,6 +35,19 @@ func Offer(creds *tls.Config, cluster string, oldest, newest uint8) {
 	for version := int(newest); version >= int(oldest); version-- {
 		creds.NextProtos = append(creds.NextProtos, fmt.Sprintf("kestrel/%d/%s", version, cluster[:min(len(cluster), maxClusterBytes)]))
 	}
+}
+
+// JoinAs has peers know an executor as a member of the pool whose certificate creds holds. It must follow Offer.
+func JoinAs(creds *tls.Config, suffix string) {
+	creds.NextProtos = append(creds.NextProtos, memberProtocol+suffix)
+}
+
+// cutMember takes what JoinAs added off an offer.
+func cutMember(offered []string) (rest []string, suffix string) {
+	if last := len(offered) - 1; last >= 0 && validMember.MatchString(offered[last]) {
+		return offered[:last], offered[last][len(memberProtocol):]
+	}
+	return offered, ""
 }
 
 func parseProtocol(name string) (version uint8, cluster string) {
@@ -54,15 +71,27 @@ func describeOffer(protocols []string) string {
 // the peer is known by name and can be told why. A refusal comes with its closed connection.
 func accept(ctx context.Context, creds *tls.Config, socket net.Conn) (*Conn, error) {
 	var offered []string
+	var member string
 	choosing := creds.Clone()
 	choosing.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		offered = hello.SupportedProtos
+		offered, member = cutMember(hello.SupportedProtos)
 		chosen := creds.Clone()
+		chosen.VerifyConnection = nil
 		chosen.NextProtos = slices.DeleteFunc(slices.Clone(creds.NextProtos), func(name string) bool { return !slices.Contains(offered, name) })
 		return chosen, nil
 	}
-	conn, err := handshake(ctx, tls.Server(socket, choosing))
-	if err == nil && conn.Version == 0 && len(creds.NextProtos) > 0 {
+	conn, err := handshake(ctx, tls.Server(socket, choosing), creds)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.verify(); err != nil {
+		conn.Refuse(ctx, err.Error())
+		return conn, conn.fail(nil)
+	}
+	if member != "" && conn.Peer.Role == pki.Executor {
+		conn.Peer = conn.Peer.Member(member)
+	}
+	if conn.Version == 0 && len(creds.NextProtos) > 0 {
 		self := pki.IdentityOf(creds.Certificates[0].Leaf)
 		conn.Refuse(ctx, fmt.Sprintf("%s %s, and %s %s", conn.Peer.Name, describeOffer(offered), self.Name, describeOffer(creds.NextProtos)))
 		err = conn.fail(nil)

@@ -2,7 +2,11 @@
 // each other. A cluster trusts its own authority and no other.
 package pki
 
-import "crypto/x509"
+import (
+	"crypto/x509"
+	"math/big"
+	"strings"
+)
 
 // Role is what a node does, and so what it may say to others.
 type Role string
@@ -30,4 +34,18 @@ func IdentityOf(cert *x509.Certificate) Identity {
 		id.Role = Role(units[0])
 	}
 	return id
+}
+
+// Serial writes a certificate's serial number.
+func Serial(number *big.Int) string { return number.Text(16) }
+
+// Member returns the identity of one of the executors that share a pool's certificate. No configured name has a dot.
+func (id Identity) Member(suffix string) Identity {
+	return Identity{Name: id.Name + "." + suffix, Role: id.Role}
+}
+
+// CertName returns the name that a node's certificate and table bear. That is its pool's, if it is a member of one.
+func CertName(node string) string {
+	name, _, _ := strings.Cut(node, ".")
+	return name
 }

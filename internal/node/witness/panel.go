@@ -32,7 +32,7 @@ type Attestation struct {
 // Panel holds what witnesses have told one store process, whether it leads or not. It has no
 // sockets or clocks, and is not safe for concurrent use.
 type Panel struct {
-	// Expected names the configured executors and signers.
+	// Expected names the configured executors and signers. A pool is never heard under its own name, so its members are given their time.
 	Expected []string
 	// Nonce is random. It tells this process's terms from any others of the same numbers.
 	Nonce uint64
@@ -56,7 +56,20 @@ func (p *Panel) Hear(who pki.Identity, commit wire.Commit, now time.Duration) {
 	case who.Role == pki.Signer:
 		p.deadline = cmp.Or(p.deadline, now+blindPatience)
 	}
-	name := who.Name
+	p.keep(who.Name, commit)
+}
+
+// Left takes a node's last disconnection. A pool's member never returns, so only the newest commit
+// that any of them named is kept.
+func (p *Panel) Left(name string) {
+	if i, pool := p.find(name), pki.CertName(name); i >= 0 && pool != name {
+		commit := p.heard[i].Commit
+		p.heard = slices.Delete(p.heard, i, i+1)
+		p.keep("a former member of "+pool, commit)
+	}
+}
+
+func (p *Panel) keep(name string, commit wire.Commit) {
 	i := p.find(name)
 	if i < 0 {
 		p.heard = append(p.heard, Attestation{name, commit})

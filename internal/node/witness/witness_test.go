@@ -116,3 +116,18 @@ func TestAMemoryNeverGoesBack(t *testing.T) {
 		t.Errorf("it holds %+v", last)
 	}
 }
+
+func TestAPanelKeepsOnlyTheNewestCommitOfMembersThatHaveLeft(t *testing.T) {
+	fleet := pki.Identity{Name: "fleet", Role: pki.Executor}
+	p := Panel{Expected: []string{fleet.Name, executor.Name}}
+	for i, who := range []pki.Identity{executor, fleet.Member("a"), fleet.Member("b"), fleet.Member("c")} {
+		p.Hear(who, wire.Commit{Index: []uint64{1, 5, 9, 7}[i]}, 0)
+		p.Left(who.Name)
+	}
+	if all, _ := p.Attestations(); len(all) != 2 || all[0].Name != executor.Name || all[1].Commit.Index != 9 {
+		t.Errorf("it keeps %+v", all)
+	}
+	if p.Complete(patience-1) || !p.Complete(patience) {
+		t.Error("other members are not given their time")
+	}
+}

@@ -14,7 +14,7 @@ import (
 
 // files is what the leader makes of the configurations that nodes report. Its own is one among them.
 type files struct {
-	// byName outlasts a node's silence, so that one which wakes is still known.
+	// byName outlasts a connected node's silence, so that one which wakes is still known.
 	byName map[string]*file
 	// live are those of the nodes that still report, by name.
 	live []*file
@@ -60,6 +60,7 @@ func (l *Leader) compareFiles() {
 	quorate := l.heardMostVoters()
 	f.settled = f.settled || quorate
 	placement := l.ledger.Placement()
+	maps.DeleteFunc(f.byName, func(name string, node *file) bool { return !slices.Contains(f.live, node) && !l.connected(name) })
 	for _, node := range f.byName {
 		node.misplaced = node.Contradiction(node.Placement.Shard, &placement)
 	}
@@ -132,16 +133,22 @@ func (f *files) tell(s *session) {
 }
 
 // prevailing returns the digest that most nodes have of each part, and leaves out a part that most lack.
-// Signers settle a tie, since what they permit is what happens.
+// Signers settle a tie, since what they permit is what happens. A pool's members that agree count as one node,
+// or an old image would prevail by being scaled out.
 func prevailing(nodes []*file) (parts []wire.Part) {
 	var names []wire.Part
 	for _, node := range nodes {
 		names = append(names, node.Parts...)
 	}
 	for _, part := range distinct(names) {
-		votes := map[uint64]int{}
+		votes, cast := map[uint64]int{}, map[wire.Part]bool{}
 		for _, node := range nodes {
 			digest := wire.Digest(node.Parts, part.Name, part.ChainID)
+			ballot := wire.Part{Name: pki.CertName(node.Name), Digest: digest}
+			if cast[ballot] {
+				continue
+			}
+			cast[ballot] = true
 			if votes[digest] += len(nodes) + 1; node.Role == pki.Signer {
 				votes[digest]++
 			}

@@ -151,6 +151,10 @@ func (l *Leader) Connect(peer Peer, who pki.Identity) {
 	l.sessions, l.byPeer[peer] = append(l.sessions, s), s
 }
 
+func (l *Leader) connected(name string) bool {
+	return slices.ContainsFunc(l.sessions, func(s *session) bool { return s.Name == name })
+}
+
 // Disconnect removes a peer, and moves its leases at once.
 func (l *Leader) Disconnect(peer Peer, now Clock) {
 	l.now = now

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"cmp"
+	"maps"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -37,6 +38,7 @@ func (l *Leader) rotate(ls *lease, suits func(*session) bool) {
 		if ls.lostAt == nil {
 			ls.lostAt = map[string]time.Duration{}
 		}
+		maps.DeleteFunc(ls.lostAt, func(name string, _ time.Duration) bool { return !l.connected(name) })
 		ls.lostAt[ls.holder.Name], ls.settledAt, ls.patience, ls.triedSince = now, now+stayFor, 2*ls.patience, 0
 		l.grant(ls, next)
 	}

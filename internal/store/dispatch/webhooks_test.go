@@ -1,0 +1,79 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func (s *shard) joinWithWebhook(name string, digest uint64) node {
+	return s.join(pki.Identity{Name: name, Role: pki.Executor}, wire.Part{Name: wire.PartWebhook + "books", Digest: digest})
+}
+
+// turn asks for the turn, and returns the cursor that comes with it, or -1.
+func (s *shard) turn(t *testing.T, n node, through uint64, failure string) int {
+	n.heard = nil
+	s.Receive(n.peer, &wire.Message{Request: &wire.Request{Deliver: &wire.Delivery{Webhook: "books", Through: through, Failure: failure}}}, s.now)
+	s.pass(t, 50*time.Millisecond)
+	for _, m := range n.heard {
+		if m.Reply != nil && m.Reply.Problem == 0 {
+			return int(m.Reply.Cursor)
+		}
+	}
+	return -1
+}
+
+func TestOneExecutorWithTheUsualFileDeliversAtATime(t *testing.T) {
+	s := startedShard(t)
+	s.submit("before", 3)
+	s.pass(t, time.Second)
+	a, b, odd := s.joinWithWebhook("a", 1), s.joinWithWebhook("b", 1), s.joinWithWebhook("odd", 2)
+	s.submit("after", 5)
+	s.pass(t, time.Second)
+	expect := func(what string, got, want int) {
+		t.Helper()
+		if got != want {
+			t.Errorf("%s: the turn starts at %d, want %d", what, got, want)
+		}
+	}
+	expect("an odd file", s.turn(t, odd, 8, ""), -1)
+	expect("a new webhook", s.turn(t, a, 0, ""), 3)
+	expect("another's turn", s.turn(t, b, 0, ""), -1)
+	expect("past the newest event", s.turn(t, a, 9, ""), 3)
+	s.turn(t, a, 5, "refused")
+	expect("after a failure", s.turn(t, b, 4, ""), 5)
+	s.Disconnect(b.peer, s.now)
+	expect("after a disconnection", s.turn(t, a, 6, ""), 6)
+
+	s.save()
+	s.restart(t)
+	b = s.joinWithWebhook("b", 1)
+	expect("in the next term", s.turn(t, b, 0, ""), 6)
+	for range 16 {
+		s.report(b)
+		s.pass(t, time.Second)
+	}
+	if len(s.warned(wire.WebhookLate)) != 1 {
+		t.Error("late events raise no warning")
+	}
+	s.turn(t, b, 8, "")
+	if s.pass(t, time.Second); s.warned(wire.WebhookLate) != nil {
+		t.Error("the warning outlasts its cause")
+	}
+}
+
+func TestAWebhookWaitsForVersion4(t *testing.T) {
+	s := startedShard(t)
+	s.atVersion3()
+	s.restart(t)
+	a := s.joinWithWebhook("a", 1)
+	for range 16 {
+		s.report(a)
+		s.pass(t, time.Second)
+	}
+	if _, known := s.ledger.Delivered("books"); known || s.turn(t, a, 0, "") != -1 || s.warned(wire.WebhookLate) == nil {
+		t.Errorf("at version %d the webhook runs, or nothing says that it does not", s.ledger.Version())
+	}
+}
