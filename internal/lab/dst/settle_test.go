@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -291,7 +292,8 @@ func (k *checker) auditReplicas() {
 
 func (k *checker) auditScans(s *store) {
 	events := ledger.Scan(s.disk, &wire.Request{Events: &wire.Events{After: wire.Oldest, Limit: ledger.MaxPage}}).Events
-	require(slices.Equal(events, k.w.clients.events[:min(k.events, ledger.MaxPage)]), "%s saves other events than were streamed", s.Name)
+	same := func(a, b order.Event) bool { return reflect.DeepEqual(a, b) }
+	require(slices.EqualFunc(events, k.w.clients.events[:min(k.events, ledger.MaxPage)], same), "%s saves other events than were streamed", s.Name)
 	open := ledger.Scan(s.disk, &wire.Request{List: &wire.List{Limit: 1}}).Orders
 	require(len(open) == 0, "%s lists an ended order as open", s.Name)
 	slots := 0
