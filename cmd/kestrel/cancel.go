@@ -1,19 +1,28 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/term"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 )
 
+// maxCounted bounds how long counting holds up a cancellation.
+const maxCounted = 10_000
+
 type cancelCommand struct {
 	Keys   []string `arg:"" optional:"" name:"key" sep:"none" help:"The keys. One that is unknown is barred for ever."`
 	Prefix string   `help:"Cancel every open order whose key starts with this."`
+	Yes    bool     `help:"Do not count the orders under --prefix first, or ask."`
 	apiFlags
 }
 
@@ -24,6 +33,11 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 	case slices.Contains(c.Keys, ""):
 		return errors.New("one of the keys is empty, so nothing was sent")
 	case c.Prefix != "":
+		if !c.Yes {
+			if err := c.withClient(func(api *client.Client) error { return c.confirm(ctx, api) }); err != nil {
+				return err
+			}
+		}
 		return askAPI(ctx, &c.apiFlags, tables.CancelSummary, c.sweep)
 	}
 	return c.withClient(func(api *client.Client) error {
@@ -35,6 +49,50 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 		})
 		return printResults(&c.apiFlags, tables.Cancelled, results)
 	})
+}
+
+// confirm says how many orders the prefix would cancel, and asks if someone is there to answer.
+func (c *cancelCommand) confirm(ctx context.Context, api *client.Client) error {
+	count, err := c.count(ctx, api)
+	if err == nil && count == "0" {
+		return nil
+	} else if err != nil { // A shard that is down must not keep the others' orders live.
+		fmt.Fprintf(os.Stderr, "kestrel: cannot count the orders under %q: %s\n", c.Prefix, tables.Escape(err.Error()))
+	} else {
+		fmt.Fprintf(os.Stderr, "kestrel: open orders under %q: %s\n", c.Prefix, count)
+	}
+	if !term.IsTerminal(int(os.Stdin.Fd())) {
+		return nil
+	}
+	fmt.Fprint(os.Stderr, "Cancel them all? [y/N] ")
+	answer := make(chan string, 1)
+	go func() { // An interrupt does not end a read.
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answer <- strings.ToLower(strings.TrimSpace(line))
+	}()
+	select {
+	case word := <-answer:
+		if word == "y" || word == "yes" {
+			return nil
+		}
+	case <-ctx.Done():
+	}
+	return errors.New("nothing was cancelled")
+}
+
+func (c *cancelCommand) count(ctx context.Context, api *client.Client) (string, error) {
+	ctx, cancel := c.trying(ctx)
+	defer cancel()
+	count := 0
+	for _, err := range api.Orders(ctx, c.Prefix) {
+		if err != nil {
+			return "", err
+		}
+		if count++; count > maxCounted {
+			return fmt.Sprint("more than ", maxCounted), nil
+		}
+	}
+	return strconv.Itoa(count), nil
 }
 
 // sweep says when nothing matched, since a mistyped prefix leaves its orders live.

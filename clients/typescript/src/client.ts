@@ -31,7 +31,10 @@ export interface KestrelConfig {
   /** The executors' URLs. Any of them serves any call. */
   api: readonly string[];
   token: string;
-  /** How long a try may go unanswered before another executor is asked too. Default 250. */
+  /**
+   * How long a try may go unanswered before another executor is asked too. By default that is 250, and for a small
+   * write six times what such writes have been taking, from 50 to 250.
+   */
   hedgeAfterMs?: number;
   /** How long a call keeps retrying. Default 30,000. `wait`, `events` and `replay` end only with their signal. */
   timeoutMs?: number;
@@ -56,7 +59,7 @@ export class Kestrel {
   readonly #executors: Executors;
   readonly #timeoutMs: number;
 
-  constructor({ api, token, hedgeAfterMs = 250, timeoutMs = 30_000 }: KestrelConfig) {
+  constructor({ api, token, hedgeAfterMs, timeoutMs = 30_000 }: KestrelConfig) {
     this.#executors = new Executors(api, token, hedgeAfterMs);
     this.#timeoutMs = timeoutMs;
   }

@@ -12,6 +12,11 @@ const avoidMs = 1000;
 const triesPerRound = 3;
 const firstPauseMs = 20;
 const maxPauseMs = 250;
+const defaultHedgeAfterMs = 250;
+/** A small write is first hedged after this many times what the last `usualSpan` or so took, and no sooner than `soonestHedgeMs`. */
+const [smallBody, hedgeMargin, usualSpan, soonestHedgeMs] = [16 << 10, 6, 32, 50];
+/** An early hedge adds to a debt that each request pays one of. So a cluster that is slow all over gets only a tenth more. */
+const [hedgeCost, maxHedgeDebt] = [10, 2560];
 
 export interface Request {
   method: "GET" | "POST" | "PATCH";
@@ -36,8 +41,11 @@ export class Executors {
   readonly #all: Executor[];
   readonly #headers: Record<string, string>;
   readonly #hedgeAfterMs: number;
+  readonly #adaptive: boolean;
+  #usualMs: number | undefined;
+  #hedgeDebt = 0;
 
-  constructor(urls: readonly string[], token: string, hedgeAfterMs: number) {
+  constructor(urls: readonly string[], token: string, hedgeAfterMs?: number) {
     if (urls.length === 0) throw new TypeError("no executor URL is given");
     if (!/^[\x21-\x7e]+$/.test(token.trim())) throw new TypeError("the token is empty or is not printable ASCII");
     this.#all = urls.map((url, i) => {
@@ -49,7 +57,8 @@ export class Executors {
     // Short-lived clients must not all start at the first executor.
     this.#all.push(...this.#all.splice(0, Math.floor(Math.random() * urls.length)));
     this.#headers = { authorization: `Bearer ${token.trim()}`, "content-type": "application/json" };
-    this.#hedgeAfterMs = hedgeAfterMs;
+    this.#hedgeAfterMs = hedgeAfterMs ?? defaultHedgeAfterMs;
+    this.#adaptive = hedgeAfterMs === undefined;
   }
 
   /** Takes turns among the executors that answer. If none does, it picks the one that failed longest ago. */
@@ -71,6 +80,22 @@ export class Executors {
     return retryAfterMs + Math.min(firstPauseMs * rounds, maxPauseMs) * (1 - Math.random() / 2);
   }
 
+  /** How long the newest of a request's open tries gets. */
+  hedgeDelayMs(request: Request, open: number): number {
+    if (open === 1 && this.#usualMs !== undefined && isSmallWrite(request) && this.#hedgeDebt < maxHedgeDebt) {
+      return Math.min(Math.max(hedgeMargin * this.#usualMs, soonestHedgeMs), this.#hedgeAfterMs);
+    }
+    return (request.patienceMs ?? 0) + this.#hedgeAfterMs * open;
+  }
+
+  /** Learns from a try that succeeded. */
+  took(request: Request, ms: number): void {
+    if (!this.#adaptive || !isSmallWrite(request)) return;
+    const sample = Math.min(ms, this.#hedgeAfterMs);
+    this.#usualMs ??= sample;
+    this.#usualMs += (sample - this.#usualMs) / usualSpan;
+  }
+
   /** Follows no redirect, which could turn a write into a read. */
   open({ url }: Executor, { method, path, body }: Request, signal: AbortSignal): Promise<Response> {
     return fetch(url + path, { method, body, signal, headers: this.#headers, redirect: "manual" });
@@ -83,16 +108,18 @@ export class Executors {
     let last: Ending<T> = {};
     let [tries, failures, nextAt, unsure] = [0, 0, 0, false];
     let newest: Executor | undefined;
+    this.#hedgeDebt = Math.max(this.#hedgeDebt - 1, 0);
     while (!call.signal.aborted) {
       if (performance.now() >= nextAt) {
         if (newest) this.avoid(newest);
+        if (open.size > 0) this.#hedgeDebt = Math.min(this.#hedgeDebt + hedgeCost, maxHedgeDebt + hedgeCost);
         newest = this.pick();
         const id = tries++;
         open.set(
           id,
           this.#try<T>(newest, request, call.signal).then((ending) => [id, ending]),
         );
-        nextAt = performance.now() + (request.patienceMs ?? 0) + this.#hedgeAfterMs * open.size;
+        nextAt = performance.now() + this.hedgeDelayMs(request, open.size);
       }
       const done = await pause(nextAt - performance.now(), call.signal, open.values());
       if (!done) continue;
@@ -109,7 +136,9 @@ export class Executors {
   async #try<T>(executor: Executor, request: Request, signal: AbortSignal): Promise<Ending<T>> {
     const limit = new Deadline((request.patienceMs ?? 0) + tryTimeoutMs, signal);
     try {
+      const began = performance.now();
       const response = await this.open(executor, request, limit.signal);
+      if (response.ok) this.took(request, performance.now() - began);
       return response.ok ? { reply: decode<T>(await response.text()) } : await refusal(response);
     } catch (cause) {
       return { cause, unsure: !neverConnected(cause) };
@@ -118,6 +147,9 @@ export class Executors {
     }
   }
 }
+
+const isSmallWrite = ({ method, patienceMs, body = "" }: Request) =>
+  method === "POST" && !patienceMs && body.length <= smallBody;
 
 /** Reads a reply that is not a success. */
 export async function refusal(response: Response): Promise<Ending<never>> {

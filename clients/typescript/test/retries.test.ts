@@ -13,6 +13,7 @@ import {
   NotSavedError,
   UnknownOutcomeError,
 } from "../src/index.ts";
+import { Executors } from "../src/executors.ts";
 
 interface Seen {
   executor: number;
@@ -85,6 +86,23 @@ test("a slow try is hedged, and may still win", async (t) => {
   assert.deepEqual(await kestrel.submit(order), saved);
   assert.equal(new Set(seen.map((request) => request.executor)).size, 2);
   assert.equal(new Set(seen.map((request) => request.body)).size, 1);
+});
+
+test("a small write is hedged sooner once such writes are known to be quick", () => {
+  const write = { method: "POST", path: "/v1/orders", body: "{}" } as const;
+  const large = { ...write, body: "x".repeat(20_000) };
+  for (const [fixed, took, want] of [
+    [undefined, 2, 50],
+    [undefined, 20, 120],
+    [undefined, 900, 250],
+    [250, 2, 250],
+  ] as const) {
+    const executors = new Executors(["http://127.0.0.1:1"], "t", fixed);
+    assert.equal(executors.hedgeDelayMs(write, 1), 250);
+    executors.took(write, took);
+    assert.equal(executors.hedgeDelayMs(write, 1), want);
+    assert.deepEqual([executors.hedgeDelayMs(write, 2), executors.hedgeDelayMs(large, 1)], [500, 250]);
+  }
 });
 
 test("a cluster that refuses is left alone for Retry-After", async (t) => {

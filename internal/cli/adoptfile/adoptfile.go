@@ -7,12 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"strings"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
 )
+
+// endsInHash matches a line whose columns are parted by something else than a comma. A key that looks so is followed by a comma.
+var endsInHash = regexp.MustCompile(`[;|\s]"?0[xX][0-9a-fA-F]{64}"?\s*$`)
 
 // Parse reads CSV with a key on each line, and its transaction's hash if that is known. The first line may be a heading.
 func Parse(text []byte) (adoptions []client.Adoption, err error) {
@@ -31,7 +35,7 @@ func Parse(text []byte) (adoptions []client.Adoption, err error) {
 			continue
 		}
 		line, _ := reader.FieldPos(0)
-		if len(fields) > 2 {
+		if len(fields) > 2 || len(fields) == 1 && endsInHash.MatchString(fields[0]) {
 			return nil, fmt.Errorf("line %d: expected a key, or a key and a transaction hash with one comma between them", line)
 		}
 		// Spaces are a key's own.

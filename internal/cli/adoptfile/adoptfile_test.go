@@ -30,6 +30,8 @@ func TestParseNamesTheLineAtFault(t *testing.T) {
 		"k,0x12\n":                        "line 1",
 		good + "j,0x12,3\n":               "line 2: expected",
 		good + "j," + common.Hash{}.Hex(): "line 2",
+		"k;" + common.Hash{1}.Hex():       "line 1: expected",
+		"k\t" + common.Hash{1}.Hex():      "line 1: expected",
 		good + "key,hash\n":               "line 2",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
