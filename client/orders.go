@@ -159,6 +159,9 @@ type Order struct {
 	Queue *Place `json:"queue,omitzero"`
 	// Successor is the key of the order that took over when this one failed.
 	Successor string `json:"successor,omitzero"`
+	// SubmittedBy is the token that submitted this revision, and CancelledBy the first that cancelled the order while it was open.
+	SubmittedBy string `json:"submitted_by,omitzero"`
+	CancelledBy string `json:"cancelled_by,omitzero"`
 	// AdoptedBy is the token that recorded an outside transaction as this order's.
 	AdoptedBy string `json:"adopted_by,omitzero"`
 	// LastCheck is the check that last sent a triggered order back to rest, or why a queued one is Delayed.
@@ -183,6 +186,17 @@ type Order struct {
 	// RevertData is the bytes of RevertReason.
 	RevertData hexutil.Bytes `json:"revert_data,omitzero"`
 	Attempts   []Attempt     `json:"attempts"`
+	// Logs are the receipt's. Only a read that asks for them shows them, once the order is mined.
+	Logs []Log `json:"logs,omitzero"`
+}
+
+// Log is one event in a receipt.
+type Log struct {
+	Address common.Address `json:"address"`
+	Topics  []common.Hash  `json:"topics"`
+	Data    hexutil.Bytes  `json:"data"`
+	// LogIndex is its place in the block.
+	LogIndex uint64 `json:"log_index"`
 }
 
 // UnmarshalJSONFrom implements json.UnmarshalerFrom, so that Request is as it was submitted: one name in JSON serves both signers.

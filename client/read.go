@@ -41,6 +41,11 @@ func (c *Client) Order(ctx context.Context, key string) (*Order, error) {
 	return read[Order](ctx, c, request{path: orderPath(key), keys: []string{key}})
 }
 
+// OrderWithLogs is Order with the receipt's logs, if it is mined. They are read from the chain.
+func (c *Client) OrderWithLogs(ctx context.Context, key string) (*Order, error) {
+	return read[Order](ctx, c, request{path: orderPath(key) + "?include=logs", keys: []string{key}, patience: bulkPatience})
+}
+
 // Wait returns an order once it has reached or passed state, or has ended. If ctx ends first, the
 // error comes with the order as it was last seen, if it was.
 func (c *Client) Wait(ctx context.Context, key string, state State) (*Order, error) {

@@ -17,6 +17,7 @@ type orderCommand struct {
 	Key  string        `arg:"" optional:"" help:"The order's key."`
 	Tx   *common.Hash  `placeholder:"HASH" help:"Find the order by a transaction's hash instead."`
 	Wait *client.State `enum:"waiting,queued,sent,included,confirmed,failed" placeholder:"STATE" help:"Wait until the order reaches this state or ends."`
+	Logs bool          `help:"Show the receipt's logs too."`
 	apiFlags
 }
 
@@ -35,6 +36,13 @@ func (c *orderCommand) Run(ctx context.Context) error {
 			var later *client.Order
 			later, err = awaitOrder(ctx, api, order.Key, *c.Wait)
 			order = cmp.Or(later, order)
+		}
+		if c.Logs && err == nil {
+			ctx, cancel := c.trying(ctx)
+			defer cancel()
+			var whole *client.Order
+			whole, err = api.OrderWithLogs(ctx, order.Key)
+			order = cmp.Or(whole, order)
 		}
 		return cmp.Or(printAnswer(&c.apiFlags, tables.Order, order), err)
 	})

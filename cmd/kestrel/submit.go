@@ -34,6 +34,7 @@ type orderFlags struct {
 	Priority  *string `json:"priority,omitzero" placeholder:"CLASS" help:"urgent, normal or low: which orders go first when the chain is full."`
 	Rearm     *string `json:"rearm,omitzero" placeholder:"N" help:"How many successors may take over if the order ends by a no-op."`
 	Signer    *string `json:"signer,omitzero" placeholder:"ADDRESS" help:"The address that must send it."`
+	After     *string `json:"after,omitzero" placeholder:"KEY" help:"A key with the same tag, whose order must succeed first."`
 }
 
 func (c *submitCommand) orders() ([]client.Encoded, error) {

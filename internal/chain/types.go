@@ -200,3 +200,11 @@ type Sent struct {
 	Pending    order.Nonce
 	HasPending bool
 }
+
+// Log is one event in a receipt. Index is its place in the block.
+type Log struct {
+	Address common.Address
+	Topics  []common.Hash
+	Data    []byte
+	Index   uint64
+}

@@ -98,7 +98,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	e.tasks.Go(func() { node.Watch(life, e.reconfigure) })
 
 	defer context.AfterFunc(ctx, e.leave)()
-	err := api.Serve(ctx, api.Deps{Node: node, Store: e.store, Registry: registry, Ready: e.ready, FindTx: e.findTx})
+	err := api.Serve(ctx, api.Deps{Node: node, Store: e.store, Registry: registry, Ready: e.ready, FindTx: e.findTx, Logs: e.logs})
 	e.leave()
 	for deadline := time.Now().Add(handoverTimeout); e.leases() > 0 && time.Now().Before(deadline); {
 		time.Sleep(handoverPoll)
@@ -217,7 +217,7 @@ func (e *executor) headChanged(link *chainLink) {
 	}
 }
 
-// findTx asks the chains for a transaction's slot, which spares the store an index by hash. It returns
+// findTx asks the chains for a transaction's slot, which spares the store an index of every hash. It returns
 // chain.ErrNotFound only if every chain has said so.
 func (e *executor) findTx(ctx context.Context, hash common.Hash) (order.Slot, error) {
 	failure := chain.ErrNotFound
@@ -231,4 +231,14 @@ func (e *executor) findTx(ctx context.Context, hash common.Hash) (order.Slot, er
 		}
 	}
 	return order.Slot{}, failure
+}
+
+// logs keeps an endpoint's own words from the client, as findTx does.
+func (e *executor) logs(ctx context.Context, chainID uint64, mined *order.Inclusion) ([]chain.Log, error) {
+	if link := e.chains[chainID]; link != nil {
+		if logs, err := link.Logs(ctx, mined); err == nil {
+			return logs, nil
+		}
+	}
+	return nil, fmt.Errorf("the endpoints of chain %d gave no agreed receipt from block %d", chainID, mined.Block.Number)
 }

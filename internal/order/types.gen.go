@@ -962,6 +962,34 @@ func (z *Debt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Dependency) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Dependency) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Dependency(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Dependency) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -2140,8 +2168,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -2213,6 +2241,9 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Successor)
 	o = msgp.AppendString(o, string(z.Disarmed))
 	o = msgp.AppendBytes(o, z.Appended)
+	o = msgp.AppendUint8(o, uint8(z.Dependency))
+	o = msgp.AppendString(o, z.SubmittedBy)
+	o = msgp.AppendString(o, z.CancelledBy)
 	return
 }
 
@@ -2489,6 +2520,34 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0012 uint8
+			zb0012, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dependency")
+				return
+			}
+			z.Dependency = Dependency(zb0012)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SubmittedBy, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SubmittedBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CancelledBy, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CancelledBy")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2535,7 +2594,7 @@ func (z *Order) Msgsize() (s int) {
 	} else {
 		s += z.Adoption.Msgsize()
 	}
-	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Successor) + msgp.StringPrefixSize + len(string(z.Disarmed)) + msgp.BytesPrefixSize + len(z.Appended)
+	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Successor) + msgp.StringPrefixSize + len(string(z.Disarmed)) + msgp.BytesPrefixSize + len(z.Appended) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.SubmittedBy) + msgp.StringPrefixSize + len(z.CancelledBy)
 	return
 }
 

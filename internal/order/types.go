@@ -213,7 +213,24 @@ type Order struct {
 	Disarmed Reason
 	// Appended is the bytes of Spec.Append. They are set for ever with the first attempt.
 	Appended []byte
+	// Dependency is how far the order that Spec.After names had come while this one was unsigned.
+	Dependency Dependency
+	// SubmittedBy and CancelledBy are the names of tokens. They are empty before version 4.
+	SubmittedBy, CancelledBy string
 }
+
+// Dependency is how far an order's prerequisite has come.
+type Dependency uint8
+
+// The dependencies.
+const (
+	// Met means that the prerequisite has confirmed, or that there is none.
+	Met Dependency = iota
+	// Unmet keeps an order Waiting and Scheduled.
+	Unmet
+	// Provisional means that the prerequisite has succeeded in a block that is not final.
+	Provisional
+)
 
 // Hold is why an order that was open when its store went back in time does not go on.
 type Hold uint8

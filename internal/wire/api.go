@@ -32,6 +32,10 @@ type Request struct {
 	Recover *Recover
 	Upgrade *Upgrade
 	Deliver *Delivery
+	// By goes with Submit and Cancel, and is the name of the client's token.
+	By string
+	// Find is answered with the Orders that has an attempt with this hash, unless that is its only one and was mined. It needs version 4.
+	Find *common.Hash
 }
 
 // Submission is an order to save.

@@ -94,8 +94,8 @@ type Work struct {
 type Item struct {
 	Order order.ID
 	Spec  *order.Spec
-	// After lists the slots of earlier exclusive orders with this tag that are not yet final. The
-	// checked block must have consumed them all.
+	// After lists the slots that it must follow and that are not yet final: those of earlier exclusive orders
+	// with this tag, and that of Spec.After. The checked block must have consumed them all.
 	After []order.Slot
 	// Turn is how many exclusive orders with this tag have had a slot.
 	Turn uint64

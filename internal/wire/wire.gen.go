@@ -8548,8 +8548,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -8665,6 +8665,16 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Deliver.Webhook)
 		o = msgp.AppendUint64(o, z.Deliver.Through)
 		o = msgp.AppendString(o, z.Deliver.Failure)
+	}
+	o = msgp.AppendString(o, z.By)
+	if z.Find == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = (*packedHash)(z.Find).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Find")
+			return
+		}
 	}
 	return
 }
@@ -9131,6 +9141,33 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.By, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "By")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Find = nil
+		} else {
+			if z.Find == nil {
+				z.Find = new(common.Hash)
+			}
+			bts, err = (*packedHash)(z.Find).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Find")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9145,7 +9182,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Request) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Submit {
 		s += 1
 		if z.Submit[za0001].Spec == nil {
@@ -9208,6 +9245,12 @@ func (z *Request) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + msgp.StringPrefixSize + len(z.Deliver.Webhook) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Deliver.Failure)
+	}
+	s += msgp.StringPrefixSize + len(z.By)
+	if z.Find == nil {
+		s += msgp.NilSize
+	} else {
+		s += (*packedHash)(z.Find).Msgsize()
 	}
 	return
 }

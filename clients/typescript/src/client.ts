@@ -9,6 +9,7 @@ import type {
   Address,
   CancelSummary,
   Chain,
+  Hex,
   Lane,
   NewOrder,
   Operated,
@@ -93,9 +94,18 @@ export class Kestrel {
     );
   }
 
-  /** Returns the order as it is now. An unknown key throws with `problem.code` `not_found`. */
-  async get(key: string, options?: CallOptions): Promise<Order> {
+  /**
+   * Returns the order as it is now, and with `include: "logs"` its receipt's logs, if it is mined.
+   * An unknown key throws with `problem.code` `not_found`.
+   */
+  async get(key: string, { include, ...options }: CallOptions & { include?: "logs" } = {}): Promise<Order> {
+    if (include) return await this.#look(`${orderPath(key)}?${new URLSearchParams({ include })}`, options);
     return replyOf(await this.#send<Order>({ method: "GET", path: orderPath(key) }, options));
+  }
+
+  /** Returns the order that has an attempt with this hash. */
+  transaction(hash: Hex, options?: CallOptions): Promise<Order> {
+    return this.#look(`/v1/transactions/${encodeURIComponent(hash)}`, options);
   }
 
   /** Returns the order once it has reached or passed `state`, or has ended. Check its `state`: it may have failed. */

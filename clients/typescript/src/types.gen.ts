@@ -228,6 +228,19 @@ export interface Attempt {
 }
 
 /**
+ * One event in a receipt.
+ */
+export interface Log {
+  address: Address;
+  topics: Hex[];
+  data: Hex;
+  /**
+   * `logIndex` is its place in the block.
+   */
+  logIndex: number;
+}
+
+/**
  * A saved order, in normal form, and all that has happened to it. Of the submitted fields, a key that was cancelled in advance has only `key`.
  */
 export interface Order {
@@ -335,6 +348,11 @@ export interface Order {
    */
   successor?: string;
   /**
+   * `submittedBy` is the token that submitted this revision, and `cancelledBy` the first that cancelled the order while it was open.
+   */
+  submittedBy?: string;
+  cancelledBy?: string;
+  /**
    * `adoptedBy` is the token that recorded an outside transaction as this order's.
    */
   adoptedBy?: string;
@@ -370,6 +388,10 @@ export interface Order {
    */
   revertData?: Hex;
   attempts: Attempt[];
+  /**
+   * `logs` are the receipt's. Only a read that asks for them shows them, once the order is mined.
+   */
+  logs?: Log[];
 }
 
 /**

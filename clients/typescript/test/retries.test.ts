@@ -5,6 +5,7 @@ import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { type TestContext, test } from "node:test";
+import { Executors } from "../src/executors.ts";
 import {
   ConflictError,
   Kestrel,
@@ -13,7 +14,6 @@ import {
   NotSavedError,
   UnknownOutcomeError,
 } from "../src/index.ts";
-import { Executors } from "../src/executors.ts";
 
 interface Seen {
   executor: number;

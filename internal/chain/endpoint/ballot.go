@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -81,5 +82,20 @@ func (s *Set) OutsideTxs(block order.BlockRef, now time.Time) *Ballot[[]wire.Out
 		return txs, outcome.agreed(), progress{wanting: !outcome.agreed()}
 	})
 	b.block = block
+	return b
+}
+
+// Logs finds the agreed logs of a transaction in a block of a number. A client asks for them, so a difference counts against no endpoint.
+func (s *Set) Logs(number uint64, now time.Time) *Ballot[[]chain.Log, []chain.Log] {
+	b := newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Log], now time.Time) ([]chain.Log, bool, progress) {
+		logs, outcome := count(s.all, Queries, votes, func(a, b []chain.Log) relation {
+			if reflect.DeepEqual(a, b) {
+				return same
+			}
+			return apart
+		}, now)
+		return logs, outcome.agreed(), progress{wanting: !outcome.agreed()}
+	})
+	b.block.Number = number
 	return b
 }

@@ -34,6 +34,8 @@ func Order(w io.Writer, o *client.Order) error {
 		if o.Held {
 			t.field("held", heldNote)
 		}
+		t.field("submitted by", o.SubmittedBy)
+		t.field("cancelled by", o.CancelledBy)
 		t.field("adopted by", o.AdoptedBy)
 		t.field("revert reason", o.RevertReason)
 		if check := o.LastCheck; check != nil {
@@ -57,6 +59,13 @@ func Order(w io.Writer, o *client.Order) error {
 			t.field("block", o.BlockNumber)
 			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", o.FeePaid, o.GasUsed))
 		}
+		for _, log := range o.Logs {
+			t.field(fmt.Sprint("log ", log.LogIndex), log.Address)
+			for _, topic := range log.Topics {
+				t.field("  topic", topic)
+			}
+			t.field("  data", log.Data)
+		}
 		t.row()
 		t.header("ATTEMPT SIGNED EPOCH CHECKED GAS FEE_CAP TIP TRANSACTION")
 		for _, a := range o.Attempts {
@@ -75,6 +84,7 @@ func (t table) request(r *client.Request) {
 	if r.Rearm != 0 {
 		t.field("rearm", r.Rearm)
 	}
+	t.field("after", r.After)
 	t.field("oco", r.OCO)
 	if r.Exclusive {
 		t.field("exclusive", "yes")

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
@@ -42,6 +43,8 @@ type Deps struct {
 	Ready func() error
 	// FindTx asks the chains for the slot of a transaction. It returns chain.ErrNotFound if none knows it.
 	FindTx func(ctx context.Context, hash common.Hash) (order.Slot, error)
+	// Logs asks a chain for the logs of a mined transaction.
+	Logs func(ctx context.Context, chainID uint64, mined *order.Inclusion) ([]chain.Log, error)
 }
 
 type server struct {

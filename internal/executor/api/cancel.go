@@ -17,7 +17,7 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	reply, unsure, refusal := write(s.Store.Owner(key), wire.Request{Cancel: []string{order.FirstKey(key)}})
+	reply, unsure, refusal := write(s.Store.Owner(key), wire.Request{Cancel: []string{order.FirstKey(key)}, By: x.token.Name})
 	if refusal != nil {
 		return refusal
 	}
@@ -31,9 +31,9 @@ func (s *server) cancel(x *exchange) *client.Problem {
 
 // sweep is a cancellation by prefix in progress.
 type sweep struct {
-	prefix  string
-	mu      sync.Mutex
-	summary client.CancelSummary
+	prefix, by string
+	mu         sync.Mutex
+	summary    client.CancelSummary
 	// wrote means that a failure can no longer be reported as having changed nothing.
 	wrote bool
 }
@@ -45,7 +45,7 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	w := &sweep{}
+	w := &sweep{by: x.token.Name}
 	if w.prefix, refusal = x.prefix(input.Prefix); refusal != nil {
 		return refusal
 	}
@@ -71,7 +71,7 @@ func (w *sweep) run(ctx context.Context, shard *storeclient.Shard) *client.Probl
 		for i, o := range page.Orders {
 			keys[i] = o.Order().Spec.Key
 		}
-		if refusal := w.tally(write(shard, wire.Request{Cancel: keys})); refusal != nil {
+		if refusal := w.tally(write(shard, wire.Request{Cancel: keys, By: w.by})); refusal != nil {
 			return refusal
 		}
 		after, more = keys[len(keys)-1], page.More

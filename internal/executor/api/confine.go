@@ -29,6 +29,8 @@ func (x *exchange) mayOrder(spec *order.Spec) *client.Problem {
 	switch prefix := x.token.Prefix; {
 	case !x.mayUse(spec.Key):
 		return x.confined("key")
+	case spec.After != "" && !x.mayUse(spec.After):
+		return x.confined("after")
 	case prefix != "" && !strings.HasPrefix(prefix, "{") && (spec.Exclusive || spec.OCO != ""):
 		return problem(client.CodeForbidden, "exclusive and oco act on every order of a tag, so the token %q would need a prefix that starts with {", x.token.Name)
 	}

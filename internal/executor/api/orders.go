@@ -20,6 +20,9 @@ import (
 // maxHold is the longest that a leader holds one read, and so keeps it for a client that has left.
 const maxHold = 5 * time.Second
 
+// findsByHash is the first version whose stores do.
+const findsByHash = 4
+
 const unknownState = "must be one of waiting, queued, sent, included, confirmed, failed"
 
 func (s *server) get(x *exchange) *client.Problem {
@@ -27,6 +30,10 @@ func (s *server) get(x *exchange) *client.Problem {
 	state, timeout, badWait := x.wait()
 	if refusal := cmp.Or(badKey, badWait); refusal != nil {
 		return refusal
+	}
+	include := x.query.Get("include")
+	if include != "" && include != "logs" {
+		return fieldProblem(client.CodeInvalidField, "include", "must be logs")
 	}
 	quota := &s.limits.reads
 	if timeout > 0 {
@@ -48,9 +55,33 @@ func (s *server) get(x *exchange) *client.Problem {
 	if len(reply.Orders) == 0 {
 		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
 	}
-	x.send(http.StatusOK, jsonType, func(b []byte) []byte {
-		return appendPlace(appendOrder(b, reply.Orders[0].Order()), reply.Place, time.Now())
+	o := reply.Orders[0].Order()
+	if include != "" && o.Inclusion != nil && o.Inclusion.Outcome != order.TakenByOutsideTx {
+		return s.sendWithLogs(x, o)
+	}
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendPlace(appendOrder(b, o), reply.Place, time.Now()) })
+	return nil
+}
+
+// sendWithLogs reads them from the chain, since keeping them would cost every order.
+func (s *server) sendWithLogs(x *exchange, o *order.Order) *client.Problem {
+	var logs []chain.Log
+	if o.Inclusion.Outcome == order.CallSucceeded {
+		if refusal := s.limits.pages.take(1); refusal != nil {
+			return refusal
+		}
+		defer s.limits.pages.give(1)
+		ctx, cancel := context.WithTimeout(x.request.Context(), storeTimeout)
+		defer cancel()
+		var err error
+		if logs, err = s.Logs(ctx, o.Spec.ChainID, o.Inclusion); err != nil {
+			return problem(client.CodeUnavailable, "the logs cannot be read: %v; without include, the order can", err)
+		}
+	}
+	shown := convertEach(logs, func(log *chain.Log) client.Log {
+		return client.Log{Address: log.Address, Topics: log.Topics, Data: log.Data, LogIndex: log.Index}
 	})
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendField(appendOrder(b, o), "logs", shown) })
 	return nil
 }
 
@@ -97,25 +128,53 @@ func (s *server) transaction(x *exchange) *client.Problem {
 	if !parseFixed(hash[:], []byte(x.request.PathValue("hash"))) {
 		return fieldProblem(client.CodeInvalidField, "hash", "must be 0x and 64 hex digits")
 	}
+	found, unseen := s.findOnChain(x, hash)
+	if found == nil {
+		var unsure *client.Problem
+		if found, unsure = s.findInStore(x, hash); found == nil {
+			return cmp.Or(unsure, unseen)
+		}
+	}
+	if !x.mayUse(found.Spec.Key) {
+		return x.confined("hash")
+	}
+	x.sendOrder(http.StatusOK, found)
+	return nil
+}
+
+// findOnChain finds an attempt that a node holds.
+func (s *server) findOnChain(x *exchange, hash common.Hash) (*order.Order, *client.Problem) {
 	ctx, cancel := context.WithTimeout(x.request.Context(), storeTimeout)
 	defer cancel()
 	slot, err := s.FindTx(ctx, hash)
 	if errors.Is(err, chain.ErrNotFound) {
-		return problem(client.CodeNotFound, "no chain returned this transaction; nodes forget one that was replaced, so look its order up by key")
+		return nil, problem(client.CodeNotFound, "neither the stores nor any chain's nodes know this transaction")
 	} else if err != nil {
-		return problem(client.CodeUnavailable, "%v, and may hold this transaction", err)
+		return nil, problem(client.CodeUnavailable, "%v, and may hold this transaction", err)
 	}
 	reply, refusal := s.slots(x, wire.Slots{From: slot, Limit: 1})
 	if refusal != nil && refusal.Code != client.CodeNotFound {
-		return refusal
+		return nil, refusal
 	}
 	if refusal != nil || len(reply.Orders) == 0 ||
 		!slices.ContainsFunc(reply.Orders[0].Order().Attempts, func(a order.Attempt) bool { return a.Hash == hash }) {
-		return problem(client.CodeNotFound, "the transaction is on chain %d, but it is not in the journal", slot.Lane.ChainID)
+		return nil, problem(client.CodeNotFound, "the transaction is on chain %d, but it is not in the journal", slot.Lane.ChainID)
 	}
-	if !x.mayUse(reply.Orders[0].Order().Spec.Key) {
-		return x.confined("hash")
-	}
-	x.sendOrder(http.StatusOK, reply.Orders[0].Order())
-	return nil
+	return reply.Orders[0].Order(), nil
+}
+
+// findInStore finds an attempt that is not mined, or was replaced. It returns neither result if every shard lacks it.
+func (s *server) findInStore(x *exchange, hash common.Hash) (*order.Order, *client.Problem) {
+	found := make([]*order.Order, len(s.Store.Shards))
+	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		if version, refusal := s.versionUpTo(shard, findsByHash); version < findsByHash {
+			return refusal
+		}
+		reply, refusal := read(x.request.Context(), shard, wire.Request{Find: &hash})
+		if refusal == nil {
+			found[shard.Number] = cmp.Or(reply.Page()...)
+		}
+		return refusal
+	})
+	return cmp.Or(found...), cmp.Or(refusals...)
 }

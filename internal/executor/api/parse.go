@@ -78,6 +78,14 @@ func checkOrder(r *client.Request) error {
 		return blame("exclusive", client.CodeInvalidField, needsTag)
 	case r.OCO != "" && !tagged:
 		return blame("oco", client.CodeInvalidField, needsTag)
+	case r.After != "" && !tagged:
+		return blame("after", client.CodeInvalidField, needsTag)
+	case r.After != "" && order.Tag(r.After) != order.Tag(r.Key):
+		return blame("after", client.CodeInvalidField, "must be a whole key with this order's tag, {%s}", order.Tag(r.Key))
+	case r.After == r.Key:
+		return blame("after", client.CodeInvalidField, "is this order's own key")
+	case order.IsSuccessor(r.After):
+		return blame("after", client.CodeInvalidField, "is a successor's key; name the key that was submitted, which stands for its successors too")
 	case scheduled && r.ExpiresAt.IsZero():
 		return blame("expires_at", client.CodeMissingField, "is required with not_before, so that an outage cannot fire the order long after its time")
 	case scheduled && order.TimeOf(r.ExpiresAt) <= order.TimeOf(r.NotBefore):

@@ -97,6 +97,12 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	} else if named := saved.Spec.Signer; named != nil {
 		o.hex("signer", named[:])
 	}
+	if saved.SubmittedBy != "" {
+		o.text("submitted_by", saved.SubmittedBy)
+	}
+	if saved.CancelledBy != "" {
+		o.text("cancelled_by", saved.CancelledBy)
+	}
 	o.time("accepted_at", saved.AcceptedAt)
 	o.time("deadline", saved.Deadline)
 	o.time("ended_at", saved.EndedAt)
@@ -122,8 +128,13 @@ func appendPlace(b []byte, place *wire.Place, now time.Time) []byte {
 	if place.WaitingFor == wire.ForRoom || place.WaitingFor == wire.ForCheck {
 		shown.ETA = now.Add(place.ETA).UTC().Truncate(time.Millisecond)
 	}
+	return appendField(b, "queue", shown)
+}
+
+// appendField adds a field to the object with which b ends.
+func appendField(b []byte, name string, value any) []byte {
 	o := object(b[:len(b)-1])
-	return append(appendValue(o.name("queue"), shown), '}')
+	return append(appendValue(o.name(name), value), '}')
 }
 
 // failure leaves its object open.

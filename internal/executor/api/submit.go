@@ -52,7 +52,7 @@ func (s *server) submit(x *exchange) *client.Problem {
 		return refusal
 	}
 	e := entry{spec: spec}
-	s.save(s.Store.Owner(spec.Key), []*entry{&e})
+	s.save(s.Store.Owner(spec.Key), []*entry{&e}, x.token.Name)
 	x.sendAnswer(e.answer)
 	return nil
 }
@@ -75,7 +75,7 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 	onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
 		for rest := owned[shard.Number]; len(rest) > 0; {
 			n := fitting(rest)
-			s.save(shard, rest[:n])
+			s.save(shard, rest[:n], x.token.Name)
 			rest = rest[n:]
 		}
 		return nil
@@ -101,7 +101,7 @@ func fitting(entries []*entry) int {
 }
 
 // save answers entries, which all belong to shard.
-func (s *server) save(shard *storeclient.Shard, entries []*entry) {
+func (s *server) save(shard *storeclient.Shard, entries []*entry, by string) {
 	cluster := s.Node.Current()
 	version, refusal := s.versionFor(shard, entries)
 	submissions := make([]wire.Submission, len(entries))
@@ -117,7 +117,7 @@ func (s *server) save(shard *storeclient.Shard, entries []*entry) {
 	var reply *wire.Reply
 	var unsure bool
 	if refusal == nil {
-		reply, unsure, refusal = write(shard, wire.Request{Submit: submissions})
+		reply, unsure, refusal = write(shard, wire.Request{Submit: submissions, By: by})
 	}
 	for i, e := range entries {
 		switch {
@@ -142,9 +142,6 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 	chain := cluster.Chain(spec.ChainID)
 	if chain == nil {
 		return fieldProblem(client.CodeUnknownChain, "chain_id", "chain %d is not configured", spec.ChainID)
-	}
-	if spec.After != "" {
-		return fieldProblem(client.CodeInvalidField, "after", "is not supported by this build")
 	}
 	if spec.Signer != nil {
 		if refusal := foreignSigner(cluster, spec); refusal != nil {

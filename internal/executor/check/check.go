@@ -148,7 +148,7 @@ func (c *Check) Result(answers []chain.Answer) Result {
 func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	for i, slot := range c.after {
 		if nonce := answer(c.reads[i]); nonce.Status != chain.Answered || order.Nonce(nonce.Number.Uint64()) <= slot.Nonce {
-			return unknown("the checked block does not show the previous exclusive order")
+			return unknown("the checked block does not show the order that it must follow")
 		}
 	}
 	result := Result{Passed: true, Gas: c.gas}

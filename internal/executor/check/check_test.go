@@ -48,7 +48,7 @@ func TestVerdicts(t *testing.T) {
 		"an empty result is not zero": {[]chain.Answer{word(4), empty, word(5), word(1)}, false, "", "0 bytes"},
 		"the call reverts":            {[]chain.Answer{word(4), word(5), word(5), reverted}, false, order.SimulationReverted, "no"},
 		"the call is unknown":         {[]chain.Answer{word(4), word(5), word(5), unknown}, false, "", "simulated"},
-		"earlier order not in block":  {[]chain.Answer{word(3), word(6), word(6), reverted}, false, "", "previous exclusive"},
+		"earlier order not in block":  {[]chain.Answer{word(3), word(6), word(6), reverted}, false, "", "must follow"},
 	} {
 		var plan Plan
 		spec := &order.Spec{Preconditions: []order.Condition{atMost(1, 5), atMost(2, 5)}}

@@ -369,8 +369,8 @@ func (z *hashBytes) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*addressBytes)(&z.To).MarshalMsg(o)
 	if err != nil {
@@ -419,6 +419,7 @@ func (z *spec) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Signer")
 		return
 	}
+	o = msgp.AppendString(o, z.After)
 	return
 }
 
@@ -430,8 +431,8 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 18 {
-		err = msgp.ArrayError{Wanted: 18, Got: zb0001}
+	if zb0001 != 19 {
+		err = msgp.ArrayError{Wanted: 19, Got: zb0001}
 		return
 	}
 	z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
@@ -550,6 +551,11 @@ func (z *spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Signer")
 		return
 	}
+	z.After, bts, err = msgp.ReadStringBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "After")
+		return
+	}
 	o = bts
 	return
 }
@@ -564,7 +570,7 @@ func (z *spec) Msgsize() (s int) {
 	for za0002 := range z.Trigger {
 		s += z.Trigger[za0002].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size + (*addressBytes)(&z.Signer).Msgsize()
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.OCO) + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.StringPrefixSize + len(z.Priority) + msgp.Uint8Size + (*addressBytes)(&z.Signer).Msgsize() + msgp.StringPrefixSize + len(z.After)
 	return
 }
 

@@ -58,6 +58,7 @@ type spec struct {
 	Priority      string
 	Rearm         uint8
 	Signer        common.Address
+	After         string
 }
 
 type condition struct {

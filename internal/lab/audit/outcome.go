@@ -34,6 +34,7 @@ func (j *judge) checkOutcome(s *story, facts *Order, tag []*story) Verdict {
 		return Lost
 	}
 	j.checkCancels(s)
+	j.checkAfter(s)
 	switch s.last.State {
 	case confirmed:
 		j.checkConfirmed(s)
@@ -148,9 +149,9 @@ func (j *judge) checkFailed(s *story, tag []*story) Verdict {
 func (j *judge) checkOpen(s *story) Verdict {
 	due := j.CollectedAt - int64(restingLimit)
 	switch expired := s.last.Deadline != 0 && s.last.Deadline < due; {
-	case !s.signed() && !expired && j.forbidden(s, due, j.CollectedAt):
+	case !s.signed() && !expired && (j.forbidden(s, due, j.CollectedAt) || s.awaitsPrerequisite(due)):
 		return Resting
-	case s.signed() || s.spec.Trigger == nil && s.spec.NotBefore < due:
+	case s.signed() || s.spec.Trigger == nil && s.spec.NotBefore < due || s.prerequisite.failedBy(due):
 		j.violate(neverEnded, s.key, "it is still %s, %s after it was sent%s", s.last.State, between(s.sentAt, j.CollectedAt), s.where())
 	case expired:
 		j.violate(neverEnded, s.key, "it is still %s, %s after its expiry", s.last.State, between(s.last.Deadline, j.CollectedAt))
@@ -236,6 +237,8 @@ func (j *judge) objectToReason(s *story, tag []*story) string {
 		return unless(deadline <= decided+j.slack(deadline), "it was to last until "+clock(deadline))
 	case "superseded":
 		return unless(slices.ContainsFunc(tag, func(other *story) bool { return supersedes(other, s) }), "no alternative had confirmed")
+	case "dependency_failed":
+		return unless(s.prerequisite.failedBy(s.endedBy+j.slack(s.endedBy)) || s.prerequisiteUndone(), s.spec.After+" had neither failed nor been undone")
 	case "precondition_failed", "simulation_reverted":
 		return j.objectToCheck(s, decided)
 	case "fee_limit":

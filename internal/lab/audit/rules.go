@@ -25,6 +25,7 @@ var (
 	overpaid         = rule{AtMostOnce, "over_max_fee"}
 	exclusiveOverlap = rule{AtMostOnce, "exclusive_overlap"}
 	ocoBroken        = rule{AtMostOnce, "oco_broken"}
+	afterBroken      = rule{AtMostOnce, "after_broken"}
 
 	twoCalls       = rule{OneCallPerNonce, "two_calls"}
 	notJournaled   = rule{OneCallPerNonce, "not_journaled"}

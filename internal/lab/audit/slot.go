@@ -78,7 +78,7 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 
 func (j *judge) noteWait(s *story, facts *Order) {
 	q := s.spec
-	mayWait := q.Exclusive || q.OCO != "" || q.Trigger != nil || q.NotBefore != 0 || q.MinBlock != 0 || q.MaxFee != common.Hash{}
+	mayWait := q.Exclusive || q.OCO != "" || q.After != "" || q.Trigger != nil || q.NotBefore != 0 || q.MinBlock != 0 || q.MaxFee != common.Hash{}
 	if mayWait || time.Duration(facts.Includable-facts.Meant) <= j.SlowestWait {
 		return
 	}

@@ -33,6 +33,8 @@ type story struct {
 	effects int
 
 	predecessor, successor *story
+	// prerequisite is the last of the line that spec.After names, or nil if the cluster never showed that key.
+	prerequisite *story
 }
 
 func (s *story) signed() bool { return s.last != nil && len(s.last.Attempts) > 0 }
@@ -68,6 +70,7 @@ func (j *judge) checkShard(from *shard) error {
 		}
 	}
 	for _, s := range stories {
+		s.findPrerequisite(stories)
 		j.checkKey(s, tags[tagOf(s.key)])
 	}
 	for _, tag := range tags {

@@ -177,6 +177,7 @@ func (w *world) randomOrder() *order.Spec {
 	spec.Priority = pick(w, order.Normal, order.Normal, order.Normal, order.Urgent, order.Low)
 	spec.Rearm = pick[uint8](w, 0, 0, 1, 3)
 	w.addConditions(spec, position, seen.market)
+	w.sometimesFollow(spec)
 	w.addLimits(spec)
 	return spec
 }

@@ -172,6 +172,7 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 		require(k.slots[o.Slot()] == nil, "slot %v has two orders", o.Slot())
 		k.slots[o.Slot()] = r
 		k.takeTurn(r, checked)
+		k.auditAfter(r, checked)
 		if other := k.overtaken(o); other != nil {
 			require(false, "%s, which is %s, is signed before %s, which is %s", r.key, spec.Priority, other.key, other.order().Spec.Priority)
 		}
@@ -275,6 +276,8 @@ func (k *checker) justified(r *record, now order.Time) bool {
 	case order.Superseded:
 		return r.isSuccessor() && k.w.chain(o.Spec.ChainID).finalReorged() ||
 			slices.ContainsFunc(k.turns[setOf(o.Spec)], func(other *record) bool { return other.order().State == order.Confirmed })
+	case order.DependencyFailed:
+		return k.lostPrerequisite(o)
 	case order.Policy:
 		return k.w.tradesForbidden && o.HasSlot()
 	case order.FeeLimit:

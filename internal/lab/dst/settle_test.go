@@ -66,7 +66,7 @@ func (w *world) drainTime() (most time.Duration) {
 		for _, r := range w.checker.records {
 			if slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return spec.ChainID == c.ID }) && (r.order() == nil || !r.order().Ended()) {
 				blocks += max(float64(8*tradeGas)/float64(c.capacity), 2/float64(w.inFlight))
-				if spec := r.sent[len(r.sent)-1]; spec.Exclusive || spec.OCO != "" || spec.Rearm > 0 {
+				if spec := r.sent[len(r.sent)-1]; spec.Exclusive || spec.OCO != "" || spec.Rearm > 0 || spec.After != "" {
 					blocks += float64(c.finality + 2)
 				}
 			}
@@ -119,8 +119,8 @@ func (w *world) operate() {
 	}
 }
 
-// restsOn reports whether an open order may wait for ever: for its trigger, for a policy that allows it, or for
-// a price that its max_fee covers. A signed one may only if no other waits behind it.
+// restsOn reports whether an open order may wait for ever: for its trigger, for a key that was never saved, for a policy that
+// allows it, or for a price that its max_fee covers. A signed one may only if no other waits behind it.
 func (w *world) restsOn(o *order.Order) bool {
 	if o.Spec.ChainID == 0 || o.HasSlot() && o.Nonce+1 < w.checker.lane(o.Slot().Lane).Next {
 		return false
@@ -129,7 +129,8 @@ func (w *world) restsOn(o *order.Order) bool {
 	untriggered := o.Spec.Trigger != nil && !c.head.market.permits(o.Spec)
 	// It leaves room for a margin on the gas, and for a tip that outbids the crowd.
 	price := max(o.Spec.GasLimit, 2*tradeGas) * (2*c.head.BaseFee + 16*max(c.tipFloor, usualTip))
-	return !o.HasSlot() && (untriggered || isForbidden(o.Spec)) || !o.Spec.MaxFee.IsZero() && o.Spec.MaxFee.LtUint64(price)
+	orphan := o.Spec.After != "" && w.checker.record(o.Spec.After).order() == nil
+	return !o.HasSlot() && (orphan || untriggered || isForbidden(o.Spec)) || !o.Spec.MaxFee.IsZero() && o.Spec.MaxFee.LtUint64(price)
 }
 
 func (w *world) recovered() bool {

@@ -126,6 +126,10 @@ const (
 	Bracket Kind = "bracket"
 	// Trailing is a stop that is revised while the price moves.
 	Trailing Kind = "trailing"
+	// Chained is an entry that may fail, an order after it, and a bracket after that, all submitted at once.
+	Chained Kind = "chained"
+	// Rearming is a stop with rearm, whose precondition a swinging price makes true or false.
+	Rearming Kind = "rearming"
 )
 
 // Mix gives the share of arrivals of each kind. The rest are Plain.
@@ -139,7 +143,7 @@ func Everything() Mix {
 	return Mix{
 		Estimated: 0.1, Doomed: 0.02, Exclusive: 0.03, Cancelled: 0.08, Watched: 0.05, Duplicated: 0.04,
 		Conflicting: 0.03, Expiring: 0.05, Delayed: 0.03, Sliced: 0.005, Rivals: 0.01, Trapped: 0.01,
-		Marginal: 0.04, Triggered: 0.03, Bracket: 0.02, Trailing: 0.02,
+		Marginal: 0.04, Triggered: 0.03, Bracket: 0.02, Trailing: 0.02, Chained: 0.01, Rearming: 0.02,
 	}
 }
 

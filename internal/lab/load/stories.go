@@ -38,6 +38,7 @@ var stories = map[Kind]func(*story, context.Context){
 	Conflicting: (*story).conflict, Expiring: (*story).expire, Delayed: (*story).delay, Sliced: (*story).slice,
 	Rivals: (*story).compete, Trapped: (*story).trap, Marginal: (*story).gamble, Triggered: (*story).rest,
 	Bracket: (*story).bracket, Trailing: (*story).trail, Urgent: (*story).liquidate, Stop: (*story).stop, Slice: (*story).schedule,
+	Chained: (*story).chain, Rearming: (*story).rearm,
 }
 
 func (g *Generator) play(ctx context.Context, meant time.Time, t *ticket) {
@@ -214,10 +215,34 @@ func (s *story) rest(ctx context.Context) {
 // bracket's levels may overlap, so that both sides fire on one block.
 func (s *story) bracket(ctx context.Context) {
 	s.swinging()
-	stop, profit := s.triggered(".stop", client.Lte), s.triggered(".profit", client.Gte)
+	stop, profit := s.exits()
+	s.submitAtOnce(ctx, stop, profit)
+}
+
+func (s *story) exits() (stop, profit *client.Request) {
+	stop, profit = s.triggered(".stop", client.Lte), s.triggered(".profit", client.Gte)
 	stop.OCO = fmt.Sprintf("bracket-%x-%d", s.seed, s.number)
 	profit.OCO = stop.OCO
-	s.submitAtOnce(ctx, stop, profit)
+	return stop, profit
+}
+
+// chain's entry has a limit that the price may pass, before or after it is signed. One in five is cancelled too.
+func (s *story) chain(ctx context.Context) {
+	s.swinging()
+	entry, next := s.begin(".entry"), s.begin(".next")
+	stop, profit := s.exits()
+	entry.Data, entry.Rearm = s.trade(entry.Key, s.size(), s.level()), uint8(s.IntN(2))
+	next.After, stop.After, profit.After = entry.Key, next.Key, next.Key
+	if s.submitAtOnce(ctx, entry, next, stop, profit); s.IntN(5) == 0 && s.pause(ctx) {
+		_, _ = s.g.client.Cancel(ctx, entry.Key)
+	}
+}
+
+func (s *story) rearm(ctx context.Context) {
+	s.swinging()
+	order := s.triggered("", client.Lte)
+	order.Preconditions[0], order.Rearm = s.price(client.Lte, s.level()), 2
+	s.g.submit(ctx, order)
 }
 
 // trail ends with a revision that is out of date.

@@ -38,7 +38,7 @@ func (l *Leader) queueEarly(submissions []ledger.Submission) []*schedule.Ticket 
 // guess costs the rest of its batch a second check, so repeats, which are common, are looked up.
 func (l *Leader) likelyDue(spec *order.Spec) bool {
 	_, pending := l.early.keys[spec.Key]
-	plain := spec.Revision == 0 && spec.Trigger == nil && len(ledger.Groups(spec)) == 0
+	plain := spec.Revision == 0 && spec.Trigger == nil && spec.After == "" && len(ledger.Groups(spec)) == 0
 	now := l.now.Interval()
 	inTime := spec.NotBefore <= now.Earliest && (spec.ExpiresAt == 0 || spec.ExpiresAt > now.Latest)
 	return plain && inTime && !pending && l.ledger.Order(spec.Key) == nil

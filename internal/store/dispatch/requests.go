@@ -34,7 +34,7 @@ func (l *Leader) request(s *session, r *wire.Request) {
 			l.submit(s, r, submissions)
 		}
 	case r.Cancel != nil:
-		op := ledger.Op{Cancel: r.Cancel}
+		op := ledger.Op{Cancel: r.Cancel, By: r.By}
 		if l.host.DiskFull() {
 			op.CancelRefusal = wire.DiskFull
 		}
@@ -58,7 +58,7 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 	for len(submissions) > 0 {
 		part := takeBytes(submissions, maxRequestBytes, func(s ledger.Submission) int { return s.Msgsize() })
 		submissions = submissions[len(part):]
-		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part}, l.queueEarly(part), func(out ledger.Outcome) {
+		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part, By: r.By}, l.queueEarly(part), func(out ledger.Outcome) {
 			if results = append(results, out.Results...); len(results) == len(r.Submit) {
 				s.reply(r, resultsReply(results))
 			}
@@ -88,7 +88,7 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 func (l *Leader) room(spec *order.Spec) wire.Status {
 	var full bool
 	used := float64(l.ledger.SpecBytes()) / maxSpecBytes
-	if spec.Trigger != nil || spec.NotBefore > l.now.Interval().Earliest {
+	if spec.Trigger != nil || spec.After != "" || spec.NotBefore > l.now.Interval().Earliest {
 		used = max(used, float64(int(l.ledger.Counts()[order.Waiting])+l.schedule.Forbidden())/float64(l.cfg.Tuning.MaxWaiting))
 		full = spec.Trigger != nil && !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)
 	} else {
@@ -154,6 +154,12 @@ func (l *Leader) read(s *session, r *wire.Request) {
 		l.events(s, r)
 	case r.List != nil:
 		l.host.Scan(lister{s.Peer, l.shower()}, r)
+	case r.Find != nil:
+		if o := l.ledger.Unmined(*r.Find); o != nil {
+			l.replyOrder(s, r, o)
+		} else {
+			l.host.Scan(s.Peer, r)
+		}
 	case r.Slots != nil:
 		l.host.Scan(s.Peer, r)
 	case r.Overview:

@@ -29,8 +29,23 @@ func delayed(o *order.Order, at order.Time, why string) *order.Order {
 	return &marked
 }
 
-// withSibling names the order whose turn a queued one waits for.
+// prerequisiteNote says what an order with an unmet dependency waits for.
+func (l *Leader) prerequisiteNote(o *order.Order) string {
+	switch p := l.ledger.Prerequisite(o); {
+	case p == nil:
+		return fmt.Sprintf("it waits for %s, which has not been submitted", o.Spec.After)
+	case p.State == order.Included:
+		return fmt.Sprintf("it waits for block %d, with %s, to be final", p.Inclusion.Block.Number, p.Spec.Key)
+	default:
+		return fmt.Sprintf("it waits for %s, which is %s", p.Spec.Key, p.State)
+	}
+}
+
+// withSibling names the order of its tag that an unsigned one waits for.
 func (l *Leader) withSibling(o *order.Order) *order.Order {
+	if o.State == order.Waiting && o.Dependency == order.Unmet && o.Hold == 0 {
+		return delayed(o, l.now.Wall, l.prerequisiteNote(o))
+	}
 	if o.State != order.Queued {
 		return o
 	}

@@ -89,6 +89,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 		return wire.Resolution{Refused: fmt.Sprintf("the key was signed with another call, at nonce %d", saved.Nonce)}
 	default:
 		adopted.ID, adopted.AcceptedAt = saved.ID, saved.AcceptedAt
+		adopted.SubmittedBy, adopted.CancelledBy, adopted.DueAt = saved.SubmittedBy, saved.CancelledBy, saved.DueAt
 		adopted.Signer, adopted.Nonce, adopted.Attempts = saved.Signer, saved.Nonce, saved.Attempts
 		l.put(saved, &adopted)
 	}

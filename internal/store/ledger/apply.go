@@ -60,12 +60,16 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	l.runTimers()
 	created := int(l.meta.LastOrder - before)
 	l.settle(created)
+	l.reviewDependents()
 	l.evict(created)
 	l.extendLineage()
 	return outcomes, l.changes
 }
 
 func (l *Ledger) apply(op *Op) (out Outcome) {
+	if l.version >= 4 {
+		l.by = op.By
+	}
 	switch {
 	case op.Submit != nil:
 		out.Results = make([]wire.Result, len(op.Submit))
@@ -85,6 +89,7 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		out.Committed, out.Refusal = l.journal(op.Journal, op.proven)
 	case op.Observation != nil:
 		out.Followed = l.observe(op.Observation)
+		l.dependents.observed()
 	case op.AddLanes != nil:
 		l.addLanes(op.AddLanes)
 	case op.Cede != nil:

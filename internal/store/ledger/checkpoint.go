@@ -124,6 +124,9 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 	if o.HasSlot() && (written == nil || !written.HasSlot()) {
 		cp.set(slotKey(o.Slot()), id)
 	}
+	for _, a := range indexedAttempts(o)[len(indexedAttempts(written)):] {
+		cp.set(attemptKey(a.Hash), id)
+	}
 	switch listed := written != nil && !written.Ended(); {
 	case !listed && !o.Ended():
 		cp.set(openKey(o.Spec.Key), id)

@@ -104,7 +104,8 @@ func (b summand) lane(ln *order.Lane) summand {
 }
 
 func (b summand) orderSince4(o *order.Order) summand {
-	return b.numbers(uint64(o.Spec.Priority), uint64(o.Spec.Rearm), uint64(o.DueAt), uint64(o.Hold)).text(o.Successor).text(string(o.Disarmed))
+	return b.numbers(uint64(o.Spec.Priority), uint64(o.Spec.Rearm), uint64(o.DueAt), uint64(o.Hold), uint64(o.Dependency)).text(o.Successor).text(string(o.Disarmed)).
+		text(o.SubmittedBy).text(o.CancelledBy)
 }
 
 func (b summand) chainSince4(c *chain) summand {

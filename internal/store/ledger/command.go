@@ -53,6 +53,8 @@ type Op struct {
 	RestartedIn, Outlived uint64
 	// Delivered starts a webhook or moves it on, from version 4.
 	Delivered *wire.Delivery
+	// By is the name of the token behind Submit or Cancel. It counts from version 4.
+	By string
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec

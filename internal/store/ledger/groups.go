@@ -49,6 +49,7 @@ func (l *Ledger) putGroup(name string, g group) {
 // Item returns what a lane needs to check a queued order, or else the group that it must wait for.
 func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	item = wire.Item{Order: o.ID, Spec: o.Spec}
+	prerequisite := l.slotToFollow(o.Spec)
 	if o.Spec.OCO != "" {
 		// An included member may yet be reorged into its call, so only its end lets the next go.
 		if g := l.group(ocoGroup(o.Spec)); g.Won || len(l.notFinal(g.Slots)) > 0 {
@@ -65,12 +66,14 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 			if slot.Lane.ChainID != o.Spec.ChainID {
 				continue
 			}
-			if !o.Spec.Allows(slot.Lane.Signer) { // Only a later nonce of the same address is sure to stay behind it in a reorg.
+			// Only a later nonce of the same address is sure to stay behind it in a reorg.
+			if !o.Spec.Allows(slot.Lane.Signer) || prerequisite != nil && prerequisite[0].Lane != slot.Lane {
 				return item, tagGroup(o.Spec)
 			}
 			item.After = append(item.After, slot)
 		}
 	}
+	item.After = append(item.After, prerequisite...)
 	return item, ""
 }
 

@@ -59,16 +59,9 @@ func (l *Ledger) release(o *order.Order) *order.Order {
 	case order.InDoubt:
 		return l.update(o, func(o *order.Order) { o.Hold = order.Wanted })
 	case order.Unclaimed:
-		return l.update(o, l.unhold)
+		return l.update(o, l.start)
 	default:
 		return o
-	}
-}
-
-func (l *Ledger) unhold(o *order.Order) {
-	o.State, o.Scheduled, o.Hold = startState(o.Spec), false, 0
-	if o.Spec.NotBefore > l.time.Earliest {
-		o.State, o.Scheduled = order.Waiting, true
 	}
 }
 
@@ -79,7 +72,7 @@ func (l *Ledger) endDoubt(o *order.Order) {
 		case o.Failure != nil:
 			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
 		case o.Hold == order.Wanted && !l.recovery.revised(o.Spec):
-			l.unhold(o)
+			l.start(o)
 		default:
 			o.Hold = order.Unclaimed
 		}

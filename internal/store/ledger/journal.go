@@ -72,7 +72,7 @@ func (l *Ledger) admit(c *chain, ln *lane, o *order.Order, signed *wire.Signed, 
 	var err error
 	switch tx.Kind {
 	case order.Original:
-		err = l.admitOriginal(c, ln, o, tx)
+		err = l.admitOriginal(c, ln, o, tx, checked)
 	case order.FeeBump, order.Noop:
 		err = admitReplacement(ln, o, tx)
 	default:
@@ -84,7 +84,7 @@ func (l *Ledger) admit(c *chain, ln *lane, o *order.Order, signed *wire.Signed, 
 	return err
 }
 
-func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned) error {
+func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned, checked order.BlockRef) error {
 	switch {
 	case ln.ModeOn(&c.Chain) != order.Active:
 		return ErrMode
@@ -94,7 +94,7 @@ func (l *Ledger) admitOriginal(c *chain, ln *lane, o *order.Order, tx *wire.Unsi
 		return ErrNonce
 	case c.Window != 0 && uint64(ln.Unmined()) >= c.Window:
 		return ErrWindow
-	case o.State != order.Queued || l.awaitsHold(o) || !o.Spec.Allows(ln.ID.Signer):
+	case o.State != order.Queued || l.awaitsHold(o) || !o.Spec.Allows(ln.ID.Signer) || !l.followsPrerequisite(o, ln, checked):
 		return ErrOrder
 	}
 	if item, blockedBy := l.Item(o); blockedBy != "" || item.Turn != tx.Turn {

@@ -48,8 +48,9 @@ type Ledger struct {
 	checkpoints, saved uint64
 
 	// These index the orders that are in memory for certain. Only reindex changes them.
-	timers  *btree.BTreeG[timer]
-	ocoSets map[string]map[order.ID]struct{}
+	timers     *btree.BTreeG[timer]
+	ocoSets    map[string]map[order.ID]struct{}
+	dependents dependents
 	// unsettled means that some lane may have final slots whose orders have not ended.
 	unsettled bool
 
@@ -60,6 +61,8 @@ type Ledger struct {
 	now     order.Time
 	time    order.Interval
 	changes []Change
+	// by is the token behind the operation being applied.
+	by string
 	// outsideResolved means that an outside transaction has been adopted, dismissed or undone.
 	outsideResolved bool
 }

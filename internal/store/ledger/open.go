@@ -15,11 +15,12 @@ const loadChunk = 8192
 func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	l := &Ledger{
 		disk: disk, shard: shard, shards: shards, meta: meta{Shards: shards},
-		chains:  map[uint64]*chain{},
-		orders:  orderCache{byID: entries{}, byKey: map[string]*entry{}},
-		groups:  map[string]*cachedGroup{},
-		timers:  NewTree(timer.before),
-		ocoSets: map[string]map[order.ID]struct{}{},
+		chains:     map[uint64]*chain{},
+		orders:     orderCache{byID: entries{}, byKey: map[string]*entry{}},
+		groups:     map[string]*cachedGroup{},
+		timers:     NewTree(timer.before),
+		ocoSets:    map[string]map[order.ID]struct{}{},
+		dependents: dependents{byPrerequisite: map[string]map[order.ID]struct{}{}, unagreed: map[order.ID]struct{}{}},
 	}
 	if value := disk.Get([]byte{tableMeta}); value != nil {
 		if value[0] > Format {

@@ -151,6 +151,7 @@ func (l *Ledger) reindex(e *entry, old *order.Order) {
 		}
 	}
 	l.rewatch(old, fresh)
+	l.dependents.changed(old, fresh)
 	l.recovery.countHeld(old, fresh)
 	if resident(old) && resident(fresh) && old.Spec == fresh.Spec {
 		return

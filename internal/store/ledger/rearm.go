@@ -58,6 +58,7 @@ func (l *Ledger) createSuccessor(ended *order.Order) {
 	spec := *ended.Spec
 	spec.Key, spec.Rearm = ended.Successor, spec.Rearm-1
 	o := l.accept(&spec)
+	o.SubmittedBy = ended.SubmittedBy
 	o.Deadline, o.MinBlock = cmp.Or(ended.Deadline, o.Deadline), max(o.MinBlock, ended.Inclusion.Block.Number)
 	if l.Recovering() { // The lost history may have made it too, and run or cancelled it.
 		hold(&o, order.InDoubt)

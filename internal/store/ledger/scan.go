@@ -21,7 +21,7 @@ const (
 	readsPerPage = 10_000
 )
 
-// Scan answers a List, Slots or Events request from a view of the disk. The view must hold a
+// Scan answers a List, Slots, Find or Events request from a view of the disk. The view must hold a
 // checkpoint taken after the request's barrier. It needs no Ledger, so it holds none up.
 func Scan(view Disk, request *wire.Request) *wire.Reply {
 	reply := &wire.Reply{ID: request.ID}
@@ -34,6 +34,10 @@ func Scan(view Disk, request *wire.Request) *wire.Reply {
 		from := request.Slots.From
 		end := append(slotKey(order.Slot{Lane: from.Lane, Nonce: math.MaxUint64}), 0)
 		readPage(view, idsOf(view.Scan(slotKey(from), end)), &wire.List{Limit: request.Slots.Limit}, reply)
+	case request.Find != nil:
+		if id := view.Get(attemptKey(*request.Find)); id != nil {
+			reply.Orders = []order.Redacted{order.Redact(readOrders(view, []order.ID{decodeID(id)})[0])}
+		}
 	case request.Events != nil:
 		scanEvents(view, request.Events, reply)
 	}

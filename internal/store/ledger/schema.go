@@ -29,17 +29,18 @@ type Batch interface {
 // The first byte of a key names its table. The bulk of the data is written in order; only the small
 // indexes have scattered keys.
 const (
-	tableBlock  = 'b' // chain, number → block
-	tableChain  = 'c' // chain → order.Chain
-	tableEvents = 'e' // number of the last event → events
-	tableFence  = 'f' // → nothing; see SpanEnd
-	tableGroup  = 'g' // bucket, name → group
-	tableKey    = 'k' // bucket, key → order ID
-	tableLane   = 'l' // chain, signer → laneRecord
-	tableMeta   = 'm' // → version, meta; and see lineageKey
-	tableOrder  = 'o' // order ID → order.Order
-	tableOpen   = 'p' // key of an open order → order ID
-	tableSlot   = 's' // chain, signer, nonce → order ID
+	tableAttempt = 'a' // hash → order ID; see indexedAttempts
+	tableBlock   = 'b' // chain, number → block
+	tableChain   = 'c' // chain → order.Chain
+	tableEvents  = 'e' // number of the last event → events
+	tableFence   = 'f' // → nothing; see SpanEnd
+	tableGroup   = 'g' // bucket, name → group
+	tableKey     = 'k' // bucket, key → order ID
+	tableLane    = 'l' // chain, signer → laneRecord
+	tableMeta    = 'm' // → version, meta; and see lineageKey
+	tableOrder   = 'o' // order ID → order.Order
+	tableOpen    = 'p' // key of an open order → order ID
+	tableSlot    = 's' // chain, signer, nonce → order ID
 )
 
 var lineageKey = []byte{tableMeta, 'l'}
@@ -59,7 +60,7 @@ const (
 // grow at their end, so every checkpoint also writes the key after them. In quiet times their small
 // files then overlap, and are merged instead of piling up.
 func SpanEnd(key []byte) []byte {
-	for _, start := range []byte{tableEvents, tableGroup, tableKey, tableLane, tableOrder, tableOpen, tableSlot} {
+	for _, start := range []byte{tableBlock, tableEvents, tableGroup, tableKey, tableLane, tableOrder, tableOpen, tableSlot} {
 		if key[0] < start {
 			return []byte{start}
 		}

@@ -98,17 +98,26 @@ func compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
 
 // accept returns the order as it starts out.
 func (l *Ledger) accept(spec *order.Spec) order.Order {
-	o := order.Order{Spec: spec, State: startState(spec), Deadline: spec.ExpiresAt, MinBlock: spec.MinBlock}
+	o := order.Order{Spec: spec, Deadline: spec.ExpiresAt, MinBlock: spec.MinBlock, SubmittedBy: l.by}
 	if lacksDeadline(&o) {
 		o.Deadline = l.defaultDeadline()
 	}
-	switch {
-	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
-		o.State, o.Failure = order.Failed, superseded
-	case spec.NotBefore > l.time.Earliest:
-		o.State, o.Scheduled = order.Waiting, true
+	p, _ := l.prerequisite(spec)
+	if o.Failure = l.dependencyFailure(p); spec.OCO != "" && l.group(ocoGroup(spec)).Won {
+		o.Failure = superseded
+	}
+	if o.State = order.Failed; o.Failure == nil {
+		l.start(&o)
 	}
 	return o
+}
+
+// start edits an unsigned order that nothing holds, so that it waits for no more than it must.
+func (l *Ledger) start(o *order.Order) {
+	o.State, o.Scheduled, o.Hold = startState(o.Spec), false, 0
+	if _, o.Dependency = l.prerequisite(o.Spec); o.Dependency == order.Unmet || o.Spec.NotBefore > l.time.Earliest {
+		o.State, o.Scheduled = order.Waiting, true
+	}
 }
 
 // startState is an order's state once its time has come.
@@ -125,13 +134,15 @@ func (l *Ledger) cancel(key string) wire.Result {
 	}
 	o := l.newest(key)
 	if o == nil {
-		barred := order.Order{Spec: order.Tombstone(order.FirstKey(key)), State: order.Failed}
+		barred := order.Order{Spec: order.Tombstone(order.FirstKey(key)), State: order.Failed, CancelledBy: l.by}
 		barred.Failure = &order.Failure{Reason: order.Cancelled, Detail: "cancelled before it was submitted"}
 		if l.Recovering() {
 			barred.Failure.Detail = "cancelled during a recovery, which had no order under this key"
 			hold(&barred, order.InDoubt)
 		}
 		o = l.create(barred)
+	} else if !o.Ended() && o.CancelledBy == "" && l.by != "" {
+		o = l.update(o, func(o *order.Order) { o.CancelledBy = l.by })
 	}
 	o = l.stop(o, &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"})
 	switch {

@@ -23,7 +23,7 @@ func timerOf(o *order.Order) timer {
 		return timer{}
 	case lacksDeadline(o):
 		return timer{1, o.ID} // As soon as the time is agreed.
-	case o.Scheduled && o.Hold == 0:
+	case o.Scheduled && o.Hold == 0 && o.Dependency != order.Unmet:
 		return timer{o.Spec.NotBefore, o.ID}
 	case o.Deadline != 0 && o.Deadline < math.MaxInt64:
 		return timer{o.Deadline + 1, o.ID}
@@ -64,5 +64,5 @@ func (l *Ledger) HasWork(now order.Time) bool {
 	if next, ok := l.timers.Min(); ok && next.at <= now {
 		return true
 	}
-	return l.unsettled || len(l.recovery.Sweeps) > 0
+	return l.unsettled || len(l.recovery.Sweeps) > 0 || l.dependents.stale.Len() > 0
 }

@@ -153,8 +153,8 @@ func (c *Chain) reserve(u usage) {
 	}
 }
 
-// tiedTo returns the only lane that may send an item, or nil if any may. While an earlier exclusive
-// order is not final, only a later nonce of the same address is sure to stay behind it in a reorg.
+// tiedTo returns the only lane that may send an item, or nil if any may. While an order that it must
+// follow is not final, only a later nonce of the same address is sure to stay behind it in a reorg.
 func (c *Chain) tiedTo(spec *order.Spec, item *wire.Item) *Lane {
 	if spec.Signer != nil {
 		return c.lane(*spec.Signer)
@@ -173,7 +173,7 @@ func (s *Scheduler) stillTied(t *Ticket, ln *Lane) bool {
 // tie sets an order aside for a lane.
 func (s *Scheduler) tie(t *Ticket, ln *Lane) {
 	until := s.now.Monotonic + tieRetry
-	if spec := t.order.Spec; !spec.Exclusive && spec.OCO == "" { // It named its signer, and holds no turn.
+	if spec := t.order.Spec; spec.Signer != nil && !spec.Exclusive && spec.OCO == "" { // Its tie lasts, and it holds no turn.
 		until = never
 	}
 	s.sleep(t, nap{reason: wire.ForLane, until: until, lane: ln})

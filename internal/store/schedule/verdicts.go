@@ -145,13 +145,14 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	spec, now := t.order.Spec, s.now.Monotonic
 	standing := t.failures.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
 	retry := s.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == evidence.Senders)
+	takesTurns := spec.Exclusive && len(item.After) > 0
 	switch {
 	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterElsewhere(ln, t):
 		s.enter(t, ready)
 		return false
-	case spec.Trigger != nil && len(item.After) == 0: // It only goes back to rest.
+	case spec.Trigger != nil && !takesTurns: // It only goes back to rest.
 		return true
-	case len(item.After) > 0 && standing != evidence.Lone:
+	case takesTurns && standing != evidence.Lone:
 		// A reorg could still undo the earlier exclusive order that made the check fail.
 		s.nap(t)
 		return false

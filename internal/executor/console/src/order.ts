@@ -33,6 +33,7 @@ const tones = {
 } as const;
 const operators = { eq: "=", ne: "≠", lt: "<", lte: "≤", gt: ">", gte: "≥" };
 
+const link = (key: string) => h("a", { href: `#order=${encodeURIComponent(key)}` }, code(key));
 const failure = (f?: Failure) => f && [words(f.reason), f.detail].filter(Boolean).join(": ");
 const place = ({ waitingFor, ahead, eta }: Place) =>
   [`waiting for ${waitingFor}`, `${count(ahead)} ahead`, eta && `signed by about ${instant(eta)}`]
@@ -70,7 +71,9 @@ export function drawOrder(order: Order): Child[] {
     ["Held", order.held && "until it is submitted again or released"],
     ["Failure", failure(order.failure)],
     ["Revert data", code(order.failure?.revertData)],
-    ["Successor", successor && h("a", { href: `#order=${encodeURIComponent(successor)}` }, code(successor))],
+    ["Successor", successor && link(successor)],
+    ["Submitted by", order.submittedBy],
+    ["Cancelled by", order.cancelledBy],
     ["Adopted", order.adoptedBy && h("span", {}, code(order.txHash), ` by ${order.adoptedBy}`)],
     ["Stopping", failure(order.stopping)],
     ["Outcome", [order.outcome, order.revertReason].filter(Boolean).join(": ")],
@@ -95,6 +98,7 @@ export function drawOrder(order: Order): Child[] {
     ["Preconditions", preconditions.length > 0 && h("div", {}, ...preconditions.map(condition))],
     ["Rearm", order.rearm ? String(order.rearm) : undefined],
     ["Must be sent by", order.signerNamed && code(order.signer)],
+    ["After", order.after && link(order.after)],
     ["OCO set", order.oco],
     ["Exclusive", order.exclusive && "yes"],
     ["Revision", order.revision ? String(order.revision) : undefined],

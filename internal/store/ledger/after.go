@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// An order with After depends on the newest order of that key's line, its prerequisite. It waits until that has succeeded in
+// an agreed block. Until the block is final it may only take a later nonce of the same lane, so that no reorg can swap the two.
+
+// reviewsPerApply bounds a command's time when one order has very many dependents.
+const reviewsPerApply = 4096
+
+// dependents indexes the resident orders that have a Dependency.
+type dependents struct {
+	byPrerequisite map[string]map[order.ID]struct{}
+	// stale holds all that a review would change. It may hold more, and does after a restart, so only changes count against the limit.
+	stale btree.Set[order.ID]
+	// unagreed have a prerequisite in a block that is not agreed yet, and go stale with the next observation.
+	unagreed map[order.ID]struct{}
+}
+
+func depends(o *order.Order) bool { return resident(o) && o.Dependency != order.Met }
+
+func succeeded(o *order.Order) bool {
+	return o.Inclusion != nil && o.Inclusion.Outcome == order.CallSucceeded
+}
+
+// changed takes any change of an order. old may be nil.
+func (d *dependents) changed(old, fresh *order.Order) {
+	if depends(old) {
+		set := d.byPrerequisite[old.Spec.After]
+		if delete(set, old.ID); len(set) == 0 {
+			delete(d.byPrerequisite, old.Spec.After)
+		}
+	}
+	if after := fresh.Spec.After; depends(fresh) {
+		if d.byPrerequisite[after] == nil {
+			d.byPrerequisite[after] = map[order.ID]struct{}{}
+		}
+		d.byPrerequisite[after][fresh.ID] = struct{}{}
+		d.stale.Insert(fresh.ID)
+	}
+	if len(d.byPrerequisite) > 0 && (fresh.Inclusion != nil || fresh.Failure != nil || old != nil && old.Inclusion != nil) {
+		d.spoil(d.byPrerequisite[order.FirstKey(fresh.Spec.Key)])
+	}
+}
+
+func (d *dependents) spoil(ids map[order.ID]struct{}) {
+	for id := range ids {
+		d.stale.Insert(id)
+	}
+}
+
+func (d *dependents) observed() {
+	d.spoil(d.unagreed)
+	clear(d.unagreed)
+}
+
+// prerequisite returns the order that a spec depends on, or nil, and how far that has come.
+func (l *Ledger) prerequisite(spec *order.Spec) (*order.Order, order.Dependency) {
+	if spec.After == "" {
+		return nil, order.Met
+	}
+	switch p := l.newest(spec.After); {
+	case p == nil || !succeeded(p) || l.inUnagreedBlock(p):
+		return p, order.Unmet
+	case p.State == order.Confirmed:
+		return p, order.Met
+	case p.Spec.ChainID != spec.ChainID || !spec.Allows(p.Signer):
+		return p, order.Unmet
+	default:
+		return p, order.Provisional
+	}
+}
+
+// inUnagreedBlock reports whether an open order's inclusion rests on one endpoint's word.
+func (l *Ledger) inUnagreedBlock(o *order.Order) bool {
+	if o == nil || o.Inclusion == nil || o.Ended() {
+		return false
+	}
+	b := l.chains[o.Spec.ChainID].block(o.Inclusion.Block.Number)
+	return b == nil || b.Tentative
+}
+
+// dependencyFailure returns why an unsigned order can never run, or nil.
+func (l *Ledger) dependencyFailure(p *order.Order) *order.Failure {
+	if p == nil || p.State != order.Failed || l.Recovering() { // A recovery may yet find that it has run.
+		return nil
+	}
+	return &order.Failure{Reason: order.DependencyFailed, Detail: fmt.Sprintf("it was to follow %s, which failed as %s", p.Spec.Key, p.Failure.Reason)}
+}
+
+// reviewDependents ends a command. A failure passes down a chain of orders without recursion.
+func (l *Ledger) reviewDependents() {
+	stale := &l.dependents.stale
+	for left := reviewsPerApply; left > 0 && stale.Len() > 0; {
+		id, _ := stale.PopMin()
+		if e := l.orders.byID.get(id); e != nil {
+			if o := e.order; depends(o) && l.review(o) != o {
+				left--
+			}
+		}
+	}
+}
+
+// review returns an order as its prerequisite leaves it. One that is held is reviewed when it is released.
+func (l *Ledger) review(o *order.Order) *order.Order {
+	if o.Failure != nil || o.Hold != 0 || l.awaitsHold(o) {
+		return o
+	}
+	p, dependency := l.prerequisite(o.Spec)
+	unagreed := l.inUnagreedBlock(p)
+	if unagreed {
+		l.dependents.unagreed[o.ID] = struct{}{}
+	}
+	switch failure := l.dependencyFailure(p); {
+	case o.HasSlot():
+		// It would be mined right behind whatever takes that nonce, so it cannot wait to see which.
+		if dependency == order.Unmet && !unagreed && (p.State != order.Sent || p.Failure != nil || p.Inclusion != nil) {
+			return l.stop(o, &order.Failure{Reason: order.DependencyFailed, Detail: "a reorg undid " + o.Spec.After + ", which then failed or was stopped"})
+		}
+	case failure != nil:
+		return l.stop(o, failure)
+	case dependency == o.Dependency:
+	case dependency == order.Unmet || o.Dependency == order.Unmet:
+		return l.update(o, l.start)
+	default:
+		return l.update(o, func(o *order.Order) { o.Dependency = dependency })
+	}
+	return o
+}
+
+// slotToFollow returns the slot of a spec's prerequisite for as long as a reorg could undo it. That is so again once one has undone a final block.
+func (l *Ledger) slotToFollow(spec *order.Spec) []order.Slot {
+	if p, _ := l.prerequisite(spec); p != nil && p.HasSlot() && p.Adoption == nil && p.Spec.ChainID == spec.ChainID {
+		return l.notFinal([]order.Slot{p.Slot()})
+	}
+	return nil
+}
+
+// followsPrerequisite reports whether an order may get a slot in a lane, on a check of a block.
+func (l *Ledger) followsPrerequisite(o *order.Order, ln *lane, checked order.BlockRef) bool {
+	p, dependency := l.prerequisite(o.Spec)
+	return dependency == order.Met || dependency == order.Provisional &&
+		p.Signer == ln.ID.Signer && checked.Number >= p.Inclusion.Block.Number && !l.Orphaned(ln.ID.ChainID, checked)
+}
+
+// Prerequisite returns the order that one with After waits for, or nil if its key is unknown.
+func (l *Ledger) Prerequisite(o *order.Order) *order.Order { return l.newest(o.Spec.After) }

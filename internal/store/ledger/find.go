@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Nearly every order has one attempt, which is mined, and the chain's nodes index that. So the ledger finds only the others by hash.
+
+func attemptKey(hash common.Hash) []byte { return append([]byte{tableAttempt}, hash[:]...) }
+
+// indexedAttempts returns those that the disk finds by hash. They only ever grow. o may be nil. Only an order that
+// fell due from version 4 on has any, so that older entries leave the disk as older builds did.
+func indexedAttempts(o *order.Order) []order.Attempt {
+	if o != nil && o.DueAt != 0 && (len(o.Attempts) > 1 || o.HasSlot() && o.Ended() && o.Inclusion.Hash != o.Attempts[0].Hash) {
+		return o.Attempts
+	}
+	return nil
+}
+
+// Unmined returns the sent order that has an attempt with a hash, or nil.
+func (l *Ledger) Unmined(hash common.Hash) *order.Order {
+	for _, c := range l.chains {
+		for _, ln := range c.lanes {
+			from := ln.Mined
+			if ln.TakenBelow > ln.Final { // An order whose nonce an outside transaction took is still sent.
+				from = ln.Final
+			}
+			for nonce := from; nonce < ln.Next; nonce++ {
+				e := l.orders.byID.get(ln.orderAt(nonce))
+				if e != nil && slices.ContainsFunc(e.order.Attempts, func(a order.Attempt) bool { return a.Hash == hash }) {
+					return e.order
+				}
+			}
+		}
+	}
+	return nil
+}
