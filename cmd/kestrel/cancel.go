@@ -53,12 +53,12 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 
 // confirm says how many orders the prefix would cancel, and asks if someone is there to answer.
 func (c *cancelCommand) confirm(ctx context.Context, api *client.Client) error {
-	count, err := c.count(ctx, api)
-	if err == nil && count == "0" {
+	switch count, err := c.count(ctx, api); {
+	case count == "0":
 		return nil
-	} else if err != nil { // A shard that is down must not keep the others' orders live.
+	case err != nil: // A shard that is down must not keep the others' orders live.
 		fmt.Fprintf(os.Stderr, "kestrel: cannot count the orders under %q: %s\n", c.Prefix, tables.Escape(err.Error()))
-	} else {
+	default:
 		fmt.Fprintf(os.Stderr, "kestrel: open orders under %q: %s\n", c.Prefix, count)
 	}
 	if !term.IsTerminal(int(os.Stdin.Fd())) {
