@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	keys = 16
 	// A block reaches the leader followDelay after it is sealed, and a batch reaches the pool signDelay after it is handed out.
 	followDelay, signDelay = 60 * time.Millisecond, 40 * time.Millisecond
 	// epoch is when slot 0 is sealed, on every clock.
@@ -150,7 +149,7 @@ func (s *sender) addShard(shards int) {
 	h.Scheduler = schedule.New(config.DefaultTuning(), shards, h, h, nil, s.clock())
 	h.queue = h.Track(&h.state, &s.profile)
 	h.queue.Ceiling = s.ceilings.Call
-	for range keys / shards {
+	for range *keys {
 		ln := &lane{shard: h, state: order.Lane{ID: order.LaneID{ChainID: s.profile.ID, Signer: common.Address{byte(len(s.lanes))}}}}
 		ln.queue = h.queue.AddLane(&ln.state, nil, func() bool { return true })
 		h.own, s.lanes = append(h.own, ln), append(s.lanes, ln)
@@ -325,14 +324,14 @@ func (s *sender) seal() {
 // build mines our transactions: the best-paying or the oldest first, and each lane in nonce order.
 func (s *sender) build(number int) (mined []inclusion, payments []chain.Payment, gas uint64) {
 	w := &s.world
-	var places [keys]int
+	places := make([]int, len(s.lanes))
 	var waiting uint64
 	for i, ln := range s.lanes {
 		places[i] = min(len(ln.slots)-ln.taken, w.PerSender)
 		waiting += uint64(places[i]) * w.OrderGas
 	}
 	for {
-		best, tip := s.bestOffer(&places)
+		best, tip := s.bestOffer(places)
 		room := w.Limit - min(w.Bids.Ahead(tip), w.Limit)
 		if w.FirstCome() {
 			room = w.Turn(waiting)
@@ -357,7 +356,7 @@ func (s *sender) build(number int) (mined []inclusion, payments []chain.Payment,
 	}
 }
 
-func (s *sender) bestOffer(places *[keys]int) (best int, bestTip uint64) {
+func (s *sender) bestOffer(places []int) (best int, bestTip uint64) {
 	w, best := &s.world, -1
 	var arrival time.Duration
 	for i, ln := range s.lanes {

@@ -23,7 +23,8 @@ var (
 	markets = flag.Int("markets", 8, "how many markets each case meets on each chain")
 	first   = flag.Uint64("first", 1, "the first market's seed")
 	lift    = flag.Float64("lift", 0, "max_fee_lift, in place of the preset's")
-	shards  = flag.Int("shards", 1, "how many shards share the 16 keys")
+	shards  = flag.Int("shards", 1, "how many shards there are")
+	keys    = flag.Int("keys", 16, "how many keys each shard has. The ideal sender has 16.")
 	misses  = flag.Int("misses", 0, "how many missed markets to describe in each run")
 )
 
