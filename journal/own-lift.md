@@ -77,8 +77,27 @@ Ethereum's curve bends at 16, which is its preset. On the rollups an order costs
   frozen the budget for a term.
 - **Shards share by need.** An equal split halves a busy shard's rate for the sake of one order in the other. Each now takes an equal part, or all that the others left.
 
+## Two shards
+
+With 16 keys split over two shards, C2 met its targets in only 84% of 200 Ethereum markets, and cost up to 3.6 times the ideal. I suspected the sharing of the budget. A trace of
+one market, block by block, showed that it was the pool. A tag lives in one shard, and geth keeps 16 transactions of a sender. So a flood on 8 keys, one of them kept for urgent
+orders, lands 112 a block where the ideal's 16 keys land 180. Others fill the rest, so the fee rises just as fast, and more of the flood is left to pay it.
+
+| Two shards, 200 markets from seed 2,000,000 | C1 met | C2 met | C2's cost: median / worst |
+|---|---|---|---|
+| Ethereum, 8 keys each | 100% | 84% | 0.86 / 3.64 |
+| Ethereum, 16 keys each | 100% | 97% | 0.98 / 1.14 |
+| Base, 16 keys each | 99% | 100% | 0.99 / 1.24 |
+
+No rule can mend that, so the manual says how many keys a shard needs. I tried not bidding for room that the lanes have no places for. With 4 keys that lowered C1's median cost from 1.06
+to 0.95, but raised the worst from 5.5 to 6.8. With 8 keys a shard it raised C1's median time from 0.78 to 0.89. It was dropped.
+
 ## Not solved
 
-Where nobody leaves as the price rises, even our quarter lifts the fee for ever, and a long flood takes it to the ceiling. Everyone then waits, urgent orders too.
-That was 1 of 200 Ethereum markets in C2, at an elasticity of 0.06: other tags waited 568 s, and the ideal's 264 s. Stopping a flood's share near the ceiling would
-help, but would starve a flood that met a high fee for others' reasons. It was not built.
+Where nobody leaves as the price rises, even our quarter lifts the fee for ever, and a long flood takes it to the ceiling. Everyone then waits, urgent orders too. That was
+7 of 1,500 Ethereum markets in C2, all with an elasticity of 0.05 or less, and none of 500 at a lift of 4. At worst other tags waited 386 s against the ideal's 125, and urgent orders were 110 s late.
+Stopping a flood's quarter near the ceiling was weighed and not built. The other tags' gas alone keeps lifting the fee, at half the pace. And since only that quarter
+pays the debt off, a lone tag would then get nothing for up to an hour.
+
+In 2 of those 1,500 markets, or of some ten million orders, one call was given up. In the one case that I traced, builders had passed it over three times running, whatever its tip. With 12 s blocks
+the 60 s leave no fourth try. `rearm` brings such an order back.
