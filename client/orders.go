@@ -74,7 +74,8 @@ type Request struct {
 	Rearm uint8 `json:"rearm,omitzero" jsonschema:"maximum=100,default=0"`
 	// Signer is the address that must send the order. The key's shard must own it. If it is left out, Kestrel chooses one.
 	Signer common.Address `json:"signer,omitzero"`
-	// Append names bytes that are fetched just before the check, and appended to Data, which must hold the selector.
+	// Append names bytes that are fetched just before the check, and appended to Data, which must hold the selector and
+	// at most 1,024 bytes.
 	Append *Feed `json:"append,omitzero"`
 	// After is a key with the same tag. This order waits until that one is included and has succeeded, and fails if that one does.
 	After string `json:"after,omitzero" jsonschema:"format=key"`
@@ -84,8 +85,8 @@ type Request struct {
 type Feed struct {
 	// Source is the name of a source in the operator's configuration.
 	Source string `json:"source" jsonschema:"required,format=name"`
-	// ID tells the source what is wanted.
-	ID string `json:"id" jsonschema:"required,format=name"`
+	// ID tells the source what is wanted, in up to 1,024 characters of printable ASCII.
+	ID string `json:"id" jsonschema:"required,format=ascii,maxLength=1024"`
 }
 
 // Priority is an order's class in its chain's queue.
@@ -175,6 +176,8 @@ type Order struct {
 	Nonce  *uint64        `json:"nonce,omitzero"`
 	// SignerNamed means that the order was submitted with this Signer.
 	SignerNamed bool `json:"signer_named,omitzero"`
+	// Appended is the bytes that were fetched for Append. They are set for ever with the first attempt.
+	Appended hexutil.Bytes `json:"appended,omitzero"`
 	// TxHash is the mined attempt's, or else the newest's.
 	TxHash      common.Hash `json:"tx_hash,omitzero"`
 	BlockNumber uint64      `json:"block_number,omitzero" jsonschema_extras:"x-bigint=true"`
@@ -215,7 +218,7 @@ type Place struct {
 	Ahead uint64 `json:"ahead"`
 	// ETA is when it should be signed. It is left out while the order waits for something that takes an unknown time.
 	ETA time.Time `json:"eta,omitzero"`
-	// WaitingFor is "room", "lane", "check", "fees", "policy", "sibling" or "block". Expect others.
+	// WaitingFor is "room", "lane", "check", "fees", "policy", "sibling", "source" or "block". Expect others.
 	WaitingFor string `json:"waiting_for"`
 }
 

@@ -63,6 +63,7 @@ const (
 	CodeTooLarge         = "too_large"
 	CodeUnknownChain     = "unknown_chain"
 	CodeUnknownSigner    = "unknown_signer"
+	CodeUnknownSource    = "unknown_source"
 	CodePolicy           = "policy"
 	CodeExpired          = "expired"
 	CodeNeedsUpgrade     = "needs_upgrade"
@@ -93,6 +94,7 @@ var statusOf = map[string]int{
 	CodeCursorGone:       http.StatusGone,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,
 	CodeUnknownChain:     http.StatusUnprocessableEntity,
+	CodeUnknownSource:    http.StatusUnprocessableEntity,
 	CodeUnknownSigner:    http.StatusUnprocessableEntity,
 	CodePolicy:           http.StatusUnprocessableEntity,
 	CodeExpired:          http.StatusUnprocessableEntity,

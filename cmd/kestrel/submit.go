@@ -35,6 +35,13 @@ type orderFlags struct {
 	Rearm     *string `json:"rearm,omitzero" placeholder:"N" help:"How many successors may take over if the order ends by a no-op."`
 	Signer    *string `json:"signer,omitzero" placeholder:"ADDRESS" help:"The address that must send it."`
 	After     *string `json:"after,omitzero" placeholder:"KEY" help:"A key with the same tag, whose order must succeed first."`
+
+	Append feedFlags `json:"append,omitzero" embed:"" prefix:"append-"`
+}
+
+type feedFlags struct {
+	Source *string `json:"source,omitzero" placeholder:"NAME" help:"A configured source of bytes to append to the calldata, such as a signed price."`
+	ID     *string `json:"id,omitzero" placeholder:"TEXT" help:"What to ask that source for."`
 }
 
 func (c *submitCommand) orders() ([]client.Encoded, error) {

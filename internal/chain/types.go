@@ -105,6 +105,8 @@ type Query struct {
 	Series *Series
 	// Accounts are those of a Fingerprint.
 	Accounts []common.Address
+	// Append names bytes that are to follow Call.Data, or what a Fetch asks for. Only Complete acts on it.
+	Append *order.Feed
 }
 
 // Simulates reports whether the query runs an order's own call.
@@ -131,6 +133,8 @@ const (
 	SlotPrice
 	// Fingerprint is the sum of some accounts' balances, and of a number for each one's code. Zero means that there is none.
 	Fingerprint
+	// Fetch is the bytes of Append. It answers in Data, and no node is asked.
+	Fetch
 )
 
 // Answer is a Query's result.
@@ -153,6 +157,10 @@ type Answer struct {
 	Runs    []Run
 	// Limit, if set, is the node's limit that the query may have met.
 	Limit Limit
+	// FromSource means that a source gave this answer, or failed to, and no node was asked.
+	FromSource bool
+	// Fetched, unless zero, is a hash of the bytes that were appended to the call.
+	Fetched uint64
 }
 
 // Status says what may be concluded from an Answer.

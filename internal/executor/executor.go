@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/api"
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
+	"github.com/kestrel-perps/kestrel/internal/executor/sources"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -43,6 +44,7 @@ type executor struct {
 
 	store   *storeclient.Client
 	signers *signers
+	sources *sources.Client
 	chains  map[uint64]*chainLink
 	// stamps holds each shard's latest, and heard when its leader last said anything.
 	stamps  []atomic.Pointer[heardStamp]
@@ -81,6 +83,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	e.unreadable = newUnreadableGauge(registry)
 	e.store = storeclient.New(node, e.fromLeader)
 	e.signers = newSigners(node, registry, e.refused, e.beatNow)
+	e.sources = sources.New(life, &e.tasks, e.sourceURL, node.Cluster.Tuning.MaxCheckAge/2)
 	for i := range node.Cluster.Chains {
 		link := &chainLink{config: &node.Cluster.Chains[i]}
 		link.Client = ethrpc.New(link.config.Profile, link.config.RPC, node.Log, registry, func() { e.headChanged(link) })

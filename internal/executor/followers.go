@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
 	"github.com/kestrel-perps/kestrel/internal/executor/follow"
+	"github.com/kestrel-perps/kestrel/internal/executor/sources"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -49,6 +50,11 @@ type source struct {
 	lease context.Context
 	// shared means that the last block had outsiders' transactions.
 	shared *atomic.Bool
+	feeds  *sources.Watch
+}
+
+func (s source) Read(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
+	return s.feeds.Read(queries, func(whole []chain.Query) []chain.Answer { return s.Client.Read(ctx, at, whole) })
 }
 
 func (s source) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
@@ -165,7 +171,7 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 }
 
 func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
-	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id, ctx, new(atomic.Bool)}, follow.PartSize)
+	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id, ctx, new(atomic.Bool), e.sources.Watch(ctx)}, follow.PartSize)
 	last := &wire.ChainState{}
 	unreadable := e.unreadable.WithLabelValues(strconv.FormatUint(id.chainID, 10), strconv.Itoa(id.shard))
 	defer unreadable.Set(0)

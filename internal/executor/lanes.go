@@ -122,14 +122,16 @@ func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current
 
 func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
 	h.call(h.chain.config.AgreementTimeout(), func(ctx context.Context) {
-		answers := h.chain.Confirm(ctx, at, queries)
+		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer { return h.chain.Confirm(ctx, at, whole) })
 		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
 	})
 }
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	h.call(h.executor.node.Cluster.Tuning.MaxCheckAge, func(ctx context.Context) {
-		answers := h.chain.Check(ctx, at, queries, h.executor.node.Cluster.Tuning.MaxCheckAge)
+		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer {
+			return h.chain.Check(ctx, at, whole, h.executor.node.Cluster.Tuning.MaxCheckAge)
+		})
 		h.do(func(now time.Duration) { h.core.Answered(id, answers, now) })
 	})
 }

@@ -19,4 +19,11 @@ func (e *executor) reconfigure(cluster *config.Cluster) {
 	}
 }
 
+func (e *executor) sourceURL(name string) string {
+	if source := e.node.Current().Source(name); source != nil {
+		return source.URL
+	}
+	return ""
+}
+
 func (e *executor) ready() error { return cmp.Or(e.node.Misplaced(), e.store.Ready()) }

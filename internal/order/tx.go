@@ -27,7 +27,7 @@ func NewTx(slot Slot, kind Kind, call Call, fees Fees) Tx {
 
 // Raw returns the signed bytes of one of the order's attempts.
 func (o *Order) Raw(a *Attempt) []byte {
-	return NewTx(o.Slot(), a.Kind, o.Spec.Call, a.Fees).encode(&a.Signature)
+	return NewTx(o.Slot(), a.Kind, o.Call(), a.Fees).encode(&a.Signature)
 }
 
 // Digest is the hash that the signer's key signs.

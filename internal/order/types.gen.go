@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.By)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
@@ -24,6 +24,23 @@ func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Bare)
+	if z.Start == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = (*packedAddress)(&z.Start.To).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Start", "To")
+			return
+		}
+		o, err = (*packedAmount)(&z.Start.Value).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Start", "Value")
+			return
+		}
+		o = msgp.AppendBytes(o, z.Start.Data)
+	}
 	return
 }
 
@@ -68,6 +85,59 @@ func (z *Adoption) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Start = nil
+		} else {
+			if z.Start == nil {
+				z.Start = new(Call)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = (*packedAddress)(&z.Start.To).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Start", "To")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.Start.Value).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Start", "Value")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Start.Data, bts, err = msgp.ReadBytesBytes(bts, z.Start.Data)
+				if err != nil {
+					err = msgp.WrapError(err, "Start", "Data")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -83,6 +153,11 @@ func (z *Adoption) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Adoption) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.By) + z.Slot.Msgsize() + (*packedHash)(&z.Call).Msgsize() + msgp.BoolSize
+	if z.Start == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + (*packedAddress)(&z.Start.To).Msgsize() + (*packedAmount)(&z.Start.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Start.Data)
+	}
 	return
 }
 

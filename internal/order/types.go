@@ -252,6 +252,8 @@ type Adoption struct {
 	// Call is the digest of the transaction's call. Bare means that Spec lacks that call, as no client has submitted it.
 	Call common.Hash
 	Bare bool
+	// Start is the start of that call. It is nil before version 4.
+	Start *Call
 }
 
 // LastCheck is a failed check that did not end its order.

@@ -130,7 +130,7 @@ type Receipt struct {
 	RevertData string
 }
 
-// Transaction is what the ledger needs to know of a mined transaction. Its size does not depend on the call's.
+// Transaction is what the ledger needs to know of a mined transaction. Its size is bounded, whatever the call's.
 type Transaction struct {
 	Nonce order.Nonce
 	To    common.Address
@@ -139,6 +139,8 @@ type Transaction struct {
 	Size     int
 	Checksum uint32
 	Noop     bool
+	// Start is what order.Call.Start returns. A follower of version 3 sends none.
+	Start *order.Call
 }
 
 // OutsideTx is a mined transaction from one of our keys that the journal does not hold.
@@ -152,7 +154,7 @@ type OutsideTx struct {
 func (s *OutsideTx) Summary(signer common.Address) *Transaction {
 	return &Transaction{
 		Nonce: s.Nonce, To: s.Call.To, Call: s.Call.Digest(), Size: len(s.Call.Data), Checksum: crc32.ChecksumIEEE(s.Call.Data),
-		Noop: s.Call.Equal(order.Call{To: signer}),
+		Noop: s.Call.Equal(order.Call{To: signer}), Start: s.Call.Start(),
 	}
 }
 
@@ -172,6 +174,8 @@ type Unreadable struct {
 	// Probe is the probe's digest.
 	Probe  common.Hash
 	Detail string
+	// Unfed means that the cause is its source.
+	Unfed bool
 }
 
 // Reading is the value of a trigger's probe.

@@ -117,6 +117,8 @@ const (
 	PartTuning = "tuning"
 	// PartRevoked is left out while it is empty.
 	PartRevoked = "revoked certificates"
+	// PartSource is followed by a source's name.
+	PartSource = "source "
 	// Each chain has the rest.
 	PartAllow    = "allow list"
 	PartCeilings = "ceilings"

@@ -74,6 +74,9 @@ type Verdict struct {
 	// Needs, unless zero, means that the order's own max_fee prices it out: it is not worth another check
 	// until the base fee and the tip together are at most this.
 	Needs uint64
+	// Unfed means that a source gave no bytes for it. Fetched, unless zero, is a hash of those on which its failure rests.
+	Unfed   bool
+	Fetched uint64
 }
 
 // Work is a batch of due orders for one lane.

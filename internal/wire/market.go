@@ -61,6 +61,8 @@ const (
 	ForSibling Obstacle = "sibling"
 	// ForBlock means that the chain has not reached its min_block.
 	ForBlock Obstacle = "block"
+	// ForSource means that the source of bytes that it appends gives none, or no new ones.
+	ForSource Obstacle = "source"
 )
 
 // QueueView is one shard's queue for a chain, and the market that it waits on.

@@ -4621,14 +4621,15 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Compared)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreadable)))
 	for za0005 := range z.Unreadable {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = (*packedHash)(&z.Unreadable[za0005].Probe).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Unreadable", za0005, "Probe")
 			return
 		}
 		o = msgp.AppendString(o, z.Unreadable[za0005].Detail)
+		o = msgp.AppendBool(o, z.Unreadable[za0005].Unfed)
 	}
 	o = msgp.AppendUint64(o, z.Depth)
 	o = msgp.AppendBool(o, z.Pools)
@@ -4964,6 +4965,14 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0009--; zb0009 == 0 {
 					break
 				}
+				z.Unreadable[za0005].Unfed, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Unreadable", za0005, "Unfed")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
 				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -5248,7 +5257,7 @@ func (z *Observation) Msgsize() (s int) {
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Unreadable {
-		s += 1 + (*packedHash)(&z.Unreadable[za0005].Probe).Msgsize() + msgp.StringPrefixSize + len(z.Unreadable[za0005].Detail)
+		s += 1 + (*packedHash)(&z.Unreadable[za0005].Probe).Msgsize() + msgp.StringPrefixSize + len(z.Unreadable[za0005].Detail) + msgp.BoolSize
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0006 := range z.Agreed {
@@ -10414,8 +10423,8 @@ func (z Support) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Nonce.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Nonce")
@@ -10434,6 +10443,15 @@ func (z *Transaction) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Size)
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendBool(o, z.Noop)
+	if z.Start == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+	}
 	return
 }
 
@@ -10494,6 +10512,25 @@ func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Start = nil
+		} else {
+			if z.Start == nil {
+				z.Start = new(order.Call)
+			}
+			bts, err = z.Start.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10509,20 +10546,26 @@ func (z *Transaction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Transaction) Msgsize() (s int) {
 	s = 1 + z.Nonce.Msgsize() + (*packedAddress)(&z.To).Msgsize() + (*packedHash)(&z.Call).Msgsize() + msgp.IntSize + msgp.Uint32Size + msgp.BoolSize
+	if z.Start == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Start.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Unreadable) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = (*packedHash)(&z.Probe).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
 		return
 	}
 	o = msgp.AppendString(o, z.Detail)
+	o = msgp.AppendBool(o, z.Unfed)
 	return
 }
 
@@ -10551,6 +10594,14 @@ func (z *Unreadable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unfed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10565,7 +10616,7 @@ func (z *Unreadable) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Unreadable) Msgsize() (s int) {
-	s = 1 + (*packedHash)(&z.Probe).Msgsize() + msgp.StringPrefixSize + len(z.Detail)
+	s = 1 + (*packedHash)(&z.Probe).Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.BoolSize
 	return
 }
 
@@ -10844,8 +10895,8 @@ func (z Upgrade) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -10866,6 +10917,8 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.BlockTime)
 	o = msgp.AppendDuration(o, z.MaxHeadAge)
 	o = msgp.AppendUint64(o, z.Needs)
+	o = msgp.AppendBool(o, z.Unfed)
+	o = msgp.AppendUint64(o, z.Fetched)
 	return
 }
 
@@ -10978,6 +11031,22 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unfed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Fetched, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fetched")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10992,7 +11061,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size
+	s = 1 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

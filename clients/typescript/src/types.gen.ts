@@ -81,7 +81,7 @@ export interface NewOrder {
    */
   signer?: Address;
   /**
-   * `append` names bytes that are fetched just before the check, and appended to `data`, which must hold the selector.
+   * `append` names bytes that are fetched just before the check, and appended to `data`, which must hold the selector and at most 1,024 bytes.
    */
   append?: Feed;
   /**
@@ -129,7 +129,7 @@ export interface Feed {
    */
   source: string;
   /**
-   * `id` tells the source what is wanted.
+   * `id` tells the source what is wanted, in up to 1,024 characters of printable ASCII.
    */
   id: string;
 }
@@ -184,7 +184,7 @@ export interface Place {
    */
   eta?: Date;
   /**
-   * `waitingFor` is "room", "lane", "check", "fees", "policy", "sibling" or "block". Expect others.
+   * `waitingFor` is "room", "lane", "check", "fees", "policy", "sibling", "source" or "block". Expect others.
    */
   waitingFor: string;
 }
@@ -315,7 +315,7 @@ export interface Order {
    */
   signer?: Address;
   /**
-   * `append` names bytes that are fetched just before the check, and appended to `data`, which must hold the selector.
+   * `append` names bytes that are fetched just before the check, and appended to `data`, which must hold the selector and at most 1,024 bytes.
    */
   append?: Feed;
   /**
@@ -371,6 +371,10 @@ export interface Order {
    * `signerNamed` means that the order was submitted with this `signer`.
    */
   signerNamed?: boolean;
+  /**
+   * `appended` is the bytes that were fetched for `append`. They are set for ever with the first attempt.
+   */
+  appended?: Hex;
   /**
    * `txHash` is the mined attempt's, or else the newest's.
    */

@@ -54,6 +54,9 @@ func Order(w io.Writer, o *client.Order) error {
 			return
 		}
 		t.field("nonce", *o.Nonce)
+		if len(o.Appended) > 0 {
+			t.field("appended", abridge(o.Appended))
+		}
 		t.field("transaction", o.TxHash)
 		if o.Outcome != "" {
 			t.field("block", o.BlockNumber)
@@ -78,6 +81,9 @@ func (t table) request(r *client.Request) {
 	t.field("chain", r.ChainID)
 	t.field("to", r.To)
 	t.field("data", abridge(r.Data))
+	if r.Append != nil {
+		t.field("append", feed(r.Append))
+	}
 	t.field("value", r.Value+" wei")
 	t.field("max fee", r.MaxFee)
 	t.field("priority", r.Priority)
@@ -102,8 +108,14 @@ func (t table) request(r *client.Request) {
 }
 
 func condition(c *client.Condition) string {
-	return fmt.Sprintf("word %d of %s(%s) %s %s", c.Word, c.To, abridge(c.Data), c.Op, c.Value)
+	data := abridge(c.Data)
+	if c.Append != nil {
+		data += " and " + feed(c.Append)
+	}
+	return fmt.Sprintf("word %d of %s(%s) %s %s", c.Word, c.To, data, c.Op, c.Value)
 }
+
+func feed(f *client.Feed) string { return fmt.Sprintf("%q from %s", f.ID, f.Source) }
 
 func abridge(data []byte) string {
 	const most = 36

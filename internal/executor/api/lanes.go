@@ -71,7 +71,7 @@ func (s *server) chainID(x *exchange) (uint64, *client.Problem) {
 	id, refusal := number("chain_id", x.request.PathValue("chain_id"), 0)
 	if refusal == nil && s.Node.Current().Chain(id) == nil {
 		refusal = problem(client.CodeNotFound, "chain %d is not configured", id)
-		if !s.Node.SharesPolicy(0, id) {
+		if !s.Node.SharesPolicy(0, &order.Spec{ChainID: id}) {
 			refusal = problem(client.CodeUnavailable, "this executor's configuration lacks chain %d, which most nodes have; ask another", id)
 		}
 	}

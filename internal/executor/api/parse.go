@@ -67,6 +67,8 @@ func keyIn(text jsontext.Value) string {
 	return string(key[:min(len(key), maxKey+1)])
 }
 
+const needsSelector = "must hold the function's selector, which appended bytes may not choose"
+
 // checkOrder and checkCondition apply the rules that join several fields.
 func checkOrder(r *client.Request) error {
 	const needsTag = "needs a key with a tag, such as {account-17}stop-42"
@@ -90,6 +92,10 @@ func checkOrder(r *client.Request) error {
 		return blame("expires_at", client.CodeMissingField, "is required with not_before, so that an outage cannot fire the order long after its time")
 	case scheduled && order.TimeOf(r.ExpiresAt) <= order.TimeOf(r.NotBefore):
 		return blame("expires_at", client.CodeInvalidField, "must be later than not_before")
+	case r.Append != nil && len(r.Data) < order.MinStem:
+		return blame("data", client.CodeInvalidField, needsSelector)
+	case r.Append != nil && len(r.Data) > order.MaxStem:
+		return blame("data", client.CodeTooLarge, "is over the limit of %d bytes for a call with append", order.MaxStem)
 	case r.GasLimit != 0 && r.GasLimit < intrinsicGas(r.Data):
 		return blame("gas_limit", client.CodeInvalidField, "is below the %d gas that any transaction with this data needs", intrinsicGas(r.Data))
 	}
@@ -106,6 +112,8 @@ func checkCondition(c *client.Condition, signedGiven bool) error {
 	value := wordOf(c.Value)
 	negative := c.Value[0] == '-' && !value.IsZero()
 	switch ordering := isOrdering(c.Op); {
+	case c.Append != nil && len(c.Data) < order.MinStem:
+		return blame("data", client.CodeInvalidField, needsSelector)
 	case ordering && !signedGiven:
 		return blame("signed", client.CodeMissingField, "is required with %s: true if the word is an int, false if it is a uint", c.Op)
 	case ordering && negative && !c.Signed:

@@ -103,6 +103,9 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	if saved.CancelledBy != "" {
 		o.text("cancelled_by", saved.CancelledBy)
 	}
+	if len(saved.Appended) > 0 {
+		o.hex("appended", saved.Appended)
+	}
 	o.time("accepted_at", saved.AcceptedAt)
 	o.time("deadline", saved.Deadline)
 	o.time("ended_at", saved.EndedAt)

@@ -127,7 +127,7 @@ func (s *server) save(shard *storeclient.Shard, entries []*entry, by string) {
 			e.answer = answerToPlain(reply.Results[i], e.refusal)
 		case reply.Results[i].Status != wire.Forbidden:
 			e.answer = answerTo(reply.Results[i], unsure)
-		case e.refusal != nil && s.Node.Current() == cluster && s.Node.SharesPolicy(shard.Number, e.spec.ChainID): // The refusal stands.
+		case e.refusal != nil && s.Node.Current() == cluster && s.Node.SharesPolicy(shard.Number, e.spec): // The refusal stands.
 		case unsure:
 			e.refusal = outcomeUnknown()
 		default:
@@ -149,7 +149,9 @@ func forbids(cluster *config.Cluster, spec *order.Spec) *client.Problem {
 		}
 	}
 	for feed := range spec.Feeds() {
-		return fieldProblem(client.CodeInvalidField, "append", "source %q is not configured", feed.Source)
+		if cluster.Source(feed.Source) == nil {
+			return fieldProblem(client.CodeUnknownSource, "append", "no source is named %q; the configuration has %s", feed.Source, cluster.SourceNames())
+		}
 	}
 	err := chain.Policy.Call(spec.Call)
 	if err == nil {

@@ -88,6 +88,10 @@ func stringFault(text string, r *rule) string {
 		return nameFault(text)
 	case r.Enum != nil && !slices.Contains(r.Enum, text):
 		return "must be one of " + strings.Join(r.Enum, ", ")
+	case r.Format == "ascii":
+		if text == "" || len(text) > r.MaxLength || strings.ContainsFunc(text, func(c rune) bool { return c < ' ' || c > '~' }) {
+			return fmt.Sprintf("must be from 1 to %d characters of printable ASCII", r.MaxLength)
+		}
 	case r.Format == "settings-version":
 		if _, ok := parseVersion(text); !ok {
 			return "must be the text that the lane or chain shows"

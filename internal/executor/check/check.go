@@ -25,6 +25,7 @@ type sharedRead struct {
 	kind    chain.QueryKind
 	address common.Address
 	data    string
+	feed    order.Feed
 }
 
 // Add adds a read and returns the index of its answer.
@@ -36,7 +37,11 @@ func (p *Plan) Add(query chain.Query) int {
 // Probe adds a read of a probe's call.
 func (p *Plan) Probe(probe *order.Probe) int {
 	query := ProbeQuery(probe)
-	at := p.share(sharedRead{chain.Call, probe.To, string(probe.Data)}, query)
+	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data)}
+	if probe.Append != nil {
+		read.feed = *probe.Append
+	}
+	at := p.share(read, query)
 	if shared := &p.Queries[at].Words; query.Words == 0 {
 		*shared = 0
 	} else if *shared != 0 {
@@ -47,7 +52,7 @@ func (p *Plan) Probe(probe *order.Probe) int {
 
 // ProbeQuery returns the read of a probe's call.
 func ProbeQuery(probe *order.Probe) chain.Query {
-	return chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}, Words: 1 << probe.Word}
+	return chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}, Words: 1 << probe.Word, Append: probe.Append}
 }
 
 // Nonce adds a read of an account's nonce.
@@ -73,15 +78,15 @@ type Check struct {
 	after []order.Slot
 	// reads are the answers' indexes: after's nonces, the preconditions, then the trigger.
 	reads []int
-	// run is the index of the simulation or estimate, or -1.
-	run int
-	gas uint64
+	// run is the index of the simulation or estimate, and fetch that of the call's appended bytes. Either may be -1.
+	run, fetch int
+	gas        uint64
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
 // block must have consumed every slot in after.
 func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after []order.Slot) Check {
-	c := Check{spec: spec, after: after, gas: gas, run: -1, reads: make([]int, 0, len(after)+len(spec.Preconditions)+2)}
+	c := Check{spec: spec, after: after, gas: gas, run: -1, fetch: -1, reads: make([]int, 0, len(after)+len(spec.Preconditions)+2)}
 	for _, slot := range after {
 		c.reads = append(c.reads, p.Nonce(slot.Lane.Signer))
 	}
@@ -91,11 +96,14 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	if spec.Trigger != nil {
 		c.reads = append(c.reads, p.Probe(&spec.Trigger.Probe))
 	}
+	if spec.Append != nil {
+		c.fetch = p.share(sharedRead{kind: chain.Fetch, feed: *spec.Append}, chain.Query{Kind: chain.Fetch, Append: spec.Append})
+	}
 	switch {
 	case gas == 0: // An estimate simulates the call too.
-		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call})
+		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call, Append: spec.Append})
 	case !spec.SkipSimulate:
-		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Gas: gas, Decisive: spec.Trigger != nil || spec.GasLimit == 0})
+		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas, Decisive: spec.Trigger != nil || spec.GasLimit == 0})
 	}
 	return c
 }
@@ -114,6 +122,11 @@ type Result struct {
 	Support      wire.Support
 	// Alone means that some of it rests on one endpoint.
 	Alone bool
+	// Appended is the bytes with which the call passed.
+	Appended []byte
+	// Unfed and Fetched are as in a wire.Verdict.
+	Unfed   bool
+	Fetched uint64
 }
 
 func unknown(format string, args ...any) Result {
@@ -124,9 +137,9 @@ func failed(reason order.Reason, format string, args ...any) Result {
 	return Result{Failure: order.Failure{Reason: reason, Detail: fmt.Sprintf(format, args...)}}
 }
 
-// with adds the bytes of the revert that failed the check.
-func (r Result) with(revert *chain.Answer) Result {
-	r.Failure.RevertData = revert.RevertData
+// with adds what is known of the answer that kept the check from passing.
+func (r Result) with(answer *chain.Answer) Result {
+	r.Failure.RevertData, r.Unfed, r.Fetched = answer.RevertData, answer.FromSource, answer.Fetched
 	return r
 }
 
@@ -162,6 +175,13 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 			result = verdict
 		}
 	}
+	if result.Passed && c.fetch >= 0 {
+		fetched := answer(c.fetch)
+		if fetched.Status != chain.Answered {
+			return unknown("%s", fetched.Detail).with(fetched)
+		}
+		result.Appended = fetched.Data
+	}
 	if !result.Passed || c.run < 0 {
 		return result
 	}
@@ -171,7 +191,7 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	case run.Status == chain.Reverted:
 		return failed(order.SimulationReverted, "%s", run.Detail).with(run)
 	case run.Limit == chain.OutOfGas && c.gas != 0:
-		return failed(order.SimulationReverted, "%s", run.Detail)
+		return failed(order.SimulationReverted, "%s", run.Detail).with(run)
 	case run.Status != chain.Answered:
 		return unknown("the call could not be simulated: %s", run.Detail)
 	case c.gas == 0:
@@ -191,12 +211,12 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 	case answer.Status == chain.Reverted && answer.Limit == 0:
 		return failed(order.PreconditionFailed, "%s: its call reverted: %s", name(), answer.Detail).with(answer)
 	case answer.Status != chain.Answered:
-		return unknown("%s could not be read: %s", name(), answer.Detail)
+		return unknown("%s could not be read: %s", name(), answer.Detail).with(answer)
 	case !long:
 		return unknown("%s: its call returned %d bytes, too few for word %d", name(), len(answer.Data), condition.Probe.Word)
 	case !condition.Holds(&word):
 		return failed(order.PreconditionFailed, "%s: read %s, which is not %s %s", name(),
-			order.Decimal(&word, condition.Signed), condition.Op, order.Decimal(&condition.Value, condition.Signed))
+			order.Decimal(&word, condition.Signed), condition.Op, order.Decimal(&condition.Value, condition.Signed)).with(answer)
 	}
 	return Result{Passed: true}
 }

@@ -145,7 +145,7 @@ func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item, start uint64
 		s.shared = in
 	}
 	s.places = append(s.places, place{in, len(in.ample.Calls)})
-	query := chain.Query{From: from, Call: item.Spec.Call, Gas: s.ample()}
+	query := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: s.ample()}
 	in.ample.Calls = append(in.ample.Calls, query)
 	if item.Gas != 0 {
 		query.Gas = min(item.Gas, query.Gas)

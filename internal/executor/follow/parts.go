@@ -16,6 +16,8 @@ const (
 	partStretch = 4
 	// maxReceipts is the count past which an observation takes no more parts.
 	maxReceipts = 16_000
+	// explainedWeight is how many receipts one counts as that comes with the start of its call.
+	explainedWeight = 8
 )
 
 // inParts cuts each block that has more than size receipts into parts, between signers where it can.
@@ -49,7 +51,11 @@ func inParts(blocks []wire.Block, size int) (parts []wire.Block) {
 func oneObservation(parts []wire.Block) (taken, rest []wire.Block) {
 	count := 0
 	for receipts := 0; count < len(parts) && receipts < maxReceipts; count++ {
-		receipts += len(parts[count].Receipts)
+		if all := parts[count].Receipts; len(all) > 0 && all[0].Tx != nil {
+			receipts += explainedWeight * len(all)
+		} else {
+			receipts += len(all)
+		}
 	}
 	return parts[:count:count], parts[count:]
 }

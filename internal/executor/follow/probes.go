@@ -86,7 +86,7 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 		asked := p.prompt
 		p.prompt = asked[:0]
 		for i, answer := range source.Read(ctx, seen.At, queries(asked)) {
-			if answer.Status == chain.Unknown {
+			if unanswered(&answer) {
 				p.suspect.admit(asked[i], &answer)
 			} else {
 				asked[i].report(&answer, seen)
@@ -100,6 +100,11 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 	}
 }
 
+// unanswered reports whether a probe may be slow. One whose source has failed was not even sent.
+func unanswered(answer *chain.Answer) bool {
+	return answer.Status == chain.Unknown && !answer.FromSource
+}
+
 func queries(probes []*probe) []chain.Query {
 	list := make([]chain.Query, len(probes))
 	for i, one := range probes {
@@ -110,6 +115,8 @@ func queries(probes []*probe) []chain.Query {
 
 func (one *probe) report(answer *chain.Answer, seen *wire.Observation) {
 	switch word, long := one.Read(answer.Data); {
+	case answer.FromSource:
+		seen.Unreadable = append(seen.Unreadable, wire.Unreadable{Probe: one.digest, Detail: answer.Detail, Unfed: true})
 	case answer.Status == chain.Reverted:
 		one.reportUnreadable("its call reverted: "+answer.Detail, seen)
 	case !long:
@@ -136,7 +143,7 @@ func (p *probes) collect(w *quarantine) (answered []*probe) {
 		for i, one := range tried.probes {
 			switch {
 			case p.gone(one):
-			case answers[i].Status != chain.Unknown:
+			case !unanswered(&answers[i]):
 				answered = append(answered, one)
 			case len(tried.probes) == 1:
 				p.slow.admit(one, &answers[i])

@@ -98,7 +98,7 @@ func (l *Lane) heard(answers []chain.Answer) {
 func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head) wire.Verdict {
 	return wire.Verdict{
 		Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Block: head.Number, Made: head.Time,
-		Failure: result.Failure, TriggerFalse: result.TriggerFalse, Support: result.Support,
+		Failure: result.Failure, TriggerFalse: result.TriggerFalse, Support: result.Support, Unfed: result.Unfed, Fetched: result.Fetched,
 		BlockTime: l.cfg.Profile.BlockTime, MaxHeadAge: l.cfg.Profile.MaxHeadAge,
 	}
 }
@@ -110,7 +110,7 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 		l.putOff(s, head, "an earlier call of its tag is not mined, and "+result.Failure.Detail)
 		return
 	}
-	item := wire.Item{Order: s.Order.ID, Spec: withoutTrigger(s.Order.Spec)}
+	item := wire.Item{Order: s.Order.ID, Spec: withoutTrigger(asSigned(s.Order))}
 	// It has passed on a block no newer than this, so the view is not one from before the order. A leader that does not
 	// say which slots are behind leaves only time to show that.
 	due := evidence.Due{Named: true}
@@ -118,7 +118,9 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 		due = evidence.DueAt(item.Spec, s.learntAt, l.now, order.AnyTime)
 	}
 	s.checkedAt, s.checkedOn = 0, order.BlockRef{}
-	standing := s.failures.Weigh(new(l.verdictOn(&item, result, head)), due, began, l.now)
+	verdict := l.verdictOn(&item, result, head)
+	verdict.Fetched = 0 // Its lane cannot wait for a source to thaw.
+	standing := s.failures.Weigh(&verdict, due, began, l.now)
 	if standing == evidence.Senders {
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)}
 	}

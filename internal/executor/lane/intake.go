@@ -25,11 +25,12 @@ const (
 )
 
 type intake struct {
-	// work is the batch in hand, since arrived. job is its check and write.
-	work    *wire.Work
-	arrived time.Duration
-	job     *job
-	checks  []check.Check
+	// work is the batch in hand, since arrived. job is the check and write of some of its items, and later are the rest.
+	work         *wire.Work
+	arrived      time.Duration
+	job          *job
+	items, later []wire.Item
+	checks       []check.Check
 	// sizing chooses gas limits. places holds each item's place in it, or -1.
 	sizing check.Sizing
 	places []int
@@ -60,8 +61,12 @@ func (l *Lane) stepIntake() {
 	in := &l.intake
 	if in.work != nil && in.job == nil {
 		switch room, health, _ := l.room(); {
+		case room > 0 && in.later != nil:
+			in.items, in.later = in.later[:min(room, len(in.later))], nil
+			l.check(in.work, l.newestStamp(in.work))
 		case room > 0:
-			l.check(in.work, in.work.Items[:min(room, len(in.work.Items))])
+			in.items, in.later = plainFirst(in.work.Items[:min(room, len(in.work.Items))])
+			l.check(in.work, in.work.Stamp)
 		case health != wire.ChainUnreachable || l.now-in.arrived > headPatience:
 			in.finish(in.work)
 		}
@@ -78,10 +83,38 @@ func (l *Lane) stepIntake() {
 	}
 }
 
+// finish ends a batch. Whatever has neither a slot nor a verdict returns to the queue.
 func (in *intake) finish(work *wire.Work) {
-	if in.work == work {
-		in.done, in.work, in.job, in.checks = work.Batch, nil, nil, nil
+	in.done, in.work, in.job, in.items, in.later, in.checks = work.Batch, nil, nil, nil, nil, nil
+}
+
+// plainFirst keeps orders from waiting for a source that they do not name. Those of a lower priority do
+// wait, since an earlier nonce would put them ahead. later is nil if the items are to be checked together.
+func plainFirst(items []wire.Item) (first, later []wire.Item) {
+	at := slices.IndexFunc(items, func(i wire.Item) bool { return i.Spec.Fetches() })
+	if at < 0 {
+		return items, nil
 	}
+	first = slices.Clone(items[:at])
+	for _, item := range items[at:] {
+		if item.Spec.Fetches() || item.Spec.Priority != items[at].Spec.Priority {
+			later = append(later, item)
+		} else {
+			first = append(first, item)
+		}
+	}
+	if len(first) == 0 {
+		return items, nil
+	}
+	return first, later
+}
+
+// newestStamp leaves a batch's second check the time that its first has taken.
+func (l *Lane) newestStamp(work *wire.Work) wire.Stamp {
+	if l.stamp.Term == work.Stamp.Term && l.stamp.Monotonic > work.Stamp.Monotonic {
+		return l.stamp
+	}
+	return work.Stamp
 }
 
 // room returns how many new orders the lane can take, with its health. A lane that is in trouble
@@ -140,10 +173,17 @@ func (l *Lane) trouble(nonce order.Nonce) string {
 	return ""
 }
 
-// check begins on the first items of a batch. The others return to the queue with it.
-func (l *Lane) check(work *wire.Work, items []wire.Item) {
-	in := &l.intake
-	j := l.newJob(work.Stamp, func() { in.finish(work) })
+// check begins on intake.items.
+func (l *Lane) check(work *wire.Work, stamp wire.Stamp) {
+	in, items := &l.intake, l.intake.items
+	j := l.newJob(stamp, func() {
+		if in.work != work {
+			return
+		}
+		if in.job = nil; in.later == nil {
+			in.finish(work)
+		}
+	})
 	j.refused = func(refusal *wire.Refusal) {
 		if in.work == work {
 			l.intakeRefused(j, refusal)
@@ -203,7 +243,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	}
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
-		item, result := &in.work.Items[i], in.checks[i].Result(answers)
+		item, result := &in.items[i], in.checks[i].Result(answers)
 		if result.Passed && !l.mayRestOn(&result) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "only one RPC endpoint answers, and min_endpoints asks for two"}}
 		}
@@ -231,7 +271,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		in.usualCost = fees.Gas*fees.Cap + l.cfg.Profile.L1FeeReserve
 		txs = append(txs, wire.Unsigned{
 			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original,
-			Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees, Call: item.Spec.Call,
+			Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees, Call: item.Spec.Call.Extended(result.Appended), Appended: result.Appended,
 		})
 	}
 	l.sign(j, txs)
@@ -239,7 +279,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 
 // gasLimit returns the ith item's gas limit, and whether it has been tried enough to be signed.
 func (in *intake) gasLimit(i int, estimate uint64, answers []chain.Answer) (uint64, bool) {
-	item := &in.work.Items[i]
+	item := &in.items[i]
 	trial := check.Trial{Data: item.Spec.Call.Data, Estimate: estimate, HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
 	if in.places[i] >= 0 {
 		in.sizing.Fill(&trial, in.places[i], answers)

@@ -48,7 +48,7 @@ type World interface {
 	// Stamp returns the leader's latest stamp, if it is recent.
 	Stamp() (wire.Stamp, bool)
 	Ready(*wire.Ready)
-	// Read is answered through Lane.Answered, within Config.MaxCheckAge.
+	// Read is answered through Lane.Answered, within Config.MaxCheckAge. It first fetches what the queries append.
 	Read(id uint64, at order.BlockRef, queries []chain.Query)
 	// Confirm is Read from two endpoints that agree, and may take much longer.
 	Confirm(id uint64, at order.BlockRef, queries []chain.Query)
@@ -287,7 +287,7 @@ func (l *Lane) unmined(from order.Nonce) func(yield func(*openSlot) bool) {
 func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	l.now = now
 	if id != l.crossChecks.id {
-		l.reads.note(anyAnswered(answers), now)
+		l.reads.heard(answers, now)
 	}
 	if j := l.intake.job; j != nil && j.id == id {
 		l.checked(j, answers)

@@ -135,7 +135,7 @@ func (l *Lane) missized(s *openSlot) bool {
 }
 
 func (l *Lane) planRecheck(plan *check.Plan, c *repairCase) {
-	spec, gas := c.Order.Spec, c.Attempt.Fees.Gas
+	spec, gas := asSigned(c.Order), c.Attempt.Fees.Gas
 	if c.HasFired(&l.view, l.stamp.Interval()) {
 		spec = withoutTrigger(spec)
 	}
@@ -143,6 +143,29 @@ func (l *Lane) planRecheck(plan *check.Plan, c *repairCase) {
 		gas = 0
 	}
 	c.check = new(plan.Order(spec, l.state.ID.Signer, gas, nil))
+}
+
+// asSigned returns an order's spec with the journaled bytes in place of its call's feed. A condition on
+// that same feed gets them too, since they are what the call will see.
+func asSigned(o *order.Order) *order.Spec {
+	if o.Spec.Append == nil {
+		return o.Spec
+	}
+	spec := *o.Spec
+	pin := func(probe *order.Probe) {
+		if probe.Append != nil && *probe.Append == *o.Spec.Append {
+			probe.Data, probe.Append = slices.Concat(probe.Data, o.Appended), nil
+		}
+	}
+	spec.Call, spec.Append, spec.Preconditions = o.Call(), nil, slices.Clone(spec.Preconditions)
+	for i := range spec.Preconditions {
+		pin(&spec.Preconditions[i].Probe)
+	}
+	if spec.Trigger != nil {
+		spec.Trigger = new(*spec.Trigger)
+		pin(&spec.Trigger.Probe)
+	}
+	return &spec
 }
 
 func withoutTrigger(spec *order.Spec) *order.Spec {
@@ -221,11 +244,11 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts), Fees: action.Fees}
 	switch {
 	case action.Verb == slot.Replace && passed:
-		tx.Kind, tx.Call = order.FeeBump, o.Spec.Call
+		tx.Kind, tx.Call = order.FeeBump, o.Call()
 	case action.Verb == slot.Cancel:
 		tx.Kind, tx.Why = order.Noop, action.Why
 		if call := o.DearestCall(); call != nil {
-			tx.Replaces = &wire.Replaced{Call: o.Spec.Call, Fees: call.Fees, Signature: call.Signature}
+			tx.Replaces = &wire.Replaced{Call: o.Call(), Fees: call.Fees, Signature: call.Signature}
 		}
 	}
 	return tx, tx.Kind != 0

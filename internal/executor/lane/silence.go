@@ -37,7 +37,13 @@ func (s *silence) lasts(now time.Duration) bool {
 	return s.first != 0 && s.last-s.first >= silenceShown && now-s.last <= silenceShown
 }
 
-// anyAnswered reports whether a node has said anything to a read, be it only that it has a limit.
-func anyAnswered(answers []chain.Answer) bool {
-	return len(answers) == 0 || slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Limit != 0 })
+// heard notes whether a node has said anything to a read, be it only that it has a limit. Sources do not count.
+func (s *silence) heard(answers []chain.Answer, now time.Duration) {
+	asked := func(a chain.Answer) bool { return !a.FromSource }
+	said := func(a chain.Answer) bool { return asked(a) && (a.Status != chain.Unknown || a.Limit != 0) }
+	if len(answers) == 0 || slices.ContainsFunc(answers, said) {
+		s.note(true, now)
+	} else if slices.ContainsFunc(answers, asked) {
+		s.missed(now)
+	}
 }

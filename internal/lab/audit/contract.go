@@ -2,6 +2,9 @@ package audit
 
 import (
 	"bytes"
+	"math/big"
+	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -50,7 +53,8 @@ var (
 
 // trades reports whether an order executes a trade. Both calls that do begin with the same arguments.
 func (s *spec) trades() bool {
-	return s.To == perps.Address && (shapedLike(s.Data, executeCall) || shapedLike(s.Data, heavyCall))
+	return s.To == perps.PullAddress && s.Append != feed{} && shapedLike(s.Data, executeCall) ||
+		s.To == perps.Address && (shapedLike(s.Data, executeCall) || shapedLike(s.Data, heavyCall))
 }
 
 func shapedLike(data, call []byte) bool {
@@ -91,18 +95,52 @@ func (f *chainFacts) view(data []byte, at place) (result common.Hash, known bool
 	return result, false
 }
 
-// holds says whether every condition is true at a block.
-func (f *chainFacts) holds(conditions []condition, at place) truth {
+// holds says whether every one of some of an order's conditions is true at a block.
+func (s *story) holds(conditions []condition, at place) truth {
 	all := isTrue
 	for _, c := range conditions {
-		got, known := f.view(c.Data, at)
-		if !known || c.To != perps.Address || c.Word != 0 {
-			all = unknowable
-		} else if !satisfies(c.Op, compareWords(got, c.Value, c.Signed)) {
-			return isFalse
+		var got common.Hash
+		runs := unknowable
+		switch {
+		case c.Word != 0:
+		case c.To == perps.PullAddress && shapedLike(c.Data, priceCall):
+			got, runs = s.pulledPrice(c.Append, argument(c.Data, 0), at)
+		case c.To == perps.Address:
+			if word, known := s.chain.view(c.Data, at); known {
+				got, runs = word, isTrue
+			}
 		}
+		if runs == isTrue {
+			runs = truthOf(satisfies(c.Op, compareWords(got, c.Value, c.Signed)))
+		}
+		all = min(all, runs)
 	}
 	return all
+}
+
+func (s *spec) fetches() bool {
+	appends := func(c condition) bool { return c.Append != feed{} }
+	return s.Append != feed{} || slices.ContainsFunc(s.Trigger, appends) || slices.ContainsFunc(s.Preconditions, appends)
+}
+
+// pulledPrice returns a market's price in a feed, and whether the pull-oracle contract takes it at a block.
+// Of all that sources have served, only the bytes that were journaled with the order's call are known.
+func (s *story) pulledPrice(from feed, market common.Hash, at place) (price common.Hash, taken truth) {
+	if from != s.spec.Append || len(s.last.Appended) == 0 {
+		return price, unknowable
+	}
+	update, signed := perps.DecodeUpdate(s.last.Appended)
+	if !signed || market.Big().Uint64() != update.Market {
+		return price, isFalse
+	}
+	// A block's timestamp is the second in which it was begun, and it is made a moment later.
+	switch late := time.Unix(0, s.chain.blocks[at].made).Sub(time.Unix(int64(update.Time), 0)) - perps.MaxPriceAge; {
+	case late >= 2*time.Second:
+		return price, isFalse
+	case late >= time.Second:
+		return price, unknowable
+	}
+	return common.BigToHash(new(big.Int).SetUint64(update.Price)), isTrue
 }
 
 func satisfies(op string, order int) bool {
@@ -116,13 +154,20 @@ func satisfies(op string, order int) bool {
 }
 
 // succeeds says whether an order's call would run to its end at a block, given enough gas.
-func (f *chainFacts) succeeds(s *spec, at place) truth {
-	if !s.trades() {
+func (s *story) succeeds(at place) truth {
+	q := s.spec
+	if !q.trades() {
 		return unknowable
 	}
 	var zero common.Hash
-	mark, size, limit := f.lookUp(at, priceMapping, argument(s.Data, 2)), argument(s.Data, 3), argument(s.Data, 4)
+	mark, size, limit := s.chain.lookUp(at, priceMapping, argument(q.Data, 2)), argument(q.Data, 3), argument(q.Data, 4)
+	if q.To == perps.PullAddress {
+		var taken truth
+		if mark, taken = s.pulledPrice(q.Append, argument(q.Data, 2), at); taken != isTrue {
+			return taken
+		}
+	}
 	side := compareWords(size, zero, true)
 	withinLimit := limit == zero || compareWords(mark, limit, false) != side
-	return truthOf(s.Value == zero && mark != zero && side != 0 && withinLimit)
+	return truthOf(q.Value == zero && mark != zero && side != 0 && withinLimit)
 }

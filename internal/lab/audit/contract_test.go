@@ -39,7 +39,7 @@ func TestRecomputedCallsMatchTheEVMAcrossAReorg(t *testing.T) {
 		for _, data := range trades {
 			_, err := node.CallContract(ctx, ethereum.CallMsg{To: &perps.Address, Data: data}, nil)
 			checks = append(checks, func(f *chainFacts) {
-				if got := f.succeeds(&spec{To: perps.Address, Data: data}, f.byHash[head.Hash()]); got != truthOf(err == nil) {
+				if got := (&story{chain: f, spec: &spec{To: perps.Address, Data: data}}).succeeds(f.byHash[head.Hash()]); got != truthOf(err == nil) {
 					t.Errorf("block %d, call %x: got %d, and the EVM says %v", head.Number, data, got, err)
 				}
 			})

@@ -4,7 +4,7 @@ import "github.com/ethereum/go-ethereum/common"
 
 //go:generate go tool msgp -file entries.go -o entries.gen.go -io=false -tests=false -unexported
 
-//msgp:tuple entry spec condition view attempt
+//msgp:tuple entry spec feed condition view attempt
 //msgp:replace common.Hash with:hashBytes
 //msgp:replace common.Address with:addressBytes
 
@@ -59,6 +59,7 @@ type spec struct {
 	Rearm         uint8
 	Signer        common.Address
 	After         string
+	Append        feed
 }
 
 type condition struct {
@@ -68,7 +69,11 @@ type condition struct {
 	Op     string
 	Signed bool
 	Value  common.Hash
+	Append feed
 }
+
+// feed is zero if nothing is appended.
+type feed struct{ Source, ID string }
 
 // state is an order's state.
 type state uint8
@@ -101,6 +106,7 @@ type view struct {
 	Block     uint64
 	Attempts  []attempt
 	Successor string
+	Appended  []byte
 }
 
 type attempt struct {

@@ -167,7 +167,7 @@ func parseSpec(body []byte) *spec {
 // specOf puts an order in a form in which equal orders are equal.
 func specOf(q *client.Request) *spec {
 	s := &spec{
-		ChainID: q.ChainID, To: q.To, Value: wordOf(q.Value), Data: q.Data, GasLimit: q.GasLimit, MaxFee: wordOf(q.MaxFee),
+		ChainID: q.ChainID, Append: feedOf(q.Append), To: q.To, Value: wordOf(q.Value), Data: q.Data, GasLimit: q.GasLimit, MaxFee: wordOf(q.MaxFee),
 		MinBlock: q.MinBlock, Simulate: q.Simulate == nil || *q.Simulate, Exclusive: q.Exclusive, OCO: q.OCO, Revision: q.Revision,
 		NotBefore: nanos(q.NotBefore.Truncate(time.Microsecond)), ExpiresAt: nanos(q.ExpiresAt.Truncate(time.Microsecond)),
 		Priority: string(cmp.Or(q.Priority, client.Normal)), Rearm: q.Rearm, Signer: q.Signer, After: q.After,
@@ -183,7 +183,14 @@ func specOf(q *client.Request) *spec {
 
 func conditionOf(c *client.Condition) condition {
 	signed := c.Signed && c.Op != client.Eq && c.Op != client.Ne
-	return condition{To: c.To, Data: c.Data, Word: c.Word, Op: string(c.Op), Signed: signed, Value: wordOf(c.Value)}
+	return condition{To: c.To, Data: c.Data, Word: c.Word, Op: string(c.Op), Signed: signed, Value: wordOf(c.Value), Append: feedOf(c.Append)}
+}
+
+func feedOf(f *client.Feed) feed {
+	if f == nil {
+		return feed{}
+	}
+	return feed(*f)
 }
 
 func wordOf(a client.Amount) (w common.Hash) {
@@ -210,7 +217,7 @@ func (s *spec) fingerprint() uint64 {
 func viewOf(o *client.Order) *view {
 	v := &view{
 		State: stateOf(o.State), Revision: o.Revision, ChangedAt: nanos(o.EndedAt), Deadline: nanos(o.Deadline),
-		ChainID: o.ChainID, Signer: o.Signer, TxHash: o.TxHash, Block: o.BlockNumber, Successor: o.Successor,
+		ChainID: o.ChainID, Signer: o.Signer, TxHash: o.TxHash, Block: o.BlockNumber, Successor: o.Successor, Appended: o.Appended,
 	}
 	if o.ChainID != 0 {
 		v.Content = specOf(&o.Request).fingerprint()

@@ -191,19 +191,19 @@ func (j *judge) couldRunSince(s *story, since int64) bool {
 
 // conditionsHold says whether an order's trigger and preconditions are all true at a block.
 func (s *story) conditionsHold(at place) truth {
-	return min(s.chain.holds(s.spec.Trigger, at), s.chain.holds(s.spec.Preconditions, at))
+	return min(s.holds(s.spec.Trigger, at), s.holds(s.spec.Preconditions, at))
 }
 
 // passes says whether an order's trigger, preconditions and simulation all pass at a block.
 func (s *story) passes(at place) truth {
-	return min(s.chain.holds(s.spec.Trigger, at), s.passesUntriggered(at))
+	return min(s.holds(s.spec.Trigger, at), s.passesUntriggered(at))
 }
 
 // passesUntriggered is passes without the trigger.
 func (s *story) passesUntriggered(at place) truth {
-	all := s.chain.holds(s.spec.Preconditions, at)
+	all := s.holds(s.spec.Preconditions, at)
 	if s.spec.Simulate {
-		all = min(all, s.chain.succeeds(s.spec, at))
+		all = min(all, s.succeeds(at))
 	}
 	return all
 }
@@ -297,7 +297,7 @@ func (j *judge) objectToCheck(s *story, decided int64) string {
 		}
 		result := s.conditionsHold(at)
 		if s.last.Reason == "simulation_reverted" {
-			result = s.chain.succeeds(s.spec, at)
+			result = s.succeeds(at)
 		}
 		if result != isTrue {
 			return ""

@@ -52,7 +52,10 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 	if named := s.spec.Signer; named != (common.Address{}) && named != s.last.Signer {
 		j.violate(wrongSigner, s.key, "it named %s, and was signed by %s", named, s.last.Signer)
 	}
-	call := identify(s.spec.To, s.spec.Value, s.spec.Data)
+	if asked := s.spec.Append != (feed{}); asked != (len(s.last.Appended) > 0) {
+		j.violate(wrongCall, s.key, "%d bytes were appended to its call, and its append is %v", len(s.last.Appended), s.spec.Append)
+	}
+	call := identify(s.spec.To, s.spec.Value, slices.Concat(s.spec.Data, s.last.Appended))
 	for _, seen := range s.sightings {
 		if seen.noop {
 			continue
@@ -78,7 +81,7 @@ func (j *judge) checkSlot(s *story, facts *Order) bool {
 
 func (j *judge) noteWait(s *story, facts *Order) {
 	q := s.spec
-	mayWait := q.Exclusive || q.OCO != "" || q.After != "" || q.Trigger != nil || q.NotBefore != 0 || q.MinBlock != 0 || q.MaxFee != common.Hash{}
+	mayWait := q.fetches() || q.Exclusive || q.OCO != "" || q.After != "" || q.Trigger != nil || q.NotBefore != 0 || q.MinBlock != 0 || q.MaxFee != common.Hash{}
 	if mayWait || time.Duration(facts.Includable-facts.Meant) <= j.SlowestWait {
 		return
 	}
@@ -154,7 +157,7 @@ func (j *judge) hasFired(s *story, at place, signed int64) bool {
 	recent := signed-first <= int64(firedFor+j.Setup.MaxCheckAge)+j.slack(first)
 	return recent && slices.ContainsFunc(s.last.Attempts, func(a attempt) bool {
 		fired, exists := s.chain.byHash[a.CheckedHash]
-		if !exists || a.Kind == noop || s.chain.holds(s.spec.Trigger, fired) == isFalse {
+		if !exists || a.Kind == noop || s.holds(s.spec.Trigger, fired) == isFalse {
 			return false
 		}
 		// Kestrel may hear of a reorg as late as of any block.

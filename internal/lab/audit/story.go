@@ -220,7 +220,7 @@ func (j *judge) checkViews(s *story) {
 		}
 		if v.Signer != s.last.Signer || v.Nonce != s.last.Nonce {
 			j.violate(secondSlot, s.key, "it had nonce %d of %s, and then %d of %s", v.Nonce, v.Signer, s.last.Nonce, s.last.Signer)
-		} else if len(v.Attempts) > len(s.last.Attempts) && s.last.State.ended() || !samePrefix(v.Attempts, s.last.Attempts) {
+		} else if len(v.Attempts) > len(s.last.Attempts) && s.last.State.ended() || !samePrefix(v.Attempts, s.last.Attempts) || !slices.Equal(v.Appended, s.last.Appended) {
 			j.violate(journalChanged, s.key, "the attempts shown at %s are not among its last ones", clock(e.End))
 		}
 	}

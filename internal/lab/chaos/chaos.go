@@ -115,6 +115,10 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if scenario.excused != nil && options.Short {
 		configure = shortenFences
 	}
+	if scenario.sources {
+		defer t.startSources()()
+		configure = t.configureSources
+	}
 	t.cluster, err = devnet.Start(ctx, devnet.Options{
 		Dir: options.Dir, Binary: options.Binary, Layout: options.Layout, Chains: chains,
 		Route: t.network.Route, OnExit: t.exited, Configure: configure,

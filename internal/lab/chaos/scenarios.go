@@ -33,6 +33,8 @@ type Scenario struct {
 	// everything loads the cluster with every kind of order. Otherwise all are sound, and must confirm.
 	everything bool
 	failpoints bool
+	// sources gives the cluster price sources, and allows the pull-oracle contract.
+	sources bool
 	// excused marks a scenario that goes beyond the fault model, and lists the only rules of the audit
 	// that may break there.
 	excused []string
@@ -71,6 +73,7 @@ var Scenarios = []Scenario{
 	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, excused: byLostHistory},
 	{Name: "wrong-endpoint", About: "one endpoint of two lies in each way, is named, and no order fails", play: tellEachLie, chainID: 9001},
 	{Name: "poor-endpoint", About: "endpoints lose sends, stall finality, suggest a wild tip or speak a dialect, and no order fails", play: serveEachPoorly, rate: shortRate, chainID: 9001},
+	{Name: "price-source", About: "a source of appended prices fails in each way and delays only its own orders, and a signed call keeps its price", play: failEachSource, sources: true, keys: 2, rate: shortRate, chainID: 9001},
 	{Name: mixedRollback, About: "every disk is rolled back after random faults, and the executors or the signers forget", play: rollBackAmidFaults, excused: byLostHistory},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},
 	{Name: "outside-tx-twice", About: "strangers use two keys, which pauses the chain until it is resumed", play: haltTwoLanes, chainID: 9001},

@@ -46,6 +46,7 @@ type trial struct {
 	probes        *load.Exchange
 	collected     bool
 	drilled       *drill.Result
+	sources       map[string]*priceSource
 	// doomed holds the keys, and tolerated the reasons, of the failures that the scenario causes.
 	doomed, tolerated []string
 	// holds are those whose orders only a no-op can clear.

@@ -157,7 +157,7 @@ func DecodeExecuted(address common.Address, topics []common.Hash, data []byte) (
 func selector(signature string) []byte { return crypto.Keccak256([]byte(signature))[:selectorSize] }
 
 func call(selector []byte, words ...common.Hash) []byte {
-	data := append(make([]byte, 0, selectorSize+wordSize*len(words)), selector...)
+	data := append(make([]byte, 0, len(selector)+wordSize*len(words)), selector...)
 	for i := range words {
 		data = append(data, words[i][:]...)
 	}

@@ -168,6 +168,7 @@ func (c *Chain) createGenesis() error {
 	genesis := c.miner.branchFrom(history.Header{}, evm.Empty())
 	genesis.begin(terms)
 	c.miner.machine.Install(perps.Address, perps.Code(), perps.Storage())
+	c.miner.machine.Install(perps.PullAddress, perps.PullCode(), nil)
 	c.miner.machine.SetBalance(Faucet, coins(faucetCoins))
 	for _, address := range c.cfg.Fund {
 		c.miner.machine.SetBalance(address, coins(c.cfg.FundCoins))

@@ -57,6 +57,9 @@ func (f *File) Check(path string) (*Cluster, error) {
 		return nil, errors.Join(c.mistakes...)
 	}
 	c.nodes(f, cluster)
+	for i, source := range f.Sources {
+		cluster.Sources = append(cluster.Sources, c.source(i, source))
+	}
 	for i, key := range f.Keys {
 		place := table("key", i, "")
 		c.require(key.Address != Address{}, place, "address: missing")

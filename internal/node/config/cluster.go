@@ -16,6 +16,7 @@ type Cluster struct {
 	// ID tells this cluster's disks from another's.
 	ID        string
 	Shards    int
+	Sources   []Source
 	Stores    []Store
 	Signers   []Signer
 	Executors []Executor

@@ -21,6 +21,7 @@ type File struct {
 	Tuning    TuningFile     `toml:"tuning,omitempty"`
 	Backup    BackupFile     `toml:"backup,omitempty"`
 	Chains    []ChainFile    `toml:"chain,omitempty" comment:"An RPC endpoint is a URL, \"env:NAME\" or \"file:PATH\". Orders may call only what is allowed."`
+	Sources   []SourceFile   `toml:"source,omitempty"`
 	Stores    []StoreFile    `toml:"store,omitempty"`
 	Signers   []SignerFile   `toml:"signer,omitempty"`
 	Executors []ExecutorFile `toml:"executor,omitempty"`

@@ -130,6 +130,11 @@ func (c *Cluster) seenBy(id pki.Identity, path string) (cluster *Cluster, err er
 	if all := cluster.Identities(); !slices.Contains(all, id) {
 		return nil, fmt.Errorf("%s: no [[%s]] is named %q; there are %s", path, id.Role, id.Name, namesOf(all, id.Role))
 	}
+	if id.Role == pki.Executor {
+		if cluster.Sources, err = PathsOf(path).resolveSources(c.Sources); err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
 	for i := range cluster.Chains {
 		chain := &cluster.Chains[i]
 		if chain.RPC = slices.Clone(chain.RPC); id.Role != pki.Executor {

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -77,13 +78,20 @@ func (n *Node) Misplaced() error {
 	return nil
 }
 
-// SharesPolicy reports whether most of a shard's nodes have this one's policy for a chain, or
-// lack the chain as it does. It is true while the shard has said nothing.
-func (n *Node) SharesPolicy(shard int, chainID uint64) bool {
+// SharesPolicy reports whether most of a shard's nodes have this one's policy for an order's chain and its
+// sources, or lack them as it does. It is true while the shard has said nothing.
+func (n *Node) SharesPolicy(shard int, spec *order.Spec) bool {
 	n.mu.Lock()
 	standing := n.standings[shard]
 	n.mu.Unlock()
 	own := n.revision().told.Parts
-	return standing == nil || wire.Digest(own, wire.PartAllow, chainID) == wire.Digest(standing.Parts, wire.PartAllow, chainID) &&
-		wire.Digest(own, wire.PartCeilings, chainID) == wire.Digest(standing.Parts, wire.PartCeilings, chainID)
+	shares := func(part string, chainID uint64) bool {
+		return standing == nil || wire.Digest(own, part, chainID) == wire.Digest(standing.Parts, part, chainID)
+	}
+	for feed := range spec.Feeds() {
+		if !shares(wire.PartSource+feed.Source, 0) {
+			return false
+		}
+	}
+	return shares(wire.PartAllow, spec.ChainID) && shares(wire.PartCeilings, spec.ChainID)
 }

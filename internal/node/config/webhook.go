@@ -59,14 +59,21 @@ func isWebURL(text string) bool {
 	return isEndpoint(text) && strings.HasPrefix(strings.ToLower(text), "http")
 }
 
-// resolve reads the URL and the secrets. No error repeats either.
-func (w *Webhook) resolve(paths Paths) error {
-	url, holder, err := paths.lookUp(w.URL, textfile.Read)
+func (p Paths) resolveWebURL(written string) (string, error) {
+	url, holder, err := p.lookUp(written, textfile.Read)
 	if err != nil {
-		return fmt.Errorf("url: %w", err)
+		return "", fmt.Errorf("url: %w", err)
 	}
-	if w.URL = url; !isWebURL(url) {
-		return fmt.Errorf("url: %s is not an http or https URL", holder)
+	if !isWebURL(url) {
+		return "", fmt.Errorf("url: %s is not an http or https URL", holder)
+	}
+	return url, nil
+}
+
+// resolve reads the URL and the secrets. No error repeats either.
+func (w *Webhook) resolve(paths Paths) (err error) {
+	if w.URL, err = paths.resolveWebURL(w.URL); err != nil {
+		return err
 	}
 	secrets, holder, err := paths.lookUp(w.Secret, textfile.ReadSecret)
 	if err != nil {

@@ -115,6 +115,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Some triggers' calls give no value, so their orders cannot fire whatever the price does.",
 		Advice: "Each such order shows the cause as its last check. Have its owner revise or cancel it, or add a faster endpoint if the call is not answered.",
 	},
+	wire.SourceFailing: {
+		Urgent: true,
+		Why:    "A source gives no bytes to append, or no new ones, so the orders that name it wait. A stop among them cannot fire.",
+		Advice: "Mend the source that the detail names, and the orders go on. If it only lacks their id, have their owner revise or cancel them.",
+	},
 	wire.FinalityStalled: {
 		Why:    "Blocks come but none becomes final, so included orders do not end.",
 		Advice: "Compare the endpoints' finalized block with a block explorer's, and replace one that is stuck. If the chain itself has stopped finalizing, wait.",

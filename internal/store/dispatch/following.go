@@ -39,6 +39,8 @@ type following struct {
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
 	// replaced, never changed.
 	unreadable map[common.Hash]*order.LastCheck
+	// unfedTrigger is why one of them had no bytes from its source, or "".
+	unfedTrigger string
 }
 
 func (l *Leader) reviewFollowing() {
@@ -168,8 +170,11 @@ func (l *Leader) reviewComparisons() {
 }
 
 func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {
-	c.unreadable = make(map[common.Hash]*order.LastCheck, len(seen.Unreadable))
+	c.unreadable, c.unfedTrigger = make(map[common.Hash]*order.LastCheck, len(seen.Unreadable)), ""
 	for _, u := range seen.Unreadable {
+		if u.Unfed {
+			c.unfedTrigger = u.Detail
+		}
 		c.unreadable[u.Probe] = &order.LastCheck{Block: seen.At.Number, At: now, Failure: order.Failure{Reason: order.Undecided, Detail: "trigger: " + u.Detail}}
 	}
 }

@@ -89,7 +89,7 @@ func (l *Leader) room(spec *order.Spec) wire.Status {
 	var full bool
 	used := float64(l.ledger.SpecBytes()) / maxSpecBytes
 	if spec.Trigger != nil || spec.After != "" || spec.NotBefore > l.now.Interval().Earliest {
-		used = max(used, float64(int(l.ledger.Counts()[order.Waiting])+l.schedule.Forbidden())/float64(l.cfg.Tuning.MaxWaiting))
+		used = max(used, float64(int(l.ledger.Counts()[order.Waiting])+l.schedule.SetAside())/float64(l.cfg.Tuning.MaxWaiting))
 		full = spec.Trigger != nil && !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)
 	} else {
 		full = !l.schedule.HasRoom(spec)

@@ -42,6 +42,8 @@ type symptoms struct {
 	talliedAt time.Duration
 	// readableAt is when every trigger last had a value, and flowingAt when an order was last signed or none could be.
 	readableAt, flowingAt time.Duration
+	// fedAt is when every trigger's source last answered.
+	fedAt time.Duration
 	// final became the final block at finalAt, with the cursor at finalCursor.
 	final, finalCursor uint64
 	finalAt            time.Duration
@@ -86,6 +88,7 @@ func (l *Leader) reviewSymptoms() {
 			{Kind: wire.OrdersLost, Detail: s.losses()},
 			{Kind: wire.OrdersReverting, Detail: s.reverts()},
 			{Kind: wire.TriggersUnreadable, Detail: c.unreadableCalls(now)},
+			{Kind: wire.SourceFailing, Detail: c.unfedOrders(now)},
 			{Kind: wire.FinalityStalled, Detail: c.stalledFinality(now)},
 		} {
 			if w.Detail != "" {
@@ -152,6 +155,20 @@ func (c *chainState) unreadableCalls(now time.Duration) string {
 	}
 	first := slices.MinFunc(slices.Collect(maps.Values(c.unreadable)), func(a, b *order.LastCheck) int { return cmp.Compare(a.Failure.Detail, b.Failure.Detail) })
 	return fmt.Sprintf("the trigger calls with no value number %d; one %s", len(c.unreadable), first.Failure.Detail)
+}
+
+func (c *chainState) unfedOrders(now time.Duration) string {
+	if why := c.queue.Unfed(now); why != "" {
+		return "a due order waits: " + why
+	}
+	s := &c.symptoms
+	if s.fedAt == 0 || c.unfedTrigger == "" {
+		s.fedAt = now
+	}
+	if now-s.fedAt < unreadablePatience {
+		return ""
+	}
+	return "a trigger cannot be read: " + c.unfedTrigger
 }
 
 // stalledFinality waits until the final block trails the cursor twice as far as when it last moved,

@@ -73,7 +73,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	if specs == nil && known && !a.OtherCall {
 		return wire.Resolution{Refused: "the transaction does not make the key's call"}
 	}
-	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil}
+	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil, Start: tx.Start}
 	adopted := order.Order{
 		Spec: cmp.Or(cmp.Or(specs...), &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID}), State: order.Confirmed,
 		Inclusion: new(tx.Inclusion), Adoption: adoption,
@@ -90,7 +90,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	default:
 		adopted.ID, adopted.AcceptedAt = saved.ID, saved.AcceptedAt
 		adopted.SubmittedBy, adopted.CancelledBy, adopted.DueAt = saved.SubmittedBy, saved.CancelledBy, saved.DueAt
-		adopted.Signer, adopted.Nonce, adopted.Attempts = saved.Signer, saved.Nonce, saved.Attempts
+		adopted.Signer, adopted.Nonce, adopted.Attempts, adopted.Appended = saved.Signer, saved.Nonce, saved.Attempts, saved.Appended
 		l.put(saved, &adopted)
 	}
 	l.settleOCO(adopted.State, specs...)
@@ -109,7 +109,7 @@ func (l *Ledger) specsWithCall(key string, saved *order.Order, tx *Outside) (spe
 		claims = append([]claim{{saved.Spec, callOf(saved.Spec)}}, claims...)
 	}
 	for _, c := range claims {
-		if c.call == (chainCall{tx.Slot.Lane.ChainID, tx.Call}) {
+		if c.ChainID == tx.Slot.Lane.ChainID && c.Makes(tx.Call, tx.Start) {
 			specs = append(specs, c.Spec)
 		}
 	}
@@ -130,10 +130,10 @@ func (l *Ledger) settleOCO(state order.State, specs ...*order.Spec) {
 // any order that makes it is a repeat.
 func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result {
 	adoption := *saved.Adoption
-	switch {
-	case callOf(spec) != chainCall{adoption.Slot.Lane.ChainID, adoption.Call} && spec.Revision == saved.Spec.Revision:
+	switch makes := spec.ChainID == adoption.Slot.Lane.ChainID && spec.Makes(adoption.Call, adoption.Start); {
+	case !makes && spec.Revision == saved.Spec.Revision:
 		return wire.Result{Status: wire.Conflict, Order: order.Redact(saved)}
-	case callOf(spec) != chainCall{adoption.Slot.Lane.ChainID, adoption.Call}:
+	case !makes:
 		return wire.Result{Status: wire.TooLate, Order: order.Redact(saved)}
 	case adoption.Bare:
 		adoption.Bare = false

@@ -18,7 +18,9 @@ const tableRecovery = 'r'
 
 var recoveryKey = []byte{tableRecovery}
 
-func callOf(spec *order.Spec) chainCall { return chainCall{spec.ChainID, spec.Call.Digest()} }
+func callOf(spec *order.Spec) chainCall {
+	return chainCall{spec.ChainID, spec.Call.Digest(), spec.Append != nil}
+}
 
 // addClaim keeps a key's highest revision for each call and oco set.
 func (l *Ledger) addClaim(spec *order.Spec) {

@@ -107,7 +107,7 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 		return ErrOrder
 	case tx.Nonce != ln.Next || !ln.nextFree():
 		return ErrNonce
-	case !signs(ln.ID, signed, spec):
+	case !signs(ln.ID, signed, spec.Call):
 		return ErrCall
 	}
 	for try := 0; spec.Key == "" || !l.owns(spec.Key) || l.Order(spec.Key) != nil; try++ {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -108,13 +110,12 @@ func (l *Ledger) clearSuspects() {
 
 // suspects returns a test of whether an outside transaction makes an order's call.
 func (l *Ledger) suspects() func(*order.Order) bool {
-	made := map[chainCall]bool{}
+	var outside []*Outside
 	for _, c := range l.chains {
-		for _, tx := range c.outside {
-			made[tx.call()] = true
-		}
+		outside = slices.AppendSeq(outside, maps.Values(c.outside))
 	}
-	return func(o *order.Order) bool { return len(made) > 0 && made[callOf(o.Spec)] }
+	calls := indexCalls(outside)
+	return func(o *order.Order) bool { return calls.making(o.Spec) != nil }
 }
 
 // awaitsClient reports whether an order is held until it is submitted again or released.

@@ -56,7 +56,7 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error)
 		if err := l.admit(c, ln, o, signed, write.Checked); err != nil {
 			return i, err
 		}
-		if known := proven != nil && proven[i] == o.Spec; !known && !signs(ln.ID, signed, o.Spec) {
+		if known := proven != nil && proven[i] == o.Spec; !known && !signs(ln.ID, signed, o.Call().Extended(signed.Tx.Appended)) {
 			return i, ErrCall
 		}
 		l.record(ln, o, signed, write.Checked)
@@ -68,6 +68,10 @@ func (l *Ledger) admit(c *chain, ln *lane, o *order.Order, signed *wire.Signed, 
 	tx := &signed.Tx
 	if o == nil || o.Spec.ChainID != c.ID || o.Spec.Revision != tx.Revision {
 		return ErrOrder
+	}
+	// Only an original brings bytes. Its replacements are rebuilt with the same.
+	if brings := tx.Kind == order.Original && o.Spec.Append != nil; brings != (len(tx.Appended) > 0) || len(tx.Appended) > order.MaxAppended {
+		return ErrCall
 	}
 	var err error
 	switch tx.Kind {
@@ -135,7 +139,7 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 			Epoch: ln.Epoch, Checked: checked, At: l.now,
 		})
 		if tx.Kind == order.Original {
-			o.State, o.Signer, o.Nonce = order.Sent, ln.ID.Signer, tx.Nonce
+			o.State, o.Signer, o.Nonce, o.Appended = order.Sent, ln.ID.Signer, tx.Nonce, tx.Appended
 		}
 		if tx.Kind == order.Noop && o.Failure == nil && !o.Ended() {
 			if o.Failure = tx.Why; o.Failure == nil {

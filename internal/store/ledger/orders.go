@@ -161,8 +161,8 @@ func (l *Ledger) reindex(e *entry, old *order.Order) {
 		c.residentBytes -= e.specBytes
 		l.leaveOCO(old)
 	}
-	if e.specBytes == 0 || old.Spec != fresh.Spec {
-		size := fresh.Spec.Msgsize()
+	if e.specBytes == 0 || old.Spec != fresh.Spec || fresh.Appended != nil {
+		size := fresh.Spec.Msgsize() + len(fresh.Appended)
 		c.specBytes, e.specBytes = c.specBytes+size-e.specBytes, size
 	}
 	if resident(fresh) {

@@ -12,7 +12,7 @@ import (
 const (
 	// tableFollowing holds chain → chainRecord, and chain, hash → Outside.
 	tableFollowing = 'd'
-	// maxOutside bounds the outside transactions that are recorded for a chain, at about 150 MB.
+	// maxOutside bounds the outside transactions that are recorded for a chain, at about 250 MB, or 700 MB if all have long calls.
 	maxOutside = 500_000
 )
 

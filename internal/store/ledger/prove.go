@@ -13,7 +13,7 @@ func (l *Ledger) Prove(command *Command) func() {
 		if op := &command.Ops[i]; op.Journal != nil {
 			op.proven = make([]*order.Spec, len(op.Journal.Txs))
 			for j := range op.proven {
-				if e := l.orders.byID.get(op.Journal.Txs[j].Tx.Order); e != nil {
+				if e := l.orders.byID.get(op.Journal.Txs[j].Tx.Order); e != nil && e.order.Spec.Append == nil {
 					op.proven[j] = e.order.Spec
 				}
 			}
@@ -23,7 +23,7 @@ func (l *Ledger) Prove(command *Command) func() {
 		for i := range command.Ops {
 			op := &command.Ops[i]
 			for j, spec := range op.proven {
-				if spec != nil && !signs(op.Journal.Lane, &op.Journal.Txs[j], spec) {
+				if spec != nil && !signs(op.Journal.Lane, &op.Journal.Txs[j], spec.Call) {
 					op.proven[j] = nil
 				}
 			}
@@ -31,8 +31,8 @@ func (l *Ledger) Prove(command *Command) func() {
 	}
 }
 
-// signs reports whether a transaction's hash is that of a spec's call, or of a no-op if it is one.
-func signs(lane order.LaneID, signed *wire.Signed, spec *order.Spec) bool {
+// signs reports whether a transaction's hash is that of a call, or of a no-op if it is one.
+func signs(lane order.LaneID, signed *wire.Signed, call order.Call) bool {
 	tx := &signed.Tx
-	return order.NewTx(order.Slot{Lane: lane, Nonce: tx.Nonce}, tx.Kind, spec.Call, tx.Fees).Hash(&signed.Signature) == signed.Hash
+	return order.NewTx(order.Slot{Lane: lane, Nonce: tx.Nonce}, tx.Kind, call, tx.Fees).Hash(&signed.Signature) == signed.Hash
 }

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"hash/crc32"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -110,11 +108,11 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	switch tx := receipt.Tx; {
 	case u.attempt != nil && u.attempt.Kind == order.Noop:
 		inclusion.Outcome, inclusion.Revert, inclusion.RevertData = order.NoopMined, "", ""
-	case u.attempt == nil && (o == nil || o.Spec.Call.Digest() != tx.Call):
+	case u.attempt == nil && (o == nil || o.Call().Digest() != tx.Call):
 		if outside = !tx.Noop; outside {
 			record := &Outside{Slot: order.Slot{Lane: ln.ID, Nonce: u.nonce}, Inclusion: inclusion, To: tx.To, Call: tx.Call}
 			if l.version >= 4 {
-				record.MinedAt, record.Checksum, record.Summed = u.minedAt, tx.Checksum, true
+				record.MinedAt, record.Checksum, record.Summed, record.Start = u.minedAt, tx.Checksum, true, tx.Start
 			}
 			c.recordOutside(record)
 		}
@@ -190,21 +188,17 @@ func (l *Ledger) suspectLostJournal(c *chain, outside []*wire.Receipt) {
 	if len(outside) == 0 || l.Recovering() { // A recovery has halted every chain and holds every order.
 		return
 	}
-	// A million orders may be open, so a checksum rules out nearly all before any digest is made.
-	checksums, made := make(map[uint32]bool, len(outside)), make(map[common.Hash]int, len(outside))
-	for i, receipt := range slices.Backward(outside) {
-		checksums[receipt.Tx.Checksum], made[receipt.Tx.Call] = true, i
+	made := make([]*Outside, len(outside))
+	for i, receipt := range outside {
+		made[i] = &Outside{Slot: order.Slot{Lane: order.WholeChain(c.ID)}, Call: receipt.Tx.Call, Checksum: receipt.Tx.Checksum, Summed: true, Start: receipt.Tx.Start}
 	}
-	first := len(outside) // The first is named, whatever the order of the scan.
+	calls, first := indexCalls(made), len(outside) // The first is named, whatever the order of the scan.
 	suspects := l.residents(func(o *order.Order) bool {
-		if o.Spec.ChainID != c.ID || !checksums[crc32.ChecksumIEEE(o.Spec.Call.Data)] {
-			return false
+		places := calls.making(o.Spec)
+		if places != nil {
+			first = min(first, places[0])
 		}
-		i, ok := made[o.Spec.Call.Digest()]
-		if ok {
-			first = min(first, i)
-		}
-		return ok
+		return places != nil
 	})
 	l.holdSuspects(suspects)
 	if first < len(outside) && (l.version >= 4 || c.Halt == "" || c.Doubt.Lifts) {

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -40,6 +40,15 @@ func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint32(o, z.Checksum)
 	o = msgp.AppendBool(o, z.Summed)
+	if z.Start == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+	}
 	return
 }
 
@@ -108,6 +117,25 @@ func (z *Outside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Start = nil
+		} else {
+			if z.Start == nil {
+				z.Start = new(order.Call)
+			}
+			bts, err = z.Start.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -123,6 +151,11 @@ func (z *Outside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Outside) Msgsize() (s int) {
 	s = 1 + z.Slot.Msgsize() + z.Inclusion.Msgsize() + (*packedAddress)(&z.To).Msgsize() + (*packedHash)(&z.Call).Msgsize() + z.MinedAt.Msgsize() + msgp.Uint32Size + msgp.BoolSize
+	if z.Start == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Start.Msgsize()
+	}
 	return
 }
 

@@ -69,6 +69,8 @@ type Outside struct {
 	MinedAt  order.Time
 	Checksum uint32
 	Summed   bool
+	// Start is the start of its call, by which an order that appends bytes is matched. It is nil before version 4.
+	Start *order.Call
 }
 
 // halts holds why a lane or a chain may be halted.

@@ -63,4 +63,6 @@ type claim struct {
 type chainCall struct {
 	chainID uint64
 	digest  common.Hash
+	// stem means that the digest is of the call without the bytes that are appended to it.
+	stem bool
 }

@@ -30,6 +30,9 @@ func (l *Ledger) takes(spec *order.Spec) bool {
 	if spec == nil || spec.IsTombstone() {
 		return false
 	}
+	if size := len(spec.Call.Data); spec.Append != nil && (size < order.MinStem || size > order.MaxStem) {
+		return false
+	}
 	needed, _ := spec.NeedsVersion()
 	return needed <= l.version && spec.Priority < order.Priorities && (l.version < 4 || !order.IsSuccessor(spec.Key))
 }

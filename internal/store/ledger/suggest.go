@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"cmp"
-	"hash/crc32"
+	"math"
 	"slices"
 	"time"
 
@@ -58,7 +58,7 @@ func (l *Ledger) Suggest(list *wire.ListOutside) (page []wire.Suggestion, more b
 	suggestions := map[*Outside]wire.Suggestion{}
 	for _, tx := range chosen {
 		if _, done := suggestions[tx]; !done {
-			l.suggest(matches[tx.call()], calls, suggestions)
+			l.suggest(matches[tx], calls, suggestions)
 		}
 		page = append(page, suggestions[tx])
 	}
@@ -94,7 +94,10 @@ func (l *Ledger) Pair(adoptions []wire.Adopt) []wire.Adopt {
 		return adoptions
 	}
 	matches, calls := l.match(l.allOutside(), func(key string) bool { _, named := hashes[order.FirstKey(key)]; return named })
-	for _, m := range matches {
+	for tx, m := range matches {
+		if tx != m.transactions[0] {
+			continue
+		}
 		for i, t := range m.takeTurns() {
 			if t.taken && calls[t.keys[0]] == 1 {
 				hashes[order.FirstKey(t.keys[0])] = m.transactions[i].Inclusion.Hash
@@ -119,35 +122,41 @@ func (l *Ledger) allOutside() (all []*Outside) {
 	return all
 }
 
-func (tx *Outside) call() chainCall { return chainCall{tx.Slot.Lane.ChainID, tx.Call} }
-
-// match finds the chosen keys among the open orders and the claims. It also counts how many of the calls each key has.
-func (l *Ledger) match(outside []*Outside, chosen func(key string) bool) (matches map[chainCall]*match, calls map[string]int) {
-	matches, calls = map[chainCall]*match{}, map[string]int{}
-	// A million orders may be open, so a checksum rules out nearly all before any digest is made.
-	checksums, summed := map[uint32]bool{}, true
-	for _, tx := range outside {
-		if matches[tx.call()] == nil {
-			matches[tx.call()] = new(match)
-		}
-		matches[tx.call()].transactions = append(matches[tx.call()].transactions, tx)
-		checksums[tx.Checksum], summed = true, summed && tx.Summed
-	}
-	if len(matches) == 0 {
+// match finds the chosen keys among the open orders and the claims. It also counts how many of the matches each key is in.
+func (l *Ledger) match(outside []*Outside, chosen func(key string) bool) (matches map[*Outside]*match, calls map[string]int) {
+	matches, calls = map[*Outside]*match{}, map[string]int{}
+	if len(outside) == 0 {
 		return matches, calls
 	}
-	for o := range l.orders.byID.all {
-		// In a recovery, a key whose call is mined in its own slot had that slot in the history that was lost.
-		if !resident(o) || callRan(o) && l.Recovering() || summed && !checksums[crc32.ChecksumIEEE(o.Spec.Call.Data)] {
-			continue
+	index := indexCalls(outside)
+	var all []*match
+	join := func(places []int) *match {
+		if matches[outside[places[0]]] == nil {
+			m := new(match)
+			for _, i := range places {
+				matches[outside[i]], m.transactions = m, append(m.transactions, outside[i])
+			}
+			all = append(all, m)
 		}
-		if m := matches[callOf(o.Spec)]; m != nil && chosen(o.Spec.Key) {
-			unheard := l.Recovering() && !o.HasSlot() && o.Hold != order.Wanted && l.recovery.claims[o.Spec.Key] == nil
-			m.keys = append(m.keys, candidate{o.Spec, o.Failure != nil, unheard})
-		}
+		return matches[outside[places[0]]]
 	}
-	l.matchClaims(matches, chosen)
-	for _, m := range matches {
+	// The transactions of a longer call are all among those of a shorter stem, or none are.
+	candidates := l.candidates(index, chosen)
+	reach := func(c candidate) int {
+		if c.Append == nil {
+			return math.MaxInt
+		}
+		return len(c.Call.Data)
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(reach(a), reach(b)) })
+	for _, c := range candidates {
+		m := join(index.making(c.Spec))
+		m.keys = append(m.keys, c)
+	}
+	for _, tx := range outside {
+		join(index.places[tx.call()])
+	}
+	for _, m := range all {
 		m.arrange()
 		for _, c := range m.keys {
 			calls[c.Key]++
@@ -156,16 +165,25 @@ func (l *Ledger) match(outside []*Outside, chosen func(key string) bool) (matche
 	return matches, calls
 }
 
-func (l *Ledger) matchClaims(matches map[chainCall]*match, chosen func(key string) bool) {
+func (l *Ledger) candidates(index *callIndex, chosen func(key string) bool) (found []candidate) {
+	for o := range l.orders.byID.all {
+		// In a recovery, a key whose call is mined in its own slot had that slot in the history that was lost.
+		if resident(o) && (!callRan(o) || !l.Recovering()) && index.making(o.Spec) != nil && chosen(o.Spec.Key) {
+			unheard := l.Recovering() && !o.HasSlot() && o.Hold != order.Wanted && l.recovery.claims[o.Spec.Key] == nil
+			found = append(found, candidate{o.Spec, o.Failure != nil, unheard})
+		}
+	}
 	for key, claims := range l.recovery.claims {
 		for _, c := range claims {
-			if m := matches[c.call]; m != nil && chosen(key) {
-				if o := l.Order(key); l.mayHaveRun(o) || signedInVain(o) {
-					m.keys = append(m.keys, candidate{Spec: c.Spec, stopped: o != nil && o.Failure != nil})
-				}
+			if index.making(c.Spec) == nil || !chosen(key) {
+				continue
+			}
+			if o := l.Order(key); l.mayHaveRun(o) || signedInVain(o) {
+				found = append(found, candidate{Spec: c.Spec, stopped: o != nil && o.Failure != nil})
 			}
 		}
 	}
+	return found
 }
 
 // arrange keeps each key's latest revision, and puts keys and transactions in the order of time.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -67,7 +68,7 @@ func checkSlot(old, fresh *order.Order) error {
 	switch added := len(fresh.Attempts) - had; {
 	case old.Signer != fresh.Signer || old.Nonce != fresh.Nonce:
 		return errors.New("its slot changes")
-	case old.Spec != fresh.Spec && fresh.Adoption == nil:
+	case old.Spec != fresh.Spec && fresh.Adoption == nil, !bytes.Equal(old.Appended, fresh.Appended):
 		return errors.New("its call changes after it was signed")
 	case added < 0 || added > 1 || fresh.Attempts[had-1].Hash != old.Newest().Hash:
 		return errors.New("its attempts are rewritten")

@@ -20,7 +20,7 @@ const (
 // has that much room for the tags that have only a few.
 func (s *Scheduler) HasRoom(spec *order.Spec) bool {
 	c := s.Chain(spec.ChainID)
-	if c.Queued()-c.forbidden() < s.tuning.MaxQueued {
+	if c.Queued()-c.setAside() < s.tuning.MaxQueued {
 		return true
 	}
 	l := &c.lines[spec.Priority]

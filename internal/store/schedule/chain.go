@@ -26,6 +26,7 @@ type Chain struct {
 	deadlines, forBlock, forPrice *btree.BTreeG[*Ticket]
 	sleeping                      map[wire.Obstacle]int
 	quarantine                    quarantine
+	unfed                         unfed
 	functions                     functions
 
 	// Ceiling is the configured one for calls, or zero if that is not known.

@@ -208,6 +208,9 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	s.enter(t, inHand)
 	s.markOut(spec, true)
 	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+spec.Msgsize()
+	if spec.Append != nil {
+		f.size += order.MaxAppended / 2
+	}
 	f.gas, f.usage.gas, f.usage.orders = f.gas+t.expected, f.usage.gas+t.expected, f.usage.orders+1
 	f.slow = f.slow || t.priority() != order.Urgent
 	if t.company != 0 {

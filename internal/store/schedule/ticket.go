@@ -42,6 +42,8 @@ type Ticket struct {
 	slow int
 	// wasForbidden means that the policy has forbidden it before.
 	wasForbidden bool
+	// unfedAt, unless zero, is when it began to wait for a source.
+	unfedAt time.Duration
 }
 
 // state says where a ticket is.
@@ -166,7 +168,7 @@ func (s *Scheduler) wakeForBlock(c *Chain) {
 
 // PolicyChanged gives the orders that the policy forbade another try.
 func (s *Scheduler) PolicyChanged() {
-	if s.Forbidden() == 0 {
+	if s.SetAside() == 0 {
 		return
 	}
 	for _, t := range s.asleep.Items() {

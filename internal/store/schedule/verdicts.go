@@ -87,7 +87,14 @@ func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
 
 // judge decides what a lane's verdict on an item means. Its check began no earlier than began.
 func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) {
+	if !verdict.Unfed && verdict.Fetched == 0 {
+		t.unfedAt = 0
+	}
 	switch reason := verdict.Failure.Reason; {
+	case verdict.Unfed:
+		t.failures = evidence.Failures{}
+		s.awaitSource(t, verdict.Block, verdict.Failure.Detail, r)
+		return
 	case reason == order.Undecided:
 		t.failures = evidence.Failures{}
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
@@ -152,6 +159,9 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 		return false
 	case spec.Trigger != nil && !takesTurns: // It only goes back to rest.
 		return true
+	case standing == evidence.Frozen:
+		s.awaitSource(t, verdict.Block, "its check fails, but its source has given no new bytes since: "+verdict.Failure.Detail, r)
+		return false
 	case takesTurns && standing != evidence.Lone:
 		// A reorg could still undo the earlier exclusive order that made the check fail.
 		s.nap(t)

@@ -20,15 +20,15 @@ func (c *Chain) Movable() int {
 	return c.ready() + c.sleeping[wire.ForLane] + c.sleeping[wire.ForCheck]
 }
 
-// Forbidden returns how many queued orders wait for the policy. They count against max_waiting, not max_queued.
-func (s *Scheduler) Forbidden() (count int) {
+// SetAside returns how many queued orders wait for the policy or for a source. They count against max_waiting, not max_queued.
+func (s *Scheduler) SetAside() (count int) {
 	for _, c := range s.chains {
-		count += c.forbidden()
+		count += c.setAside()
 	}
 	return count
 }
 
-func (c *Chain) forbidden() int { return c.sleeping[wire.ForPolicy] }
+func (c *Chain) setAside() int { return c.sleeping[wire.ForPolicy] + c.sleeping[wire.ForSource] }
 
 // Place returns where an order stands, or nil if it is not queued.
 func (s *Scheduler) Place(id order.ID) *wire.Place {
@@ -62,7 +62,7 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 // View describes the queue and its market.
 func (c *Chain) View() wire.QueueView {
 	m := &c.market
-	view := wire.QueueView{Forbidden: c.forbidden(), PricedOut: c.sleeping[wire.ForFees]}
+	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees]}
 	ahead := 0
 	for _, p := range serviceOrder {
 		view.Orders[p] = c.lines[p].tickets

@@ -1,5 +1,5 @@
 // Finds one order and draws its history.
-import type { Attempt, Condition, Failure, Order, Place } from "../../../../clients/typescript/src/types.ts";
+import type { Attempt, Condition, Failure, Feed, Order, Place } from "../../../../clients/typescript/src/types.ts";
 import { ApiError } from "./api.ts";
 import { type Child, type Column, chip, code, facts, h, table } from "./dom.ts";
 import { coins, count, gwei, instant } from "./format.ts";
@@ -39,6 +39,7 @@ const place = ({ waitingFor, ahead, eta }: Place) =>
   [`waiting for ${waitingFor}`, `${count(ahead)} ahead`, eta && `signed by about ${instant(eta)}`]
     .filter(Boolean)
     .join(", ");
+const feed = (f?: Feed) => f && `“${f.id}” from ${f.source}`;
 const condition = (c: Condition) =>
   h(
     "div",
@@ -46,6 +47,7 @@ const condition = (c: Condition) =>
     `word ${c.word ?? 0} ${operators[c.op]} ${c.value} from `,
     code(c.to),
     h("div", { class: "muted" }, code(c.data)),
+    c.append && h("div", { class: "muted" }, `followed by ${feed(c.append)}`),
   );
 
 function attemptColumns(order: Order): Column<Attempt>[] {
@@ -94,6 +96,8 @@ export function drawOrder(order: Order): Child[] {
     ["To", code(order.to)],
     ["Value", order.value ? `${coins(order.value)} coins` : undefined],
     ["Data", code(order.data)],
+    ["Append", feed(order.append)],
+    ["Appended", code(order.appended)],
     ["Trigger", order.trigger && condition(order.trigger)],
     ["Preconditions", preconditions.length > 0 && h("div", {}, ...preconditions.map(condition))],
     ["Rearm", order.rearm ? String(order.rearm) : undefined],

@@ -1,0 +1,78 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Fetched is a feed's bytes, or why there are none.
+type Fetched struct {
+	Data []byte
+	Err  error
+}
+
+// Feeds returns each feed that some queries need, once. A call in a Series must have a Fetch beside it.
+func Feeds(queries []Query) (feeds []order.Feed) {
+	var listed map[order.Feed]bool
+	for i := range queries {
+		if feed := queries[i].Append; feed != nil && !listed[*feed] {
+			if listed == nil {
+				listed = map[order.Feed]bool{}
+			}
+			listed[*feed], feeds = true, append(feeds, *feed)
+		}
+	}
+	return feeds
+}
+
+// Complete returns what to ask the nodes once the queries' feeds are fetched, and how to turn those answers
+// into one for each query. A query whose feed has failed is not asked, and its answer is Unknown.
+func Complete(queries []Query, fetched map[order.Feed]Fetched) (asked []Query, merge func([]Answer) []Answer) {
+	answers := make([]Answer, len(queries))
+	for i, query := range queries {
+		var got Fetched
+		if query.Append != nil {
+			got = fetched[*query.Append]
+		}
+		switch {
+		case got.Err != nil:
+			answers[i] = Answer{FromSource: true, Detail: fmt.Sprintf("source %q, asked for %q: %v", query.Append.Source, query.Append.ID, got.Err)}
+		case query.Kind == Fetch:
+			answers[i] = Answer{FromSource: true, Status: Answered, Data: got.Data}
+		case query.Append != nil:
+			answers[i].Fetched = cmp.Or(xxhash.Sum64(got.Data), 1)
+			fallthrough
+		default:
+			asked = append(asked, query.completed(fetched))
+		}
+	}
+	return asked, func(told []Answer) []Answer {
+		for i := range answers {
+			if answer := &answers[i]; !answer.FromSource {
+				told[0].Fetched = answer.Fetched
+				*answer, told = told[0], told[1:]
+			}
+		}
+		return answers
+	}
+}
+
+func (q *Query) completed(fetched map[order.Feed]Fetched) Query {
+	whole := *q
+	if q.Append != nil {
+		whole.Call, whole.Append = q.Call.Extended(fetched[*q.Append].Data), nil
+	}
+	if q.Series != nil {
+		whole.Series = new(*q.Series)
+		whole.Series.Calls = slices.Clone(q.Series.Calls)
+		for i := range q.Series.Calls {
+			whole.Series.Calls[i] = q.Series.Calls[i].completed(fetched)
+		}
+	}
+	return whole
+}

@@ -1,0 +1,111 @@
+package lane
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// fedRig is a rig with sources. The source "down" fails, and any other gives the number of the fetch.
+type fedRig struct {
+	*rig
+	specs   []*order.Spec
+	fetches []order.Feed
+	// asked has the data of every call that a node was asked to run, and writes each request for signatures.
+	asked    []string
+	writes   [][]wire.Unsigned
+	verdicts []wire.Verdict
+}
+
+func newFedRig(specs ...*order.Spec) *fedRig {
+	r := &fedRig{rig: newRig(simulatedID), specs: specs}
+	r.world = r
+	work := &wire.Work{Batch: 1}
+	for i, spec := range specs {
+		spec.ChainID, spec.GasLimit, spec.Call.Data = simulatedID, callGas, []byte(spec.Key)
+		work.Items = append(work.Items, wire.Item{Order: order.ID(i + 1), Spec: spec})
+	}
+	r.Work(work, r.clock)
+	r.run(10 * tick)
+	return r
+}
+
+func (r *fedRig) Ready(ready *wire.Ready) { r.verdicts = append(r.verdicts, ready.Verdicts...) }
+
+func (r *fedRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
+	fetched := map[order.Feed]chain.Fetched{}
+	for _, feed := range chain.Feeds(queries) {
+		r.fetches = append(r.fetches, feed)
+		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, "+", len(r.fetches))}); feed.Source == "down" {
+			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
+		}
+	}
+	whole, merge := chain.Complete(queries, fetched)
+	answers := make([]chain.Answer, len(whole))
+	for i, query := range whole {
+		answers[i], r.asked = chain.Answer{Status: chain.Answered, Data: make([]byte, 32)}, append(r.asked, string(query.Call.Data))
+	}
+	r.replies = append(r.replies, func() { r.Answered(id, merge(answers), r.clock) })
+}
+
+func (r *fedRig) Sign(request *wire.Sign, again bool, except []string) bool {
+	r.writes = append(r.writes, request.Txs)
+	return r.rig.Sign(request, again, except)
+}
+
+// calls returns the data that each write had signed.
+func (r *fedRig) calls() (writes []string) {
+	for _, txs := range r.writes {
+		var calls []string
+		for _, tx := range txs {
+			calls = append(calls, string(tx.Call.Data))
+		}
+		writes = append(writes, strings.Join(calls, " "))
+	}
+	return writes
+}
+
+func TestOrdersWaitOnlyForTheSourcesThatTheyName(t *testing.T) {
+	eth, down := &order.Feed{Source: "prices", ID: "ETH"}, &order.Feed{Source: "down", ID: "ETH"}
+	guard := func(feed *order.Feed) []order.Condition {
+		return []order.Condition{{Probe: order.Probe{Append: feed}, Op: order.Eq}}
+	}
+	r := newFedRig(
+		&order.Spec{Key: "a", Append: eth}, &order.Spec{Key: "b"}, &order.Spec{Key: "c", Append: down, SkipSimulate: true},
+		&order.Spec{Key: "d", Preconditions: guard(down)}, &order.Spec{Key: "e", Append: new(*eth), Preconditions: guard(eth)},
+		&order.Spec{Key: "low", Priority: order.Low},
+	)
+	if want := []string{"b", "a+1 e+1 low"}; !slices.Equal(r.calls(), want) || !slices.Equal(r.fetches, []order.Feed{*eth, *down}) {
+		t.Errorf("it signed %q after fetching %v", r.calls(), r.fetches)
+	}
+	if len(r.verdicts) != 2 || slices.ContainsFunc(r.verdicts, func(v wire.Verdict) bool { return !v.Unfed || v.Failure.Reason != order.Undecided }) {
+		t.Errorf("its verdicts are %+v", r.verdicts)
+	}
+}
+
+func TestASignedCallIsCheckedAndBumpedWithItsJournaledBytes(t *testing.T) {
+	eth, btc := &order.Feed{Source: "prices", ID: "ETH"}, &order.Feed{Source: "prices", ID: "BTC"}
+	r := newFedRig(&order.Spec{Key: "call", Append: eth, Preconditions: []order.Condition{
+		{Probe: order.Probe{Data: []byte("same"), Append: eth}, Op: order.Eq}, {Probe: order.Probe{Data: []byte("other"), Append: btc}, Op: order.Eq},
+	}})
+	journaled := *r.orders[0]
+	journaled.Spec, journaled.Appended, r.orders[0] = r.specs[0], r.writes[0][0].Appended, &journaled
+	r.tell(&journaled)
+	r.fetches, r.asked = r.fetches[:2], nil
+	r.run(5 * time.Second)
+
+	bumps := r.writes[1:]
+	if len(bumps) == 0 || slices.ContainsFunc(bumps, func(txs []wire.Unsigned) bool { return string(txs[0].Call.Data) != "call+1" || txs[0].Appended != nil }) {
+		t.Errorf("it signed %q", r.calls())
+	}
+	if slices.Contains(r.fetches[2:], *eth) || !slices.Contains(r.asked, "call+1") || !slices.Contains(r.asked, "same+1") || !slices.Contains(r.asked, "other+3") {
+		t.Errorf("it fetched %v, and asked %q", r.fetches, r.asked)
+	}
+}

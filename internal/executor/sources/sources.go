@@ -1,0 +1,170 @@
+// Package sources fetches the bytes that orders append to their calls, from the sources in the configuration.
+//
+// A lane is held while its check waits for a source. So once one has gone silent,
+// its fetches fail at once, until a trial in the background is answered.
+package sources
+
+import (
+	"bytes"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+const (
+	// maxConns bounds the connections to one source.
+	maxConns = 256
+	// A silence is remembered for silenceMemory, so that the first order after an outage is not turned away, and for at most maxSilent feeds.
+	silenceMemory, maxSilent = 3 * time.Second, 10_000
+	// maxReply leaves room for 0x and white space.
+	maxReply = 2*order.MaxAppended + 64
+)
+
+// Client fetches feeds. It is safe for concurrent use.
+type Client struct {
+	life             context.Context
+	tasks            *sync.WaitGroup
+	urlOf            func(source string) string
+	patience, memory time.Duration
+	late             error
+	http             http.Transport
+
+	mu sync.Mutex
+	// silent says when feeds' last fetches ran out of time. One without an ID stands for its whole source.
+	silent map[order.Feed]time.Time
+	// onTrial has those that are being fetched in the background.
+	onTrial map[order.Feed]bool
+}
+
+// New returns a client whose background work is in tasks, and ends with life. urlOf returns "" for an unknown source.
+func New(life context.Context, tasks *sync.WaitGroup, urlOf func(source string) string, patience time.Duration) *Client {
+	return &Client{
+		life: life, tasks: tasks, urlOf: urlOf, patience: patience, memory: silenceMemory, late: fmt.Errorf("it did not answer within %s", patience),
+		http:   http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute},
+		silent: map[order.Feed]time.Time{}, onTrial: map[order.Feed]bool{},
+	}
+}
+
+// Read answers queries with read, once the feeds that they append have been fetched afresh, each once.
+func (c *Client) Read(queries []chain.Query, read func([]chain.Query) []chain.Answer) []chain.Answer {
+	return complete(queries, c.fetch, read)
+}
+
+func complete(queries []chain.Query, fetch func(order.Feed) chain.Fetched, read func([]chain.Query) []chain.Answer) []chain.Answer {
+	feeds := chain.Feeds(queries)
+	if feeds == nil {
+		return read(queries)
+	}
+	var mu sync.Mutex
+	var fetches sync.WaitGroup
+	fetched := make(map[order.Feed]chain.Fetched, len(feeds))
+	for _, feed := range feeds {
+		fetches.Go(func() {
+			got := fetch(feed)
+			mu.Lock()
+			defer mu.Unlock()
+			fetched[feed] = got
+		})
+	}
+	fetches.Wait()
+	asked, merge := chain.Complete(queries, fetched)
+	if asked == nil {
+		return merge(nil)
+	}
+	return merge(read(asked))
+}
+
+func (c *Client) fetch(feed order.Feed) chain.Fetched {
+	c.mu.Lock()
+	silent := c.isSilent(feed) || c.isSilent(order.Feed{Source: feed.Source})
+	if silent && !c.onTrial[feed] {
+		c.onTrial[feed] = true
+		c.tasks.Go(func() { c.try(feed) })
+	}
+	c.mu.Unlock()
+	if silent {
+		return chain.Fetched{Err: c.late}
+	}
+	return c.try(feed)
+}
+
+// try fetches a feed, and notes whether it was silent. Only its first silence counts against its source's other feeds.
+func (c *Client) try(feed order.Feed) chain.Fetched {
+	ctx, cancel := context.WithTimeout(c.life, c.patience)
+	defer cancel()
+	data, err := c.get(ctx, feed)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	delete(c.onTrial, feed)
+	whole := order.Feed{Source: feed.Source}
+	if err == nil || ctx.Err() == nil {
+		delete(c.silent, feed)
+		delete(c.silent, whole)
+		return chain.Fetched{Data: data, Err: err}
+	}
+	if len(c.silent) >= maxSilent {
+		clear(c.silent)
+	}
+	if !c.isSilent(feed) || c.isSilent(whole) {
+		c.silent[whole] = time.Now()
+	}
+	c.silent[feed] = time.Now()
+	return chain.Fetched{Err: c.late}
+}
+
+func (c *Client) isSilent(feed order.Feed) bool { return time.Since(c.silent[feed]) < c.memory }
+
+// get follows no redirect. Clients read its errors, so they hold nothing of the URL or of the reply's body.
+func (c *Client) get(ctx context.Context, feed order.Feed) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.urlOf(feed.Source), nil)
+	if err != nil || request.URL.Host == "" {
+		return nil, errors.New("it is not in the executor's configuration")
+	}
+	if request.URL.RawQuery != "" {
+		request.URL.RawQuery += "&"
+	}
+	request.URL.RawQuery += "id=" + url.QueryEscape(feed.ID)
+	request.Header.Set("Cache-Control", "no-cache")
+	if user := request.URL.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+	}
+	reply, err := c.http.RoundTrip(request)
+	if refused, ok := errors.AsType[*net.OpError](err); ok && refused.Op == "dial" {
+		return nil, errors.New("it cannot be reached")
+	} else if err != nil {
+		return nil, errors.New("its connection or its TLS failed")
+	}
+	defer func() { _ = reply.Body.Close() }() // The answer is whole, or the error says that it is not.
+	text, err := io.ReadAll(io.LimitReader(reply.Body, maxReply+1))
+	switch {
+	case reply.StatusCode != http.StatusOK:
+		return nil, fmt.Errorf("it answered with status %d", reply.StatusCode)
+	case err != nil:
+		return nil, errors.New("its answer broke off")
+	}
+	return parse(text)
+}
+
+func parse(text []byte) ([]byte, error) {
+	data, err := hex.AppendDecode(nil, bytes.TrimPrefix(bytes.ToLower(bytes.TrimSpace(text)), []byte("0x")))
+	switch {
+	case len(text) > maxReply || len(data) > order.MaxAppended:
+		return nil, fmt.Errorf("its answer is over the limit of %d bytes", order.MaxAppended)
+	case err != nil:
+		return nil, errors.New("its answer is not hex")
+	case len(data) == 0:
+		return nil, errors.New("its answer is empty")
+	}
+	return data, nil
+}

@@ -1,0 +1,64 @@
+package schedule
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+var pulled = order.Spec{Key: "pulled", MinBlock: 1, Append: &order.Feed{Source: "prices", ID: "ETH"}}
+
+// signFor goes on for some seconds, and returns how many orders were signed.
+func (r *rig) signFor(seconds int) (count int) {
+	for range seconds {
+		r.pass(time.Second)
+		count += len(r.sign())
+	}
+	return count
+}
+
+func TestOrdersThatWaitForASourceTakeNoRoomFromOthers(t *testing.T) {
+	r := newRig(4)
+	r.limits.MaxQueued = 10
+	r.elect()
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Append == nil {
+			return nil
+		}
+		return &wire.Verdict{Unfed: true, Failure: order.Failure{Detail: "it is down"}}
+	}
+	r.flood("f", 20, pulled)
+	if r.signFor(2); r.queue.Unfed(r.clock.Monotonic) != "" {
+		t.Error("it warns of a short wait")
+	}
+	r.submit(order.Spec{Key: "plain"})
+	if got := r.signFor(6); got != 1 || !r.HasRoom(&order.Spec{ChainID: 1, Priority: order.Low}) || r.queue.Movable() != 0 {
+		t.Errorf("%d were signed, and %d count as due", got, r.queue.Movable())
+	}
+	if place, why := r.Place(1), r.queue.Unfed(r.clock.Monotonic); place.WaitingFor != wire.ForSource || why != "it is down" {
+		t.Errorf("it waits for %s, and the warning is %q", place.WaitingFor, why)
+	}
+	r.verdict = nil
+	if got := r.signFor(7); got != 20 || r.queue.Unfed(r.clock.Monotonic) != "" {
+		t.Errorf("once it was mended %d were signed, and the warning is %q", got, r.queue.Unfed(r.clock.Monotonic))
+	}
+}
+
+func TestARevertCountsOnlyOnceItsSourceHasGivenOtherBytes(t *testing.T) {
+	r := newRig(1)
+	fetched := uint64(1)
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Support: wire.Confirmed, Block: 1, Fetched: fetched, BlockTime: time.Second}
+	}
+	ended := func() bool { return len(r.ruled) > 0 && r.ruled[len(r.ruled)-1].Failure.Reason != order.Undecided }
+	id := r.submit(pulled)
+	if r.signFor(30); ended() || r.Place(id).WaitingFor != wire.ForSource {
+		t.Fatalf("it waits for %s, after %+v", r.Place(id).WaitingFor, r.ruled)
+	}
+	fetched++
+	if r.signFor(2); !ended() {
+		t.Fatalf("it goes on waiting for %s", r.Place(id).WaitingFor)
+	}
+}
