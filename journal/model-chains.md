@@ -75,7 +75,7 @@ They also found faults in the new code:
 - **One shard's flood outbid another's liquidation.** The flood left others under a tenth of the block, so the idle shard found no bid to pass, and let its own least tip stand: 0.002 gwei
   against the flood's 0.01. It took three blocks, and now two, with an election in the first. A shard now starts from the lowest tip that the others paid. Both fade it alike, so they cannot bid each other up.
 - **Clearing a line of shunned calls together destroyed sound ones.** Once two in a row had been given up, every open slot went with them: 117 sound orders behind 4 shunned ones on Base. The audit's
-  five promises held, so the scenario also names the only slots that may fail. Lines are now cleared a slot at a time while the 60 s allow, and that run loses none. On 12 s blocks they do not allow it: with `--chain-model ethereum --rate 3` the scenario still fails, with 12 sound orders lost behind the 4.
+  five promises held, so the scenario also names the only slots that may fail. Lines are now cleared a slot at a time while the 60 s allow, and that run loses none. On 12 s blocks they do not allow it, and 12 sound orders were lost behind the 4, until [the line was given more time](slot-decision.md#with-12-s-blocks).
 - **After a takeover a blocked lane looked healthy,** and took new orders behind its blocked nonce.
 - **An endpoint without `eth_getBlockReceipts` cost 3 s for every block,** so the follower fell behind without bound. The fallback had been tested on one block.
 - **A receipt without `effectiveGasPrice` stopped the follower,** with every lane healthy.

@@ -82,7 +82,27 @@ Nobody can know whether the calls behind a shunned one are sound, except by lett
 | **The same, a block each after the second (0226e14)** | Four no-ops, and the longest gap is 28 s. |
 | Never more than have been shown shunned: 1, 1, 2, 4 | Not built. It destroys least, but 16 calls on 12 s blocks take 96 s. |
 
-With 12 s blocks there is no time to try them, so a second shunned call takes the rest of its lane with it: 14 orders at most.
+### With 12 s blocks
+
+At first a second shunned call took the rest of its lane with it. On the Ethereum model, four shunned calls destroyed 12 sound ones.
+
+No rule can both clear every line in 60 s and spare every sound call. A block reveals one call, and there are five blocks. So a lane of 16 with four shunned calls looks
+like one with 16 until the fifth block, which must hold no-ops for all of them or for none that is untried.
+
+| Rule, for a lane of 16 | Sound calls destroyed, at worst | The last of 4 shunned; of 16 is cleared by |
+|---|---|---|
+| All that are left at the last moment | 14 | 60 s; 60 s |
+| Doubling: 1, 1, 2, 4, 8. Not built. | 7 | 72 s; 96 s |
+| The same, with the first no-op after two blocks. Not built. | 7. And builders pass over 1 call in 100 by chance, so 1 in 10,000 would get a no-op, not 1 in a million. | 60 s; 84 s |
+| Lanes of two. Not built. | 0, but 16 keys would put 32 orders in a block that holds 200. | 60 s |
+| **One in each block** | 0, or one that a builder passes over by chance just then | 84 s; 228 s |
+
+Giving up untried calls helps no order. The sound ones are lost, and the shunned ones end only with finality, 13 minutes later. It only frees the lane sooner, and other lanes take the new orders.
+Every nonce is still filled within 60 s of being the gap, which is how the audit has always measured it. Three tests that asked 60 s for a whole line on 12 s blocks now ask this of it.
+
+Blocks of up to 3 s keep the last moment, since at least eight calls in a row can be tried before it.
+
+A lane whose no-ops were mined block by block counted as healthy, so new orders joined the line. It is now `stuck` until a call is mined.
 
 ## A send without an answer
 

@@ -264,9 +264,13 @@ func (l *Line) follow(before *order.Order, s *Slot, v *View) {
 }
 
 // shunnedRun returns how many slots to give up, when a second call in a row is ignored for no cause that shows. Those behind
-// it may be sound, so it is as few as will still clear them all in time.
+// it may be sound, so it is as few as will still clear them all in time. With slow blocks that would be all of them at
+// once, on the evidence of two calls, so there each is tried. journal/slot-decision.md shows that no rule can do both.
 func (l *Line) shunnedRun(v *View) order.Nonce {
-	const growthBits = 3
+	const growthBits, leastTried = 3, 8
+	if v.blockTimes(leastTried) > lastClearing-patience {
+		return 1
+	}
 	steps := max(v.inTime(lastClearing)-l.blocked(l.first, v), 0) / v.blockTimes(uint64(v.round()))
 	return max((v.Next-l.first.Order.Nonce)>>(growthBits*steps), 1)
 }
@@ -293,6 +297,9 @@ func (l *Line) Stuck(v *View) bool {
 	case Moving, Skipped:
 	default:
 		return false
+	}
+	if l.first != nil && l.behindGap() && l.blocked(l.first, v) >= trial { // No-ops move it, but new calls would only join the line.
+		return true
 	}
 	return uint64(seen) >= v.Profile.InclusionBlocks || l.waited >= trial && uint64(skips) >= v.Profile.InclusionBlocks
 }

@@ -263,7 +263,11 @@ func TestWaitingIsNoReasonForANoop(t *testing.T) {
 // fills requires no-ops to clear the lane within the promise, and no sooner than they must.
 func (r *rig) fills(t *testing.T, takeovers time.Duration, reason order.Reason) {
 	t.Helper()
-	for ; len(r.slots) > 0 && r.Now < promise; r.block() {
+	limit := promise
+	if r.Profile.BlockTime == slow && reason == order.Unincludable { // Each is tried, so every one after the second takes a block.
+		limit += time.Duration(max(len(r.slots)-2, 0)) * slow
+	}
+	for ; len(r.slots) > 0 && r.Now < limit; r.block() {
 		if r.Now%takeovers < r.Profile.BlockTime {
 			r.takeOver()
 		}
@@ -317,13 +321,13 @@ func TestEveryGapIsFilledInTime(t *testing.T) {
 }
 
 func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
-	for _, blockTime := range []time.Duration{fast, time.Second, 2 * time.Second} {
+	for _, blockTime := range []time.Duration{fast, time.Second, 2 * time.Second, 4 * time.Second, slow} {
 		r := newRig(blockTime)
 		r.takes = func(o *order.Order) bool { return o.Nonce >= 6 || isNoop(o) }
 		for range 128 {
 			r.open(order.Spec{})
 		}
-		for range 3 {
+		for r.Now < max(promise, 20*blockTime) {
 			r.run(promise / 3)
 			r.takeOver()
 		}

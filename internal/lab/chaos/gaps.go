@@ -65,18 +65,30 @@ func keepGapPromise(t *trial) {
 	})
 	// The line is what was signed while the first nonce blocked. A call that is signed later has 60 s of its own.
 	lineEnds := map[audit.Lane]uint64{}
-	t.awaitHeld("the held nonces are cleared", func(lane client.Lane, h heldSlots) bool {
-		if lane.MinedNonce <= h.first || lineEnds[h.Lane] == 0 {
-			lineEnds[h.Lane] = min(lane.NextNonce, h.first+h.count)
-		}
-		return lane.MinedNonce >= lineEnds[h.Lane]
-	})
+	for cleared := t.clearedInTime(); cleared <= shunnedLine; cleared++ {
+		t.awaitHeld("the held nonces are cleared", func(lane client.Lane, h heldSlots) bool {
+			if lane.MinedNonce <= h.first || lineEnds[h.Lane] == 0 {
+				lineEnds[h.Lane] = min(lane.NextNonce, h.first+h.count)
+			}
+			return lane.MinedNonce >= min(lineEnds[h.Lane], h.first+cleared)
+		})
+	}
 	stop()
 	takeovers.Wait()
 	for _, chain := range t.chains {
 		t.check(chain.Heal(t.ctx))
 	}
 	t.awaitRecovery()
+}
+
+// clearedInTime returns how many calls of the line one gap's limit must clear. A block shows only one to be shunned, and
+// the first takes three. So where blocks are slow, the rest have limits of their own.
+func (t *trial) clearedInTime() uint64 {
+	const firstTrial = 3
+	if t.Model == "" {
+		return shunnedLine
+	}
+	return min(shunnedLine, uint64(audit.GapLimit/t.configs[0].Rules().BlockTime)-firstTrial)
 }
 
 // awaitHeld waits until every lane that has held slots meets a condition.

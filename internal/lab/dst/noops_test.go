@@ -56,15 +56,59 @@ func TestAGapIsFilledWithin60SecondsThroughRepeatedTakeovers(t *testing.T) {
 	}
 }
 
-func TestALineOfShunnedSlotsIsClearedWithin60Seconds(t *testing.T) {
+func TestALineOfShunnedSlotsIsClearedInTime(t *testing.T) {
 	for _, length := range []int{2, 4, 40} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			onEachPace(t, func(w *world, c *modelChain) {
 				c.shunned = calls
 				w.awaitState(order.Sent, w.submitPlain(c, length)...)
-				w.fills(c, order.Nonce(length), w.now)
+				if c.BlockTime == slowBlockTime {
+					w.fillsInTurn(c, order.Nonce(length), w.now)
+				} else {
+					w.fills(c, order.Nonce(length), w.now)
+				}
 			})
 		})
+	}
+}
+
+// fillsInTurn is fills for slow blocks: two nonces within 60 s, and then one in every block.
+func (w *world) fillsInTurn(c *modelChain, next order.Nonce, since time.Duration) {
+	for nonce := min(2, next); nonce <= next; nonce, since = nonce+1, since+c.BlockTime {
+		w.fills(c, nonce, since)
+	}
+}
+
+func TestSlowBlocksCostNoSoundCallBehindShunnedOnes(t *testing.T) {
+	const window = 16
+	for shunned := order.Nonce(1); shunned < window; shunned++ {
+		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
+			t.Run(fmt.Sprint(shunned, "/takeovers every ", takeovers), func(t *testing.T) {
+				pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+					c.shunned = func(tx *transaction) bool { return tx.nonce < shunned && calls(tx) }
+					specs := w.submitPlain(c, window)
+					w.awaitState(order.Sent, specs...)
+					since := w.now
+					w.every(takeovers, func() {
+						if c.head.nonces[0] < shunned {
+							w.holder().kill()
+							w.leader().kill()
+							w.after(time.Second, w.startAll)
+						}
+					})
+					w.run(3 * slowBlockTime)
+					late := w.submitPlain(c, 1)[0]
+					w.fillsInTurn(c, shunned-1, since)
+					require(!w.order(late).HasSlot(), "a new order joined the line")
+					w.fillsInTurn(c, shunned, since)
+					for _, spec := range append(specs, late) {
+						if o := w.order(spec); !o.HasSlot() || o.Nonce >= shunned {
+							w.runsWithoutNoop(spec)
+						}
+					}
+				})
+			})
+		}
 	}
 }
 
