@@ -220,6 +220,9 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 			l.broadcast.silence = silence{} // Only the replies are lost.
 		}
 	}
+	if m.Lane.Mined < l.state.Mined { // The pending nonce may count what a reorg has removed.
+		l.broadcast.probeAt = 0
+	}
 	l.now, l.state, l.chain, l.floor = now, m.Lane, m.Chain, m.Chain.Cursor.Number
 	l.broadcast.mined(m.Lane.Mined)
 	if l.view.Cursor != l.floor {

@@ -172,3 +172,19 @@ func TestOneUnexplainedNonceAfterATotalRestartStopsEveryChain(t *testing.T) {
 		require(w.chainHalt(quiet) != "" && w.chainHalt(busy) != "" && !w.order(spec).HasSlot(), "the quiet chain goes on")
 	}, twoChains)
 }
+
+func TestALaneForgetsThePendingNonceOfAnOutsideTransactionThatAReorgRemoved(t *testing.T) {
+	scenario(t, privatePool, func(w *world, c *modelChain) {
+		c.meddle(0, order.Call{})
+		w.await("the outside transaction", func() bool { return w.lane().Mined == 1 })
+		w.restartExecutors()
+		w.run(blockTime)
+		c.reorg(finalityBlocks, false)
+		require(c.head.nonces[0] == 0, "the outside transaction is still mined")
+		spec := w.submitPlain(c, 1)[0]
+		w.heal()
+		w.recover(0)
+		w.confirms(spec)
+		require(w.health() == wire.Healthy, "the lane is %s", w.health())
+	})
+}

@@ -76,11 +76,17 @@ func (w *world) drainTime() (most time.Duration) {
 	return most
 }
 
-// recover requires every order to end in time, and audits the result.
+// recover requires every order to end in time, and audits the result. A run that is late goes on for a while, so that
+// it is audited too, and so that its failure says whether it was only slow.
 func (w *world) recover(grace time.Duration) {
 	k, healed, limit := w.checker, w.now, recoveryLimit+grace+w.drainTime()
+	const overtime = 5 * time.Minute
+	late := ""
 	for !w.recovered() {
-		require(w.now-healed < limit, "no recovery within %s of healing:%s", limit, lazy(w.describe))
+		if w.now-healed >= limit && late == "" {
+			late = w.describe()
+		}
+		require(w.now-healed < limit+overtime, "stuck: no recovery within %s of healing:%s", limit+overtime, lazy(w.describe))
 		w.operate()
 		w.run(250 * time.Millisecond)
 	}
@@ -88,6 +94,7 @@ func (w *world) recover(grace time.Duration) {
 	k.auditEffects()
 	k.auditEvents()
 	k.auditReplicas()
+	require(late == "", "slow: the recovery took %s, after %d rollbacks, and its limit is %s. It then stood at:%s", w.recovery, k.rollbacks, limit, late)
 }
 
 type lazy func() string
