@@ -256,6 +256,14 @@ func TestAPolicyHoldsOrders(t *testing.T) {
 		allow()
 		require(w.until(3*time.Second, func() bool { return w.order(spec).HasSlot() }), "it is still held")
 	})
+	variant(t, "nor after one that a second refusal has met", func(w *world, c *modelChain) {
+		allow := w.forbidTrades()
+		w.files.forbidding = nil
+		spec := w.submitPlain(c, 1)[0]
+		w.run(3 * time.Second)
+		allow()
+		require(w.until(3*time.Second, func() bool { return w.order(spec).HasSlot() }), "it is still held")
+	})
 	variant(t, "and they hold up no sibling", func(w *world, c *modelChain) {
 		held, sibling := w.newOrder(c, 0), w.newOrder(c, 0)
 		held.Call = w.call(forbidden, 0, anyPrice)

@@ -40,8 +40,8 @@ type Ticket struct {
 	company int
 	// slow counts its checks in a row that ran out of time although it was alone.
 	slow int
-	// wasForbidden means that the policy has forbidden it before.
-	wasForbidden bool
+	// forbiddenAt, unless zero, is when the policy first forbade it.
+	forbiddenAt time.Duration
 	// unfedAt, unless zero, is when it began to wait for a source.
 	unfedAt time.Duration
 }
