@@ -41,6 +41,10 @@ test("an order confirms, and agrees with viem's receipt", async () => {
     [done.blockNumber, done.gasUsed, done.feePaid, done.signer?.toLowerCase()],
     [receipt.blockNumber, receipt.gasUsed, receipt.gasUsed * receipt.effectiveGasPrice, receipt.from],
   );
+  const logs = receipt.logs.map(({ address, topics, data, logIndex }) => ({ address, topics, data, logIndex }));
+  assert.equal(logs.length, 1);
+  assert.deepEqual(await kestrel.get(key, { include: "logs" }), { ...done, logs });
+  assert.deepEqual(await kestrel.transaction(done.txHash), done);
 
   assert.deepEqual(await kestrel.submit(order(key)), done);
   await assert.rejects(kestrel.submit({ ...order(key), gasLimit: 99_000n }), fails(ConflictError, "conflict"));

@@ -20,6 +20,9 @@ import (
 // maxHold is the longest that a leader holds one read, and so keeps it for a client that has left.
 const maxHold = 5 * time.Second
 
+// holdRetry is the pause after a leader did not hold one.
+const holdRetry = 250 * time.Millisecond
+
 // findsByHash is the first version whose stores do.
 const findsByHash = 4
 
@@ -44,13 +47,9 @@ func (s *server) get(x *exchange) *client.Problem {
 	}
 	defer quota.give(1)
 
-	shard := s.Store.Owner(key)
-	reply := s.await(x, shard, wire.Get{Key: key, Wait: state, Timeout: timeout})
-	if reply == nil {
-		var refusal *client.Problem
-		if reply, refusal = read(x.request.Context(), shard, wire.Request{Get: &wire.Get{Key: key}}); refusal != nil {
-			return refusal
-		}
+	reply, refusal := s.await(x, s.Store.Owner(key), wire.Get{Key: key, Wait: state, Timeout: timeout})
+	if refusal != nil {
+		return refusal
 	}
 	if len(reply.Orders) == 0 {
 		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
@@ -102,10 +101,13 @@ func (x *exchange) wait() (order.State, time.Duration, *client.Problem) {
 	return state, min(timeout, maxWait), nil
 }
 
-// await returns the reply that ends a wait, or nil if there was none or it was cut short.
-func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) *wire.Reply {
+// await reads an order, once it has come far enough or the time is up. Only a shutdown makes it show the order sooner.
+func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) (*wire.Reply, *client.Problem) {
+	look := func() (*wire.Reply, *client.Problem) {
+		return read(x.request.Context(), shard, wire.Request{Get: &wire.Get{Key: get.Key}})
+	}
 	if get.Timeout == 0 {
-		return nil
+		return look()
 	}
 	ctx, done := s.whileServing(x)
 	defer done()
@@ -113,12 +115,18 @@ func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) *wir
 	for left := get.Timeout; ; {
 		get.Timeout = min(left, maxHold)
 		reply, _, refusal := ask(ctx, shard, get.Timeout, wire.Request{Get: &get})
-		if refusal != nil {
-			return nil
+		if refusal == nil {
+			left -= get.Timeout
+		} else { // A failover may have cut it short, or the leader holds too many.
+			select {
+			case <-time.After(holdRetry):
+			case <-ctx.Done():
+			}
+			reply, refusal = look()
 		}
-		left = min(left-get.Timeout, time.Until(deadline))
-		if left <= 0 || len(reply.Orders) == 0 || reply.Orders[0].Order().Reached(get.Wait) {
-			return reply
+		left = min(left, time.Until(deadline))
+		if refusal != nil || left <= 0 || ctx.Err() != nil || len(reply.Orders) == 0 || reply.Orders[0].Order().Reached(get.Wait) {
+			return reply, refusal
 		}
 	}
 }

@@ -125,6 +125,54 @@ func TestLongWaitIsHeldInParts(t *testing.T) {
 	r.expect("GET /v1/orders/k?wait=sent&wait=failed", "", 400, client.CodeRepeatedField)
 }
 
+func TestAWaitOutlastsAHoldThatFails(t *testing.T) {
+	r := newRig(t, 1)
+	var holds atomic.Int32
+	r.play(func(_ int, request *wire.Request) *wire.Reply {
+		o := openOrder("k")
+		if request.Get.Wait != 0 {
+			if holds.Add(1) == 1 {
+				return &wire.Reply{Problem: wire.Busy}
+			}
+			o.State = order.Included
+		}
+		return &wire.Reply{Orders: []order.Redacted{order.Redact(o)}}
+	})
+	if got := as[client.Order](t, r.expect("GET /v1/orders/k?wait=sent&timeout=1h", "", 200, "")); got.State != client.Included {
+		t.Errorf("the wait ended at %s", got.State)
+	}
+	r.always(wire.Reply{Problem: wire.Busy})
+	r.expect("GET /v1/orders/k?wait=sent&timeout=1h", "", 503, client.CodeUnavailable)
+}
+
+func TestLogsAreShownOnlyIfTheChainGivesThem(t *testing.T) {
+	r := newRig(t, 1, func(r *rig) {
+		r.deps.Logs = func(_ context.Context, _ uint64, mined *order.Inclusion) ([]chain.Log, error) {
+			if mined.Block.Number == 2 {
+				return nil, context.DeadlineExceeded
+			}
+			return []chain.Log{{Topics: []common.Hash{{1}}, Data: []byte{2}, Index: 3}, {}}, nil
+		}
+	})
+	mined := func(block uint64, outcome order.Outcome) {
+		o := signedOrder(1)
+		o.Inclusion = &order.Inclusion{Block: order.BlockRef{Number: block}, Outcome: outcome, Hash: o.Newest().Hash}
+		r.always(wire.Reply{Orders: []order.Redacted{order.Redact(o)}})
+	}
+	mined(1, order.CallSucceeded)
+	if logs := as[client.Order](t, r.expect("GET /v1/orders/k?include=logs", "", 200, "")).Logs; len(logs) != 2 || logs[0].LogIndex != 3 {
+		t.Errorf("got %+v", logs)
+	}
+	r.expect("GET /v1/orders/k?include=log", "", 400, client.CodeInvalidField)
+	mined(2, order.CallSucceeded)
+	r.expect("GET /v1/orders/k?include=logs", "", 503, client.CodeUnavailable)
+	r.expect("GET /v1/orders/k", "", 200, "")
+	mined(2, order.CallReverted)
+	if got := r.expect("GET /v1/orders/k?include=logs", "", 200, ""); !bytes.Contains(got.body, []byte(`"logs":[]`)) {
+		t.Errorf("got %s", got.body)
+	}
+}
+
 func TestJournalAndTransactions(t *testing.T) {
 	lane, retired := order.LaneID{ChainID: 9001, Signer: signerAddress}, order.LaneID{ChainID: 9001, Signer: common.Address{0xde}}
 	r := newRig(t, 2, func(r *rig) {

@@ -12,15 +12,17 @@ export async function findOrder(query: string, read: (path: string) => Promise<O
   const hash = /^(?:0x)?([\da-f]{64})$/i.exec(query.trim())?.[1];
   if (hash) paths.push(`transactions/0x${hash}`);
   let why = "";
+  let unanswered: unknown;
   for (const path of paths) {
     try {
       return await read(path);
     } catch (error) {
-      if (!(error instanceof ApiError && [400, 404].includes(error.status))) throw error;
-      if (hash) why = ` As a hash: ${error.message}.`;
+      // During a recovery no key is said to be unknown, and the text may yet be found as a hash.
+      if (!(error instanceof ApiError && [400, 404].includes(error.status))) unanswered ??= error;
+      else if (hash) why = ` As a hash: ${error.message}.`;
     }
   }
-  throw new ApiError(404, `No order has the key “${query.trim()}”.${why}`);
+  throw unanswered ?? new ApiError(404, `No order has the key “${query.trim()}”.${why}`);
 }
 
 const tones = {

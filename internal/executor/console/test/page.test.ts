@@ -98,6 +98,33 @@ test("a link to an order outlasts the sign-in, and its key keeps its spaces", as
   assert.equal(await page.locator("#history dd").first().innerText(), key);
 });
 
+test("during a recovery a hash is still found, and an adopted order shows its transaction", async (t) => {
+  await kestrel.submit(buy("recovering", chain));
+  const { txHash } = await kestrel.wait("recovering");
+  assert(txHash);
+  const page = await open(t);
+  await sees(page, "#nodes", /leader/);
+  await page.route("**/v1/orders/*", (route) => route.fulfill({ status: 503, json: { detail: "it cannot tell" } }));
+  await page.route("**/v1/transactions/*", async (route) => {
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), adopted_by: "ops" } });
+  });
+  await lookUp(page, txHash);
+  await sees(page, "#history", new RegExp(`recovering.*Adopted${txHash} by ops`));
+  await lookUp(page, "unknown");
+  await sees(page, "#order-problem", "it cannot tell");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("an order shows its tokens, and links to the one that it waits for", async (t) => {
+  await kestrel.submit({ ...buy("{p}exit", chain), after: "{p}<b>entry" });
+  const page = await open(t, `#token=${dev.token}&order=${encodeURIComponent("{p}exit")}`);
+  await sees(page, "#history", /waiting.*Submitted by\w.*it waits for \{p\}<b>entry, which has not been submitted/);
+  await kestrel.cancel("{p}<b>entry");
+  await sees(page, "#history", /dependency failed/);
+  await page.locator("#history a").click();
+  await sees(page, "#history", /Key\{p\}<b>entry.*Cancelled by\w/);
+});
+
 test("with a shard down, counts are not shown as totals", async (t) => {
   const page = await open(t);
   await sees(page, "#nodes", /all version \d/);
