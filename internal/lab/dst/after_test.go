@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // sometimesFollow makes a new order depend on the last of its tag, whatever became of that.
@@ -83,6 +84,14 @@ func TestAfter(t *testing.T) {
 		w.awaitState(order.Included, exit)
 		c.reorg(finalityBlocks-1, true)
 		w.confirms(entry, exit)
+	})
+	threeLanes("leaves the entry's drained lane once the entry is final", func(w *world, c *modelChain) {
+		entry, exit := pair(w, c)
+		w.submit(entry, exit)
+		w.awaitState(order.Sent, entry)
+		w.configure(wire.Configure{Lane: w.order(entry).Slot().Lane, Mode: order.Draining})
+		w.confirms(exit)
+		require(w.order(exit).Signer != w.order(entry).Signer, "it was signed before the lane was drained")
 	})
 	threeLanes("fails on its own false check before the entry is final", func(w *world, c *modelChain) {
 		entry, exit := pair(w, c)

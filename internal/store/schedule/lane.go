@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// tieRetry is how often an order that waits for one lane asks whether it still must.
-	tieRetry = 100 * time.Millisecond
+	// tieRetry is how often an exclusive order that waits for one lane asks whether it still must. A member of an oco set
+	// only asks whether to let another go first, and a cascade may tie very many.
+	tieRetry, ocoTieRetry = 100 * time.Millisecond, time.Second
 	// leastLanesToReserve is how many must work before one is kept for urgent orders. Fewer cannot spare one.
 	leastLanesToReserve = 4
 )
@@ -172,9 +173,11 @@ func (s *Scheduler) stillTied(t *Ticket, ln *Lane) bool {
 
 // tie sets an order aside for a lane.
 func (s *Scheduler) tie(t *Ticket, ln *Lane) {
-	until := s.now.Monotonic + tieRetry
-	if spec := t.order.Spec; spec.Signer != nil && !spec.Exclusive && spec.OCO == "" { // Its tie lasts, and it holds no turn.
-		until = never
+	until := never // It named its signer, or is woken when its prerequisite is final.
+	if spec := t.order.Spec; spec.Exclusive {
+		until = s.now.Monotonic + tieRetry
+	} else if spec.OCO != "" {
+		until = s.now.Monotonic + ocoTieRetry
 	}
 	s.sleep(t, nap{reason: wire.ForLane, until: until, lane: ln})
 	if !ln.working() {

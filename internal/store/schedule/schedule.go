@@ -108,7 +108,9 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	if old != nil && old.State == order.Queued {
 		t := s.tickets[old.ID]
 		if o.State == order.Queued && o.Spec == old.Spec {
-			t.order = o
+			if t.order = o; o.Dependency != old.Dependency && t.nap.lane != nil {
+				s.enter(t, ready)
+			}
 			return
 		}
 		if o.HasSlot() {
