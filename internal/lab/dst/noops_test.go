@@ -262,7 +262,7 @@ func TestAPolicyHoldsOrders(t *testing.T) {
 		spec := w.submitPlain(c, 1)[0]
 		w.run(3 * time.Second)
 		allow()
-		require(w.until(3*time.Second, func() bool { return w.order(spec).HasSlot() }), "it is still held")
+		require(w.until(6*time.Second, func() bool { return w.order(spec).HasSlot() }), "it is still held")
 	})
 	variant(t, "and they hold up no sibling", func(w *world, c *modelChain) {
 		held, sibling := w.newOrder(c, 0), w.newOrder(c, 0)

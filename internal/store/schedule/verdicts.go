@@ -124,9 +124,9 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 
 // awaitPolicy sets an order aside that the policy has come to forbid.
 func (s *Scheduler) awaitPolicy(t *Ticket, block uint64, rule string, r *rulings) {
-	// A slip that is mended between two reports never shows as a change, so it waits only as long as it has already.
+	// A slip that is mended between two reports never shows as a change, so the first waits are short.
 	t.forbiddenAt = cmp.Or(t.forbiddenAt, s.now.Monotonic)
-	span := min(max(s.now.Monotonic-t.forbiddenAt, 2*wire.ReportPeriod), setAsideFor)
+	span := min(max(3*(s.now.Monotonic-t.forbiddenAt), 2*wire.ReportPeriod), setAsideFor)
 	s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + span})
 	if delay, shown := (order.Failure{Detail: "the policy now forbids it: " + rule}), t.order.LastCheck; shown == nil || shown.Failure != delay {
 		r.add(t, block, delay)
