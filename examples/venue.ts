@@ -32,12 +32,17 @@ const { values: flags } = parseArgs({
 });
 const file = `${flags.dir}/cluster.json`;
 assert(existsSync(file), `there is no ${file}: start \`kestrel dev --dir ${flags.dir}\` first`);
-const cluster: { api: string[]; token: string; chains: { chain_id: number; rpc: string[]; perps: Address }[] } =
-  JSON.parse(readFileSync(file, "utf8"));
+const cluster: {
+  api: string[];
+  token: string;
+  config: string;
+  chains: { chain_id: number; rpc: string[]; perps: Address }[];
+} = JSON.parse(readFileSync(file, "utf8"));
 const chain = cluster.chains.find((c) => c.chain_id === Number(flags.chain));
 assert(chain, `${file} has no chain ${flags.chain}`);
 const { chain_id: chainId, perps } = chain;
-const market = BigInt(flags.market);
+export const configFile = cluster.config;
+export const market = BigInt(flags.market);
 const trader = privateKeyToAddress(generatePrivateKey());
 const rpc = createPublicClient({ transport: http(chain.rpc[0]) });
 

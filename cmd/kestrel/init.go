@@ -41,12 +41,8 @@ func (c *initCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for i, uri := range c.KeyURI {
-		key, err := setup.RemoteKey(ctx, config.Paths(c.Dir), uri)
-		if err != nil {
-			return fmt.Errorf("--key-uri number %d: %w", i+1, err)
-		}
-		plan.RemoteKeys = append(plan.RemoteKeys, key)
+	if plan.RemoteKeys, err = setup.RemoteKeys(ctx, config.Paths(c.Dir), c.KeyURI); err != nil {
+		return err
 	}
 	cluster, err := setup.Create(c.Dir, plan)
 	if err != nil {

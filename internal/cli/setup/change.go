@@ -54,6 +54,18 @@ func AddRemoteKey(ctx context.Context, configFile, uri string, shard *int) (conf
 	return appendKey(configFile, table, shard, func(*config.Cluster) error { return nil })
 }
 
+// RemoteKeys is RemoteKey for each --key-uri.
+func RemoteKeys(ctx context.Context, paths config.Paths, uris []string) (all []config.KeyFile, err error) {
+	for i, uri := range uris {
+		key, err := RemoteKey(ctx, paths, uri)
+		if err != nil {
+			return nil, fmt.Errorf("--key-uri number %d: %w", i+1, err)
+		}
+		all = append(all, key)
+	}
+	return all, nil
+}
+
 // RemoteKey asks a key's store for its address.
 func RemoteKey(ctx context.Context, paths config.Paths, uri string) (config.KeyFile, error) {
 	uri = strings.TrimSpace(uri)

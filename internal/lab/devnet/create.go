@@ -37,7 +37,7 @@ func (l Layout) shaped() (Layout, error) {
 	}
 	l.Stores, l.Signers = cmp.Or(l.Stores, shape.Stores), cmp.Or(l.Signers, shape.Signers)
 	l.Executors, l.Shards = cmp.Or(l.Executors, shape.Executors), cmp.Or(l.Shards, shape.Shards)
-	l.Keys = cmp.Or(l.Keys, max(shape.Keys, l.Shards))
+	l.Keys = cmp.Or(l.Keys, len(l.KeyURIs), max(shape.Keys, l.Shards))
 	return l, nil
 }
 
@@ -61,6 +61,9 @@ func (l Layout) flags() map[string]string {
 	if len(l.Allow) > 0 {
 		flags["allow"] = fmt.Sprint(l.Allow)
 	}
+	if len(l.KeyURIs) > 0 {
+		flags["key-uri"] = fmt.Sprint(l.KeyURIs)
+	}
 	maps.DeleteFunc(flags, func(_, value string) bool { return value == "" })
 	return flags
 }
@@ -80,6 +83,9 @@ func (c *Cluster) create(ctx context.Context) error {
 		Stores: layout.Stores, Signers: layout.Signers, Executors: layout.Executors, Keys: layout.Keys, Shards: layout.Shards,
 		Port: c.ports.next, Allow: layout.Allow, Confirmations: layout.Confirmations,
 		Simulated: Simulators(chains), Development: true, Strength: keys.Light, Configure: c.options.Configure,
+	}
+	if plan.RemoteKeys, err = setup.RemoteKeys(ctx, c.paths, layout.KeyURIs); err != nil {
+		return err
 	}
 	var files map[string]string
 	if plan.Chains, files, err = externalChains(ctx, layout.RPC); err != nil {

@@ -14,6 +14,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -71,6 +72,8 @@ type Layout struct {
 	Confirmations *uint64
 	// Allow permits any data and value to these addresses.
 	Allow []common.Address
+	// KeyURIs name keys in a KMS or an HSM. No other is made, unless Keys asks for more.
+	KeyURIs []string
 }
 
 // Endpoint names one of a chain's RPC endpoints, counted from 0, for Options.Route.
@@ -165,7 +168,10 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 		return err
 	}
 	// Executors come last, so that their first look at the chains succeeds.
-	if err := c.launch(c.Names(RoleChain, RoleStore, RoleSigner)); err != nil {
+	if err := c.launch(c.Names(RoleChain, RoleStore)); err != nil {
+		return err
+	}
+	if err := c.launchSigners(ctx); err != nil {
 		return err
 	}
 	if err := c.await(ctx, startLimit, c.chainsServe); err != nil {
@@ -225,4 +231,31 @@ func (c *Cluster) shutDown() error {
 	defer c.mu.Unlock()
 	c.ports.release()
 	return errors.Join(err, c.lock.Unlock())
+}
+
+// launchSigners starts them in turn if some keys are remote. SoftHSM rewrites a token's file at each
+// login, and a process that starts at that moment does not find the token.
+func (c *Cluster) launchSigners(ctx context.Context) error {
+	cluster, err := config.Load(c.paths.Config())
+	if err != nil {
+		return err
+	}
+	if len(cluster.KeyURIs) == 0 {
+		return c.launch(c.Names(RoleSigner))
+	}
+	for _, signer := range cluster.Signers {
+		if err := c.launch([]string{signer.Name}); err != nil {
+			return err
+		}
+		if err := c.await(ctx, startLimit, func(ctx context.Context) error {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", signer.Ops) // It listens once it has its keys.
+			if err != nil {
+				return err
+			}
+			return conn.Close()
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
