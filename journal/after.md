@@ -30,6 +30,19 @@ and looking at one that needs no change does not count against the limit, so eve
 
 A reorg can still mine both in one block with the first reverting. Only waiting for finality, or a contract of our own, closes that.
 
+The first version woke an order that was tied to its prerequisite's lane ten times a second, as an `exclusive` one is, to ask whether it still must. A cascade of
+brackets can tie tens of thousands. Now the prerequisite's finality wakes it, and a member of an `oco` set asks once a second whether to let another go first.
+
+## Figures
+
+All are from a shared 32-core machine under other load.
+
+| What | Result |
+|---|---|
+| From the entry's `included` event to the exit's `sent`, for 2,000 pairs at 200 a second on `kestrel dev` | p50 5.6 ms, p99 9.8 ms |
+| `BenchmarkVoter/3000_a_second`, 600,000 orders without `after` or a token, three runs in turn | 33.5 to 34.6 µs an order before, and 31.2 to 35.1 after. It allocates 3% more bytes, for three new fields. |
+| The simulation, seeds 1,000 to 6,999 | 8,242 orders were signed after another, and 18 got a no-op for their prerequisite. No rule for `after` was broken. |
+
 ## Finding any attempt by its hash
 
 An index of every hash would add a scattered write to each order, as dear as [the key index](key-index.md); it was not built. Nearly every order has
