@@ -93,10 +93,12 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	case blocked < v.inTime(patience) || l.first == nil:
 		return false
 	case s != l.first: // Those that would block next go with the first.
-		return s.Order.Nonce < l.shunnedBelow || givenUp(l.first.Order) && s.obstacle(v) != nil
+		return s.Order.Nonce < l.shunnedBelow || !l.first.isCall() && s.obstacle(v) != nil
 	case l.Standing != Skipped:
 		return false
-	case s.Order.Nonce <= l.shunnedBelow && l.shunnedBelow != 0, l.behindGap() && (s.obstacle(v) != nil || l.seenSkips > v.round() || blocked >= v.inTime(lastClearing)):
+	case l.behindNoop() && s.obstacle(v) != nil:
+		return true
+	case s.Order.Nonce <= l.shunnedBelow && l.shunnedBelow != 0, l.behindGap() && (l.seenSkips > v.round() || blocked >= v.inTime(lastClearing)):
 		return true
 	case blocked >= v.inTime(lastResort) && l.seenFor >= trial && l.seenSkips >= trialRounds:
 		return true

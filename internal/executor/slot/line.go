@@ -275,9 +275,11 @@ func (l *Line) shunnedRun(v *View) order.Nonce {
 	return max((v.Next-l.first.Order.Nonce)>>(growthBits*steps), 1)
 }
 
-func (l *Line) behindGap() bool {
-	return l.previous != nil && l.previous.Nonce+1 == l.first.Order.Nonce && givenUp(l.previous)
+func (l *Line) behindNoop() bool {
+	return l.previous != nil && l.previous.Nonce+1 == l.first.Order.Nonce && l.previous.Newest().Kind == order.Noop
 }
+
+func (l *Line) behindGap() bool { return l.behindNoop() && givenUp(l.previous) }
 
 // givenUp reports whether an order's call was replaced for blocking its lane.
 func givenUp(o *order.Order) bool {

@@ -249,7 +249,8 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 		answers = h.completeCalls(answers, at, queries)
 		for i := range answers {
 			if answers[i].Status == chain.Answered && len(queries[i].Call.Data) > 0 {
-				h.reads[read{at.Hash, string(queries[i].Call.Data)}] = began
+				made := read{at.Hash, string(queries[i].Call.Data)}
+				h.reads[made] = max(h.reads[made], began) // A later read may have been answered first.
 			}
 		}
 		h.step(func(now time.Duration) { h.core.Answered(id, answers, now) })

@@ -195,6 +195,18 @@ func TestAnOrdersOwnMaxFee(t *testing.T) {
 			w.fails(order.FeeLimit, spec)
 		})
 	})
+	t.Run("nor behind a call that blocks until it is cancelled", func(t *testing.T) {
+		onEachPace(t, func(w *world, c *modelChain) {
+			c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && calls(tx) }
+			first, since := w.send(c), w.now
+			spec := w.pricedOut(c)
+			w.run(max(24*time.Second, 5*c.BlockTime/2))
+			w.cancel(first.Key)
+			w.fills(c, 2, since)
+			w.fails(order.Cancelled, first)
+			w.fails(order.FeeLimit, spec)
+		})
+	})
 }
 
 func (w *world) signedStop(c *modelChain) *order.Spec {
