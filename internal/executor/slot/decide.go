@@ -88,15 +88,16 @@ func (l *Line) reasonToCancel(s *Slot, v *View) *order.Failure {
 
 // overdue reports whether a call has kept a nonce that the chain would take for as long as the promise allows.
 func (l *Line) overdue(s *Slot, v *View) bool {
-	blocked := l.blocked(s, v)
+	// Behind a no-op that was signed for another reason than blocking, the journal's estimate is no proof of a gap.
+	blocked, seen := l.blocked(s, v), l.lost >= v.inTime(patience)
 	switch {
 	case blocked < v.inTime(patience) || l.first == nil:
 		return false
 	case s != l.first: // Those that would block next go with the first.
-		return s.Order.Nonce < l.shunnedBelow || !l.first.isCall() && s.obstacle(v) != nil
+		return s.Order.Nonce < l.shunnedBelow || (givenUp(l.first.Order) || seen && !l.first.isCall()) && s.obstacle(v) != nil
 	case l.Standing != Skipped:
 		return false
-	case l.behindNoop() && s.obstacle(v) != nil:
+	case (l.behindGap() || seen && l.behindNoop()) && s.obstacle(v) != nil:
 		return true
 	case s.Order.Nonce <= l.shunnedBelow && l.shunnedBelow != 0, l.behindGap() && (l.seenSkips > v.round() || blocked >= v.inTime(lastClearing)):
 		return true
