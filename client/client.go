@@ -61,6 +61,7 @@ type Client struct {
 	usual    atomic.Int64
 	adaptive bool
 	gatherer gatherer
+	bunch    bunch
 }
 
 // New returns a client. It makes no connection yet.

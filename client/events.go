@@ -59,7 +59,7 @@ type subscription struct {
 func (s *subscription) run(ctx context.Context) error {
 	var last *Try
 	for !s.stopped {
-		next, wait := s.pick()
+		next, wait := s.pick(false)
 		select {
 		case <-ctx.Done():
 			return gaveUp(ctx, last)

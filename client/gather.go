@@ -16,6 +16,28 @@ const (
 	maxGathered = maxBatchBytes / MaxBatch
 )
 
+// maxBunch bounds the requests that go to one executor together, and so the connections to it.
+const maxBunch = 16
+
+// bunch is the requests for single orders that begin within a gatherInterval. They go to one executor, which then
+// wakes once for them all, and passes them to the leader in one write. See journal/leader-traffic.md.
+type bunch struct {
+	mu    sync.Mutex
+	until time.Time
+	size  int
+}
+
+// joins reports whether a request joins the last bunch. Otherwise it begins the next.
+func (b *bunch) joins(now time.Time) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.size++; b.size <= maxBunch && now.Before(b.until) {
+		return true
+	}
+	b.until, b.size = now.Add(gatherInterval), 1
+	return false
+}
+
 // gatherer makes one request of the orders that are submitted within an interval of the last.
 type gatherer struct {
 	mu     sync.Mutex

@@ -33,3 +33,16 @@ func TestWhenATryIsHedged(t *testing.T) {
 		}
 	}
 }
+
+func TestABunchIsBoundedInTimeAndSize(t *testing.T) {
+	var b bunch
+	now := time.Now()
+	for i := range 2*maxBunch + 1 {
+		if got := b.joins(now); got != (i%maxBunch != 0) {
+			t.Errorf("request %d of one instant: joins is %v", i, got)
+		}
+	}
+	if b.joins(now.Add(gatherInterval)) {
+		t.Error("a later request joined")
+	}
+}

@@ -71,9 +71,12 @@ type call struct {
 }
 
 // pick prefers an executor that is healthy, then one that this call has not used, then the one
-// that it may use again soonest. It returns how long to wait first.
-func (c *call) pick() (best *executor, wait time.Duration) {
-	turn := c.turn.Add(1)
+// that it may use again soonest. It returns how long to wait first. Executors take turns, but a try that joins a bunch takes no turn of its own.
+func (c *call) pick(joins bool) (best *executor, wait time.Duration) {
+	turn := c.turn.Load()
+	if !joins {
+		turn = c.turn.Add(1)
+	}
 	for i := range uint64(len(c.executors)) {
 		e := &c.executors[(turn+i)%uint64(len(c.executors))]
 		if _, used := c.used[e]; !used && e.admit() {
@@ -137,7 +140,7 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 	done := make(chan *Try)
 	var open int
 	var newest, lastFailed *Try
-	next, wait := c.pick()
+	next, wait := c.pick(len(r.keys) == 1 && c.used == nil && c.bunch.joins(time.Now()))
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
 	for end.answer == nil && ctx.Err() == nil {
@@ -155,14 +158,14 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 				wait = c.config.HedgeAfter
 			} else if next == nil {
 				c.shun(newest.executor, 0)
-				next, wait = c.pick()
+				next, wait = c.pick(false)
 			}
 		case t := <-done:
 			open--
 			if c.note(t, &end); end.answer == nil && ctx.Err() == nil {
 				lastFailed = t
 				c.failed(t)
-				next, wait = c.pick()
+				next, wait = c.pick(false)
 			}
 		}
 	}

@@ -29,7 +29,6 @@ import (
 )
 
 const (
-	heartbeatsPerLease = 4
 	// handoverTimeout is how long a shutdown waits for its leases to move.
 	handoverTimeout = 2 * time.Second
 	handoverPoll    = 5 * time.Millisecond
@@ -46,9 +45,8 @@ type executor struct {
 	signers *signers
 	sources *sources.Client
 	chains  map[uint64]*chainLink
-	// stamps holds each shard's latest, and heard when its leader last said anything.
+	// stamps holds each shard's latest.
 	stamps  []atomic.Pointer[heardStamp]
-	heard   []atomic.Int64
 	leaving atomic.Bool
 	// changed asks for heartbeats ahead of time.
 	changed    chan struct{}
@@ -76,7 +74,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	life, end := context.WithCancel(context.WithoutCancel(ctx))
 	e := &executor{
 		node: node, life: life, began: time.Now().Add(-time.Second), changed: make(chan struct{}, 1),
-		chains: map[uint64]*chainLink{}, stamps: make([]atomic.Pointer[heardStamp], node.Cluster.Shards), heard: make([]atomic.Int64, node.Cluster.Shards),
+		chains: map[uint64]*chainLink{}, stamps: make([]atomic.Pointer[heardStamp], node.Cluster.Shards),
 		lanes: map[order.LaneID]*heldLane{}, followers: map[followerID]*follower{},
 	}
 	registry := ops.NewRegistry()
@@ -135,7 +133,7 @@ func signal(c chan<- struct{}) {
 func (e *executor) beatNow() { signal(e.changed) }
 
 func (e *executor) beat() {
-	ticker := time.NewTicker(e.node.Cluster.Tuning.Lease / heartbeatsPerLease)
+	ticker := time.NewTicker(e.node.Cluster.Tuning.Lease / wire.HeartbeatsPerLease)
 	defer ticker.Stop()
 	ids := slices.Sorted(maps.Keys(e.chains))
 	for {
@@ -147,21 +145,18 @@ func (e *executor) beat() {
 		}
 		var chains, heads []uint64
 		for _, id := range ids {
-			if head, current := e.chains[id].Current(); current {
+			if head, current := e.chains[id].Current(); current && !e.chains[id].CutOff() {
 				chains, heads = append(chains, id), append(heads, head.Number)
 			}
 		}
 		for _, shard := range e.store.Shards {
-			shard.Send(&wire.Message{Heartbeat: &wire.Heartbeat{
-				Chains: chains, Heads: heads, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil,
-				Deaf: e.now()-time.Duration(e.heard[shard.Number].Load()) > e.node.Cluster.Tuning.Lease,
-			}})
+			shard.Beat(wire.Heartbeat{Chains: chains, Heads: heads, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil})
 		}
 	}
 }
 
 func (e *executor) fromLeader(shard int, m *wire.Message) {
-	switch e.heard[shard].Store(int64(e.now())); {
+	switch {
 	case m.Leader != nil:
 		// The next leader streams afresh whatever is still ours.
 		e.dropLeases(shard)

@@ -21,6 +21,11 @@ import (
 // avoidFor is how long a signer that was slow, or refused a transaction, is used only if the others have done so since.
 const avoidFor = 10 * time.Second
 
+// When a signature is slow, every signer of version answersFrom or later is asked to speak.
+// One that does not within answerPatience counts as
+// cut off, since its connection would take seconds more to close.
+const answersFrom, answerPatience = 4, 150 * time.Millisecond
+
 // signers keeps a connection to every signer, and chooses among them.
 type signers struct {
 	node    *config.Node
@@ -40,6 +45,8 @@ type signer struct {
 	conn   *link.Conn
 	shards []int
 	slowAt time.Time
+	// askedAt is when it was asked to speak, or zero once it has.
+	askedAt time.Time
 }
 
 func newSigners(node *config.Node, registry prometheus.Registerer, refused func(*wire.Refusal), changed func()) *signers {
@@ -88,16 +95,28 @@ func (s *signers) refusedBy(peer *signer, refusal *wire.Refusal) {
 
 func (s *signers) set(peer *signer, conn *link.Conn, shards []int) {
 	s.mu.Lock()
-	peer.conn, peer.shards = conn, shards
+	changed := !slices.Equal(peer.shards, shards) || peer.cutOff()
+	peer.conn, peer.shards, peer.askedAt = conn, shards, time.Time{}
 	s.mu.Unlock()
-	s.changed()
+	if changed {
+		s.changed()
+	}
+}
+
+func (p *signer) cutOff() bool { return !p.askedAt.IsZero() && time.Since(p.askedAt) > answerPatience }
+
+func (p *signer) ask() {
+	if p.conn != nil && p.conn.Version >= answersFrom && p.askedAt.IsZero() {
+		p.askedAt = time.Now()
+		_ = p.conn.SendMessage(&wire.Message{Ask: true}) // Its reader reports a connection that has closed.
+	}
 }
 
 // reach reports whether some signer can write to a shard.
 func (s *signers) reach(shard int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.best(shard, nil) != nil
+	return slices.ContainsFunc(s.all, func(p *signer) bool { return slices.Contains(p.shards, shard) && !p.cutOff() })
 }
 
 func (s *signers) best(shard int, except []string) (best *signer) {
@@ -119,6 +138,9 @@ func (s *signers) sign(shard int, request *wire.Sign, again bool, except []strin
 	if slow := s.asked[request.Lane]; again && slow != nil {
 		slow.slowAt = time.Now()
 		s.hedges.Inc()
+		for _, peer := range s.all {
+			peer.ask()
+		}
 	}
 	peer := s.best(shard, except)
 	if s.asked[request.Lane] = peer; peer == nil {

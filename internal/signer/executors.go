@@ -23,6 +23,7 @@ func newExecutors() *executors {
 	return &executors{conns: map[*link.Conn]struct{}{}, reached: map[int]struct{}{}}
 }
 
+// add tells an executor of the reach, now and at each change.
 func (e *executors) add(conn *link.Conn) {
 	e.mu.Lock()
 	defer e.mu.Unlock()

@@ -63,6 +63,7 @@ func Run(ctx context.Context, node *config.Node, backend Backend) error {
 	go node.KeepReloading(ctx, s.keys.load)
 	group.Go(func() error { node.Watch(ctx, func(*config.Cluster) { s.tellPlacement() }); return nil })
 	group.Go(func() error { s.stores.Run(ctx); return nil })
+	group.Go(func() error { s.beat(ctx); return nil })
 	link.Serve(ctx, s.log, listener, node.TLS, func(conn *link.Conn) { s.serve(ctx, conn) })
 	return group.Wait()
 }
@@ -81,6 +82,16 @@ func newSigner(node *config.Node, backend Backend) (*signer, error) {
 	})
 	s.metrics = newMetrics(s.executors)
 	return s, s.keys.load(node.Cluster)
+}
+
+func (s *signer) beat(ctx context.Context) {
+	ticker := time.NewTicker(s.node.Cluster.Tuning.Lease / wire.HeartbeatsPerLease)
+	defer ticker.Stop()
+	for ; ctx.Err() == nil; <-ticker.C {
+		for _, shard := range s.stores.Shards {
+			shard.Beat(wire.Heartbeat{})
+		}
+	}
 }
 
 func (s *signer) ready() error { return cmp.Or(s.node.Misplaced(), s.stores.Ready()) }
@@ -108,6 +119,9 @@ func (s *signer) serve(ctx context.Context, conn *link.Conn) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
 	conn.ReceiveMessages(func(m *wire.Message) {
+		if m.Ask {
+			s.executors.add(conn)
+		}
 		request := m.Sign
 		if request == nil || len(request.Txs) == 0 {
 			return

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 )
 
-const yieldPeriod = 250 * time.Millisecond
+const yieldPeriod = 50 * time.Millisecond
 
 // keepYielding keeps one store's handicap from stopping its shard.
 func (s *store) keepYielding(ctx context.Context) {

@@ -63,7 +63,7 @@ type Message struct {
 	// From the leader to an executor or a signer, and from those to any store.
 	Commit *Commit
 
-	// From the leader to an executor, which answers with a Heartbeat at once.
+	// From the leader to an executor, which answers with a Heartbeat at once, or from an executor to a signer, which answers with its Reach.
 	Ask bool
 }
 
@@ -91,6 +91,7 @@ type Stamp struct {
 }
 
 // Heartbeat keeps an executor's leases, and says which it could serve. The reply is a Stamp.
+// A signer sends one too, with only Deaf, so that the leader soon knows when it is cut off from the signers.
 type Heartbeat struct {
 	// Chains are those whose current head the executor knows.
 	Chains []uint64
@@ -100,9 +101,12 @@ type Heartbeat struct {
 	Leaving bool
 	// Heads are the numbers of those chains' heads.
 	Heads []uint64
-	// Deaf means that the executor has heard nothing from the leader for as long as a lease.
+	// Deaf means that its sender has heard nothing from the leader for as long as a lease.
 	Deaf bool
 }
+
+// HeartbeatsPerLease is how many a node sends in the time of a lease.
+const HeartbeatsPerLease = 4
 
 // Reach tells an executor the shards whose leader a signer can write to.
 type Reach struct {

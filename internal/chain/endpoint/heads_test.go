@@ -196,3 +196,26 @@ func TestAForkIsADisputeOnlyWhileItGrows(t *testing.T) {
 		}
 	}
 }
+
+func TestCutOffNeedsEveryEndpointsPollToHang(t *testing.T) {
+	s := newScene(t, true)
+	answer := func(e *Endpoint, poll Poll) { s.Polled(e, poll, Header{Head: s.block(1, 0)}, Answered, s.now, s.now) }
+	answer(s.a, s.BeginPoll(s.a, s.now))
+	answer(s.b, s.BeginPoll(s.b, s.now))
+	s.pass(1)
+	if s.doubt(s.now); !s.a.nudged || !s.b.nudged {
+		t.Error("a slow request brought no polls")
+	}
+	s.BeginPoll(s.a, s.now)
+	s.now = s.now.Add(2 * grace)
+	poll := s.BeginPoll(s.b, s.now)
+	if s.CutOff(s.now) {
+		t.Error("cut off while one poll is not late")
+	}
+	if s.now = s.now.Add(2 * grace); !s.CutOff(s.now) {
+		t.Error("not cut off while both polls hang")
+	}
+	if answer(s.b, poll); s.CutOff(s.now) {
+		t.Error("still cut off after an answer")
+	}
+}

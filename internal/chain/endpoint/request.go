@@ -212,7 +212,9 @@ func (r *Request) lead(now time.Time) {
 		}
 	}
 	r.start(e, true, false, now)
-	r.starting[0].Hedges = last != nil
+	if r.starting[0].Hedges = last != nil; last != nil {
+		r.set.doubt(now)
+	}
 	r.wakeAt(now.Add(r.set.hedges[r.subject].Delay(r.units)), now)
 }
 

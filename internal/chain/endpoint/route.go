@@ -98,6 +98,7 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		e = r.home
 	}
 	if retry && len(tried) == 0 && r.last != nil {
+		s.doubt(now)
 		if other := bestBut(r.last); other != nil && (!bad(other) || bad(r.last)) {
 			e = other
 		}

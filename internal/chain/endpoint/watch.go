@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -68,6 +69,23 @@ func (s *Set) poll(e *Endpoint) {
 		e.nudged = true
 		s.wake(e)
 	}
+}
+
+// doubt follows a request that is slow. If no endpoint has lately answered anything, it has them polled, for CutOff.
+func (s *Set) doubt(now time.Time) {
+	if !slices.ContainsFunc(s.all, func(e *Endpoint) bool { return now.Sub(e.answered) < minPollGap }) {
+		for _, e := range s.all {
+			s.poll(e)
+		}
+	}
+}
+
+// CutOff reports whether every endpoint is unreachable, or is late with a poll and has answered nothing since that began.
+// It decides nothing about endpoints. It only lets another executor try the chain, a second before they would count as unreachable.
+func (s *Set) CutOff(now time.Time) bool {
+	return !slices.ContainsFunc(s.all, func(e *Endpoint) bool {
+		return e.reachable && (!e.polling || e.answered.After(e.lastPoll) || now.Sub(e.lastPoll) <= 2*e.usual(Heads)+grace)
+	})
 }
 
 func (s *Set) examine(e *Endpoint) {

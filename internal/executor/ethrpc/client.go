@@ -84,6 +84,12 @@ func (c *Client) Current() (chain.Head, bool) {
 	return chain.Head{}, false
 }
 
+// CutOff reports whether no endpoint seems to answer this process, although the head may still be current.
+func (c *Client) CutOff() (cut bool) {
+	c.locked(func(now time.Time) { cut = c.set.CutOff(now) })
+	return cut
+}
+
 // announce calls onHead. A head can expire with no event, so it also wakes by the clock.
 func (c *Client) announce(ctx context.Context) {
 	const reviewPeriod = 500 * time.Millisecond

@@ -33,6 +33,7 @@ var roomyCases = []benchCase{
 	{name: "T3", title: "One node or endpoint killed, paused or cut off", scenarios: []scenario{
 		{name: "signals", plan: inTurns, episodes: failures(oneSecond, killed, paused)},
 		{name: "partitions", plan: func(p *plan) { inTurns(p); p.routed = true }, episodes: failures(oneSecond, cutOff)},
+		{name: "links", plan: func(p *plan) { inTurns(p); p.routed = true }, episodes: partialCuts(oneSecond)},
 	}},
 	{name: "T4", title: "2% of sends hang, and half of those never arrive", scenarios: one(scenario{
 		episodes: throughout("hanging-sends", "every chain",

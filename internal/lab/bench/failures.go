@@ -72,6 +72,46 @@ func failures(goals []goal, harms ...harm) (episodes []episode) {
 	return episodes
 }
 
+// partialCuts returns an episode for each way in which the leader or a holder loses its links to one role, or one direction of them.
+func partialCuts(goals []goal) (episodes []episode) {
+	for _, c := range []struct {
+		victim
+		role string
+	}{
+		{leader, devnet.RoleSigner}, {leader, devnet.RoleExecutor}, {leader, devnet.RoleStore},
+		{holder, devnet.RoleSigner}, {holder, devnet.RoleStore}, {holder, devnet.RoleChain},
+	} {
+		for _, way := range []string{"loses", "unheard-by", "deaf-to"} {
+			cut := func(s *site, name string) error {
+				for _, peer := range s.peers(c.role) {
+					if way != "deaf-to" {
+						s.network.Cut(name, peer)
+					}
+					if way != "unheard-by" {
+						s.network.Cut(peer, name)
+					}
+				}
+				return nil
+			}
+			episodes = append(episodes, failure(c.victim, harm{name: way + "-" + c.role + "s", do: cut, undo: cutOff.undo}, outage, goals...))
+		}
+	}
+	return episodes
+}
+
+// peers returns the names under which a role is dialled.
+func (s *site) peers(role string) (names []string) {
+	if role != devnet.RoleChain {
+		return s.local.Names(role)
+	}
+	for _, c := range s.info.Chains {
+		for i := range c.RPC {
+			names = append(names, devnet.Endpoint(c.ChainID, i))
+		}
+	}
+	return names
+}
+
 func failure(v victim, h harm, lasting time.Duration, goals ...goal) episode {
 	play := func(ctx context.Context, r *run, part *Part) error {
 		part.began = r.watch.sampleUntil(ctx, answered)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,11 +67,13 @@ type Conn struct {
 	stream io.Writer
 	socket io.Closer
 	reader *bufio.Reader
+	header [headerSize]byte
 	silent atomic.Int32
 	wake   chan struct{}
 	closed chan struct{}
 	// verifier, if set, says whether the peer's certificate still counts.
 	verifier atomic.Pointer[func() error]
+	packing
 
 	mu       sync.Mutex
 	queue    []byte
@@ -105,7 +108,7 @@ func (l listening) Read(p []byte) (int, error) {
 	return l.Reader.Read(p)
 }
 
-// Send queues a frame of a kind from 1 to 254. An error means that the peer will never see it.
+// Send queues a frame of a kind from 1 to 253. An error means that the peer will never see it.
 func (c *Conn) Send(kind byte, payload Payload) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -182,7 +185,9 @@ func (c *Conn) Drain(ctx context.Context) error {
 // Receive returns the next frame, whose payload the caller may keep. An error closes the connection.
 func (c *Conn) Receive() (kind byte, payload []byte, err error) {
 	for kind == kindPing && err == nil {
-		kind, payload, err = c.readFrame()
+		if kind, payload, err = c.readFrame(); kind == kindPacked && err == nil {
+			kind, err = kindPing, c.unpack(payload)
+		}
 	}
 	if err == nil && kind == kindRefusal {
 		err = refusal(payload)
@@ -194,17 +199,19 @@ func (c *Conn) Receive() (kind byte, payload []byte, err error) {
 }
 
 func (c *Conn) readFrame() (byte, []byte, error) {
-	header, err := c.reader.Peek(headerSize)
-	if err != nil {
+	var from io.Reader = c.reader
+	if c.unpacked.Len() > 0 {
+		from = &c.unpacked
+	}
+	if _, err := io.ReadFull(from, c.header[:]); err != nil {
 		return 0, nil, err
 	}
-	size, kind := binary.BigEndian.Uint32(header), header[4]
+	size, kind := binary.BigEndian.Uint32(c.header[:]), c.header[4]
 	if size > MaxFrame {
 		return 0, nil, fmt.Errorf("%w to receive: kind %d, %d bytes", errTooLarge, kind, size)
 	}
-	_, _ = c.reader.Discard(headerSize) // Peek has buffered them.
 	payload := make([]byte, size)
-	_, err = io.ReadFull(c.reader, payload)
+	_, err := io.ReadFull(from, payload)
 	return kind, payload, err
 }
 
@@ -266,6 +273,9 @@ func (c *Conn) write() {
 		case <-c.closed:
 			return
 		}
+		if runtime.GOMAXPROCS(0) == 1 {
+			runtime.Gosched() // On one thread the writer would run next, ahead of those who have more to send.
+		}
 		c.mu.Lock()
 		out, deferred, drains := c.queue, c.deferred, c.drains
 		c.queue, c.deferred, c.drains = spare[:0], nil, nil
@@ -292,7 +302,7 @@ func (c *Conn) flush(out []byte, deferred []frame) (_ []byte, err error) {
 				return nil, err
 			}
 		}
-		if _, err = c.stream.Write(out); err != nil || len(deferred) == 0 {
+		if _, err = c.stream.Write(c.pack(out)); err != nil || len(deferred) == 0 {
 			return out, err
 		}
 		out = out[:0]

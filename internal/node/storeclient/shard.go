@@ -32,6 +32,8 @@ type Shard struct {
 	tasks   sync.WaitGroup
 	// delivering keeps the listener's messages in order across a change of leader.
 	delivering sync.Mutex
+	// heardAt is when the leader last sent anything unasked. delivering guards it.
+	heardAt time.Time
 
 	mu      sync.Mutex
 	members map[string]context.CancelFunc
@@ -66,6 +68,14 @@ func (s *Shard) LeaderSince() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.since
+}
+
+// Beat sends the leader a heartbeat, and fills in its Deaf.
+func (s *Shard) Beat(beat wire.Heartbeat) {
+	s.delivering.Lock()
+	beat.Deaf = time.Since(s.heardAt) > s.node.Cluster.Tuning.Lease
+	s.delivering.Unlock()
+	s.Send(&wire.Message{Heartbeat: &beat})
 }
 
 // Send queues a message for the leader, and reports whether there is one.
@@ -241,6 +251,7 @@ func (s *Shard) receive(ctx context.Context, conn *link.Conn, m *wire.Message) {
 		case m.Commit != nil:
 			s.witness.Remember(m.Commit)
 		default:
+			s.heardAt = time.Now()
 			s.listen(s.Number, m)
 		}
 	}
@@ -274,5 +285,6 @@ func (s *Shard) announce(ctx context.Context, conn *link.Conn, news *wire.Leader
 	close(s.changed)
 	s.leader, s.term, s.changed, s.since = leader, news.Term, make(chan struct{}), time.Now()
 	s.mu.Unlock()
+	s.heardAt = time.Now()
 	s.listen(s.Number, &wire.Message{Leader: news})
 }

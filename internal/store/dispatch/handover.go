@@ -34,30 +34,31 @@ func HandicapOf(peers iter.Seq[pki.Identity], diskFull bool) wire.Handicap {
 	return wire.NoHandicap
 }
 
-// hearsNoExecutor reports whether several executors are connected, and all have missed their heartbeats. It is then
-// likely the leader that is cut off, and their connections would take seconds more to close.
-func (l *Leader) hearsNoExecutor() bool {
-	silent := 0
+// cutFrom reports whether several nodes of a role are connected, and each has been silent for a lease or cannot hear this
+// leader. It is then likely the leader that is cut off, and their connections would take seconds more to close.
+func (l *Leader) cutFrom(role pki.Role) bool {
+	lost, lease := 0, l.cfg.Tuning.Lease
 	for _, s := range l.sessions {
-		if s.beat == nil {
+		if s.Role != role || s.pulse == nil {
 			continue
 		}
-		if l.lastTick-s.heard <= l.cfg.Tuning.Lease {
+		// A leader that has stood still said nothing, so nobody could hear it.
+		if deaf := s.pulse.Deaf && l.lastTick-l.wokeAt > lease; !deaf && l.lastTick-s.heard <= lease {
 			return false
 		}
-		silent++
+		lost++
 	}
-	return silent > 1
+	return lost > 1
 }
 
-// Heir names the voter that should lead instead, and says why, or returns "". The host asks a few times a
+// Heir names the voter that should lead instead, and says why, or returns "". The host asks many times a
 // second. Leadership only ever moves to a lesser handicap, so voters that are as badly off do not pass it around.
 func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
 	if own != wire.Unreached {
 		l.reachedAt = now.Monotonic
 	}
 	sure := own == wire.LowDisk || now.Monotonic-l.reachedAt >= handOverAfter
-	if l.hearsNoExecutor() {
+	if l.cutFrom(pki.Executor) || l.cutFrom(pki.Signer) {
 		own, sure = wire.Unreached, true
 	}
 	if !sure || now.Monotonic-l.began.Monotonic < handOverAfter {

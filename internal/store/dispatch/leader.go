@@ -83,6 +83,8 @@ type Leader struct {
 	symptomsAt time.Duration
 	// reachedAt is when an executor and a signer were last both connected.
 	reachedAt time.Duration
+	// wokeAt is when this leader last ran again, after long enough for others to have missed it.
+	wokeAt time.Duration
 
 	// sessions is in order of connection.
 	sessions []*session
@@ -117,11 +119,15 @@ type session struct {
 	pki.Identity
 	// heard is the time of the last message, and steady of the last heartbeat that told of a change.
 	heard, steady time.Duration
-	beat          *wire.Heartbeat
+	// pulse is its last heartbeat. beat is the same, but only for an executor.
+	pulse, beat *wire.Heartbeat
 	// behindSince is since when its head of each chain has been behind the ledger's.
 	behindSince map[uint64]time.Duration
 	leases      int
 	closed      bool
+	// commit is the newest that it may be shown, which it has not been if unshown.
+	commit  *wire.Commit
+	unshown bool
 	silence
 }
 
@@ -183,8 +189,11 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.compareFiles()
 	case m.Journal != nil && s.Role == pki.Signer:
 		l.journal(m.Journal)
-	case m.Heartbeat != nil && executor:
-		l.heartbeat(s, m.Heartbeat)
+	case m.Heartbeat != nil && s.Role != pki.Operator:
+		s.pulse = m.Heartbeat
+		if s.Send(&wire.Message{Stamp: new(l.stamp())}); executor {
+			l.heartbeat(s, m.Heartbeat)
+		}
 	case m.Ready != nil && executor:
 		l.ready(s, m.Ready)
 	case m.Observation != nil && executor:
@@ -244,7 +253,9 @@ func (l *Leader) tick() {
 	// Time in which this leader did not run is not held against executors: their heartbeats may
 	// be waiting in its sockets.
 	if stalled := l.now.Monotonic - l.lastTick - 2*tickPeriod; stalled > 0 {
-		l.began.Monotonic += stalled
+		if l.began.Monotonic += stalled; stalled > l.cfg.Tuning.Lease/2 {
+			l.wokeAt = l.now.Monotonic
+		}
 		for _, s := range l.sessions {
 			s.heard = min(s.heard+stalled, l.now.Monotonic)
 			s.askedAt = 0
@@ -265,7 +276,7 @@ func (l *Leader) tick() {
 	l.reviewWebhooks()
 	l.reviewClocks()
 	l.reviewWitnesses()
-	l.showCommit()
+	l.showCommit(false)
 	l.history.roll(l.now)
 }
 

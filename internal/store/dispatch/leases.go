@@ -109,7 +109,6 @@ func (l *Leader) heartbeat(s *session, beat *wire.Heartbeat) {
 	former := s.beat
 	s.beat = beat
 	l.noteHeads(s)
-	s.Send(&wire.Message{Stamp: new(l.stamp())})
 	if former == nil {
 		l.adopt(s)
 		l.ask(s) // Its first answer shows how far away it is.

@@ -99,3 +99,42 @@ func TestALeaderThatHearsNoneOfItsExecutorsHandsOver(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatIsCutFromItsSignersHandsOver(t *testing.T) {
+	const step = 20 * time.Millisecond
+	heard, deaf := &wire.Heartbeat{}, &wire.Heartbeat{Deaf: true}
+	for _, c := range []struct {
+		name string
+		// beats are what each signer keeps sending after its first.
+		beats [2]*wire.Heartbeat
+		last  time.Duration
+		want  string
+	}{
+		{"both are silent", [2]*wire.Heartbeat{}, step, "fitter"},
+		{"neither hears it", [2]*wire.Heartbeat{deaf, deaf}, step, "fitter"},
+		{"one is sound", [2]*wire.Heartbeat{nil, heard}, step, ""},
+		{"it has just stood still", [2]*wire.Heartbeat{deaf, deaf}, time.Second, ""},
+	} {
+		fitter := wire.StoreView{Member: wire.Member{Name: "fitter"}, Healthy: true}
+		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, lease: 400 * time.Millisecond, stores: []wire.StoreView{fitter}}
+		s.restart(t)
+		signers := [2]*peer{{}, {}}
+		for i, name := range []string{"a", "b"} {
+			s.Connect(signers[i], pki.Identity{Name: name, Role: pki.Signer})
+			s.Receive(signers[i], &wire.Message{Heartbeat: heard}, s.now)
+		}
+		for range 110 {
+			s.pass(t, step)
+			for i, beat := range c.beats {
+				if beat != nil {
+					s.Receive(signers[i], &wire.Message{Heartbeat: beat}, s.now)
+				}
+			}
+		}
+		s.pass(t, c.last)
+		s.Reported(pki.Identity{Name: "fitter", Role: pki.Store}, &wire.Report{Wall: s.now.Wall}, s.now)
+		if heir, _ := s.Heir(wire.NoHandicap, s.now); heir != c.want {
+			t.Errorf("%s: the heir is %q, want %q", c.name, heir, c.want)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -20,10 +21,9 @@ type witnessing struct {
 	// accused means that a witness knows of a commit that the ledger lacks. Either the shard has gone
 	// back in time, or this leader has been deposed.
 	accused bool
-	// shown is the commit that was last shown, and shownTo who has been shown it.
+	// shown is the commit that was last shown.
 	shown   *wire.Commit
 	shownAt time.Duration
-	shownTo map[*session]struct{}
 	// waiting are the requests that came before the witnesses had been heard.
 	waiting []waitingRequest
 }
@@ -40,7 +40,6 @@ func (l *Leader) termID() uint64 { return (l.cfg.Witnesses.Nonce + l.term) | 1<<
 // beginWitnessing must come before the term's first entry is proposed.
 func (l *Leader) beginWitnessing() {
 	if l.cfg.Witnesses != nil {
-		l.witnessing.shownTo = map[*session]struct{}{}
 		l.propose(ledger.Op{Term: l.termID()}, func(ledger.Outcome) {})
 		l.hearWitnesses()
 	}
@@ -127,14 +126,14 @@ func (l *Leader) reviewWitnesses() {
 // showBeforeReplies shows an entry before anyone is told of it, if it cancels or comes after a lull.
 // Others wait for the next tick, since each showing takes a signature.
 func (l *Leader) showBeforeReplies(applied []proposal) {
-	if l.now.Monotonic-l.witnessing.shownAt >= tickPeriod || slices.ContainsFunc(applied, func(p proposal) bool { return p.op.Cancel != nil }) {
-		l.showCommit()
+	if cancels := slices.ContainsFunc(applied, func(p proposal) bool { return p.op.Cancel != nil }); cancels || l.now.Monotonic-l.witnessing.shownAt >= tickPeriod {
+		l.showCommit(cancels)
 	}
 }
 
-// showCommit tells witnesses of the newest commit. It replaces what they knew, so it waits until
-// that has been judged.
-func (l *Leader) showCommit() {
+// showCommit tells witnesses of the newest commit. It replaces what they knew, so it waits until that has been judged.
+// Unless toAll is set, an executor is told only with its next message, since waking them all would be a fifth of the leader's writes.
+func (l *Leader) showCommit(toAll bool) {
 	w, panel := &l.witnessing, l.cfg.Witnesses
 	if l.hearWitnesses(); panel == nil || !l.witnessesAgree() {
 		return
@@ -147,12 +146,26 @@ func (l *Leader) showCommit() {
 		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index, Widest: l.widestWindows()}
 		w.shownAt = l.now.Monotonic
 		panel.Sign(w.shown)
-		clear(w.shownTo)
 	}
 	for _, s := range l.sessions {
-		if _, shown := w.shownTo[s]; !shown && panel.Heard(s.Name) {
-			w.shownTo[s] = struct{}{}
-			s.Send(&wire.Message{Commit: w.shown})
+		if s.commit != w.shown && panel.Heard(s.Name) {
+			s.commit, s.unshown = w.shown, true
+		}
+		if toAll || s.Role != pki.Executor {
+			s.show()
 		}
 	}
+}
+
+func (s *session) show() {
+	if s.unshown {
+		s.unshown = false
+		s.Peer.Send(&wire.Message{Commit: s.commit})
+	}
+}
+
+// Send sends a message, behind the newest commit that the node has yet to be shown.
+func (s *session) Send(m *wire.Message) {
+	s.show()
+	s.Peer.Send(m)
 }
