@@ -87,7 +87,12 @@ func newSigner(node *config.Node, backend Backend) (*signer, error) {
 func (s *signer) beat(ctx context.Context) {
 	ticker := time.NewTicker(s.node.Cluster.Tuning.Lease / wire.HeartbeatsPerLease)
 	defer ticker.Stop()
-	for ; ctx.Err() == nil; <-ticker.C {
+	for {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
 		for _, shard := range s.stores.Shards {
 			shard.Beat(wire.Heartbeat{})
 		}

@@ -46,6 +46,8 @@ type batch struct {
 	// read is given each call's result, which it must not keep, or its refusal. It may be given
 	// one twice. An error makes the whole exchange an error, after the other calls have been read.
 	read func(i int, result *fastjson.Value, refused *refusal) error
+	// items, if set, is given the text of each item of a result that is a list, before read is given an empty list.
+	items *[][]byte
 }
 
 // scratch is the memory of one request, which is reused.
@@ -63,8 +65,7 @@ var bulkyScratches, batchScratches = sync.Pool{New: newScratch}, sync.Pool{New: 
 
 func newScratch() any { return new(scratch) }
 
-func (s *scratch) parse() (*fastjson.Value, error) {
-	text := s.reply.Bytes()
+func (s *scratch) parse(text []byte) (*fastjson.Value, error) {
 	if len(text) > maxValues && bytes.Count(text, []byte(","))+bytes.Count(text, []byte("[")) > maxValues {
 		return nil, errReplyLimit
 	}
@@ -194,8 +195,15 @@ func (r *request) encode(b batch, calls []int, bare bool) (count int) {
 }
 
 // deliver matches replies to calls by id, since they may come in any order or not at all.
-func (e *remote) deliver(s *scratch, b batch, calls []int) error {
-	root, err := s.parse()
+func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
+	text := s.reply.Bytes()
+	var lists map[int][][]byte
+	if b.items != nil {
+		if text, lists, err = liftLists(text); err != nil {
+			return err
+		}
+	}
+	root, err := s.parse(text)
 	if err != nil {
 		return err
 	}
@@ -204,7 +212,7 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) error {
 		replies = []*fastjson.Value{root}
 	}
 	var limit, failure error
-	for _, reply := range replies {
+	for place, reply := range replies {
 		k, result := reply.GetInt("id")-1, reply.Get("result")
 		own := k >= 0 && k < len(calls) && s.open[k]
 		var refused *refusal
@@ -220,7 +228,9 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) error {
 			}
 		}
 		if own && (result != nil || refused != nil) {
-			s.open[k] = false
+			if s.open[k] = false; b.items != nil {
+				*b.items = lists[place]
+			}
 			failure = cmp.Or(failure, b.read(calls[k], result, refused))
 		} else if refused != nil {
 			failure = fmt.Errorf("%w: %s", errMalformed, refused.Error())

@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -95,13 +96,12 @@ func BenchmarkReceipts(b *testing.B) {
 	reply := []byte(`{"jsonrpc":"2.0","id":1,"result":` + receipts + "}")
 	c, theirs := canned(b, reply)
 	b.Run("parse", func(b *testing.B) {
-		var s scratch
-		s.reply.Write(reply)
 		b.SetBytes(int64(len(reply)))
 		for b.Loop() {
 			var d decoder
-			d.receipts(must.Get(s.parse()).Get("result"), o, ours)
-			must.Do(b, d.err)
+			_, lists, err := liftLists(reply)
+			d.receipts(lists[0], o, ours)
+			must.Do(b, errors.Join(err, d.err))
 		}
 	})
 	b.Run("kestrel", func(b *testing.B) {

@@ -122,10 +122,16 @@ func (e *remote) cannotReadWhole(o outline, err error) bool {
 	return errors.Is(err, errTooLarge) || time.Since(failing.since) >= wholePatience && !errors.Is(err, errRateLimited)
 }
 
-func (s scanner) receiptsOfBlock(ctx context.Context, o outline) (scan, error) {
-	return fetchFrom(ctx, s.Client, s.e, true,
-		func(r *request) { r.method("eth_getBlockReceipts").hex(o.Hash[:]) },
-		func(d *decoder, result *fastjson.Value) scan { return d.receipts(result, o, s.signers) })
+func (s scanner) receiptsOfBlock(ctx context.Context, o outline) (found scan, err error) {
+	var list [][]byte
+	err = s.exchange(ctx, s.e, batch{
+		size:  1,
+		bulky: true,
+		items: &list,
+		write: func(r *request, _ int) { r.method("eth_getBlockReceipts").hex(o.Hash[:]) },
+		read:  decoding(func(d *decoder, _ int, _ *fastjson.Value) { found = d.receipts(list, o, s.signers) }),
+	})
+	return found, err
 }
 
 // partialScan is some of a block's transactions and their receipts, by request. Those of a request that
@@ -207,17 +213,21 @@ func (s scanner) someReceipts(ctx context.Context, block common.Hash, hashes []c
 
 // receipts requires one receipt for each of the block's transactions, in order. A scan that missed
 // one would let an order that was mined be failed as nonce_taken.
-func (d *decoder) receipts(result *fastjson.Value, o outline, signers map[common.Address]bool) (found scan) {
-	list := result.GetArray()
+func (d *decoder) receipts(list [][]byte, o outline, signers map[common.Address]bool) (found scan) {
 	d.require(len(list) == len(o.hashes))
 	var gas uint64
+	var one scratch
 	found.payments = make([]chain.Payment, len(list))
 	for i := 0; i < len(list) && d.err == nil; i++ {
-		from := d.sender(list[i], o.Hash, o.hashes[i])
-		found.payments[i] = payment(list[i], from)
+		var v *fastjson.Value
+		if v, d.err = one.parse(list[i]); d.err != nil {
+			break
+		}
+		from := d.sender(v, o.Hash, o.hashes[i])
+		found.payments[i] = payment(v, from)
 		if gas += found.payments[i].Gas; signers[from] {
-			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(list[i], from, o.hashes[i]))
-			found.note(&found.receipts[len(found.receipts)-1], list[i])
+			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(v, from, o.hashes[i]))
+			found.note(&found.receipts[len(found.receipts)-1], v)
 		}
 	}
 	if o.sumFormat != 0 {

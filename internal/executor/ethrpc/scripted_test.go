@@ -485,13 +485,14 @@ func FuzzReply(f *testing.F) {
 		s := scratch{open: []bool{true, true}}
 		s.reply.WriteString(reply)
 		reads := 0
-		err := e.deliver(&s, batch{read: func(_ int, result *fastjson.Value, refused *refusal) error {
+		var items [][]byte
+		err := e.deliver(&s, batch{items: &items, read: func(_ int, result *fastjson.Value, refused *refusal) error {
 			reads++
 			var d decoder
 			var a chain.Answer
 			d.header(result)
 			d.outline(result)
-			d.receipts(result, outline{Head: chain.Head{BlockRef: genesis}, hashes: []common.Hash{hashOf(1)}}, ours)
+			new(decoder).receipts(items, outline{Head: chain.Head{BlockRef: genesis}, hashes: []common.Hash{hashOf(1)}}, ours)
 			return errors.Join(decodeAnswer(&a, &chain.Query{Kind: chain.Call}, result, refused), decodeAnswer(&a, &chain.Query{Kind: chain.Estimate}, result, refused))
 		}}, []int{0, 1})
 		if reads > 2 || err == nil && reads != 2 {

@@ -134,6 +134,7 @@ func (t *transport) carry(ctx context.Context, body []byte, reply *bytes.Buffer)
 		return t.hide(err)
 	}
 	defer func() { _ = resp.Body.Close() }()
+	reply.Grow(int(min(resp.ContentLength, maxReply)) + bytes.MinRead)
 	err = t.readAll(resp.Body, reply)
 	switch resp.StatusCode {
 	case http.StatusOK:

@@ -219,5 +219,5 @@ func (e *remote) receive(conn *websocket.Conn, s *scratch) (*fastjson.Value, err
 	if err := e.readMessage(conn, &s.reply); err != nil {
 		return nil, err
 	}
-	return s.parse()
+	return s.parse(s.reply.Bytes())
 }

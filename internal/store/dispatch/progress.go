@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -11,7 +13,7 @@ type progress struct {
 	served [order.Priorities]uint64
 	// earliest holds, for each tag with a call that blocks have left out, the block of the first such call's
 	// first check. It is as of the block earliestAt.
-	earliest   map[string]uint64
+	earliest   map[tagHash]uint64
 	earliestAt order.BlockRef
 }
 
@@ -33,21 +35,55 @@ func (l *Leader) unmined(ln *laneState) func(yield func(*order.Order) bool) {
 	}
 }
 
+// tagHash stands for a tag. Zero is none.
+type tagHash uint64
+
+// outline is what progress needs of an unmined slot. Every block has all of those looked at, and visiting
+// their orders took a fifth of a busy leader's time under its lock. See journal/leader-lock.md.
+type outline struct {
+	tag                tagHash
+	checked            uint64
+	triggered, stopped bool
+}
+
+func outlineOf(o *order.Order) (slot outline) {
+	if o == nil {
+		return slot
+	}
+	if tag := order.Tag(o.Spec.Key); tag != "" {
+		slot.tag = tagHash(xxhash.Sum64String(tag))
+	}
+	slot.checked, slot.triggered, slot.stopped = o.Attempts[0].Checked.Number, o.Spec.Trigger != nil, o.Failure != nil
+	return slot
+}
+
+// outlinesUntil returns the outlines of a lane's unmined slots below a nonce, and of any later ones that it has.
+func (l *Leader) outlinesUntil(ln *laneState, end order.Nonce) []outline {
+	if mined := ln.state.Mined; mined < ln.outlinedFrom {
+		ln.outlines, ln.outlinedFrom = nil, mined
+	} else {
+		ln.outlines, ln.outlinedFrom = ln.outlines[min(mined-ln.outlinedFrom, order.Nonce(len(ln.outlines))):], mined
+	}
+	for nonce := ln.outlinedFrom + order.Nonce(len(ln.outlines)); nonce < end; nonce++ {
+		ln.outlines = append(ln.outlines, outlineOf(l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce})))
+	}
+	return ln.outlines
+}
+
 // earliestCalls returns progress.earliest for the chain's newest block.
-func (l *Leader) earliestCalls(c *chainState) map[string]uint64 {
+func (l *Leader) earliestCalls(c *chainState) map[tagHash]uint64 {
 	p, cursor := &c.progress, c.state.Cursor
 	if p.earliest != nil && p.earliestAt == cursor {
 		return p.earliest
 	}
-	p.earliest, p.earliestAt = map[string]uint64{}, cursor
+	p.earliest, p.earliestAt = make(map[tagHash]uint64, len(p.earliest)), cursor
 	for _, ln := range c.lanes {
-		for o := range l.unmined(ln) {
-			checked, tag := o.Attempts[0].Checked.Number, order.Tag(o.Spec.Key)
-			if checked >= cursor.Number {
+		for _, slot := range l.outlinesUntil(ln, ln.state.Next) {
+			if slot.checked >= cursor.Number {
 				break
 			}
-			if first, known := p.earliest[tag]; tag != "" && o.Failure == nil && (!known || checked < first) {
-				p.earliest[tag] = checked
+			if first, known := p.earliest[slot.tag]; slot.tag != 0 && !slot.stopped && (!known || slot.checked < first) {
+				p.earliest[slot.tag] = slot.checked
 			}
 		}
 	}
@@ -65,13 +101,13 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 		p.Previous = l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined - 1})
 	}
 	earliest := l.earliestCalls(c)
-	for o := range l.unmined(ln) {
-		checked := o.Attempts[0].Checked
-		if o.Spec.Trigger != nil && l.ledger.Orphaned(c.state.ID, checked) {
-			p.Unfired = append(p.Unfired, o.Nonce)
+	for i, slot := range l.outlinesUntil(ln, ln.state.Next) {
+		nonce := ln.state.Mined + order.Nonce(i)
+		if slot.triggered && l.ledger.Orphaned(c.state.ID, l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce}).Attempts[0].Checked) {
+			p.Unfired = append(p.Unfired, nonce)
 		}
-		if first, known := earliest[order.Tag(o.Spec.Key)]; known && first < checked.Number {
-			p.Behind = append(p.Behind, o.Nonce)
+		if first, known := earliest[slot.tag]; known && first < slot.checked {
+			p.Behind = append(p.Behind, nonce)
 		}
 	}
 	return p

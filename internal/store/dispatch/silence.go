@@ -16,6 +16,8 @@ const (
 	askAfter = 25 * time.Millisecond
 	// An answer is awaited for echoMargin times the slowest recent one, and at least leastEchoWait.
 	leastEchoWait, echoMargin = 40 * time.Millisecond, 3
+	// It is also awaited for cycleMargin times what a batch usually takes, which grows with the load before any answer is late.
+	cycleMargin = 2
 	// echoFade is how long the slowest answer takes to be forgotten, by a factor of e.
 	echoFade = 30 * time.Second
 	// answersFrom is the version from which every executor answers.
@@ -48,8 +50,8 @@ func (l *Leader) hear(s *session) {
 func (l *Leader) reviewSilences() {
 	now := l.now.Monotonic
 	l.slowestEcho -= l.slowestEcho / (echoFade / tickPeriod)
-	patience := max(leastEchoWait, echoMargin*l.slowestEcho)
 	for _, c := range l.chains {
+		patience := max(leastEchoWait, echoMargin*l.slowestEcho, cycleMargin*c.queue.Cycle())
 		for _, ln := range c.lanes {
 			switch s := ln.holder; {
 			case s == nil || s.mute:

@@ -31,6 +31,9 @@ type stream struct {
 	// blocking is the first unmined nonce, which it has been since blockedAt.
 	blocking  order.Nonce
 	blockedAt time.Duration
+	// outlines are of the slots from outlinedFrom on.
+	outlines     []outline
+	outlinedFrom order.Nonce
 }
 
 // inheritGap dates a gap from an earlier term by its slot's first signature, so that elections
@@ -115,6 +118,7 @@ func (l *Leader) streamChange(o *order.Order) {
 	ln := l.lanes[o.Slot().Lane]
 	if ln.chain.progress.note(o); o.Nonce >= ln.state.Mined {
 		ln.orders = append(ln.orders, o)
+		l.outlinesUntil(ln, o.Nonce+1)[o.Nonce-ln.state.Mined] = outlineOf(o)
 		l.touch(ln)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -132,7 +131,7 @@ func (l *Leader) showBeforeReplies(applied []proposal) {
 }
 
 // showCommit tells witnesses of the newest commit. It replaces what they knew, so it waits until that has been judged.
-// Unless toAll is set, an executor is told only with its next message, since waking them all would be a fifth of the leader's writes.
+// Unless toAll is set, an executor that sends heartbeats is told only with its next message, since waking them all would be a fifth of the leader's writes.
 func (l *Leader) showCommit(toAll bool) {
 	w, panel := &l.witnessing, l.cfg.Witnesses
 	if l.hearWitnesses(); panel == nil || !l.witnessesAgree() {
@@ -151,7 +150,7 @@ func (l *Leader) showCommit(toAll bool) {
 		if s.commit != w.shown && panel.Heard(s.Name) {
 			s.commit, s.unshown = w.shown, true
 		}
-		if toAll || s.Role != pki.Executor {
+		if toAll || s.beat == nil {
 			s.show()
 		}
 	}

@@ -43,6 +43,9 @@ type pacing struct {
 	reserved *Lane
 }
 
+// Cycle returns how long a lane usually takes over a batch.
+func (p *pacing) Cycle() time.Duration { return p.cycle }
+
 func parts(lanes int) int { return min(max(lanes, 1), windowParts) }
 
 // room returns the largest batch that the window allows.
