@@ -18,6 +18,8 @@ const (
 	leastEchoWait, echoMargin = 40 * time.Millisecond, 3
 	// It is also awaited for cycleMargin times what a batch usually takes, which grows with the load before any answer is late.
 	cycleMargin = 2
+	// moveCost is about what each lease adds to the time that a busy holder takes to replace, so it is waited for too.
+	moveCost = time.Millisecond
 	// echoFade is how long the slowest answer takes to be forgotten, by a factor of e.
 	echoFade = 30 * time.Second
 	// answersFrom is the version from which every executor answers.
@@ -57,7 +59,7 @@ func (l *Leader) reviewSilences() {
 			case s == nil || s.mute:
 			case s.askedAt == 0 && ln.queue.Busy() && now-s.heard >= askAfter:
 				l.ask(s)
-			case s.askedAt != 0 && now-s.askedAt >= patience:
+			case s.askedAt != 0 && now-s.askedAt >= patience+time.Duration(s.leases)*moveCost:
 				// Unless others are heard, it may be this leader that is not listening.
 				s.mute = slices.ContainsFunc(l.sessions, func(other *session) bool { return other.beat != nil && other.heard > s.askedAt+patience/2 })
 			}
