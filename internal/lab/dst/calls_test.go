@@ -15,9 +15,11 @@ type callFaults struct {
 	// gasCapped nodes give a call too little gas, and feeCapped refuses every send for its own cap.
 	gasCapped bool
 	feeCapped *node
+	source    source
 }
 
 var verdictFaults = []fault{
+	sourceFault,
 	{"address without rights", 2, onChain(func(w *world, c *modelChain) {
 		var denied, none [maxKeys]bool
 		denied[w.rand.IntN(w.keys)] = w.keys > 1

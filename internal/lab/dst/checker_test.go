@@ -192,7 +192,7 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 		return
 	}
 	_, successor, _ := strings.Cut(k.slots[slot].key, "/")
-	call += "/" + successor
+	call = stem(tx.call.Data) + "/" + successor
 	if former, used := k.slotOf[call]; used {
 		require(former == slot, "one call has slots %v and %v", former, slot)
 	}
@@ -228,6 +228,9 @@ func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) mad
 	}
 	if simulates(spec) && (tx.Kind == order.Original || !spec.SkipSimulate) {
 		needs(spec.Call.Data)
+		if tx.Kind != order.Noop {
+			needs(tx.Call.Data)
+		}
 	}
 	return madeCheck{spec, began}
 }

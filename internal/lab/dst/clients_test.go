@@ -141,10 +141,10 @@ func (w *world) subscribe() {
 	next()
 }
 
-// call returns a call whose label no other has.
+// call returns a call whose label no other has, nor begins with.
 func (w *world) call(function, position byte, floor int8) order.Call {
 	w.clients.labels++
-	return order.Call{To: exchange, Data: fmt.Append(callData(function, position, floor), w.clients.labels)}
+	return order.Call{To: exchange, Data: fmt.Appendf(callData(function, position, floor), "%d.", w.clients.labels)}
 }
 
 // newOrder returns a plain trade under a new key, whose tag names its position.
@@ -178,6 +178,7 @@ func (w *world) randomOrder() *order.Spec {
 	spec.Rearm = pick[uint8](w, 0, 0, 1, 3)
 	w.addConditions(spec, position, seen.market)
 	w.sometimesFollow(spec)
+	w.sometimesAppend(spec)
 	w.addLimits(spec)
 	return spec
 }

@@ -238,22 +238,26 @@ func (h *heldLane) Addresses() (addresses []common.Address) {
 }
 
 func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
-	h.read(endpoint.Confirm, at, queries, confirmTimeout, func(answers []chain.Answer) {
-		h.step(func(now time.Duration) { h.core.Answered(id, h.completeCalls(answers, at, queries), now) })
+	h.afterFetch(id, queries, func(queries []chain.Query, answer func([]chain.Answer)) {
+		h.read(endpoint.Confirm, at, queries, confirmTimeout, func(answers []chain.Answer) { answer(h.completeCalls(answers, at, queries)) })
 	})
 }
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	began := h.w.now
-	h.read(endpoint.Check, at, queries, h.w.tuning.MaxCheckAge, func(answers []chain.Answer) {
-		answers = h.completeCalls(answers, at, queries)
-		for i := range answers {
-			if answers[i].Status == chain.Answered && len(queries[i].Call.Data) > 0 {
-				made := read{at.Hash, string(queries[i].Call.Data)}
-				h.reads[made] = max(h.reads[made], began) // A later read may have been answered first.
+	h.afterFetch(id, queries, func(queries []chain.Query, answer func([]chain.Answer)) {
+		h.read(endpoint.Check, at, queries, h.w.tuning.MaxCheckAge, func(answers []chain.Answer) {
+			answers = h.completeCalls(answers, at, queries)
+			for i := range answers {
+				if data := queries[i].Call.Data; answers[i].Status == chain.Answered && len(data) > 0 {
+					// A condition is known by its stem, and a call by all that is signed.
+					for _, made := range []read{{at.Hash, string(data)}, {at.Hash, stem(data)}} {
+						h.reads[made] = max(h.reads[made], began)
+					}
+				}
 			}
-		}
-		h.step(func(now time.Duration) { h.core.Answered(id, answers, now) })
+			answer(answers)
+		})
 	})
 }
 

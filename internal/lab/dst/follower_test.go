@@ -190,7 +190,11 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 }
 
 func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
-	return f.awaitRead(endpoint.Watch, at, queries, followTimeout)
+	whole, merge := f.chain.source.fetch(f.w, queries)
+	if whole == nil {
+		return merge(nil)
+	}
+	return merge(f.awaitRead(endpoint.Watch, at, whole, followTimeout))
 }
 
 func (f *follower) Confirm(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
@@ -209,7 +213,11 @@ func (f *follower) awaitRead(purpose endpoint.Purpose, at order.BlockRef, querie
 
 func (f *follower) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
 	result := make(chan []chain.Answer, 1)
-	f.read(endpoint.Watch, at, queries, follow.ProbesTimeout, func(answers []chain.Answer) { result <- answers })
+	if whole, merge := f.chain.source.fetch(f.w, queries); whole == nil {
+		result <- merge(nil)
+	} else {
+		f.read(endpoint.Watch, at, whole, follow.ProbesTimeout, func(answers []chain.Answer) { result <- merge(answers) })
+	}
 	return result
 }
 

@@ -147,7 +147,7 @@ func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 func (k *checker) madeAnOrdersCall(tx wire.Suggestion) bool {
 	call := k.w.chain(tx.Slot.Lane.ChainID).transactions[tx.Hash].call
 	return slices.ContainsFunc(k.records, func(r *record) bool {
-		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return spec.Call.Equal(call) })
+		return slices.ContainsFunc(r.sent, func(spec *order.Spec) bool { return makes(spec, call) })
 	})
 }
 

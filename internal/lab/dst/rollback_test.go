@@ -167,7 +167,7 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		k.w.counts["ended: adopted"]++
 		c := k.w.chain(o.Spec.ChainID)
 		mined := c.final.receipt(o.Adoption.Slot.Lane.Signer, o.Adoption.Slot.Nonce)
-		require(mined != nil && mined.hash == o.Inclusion.Hash && mined.call.Equal(o.Spec.Call), "%s adopts what is not its call in a final block", r.key)
+		require(mined != nil && mined.hash == o.Inclusion.Hash && makes(o.Spec, mined.call), "%s adopts what is not its call in a final block", r.key)
 		require(o.Ended() && (o.State == order.Failed) == mined.reverted && slices.ContainsFunc(r.sent, o.Spec.Equal), "%s is adopted against the chain", r.key)
 		if !old.Ended() {
 			k.open--
@@ -175,7 +175,7 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		// The chain does not show which of these ran. One that was refused did not, but if it is replayed the store cannot know that.
 		for _, spec := range r.sent {
 			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !spec.Equal(k.ranAs(o)) && !slices.ContainsFunc(r.claimed, spec.Equal)
-			if spec.OCO != "" && spec.Call.Equal(o.Spec.Call) && !refused {
+			if spec.OCO != "" && sameCall(spec, o.Spec) && !refused {
 				k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
 			}
 		}
@@ -197,7 +197,7 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 // answeredByRecovery audits the answers to a submission that only a recovery gives, and reports whether this was one.
 func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool {
 	if o := result.Order.Order(); o != nil && o.Adoption != nil {
-		require((result.Status == wire.AlreadySaved) == (spec.Call.Equal(o.Spec.Call) && spec.ChainID == o.Spec.ChainID), "adopted %s is answered with status %d", spec.Key, result.Status)
+		require((result.Status == wire.AlreadySaved) == (sameCall(spec, o.Spec) && spec.ChainID == o.Spec.ChainID), "adopted %s is answered with status %d", spec.Key, result.Status)
 		return true
 	}
 	require(result.Status != wire.Recovering || k.rollbacks > 0, "%s is refused for a recovery, though the stores have lost nothing", spec.Key)
@@ -207,7 +207,7 @@ func (k *checker) answeredByRecovery(spec *order.Spec, result wire.Result) bool 
 // ranAs returns the spec that an order's call was signed for. An adopted order may show another revision with the same call.
 func (k *checker) ranAs(o *order.Order) *order.Spec {
 	for i := 0; o.Adoption != nil && i < len(k.w.signatures); i++ {
-		if s := k.w.signatures[i]; s.tx != nil && s.tx.call.Equal(o.Spec.Call) && s.tx.nonce == o.Adoption.Slot.Nonce && s.check.spec != nil {
+		if s := k.w.signatures[i]; s.tx != nil && makes(o.Spec, s.tx.call) && s.tx.nonce == o.Adoption.Slot.Nonce && s.check.spec != nil {
 			return s.check.spec
 		}
 	}

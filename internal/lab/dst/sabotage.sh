@@ -77,6 +77,8 @@ without "the trigger after a minute" executor/slot/slot.go 'first.At.Add(firedFo
 without "the order of priorities" store/schedule/schedule.go '{order.Urgent, order.Normal, order.Low}' '{order.Normal, order.Urgent, order.Low}'
 without "a cancellation during a no-op" store/ledger/submit.go 'return l.disarm(o, why.Reason)' 'return o'
 without "stopping successors after a reorg" store/ledger/receipts.go 'l.stopSuccessors(o)' ''
+without "journaling appended bytes" store/ledger/journal.go 'tx.Nonce, tx.Appended' 'tx.Nonce, nil'
+without "matching a lost call by its start" store/ledger/calls.go 'tx.Start.Stem(size); ok' 'tx.Start.Stem(size); ok && false'
 without "handing over" store/dispatch/handover.go 'len(fitter) == 0' 'true'
 without "moving a lease that achieves nothing" store/dispatch/rotation.go 'if next != nil {' 'if false {'
 exit "$unnoticed"

@@ -186,7 +186,7 @@ func (k *checker) auditEffects() {
 		for b := c.head; b != nil; b = b.parent {
 			for _, r := range b.receipts {
 				if !r.reverted && !r.noop() && len(r.call.Data) > 0 {
-					executed[string(r.call.Data)]++
+					executed[stem(r.call.Data)]++
 				}
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // No flood of one tag, or of low orders, may take the room that others need to be accepted.
@@ -20,7 +21,11 @@ const (
 // has that much room for the tags that have only a few.
 func (s *Scheduler) HasRoom(spec *order.Spec) bool {
 	c := s.Chain(spec.ChainID)
-	if c.Queued()-c.setAside() < s.tuning.MaxQueued {
+	queued := c.Queued() - c.setAside()
+	if spec.Fetches() { // Nothing else would bound those that wait for a source.
+		queued += c.sleeping[wire.ForSource]
+	}
+	if queued < s.tuning.MaxQueued {
 		return true
 	}
 	l := &c.lines[spec.Priority]

@@ -26,8 +26,10 @@ type Chain struct {
 	deadlines, forBlock, forPrice *btree.BTreeG[*Ticket]
 	sleeping                      map[wire.Obstacle]int
 	quarantine                    quarantine
-	unfed                         unfed
-	functions                     functions
+	// mendedAt is when the orders of a source that had mended were last woken.
+	mendedAt  time.Duration
+	unfed     unfed
+	functions functions
 
 	// Ceiling is the configured one for calls, or zero if that is not known.
 	Ceiling uint64

@@ -11,6 +11,8 @@ import (
 const (
 	// An order that waits for its source is tried again after a share of the time that it has waited, within bounds.
 	sourceNapShare, maxSourceNap = 2, time.Second
+	// Where many wait, each adds sourceNapEach to the others' naps, so that their tries do not crowd out other orders.
+	sourceNapEach = 500 * time.Microsecond
 	// The wait is the order's last check after sourceShownAfter, and a warning after sourcePatience.
 	sourceShownAfter, sourcePatience = 200 * time.Millisecond, 5 * time.Second
 )
@@ -26,12 +28,33 @@ func (s *Scheduler) awaitSource(t *Ticket, block uint64, why string, r *rulings)
 	now := s.now.Monotonic
 	t.unfedAt = cmp.Or(t.unfedAt, now)
 	waited := now - t.unfedAt
-	s.sleep(t, nap{reason: wire.ForSource, until: now + min(max(waited/sourceNapShare, firstNap), maxSourceNap)})
+	span := max(min(waited/sourceNapShare, maxSourceNap), firstNap, time.Duration(t.chain.sleeping[wire.ForSource])*sourceNapEach)
+	s.sleep(t, nap{reason: wire.ForSource, until: now + span})
 	if waited >= sourceShownAfter {
 		s.show(t, block, order.Failure{Detail: why}, r)
 	}
 	if waited >= sourcePatience {
 		t.chain.unfed = unfed{now, why}
+	}
+}
+
+// sourceMended wakes the orders that share a source with one that has waited for it, and has now gone through.
+func (s *Scheduler) sourceMended(t *Ticket) {
+	c := t.chain
+	if c.sleeping[wire.ForSource] == 0 || s.now.Monotonic < c.mendedAt+maxSourceNap {
+		return
+	}
+	c.mendedAt = s.now.Monotonic
+	mended := map[string]bool{}
+	for feed := range t.order.Spec.Feeds() {
+		mended[feed.Source] = true
+	}
+	for _, other := range s.asleep.Items() {
+		for feed := range other.order.Spec.Feeds() {
+			if other.nap.reason == wire.ForSource && mended[feed.Source] {
+				s.enter(other, ready)
+			}
+		}
 	}
 }
 

@@ -37,6 +37,9 @@ func TestOrdersThatWaitForASourceTakeNoRoomFromOthers(t *testing.T) {
 	if got := r.signFor(6); got != 1 || !r.HasRoom(&order.Spec{ChainID: 1, Priority: order.Low}) || r.queue.Movable() != 0 {
 		t.Errorf("%d were signed, and %d count as due", got, r.queue.Movable())
 	}
+	if r.HasRoom(&order.Spec{ChainID: 1, Priority: order.Low, Append: pulled.Append}) {
+		t.Error("there is room for ever more of them")
+	}
 	if place, why := r.Place(1), r.queue.Unfed(r.clock.Monotonic); place.WaitingFor != wire.ForSource || why != "it is down" {
 		t.Errorf("it waits for %s, and the warning is %q", place.WaitingFor, why)
 	}
@@ -61,4 +64,43 @@ func TestARevertCountsOnlyOnceItsSourceHasGivenOtherBytes(t *testing.T) {
 	if r.signFor(2); !ended() {
 		t.Fatalf("it goes on waiting for %s", r.Place(id).WaitingFor)
 	}
+}
+
+func TestManyOrdersTryTheirSourceSeldomAndGoOnTogether(t *testing.T) {
+	const waiting = 20_000
+	r := newRig(4)
+	tries := 0
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		tries++
+		return &wire.Verdict{Unfed: true}
+	}
+	r.flood("f", waiting, pulled)
+	r.signForAbout(20 * time.Second)
+	tries = 0
+	if took := r.signForAbout(20 * time.Second); float64(tries) > 2500*took.Seconds() {
+		t.Errorf("they were tried %d times in %s", tries, took)
+	}
+	r.verdict = nil
+	for r.signForAbout(100 * time.Millisecond); r.lanes[0].Next == 0; {
+		r.signForAbout(100 * time.Millisecond)
+	}
+	if asleep := r.SetAside(); asleep != 0 {
+		t.Errorf("%d still wait for a source that has mended", asleep)
+	}
+}
+
+// signForAbout plays the lanes even if they are never left without work, and returns for how long.
+func (r *rig) signForAbout(span time.Duration) time.Duration {
+	began := r.clock.Monotonic
+	for r.clock.Monotonic < began+span {
+		r.pass(r.limits.BatchInterval)
+		r.Wake(r.clock)
+		r.HandOut(r.queue, r.clock)
+		handed := r.handed
+		r.handed = nil
+		for _, work := range handed {
+			r.play(work)
+		}
+	}
+	return r.clock.Monotonic - began
 }

@@ -65,6 +65,9 @@ func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
 		}
 		switch {
 		case t.state == gone:
+			if t.unfedAt != 0 && verdict == nil {
+				s.sourceMended(t)
+			}
 		case verdict != nil && verdict.Gas != 0:
 			t.gasLimit, t.failures = verdict.Gas, evidence.Failures{}
 			s.enter(t, ready)
