@@ -22,9 +22,18 @@ func (l *Lane) spare() uint256.Int {
 	return less(less(l.state.Balance, l.reserved), *uint256.NewInt(l.view.Reserve()))
 }
 
+// bumpsPart is the part of the balance that new slots leave free. A pool wants a tenth more for each
+// replacement, and refuses it if the sender's transactions would then cost more than its balance.
+const bumpsPart = 5
+
+// forBumps returns that part.
+func (l *Lane) forBumps() (wei uint256.Int) {
+	return *wei.Div(&l.state.Balance, uint256.NewInt(bumpsPart))
+}
+
 // share returns what each slot of a full window may offer for its gas.
 func (l *Lane) share() uint64 {
-	each := less(l.state.Balance, *uint256.NewInt(l.view.Reserve()))
+	each := less(less(l.state.Balance, l.forBumps()), *uint256.NewInt(l.view.Reserve()))
 	return l.forGas(*each.Div(&each, uint256.NewInt(uint64(l.window()))), order.Call{})
 }
 

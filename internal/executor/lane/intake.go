@@ -155,7 +155,7 @@ func (l *Lane) room() (int, wire.Health, string) {
 		return 0, wire.Healthy, ""
 	}
 	// What is mined gives its reserve back, so a lane that is short of funds only keeps fewer slots open.
-	affordable := v.Spare / max(l.intake.usualCost, least, 1)
+	affordable := saturated(new(less(l.spare(), l.forBumps()))) / max(l.intake.usualCost, least, 1)
 	if len(l.slots) == 0 {
 		affordable = max(affordable, 1)
 	}
@@ -258,8 +258,12 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			in.verdicts = append(in.verdicts, l.verdictOn(item, &result, &j.head))
 			continue
 		}
+		funds := budget
+		if len(l.slots)+len(txs) > 0 { // A slot that is alone may need it all, for its value.
+			funds = less(budget, l.forBumps())
+		}
 		// Whether policy allows its gas is for the signers to say, since this executor's file may be the odd one.
-		fees, delay := l.view.First(item.Spec, result.Gas, l.forGas(budget, item.Spec.Call))
+		fees, delay := l.view.First(item.Spec, result.Gas, l.forGas(funds, item.Spec.Call))
 		if delay != nil {
 			result.Failure = order.Failure{Reason: order.Undecided, Detail: delay.Detail}
 			verdict := l.verdictOn(item, &result, &j.head)

@@ -170,7 +170,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 // look brings the view up to date.
 func (l *Lane) look() {
 	v, b, rules := &l.view, &l.broadcast, l.cfg.Policy
-	v.Now, v.Wall, v.Head, v.Next = l.now, l.stamp.Wall, l.head, l.state.Next
+	v.Now, v.Wall, v.Head, v.Mined, v.Next = l.now, l.stamp.Wall, l.head, l.state.Mined, l.state.Next
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
 	v.Answering, v.Pending, v.ShowsPool = b.answering && l.current, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))

@@ -202,6 +202,22 @@ func TestAFiftiethOfACoinFillsAWindowOnBase(t *testing.T) {
 	}
 }
 
+func TestALaneThatIsShortOfFundsCanStillBumpEverySlot(t *testing.T) {
+	r := newRig(ethereumID)
+	r.head.BaseFee, r.state.Lane.Balance = 20*params.GWei, uint256.Int{params.Ether / 10}
+	r.tell()
+	if r.offer(16); len(r.orders) < 2 || len(r.orders) == 16 {
+		t.Fatalf("it signed %d", len(r.orders))
+	}
+	r.state.Prices.Tip[order.Normal] = params.GWei
+	r.run(r.cfg.Profile.BlockTime + time.Second)
+	for nonce, o := range r.orders {
+		if tip := o.Newest().Fees.Tip; tip < params.GWei {
+			t.Errorf("nonce %d of %d still offers %d", nonce, len(r.orders), tip)
+		}
+	}
+}
+
 func TestAnOrderThatWaitsForItsBlockCostsNoMoreCalls(t *testing.T) {
 	for _, chainID := range []uint64{ethereumID, baseID} {
 		r := newRig(chainID)

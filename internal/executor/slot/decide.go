@@ -132,7 +132,7 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 	if !ok {
 		return Action{}
 	}
-	fees, _ = v.afford(v.lastOffer(fees, limit), last, s.funds(order.Noop, v))
+	fees, _ = s.afford(order.Noop, v.lastOffer(fees, limit), v)
 	return Action{Verb: Cancel, Fees: fees, Why: why}
 }
 
@@ -173,7 +173,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	} else if !ok && action.Raise && len(s.Order.Attempts) < most-spareAttempts && l.mayBeDropped(s, v) {
 		fees, ok = v.reissue(s.Order.Newest().Fees, want, limit)
 	}
-	fees, funded := v.afford(fees, last, s.funds(kind, v))
+	fees, funded := s.afford(kind, fees, v)
 	if action.Fees = fees; !ok || !funded {
 		return Action{}
 	}
@@ -282,14 +282,18 @@ func (s *Slot) noopLimit(gas uint64, v *View) uint64 {
 	return v.NoopLimit(gas, 0)
 }
 
-// funds returns the wei that a slot's next attempt may offer for gas. Only a no-op may use the lane's reserve.
+// funds returns the wei that a slot's next attempt may offer for gas. The lane's reserve is for no-ops and for the
+// first slot, which would otherwise wait for ever for what those behind it have reserved. Its no-op gets back what it took.
 func (s *Slot) funds(kind order.Kind, v *View) uint64 {
-	funds := add(v.Spare, times(s.Attempt.Fees.Gas, s.Attempt.Fees.Cap))
-	if kind == order.Noop {
+	funds := add(v.Spare, s.reserved())
+	if kind == order.Noop || s.Order.Nonce == v.Mined {
 		funds = add(funds, v.Reserve())
 	}
 	return min(funds, v.Balance)
 }
+
+// reserved returns the wei that the slot's attempt offers for gas.
+func (s *Slot) reserved() uint64 { return times(s.Attempt.Fees.Gas, s.Attempt.Fees.Cap) }
 
 // Reserve returns the wei that a lane keeps for one no-op at the ceiling. Only its first slot can need that much.
 func (v *View) Reserve() uint64 { return v.NoopGas * v.NoopLimit(v.NoopGas, 0) }
@@ -315,7 +319,7 @@ func (s *Slot) pricedOut(v *View) bool {
 
 // unfunded reports whether the slot waits for a top-up, as any other would.
 func (s *Slot) unfunded(v *View) bool {
-	if s.Complaint == chain.NoFunds || times(s.Attempt.Fees.Gas, s.Attempt.Fees.Cap) > v.Balance {
+	if s.Complaint == chain.NoFunds || s.reserved() > v.Balance {
 		return !s.isCall() || s.Order.Spec.Call.Value.IsZero() || v.Balance < times(v.NoopGas, outbid(s.Attempt.Fees.Cap))
 	}
 	return s.isCall() && s.underpriced(v) && s.hasRoom(v) && !s.affordsBump(v)

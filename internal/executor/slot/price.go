@@ -148,12 +148,17 @@ func (v *View) reissue(last, want order.Fees, limit uint64) (order.Fees, bool) {
 	return fees, fees.Cap >= add(v.Head.BaseFee, v.Profile.MinTip)
 }
 
-// afford lowers the cap of a replacement to what funds pay for, and reports whether it is still worth signing.
-func (v *View) afford(fees, last order.Fees, funds uint64) (order.Fees, bool) {
-	least := min(max(outbid(last.Cap), add(v.Head.BaseFee, fees.Tip)), fees.Cap)
-	most := funds / max(fees.Gas, 1)
-	fees.Cap = max(min(fees.Cap, most), least)
-	return fees, least <= most
+// afford lowers the cap of a slot's next attempt to what its funds pay for, and reports whether it is still worth signing.
+// Beyond what it must offer, a call takes only its part of what is spare, since the other slots may need bumps too.
+func (s *Slot) afford(kind order.Kind, fees order.Fees, v *View) (order.Fees, bool) {
+	least := min(max(outbid(s.highest().Cap), add(v.Head.BaseFee, fees.Tip)), fees.Cap)
+	funds, gas := s.funds(kind, v), max(fees.Gas, 1)
+	part := funds
+	if kind != order.Noop {
+		part = min(add(s.reserved(), v.Spare/max(uint64(v.Next-v.Mined), 1)), funds)
+	}
+	fees.Cap = max(min(fees.Cap, part/gas), least)
+	return fees, least <= funds/gas
 }
 
 // raised returns the tip to try after one that was refused or passed over. The base fee gives the first step a size

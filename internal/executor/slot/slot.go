@@ -32,9 +32,9 @@ type View struct {
 	Ceilings, Configured order.Ceilings
 	NoopGas, MaxGas      uint64
 
-	// Next is the lane's next nonce, and Ends one past its last slot of each priority.
-	Next order.Nonce
-	Ends [order.Priorities]order.Nonce
+	// Mined is the lane's first open nonce, Next its next new one, and Ends one past its last slot of each priority.
+	Mined, Next order.Nonce
+	Ends        [order.Priorities]order.Nonce
 	// Answering means that nodes are answering sends.
 	Answering bool
 	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.

@@ -81,7 +81,7 @@ func (r *rig) block() {
 		o := r.slots[0].Order
 		o.Inclusion = &order.Inclusion{Block: r.Head.BlockRef}
 		r.line.Mined(o)
-		r.mined, r.minedAt, r.slots = append(r.mined, o), r.Now, r.slots[1:]
+		r.mined, r.minedAt, r.slots, r.Mined = append(r.mined, o), r.Now, r.slots[1:], o.Nonce+1
 	}
 	if len(r.slots) == 0 {
 		return
@@ -200,7 +200,8 @@ func TestWhatOneBlockLeadsTo(t *testing.T) {
 		"an urgent one waits": {func(r *rig, _ *Slot) { r.Prices.Tip[order.Urgent], r.Ends[order.Urgent] = gwei, 2 }, Skipped, Replace, Replace},
 		"the base fee nears":  {func(r *rig, _ *Slot) { r.Head.BaseFee = gwei * 3 / 4 }, Skipped, Replace, Replace},
 		"past the ceiling":    {func(r *rig, _ *Slot) { r.Head.BaseFee = 60 * gwei }, PricedOut, Wait, Wait},
-		"past the balance":    {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare = gwei, 0 }, Unfunded, Wait, Wait},
+		"past the balance":    {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare, r.Balance = gwei, 0, callGas*gwei-1 }, Unfunded, Wait, Wait},
+		"past what is spare":  {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare = gwei, 0 }, Skipped, Replace, Wait},
 		"others filled it":    {func(r *rig, _ *Slot) { full(r) }, Outbid, Wait, Wait},
 		"we filled it":        {func(r *rig, _ *Slot) { full(r); r.Progress.Mined = 1 }, Queued, Wait, Wait},
 		"with later orders":   {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Normal] = 1, 2 }, Skipped, Wait, Wait},

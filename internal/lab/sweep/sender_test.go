@@ -180,7 +180,7 @@ func (ln *lane) view() *slot.View {
 	h := ln.shard
 	v := &slot.View{
 		Profile: &h.profile, Now: h.now, Wall: h.clock().Wall, Head: h.head, Cursor: h.state.Cursor.Number, Prices: h.queue.Prices(), Progress: h.progress,
-		Ceilings: h.ceilings, Configured: h.ceilings, NoopGas: noopGas, MaxGas: h.world.Limit, Next: ln.state.Next, Answering: true,
+		Ceilings: h.ceilings, Configured: h.ceilings, NoopGas: noopGas, MaxGas: h.world.Limit, Mined: ln.state.Mined, Next: ln.state.Next, Answering: true,
 		Balance: math.MaxUint64, Spare: math.MaxUint64, Share: math.MaxUint64,
 	}
 	for _, p := range ln.slots {
