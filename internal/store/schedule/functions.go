@@ -26,6 +26,8 @@ const (
 	gasSmoothing = 16
 	// guessedGas stands in until an order of the chain has had a gas limit.
 	guessedGas = 200_000
+	// cautiousGas is counted for an order of which nothing is known, until a first signature shows its size.
+	cautiousGas = 2_000_000
 )
 
 // functionID names a contract's function.
@@ -50,11 +52,31 @@ type functions struct {
 }
 
 type function struct {
-	// limit is the last gas limit that was chosen for it. used is what its mined calls have taken, or zero.
+	// limit is the last gas limit that was chosen for it. size is what the calls with such limits were expected to use, or zero.
 	limit uint64
-	used  float64
+	size  float64
+	// given and chosen are of the calls whose limit the client gave, and of the others.
+	given, chosen usedPart
 	// signedAt is when each address last passed a check of it.
 	signedAt map[common.Address]time.Duration
+}
+
+// usedPart is how much of their gas limits mined calls have used. Limits are often far above what is used, and would leave
+// blocks half empty. But they do tell a function's large calls from its small ones.
+type usedPart struct{ used, limit float64 }
+
+func (p *usedPart) of(limit uint64) float64 {
+	if p.limit == 0 {
+		return float64(limit)
+	}
+	return float64(limit) * p.used / p.limit
+}
+
+func (f *function) part(spec *order.Spec) *usedPart {
+	if spec.GasLimit != 0 {
+		return &f.given
+	}
+	return &f.chosen
 }
 
 type caller struct {
@@ -75,8 +97,8 @@ type revert struct {
 	at    time.Duration
 }
 
-// signed learns from an order's first signature, and from the reverts that came before it.
-func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) {
+// signed learns from an order's first signature, and from the reverts that came before it. It returns the gas that the call will likely use.
+func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) (gas float64) {
 	id, attempt := functionOf(o.Spec), &o.Attempts[0]
 	known := f.known[id]
 	if known == nil {
@@ -86,11 +108,12 @@ func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) 
 		known = &function{signedAt: map[common.Address]time.Duration{}}
 		f.known[id] = known
 	}
-	if o.Spec.GasLimit == 0 {
+	if gas = known.part(o.Spec).of(attempt.Fees.Gas); o.Spec.GasLimit == 0 {
 		known.limit = attempt.Fees.Gas
+		smooth(&known.size, gas)
 	}
-	if smooth(&f.mean, f.expected(o.Spec)); o.Spec.GasLimit != 0 && o.Spec.SkipSimulate {
-		return // It shows nothing of rights.
+	if smooth(&f.mean, gas); o.Spec.GasLimit != 0 && o.Spec.SkipSimulate {
+		return gas // It shows nothing of rights.
 	}
 	known.signedAt[o.Signer] = now
 	delete(f.suspects, caller{id, o.Signer})
@@ -99,6 +122,7 @@ func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) 
 			f.suspect(id, r, r.block == attempt.Checked.Number)
 		}
 	}
+	return gas
 }
 
 func (f *functions) suspect(id functionID, r revert, proven bool) {
@@ -128,7 +152,9 @@ func (f *functions) shuns(spec *order.Spec, from common.Address, now time.Durati
 // mined learns the gas of a call from its receipt.
 func (f *functions) mined(o *order.Order) {
 	if known := f.known[functionOf(o.Spec)]; known != nil {
-		smooth(&known.used, float64(o.Inclusion.GasUsed))
+		part := known.part(o.Spec)
+		smooth(&part.used, float64(o.Inclusion.GasUsed))
+		smooth(&part.limit, float64(o.Attempts[0].Fees.Gas))
 		smooth(&f.mean, float64(o.Inclusion.GasUsed))
 	}
 }
@@ -145,14 +171,19 @@ func (f *functions) gasLimit(spec *order.Spec) uint64 {
 	return 0
 }
 
-// expected is the gas that an order will likely use. Limits are often far above that, and would leave blocks half empty.
-func (f *functions) expected(spec *order.Spec) float64 {
-	known, limit := f.known[functionOf(spec)], float64(spec.GasLimit)
-	if known == nil {
-		return cmp.Or(limit, f.typical())
+// expected is the gas that an unsigned order will likely use. One without a limit is taken to be like the last of its tag.
+func (f *functions) expected(t *Ticket) float64 {
+	spec := t.order.Spec
+	known := cmp.Or(f.known[functionOf(spec)], &function{})
+	switch {
+	case spec.GasLimit != 0:
+		return known.given.of(spec.GasLimit)
+	case t.tag.gas != 0:
+		return t.tag.gas
+	case known.size != 0 && t.tag.tickets <= fewTickets:
+		return known.size
 	}
-	gas := cmp.Or(known.used, limit, float64(known.limit), f.typical())
-	return min(gas, cmp.Or(limit, gas))
+	return max(known.size, cautiousGas)
 }
 
 // typical is the gas of an order on this chain.

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -77,18 +78,22 @@ func (s *Scheduler) batchGap(c *Chain, u usage) time.Duration {
 	return c.pacer.After(s.now.Monotonic, s.tuning.BatchInterval)
 }
 
-// batchLimit returns the most orders for one batch. It spreads what may be signed over the lanes, since
-// a chain may take only so many from one sender, or pass over a sender altogether.
+// batchLimit returns the most orders for one batch.
 func (s *Scheduler) batchLimit(c *Chain, u usage) int {
-	most := min(max(c.profile.MaxInFlight/s.shards, 1)-u.orders, c.room(u.working))
-	if c.market.known() {
-		lanes := u.working
-		if c.reserved != nil {
-			lanes--
-		}
-		most = min(most, int(c.depth(c.market.budget(order.Normal))/c.functions.typical())/max(lanes, 1)+1)
+	return min(max(c.profile.MaxInFlight/s.shards, 1)-u.orders, c.room(u.working))
+}
+
+// batchGas returns the gas past which a batch takes no more. It spreads what may be signed over the lanes, since
+// a chain may take only so many from one sender, or pass over a sender altogether.
+func (c *Chain) batchGas(u usage) float64 {
+	if !c.market.known() {
+		return math.Inf(1)
 	}
-	return most
+	lanes := u.working
+	if c.reserved != nil {
+		lanes--
+	}
+	return c.depth(c.market.budget(order.Normal)) / float64(max(lanes, 1))
 }
 
 // wantsLane reports whether the budget would let any order go.
@@ -127,16 +132,17 @@ type filling struct {
 	lane               *Lane
 	usage              *usage
 	limit, size, tried int
+	gasLimit           float64
 }
 
 func (f *filling) hasRoom() bool {
-	return len(f.items) < f.limit && f.size < maxBatchBytes && f.tried < maxTicketsPerBatch
+	return len(f.items) < f.limit && f.gas <= f.gasLimit && f.size < maxBatchBytes && f.tried < maxTicketsPerBatch
 }
 
 // fill hands a lane up to limit orders, and reports whether there were any.
 func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	c := ln.chain
-	f := &filling{lane: ln, usage: u, limit: limit}
+	f := &filling{lane: ln, usage: u, limit: limit, gasLimit: c.batchGas(*u)}
 	for _, p := range serviceOrder {
 		for f.hasRoom() && c.serves(p, *u) {
 			t := ln.next(p)
@@ -198,7 +204,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	if item.OwnGas = t.gasLimit != 0; spec.GasLimit == 0 {
 		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(spec))
 	}
-	t.batch, t.expected = &f.batch, c.functions.expected(spec)
+	t.batch, t.expected, t.charged = &f.batch, c.functions.expected(t), charged
 	if charged {
 		c.meter.spend(t.expected)
 		if t.state == ready {
@@ -211,7 +217,8 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	if spec.Append != nil {
 		f.size += order.MaxAppended / 2
 	}
-	f.gas, f.usage.gas, f.usage.orders = f.gas+t.expected, f.usage.gas+t.expected, f.usage.orders+1
+	f.gas, f.usage.orders = f.gas+t.expected, f.usage.orders+1
+	f.usage.add(t.expected, t.priority() == order.Urgent)
 	f.slow = f.slow || t.priority() != order.Urgent
 	if t.company != 0 {
 		f.limit, f.suspect = min(f.limit, t.company), true

@@ -33,10 +33,17 @@ type Lane struct {
 	batch *batch
 	// tied are the sleepers that only this lane may send.
 	tied *btree.BTreeG[*Ticket]
-	// meanGas is what each unmined slot is expected to use.
-	meanGas float64
+	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.
+	expected []slotGas
+	gas      [order.Priorities]float64
 	// slowUntil is the nonce after its last order that is not urgent.
 	slowUntil order.Nonce
+}
+
+type slotGas struct {
+	nonce    order.Nonce
+	priority order.Priority
+	gas      float64
 }
 
 // AddLane tracks a lane of the chain. unmined lists the orders in its unmined slots.
@@ -53,10 +60,23 @@ func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() b
 func (ln *Lane) Busy() bool { return ln.batch != nil }
 
 func (ln *Lane) signed(o *order.Order, gas float64) {
-	ln.meanGas += (gas - ln.meanGas) / float64(o.Nonce+1-min(ln.state.Mined, o.Nonce))
+	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas})
+	ln.gas[o.Spec.Priority] += gas
 	if o.Spec.Priority != order.Urgent {
 		ln.slowUntil = o.Nonce + 1
 	}
+}
+
+// unminedGas returns what the lane's slots are expected to use. Those that a reorg has reopened count as typical.
+func (ln *Lane) unminedGas() (all, urgent float64) {
+	for ; len(ln.expected) > 0 && ln.expected[0].nonce < ln.state.Mined; ln.expected = ln.expected[1:] {
+		ln.gas[ln.expected[0].priority] -= ln.expected[0].gas
+	}
+	if len(ln.expected) == 0 {
+		clear(ln.gas[:]) // Rounding must leave nothing behind.
+	}
+	reopened := float64(ln.state.Unmined()-len(ln.expected)) * ln.chain.functions.typical()
+	return ln.gas[order.Urgent] + ln.gas[order.Normal] + ln.gas[order.Low] + reopened, ln.gas[order.Urgent]
 }
 
 // working reports whether a lane takes orders, now or once it has room.

@@ -31,6 +31,8 @@ type tag struct {
 	tickets int
 	ready   *btree.BTreeG[*Ticket]
 	turn    turn
+	// gas is what its last signed order was expected to use, or zero.
+	gas float64
 }
 
 // turn is a place in a line: when a tag's order fell due, or when the tag was last served.

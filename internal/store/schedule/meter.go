@@ -52,20 +52,26 @@ func (t *meter) spend(gas float64) {
 // usage is what a chain's lanes have in hand, and signed but not yet seen mined.
 type usage struct {
 	// gas leaves out the lanes that are blocked, since none of theirs is about to be mined.
-	gas     float64
-	orders  int
-	working int
+	gas, urgentGas float64
+	orders         int
+	working        int
+}
+
+func (u *usage) add(gas float64, urgent bool) {
+	if u.gas += gas; urgent {
+		u.urgentGas += gas
+	}
 }
 
 func (c *Chain) survey() usage {
 	u := usage{orders: c.out}
 	for _, ln := range c.lanes {
 		u.orders += ln.state.Unmined()
-		if ln.Health != wire.Stuck && ln.Health != wire.FeesTooHigh && ln.Health != wire.Unfunded {
-			u.gas += float64(ln.state.Unmined()) * ln.meanGas
+		if all, urgent := ln.unminedGas(); ln.Health != wire.Stuck && ln.Health != wire.FeesTooHigh && ln.Health != wire.Unfunded {
+			u.gas, u.urgentGas = u.gas+all, u.urgentGas+urgent
 		}
 		if ln.batch != nil {
-			u.gas += ln.batch.gas
+			u.add(ln.batch.gas, !ln.batch.slow)
 		}
 		if ln.batch != nil || ln.working() {
 			u.working++
@@ -90,8 +96,8 @@ func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 	}
 	budget, limit := c.market.budget(p), c.market.Limit
 	switch {
-	case p == order.Urgent: // The rest never have more than half of this.
-		return u.gas < 2*c.depth(limit)
+	case p == order.Urgent: // Half of this is theirs, however much the rest have turned out to need.
+		return min(u.gas, u.urgentGas+c.depth(limit)) < 2*c.depth(limit)
 	case budget < limit && c.meter.allowance[p] <= -loan && (c.profile.EmptyBlocks || u.gas > 0):
 		return false // It waits for the next block's budget, unless only a transaction would bring that block.
 	case c.meter.pressedUntil != 0: // Orders that skip the budget must not use up the depth of those that keep to it.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -35,6 +36,8 @@ type rig struct {
 	// verdict, if set, says why an order is not signed.
 	verdict func(*order.Spec) *wire.Verdict
 	version uint8
+	// estimates, if set, gives the gas of orders, which then have no limit of their own.
+	estimates func(*order.Spec) uint64
 }
 
 func (*rig) Item(o *order.Order) (wire.Item, string)  { return wire.Item{Order: o.ID, Spec: o.Spec}, "" }
@@ -92,7 +95,9 @@ func (r *rig) change(id order.ID, edit func(*order.Order)) {
 
 func (r *rig) submit(spec order.Spec) order.ID {
 	id := order.ID(len(r.orders) + 1)
-	spec.ChainID, spec.GasLimit = 1, orderGas
+	if spec.ChainID = 1; r.estimates == nil {
+		spec.GasLimit = cmp.Or(spec.GasLimit, orderGas)
+	}
 	r.pass(time.Microsecond)
 	r.change(id, func(o *order.Order) {
 		o.Spec, o.State, o.DueAt, o.Deadline = &spec, order.Queued, r.clock.Wall, spec.ExpiresAt
@@ -138,7 +143,11 @@ func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 		ln.state.Next++
 		r.change(item.Order, func(o *order.Order) {
 			o.State, o.Signer, o.Nonce = order.Sent, work.Lane.Signer, ln.state.Next-1
-			o.Attempts = []order.Attempt{{Fees: order.Fees{Gas: orderGas, Tip: work.Prices.Tip[o.Spec.Priority]}}}
+			gas := o.Spec.GasLimit
+			if gas == 0 {
+				gas = r.estimates(o.Spec)
+			}
+			o.Attempts = []order.Attempt{{Fees: order.Fees{Gas: gas, Tip: work.Prices.Tip[o.Spec.Priority]}}}
 		})
 		signed = append(signed, r.orders[item.Order])
 	}

@@ -133,12 +133,15 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 
 func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	c := t.chain
+	t.tag.gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
 	if t.batch != nil {
 		t.batch.gas -= t.expected
+		if t.charged {
+			c.meter.spend(t.tag.gas - t.expected)
+		}
 	}
-	c.functions.signed(o, t.reverts, s.now.Monotonic)
 	if ln := c.lane(o.Signer); ln != nil {
-		ln.signed(o, c.functions.expected(o.Spec))
+		ln.signed(o, t.tag.gas)
 	}
 	s.host.Waited(s.now.Monotonic - t.due)
 }

@@ -28,6 +28,8 @@ type Ticket struct {
 	group    string
 	batch    *batch
 	expected float64
+	// charged means that expected was taken from the budget.
+	charged bool
 
 	// naps counts the checks that ended without a verdict.
 	naps     int
