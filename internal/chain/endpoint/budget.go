@@ -25,7 +25,8 @@ const (
 // the rest are few, and nothing moves without them.
 type Budget struct {
 	sends, reads rate
-	cut          time.Time
+	// The rates were last cut at cut, and that of sends began at firstCut.
+	cut, firstCut time.Time
 	// It is sent nothing until restUntil, which was rest after the last refusal.
 	restUntil time.Time
 	rest      time.Duration
@@ -59,6 +60,11 @@ func (r *rate) spend(calls int, now time.Time) {
 		sinceCut := now.Sub(r.end.Add(-limitLasts)).Seconds()
 		r.perSecond += max(r.perSecond, 2*minSends) * min(growth*sinceCut, 1) * min(cost, 1)
 	}
+}
+
+// credit returns how many calls have been saved up.
+func (r *rate) credit(now time.Time) int {
+	return max(int(min(now.Sub(r.paid), saved).Seconds()*r.perSecond), 0)
 }
 
 func (r *rate) took(calls int, now time.Time) {
@@ -100,7 +106,7 @@ func (b *Budget) grant(count int, starved bool, now time.Time) int {
 	if r := &b.sends; b.Rest(now) > minRest {
 		return 0
 	} else if now.Before(r.end) {
-		credit := max(int(min(now.Sub(r.paid), saved).Seconds()*r.perSecond), 0)
+		credit := r.credit(now)
 		if starved {
 			credit = max(credit, int(r.perSecond/2), 1)
 		}
@@ -114,7 +120,10 @@ func (b *Budget) grant(count int, starved bool, now time.Time) int {
 // retryAfter is how long the endpoint asked to be left alone, if it did.
 func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, now time.Time) {
 	if sends {
-		b.sends.took(calls, now)
+		// Requests that ran beside the first refusal end after it, and show what the quota had room for.
+		if b.sends.took(calls, now); now.Sub(b.firstCut) < cutGap {
+			b.sends.perSecond = max(b.sends.perSecond, sendsKeep*float64(b.sends.taken[0]))
+		}
 	} else {
 		b.reads.took(calls, now)
 		b.reads.spend(calls, now)
@@ -133,6 +142,9 @@ func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, 
 		b.cut = now
 		b.reads.cut(readsKeep, minReads, now)
 		if sends || now.Sub(b.sends.second) < 2*time.Second {
+			if !now.Before(b.sends.end) {
+				b.firstCut = now
+			}
 			b.sends.cut(sendsKeep, minSends, now)
 		}
 	}

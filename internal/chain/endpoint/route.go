@@ -120,6 +120,9 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 func (s *Set) Allow(signer common.Address, e *Endpoint, count int, now time.Time) int {
 	r := s.routes[signer]
 	granted := e.Budget.grant(count, !r.refusedSince.IsZero() && now.Sub(r.refusedSince) >= maxStarved, now)
+	if kept := s.reserved[signer]; kept.count > 0 {
+		s.reserved[signer] = reservation{max(kept.count-granted, 0), kept.at}
+	}
 	if granted > 0 {
 		r.refusedSince = time.Time{}
 	} else if count > 0 && r.refusedSince.IsZero() {

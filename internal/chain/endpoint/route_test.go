@@ -1,6 +1,8 @@
 package endpoint
 
 import (
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -86,6 +88,46 @@ func TestNoSignerIsStarvedOfABudget(t *testing.T) {
 	}
 	if sent[1] < 4 {
 		t.Errorf("in 10 s they sent %v times", sent)
+	}
+}
+
+func TestSignersTakeTurnsAtCheckingNoMoreThanCanBeSent(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+	if r.all[0].Budget.Took(20, true, true, 0, r.now); r.Room(common.Address{}, r.now) != math.MaxInt {
+		t.Error("an endpoint without a limit is not counted on")
+	}
+	r.all[1].Budget.Took(20, true, true, 0, r.now)
+	var checking, turns [5]int
+	for range 30 {
+		for i := range checking {
+			signer := common.Address{byte(i)}
+			r.Route(signer, Span{}, false, nil, r.now)
+			for _, e := range r.all {
+				checking[i] -= r.Allow(signer, e, checking[i], r.now)
+			}
+			if checking[i] > 0 {
+				t.Fatalf("%d of signer %d's calls have to wait", checking[i], i)
+			}
+			if checking[i] = r.Room(signer, r.now); checking[i] > 0 {
+				r.Reserve(signer, checking[i], r.now)
+				turns[i]++
+			}
+			r.pass(60 * ms)
+		}
+	}
+	if slices.Min(turns[:]) < 2 || slices.Max(turns[:]) > 10 {
+		t.Errorf("in 9 s they had %v turns", turns)
+	}
+}
+
+func TestSendsThatRanBesideTheFirstRefusalCountTowardsTheRate(t *testing.T) {
+	var b Budget
+	b.Took(0, true, true, 0, start)
+	for range 20 {
+		b.Took(1, true, false, 0, start.Add(300*ms))
+	}
+	if got := b.grant(100, false, at(2)); got != 17 {
+		t.Errorf("%d may be sent in a second", got)
 	}
 }
 

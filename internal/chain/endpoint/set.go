@@ -21,8 +21,9 @@ type Set struct {
 	wake func(*Endpoint)
 
 	heads
-	hedges [subjects]hedge.Policy
-	routes map[common.Address]*route
+	hedges   [subjects]hedge.Policy
+	routes   map[common.Address]*route
+	reserved map[common.Address]reservation
 	// simulationsSampled and accountsSampled are when a spot check of each last began.
 	simulationsSampled, accountsSampled time.Time
 	// checkLimit is the longest usual time for which the last check would wait.
@@ -33,7 +34,7 @@ type Set struct {
 
 // NewSet returns a set with no endpoints.
 func NewSet(wake func(*Endpoint)) *Set {
-	s := &Set{wake: wake, routes: map[common.Address]*route{}}
+	s := &Set{wake: wake, routes: map[common.Address]*route{}, reserved: map[common.Address]reservation{}}
 	for i := range s.hedges {
 		s.hedges[i].Limits = hedgeLimits
 	}

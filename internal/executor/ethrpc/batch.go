@@ -167,6 +167,7 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	for k, i := range calls {
 		if s.open[k] && errors.Is(err, errRateLimited) {
 			rationed = append(rationed, i)
+			c.limited.Store(true)
 		}
 	}
 	if responded(err) || len(rationed) > 0 {

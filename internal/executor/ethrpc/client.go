@@ -29,6 +29,8 @@ type Client struct {
 	onHead   func()
 	current  atomic.Pointer[currentHead]
 	board    atomic.Pointer[warning.Board]
+	// limited means that an endpoint has met a rate limit at some time. Until then Room takes no lock.
+	limited atomic.Bool
 	// headChanged wakes Run, which alone calls onHead.
 	headChanged chan struct{}
 

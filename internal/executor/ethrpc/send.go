@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -50,6 +51,22 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 		}
 	}
 	return sent
+}
+
+// Room returns how many of a signer's calls are worth checking now, since the endpoints' rate limits would let them be sent.
+func (c *Client) Room(signer common.Address) (room int) {
+	if !c.limited.Load() {
+		return math.MaxInt
+	}
+	c.locked(func(now time.Time) { room = c.set.Room(signer, now) })
+	return room
+}
+
+// Reserve keeps some of the Room for calls that are being checked.
+func (c *Client) Reserve(signer common.Address, count int) {
+	if c.limited.Load() {
+		c.locked(func(now time.Time) { c.set.Reserve(signer, count, now) })
+	}
 }
 
 // Mined notes that a signer's nonces below next are in blocks, which shows whose sends get there.

@@ -159,7 +159,7 @@ func (l *Lane) room() (int, wire.Health, string) {
 	if len(l.slots) == 0 {
 		affordable = max(affordable, 1)
 	}
-	room := max(min(int(min(affordable, maxBatch)), l.window()-len(l.slots)), 0)
+	room := max(min(int(min(affordable, maxBatch)), l.window()-len(l.slots), l.world.SendRoom()), 0)
 	if l.signing.staleWrites >= missesShown {
 		return room, wire.SlowChecks, "checks and signatures keep taking longer than max_check_age"
 	}
@@ -190,6 +190,7 @@ func (l *Lane) check(work *wire.Work, stamp wire.Stamp) {
 		}
 	}
 	j.priority = items[0].Spec.Priority // A batch is in the order of service.
+	l.world.ReserveSends(len(items))
 	in.job, in.checks = j, make([]check.Check, len(items))
 	in.sizing, in.places = check.Sizing{Gas: l.gas(&j.head)}, make([]int, len(items))
 	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {

@@ -59,6 +59,9 @@ type World interface {
 	// Sign sends a request to a signer that except does not name, and reports whether it reaches one.
 	// If again is set, the last was slow.
 	Sign(request *wire.Sign, again bool, except []string) bool
+	// SendRoom returns how many calls the endpoints' rate limits would let the lane send, and ReserveSends keeps some of that.
+	SendRoom() int
+	ReserveSends(count int)
 	// Send is answered through Lane.Sent, unless it hangs. again means that an earlier one does.
 	Send(id uint64, raws [][]byte, again bool)
 }

@@ -120,6 +120,8 @@ func (r *rig) Head() (chain.Head, bool)                    { return r.head, true
 func (*rig) Stamp() (wire.Stamp, bool)                     { return wire.Stamp{}, true }
 func (r *rig) Ready(ready *wire.Ready)                     { r.ready = *ready }
 func (*rig) Addresses() []common.Address                   { return nil }
+func (*rig) SendRoom() int                                 { return maxWindow }
+func (*rig) ReserveSends(int)                              {}
 func (*rig) Signers() int                                  { return 1 }
 func (*rig) Confirm(uint64, order.BlockRef, []chain.Query) {}
 

@@ -80,6 +80,7 @@ func (l *Lane) stepRepair() {
 	if r.cancelling {
 		r.noopGas = j.plan.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: order.Call{To: signer}})
 	} else {
+		l.world.ReserveSends(min(len(calls), l.world.SendRoom()))
 		for i := range calls {
 			l.planRecheck(&j.plan, &calls[i])
 		}
@@ -90,6 +91,7 @@ func (l *Lane) stepRepair() {
 // review returns the slots that need a no-op and those that need a check, and whether any tip is to be raised.
 func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	r, from := &l.repair, l.state.Mined
+	sendsEnd := l.broadcast.firstDue + order.Nonce(min(l.broadcast.window, l.world.SendRoom()))
 	if r.consumedAt > l.view.Cursor {
 		from = max(from, r.consumed)
 	}
@@ -104,7 +106,7 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 			continue
 		case action.Verb == slot.Cancel:
 			noops = append(noops, c)
-		case len(calls) < r.most && l.needsCheck(s, action.Verb):
+		case len(calls) < r.most && l.needsCheck(s, action.Verb, sendsEnd):
 			calls = append(calls, c)
 		}
 		raise = raise || action.Raise && action.Verb != slot.Wait
@@ -112,7 +114,8 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	return noops, calls, raise
 }
 
-func (l *Lane) needsCheck(s *openSlot, verb slot.Verb) bool {
+// needsCheck is given the first nonce that the next send cannot carry.
+func (l *Lane) needsCheck(s *openSlot, verb slot.Verb, sendsEnd order.Nonce) bool {
 	switch {
 	case s.Attempt.Kind == order.Noop || s.Stopping() || s.lapse != nil || s.State(&l.view) == slot.Withheld:
 	case !s.Order.Ended() && !s.Order.InTime(l.stamp.Interval()):
@@ -124,7 +127,7 @@ func (l *Lane) needsCheck(s *openSlot, verb slot.Verb) bool {
 		return true
 	case verb == slot.Resend && !l.sendable(s):
 		// Each is checked once, so that all that have lapsed are found together. After that, only what the next send can carry.
-		return s.checkedAt <= s.takenAt || s.Order.Nonce < l.broadcast.firstDue+order.Nonce(l.broadcast.window)
+		return s.checkedAt <= s.takenAt || s.Order.Nonce < sendsEnd
 	}
 	return false
 }

@@ -261,6 +261,12 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	})
 }
 
+func (h *heldLane) SendRoom() int { return h.set.Room(h.w.lanes[h.index].Signer, h.clock()) }
+
+func (h *heldLane) ReserveSends(count int) {
+	h.set.Reserve(h.w.lanes[h.index].Signer, count, h.clock())
+}
+
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
 	answered := func(sent chain.Sent) {
 		if slices.Contains(sent.Classes, chain.NonceLow) {
