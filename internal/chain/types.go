@@ -97,6 +97,7 @@ type Query struct {
 	// Gas limits a call if it is not zero.
 	Gas uint64
 	// Decisive means that a wrong pass of this Call would change an order's fate, so Read compares it as it does a probe.
+	// A decisive Fingerprint is compared too, but only with an endpoint that is prompt.
 	Decisive bool
 	// Words, unless zero, has a bit for each 32-byte word of a probe's result on which a verdict rests.
 	// Honest endpoints may differ on the others.
@@ -131,7 +132,7 @@ const (
 	Simulate
 	// SlotPrice is the gas that filling an empty storage slot costs. It answers in Number.
 	SlotPrice
-	// Fingerprint is the sum of some accounts' balances, and of a number for each one's code. Zero means that there is none.
+	// Fingerprint sums up some accounts' balances and nonces. See Answer.Fingerprint.
 	Fingerprint
 	// Fetch is the bytes of Append. It answers in Data, and no node is asked.
 	Fetch

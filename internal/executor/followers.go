@@ -69,6 +69,14 @@ func (s source) ConfirmBlocks(ctx context.Context, from uint64, count int, signe
 	return s.Client.ConfirmBlocks(ctx, from, count, signers, s.shards())
 }
 
+// Headers gives none where there are other shards, since their gas shows only in receipts.
+func (s source) Headers(after, last order.BlockRef) []chain.Head {
+	if len(s.executor.store.Shards) > 1 {
+		return nil
+	}
+	return s.Client.Headers(after, last)
+}
+
 func (s source) shards() *ethrpc.Shards {
 	if len(s.executor.store.Shards) == 1 {
 		return nil

@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Transaction AgreedBlock Nonces
+//msgp:vartuple Transaction AgreedBlock Nonces Fingerprint
 
 // ChainNotCompared means that every store has restarted, and a chain that cannot be read holds up the others.
 const ChainNotCompared WarningKind = "chain_not_compared"
@@ -45,6 +45,16 @@ type ChainState struct {
 	Pools   bool
 	// Settled, if not nil, asks for a Base below block Next, by which none of these slots was used.
 	Settled []order.Slot
+	// Accounts is the fingerprint of Signers at the cursor, as the ledger counts them. It is zero while that is in any doubt.
+	Accounts Fingerprint
+	// Idle means that, with nothing in doubt, no order waits for a block or for its finality.
+	Idle bool
+}
+
+// Fingerprint sums up some accounts, so that one call shows whether any has changed. Zero means that there is none.
+type Fingerprint struct {
+	// Nonces is the sum of a hash for each.
+	Balances, Nonces uint256.Int
 }
 
 // Observation is what a chain's follower saw.

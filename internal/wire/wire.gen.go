@@ -564,8 +564,8 @@ func (z *ChainRules) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -627,6 +627,19 @@ func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*packedAmount)(&z.Accounts.Balances).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Accounts", "Balances")
+		return
+	}
+	o, err = (*packedAmount)(&z.Accounts.Nonces).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Accounts", "Nonces")
+		return
+	}
+	o = msgp.AppendBool(o, z.Idle)
 	return
 }
 
@@ -861,6 +874,48 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Accounts")
+			return
+		}
+		for zb0008 > 0 {
+			bts, err = (*packedAmount)(&z.Accounts.Balances).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts", "Balances")
+				return
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			bts, err = (*packedAmount)(&z.Accounts.Nonces).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Accounts", "Nonces")
+				return
+			}
+			if zb0008--; zb0008 == 0 {
+				break
+			}
+			for ; zb0008 > 0; zb0008-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Idle, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Idle")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -875,7 +930,7 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChainState) Msgsize() (s int) {
-	s = 1 + z.Chain.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Chain.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Signers {
 		s += (*packedAddress)(&z.Signers[za0001]).Msgsize()
 	}
@@ -899,6 +954,7 @@ func (z *ChainState) Msgsize() (s int) {
 	for za0006 := range z.Settled {
 		s += z.Settled[za0006].Msgsize()
 	}
+	s += 1 + (*packedAmount)(&z.Accounts.Balances).Msgsize() + (*packedAmount)(&z.Accounts.Nonces).Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -1879,6 +1935,67 @@ func (z *Finality) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Finality) Msgsize() (s int) {
 	s = 1 + msgp.BoolSize + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Fingerprint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*packedAmount)(&z.Balances).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Balances")
+		return
+	}
+	o, err = (*packedAmount)(&z.Nonces).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonces")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Fingerprint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAmount)(&z.Balances).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Balances")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.Nonces).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonces")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Fingerprint) Msgsize() (s int) {
+	s = 1 + (*packedAmount)(&z.Balances).Msgsize() + (*packedAmount)(&z.Nonces).Msgsize()
 	return
 }
 

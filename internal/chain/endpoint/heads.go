@@ -38,6 +38,8 @@ type sighting struct {
 	// born is seen, or earlier if the block's timestamp shows that it was already old. A process
 	// that has just started or woken sees old blocks for the first time.
 	born time.Time
+	// proved means that its fields have given its hash.
+	proved bool
 }
 
 // view is what one endpoint has shown of the chain.
@@ -95,9 +97,22 @@ type heads struct {
 // there is none, or if a higher one has been seen.
 func (s *Set) Newest() (head chain.Head, expires time.Time) { return s.head, s.expires }
 
+// Headers returns those after one block up to another, if all have been seen and their hashes prove that they link the two.
+func (s *Set) Headers(after, last order.BlockRef) (headers []chain.Head) {
+	for at := last; at != after; {
+		i := slices.IndexFunc(s.recent, func(seen sighting) bool { return seen.BlockRef == at && seen.proved })
+		if i < 0 || at.Number <= after.Number || len(headers) == chain.MaxBlocks {
+			return nil
+		}
+		headers, at = append(headers, s.recent[i].Head), order.BlockRef{Number: at.Number - 1, Hash: s.recent[i].Parent}
+	}
+	slices.Reverse(headers)
+	return headers
+}
+
 // report records an endpoint's head, and returns whether the endpoint had not just shown it.
 func (s *Set) report(e *Endpoint, header Header, now, wall time.Time) bool {
-	block := s.sight(header.Head, now, wall)
+	block := s.sight(header, now, wall)
 	news := block.Hash != e.last.Hash
 	e.last, e.intact, e.garbled = block, header.Hashes.Passed, e.fails(header.Hashes)
 	if header.Legacy {
@@ -133,13 +148,14 @@ func (s *Set) seconded(e *Endpoint) bool {
 	return slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && slices.Contains(w.shown, e.last.BlockRef) })
 }
 
-func (h *heads) sight(block chain.Head, now, wall time.Time) sighting {
+func (h *heads) sight(header Header, now, wall time.Time) sighting {
+	block := header.Head
 	if i := slices.IndexFunc(h.recent, func(s sighting) bool { return s.Head == block }); i >= 0 {
 		return h.recent[i]
 	}
 	// Timestamps are rounded down to a second. Those of test nodes may run ahead.
 	age := wall.Sub(time.Unix(int64(min(block.Time, math.MaxUint32))+1, 0))
-	s := sighting{Head: block, seen: now, born: now.Add(-max(age, 0))}
+	s := sighting{Head: block, seen: now, born: now.Add(-max(age, 0)), proved: header.Hashes.Passed}
 	if len(h.recent) == rememberedHeads {
 		h.recent = slices.Delete(h.recent, 0, 1)
 	}

@@ -105,7 +105,7 @@ func (r *Reading) chooseCompared(s *Set, now time.Time) need {
 	if r.purpose != Confirm && len(s.all) < 2 {
 		return needOne
 	}
-	r.accounts = slices.ContainsFunc(r.queries, func(q chain.Query) bool { return q.Kind == chain.Balance })
+	r.accounts = slices.ContainsFunc(r.queries, func(q chain.Query) bool { return q.Kind == chain.Balance || q.Kind == chain.Fingerprint })
 	r.wary = r.purpose == Check && s.profile.MinEndpoints > 1
 	clock, period := &s.simulationsSampled, simulationPeriod
 	if r.accounts {
@@ -116,7 +116,7 @@ func (r *Reading) chooseCompared(s *Set, now time.Time) need {
 		switch {
 		case r.decides(i):
 			need = needSound
-		case whole || r.queries[i].Kind == chain.Tip:
+		case whole || r.queries[i].Kind == chain.Tip || r.queries[i].Decisive:
 			need = max(need, needNear)
 		case sampled:
 			*clock, need = now, max(need, needNear)

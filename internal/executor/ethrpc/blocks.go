@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -79,6 +80,12 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 	}
 	c.explainReverts(ctx, counted.Blocks)
 	return counted.Blocks, counted.Agreed, nil
+}
+
+// Headers returns those after one block up to another, or nil unless all have come as heads. It makes no call.
+func (c *Client) Headers(after, last order.BlockRef) (headers []chain.Head) {
+	c.locked(func(time.Time) { headers = c.set.Headers(after, last) })
+	return headers
 }
 
 // scanner reads blocks from one endpoint.

@@ -44,12 +44,17 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 			a.Limit = chain.BadSeries
 			return nil // The endpoint is not at fault.
 		} else if q.Kind == chain.Fingerprint && refused.limit() == nil {
-			a.Status = chain.Answered // With zero, which is no fingerprint. Some chains let nobody run creation code.
+			a.Status, a.Limit = chain.Unknown, chain.NoMethod // It may have no state overrides, which is no fault.
+			return nil
 		} else if a.Status == chain.Unknown {
 			return refused
 		}
 	case q.Kind == chain.Call:
 		*a = chain.Answer{Status: chain.Answered, Data: d.bytes(result)}
+	case q.Kind == chain.Fingerprint:
+		if *a = (chain.Answer{Status: chain.Answered, Data: d.bytes(result)}); len(a.Data) == 0 {
+			*a = chain.Answer{Limit: chain.NoMethod} // It has ignored the overrides.
+		}
 	case q.Kind == chain.Simulate:
 		*a = chain.Answer{Status: chain.Answered, Runs: d.runs(result, len(q.Series.Calls))}
 	default:

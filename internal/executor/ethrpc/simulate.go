@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -35,17 +36,26 @@ func (r *request) slotPrice(at order.BlockRef) {
 	r.method("eth_call").text(`{"data":`).hex(slotPricer).text(`,"gas":`).quantity(gas).text("}").pin(at.Hash)
 }
 
-// These are creation code. The first adds to the first word of memory the balance of the address on the stack,
-// and its code's hash, shortened so that the sum never begins with 0xef, as no code may. The second returns the sum.
-var addAccount, returnSum = common.FromHex("8031903f60201c0160005101600052"), common.FromHex("60206000f3")
+// A fingerprint's call overrides each account's code with createOne, which returns the address of a contract that it creates.
+// addAccount adds the balance of the address on the stack to the first word of memory, and what it returns to the second.
+var (
+	createOne  = common.FromHex("600060006000f060005260206000f3")
+	addAccount = common.FromHex("80316000510160005260206040600060006000855af1505060405160205101602052")
+	returnSums = common.FromHex("60406000f3")
+)
 
 func (r *request) fingerprint(accounts []common.Address, at order.BlockRef) {
-	const push20, baseGas, accountGas = 0x73, 500_000, 20_000
+	const push20, baseGas, accountGas = 0x73, 500_000, 300_000
 	var code []byte
 	for _, account := range accounts {
 		code = append(append(append(code, push20), account[:]...), addAccount...)
 	}
-	r.method("eth_call").text(`{"data":`).hex(append(code, returnSum...)).text(`,"gas":`).quantity(baseGas + accountGas*uint64(len(accounts))).text("}").pin(at.Hash)
+	r.method("eth_call").call(&chain.Query{Call: order.Call{To: keyless}, Gas: min(baseGas+accountGas*uint64(len(accounts)), params.MaxTxGas)}).pin(at.Hash)
+	r.text(",{").hex(keyless[:]).text(`:{"code":`).hex(append(code, returnSums...)).text("}")
+	for _, account := range accounts {
+		r.text(",").hex(account[:]).text(`:{"code":`).hex(createOne).text("}")
+	}
+	r.text("}")
 }
 
 func (d *decoder) runs(result *fastjson.Value, count int) []chain.Run {

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func TestTheSlotPricerMatchesItsSource(t *testing.T) {
@@ -45,28 +46,33 @@ func TestASimulationShowsWorkThatIsDoneOnceABlock(t *testing.T) {
 }
 
 func TestTheFingerprintMatchesItsSource(t *testing.T) {
-	each, last := assemble("DUP1 BALANCE SWAP1 EXTCODEHASH 32 SHR ADD 0 MLOAD ADD 0 MSTORE"), assemble("32 0 RETURN")
-	if !bytes.Equal(addAccount, each) || !bytes.Equal(returnSum, last) {
-		t.Errorf("they should be %x and %x", each, last)
+	for source, code := range map[string][]byte{
+		"0 0 0 CREATE 0 MSTORE 32 0 RETURN": createOne,
+		"DUP1 BALANCE 0 MLOAD ADD 0 MSTORE 32 64 0 0 0 DUP6 GAS CALL POP POP 64 MLOAD 32 MLOAD ADD 32 MSTORE": addAccount,
+		"64 0 RETURN": returnSums,
+	} {
+		if want := assemble(source); !bytes.Equal(code, want) {
+			t.Errorf("%s should be %x", source, want)
+		}
 	}
 }
 
-func TestAFingerprintFallsByTheFeesAndChangesWithCode(t *testing.T) {
+func TestAFingerprintSumsUpTheBalancesAndNoncesOfItsBlock(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *countingNode) {
-		of := func(block uint64, accounts ...common.Address) uint256.Int {
-			at := order.BlockRef{Number: block}
+		accounts := []common.Address{testSigner}
+		for i := range byte(15) {
+			accounts = append(accounts, common.Address{0xaa, i})
+		}
+		for _, block := range []uint64{0, n.head.Number} {
+			at, number, want := order.BlockRef{Number: block}, new(big.Int).SetUint64(block), wire.Fingerprint{}
 			must.Do(t, n.direct.Client().Call(&struct{ Hash *common.Hash }{&at.Hash}, "eth_getBlockByNumber", hexutil.Uint64(block), false))
-			return n.Read(t.Context(), at, []chain.Query{{Kind: chain.Fingerprint, Accounts: accounts}})[0].Number
-		}
-		balance := func(block uint64) *uint256.Int {
-			return uint256.MustFromBig(must.Get(n.direct.BalanceAt(t.Context(), testSigner, new(big.Int).SetUint64(block))))
-		}
-		before, after := of(0, testSigner, common.Address{0xaa}), of(n.head.Number, testSigner, common.Address{0xaa})
-		if fees := new(uint256.Int).Sub(balance(0), balance(n.head.Number)); fees.IsZero() || !fees.Eq(new(uint256.Int).Sub(&before, &after)) {
-			t.Errorf("after fees of %s, it has gone from %s to %s", fees, &before, &after)
-		}
-		if of(0, witness(0)) == of(n.head.Number, witness(0)) {
-			t.Error("new code does not show")
+			for _, account := range accounts {
+				balance := uint256.MustFromBig(must.Get(n.direct.BalanceAt(t.Context(), account, number)))
+				chain.AddAccount(&want, account, order.Nonce(must.Get(n.direct.NonceAt(t.Context(), account, number))), balance)
+			}
+			if got := n.Read(t.Context(), at, []chain.Query{{Kind: chain.Fingerprint, Accounts: accounts}})[0]; got.Fingerprint() != want {
+				t.Errorf("at block %d it is %+v, want %v", block, got, want)
+			}
 		}
 	})
 }

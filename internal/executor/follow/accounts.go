@@ -4,55 +4,40 @@ import (
 	"context"
 	"time"
 
-	"github.com/holiman/uint256"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// accountsPeriod is how often the signers' accounts are looked at. The ledger counts nonces and fees in between.
-	accountsPeriod = 2 * time.Second
-	// explainedPeriod is how often they are read although our fees explain their fingerprint. It does not
-	// show a nonce that was used by an authorization which left the account's code as it was.
-	explainedPeriod = 20 * time.Second
-)
+// accountsPeriod is how often the signers' accounts are looked at. The ledger counts nonces and fees in between.
+const accountsPeriod = 2 * time.Second
 
-// accounts is what is known of the signers' accounts. It changes only with an observation that is reported.
+// accounts is the last look at the signers' accounts, which was at lookedAt, in the block of.
 type accounts struct {
-	// They were last looked at at lookedAt, in the block of, and all read at readAt.
-	lookedAt, readAt time.Duration
-	of               order.BlockRef
-	// expected is their fingerprint of then, less the fees that have been reported since. It is zero if it is not known.
-	expected uint256.Int
-	// unexplained means that the last look found another.
+	lookedAt time.Duration
+	of       order.BlockRef
+	// found is their fingerprint, until it has been held against the ledger's. It is nil if they were read instead.
+	found *wire.Fingerprint
+	// unexplained means that the two differ, so each account must be read.
 	unexplained bool
+}
+
+func (a *accounts) tell(state *wire.ChainState) {
+	if a.found != nil && state.Chain.Cursor == a.of {
+		a.unexplained = *a.found != state.Accounts
+	}
+	a.found = nil
 }
 
 // look is one look at the accounts. whole means that it reads them, and not only their fingerprint.
 type look struct {
 	whole       bool
-	fingerprint uint256.Int
+	fingerprint wire.Fingerprint
 }
 
-func (a *accounts) debit(blocks []wire.Block) {
-	for i := 0; i < len(blocks) && !a.expected.IsZero(); i++ {
-		for k := range blocks[i].Receipts {
-			a.expected.Sub(&a.expected, &blocks[i].Receipts[k].Fee)
-		}
-	}
-}
-
-// take notes a look at the state after the blocks that have been debited.
-func (a *accounts) take(l *look, seen *wire.Observation, signers int, now time.Duration) {
-	switch a.lookedAt, a.of, a.unexplained = now, seen.At, false; {
-	case !l.whole:
-		a.unexplained = l.fingerprint != a.expected
-	case len(seen.Accounts) == signers:
-		a.expected, a.readAt = l.fingerprint, now
-	default:
-		*a = accounts{lookedAt: now}
+func (a *accounts) take(l *look, at order.BlockRef, now time.Duration) {
+	if *a = (accounts{lookedAt: now, of: at}); !l.whole {
+		a.found = &l.fingerprint
 	}
 }
 
@@ -71,20 +56,21 @@ func (f *Follower) nextLook(head chain.Head, now time.Duration) *look {
 	if len(f.state.Signers) == 0 || !urgent && !a.unexplained && (!mayDiffer || now-a.lookedAt < accountsPeriod) {
 		return nil
 	}
-	return &look{whole: pools || a.unexplained || a.expected.IsZero() || now-a.readAt >= explainedPeriod}
+	return &look{whole: pools || a.unexplained || f.state.Accounts.Nonces.IsZero()}
 }
 
 // readAccounts leaves out whatever it cannot read.
 func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, seen *wire.Observation) {
 	signers := f.state.Signers
-	var queries []chain.Query
-	for i := 0; l.whole && i < len(signers); i++ {
-		queries = append(queries, chain.Query{Kind: chain.Nonce, From: signers[i]}, chain.Query{Kind: chain.Balance, From: signers[i]})
-	}
-	answers := source.Read(ctx, seen.At, append(queries, chain.Query{Kind: chain.Fingerprint, Accounts: signers}))
-	if l.fingerprint = answers[len(queries)].Number; !l.whole {
+	if !l.whole {
+		l.fingerprint = source.Read(ctx, seen.At, []chain.Query{{Kind: chain.Fingerprint, Accounts: signers}})[0].Fingerprint()
 		return
 	}
+	var queries []chain.Query
+	for _, signer := range signers {
+		queries = append(queries, chain.Query{Kind: chain.Nonce, From: signer}, chain.Query{Kind: chain.Balance, From: signer})
+	}
+	answers := source.Read(ctx, seen.At, queries)
 	var everywhere []chain.Nonces
 	if pools, _ := f.wantsPools(); pools {
 		everywhere, _ = source.Nonces(ctx, signers) // Without them, nothing is compared or started this time.

@@ -11,8 +11,9 @@ import (
 const (
 	// finalityReads is how often the tag is read while a block becomes final, which delays its orders' ends by that share.
 	finalityReads = 32
-	// slowestFinality is the longest between two reads of it.
-	slowestFinality = 12 * time.Second
+	// slowestFinality is the longest between two reads of it. Gaps of chain.SilenceLimit would never show
+	// an endpoint whose final block stands still to be silent.
+	slowestFinality = chain.SilenceLimit * 3 / 4
 )
 
 // finality reads the "finalized" tag. The ledger counts depth itself.
@@ -26,12 +27,13 @@ type finality struct {
 	ahead *order.BlockRef
 }
 
-func (f *finality) due(head chain.Head, profile *chain.Profile, now time.Duration) bool {
-	if f.newest == nil {
+func (f *finality) due(head chain.Head, profile *chain.Profile, idle bool, now time.Duration) bool {
+	if f.newest == nil || now-f.at >= slowestFinality {
 		return true
 	}
 	blocks := (f.head - min(f.head, f.newest.Number)) / finalityReads
-	return blocks == 0 || head.Number >= f.head+blocks || now-f.at >= min(time.Duration(blocks)*profile.BlockTime, slowestFinality)
+	// Where no block need come, the tag may move without one.
+	return !idle && (head.Number >= f.head+max(blocks, 1) || !profile.EmptyBlocks && now-f.at >= time.Duration(blocks)*profile.BlockTime)
 }
 
 func (f *finality) read(ctx context.Context, source Source, head chain.Head, now time.Duration) {

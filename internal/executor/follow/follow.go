@@ -30,6 +30,8 @@ type Source interface {
 	// BlocksSoFar and ConfirmBlocks may return fewer than count, but always one.
 	BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, agreed int, err error)
 	ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error)
+	// Headers returns those after one block up to another without a call, or nil if the blocks must be read.
+	Headers(after, last order.BlockRef) []chain.Head
 	OutsideTxs(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error)
 	Read(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
 	Confirm(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
@@ -66,9 +68,14 @@ type Follower struct {
 	failed, stateless bool
 	// repeated means that the last observation was of a head that had been observed before.
 	repeated bool
-	// observedAt is when the last observation began.
+	// The last observation began at observedAt, with this head.
 	observedAt time.Duration
-	accounts   accounts
+	observed   order.BlockRef
+	// quiet counts the blocks in a row that had no receipt of ours.
+	quiet int
+	// waiting means that the last observation left its blocks to the next.
+	waiting  bool
+	accounts accounts
 }
 
 // New returns a follower, which must be told the chain's state before anything else.
@@ -83,8 +90,9 @@ func (f *Follower) Tell(state *wire.ChainState) {
 		f.probes.replace(state.Probes)
 	}
 	if state.Stopped {
-		f.rest, f.accounts = nil, accounts{lookedAt: f.accounts.lookedAt}
+		f.rest = nil
 	}
+	f.accounts.tell(state)
 	f.signers = make(map[common.Address]bool, len(state.Signers))
 	for _, signer := range state.Signers {
 		f.signers[signer] = true
@@ -101,6 +109,9 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	if head.Number < cursor.Number {
 		return false // These endpoints are behind those of the last follower.
 	}
+	if f.waiting && head.BlockRef == f.observed && now-f.observedAt < f.profile.BlockTime && f.mayWait(f.skippable(head)) {
+		return false
+	}
 	// A new trigger may already be true. Each block is read again at most once for such.
 	newTrigger := f.probes.unread && !f.repeated
 	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained ||
@@ -109,8 +120,12 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 
 // Observe reads the chain up to head, or part of the way.
 func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Duration) (*wire.Observation, error) {
-	f.observedAt, f.repeated = now, head.BlockRef == f.state.Chain.Cursor
+	headers, news := f.skippable(head), head.BlockRef != f.observed
+	f.observedAt, f.observed, f.repeated = now, head.BlockRef, head.BlockRef == f.state.Chain.Cursor
 	seen := &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}
+	if f.waiting = news && f.mayWait(headers); f.waiting {
+		return seen, nil // The answer will say whether an order has come meanwhile.
+	}
 	if f.state.Settled != nil {
 		return seen, f.findBase(ctx, head, seen)
 	}
@@ -120,13 +135,21 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	// The head's state is read beside the blocks, if they are likely to reach it.
 	state, look := &wire.Observation{At: head.BlockRef}, f.nextLook(head, now)
 	var err error
-	reads := []func(Source){func(source Source) { err = f.readBlocks(ctx, source, head, seen) }}
-	if f.state.Tag && f.finality.due(head, &f.profile, now) {
+	reads := []func(Source){func(source Source) {
+		if len(headers) > 0 {
+			var found wire.Fingerprint
+			if f.rest, found = f.skip(ctx, source, headers); look != nil && !look.whole {
+				look.fingerprint = found
+			}
+		}
+		err = f.readBlocks(ctx, source, head, seen)
+	}}
+	if f.state.Tag && f.finality.due(head, &f.profile, f.state.Idle, now) {
 		reads = append(reads, func(source Source) { f.finality.read(ctx, source, head, now) })
 	}
 	if f.stateless = f.failed || f.begun() && head.Number >= f.state.Next+chain.MaxBlocks; !f.stateless {
 		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
-		if look != nil {
+		if look != nil && (look.whole || len(headers) == 0) {
 			reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
 		}
 	}
@@ -146,12 +169,12 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 		last, whole = seen.Blocks[n-1].Ref, !seen.Blocks[n-1].More
 	}
 	seen.Final = f.finality.reached(last, head)
-	f.accounts.debit(seen.Blocks)
+	f.countQuiet(seen.Blocks)
 	if !f.stateless && last == head.BlockRef && whole {
 		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
 		seen.Accounts, seen.Pools, seen.Compared = state.Accounts, state.Pools, state.Compared
 		if look != nil {
-			f.accounts.take(look, seen, len(f.state.Signers), now)
+			f.accounts.take(look, seen.At, now)
 		}
 	}
 	f.confirmFirstNonces(seen, now)

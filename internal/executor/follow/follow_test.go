@@ -37,6 +37,7 @@ type rig struct {
 	t     *testing.T
 	state wire.ChainState
 	head  uint64
+	now   time.Duration
 	// capacity is how many calls of one read are answered in time.
 	capacity int
 	// tentative blocks come from one endpoint, and errands wait for the other.
@@ -78,7 +79,7 @@ func (r *rig) observe() (*wire.Observation, error) {
 	state := r.state
 	state.NewProbes = true
 	r.Tell(&state)
-	return r.Observe(r.t.Context(), chain.Head{BlockRef: ref(r.head)}, 0)
+	return r.Observe(r.t.Context(), chain.Head{BlockRef: ref(r.head)}, r.now)
 }
 
 func (r *rig) passes(count int) (seen *wire.Observation) {
@@ -98,6 +99,8 @@ func (r *rig) expect(seen *wire.Observation, read, unreadable int) {
 		r.t.Fatalf("%d were read and %d were not, want %d and %d", len(seen.Readings), len(seen.Unreadable), read, unreadable)
 	}
 }
+
+func (*rig) Headers(_, _ order.BlockRef) []chain.Head { return nil }
 
 func (r *rig) Sole() bool { return false }
 
@@ -383,56 +386,22 @@ func TestAgreementKeepsUpBesideAnEndpointThatTakesThirtyBlocksToAnswer(t *testin
 	}
 }
 
-// funded is a chain whose accounts have a fingerprint.
-type funded struct {
-	*rig
-	fingerprint *uint64
-}
-
-func (f funded) Together(reads ...func(follow.Source)) {
-	for _, read := range reads {
-		read(f)
-	}
-}
-
-func (f funded) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) []chain.Answer {
-	answers := f.answer(queries)
-	answers[len(queries)-1].Number.SetUint64(*f.fingerprint)
-	return answers
-}
-
-func TestAccountsAreReadWhenOurFeesDoNotExplainThemAndOtherwiseSeldom(t *testing.T) {
-	const fee = 7
-	r, fingerprint := newRig(t), uint64(1000)
-	r.Follower, r.state.Signers = follow.New(chain.Profile{}, funded{r, &fingerprint}, follow.PartSize), []common.Address{{1}}
-	r.receipts = make([]wire.Receipt, 1)
-	r.receipts[0].Fee.SetUint64(fee)
-	var read []int
-	for second := range 36 {
-		switch fingerprint -= fee; {
-		case second == 5: // Someone funds a key.
-			fingerprint += 100
-		case second >= 30: // The endpoint gives none.
-			fingerprint = 0
+func TestFinalityIsReadSeldomButOftenEnoughToShowASilentEndpoint(t *testing.T) {
+	for name, tc := range map[string]struct {
+		depth uint64
+		idle  bool
+		reads int
+	}{"quick": {3, false, 80}, "quick, with no order waiting": {3, true, 10}, "slow": {3200, false, 10}} {
+		r := newRig(t)
+		r.Follower = follow.New(chain.Profile{BlockTime: time.Second, EmptyBlocks: true}, r, follow.PartSize)
+		r.head, r.state.Chain.Cursor, r.state.Next, r.state.Idle = 3200, ref(3200), 3201, tc.idle
+		for range 80 {
+			r.final, r.now = new(ref(r.head-tc.depth)), r.now+time.Second
+			r.passes(1)
 		}
-		r.Tell(&r.state)
-		r.head++
-		if seen := must.Get(r.Observe(t.Context(), chain.Head{BlockRef: ref(r.head)}, time.Duration(second)*time.Second)); len(seen.Accounts) > 0 {
-			read = append(read, second)
+		if r.finalReads != tc.reads {
+			t.Errorf("%s: it was read %d times in 80 s", name, r.finalReads)
 		}
-		r.state.Chain.Cursor, r.state.Next, r.state.AgreedTo = ref(r.head), r.head+1, r.head
-	}
-	if want := []int{0, 7, 27, 32, 34}; !slices.Equal(read, want) {
-		t.Errorf("they were read at %v s, want %v", read, want)
-	}
-}
-
-func TestSlowFinalityIsReadSeldom(t *testing.T) {
-	r := newRig(t)
-	r.Follower = follow.New(chain.Profile{BlockTime: time.Second}, r, follow.PartSize)
-	r.head, r.state.Chain.Cursor, r.state.Next, r.final = 3200, ref(3200), 3201, new(ref(1))
-	if seen := r.passes(250); r.finalReads != 3 || *seen.Final != ref(1) {
-		t.Fatalf("it was read %d times, and is %v", r.finalReads, seen.Final)
 	}
 }
 

@@ -95,9 +95,13 @@ func (r *rpcClient) announce() {
 	}
 }
 
+func (n *node) header() endpoint.Header {
+	return endpoint.Header{Head: n.head.Head, Hashes: endpoint.Test{Passed: true}}
+}
+
 // push tells the client of a node's new head.
 func (r *rpcClient) push(n *node, place int) {
-	header := endpoint.Header{Head: n.head.Head}
+	header := n.header()
 	if n == r.hidden || n.hangs || n.lie == silence || !r.reaches(r.chain.host) {
 		r.troubled(n, n.chain.MaxHeadAge)
 		return
@@ -130,7 +134,7 @@ func (r *rpcClient) poll(l *rpcLink) {
 	if l.node == r.hidden {
 		hangs = 1
 	}
-	r.call(l.node, chain.SilenceLimit, hangs, func() { header.Head = l.node.head.Head }, func(answered bool) {
+	r.call(l.node, chain.SilenceLimit, hangs, func() { header = l.node.header() }, func(answered bool) {
 		r.set.Polled(l.Endpoint, poll, header, resultOf(answered), r.clock(), r.clock())
 		r.announce()
 	})
@@ -285,7 +289,7 @@ func alike(a, b *chain.Answer) bool {
 
 func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try, lies map[int]chain.Answer) attempt {
 	queries, indexes := part.Asks(try)
-	accounts := slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Balance })
+	accounts := slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Balance || q.Kind == chain.Fingerprint })
 	return func(n *node) func() endpoint.Result {
 		c, b := r.chain, r.chain.blocks[part.Block().Hash]
 		switch {
@@ -296,7 +300,7 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 				try.Refute(failedCanary, r.clock())
 				return endpoint.Failed
 			}
-		case purpose != endpoint.Check && len(queries) > 0 && queries[0].Kind == chain.Nonce && r.w.chance(r.w.rates.earlyNonce) && n.head.descendsFrom(b):
+		case purpose != endpoint.Check && len(queries) > 0 && (queries[0].Kind == chain.Nonce || queries[0].Kind == chain.Fingerprint) && r.w.chance(r.w.rates.earlyNonce) && n.head.descendsFrom(b):
 			b = n.head // As anvil does.
 		}
 		answers, result := make([]chain.Answer, len(queries)), endpoint.Declined
@@ -306,6 +310,9 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 				continue
 			}
 			truth := c.answer(b, q)
+			if q.Kind == chain.Fingerprint {
+				truth = n.fingerprint(b, q)
+			}
 			if answers[k], result = n.falsify(q, truth, purpose == endpoint.Confirm), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {
 				lies[indexes[k]] = answers[k]
 			}

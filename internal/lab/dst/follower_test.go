@@ -136,6 +136,12 @@ func fetch[T, R any](f *follower, ballot *endpoint.Ballot[T, R], serve func(*nod
 
 func (f *follower) Sole() bool { return len(f.chain.nodes) == 1 }
 
+func (f *follower) Headers(after, last order.BlockRef) []chain.Head {
+	headers := f.set.Headers(after, last)
+	f.w.counts["offers of blocks to skip"] += min(len(headers), 1)
+	return headers
+}
+
 func (f *follower) Go(work func(context.Context, follow.Source)) {
 	aside := &follower{rpcClient: f.rpcClient, executor: f.executor, owner: cmp.Or(f.owner, f)}
 	var stop func()

@@ -113,6 +113,14 @@ func (n *node) falseNonce(nonce order.Nonce) order.Nonce {
 	return nonce
 }
 
+// fingerprint shows the node's false nonces. One that loses receipts also shows the nonces from before them.
+func (n *node) fingerprint(b *block, q *chain.Query) chain.Answer {
+	if n.lie == lostReceipts && b.parent != nil {
+		b = b.parent
+	}
+	return fingerprint(b, q, n.falseNonce)
+}
+
 // falsify returns the node's answer. It passes no simulation that only a spot check would compare, of an order that fails either way.
 func (n *node) falsify(q *chain.Query, a chain.Answer, confirms bool) chain.Answer {
 	bold := confirms || q.Kind != chain.Call || q.Decisive

@@ -190,9 +190,7 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 		}
 		number = b.balance(keyOf(q.From))
 	case chain.Fingerprint:
-		for _, account := range q.Accounts {
-			number += b.balance(keyOf(account))
-		}
+		return fingerprint(b, q, func(nonce order.Nonce) order.Nonce { return nonce })
 	case chain.Tip:
 		number = c.suggestedTip
 	case chain.Call, chain.Estimate:
@@ -208,6 +206,14 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 		}
 	}
 	return chain.Answer{Status: chain.Answered, Number: uint256.Int{number}}
+}
+
+func fingerprint(b *block, q *chain.Query, shown func(order.Nonce) order.Nonce) chain.Answer {
+	var f wire.Fingerprint
+	for _, account := range q.Accounts {
+		chain.AddAccount(&f, account, shown(b.nonces[keyOf(account)]), uint256.NewInt(b.balance(keyOf(account))))
+	}
+	return chain.Answer{Status: chain.Answered, Data: append(f.Balances.PaddedBytes(common.HashLength), f.Nonces.PaddedBytes(common.HashLength)...)}
 }
 
 // blocks returns those that the node has from one number to another.

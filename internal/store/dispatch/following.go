@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -236,14 +237,15 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	if wanted.Base {
 		m.Next = wanted.Confirm
 	}
-	c.omitted = nil
+	c.omitted, m.Idle = nil, c.queue.Empty()
 	for _, ln := range c.lanes {
 		if l.unwatched(ln) {
 			c.omitted = append(c.omitted, ln)
 			continue
 		}
 		m.Signers = append(m.Signers, ln.id.Signer)
-		if !ln.state.Started {
+		chain.AddAccount(&m.Accounts, ln.id.Signer, ln.state.Mined, &ln.state.Balance)
+		if m.Idle = m.Idle && ln.state.Final >= max(ln.state.Next, ln.state.Mined); !ln.state.Started {
 			m.Unstarted = append(m.Unstarted, ln.id.Signer)
 		} else if wanted.Base {
 			m.Settled = append(m.Settled, order.Slot{Lane: ln.id, Nonce: ln.state.Final})
@@ -251,6 +253,9 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 		if slices.Contains(wanted.Doubted, ln.id.Signer) {
 			m.Doubted = append(m.Doubted, ln.id.Signer)
 		}
+	}
+	if !wanted.Certain || len(m.Unstarted) > 0 {
+		m.Accounts, m.Idle = wire.Fingerprint{}, false
 	}
 	if version := l.ledger.ProbesVersion(c.state.ID); version != c.toldProbes {
 		m.NewProbes, m.Probes, c.toldProbes = true, l.ledger.ListProbes(c.state.ID), version

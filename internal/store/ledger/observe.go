@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -17,6 +19,8 @@ type Wanted struct {
 	Base     bool
 	// Confirm is the number of a block that is taken only if it is agreed, or zero.
 	Confirm uint64
+	// Certain means that nothing of the chain is in doubt, so its lanes' nonces rest on receipts or on an operator's word.
+	Certain bool
 }
 
 // Wanted says what a chain's follower must read besides new blocks.
@@ -29,6 +33,9 @@ func (l *Ledger) Wanted(chainID uint64) Wanted {
 		}
 		w.Pools = w.Pools || ln.Pending != 0
 	}
+	w.Certain = l.version >= 4 && !l.Recovering() && len(w.Doubted) == 0 && c.Halt == "" && c.Fork == 0 && c.Confirm == 0 &&
+		len(c.blocks) > 0 && c.newest().Ref == c.Cursor &&
+		!slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Halt != "" || ln.Halts.Doubt != none })
 	return w
 }
 

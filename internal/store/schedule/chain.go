@@ -77,6 +77,9 @@ func (c *Chain) ready() (count int) {
 	return count
 }
 
+// Empty reports whether no order is due.
+func (c *Chain) Empty() bool { return c.ready()+c.out+c.forBlock.Len()+c.forPrice.Len() == 0 }
+
 // mined learns from a slot that a new block has used.
 func (c *Chain) mined(o *order.Order) {
 	c.meter.ownGas += float64(o.Inclusion.GasUsed)

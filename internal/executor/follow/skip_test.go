@@ -1,0 +1,145 @@
+package follow_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/follow"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// sequencer is a chain with four blocks a second, whose accounts have a fingerprint.
+type sequencer struct {
+	*rig
+	truth wire.Fingerprint
+	// alone means that only one endpoint gives it.
+	alone               bool
+	gasUsed             uint64
+	scans, fingerprints int
+}
+
+func newSequencer(t *testing.T, chainID uint64) *sequencer {
+	s := &sequencer{rig: newRig(t), truth: wire.Fingerprint{Nonces: uint256.Int{1}}}
+	s.Follower = follow.New(chain.Profile{ID: chainID, BlockTime: 250 * time.Millisecond}, s, follow.PartSize)
+	s.state.Signers, s.state.Accounts = []common.Address{{1}}, s.truth
+	s.blocks(8)
+	return s
+}
+
+// blocks makes some, and returns the last observation.
+func (s *sequencer) blocks(count int) (seen *wire.Observation) {
+	s.scans, s.fingerprints = 0, 0
+	for range count {
+		s.now += 250 * time.Millisecond
+		if seen = must.Get(s.observe()); len(seen.Blocks) > 0 {
+			s.state.Chain.Cursor = seen.Blocks[len(seen.Blocks)-1].Ref
+			s.state.Next = s.state.Chain.Cursor.Number + 1
+		}
+	}
+	return seen
+}
+
+func (s *sequencer) Together(reads ...func(follow.Source)) {
+	for _, read := range reads {
+		read(s)
+	}
+}
+
+func (s *sequencer) Headers(after, last order.BlockRef) (headers []chain.Head) {
+	for n := after.Number + 1; n <= last.Number; n++ {
+		headers = append(headers, chain.Head{BlockRef: ref(n), GasUsed: s.gasUsed, GasLimit: 100})
+	}
+	return headers
+}
+
+func (s *sequencer) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
+	s.scans += count
+	return s.rig.BlocksSoFar(ctx, from, count, signers)
+}
+
+func (s *sequencer) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) []chain.Answer {
+	answers := s.answer(queries)
+	if queries[0].Kind == chain.Fingerprint {
+		s.fingerprints++
+		answers[0].Data, answers[0].Alone = append(s.truth.Balances.PaddedBytes(32), s.truth.Nonces.PaddedBytes(32)...), s.alone
+	}
+	return answers
+}
+
+const arbitrum = 42161
+
+func TestBlocksAreSkippedOnlyWhileNoNonceHasMoved(t *testing.T) {
+	s := newSequencer(t, arbitrum)
+	if b := s.blocks(12).Blocks[0]; s.scans != 0 || s.fingerprints != 12 || b.Ref != ref(s.head) || b.Tentative || b.Load.Block != s.head {
+		t.Fatalf("%+v, after %d scans and %d fingerprints", b, s.scans, s.fingerprints)
+	}
+	s.alone = true
+	if b := s.blocks(1).Blocks[0]; !b.Tentative {
+		t.Error("one endpoint's word counts as agreement")
+	}
+	s.truth.Nonces[0], s.receipts = 2, make([]wire.Receipt, 1)
+	if b := s.blocks(1).Blocks[0]; len(b.Receipts) != 1 {
+		t.Error("a receipt was skipped")
+	}
+	s.state.Accounts, s.receipts = wire.Fingerprint{}, nil
+	if s.blocks(12); s.scans != 12 {
+		t.Errorf("%d of 12 blocks were read while the ledger had doubts", s.scans)
+	}
+}
+
+func TestABlockWhoseTipsMatterIsNotSkipped(t *testing.T) {
+	for chainID, want := range map[uint64]int{arbitrum: 0, 8453: 4} {
+		s := newSequencer(t, chainID)
+		s.gasUsed = 50
+		if s.blocks(4); s.scans != want {
+			t.Errorf("chain %d: %d were read", chainID, s.scans)
+		}
+	}
+}
+
+func TestBlocksAreGatheredOnlyWhileNothingWaitsForThem(t *testing.T) {
+	s := newSequencer(t, arbitrum)
+	s.state.Idle = true
+	if s.blocks(13); s.scans != 0 || s.fingerprints != 4 || s.state.Chain.Cursor.Number != s.head-1 {
+		t.Fatalf("%d scans and %d fingerprints, and the cursor is %d of %d", s.scans, s.fingerprints, s.state.Chain.Cursor.Number, s.head)
+	}
+	head, busy := chain.Head{BlockRef: ref(s.head)}, s.state
+	if s.Tell(&s.state); s.Due(head, s.now) {
+		t.Error("it reports the same again")
+	}
+	busy.Idle = false
+	if s.Tell(&busy); !s.Due(head, s.now) {
+		t.Error("it keeps an order waiting")
+	}
+	if s.watch(prompt, 1); len(s.blocks(1).Readings) != 1 || len(s.blocks(1).Readings) != 1 {
+		t.Error("a trigger is not read at each block")
+	}
+}
+
+func TestAccountsAreReadOnlyWhenTheyDifferFromTheLedgers(t *testing.T) {
+	s := newSequencer(t, 8453)
+	s.gasUsed = 50
+	var read []int
+	for block := range 64 {
+		switch block {
+		case 10: // Someone funds a key.
+			s.truth.Balances[0] = 100
+		case 45: // The endpoint gives no fingerprint.
+			s.truth = wire.Fingerprint{}
+		}
+		if len(s.blocks(1).Accounts) > 0 {
+			read, s.state.Accounts.Balances = append(read, block), s.truth.Balances
+		}
+	}
+	if want := []int{17, 50, 59}; !slices.Equal(read, want) {
+		t.Errorf("they were read at blocks %v, want %v", read, want)
+	}
+}
