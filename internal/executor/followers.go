@@ -70,11 +70,11 @@ func (s source) ConfirmBlocks(ctx context.Context, from uint64, count int, signe
 }
 
 // Headers gives none where there are other shards, since their gas shows only in receipts.
-func (s source) Headers(after, last order.BlockRef) []chain.Head {
+func (s source) Headers(from uint64, last order.BlockRef) []chain.Head {
 	if len(s.executor.store.Shards) > 1 {
 		return nil
 	}
-	return s.Client.Headers(after, last)
+	return s.Client.Headers(from, last)
 }
 
 func (s source) shards() *ethrpc.Shards {

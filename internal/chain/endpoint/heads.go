@@ -97,11 +97,11 @@ type heads struct {
 // there is none, or if a higher one has been seen.
 func (s *Set) Newest() (head chain.Head, expires time.Time) { return s.head, s.expires }
 
-// Headers returns those after one block up to another, if all have been seen and their hashes prove that they link the two.
-func (s *Set) Headers(after, last order.BlockRef) (headers []chain.Head) {
-	for at := last; at != after; {
+// Headers returns those from a number up to a block, if all have been seen and their hashes prove that they lead to it.
+func (s *Set) Headers(from uint64, last order.BlockRef) (headers []chain.Head) {
+	for at := last; at.Number+1 > from; {
 		i := slices.IndexFunc(s.recent, func(seen sighting) bool { return seen.BlockRef == at && seen.proved })
-		if i < 0 || at.Number <= after.Number || len(headers) == chain.MaxBlocks {
+		if i < 0 || len(headers) == chain.MaxBlocks {
 			return nil
 		}
 		headers, at = append(headers, s.recent[i].Head), order.BlockRef{Number: at.Number - 1, Hash: s.recent[i].Parent}
@@ -109,6 +109,9 @@ func (s *Set) Headers(after, last order.BlockRef) (headers []chain.Head) {
 	slices.Reverse(headers)
 	return headers
 }
+
+// Shown returns the Headers from a number up to the head that e last reported.
+func (s *Set) Shown(e *Endpoint, from uint64) []chain.Head { return s.Headers(from, e.last.BlockRef) }
 
 // report records an endpoint's head, and returns whether the endpoint had not just shown it.
 func (s *Set) report(e *Endpoint, header Header, now, wall time.Time) bool {

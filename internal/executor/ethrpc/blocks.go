@@ -3,11 +3,13 @@ package ethrpc
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/valyala/fastjson"
 	"golang.org/x/sync/errgroup"
 
@@ -27,6 +29,16 @@ type outline struct {
 	hashes []common.Hash
 	// sumFormat is the format in which its receipts should add up to its gas, or zero if they need not.
 	sumFormat uint64
+	// unlisted means that it is only a header, so the receipts' gas must show that none is missing.
+	unlisted bool
+}
+
+// size returns how many transactions it has, or may have.
+func (o *outline) size() int {
+	if o.unlisted {
+		return int(min(o.GasUsed/params.TxGas, maxScanned))
+	}
+	return len(o.hashes)
 }
 
 func (d *decoder) outline(block *fastjson.Value) outline {
@@ -72,7 +84,7 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 		return c.set.Blocks(from, last, strict, now)
 	}
 	counted, err := hold(ctx, c, open, func(ctx context.Context, e *remote) ([]endpoint.Block, bool, error) {
-		list, err := scanner{c, e, signers, *cmp.Or(shards, &Shards{})}.blocks(ctx, from, int(last-from+1))
+		list, err := scanner{c, e, signers, *cmp.Or(shards, &Shards{})}.blocks(ctx, from, int(last-from+1), strict)
 		return list, len(list) > 0, err
 	})
 	if err != nil {
@@ -82,9 +94,9 @@ func (c *Client) blocks(ctx context.Context, from uint64, count int, signers map
 	return counted.Blocks, counted.Agreed, nil
 }
 
-// Headers returns those after one block up to another, or nil unless all have come as heads. It makes no call.
-func (c *Client) Headers(after, last order.BlockRef) (headers []chain.Head) {
-	c.locked(func(time.Time) { headers = c.set.Headers(after, last) })
+// Headers returns those from a number up to a block, or nil unless all have come as heads. It makes no call.
+func (c *Client) Headers(from uint64, last order.BlockRef) (headers []chain.Head) {
+	c.locked(func(time.Time) { headers = c.set.Headers(from, last) })
 	return headers
 }
 
@@ -97,13 +109,40 @@ type scanner struct {
 }
 
 // blocks returns as many of the blocks as it can, and why the next one failed, if one did.
-func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]endpoint.Block, error) {
+// Unless fresh is set, it does not ask for the headers that the endpoint has just given as its heads.
+func (s scanner) blocks(ctx context.Context, from uint64, count int, fresh bool) ([]endpoint.Block, error) {
+	if outlines := s.shown(from, count); len(outlines) > 0 && !fresh {
+		blocks, err := s.scanAll(ctx, outlines)
+		if len(blocks) > 0 || errors.Is(err, errRateLimited) {
+			return blocks, err
+		}
+		s.e.addsUp.Store(false)
+	}
 	outlines, err := s.outlines(ctx, s.e, from, count)
 	if err != nil {
 		return nil, err
 	}
+	return s.scanAll(ctx, outlines)
+}
+
+// shown returns unlisted outlines, if the endpoint has shown every header and its receipts can be read without a list.
+func (s scanner) shown(from uint64, count int) (outlines []outline) {
+	if !s.e.addsUp.Load() || s.shards.Journal != nil || s.profile().MaxBlockReceipts > 0 {
+		return nil
+	}
+	var headers []chain.Head
+	if s.locked(func(time.Time) { headers = s.set.Shown(s.e.Endpoint, from) }); len(headers) < count {
+		return nil
+	}
+	for _, h := range headers[:count] {
+		outlines = append(outlines, outline{Head: h, unlisted: true})
+	}
+	return outlines
+}
+
+func (s scanner) scanAll(ctx context.Context, outlines []outline) ([]endpoint.Block, error) {
 	scanned := 0
-	if last := slices.IndexFunc(outlines, func(o outline) bool { scanned += len(o.hashes); return scanned >= maxScanned }); last >= 0 {
+	if last := slices.IndexFunc(outlines, func(o outline) bool { scanned += o.size(); return scanned >= maxScanned }); last >= 0 {
 		outlines = outlines[:last+1]
 	}
 	found, errs := make([]scan, len(outlines)), make([]error, len(outlines))
@@ -120,7 +159,7 @@ func (s scanner) blocks(ctx context.Context, from uint64, count int) ([]endpoint
 		}
 	}
 	_ = scans.Wait() // Failures are in errs.
-	if errs[0] != nil && !s.readsByHash(outlines[0]) && s.e.cannotReadWhole(outlines[0], errs[0]) {
+	if errs[0] != nil && !s.readsByHash(outlines[0]) && s.e.cannotReadWhole(outlines[0], errs[0]) && !outlines[0].unlisted {
 		s.shards.Journal = nil
 		found[0], errs[0] = s.scan(ctx, outlines[0], true)
 	}

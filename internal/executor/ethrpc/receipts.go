@@ -44,7 +44,7 @@ type scan struct {
 }
 
 func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, err error) {
-	if len(o.hashes) == 0 {
+	if o.size() == 0 && (!o.unlisted || o.GasUsed == 0) {
 		if o.GasUsed > 0 {
 			found.sums.Format = o.sumFormat
 		}
@@ -60,6 +60,9 @@ func (s scanner) scan(ctx context.Context, o outline, byHash bool) (found scan, 
 	}
 	if !shared || err != nil {
 		found, err = read(ctx, o)
+	}
+	if err == nil && !o.unlisted {
+		s.e.addsUp.Store(found.sums.Passed)
 	}
 	if err == nil && len(found.unpriced) > 0 {
 		err = s.price(ctx, &found)
@@ -95,6 +98,9 @@ func (s scanner) price(ctx context.Context, found *scan) error {
 }
 
 func (s scanner) readsByHash(o outline) bool {
+	if o.unlisted {
+		return false
+	}
 	if said := s.e.lacksWhole.Load(); said != nil && time.Since(*said) < lackLasts {
 		return true
 	}
@@ -214,7 +220,7 @@ func (s scanner) someReceipts(ctx context.Context, block common.Hash, hashes []c
 // receipts requires one receipt for each of the block's transactions, in order. A scan that missed
 // one would let an order that was mined be failed as nonce_taken.
 func (d *decoder) receipts(list [][]byte, o outline, signers map[common.Address]bool) (found scan) {
-	d.require(len(list) == len(o.hashes))
+	d.require(o.unlisted || len(list) == len(o.hashes))
 	var gas uint64
 	var one scratch
 	found.payments = make([]chain.Payment, len(list))
@@ -223,14 +229,16 @@ func (d *decoder) receipts(list [][]byte, o outline, signers map[common.Address]
 		if v, d.err = one.parse(list[i]); d.err != nil {
 			break
 		}
-		from := d.sender(v, o.Hash, o.hashes[i])
+		hash := d.hash(v.Get("transactionHash"))
+		d.require(o.unlisted && d.uint64(v.Get("transactionIndex")) == uint64(i) || !o.unlisted && hash == o.hashes[i])
+		from := d.sender(v, o.Hash, hash)
 		found.payments[i] = payment(v, from)
 		if gas += found.payments[i].Gas; signers[from] {
-			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(v, from, o.hashes[i]))
+			found.receipts = append(slices.Grow(found.receipts, len(list)-i), d.receipt(v, from, hash))
 			found.note(&found.receipts[len(found.receipts)-1], v)
 		}
 	}
-	if o.sumFormat != 0 {
+	if d.require(!o.unlisted || gas == o.GasUsed); o.sumFormat != 0 {
 		found.sums = endpoint.Test{Format: o.sumFormat, Passed: gas == o.GasUsed}
 	}
 	return found

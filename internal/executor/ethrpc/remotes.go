@@ -38,6 +38,8 @@ type remote struct {
 	unfinished atomic.Pointer[partialScan]
 	kept       keptScans
 	failing    atomic.Pointer[failingBlock]
+	// addsUp means that the receipts of the last block that it listed added up to its gas.
+	addsUp atomic.Bool
 	// lacksWhole is when it last said that it has no eth_getBlockReceipts.
 	lacksWhole atomic.Pointer[time.Time]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.

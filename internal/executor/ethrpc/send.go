@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -86,10 +87,22 @@ func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, r
 	var sends errgroup.Group
 	for i := range raws {
 		sends.Go(func() error {
-			return c.exchange(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false))
+			return c.sendHeld(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false))
 		})
 	}
 	return sends.Wait()
+}
+
+// sendHeld soon repeats a send that meets a rate limit. The sequencer may be holding later nonces for it, which have been paid
+// for, and drops them after a second.
+func (c *Client) sendHeld(ctx context.Context, e *remote, send batch) error {
+	const repeats, gap = 3, 50 * time.Millisecond
+	for try := 0; ; try++ {
+		err := c.exchange(ctx, e, send)
+		if asked, _ := errors.AsType[retryAfter](err); try == repeats || asked > 0 || !errors.Is(err, errRateLimited) || !sleep(ctx, gap, nil) {
+			return err
+		}
+	}
 }
 
 func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPending bool) batch {

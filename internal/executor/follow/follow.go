@@ -30,8 +30,8 @@ type Source interface {
 	// BlocksSoFar and ConfirmBlocks may return fewer than count, but always one.
 	BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) (blocks []wire.Block, agreed int, err error)
 	ConfirmBlocks(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, error)
-	// Headers returns those after one block up to another without a call, or nil if the blocks must be read.
-	Headers(after, last order.BlockRef) []chain.Head
+	// Headers returns those from a number up to a block without a call, or nil if the blocks must be read.
+	Headers(from uint64, last order.BlockRef) []chain.Head
 	OutsideTxs(ctx context.Context, block order.BlockRef, hashes []common.Hash) ([]wire.OutsideTx, error)
 	Read(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer
 	Confirm(ctx context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer

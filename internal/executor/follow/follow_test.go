@@ -100,7 +100,7 @@ func (r *rig) expect(seen *wire.Observation, read, unreadable int) {
 	}
 }
 
-func (*rig) Headers(_, _ order.BlockRef) []chain.Head { return nil }
+func (*rig) Headers(uint64, order.BlockRef) []chain.Head { return nil }
 
 func (r *rig) Sole() bool { return false }
 

@@ -27,8 +27,8 @@ func (f *Follower) skippable(head chain.Head) []chain.Head {
 	if f.quiet < quietBlocks || s.Accounts.Nonces.IsZero() || s.Stopped || s.Next != s.Chain.Cursor.Number+1 || len(f.rest) > 0 {
 		return nil
 	}
-	headers := f.source.Headers(s.Chain.Cursor, head.BlockRef)
-	if slices.ContainsFunc(headers, f.profile.NeedsBids) {
+	headers := f.source.Headers(s.Next, head.BlockRef)
+	if len(headers) == 0 || headers[0].Parent != s.Chain.Cursor.Hash || slices.ContainsFunc(headers, f.profile.NeedsBids) {
 		return nil
 	}
 	return headers

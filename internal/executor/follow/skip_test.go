@@ -53,9 +53,9 @@ func (s *sequencer) Together(reads ...func(follow.Source)) {
 	}
 }
 
-func (s *sequencer) Headers(after, last order.BlockRef) (headers []chain.Head) {
-	for n := after.Number + 1; n <= last.Number; n++ {
-		headers = append(headers, chain.Head{BlockRef: ref(n), GasUsed: s.gasUsed, GasLimit: 100})
+func (s *sequencer) Headers(from uint64, last order.BlockRef) (headers []chain.Head) {
+	for n := from; n <= last.Number; n++ {
+		headers = append(headers, chain.Head{BlockRef: ref(n), Parent: ref(n - 1).Hash, GasUsed: s.gasUsed, GasLimit: 100})
 	}
 	return headers
 }

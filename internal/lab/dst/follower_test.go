@@ -136,8 +136,8 @@ func fetch[T, R any](f *follower, ballot *endpoint.Ballot[T, R], serve func(*nod
 
 func (f *follower) Sole() bool { return len(f.chain.nodes) == 1 }
 
-func (f *follower) Headers(after, last order.BlockRef) []chain.Head {
-	headers := f.set.Headers(after, last)
+func (f *follower) Headers(from uint64, last order.BlockRef) []chain.Head {
+	headers := f.set.Headers(from, last)
 	f.w.counts["offers of blocks to skip"] += min(len(headers), 1)
 	return headers
 }
