@@ -15,6 +15,9 @@ import (
 // MaxBlocks is the most blocks that one read returns.
 const MaxBlocks = 16
 
+// LeastLeap is how far behind the head a follower must be to pass over blocks without even their headers.
+const LeastLeap = 1024
+
 // ErrNotFound means that no endpoint that was asked knows the block or transaction.
 var ErrNotFound = errors.New("not found")
 
@@ -97,7 +100,7 @@ type Query struct {
 	// Gas limits a call if it is not zero.
 	Gas uint64
 	// Decisive means that a wrong pass of this Call would change an order's fate, so Read compares it as it does a probe.
-	// A decisive Fingerprint is compared too, but only with an endpoint that is prompt.
+	// A decisive read of accounts is compared too, but only with an endpoint that is prompt.
 	Decisive bool
 	// Words, unless zero, has a bit for each 32-byte word of a probe's result on which a verdict rests.
 	// Honest endpoints may differ on the others.

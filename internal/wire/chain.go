@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Transaction AgreedBlock Nonces Fingerprint
+//msgp:vartuple Transaction AgreedBlock Nonces Fingerprint Leap
 
 // ChainNotCompared means that every store has restarted, and a chain that cannot be read holds up the others.
 const ChainNotCompared WarningKind = "chain_not_compared"
@@ -88,6 +88,14 @@ type Observation struct {
 	// Loads describe new blocks, oldest first. The leader keeps them out of the log, and sets Debt instead.
 	Loads []Load
 	Debt  *order.Debt
+	// Leap follows Blocks, if it is not nil.
+	Leap *Leap
+}
+
+// Leap says that endpoints agree on a later block, after which the signers' nonces are the same as at the cursor.
+type Leap struct {
+	// Final had the "finalized" tag by then. Where no tag is needed, it has only the head's number.
+	To, Final order.BlockRef
 }
 
 // AgreedBlock is a block on which endpoints agree, with the digest of its receipts.

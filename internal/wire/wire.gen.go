@@ -3153,6 +3153,67 @@ func (z *Leader) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Leap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	o, err = z.Final.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Final")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Leap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Final.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Final")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Leap) Msgsize() (s int) {
+	s = 1 + z.To.Msgsize() + z.Final.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
@@ -4662,8 +4723,8 @@ func (z *Note) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -4817,6 +4878,22 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Debt.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Debt")
+			return
+		}
+	}
+	if z.Leap == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Leap.To.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leap", "To")
+			return
+		}
+		o, err = z.Leap.Final.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Leap", "Final")
 			return
 		}
 	}
@@ -5337,6 +5414,51 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Leap = nil
+		} else {
+			if z.Leap == nil {
+				z.Leap = new(Leap)
+			}
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Leap")
+				return
+			}
+			for zb0017 > 0 {
+				bts, err = z.Leap.To.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leap", "To")
+					return
+				}
+				if zb0017--; zb0017 == 0 {
+					break
+				}
+				bts, err = z.Leap.Final.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Leap", "Final")
+					return
+				}
+				if zb0017--; zb0017 == 0 {
+					break
+				}
+				for ; zb0017 > 0; zb0017-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -5404,6 +5526,11 @@ func (z *Observation) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Debt.Msgsize()
+	}
+	if z.Leap == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Leap.To.Msgsize() + z.Leap.Final.Msgsize()
 	}
 	return
 }

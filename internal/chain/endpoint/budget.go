@@ -94,7 +94,7 @@ func (r *rate) cut(keep, least float64, now time.Time) {
 func (b *Budget) Rest(now time.Time) time.Duration { return max(b.restUntil.Sub(now), 0) }
 
 // Rationed reports whether the endpoint has lately refused a call for its rate.
-func (b *Budget) Rationed(now time.Time) bool { return now.Before(b.reads.end) }
+func (b *Budget) Rationed(now time.Time) bool { return now.Sub(b.cut) < limitLasts }
 
 // checkWait returns how long a check must wait for its turn.
 func (b *Budget) checkWait(now time.Time) time.Duration {
@@ -140,7 +140,9 @@ func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, 
 	}
 	if now.Sub(b.cut) >= cutGap {
 		b.cut = now
-		b.reads.cut(readsKeep, minReads, now)
+		if !sends { // Checks follow the Room for sends, and one that waits its turn may come too late.
+			b.reads.cut(readsKeep, minReads, now)
+		}
 		if sends || now.Sub(b.sends.second) < 2*time.Second {
 			if !now.Before(b.sends.end) {
 				b.firstCut = now

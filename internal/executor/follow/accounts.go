@@ -4,13 +4,19 @@ import (
 	"context"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// accountsPeriod is how often the signers' accounts are looked at. The ledger counts nonces and fees in between.
-const accountsPeriod = 2 * time.Second
+const (
+	// accountsPeriod is how often the signers' accounts are looked at. The ledger counts nonces and fees in between.
+	accountsPeriod = 2 * time.Second
+	// spotPeriod is how often endpoints are compared on their fingerprint, and on one account in turn.
+	spotPeriod = 20 * time.Second
+)
 
 // accounts is the last look at the signers' accounts, which was at lookedAt, in the block of.
 type accounts struct {
@@ -20,6 +26,9 @@ type accounts struct {
 	found *wire.Fingerprint
 	// unexplained means that the two differ, so each account must be read.
 	unexplained bool
+	// There have been so many spot checks, the last at spottedAt.
+	spots     int
+	spottedAt time.Duration
 }
 
 func (a *accounts) tell(state *wire.ChainState) {
@@ -29,15 +38,19 @@ func (a *accounts) tell(state *wire.ChainState) {
 	a.found = nil
 }
 
-// look is one look at the accounts. whole means that it reads them, and not only their fingerprint.
+// look is one look at the accounts. It reads some, which are all if whole is set, and otherwise their fingerprint too.
 type look struct {
+	some        []common.Address
 	whole       bool
 	fingerprint wire.Fingerprint
 }
 
 func (a *accounts) take(l *look, at order.BlockRef, now time.Duration) {
-	if *a = (accounts{lookedAt: now, of: at}); !l.whole {
-		a.found = &l.fingerprint
+	if a.lookedAt, a.of, a.unexplained = now, at, false; l.whole {
+		return
+	}
+	if a.found = &l.fingerprint; len(l.some) > 0 {
+		a.spots, a.spottedAt = a.spots+1, now
 	}
 }
 
@@ -56,21 +69,27 @@ func (f *Follower) nextLook(head chain.Head, now time.Duration) *look {
 	if len(f.state.Signers) == 0 || !urgent && !a.unexplained && (!mayDiffer || now-a.lookedAt < accountsPeriod) {
 		return nil
 	}
-	return &look{whole: pools || a.unexplained || f.state.Accounts.Nonces.IsZero()}
+	switch signers := f.state.Signers; {
+	case pools || a.unexplained || f.state.Accounts.Nonces.IsZero():
+		return &look{some: signers, whole: true}
+	case now-a.spottedAt >= spotPeriod:
+		return &look{some: signers[a.spots%len(signers):][:1]}
+	}
+	return &look{}
 }
 
 // readAccounts leaves out whatever it cannot read.
 func (f *Follower) readAccounts(ctx context.Context, source Source, l *look, seen *wire.Observation) {
-	signers := f.state.Signers
-	if !l.whole {
-		l.fingerprint = source.Read(ctx, seen.At, []chain.Query{{Kind: chain.Fingerprint, Accounts: signers}})[0].Fingerprint()
-		return
-	}
+	signers, spot := l.some, !l.whole && len(l.some) > 0
 	var queries []chain.Query
 	for _, signer := range signers {
-		queries = append(queries, chain.Query{Kind: chain.Nonce, From: signer}, chain.Query{Kind: chain.Balance, From: signer})
+		queries = append(queries, chain.Query{Kind: chain.Nonce, From: signer, Decisive: spot}, chain.Query{Kind: chain.Balance, From: signer, Decisive: spot})
+	}
+	if !l.whole {
+		queries = append(queries, chain.Query{Kind: chain.Fingerprint, Accounts: f.state.Signers, Decisive: spot})
 	}
 	answers := source.Read(ctx, seen.At, queries)
+	l.fingerprint = answers[len(answers)-1].Fingerprint()
 	var everywhere []chain.Nonces
 	if pools, _ := f.wantsPools(); pools {
 		everywhere, _ = source.Nonces(ctx, signers) // Without them, nothing is compared or started this time.

@@ -64,6 +64,7 @@ type Follower struct {
 	// descent is the search for a base, while the ledger wants one.
 	descent  *descent
 	finality finality
+	leap     leap
 	// failed means that the last blocks could not be read, and stateless that the last observation lacks the head's state.
 	failed, stateless bool
 	// repeated means that the last observation was of a head that had been observed before.
@@ -134,11 +135,15 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	// The head's state is read beside the blocks, if they are likely to reach it.
 	state, look := &wire.Observation{At: head.BlockRef}, f.nextLook(head, now)
+	var landing *landing
+	if len(f.rest) == 0 {
+		landing = f.leap.found
+	}
 	var err error
 	reads := []func(Source){func(source Source) {
 		if len(headers) > 0 {
 			var found wire.Fingerprint
-			if f.rest, found = f.skip(ctx, source, headers); look != nil && !look.whole {
+			if f.rest, found = f.skip(ctx, source, headers); look != nil && len(look.some) == 0 {
 				look.fingerprint = found
 			}
 		}
@@ -149,7 +154,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	if f.stateless = f.failed || f.begun() && head.Number >= f.state.Next+chain.MaxBlocks; !f.stateless {
 		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
-		if look != nil && (look.whole || len(headers) == 0) {
+		if look != nil && (len(look.some) > 0 || len(headers) == 0) {
 			reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
 		}
 	}
@@ -179,6 +184,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	f.confirmFirstNonces(seen, now)
 	f.seekAgreement(seen, now)
+	f.seekLeap(landing, head, seen, now)
 	return seen, nil
 }
 

@@ -67,9 +67,9 @@ func (s *sequencer) BlocksSoFar(ctx context.Context, from uint64, count int, sig
 
 func (s *sequencer) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) []chain.Answer {
 	answers := s.answer(queries)
-	if queries[0].Kind == chain.Fingerprint {
+	if last := len(queries) - 1; queries[last].Kind == chain.Fingerprint {
 		s.fingerprints++
-		answers[0].Data, answers[0].Alone = append(s.truth.Balances.PaddedBytes(32), s.truth.Nonces.PaddedBytes(32)...), s.alone
+		answers[last].Data, answers[last].Alone = append(s.truth.Balances.PaddedBytes(32), s.truth.Nonces.PaddedBytes(32)...), s.alone
 	}
 	return answers
 }
@@ -121,6 +121,20 @@ func TestBlocksAreGatheredOnlyWhileNothingWaitsForThem(t *testing.T) {
 	}
 	if s.watch(prompt, 1); len(s.blocks(1).Readings) != 1 || len(s.blocks(1).Readings) != 1 {
 		t.Error("a trigger is not read at each block")
+	}
+}
+
+func TestEachAccountIsSpotCheckedInTurn(t *testing.T) {
+	s := newSequencer(t, 8453)
+	s.state.Signers = []common.Address{{1}, {2}}
+	var read []common.Address
+	for range 65 * 4 {
+		for _, account := range s.blocks(1).Accounts {
+			read = append(read, account.Signer)
+		}
+	}
+	if !slices.Equal(read, []common.Address{{1}, {2}, {1}}) {
+		t.Errorf("in 65 s it read %v", read)
 	}
 }
 

@@ -148,6 +148,9 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if first == nil || blocks == 0 && !idle {
 		return false, false
 	}
+	if blocks >= chain.LeastLeap/2 { // The follower has leapt an outage, in which nobody could have raised a fee.
+		blocks = 1
+	}
 	// What a block is late by, beyond a second, is time in which the chain took nothing.
 	blocks = max(blocks, 1)
 	open := min(elapsed, max(v.blockTimes(blocks), l.interval)+time.Second)

@@ -103,6 +103,9 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
 	ruled := *seen
 	rule, known := l.finality(seen.ChainID)
+	if seen.Leap != nil && (!known || rule.Tag && seen.Leap.Final.Hash == (common.Hash{})) {
+		ruled.Leap = nil
+	}
 	switch ruled.Depth = rule.Depth; {
 	case known && rule.Tag && seen.Final != nil && seen.Final.Hash != (common.Hash{}):
 	case known && !rule.Tag && seen.At != (order.BlockRef{}):

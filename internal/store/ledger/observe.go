@@ -19,25 +19,30 @@ type Wanted struct {
 	Base     bool
 	// Confirm is the number of a block that is taken only if it is agreed, or zero.
 	Confirm uint64
-	// Certain means that nothing of the chain is in doubt, so its lanes' nonces rest on receipts or on an operator's word.
+	// Certain means that nothing of the chain is in doubt.
 	Certain bool
 }
 
 // Wanted says what a chain's follower must read besides new blocks.
 func (l *Ledger) Wanted(chainID uint64) Wanted {
 	c := l.chains[chainID]
-	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: l.needsBase(c)}
+	w := Wanted{AgreedTo: c.agreedTo(), Confirm: c.Confirm, Base: l.needsBase(c), Certain: l.certain(c)}
 	for _, ln := range c.lanes {
-		if ln.Odd || ln.Ahead != 0 || ln.Behind != none {
+		if ln.doubted() {
 			w.Doubted = append(w.Doubted, ln.ID.Signer)
 		}
 		w.Pools = w.Pools || ln.Pending != 0
 	}
-	w.Certain = l.version >= 4 && !l.Recovering() && len(w.Doubted) == 0 && c.Halt == "" && c.Fork == 0 && c.Confirm == 0 &&
-		len(c.blocks) > 0 && c.newest().Ref == c.Cursor &&
-		!slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.Halt != "" || ln.Halts.Doubt != none })
 	return w
 }
+
+// certain reports whether nothing of a chain is in doubt, so that its lanes' nonces rest on receipts or on an operator's word.
+func (l *Ledger) certain(c *chain) bool {
+	return l.version >= 4 && !l.Recovering() && c.Halt == "" && c.Fork == 0 && c.Confirm == 0 && len(c.blocks) > 0 && c.newest().Ref == c.Cursor &&
+		!slices.ContainsFunc(c.lanes, func(ln *lane) bool { return ln.doubted() || ln.Halt != "" || ln.Halts.Doubt != none })
+}
+
+func (ln *lane) doubted() bool { return ln.Odd || ln.Ahead != 0 || ln.Behind != none }
 
 // observe brings a chain up to what its follower saw. It returns nil for a follower of another epoch.
 func (l *Ledger) observe(seen *wire.Observation) *Followed {
@@ -92,6 +97,9 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 	if seen.Nonces != nil {
 		l.weighNonces(c, seen.Nonces)
 	}
+	if seen.Leap != nil && l.leap(c, seen.Leap, seen.Depth) {
+		next = c.Cursor.Number + 1
+	}
 	// While the next block lacks parts, some lanes are past the cursor.
 	atCursor := seen.At == c.Cursor && c.newest().Ref == c.Cursor
 	if atCursor {
@@ -109,6 +117,19 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 		}
 	}
 	return &Followed{Next: min(next, c.Cursor.Number+1), Compared: atCursor && seen.Compared}
+}
+
+// leap makes every remembered block final, forgets them, and begins again at a later one, as begin does.
+func (l *Ledger) leap(c *chain, leap *wire.Leap, depth uint64) bool {
+	cursor, final := c.Cursor.Number, min(leap.Final.Number, leap.To.Number-min(depth, leap.To.Number))
+	if !l.certain(c) || c.agreedTo() < cursor || final <= cursor {
+		return false
+	}
+	l.proveInferred(c, cursor)
+	l.finalize(c, cursor)
+	c.blocks, c.Final = nil, final
+	c.push(leap.To, true)
+	return true
 }
 
 func stopAt(next uint64) *Followed { return &Followed{Next: next, Stopped: true} }
