@@ -160,7 +160,7 @@ func TestTheMainJobThroughFaultyProvidersOfChainsThatWeDidNotWrite(t *testing.T)
 				n := start(t)
 				var first, second atomic.Pointer[fault]
 				var played atomic.Int64
-				d := startFunded(n, n.provider(&first, &played), "--rpc", n.provider(&second, &played), "--confirmations", "1")
+				d := startFunded(n, n.provider(&first, &played)+","+n.provider(&second, &played), "--confirmations", "1")
 				n.keepMining()
 				stops := d.trades("stop", 100)
 				for i := range stops {
@@ -175,7 +175,7 @@ func TestTheMainJobThroughFaultyProvidersOfChainsThatWeDidNotWrite(t *testing.T)
 				d.submit(reverts)
 				d.confirm(d.trades("plain", 20)...)
 				d.fails("reverts", "simulation_reverted")
-				d.unsigned(keys...)
+				(&cluster{user: d.user}).stillRest(keys)
 
 				n.send(1, types.DynamicFeeTx{To: &perps.Address, Data: perps.SetPrice(1, 5), Gas: 100_000})
 				d.reach(client.Confirmed, keys...)

@@ -4,12 +4,12 @@ import "time"
 
 const (
 	// A refusal cuts a rate to a share of what got through, once in cutGap at most. Sends lose the less.
-	sendsKeep, readsKeep, cutGap = 0.85, 0.7, time.Second
+	sendsKeep, readsKeep, cutGap = 0.92, 0.85, time.Second
 	// While a rate is in full use it grows each second by this share for each second since it was cut. So it stays
 	// near a quota that it has just met, and soon takes up what another process has stopped using.
-	growth = 0.05
+	growth = 0.015
 	// The least rates, in calls a second.
-	minSends, minReads = 1, 10
+	minSends, minReads = 1, 30
 	// saved is how much unused time a rate saves up, and the most that it may owe.
 	saved = time.Second
 	// An endpoint that refuses everything is left alone for minRest, and twice as long at each repeat.

@@ -126,7 +126,7 @@ func TestSendsThatRanBesideTheFirstRefusalCountTowardsTheRate(t *testing.T) {
 	for range 20 {
 		b.Took(1, true, false, 0, start.Add(300*ms))
 	}
-	if got := b.grant(100, false, at(2)); got != 17 {
+	if got := b.grant(100, false, at(2)); got != 18 {
 		t.Errorf("%d may be sent in a second", got)
 	}
 }
@@ -134,8 +134,8 @@ func TestSendsThatRanBesideTheFirstRefusalCountTowardsTheRate(t *testing.T) {
 func TestOnlyChecksWaitForTheirTurn(t *testing.T) {
 	r := newRig(t, &node{trip: ms})
 	b := &r.all[0].Budget
-	b.Took(20, false, true, 0, r.now)
-	b.Took(8, false, false, 0, r.now)
+	b.Took(60, false, true, 0, r.now)
+	b.Took(24, false, false, 0, r.now)
 	r.pass(minRest)
 	if _, took := r.read(Watch, probe); took > 2*ms || b.grant(100, false, r.now) != 100 {
 		t.Errorf("triggers waited %s, or sends had to", took)

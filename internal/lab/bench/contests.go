@@ -26,6 +26,8 @@ type contest struct {
 	flood bool
 	// spike makes others lift the base fee past the ceiling, while the price keeps crossing the stops' triggers.
 	spike bool
+	// fills makes the stops urgent, and enough to fill the blocks of a chain that nobody else uses.
+	fills bool
 	// quota is each endpoint's weighted rate limit.
 	quota float64
 	// trickle is the orders a second that each chain gets after an idle spell.
@@ -104,7 +106,7 @@ func stream(name string, rate, seconds int) scenario {
 	return scenario{name: name, contest: &overCapacity, plan: func(p *plan) { p.Rate, p.Seconds = rate, seconds }}
 }
 
-// fullCases returns C1 to C7, and C, which runs them all at once.
+// fullCases returns C1 to C7, C, which runs them all at once, and fill.
 func fullCases() []benchCase {
 	all := []benchCase{
 		{name: "C1", title: "A cascade of stops on full chains", scenarios: stops.variants("c1")},
@@ -136,7 +138,8 @@ func fullCases() []benchCase {
 	}
 	// The longest runs start first.
 	slices.SortStableFunc(whole.scenarios, func(a, b scenario) int { return cmp.Compare(b.contest.length(), a.contest.length()) })
-	return append(all, whole)
+	fill := contest{models: realModels, fills: true, cascades: 1, slack: stops.slack, spareBlocks: stops.spareBlocks, goals: []goal{noneLost, atLeast("fill", 0.9)}}
+	return append(all, whole, benchCase{name: "fill", title: "Urgent orders fill each chain", together: true, scenarios: fill.variants("fill")[:2]})
 }
 
 // length ranks contests by how long they take.
@@ -197,7 +200,7 @@ func (p *plan) chooseModels() error {
 		// Every case meets the same market on a chain, so that runs of one seed can be compared.
 		random := rand.New(rand.NewPCG(*p.Seed, config.ChainID))
 		m.spec = market.Spec{Seed: random.Uint64() >> 1, Elasticity: p.Elasticity, Shape: market.Shapes[random.IntN(len(market.Shapes))]}
-		if name == cutChain {
+		if name == cutChain || p.contest.fills {
 			m.spec.Shape = market.Empty
 		}
 		m.spec.Shape = cmp.Or(market.Shape(p.Market), m.spec.Shape)

@@ -113,11 +113,19 @@ func (c *race) load() load.Config {
 }
 
 // stops is how many the price move fires.
-func (c *race) stops() int { return c.run.contest.cascades * cmp.Or(c.run.Orders, c.rules.Stops) }
+func (c *race) stops() int {
+	if c.run.contest.fills {
+		return cmp.Or(c.run.Orders, c.fillBlocks()*int(c.rules.Limit/c.rules.OrderGas)*5/4)
+	}
+	return c.run.contest.cascades * cmp.Or(c.run.Orders, c.rules.Stops)
+}
+
+// fillBlocks is how many blocks must be full: ten, or those of 20 s if that is more.
+func (c *race) fillBlocks() int { return max(10, int(20*time.Second/c.rules.BlockTime)) }
 
 func (c *race) rest(ctx context.Context) error {
 	contest, config := c.run.contest, c.load()
-	if contest.flood {
+	if config.UrgentStops = contest.fills; contest.flood {
 		config.Tag = floodTag
 	}
 	generator, err := c.run.generator(config)

@@ -43,6 +43,8 @@ type Standing struct {
 	TimeRatio float64 `json:"time_ratio"`
 	// RateShare is the ideal's time to land every order, over Kestrel's.
 	RateShare float64 `json:"rate_share"`
+	// Fill is the share of the gas limit that our orders used, in the fillBlocks from the first that has any.
+	Fill float64 `json:"fill,omitzero"`
 
 	// Price is all fees over the gas of the orders that landed.
 	Price      float64 `json:"price_gwei"`
@@ -143,8 +145,28 @@ func (c *race) standing(entrants []entrant) *Standing {
 		s.UrgentLate = new(lateBy(s.UrgentWait, bound))
 		s.SlowestUrgentLate = new(lateBy(percentile(waits, 100), bound+millis(max(blockTime, faultGrace))))
 	}
-	s.addCalls(c, ours)
+	if s.addCalls(c, ours); contest.fills {
+		s.Fill = c.fill(entrants)
+	}
 	return s
+}
+
+func (c *race) fill(entrants []entrant) float64 {
+	gasIn := map[int]uint64{}
+	for _, e := range entrants {
+		if e.Verdict == audit.Confirmed {
+			gasIn[c.slotAt(time.Unix(0, e.Included))] += e.Gas
+		}
+	}
+	var gas uint64
+	for w, blocks := market.New(c.rules, c.spec), 0; blocks < c.fillBlocks() && w.Slot < math.MaxInt16; {
+		if slot := w.Slot; w.Open() { // A missed slot has no block.
+			if w.Seal(0); gas > 0 || gasIn[slot] > 0 {
+				gas, blocks = gas+gasIn[slot], blocks+1
+			}
+		}
+	}
+	return ratio(gas, uint64(c.fillBlocks())*c.rules.Limit)
 }
 
 func timesOver(a, b float64) float64 {

@@ -47,6 +47,8 @@ func (g *Generator) stop(n, near int) *client.Request {
 		t.kind, level = Near, t.between(crashTo+0.05, 0.99)
 	}
 	order := t.order()
-	order.Trigger = new(t.price(client.Lte, level))
+	if order.Trigger = new(t.price(client.Lte, level)); g.config.UrgentStops {
+		order.Priority = client.Urgent
+	}
 	return order
 }

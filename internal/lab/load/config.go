@@ -47,6 +47,8 @@ type Config struct {
 	Gas uint64
 	// Unranked leaves out the priority of Urgent orders, for builds that have none.
 	Unranked bool
+	// UrgentStops makes the resting stops urgent.
+	UrgentStops bool
 	// Life is how long a Slice stays valid.
 	Life time.Duration
 	// Bare leaves out preconditions and simulation, for comparison with systems that have neither.
