@@ -4,10 +4,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
@@ -80,4 +82,30 @@ func TestAReorgPastEveryRememberedBlockIsResumed(t *testing.T) {
 	c.submit(c.trade("after"))
 	must.Get(c.api.SetChain(c.ctx(), simulatedID, client.Settings{Mode: client.Active, Version: c.followed().Version}))
 	c.finish()
+}
+
+func TestAStopFiresAfterAnHoursOutageOnArbitrumWithoutItsBlocksBeingRead(t *testing.T) {
+	t.Parallel()
+	const hour = 14_400
+	model := must.Get(simchain.Model("arbitrum"))
+	started := devnettest.Start(t, devnet.Options{Layout: devnet.Layout{Stores: 1, Signers: 1, Executors: 2, Keys: 2}, Chains: []simchain.Config{model}})
+	c := &cluster{started, newUser(t, started.Info())}
+	control := c.control()
+	stops, before := c.stops(5), c.submit(c.trades("before", 5)...)
+	c.reach(client.Included, before...)
+	must.Do(t, control.SetEndpointFaults(c.ctx(), simchain.AllEndpoints, simchain.EndpointFaults{Down: true}))
+	c.lanesSay("chain_unreachable")
+	must.Get(control.MineOutside(c.ctx(), simchain.Outside{To: perps.Address, Data: perps.SetPrice(0, 1)}))
+	for range hour / 400 {
+		must.Get(control.Mine(c.ctx(), 400))
+	}
+	read := must.Get(control.Status(c.ctx())).Calls["eth_getBlockReceipts"]
+	must.Do(t, control.SetEndpointFaults(c.ctx(), simchain.AllEndpoints, simchain.EndpointFaults{Delay: simchain.Duration(100 * time.Millisecond)}))
+	back := time.Now()
+	c.reach(client.Sent, stops...)
+	read = must.Get(control.Status(c.ctx())).Calls["eth_getBlockReceipts"] - read
+	if t.Logf("they were sent after %s, and %d reads of receipts", time.Since(back), read); read > hour/4 {
+		t.Error("the blocks were read")
+	}
+	c.reach(client.Confirmed, before...)
 }

@@ -105,7 +105,7 @@ func (n *node) provider(playing *atomic.Pointer[fault], played *atomic.Int64) st
 			var reply struct{ Result, Error json.RawMessage }
 			truth = refusal("-32000", "the node is gone")
 			if response, err := http.Post(n.url, "application/json", bytes.NewReader(must.Get(json.Marshal(c)))); err == nil {
-				defer response.Body.Close()
+				defer func() { _ = response.Body.Close() }()
 				if err := json.NewDecoder(response.Body).Decode(&reply); err == nil && reply.Error != nil {
 					truth = `"error":` + string(reply.Error)
 				} else if err == nil {

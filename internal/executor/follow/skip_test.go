@@ -119,7 +119,7 @@ func TestBlocksAreGatheredOnlyWhileNothingWaitsForThem(t *testing.T) {
 	if s.Tell(&busy); !s.Due(head, s.now) {
 		t.Error("it keeps an order waiting")
 	}
-	if s.watch(prompt, 1); len(s.blocks(1).Readings) != 1 || len(s.blocks(1).Readings) != 1 {
+	if s.watch(prompt, 1); len(slices.Concat(s.blocks(1).Readings, s.blocks(1).Readings)) != 2 {
 		t.Error("a trigger is not read at each block")
 	}
 }
