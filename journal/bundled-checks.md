@@ -64,7 +64,4 @@ C7 with seed 1, 16 keys and two endpoints, one run each. All three columns have 
 
 ## What is left
 
-- **Idle misses its target on all three.** Each block and its receipts are read from each endpoint, which is 8 calls a second on Arbitrum. Skipping blocks in
-  which no nonce of ours moved was not built. The ledger links every block by hash, and the scheduler takes its tips from others' receipts.
-- **C1 on Ethereum misses,** at 2.13. Its 1,500 orders take two minutes, so the idle calls alone add about 0.4. I did not trace the rest.
-- An order without `gas_limit` still costs an estimate on each endpoint.
+[Spending RPC calls](spending-calls.md) goes on from here, and replaces the sum of accounts. An order without `gas_limit` still costs an estimate on each endpoint.

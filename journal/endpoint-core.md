@@ -81,7 +81,7 @@ C6 sends a cascade through two providers with weighted quotas. The figure is the
 The first design was our wrong guess. A send weighs ten reads and a block's receipts twenty, so a rate in calls swung with the mix. The follower queued behind sends,
 executors looked unfit, and a send that waited its turn was repeated by its lane.
 
-**The target of 0.9 is missed** except in the short run. The quota is nearly all used, but lanes sign more than they can send, and each waiting lane
+**The target of 0.9 was missed** except in the short run, until [later changes](spending-calls.md). The quota is nearly all used, but lanes sign more than they can send, and each waiting lane
 checks its calls again every second. On Arbitrum the follower's receipts also take a fifth of the quota, which the ideal does not pay.
 
 A batch limit is learnt by halving whatever is refused whole. One passing fault would then teach a limit of 1, so a limit lasts 1 s at first, then 8 s, then a minute.
@@ -107,7 +107,7 @@ simulations that are not compared, and [a false one passed](simulating-full-chai
 
 The load average rose to 98 meanwhile, so only the comparison means anything.
 
-Idle on the Base model with 24 executors, the busier endpoint gets 3.9 calls a second over the first 24 s, and **the target of 2 is missed**. One burst of about 100 polls just after
+Idle on the Base model with 24 executors, the busier endpoint gets 3.9 calls a second over the first 24 s, and **the target of 2 was missed** [then](spending-calls.md#idle). One burst of about 100 polls just after
 the start, which we did not trace, is in that figure. After it each endpoint gets about 2.4 a second, which appear to be the follower's, and no canary of the executors' own.
 
 ## What the simulation found in the core

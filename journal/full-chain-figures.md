@@ -64,9 +64,8 @@ At b32a6b6 C1 to C3 also met their targets at a lift of 4, and C5 met its own un
 - **C2 on Ethereum, in some markets.** The p99 of 40 urgent or 150 other orders is the worst or the second worst. At seed 6 one urgent order had the highest tip in two blocks that both passed it over (29 s against a bound of 23), and three more
   were signed behind it. In a surge at an elasticity of 0.04, other tags took 44 s against 39: they are spread over the flood's lanes, and wait whenever anything ahead is skipped or outbid.
   The tip also fades by a tenth while the base fee rises by an eighth, so every second block outbids about 55 of ours.
-- **C6 reaches 0.79 on Base and 0.56 on Arbitrum,** against 0.9. On Arbitrum receipts take a fifth of the quota, which the ideal does not pay, and calls that wait for a send are checked again each second. An order takes 6.5 calls there.
-- **C7.** A cascade takes 2.1 calls an order on Ethereum, against 1.5; Base and Arbitrum take 1.2 and 1.4. An idle endpoint serves 2.7, 4.0 and 11.7 calls a second, against 2. With four blocks a second, a header and its receipts alone are 8.
-  At 61c641e those were 14, 6.6 and 86 an order, and 18, 16 and 33 a second. The case does not check that two endpoints are compared throughout.
+- **C6 and C7** were missed here on most chains. [Spending RPC calls](spending-calls.md) has what changed since, and what is left.
+  At 61c641e C7 took 14, 6.6 and 86 calls an order, and 18, 16 and 33 a second when idle. The case does not check that two endpoints are compared throughout.
 
 ## Chains with room
 

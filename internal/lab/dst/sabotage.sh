@@ -81,4 +81,6 @@ without "journaling appended bytes" store/ledger/journal.go 'tx.Nonce, tx.Append
 without "matching a lost call by its start" store/ledger/calls.go 'tx.Start.Stem(size); ok' 'tx.Start.Stem(size); ok && false'
 without "handing over" store/dispatch/handover.go 'len(fitter) == 0' 'true'
 without "moving a lease that achieves nothing" store/dispatch/rotation.go 'if next != nil {' 'if false {'
+without "the nonces that let blocks be skipped" executor/follow/skip.go 'found.Nonces != f.state.Accounts.Nonces' 'false'
+without "the nonces that allow a leap" executor/follow/leap.go 'known.nonces == s.Accounts.Nonces && ' ''
 exit "$unnoticed"

@@ -1,0 +1,84 @@
+# Spending RPC calls
+
+**Problem.** A cascade through rate-limited providers reached 0.79 of the allowed rate on Base and 0.56 on Arbitrum, an idle endpoint served up to 12 calls a second,
+and an hour's outage on Arbitrum was read block by block. We counted the calls by method first, and removed the largest waste first.
+
+All figures are from `kestrel bench --case C6` and `C7`, with seed 1, the `small` shape and 16 keys. Each is one run on a shared machine.
+
+## Behind a rate limit
+
+Two providers allow 20,000 units a second. A send costs 250, a block's receipts 500, an `eth_call` 26 and the rest 20. The ideal sender lands 66 orders a second.
+
+| Units a second on Arbitrum | Before | Now | The least possible |
+|---|---|---|---|
+| Sends, with repeats | 10,500 | 15,200 | |
+| Receipts, four blocks on two endpoints | 4,000 | 4,000 | 4,000 |
+| Checks | 3,200 | 750 | about 450 |
+| Nonces, headers and finality | 1,200 | 100 | 20 |
+
+Lanes signed up to their window, and a call that waited for the quota was checked again each second. Now a lane takes orders only when its executor has saved up room to send them
+(`endpoint.Room`). It waits for half a second's worth, since a check costs the same for one order as for ten, and the lane that has waited longest needs the least.
+
+| Change | Base | Arbitrum |
+|---|---|---|
+| Before | 0.79 | 0.56 |
+| Check only what can be sent | 1.06 | 0.64 |
+| Count the sends that ran beside the first refusal. Arbitrum's go side by side, so the refusal came first, and the rate began at 1 a second. | | 0.72 |
+| Repeat a refused send at once, while the sequencer holds the nonces behind it; and the follower's savings below | | 0.77 |
+| A refused send no longer slows checks. They came late, so the leader split batches down to single orders. | | 0.83\* |
+| A rate grows a third as fast, and then also falls by 8% and not 15% | | 0.84\*, 0.84\* |
+| Checks keep at least 30 calls a second, and not 10 | 1.10 | 0.87\*, and 0.896 |
+
+\* With 5,000 orders, where the start weighs more. Base passes 1 because the ideal pays for two calls an order, and bundles need fewer. Ethereum is at 0.90 throughout: it takes one block more than the ideal's nine.
+
+| Not built | Why |
+|---|---|
+| Read only our receipts, by hash | It would save 1,400 units here. A provider that counts every call alike would charge 120 calls a second for what now takes 8, and Kestrel does not learn weights. |
+| Have all executors send in the same part of each second, so that most blocks can be skipped | An urgent order would wait up to a second, and it rests on a provider's bucket holding a whole second. |
+| Read receipts from one endpoint | One endpoint could then end an order wrongly. |
+
+## Idle
+
+| Calls a second for the busier endpoint | Ethereum | Base | Arbitrum |
+|---|---|---|---|
+| Before | 2.7 | 3.9 | 11.8 |
+| A fingerprint of nonces, skipped blocks, and finality read seldom | 0.48 | 1.52 | 1.48 |
+| Headers from the subscription | 0.30 | 1.17 | 1.48 |
+
+**Nonces in one call.** No opcode reads a nonce, so all accounts were read every 20 s. But the address that an account would `CREATE` is a hash of its nonce, and a state override can make
+it do that. One call now sums the balances and those addresses. The leader sends the same sum from the ledger, so the follower keeps no count of its own. Reading no account at all was a mistake:
+three tests showed that an idle cluster then never notices an endpoint that lies about nonces. One account is now compared every 20 s.
+
+**Skipping.** If two endpoints give the ledger's nonces at the head, no block up to it has a receipt of ours. The blocks are then reported from pushed headers, whose hashes prove the links. The sum is held against
+the ledger and not against the parent block, because anvil may answer for a parent [from its child](following.md#with-several-shards). On one endpoint's word the blocks are tentative, and are read in full. A wrong guess costs a round trip, so it is tried only after
+four blocks with nothing of ours. Blocks whose tips the scheduler needs are never skipped, which leaves Base and Ethereum as they were. With no trigger and no open order, three of Arbitrum's blocks share one call.
+A resting trigger still costs a call on each endpoint for each block, so a cluster in real use is not idle in this sense.
+
+**Headers.** A block was asked for only to list its transactions, as proof that no receipt is missing. The gas of the receipts proves the same, on an endpoint whose receipts have been adding up. That saves a round trip too.
+
+**A bug on the way.** Slow finality was read every 12 s, and a silence is forgotten after 10 s without a question. So on a public chain, an endpoint whose final block stood still would never have been given up on. That was found by reading, and the gap is now 7.5 s.
+
+## After an outage
+
+The ledger links every block, and an hour of Arbitrum is 14,400. A follower that is over 1,024 blocks behind now has the endpoints agree on the nonces 12 blocks under the head. It reads on until the ledger has counted
+as far, which takes in what was in flight when the outage began. The ledger then makes its blocks final and begins again there, as it does on a new chain. With 100 ms round trips, stops were sent 3.7 and 3.8 s after the endpoints came back.
+Reading every block [had been estimated](real-chains.md) at 11 minutes.
+
+It does not leap if the cursor is not final yet, which on Arbitrum means an outage of under about 15 minutes. Placeholders for the blocks between would allow that, but a reorg's search for its fork would meet them, and could halt the chain for nothing.
+Nor does it leap if a lane's resend was mined over 12 blocks before the follower looked. Both cases read 16 blocks a pass. After a leap the final block stands still until the tag reaches the landing, as after a first start.
+
+No seed of the simulation is out for 1,024 blocks, so scenarios cover it. With the bound lowered to 24 for one sweep, all of 2,000 seeds passed, and their ledgers applied 59 leaps, counting each store's.
+
+## Calls an order
+
+| | Ethereum | Base | Arbitrum | Target |
+|---|---|---|---|---|
+| In C1, before | 2.14 | 1.21 | 1.39 | 1.5 |
+| More than idle at 5 orders/s, before | 3.40 | 2.50 | 2.19 | 4 |
+
+**Ethereum misses in C1.** A pool takes 16 from one sender, so a block's 200 orders are 15 batches. Each takes conditions and a simulation on both endpoints, and a pending nonce. With the follower, that makes 1.44 if nothing is ever repeated.
+In this market 108 of 1,500 were bumped, and each bump is checked and sent again. One bundle for conditions and simulations would save 0.15, and was [rejected](bundled-checks.md) because views would see the wrong `tx.origin`.
+
+## Filling a chain
+
+`kestrel bench --case fill` fires urgent stops on an empty market. Over ten blocks, or 20 s, 16 keys used 99.1% of the gas on Ethereum, 100% on Base, and 99.4% on both forms of Arbitrum's sequencer. No preset had to change.
