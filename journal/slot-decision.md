@@ -104,6 +104,21 @@ Blocks of up to 3 s keep the last moment, since at least eight calls in a row ca
 
 A lane whose no-ops were mined block by block counted as healthy, so new orders joined the line. It is now `stuck` until a call is mined.
 
+**Full 12 s blocks hid a shunned call too long.** It counted as passed only by an order signed two blocks after its newest attempt, so each of its own raises began that wait again.
+Now one block is enough where blocks are slow, and a call that has been skipped and raised is passed by any of ours at the market's tip. The table is of 204 simulated markets with one shunned
+call, most of them full. It gives the time from that call's turn to its no-op's block, excused time included. In 1,000 markets without shunning, bumps went from 34,358 to 34,323, and no order got a no-op.
+
+| Rule | Over 60 s | Longest |
+|---|---|---|
+| Before | 54 | 120 s |
+| A raised call is passed by any of ours | 37 | 120 s |
+| And one block is enough | 21 | 96 s |
+
+In one such case that was traced, tips were rising, and for three blocks the call looked like any other that was outbid or queued. Counting such blocks would give no-ops to sound calls in every cascade.
+
+**A call with an obstacle, behind a no-op for a cancellation or a lapsed check,** got three blocks of its own, although it had waited as long as the first. One reorg could so leave a gap for 84 s.
+It now goes with any no-op. The first version also took the journal's estimate of the wait, and after takeovers gave up 4 calls too early in 2,000 seeds. Only a wait that the holder saw counts now.
+
 ## A send without an answer
 
 It may be an outage, a rate limit, or a refusal in words that we do not know. Only the last may cost the order. The first version counted all three,

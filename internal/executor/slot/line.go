@@ -208,8 +208,11 @@ func (l *Line) count(blocks int, open time.Duration) {
 func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 	state, priority := s.State(v), s.Order.Spec.Priority
 	// Blocks take equal tips in their order of arrival, give or take what lanes see of the head.
-	overtaken := v.Progress.Served[priority] > s.Attempt.Checked.Number+1
+	served, checked := v.Progress.Served[priority], s.Attempt.Checked.Number
+	overtaken := served > checked+1 || served > checked && v.slowBlocks()
 	outbidding := v.Prices.Block != 0 && l.raises(s) > 0 && s.tip(v) > times(v.tipAt(s.Order), 4)
+	// Once it has been skipped and raised, any of ours that is mined at the market's tip has passed it.
+	outbidding = outbidding || l.skips > 0 && v.Progress.Mined >= v.Cursor && s.tip(v) >= outbid(v.tipAt(s.Order))
 	refused := state == Unsent && s.Complaint > chain.Acknowledged || v.ShowsPool && state != Pooled
 	switch {
 	case state == Withheld && s.Order.Nonce >= v.Awaited:
@@ -270,8 +273,8 @@ func (l *Line) follow(before *order.Order, s *Slot, v *View) {
 // it may be sound, so it is as few as will still clear them all in time. With slow blocks that would be all of them at
 // once, on the evidence of two calls, so there each is tried. journal/slot-decision.md shows that no rule can do both.
 func (l *Line) shunnedRun(v *View) order.Nonce {
-	const growthBits, leastTried = 3, 8
-	if v.blockTimes(leastTried) > lastClearing-patience {
+	const growthBits = 3
+	if v.slowBlocks() {
 		return 1
 	}
 	steps := max(v.inTime(lastClearing)-l.blocked(l.first, v), 0) / v.blockTimes(uint64(v.round()))
@@ -323,6 +326,12 @@ func (l *Line) raises(s *Slot) (count int) {
 		count++
 	}
 	return count
+}
+
+// slowBlocks reports whether the promise is over in too few blocks to try a line of calls, or to spare one for doubt.
+func (v *View) slowBlocks() bool {
+	const leastTried = 8
+	return v.blockTimes(leastTried) > lastClearing-patience
 }
 
 func (v *View) mayIdle() bool { return !v.Profile.EmptyBlocks && v.Profile.Idling != chain.NeverIdles }

@@ -321,6 +321,17 @@ func TestEveryGapIsFilledInTime(t *testing.T) {
 	}
 }
 
+func TestACallThatLaterOnesPassInFullBlocksIsClearedInTime(t *testing.T) {
+	onEachPace(t, "full", func(t *testing.T, r *rig) {
+		r.takes, r.Head.GasUsed, r.Prices.Tip = isNoop, blockGas, [3]uint64{gwei, 2 * gwei, gwei}
+		for s := r.open(order.Spec{}); len(r.slots) > 0; r.block() {
+			if r.Progress.Mined, r.Progress.Served[order.Normal] = r.Cursor+1, r.Cursor; r.Now >= promise {
+				t.Fatalf("it is open with %+v", s.Order.Attempts)
+			}
+		}
+	})
+}
+
 func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
 	for _, blockTime := range []time.Duration{fast, time.Second, 2 * time.Second, 4 * time.Second, slow} {
 		r := newRig(blockTime)
