@@ -188,13 +188,23 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.passTurn(spec, "")
 	case only != nil && only != f.lane:
 		s.tie(t, only)
-	case only == nil && s.betterElsewhere(f.lane, t):
-		if t.state == ready {
-			return false
-		}
-		s.enter(t, ready)
+	case only == nil && s.betterLane(f.lane, t) != nil:
+		return s.sendElsewhere(f.lane, t)
 	default:
 		s.take(f, t, item, charged)
+	}
+	return true
+}
+
+// sendElsewhere deals with a ticket that another lane suits better, and reports whether it has moved.
+func (s *Scheduler) sendElsewhere(ln *Lane, t *Ticket) bool {
+	switch {
+	case s.prospect(ln, t) == reverted: // That is true of this order alone, so those behind it must not wait with it.
+		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + tieRetry, lane: s.betterLane(ln, t)})
+	case t.state == ready:
+		return false
+	default:
+		s.enter(t, ready)
 	}
 	return true
 }

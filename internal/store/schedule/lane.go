@@ -150,12 +150,20 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 	return suited
 }
 
-// betterElsewhere reports whether another working lane suits an order better.
-func (s *Scheduler) betterElsewhere(ln *Lane, t *Ticket) bool {
+// betterLane returns a working lane that suits an order better, a free one if it can, or nil.
+func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
 	own := s.prospect(ln, t)
-	return own != suited && t.order.Spec.Signer == nil && slices.ContainsFunc(ln.chain.lanes, func(other *Lane) bool {
-		return other.working() && s.ledger.NextNonceFree(other.state.ID) && s.prospect(other, t) < own
-	})
+	if own == suited || t.order.Spec.Signer != nil {
+		return nil
+	}
+	for _, other := range ln.chain.lanes {
+		if other.working() && s.ledger.NextNonceFree(other.state.ID) && s.prospect(other, t) < own {
+			if better = other; s.free(other) {
+				break
+			}
+		}
+	}
+	return better
 }
 
 // reserve keeps the last working lane for urgent orders while more is wanted than the next block will take.

@@ -140,6 +140,24 @@ func TestOthersNeedNotWaitBehindAFlood(t *testing.T) {
 	}
 }
 
+func TestAnUrgentOrderThatRevertsHoldsUpNoOther(t *testing.T) {
+	r := newRig(4)
+	r.flood("flood", 1000, order.Spec{})
+	r.sign()
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Key != "reverts" {
+			return nil
+		}
+		return &wire.Verdict{Block: 1, Failure: order.Failure{Reason: order.SimulationReverted}}
+	}
+	r.submit(order.Spec{Key: "reverts", Priority: order.Urgent})
+	r.sign()
+	r.submit(order.Spec{Key: "sound", Priority: order.Urgent})
+	if keys := keysOf(r.sign()); len(keys) != 1 || keys[0] != "sound" {
+		t.Errorf("it signed %v", keys)
+	}
+}
+
 func TestALaneIsKeptBeforeAnyBlockIsSeen(t *testing.T) {
 	r := newRig(4)
 	r.state.Debt = order.Debt{}

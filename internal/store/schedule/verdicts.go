@@ -156,7 +156,7 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	retry := s.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == evidence.Senders)
 	takesTurns := spec.Exclusive && len(item.After) > 0
 	switch {
-	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterElsewhere(ln, t):
+	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterLane(ln, t) != nil:
 		s.enter(t, ready)
 		return false
 	case spec.Trigger != nil && !takesTurns: // It only goes back to rest.
