@@ -76,6 +76,10 @@ var roomyCases = []benchCase{
 		plan:  func(p *plan) { tenfold(p); p.Seconds = 120 },
 		goals: []goal{p99(100), keptPace, atLeast("orders_per_core", 2000)},
 	})},
+	{name: "frozen", title: "Ten times the load, and every node and chain is frozen for a second", scenarios: one(scenario{
+		plan:     func(p *plan) { tenfold(p); p.Seconds = 30 },
+		episodes: []episode{{name: "freeze", play: freeze, goals: []goal{atMost("recovery_ms", 3000)}}},
+	})},
 	{
 		name: "T11", title: "The highest rate carried by one shard, and by four",
 		scenarios: []scenario{shards("one-shard", 1), shards("four-shards", 4)},

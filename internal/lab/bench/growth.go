@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
@@ -50,6 +51,30 @@ func overload(ctx context.Context, r *run, part *Part) error {
 		figures["recovery_ms"] = all.recovery(to, r.start.Add(3*third))
 	}
 	return cmp.Or(err, r.sleepUntil(ctx, 3*third))
+}
+
+func freeze(ctx context.Context, r *run, part *Part) error {
+	if r.local == nil {
+		return errNotLocal
+	}
+	names := r.local.Names(devnet.RoleStore, devnet.RoleSigner, devnet.RoleExecutor, devnet.RoleChain)
+	undone := r.begin(part, "every node and chain", true)
+	if err := errors.Join(r.local.Pause(names...), load.Sleep(ctx, time.Second), r.local.Resume(names...)); err != nil {
+		return err
+	}
+	thawed := undone()
+	part.measure = func(r *run, figures Figures) { figures["recovery_ms"] = r.orders().firstCalm(thawed, part.to) }
+	return nil
+}
+
+// firstCalm returns the milliseconds from one time until the first second of short waits began, or Forever if none did before end.
+func (all orders) firstCalm(from, end time.Time) float64 {
+	for at := from; at.Add(time.Second).Before(end); at = at.Add(timelineStep) {
+		if waits := all.between(at, at.Add(time.Second)).waits(timed); waits.Orders > 0 && waits.ReadyP99 <= carriedP99 {
+			return millis(at.Sub(from))
+		}
+	}
+	return Forever
 }
 
 // recovery returns the milliseconds from one time until waits were short again for good. If they were not for the

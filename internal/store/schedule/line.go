@@ -29,10 +29,37 @@ const maxFloods = 16
 type tag struct {
 	name    string
 	tickets int
-	ready   *btree.BTreeG[*Ticket]
-	turn    turn
+	// first is its oldest ready ticket, and rest has the others. Most tags never have two, and so never need a tree.
+	first *Ticket
+	rest  *btree.BTreeG[*Ticket]
+	ready int
+	turn  turn
 	// gas is what its last signed order was expected to use, or zero.
 	gas float64
+}
+
+func (g *tag) add(t *Ticket) {
+	if g.ready++; g.first == nil || t.older(g.first) {
+		g.first, t = t, g.first
+	}
+	if t == nil {
+		return
+	}
+	if g.rest == nil {
+		g.rest = ledger.NewTree((*Ticket).older)
+	}
+	g.rest.Set(t)
+}
+
+func (g *tag) remove(t *Ticket) {
+	switch g.ready--; {
+	case g.ready == 0:
+		g.first = nil
+	case t == g.first:
+		g.first, _ = g.rest.PopMin()
+	default:
+		g.rest.Delete(t)
+	}
 }
 
 // turn is a place in a line: when a tag's order fell due, or when the tag was last served.
@@ -58,7 +85,7 @@ func tagOf(spec *order.Spec) string { return cmp.Or(order.Tag(spec.Key), spec.Ke
 func (l *line) join(t *Ticket) {
 	name := tagOf(t.order.Spec)
 	if t.tag = l.tags[name]; t.tag == nil {
-		t.tag = &tag{name: name, ready: ledger.NewTree((*Ticket).older)}
+		t.tag = &tag{name: name}
 		l.tags[name] = t.tag
 	}
 	l.tickets++
@@ -80,7 +107,7 @@ func (l *line) leave(t *Ticket) {
 // push makes a ticket ready. One that comes back gets its turn back.
 func (l *line) push(t *Ticket) {
 	g := t.tag
-	if idle := g.ready.Len() == 0; idle || t.turn.before(g.turn) {
+	if idle := g.ready == 0; idle || t.turn.before(g.turn) {
 		if !idle {
 			l.turns.Delete(g)
 		}
@@ -88,7 +115,7 @@ func (l *line) push(t *Ticket) {
 		l.turns.Set(g)
 	}
 	l.ready++
-	if g.ready.Set(t); g.ready.Len() == 2 {
+	if g.add(t); g.ready == 2 {
 		l.several++
 	}
 }
@@ -96,8 +123,8 @@ func (l *line) push(t *Ticket) {
 func (l *line) remove(t *Ticket) {
 	g := t.tag
 	l.ready--
-	g.ready.Delete(t)
-	switch g.ready.Len() {
+	g.remove(t)
+	switch g.ready {
 	case 0:
 		l.turns.Delete(g)
 	case 1:
@@ -111,8 +138,7 @@ func (l *line) front() *Ticket {
 	if !ok {
 		return nil
 	}
-	t, _ := g.ready.Min()
-	return t
+	return g.first
 }
 
 // newcomer returns the first ticket of a tag that has only floods ahead of it, or nil. A flood has had a turn already.
@@ -121,7 +147,7 @@ func (l *line) newcomer() (t *Ticket) {
 	l.turns.Scan(func(g *tag) bool {
 		if g.turn.served == 0 {
 			if floods > 0 {
-				t, _ = g.ready.Min()
+				t = g.first
 			}
 			return false
 		}
@@ -134,7 +160,7 @@ func (l *line) newcomer() (t *Ticket) {
 // serve uses up the turn of a ready ticket's tag. The caller then takes the ticket out.
 func (l *line) serve(t *Ticket, now time.Duration) {
 	g := t.tag
-	if t.turn = g.turn; g.ready.Len() > 1 {
+	if t.turn = g.turn; g.ready > 1 {
 		l.turns.Delete(g)
 		l.served++
 		g.turn = turn{at: now, served: l.served}
@@ -145,12 +171,12 @@ func (l *line) serve(t *Ticket, now time.Duration) {
 // ahead returns how many tickets go before a ready one. That is exact for the first of each tag, and
 // otherwise assumes that the other tags with several orders have as many as this one needs turns.
 func (l *line) ahead(t *Ticket) int {
-	own := rankIn(t.tag.ready, t)
-	if own == 0 {
+	if t == t.tag.first {
 		return rankIn(l.turns, t.tag)
 	}
+	own := 1 + rankIn(t.tag.rest, t)
 	others := l.turns.Len() - 1 + own*(l.several-1)
-	return own + min(others, l.ready-t.tag.ready.Len())
+	return own + min(others, l.ready-t.tag.ready)
 }
 
 func rankIn[T any](tree *btree.BTreeG[T], item T) int {
