@@ -31,8 +31,9 @@ func (s *store) receive(ctx context.Context, l inbound) {
 	if s.mu.TryLock() {
 		defer s.mu.Unlock()
 		s.readInbox()
-		s.read(l)
-		s.step()
+		if s.read(l); !l.from.HasMore() { // Or a bunch's first order would take an entry and a lane to itself.
+			s.step()
+		}
 		return
 	}
 	select {

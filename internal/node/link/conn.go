@@ -198,6 +198,15 @@ func (c *Conn) Receive() (kind byte, payload []byte, err error) {
 	return kind, payload, err
 }
 
+// HasMore reports whether the next frame came with the last, so that its reader may wait for it before acting on that.
+func (c *Conn) HasMore() bool {
+	if c.unpacked.Len() > 0 || c.reader.Buffered() < headerSize {
+		return c.unpacked.Len() > 0
+	}
+	header, _ := c.reader.Peek(headerSize) // They are buffered.
+	return header[4] != kindPing && int(binary.BigEndian.Uint32(header)) <= c.reader.Buffered()-headerSize
+}
+
 func (c *Conn) readFrame() (byte, []byte, error) {
 	var from io.Reader = c.reader
 	if c.unpacked.Len() > 0 {

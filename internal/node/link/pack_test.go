@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
@@ -58,6 +59,20 @@ func TestABadPackedFrameClosesTheConnection(t *testing.T) {
 		go func() { _, _ = far.Write(must.Get(appendFrame(nil, frame{kindPacked, Bytes(payload)}))) }()
 		if _, _, err := conn.Receive(); err == nil || !isClosed(conn) {
 			t.Errorf("%x gave %v", payload, err)
+		}
+	}
+}
+
+func TestHasMoreCountsOnlyWholeMessages(t *testing.T) {
+	message := must.Get(appendFrame(nil, frame{1, Bytes("abc")}))
+	for _, c := range []struct {
+		next []byte
+		want bool
+	}{{nil, false}, {message, true}, {message[:headerSize+2], false}, {make([]byte, headerSize), false}} {
+		conn, far := piped(t)
+		go func() { _, _ = far.Write(slices.Concat(message, c.next)) }()
+		if _, _, err := conn.Receive(); err != nil || conn.HasMore() != c.want {
+			t.Errorf("before %x, HasMore is %v, and the error %v", c.next, conn.HasMore(), err)
 		}
 	}
 }
