@@ -42,6 +42,9 @@ func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 	if c.ready()+c.sleeping[wire.ForLane] == 0 {
 		return never
 	}
+	if c.paced(now.Monotonic) { // The leader asks after every message, and a survey visits every lane.
+		return c.nextAt
+	}
 	u := c.survey()
 	c.reserve(u)
 	c.reprice(u)
@@ -51,7 +54,7 @@ func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 		if most <= 0 || !c.wantsLane(u) {
 			break
 		}
-		if now.Monotonic < c.nextAt && c.ready() < fullBatch {
+		if c.paced(now.Monotonic) {
 			return c.nextAt
 		}
 		ln, passed := s.nextLane(c, u)
@@ -67,6 +70,8 @@ func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 	}
 	return never
 }
+
+func (c *Chain) paced(now time.Duration) bool { return now < c.nextAt && c.ready() < fullBatch }
 
 // batchGap notes that a batch has gone out, and returns how long the next must wait.
 func (s *Scheduler) batchGap(c *Chain, u usage) time.Duration {
@@ -223,7 +228,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	}
 	s.enter(t, inHand)
 	s.markOut(spec, true)
-	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+spec.Msgsize()
+	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+t.size
 	if spec.Append != nil {
 		f.size += order.MaxAppended / 2
 	}

@@ -93,7 +93,7 @@ func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*or
 
 // issue puts an order in line without making it known by its ID.
 func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Ticket {
-	t := &Ticket{order: o, chain: s.Chain(o.Spec.ChainID), due: due, rank: rank, turn: turn{at: due, rank: rank}, checkableSince: s.now.Monotonic}
+	t := &Ticket{order: o, chain: s.Chain(o.Spec.ChainID), size: o.Spec.Msgsize(), due: due, rank: rank, turn: turn{at: due, rank: rank}, checkableSince: s.now.Monotonic}
 	t.chain.functions.mean = cmp.Or(t.chain.functions.mean, float64(o.Spec.GasLimit))
 	t.line().join(t)
 	s.enter(t, ready)

@@ -14,6 +14,8 @@ type Ticket struct {
 	chain *Chain
 	tag   *tag
 	state state
+	// size is its spec's, taken while that is in the processor's cache.
+	size int
 	// due is when the order joined the queue, and rank breaks ties. turn is the place that it gives its tag.
 	due  time.Duration
 	rank order.ID
