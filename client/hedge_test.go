@@ -20,7 +20,8 @@ func TestWhenATryIsHedged(t *testing.T) {
 		{"prompt answers", submit, 5 * ms, 1, 0, 50 * ms},
 		{"slower ones", submit, 20 * ms, 1, 0, 120 * ms},
 		{"slow ones", submit, 100 * ms, 1, 0, 250 * ms},
-		{"a second hedge", submit, 5 * ms, 2, 0, 500 * ms},
+		{"a second hedge", submit, 5 * ms, 2, 0, 50 * ms},
+		{"a fourth", submit, 5 * ms, 4, 0, 1000 * ms},
 		{"many have been hedged", submit, 5 * ms, 1, maxHedgeDebt / 2, 250 * ms},
 		{"a large batch", request{keys: submit.keys, body: make([]byte, smallBody+1)}, 5 * ms, 1, 0, 250 * ms},
 		{"a long poll", request{patience: time.Second}, 5 * ms, 1, 0, 1250 * ms},
@@ -44,5 +45,15 @@ func TestABunchIsBoundedInTimeAndSize(t *testing.T) {
 	}
 	if b.joins(now.Add(gatherInterval)) {
 		t.Error("a later request joined")
+	}
+}
+
+func TestAHedgeIsNotRiskedOnAnExecutorThatFailed(t *testing.T) {
+	c := &call{Client: &Client{executors: make([]executor, 4)}}
+	c.shun(&c.executors[0], 0)
+	c.executors[1].probeAt.Store(1)
+	c.executors[2].probeAt.Store(1)
+	if got, _ := c.pick(false); got != &c.executors[3] {
+		t.Error("the hedge passed over the only sound executor")
 	}
 }

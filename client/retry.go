@@ -23,7 +23,7 @@ const (
 	// slow all over does, and then gets a tenth more requests instead of several times as many.
 	hedgeCost    = 10
 	maxHedgeDebt = 512 * hedgeCost
-	// A request of up to smallBody bytes is first hedged after hedgeMargin times what such requests usually take,
+	// A request of up to smallBody bytes is hedged after hedgeMargin times what such requests usually take,
 	// and no sooner than soonestHedge. usualSpan is how many of them that estimate spans.
 	smallBody, hedgeMargin, usualSpan = 16 << 10, 6, 32
 	soonestHedge                      = 50 * time.Millisecond
@@ -79,7 +79,7 @@ func (c *call) pick(joins bool) (best *executor, wait time.Duration) {
 	}
 	for i := range uint64(len(c.executors)) {
 		e := &c.executors[(turn+i)%uint64(len(c.executors))]
-		if _, used := c.used[e]; !used && e.admit() {
+		if _, used := c.used[e]; !used && (e.probeAt.Load() == 0 || c.used == nil && e.admit()) { // A call that is late already is no probe.
 			best = e
 			c.turn.Add(i) // Or the neighbour of a dead executor would take its whole share.
 			break
@@ -186,10 +186,10 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 // small reports whether a request is a write that should take about as long as any other like it.
 func (r *request) small() bool { return len(r.keys) > 0 && r.patience == 0 && len(r.body) <= smallBody }
 
-// hedgeDelay returns how long the newest of a request's open tries gets. Early hedges stop at half of the debt, so that
-// a stall of the whole cluster leaves some for an executor that hangs.
+// hedgeDelay returns how long the newest of a request's open tries gets. Several may come early, since executors that share
+// a machine hang together. Early hedges stop at half of the debt, so that a stall of the whole cluster leaves some for an executor that hangs.
 func (c *Client) hedgeDelay(r *request, open int) time.Duration {
-	if usual := time.Duration(c.usual.Load()); open == 1 && usual != 0 && r.small() && c.hedgeDebt.Load() < maxHedgeDebt/2 {
+	if usual := time.Duration(c.usual.Load()); open <= triesPerRound && usual != 0 && r.small() && c.hedgeDebt.Load() < maxHedgeDebt/2 {
 		return min(max(hedgeMargin*usual, soonestHedge), c.config.HedgeAfter)
 	}
 	return r.patience + c.config.HedgeAfter*time.Duration(open)

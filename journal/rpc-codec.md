@@ -30,3 +30,7 @@ order irrelevant, so the decoders are a line a field. Its price is memory for ea
 refused before parsing.
 
 The first version of the scan took 4.2 ms. The difference was growing the slice of receipts, not JSON.
+
+**One receipt at a time, after all.** That benchmark reused its tree. In an executor at 36,000 orders/s the collector emptied the pool between blocks, so the reply's buffer, the parser's copy of it and the tree
+all grew again for each. Now `jsontext` finds where each receipt ends, one small tree serves them all, and the buffer is sized from `Content-Length`. That is the extra pass of the table above, and it still
+won: receipts took 3.8 s of the executors' profiles against 7.4, and their cores fell from 7.8 to 5.4 (one run each, on separate machines).

@@ -27,6 +27,9 @@ Neither is worth much alone, since each hides the other.
 A slow signer or endpoint leaves a holder silent too, but it answers the question. A far or starved one answers late once, which lengthens everyone's patience for about a minute. Each executor is
 asked as it connects, so distance is known before it matters. And nobody is judged unless another executor has been heard meanwhile, since it may be the leader that is not listening.
 
+At 36,000 orders/s on three executors it did misfire: 358 needless moves in 15 s. The wait for an answer is now also twice a batch's usual time, which left 3, 1 and 328 in three runs. A millisecond more for each
+of the holder's leases, of which it had 160, left 3, 2 and 0.
+
 A follower that holds no lane, or only idle ones, still costs a lease. The TypeScript client still hedges after a fixed 250 ms.
 
 ## On separate machines
@@ -40,7 +43,7 @@ Five stores of 2 cores, three machines of 4 with a signer and four executors eac
 | The same, once the leader goes by heartbeats | 997 ms |
 
 The leader already handed over when no executor was connected. But a silent connection takes 4 s to close, and it then waited 2 s more. It now hands over when several executors are connected and all have missed a lease.
-A cut between the leader and the signers alone still takes the 6 s.
+[Other partial cuts](lost-links.md) were dealt with later.
 
 Without faults there were no needless lease moves or elections in seven runs of 20 to 30 s. Their p99 was 159, 115, 77, 146, 110, 127 and 97 ms. 61c641e, in turn on the same machines, had 61, 100, 79, 72 and 73.
-**So the tail is longer than at the release there,** with about the same median and CPU. The 127 was with the release's client, so the earlier hedges are not the cause. It is not traced.
+The 127 was with the release's client, so the earlier hedges are not the cause. That longer tail [did not repeat](separate-machines.md#version-4) on other machines, where it went by which store led.
