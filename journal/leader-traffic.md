@@ -1,0 +1,57 @@
+# What a leader sends and receives
+
+**Problem.** With stores of 2 cores, T1's p99 was 20 to 60 round trips, where five are needed. The leader's machine was 75 to 90% busy, and over half of that was
+the kernel and the network's tunnel. It sent 5.3 KB and took part in four messages for each order. No function of ours stood out.
+
+**Result.** The leader sends 38% of the bytes, and makes 52% of the writes. That shortens the tail on a slow leader, and **still misses 15 round trips**:
+[the figures](separate-machines.md#version-4). Executors use a quarter less CPU.
+
+## Each change
+
+All four are on, and each row turns one off. Counts are the leader's, for each second of T1, over 3 s of one run on [separate machines](separate-machines.md#version-4).
+Waits in runs this short were set by the machines' noise, so only counts are given.
+
+| | Writes to executors and signers | From them | MB sent in all | Packets sent by the tunnel | Executors' cores |
+|---|---|---|---|---|---|
+| All on | 2,226 | 2,177 | 6.0 | 13,100 | 2.1 to 2.4 |
+| Without bunches | 3,762 | 4,451 | 7.2 | 17,300 | 2.6 |
+| Without the writer's yield | 2,318 | 4,527 | 6.2 | 15,200 | 2.2 |
+| Every commit shown to every executor at once | 3,415 | 2,272 | 6.5 | 15,300 | 2.2 |
+| Without compression | 2,279 | 2,219 | 15.6 | 20,900 | 2.1 |
+| All off | 4,976 | 4,543 | 15.9 | 25,300 | 3.0 |
+
+- **Bunches.** The Go client sent each request to the next executor, so 8 orders of one instant woke 8 processes. Up to 16 of one millisecond now go to the same one. This
+  helps a client that sets `Separate`, as the benchmark does. By default the client joins such orders into one request anyway. The TypeScript client is unchanged.
+- **The writer's yield.** On one thread, Go runs a goroutine that was just woken first. So a connection's writer sent each order alone, although the next was ready.
+- **Commits ride on other messages.** An executor that is told nothing else hears of a commit with its heartbeat's reply, up to 100 ms later where it was 20. Signers, whose memory
+  lasts, are told as before, and so is everyone of a cancellation.
+- **Compression.** A write of 1,400 bytes or more goes through S2. It costs the leader 4 µs an order, outside its lock. Encrypting and copying less gave that back on separate machines:
+  the writers took 2.0 s of a profile at 36,000/s, and the release's 2.1. Its length could tell an eavesdropper something of a secret that is sent again and again beside text of their choosing. No such secret is sent.
+
+**Reading a whole bunch first** came later. The leader acted on each message, so a bunch's first order took a log entry and a lane to itself. In eight pairs of T12 runs of 10 s, on four machines of 8 cores,
+RPC requests fell from 1.3 to 1.0 an order. The median wait fell in seven pairs, by 0.4 to 8 ms.
+
+## What lost
+
+One run of 12 s each, with the four changes on and the same machine leading. Two plain runs had that machine 65 and 67% busy, and the second a median wait of 20 ms.
+
+| Tried | Leader's machine | Verdict |
+|---|---|---|
+| Two threads for the store, not four | 66% | No gain |
+| One thread | 65% | Waits of 100 ms and more throughout |
+| Batches 8 ms apart and entries 4 | 64% | No gain |
+| That, with two threads and two prompt followers | 53% | The median rose to 27 ms |
+| The writer yields on any number of threads | 72% | It wakes another thread |
+
+## Wrong guesses at the tail
+
+Spikes of 100 to 250 ms stayed, mostly in a run's first 5 s. I suspected checkpoints, and then that all voters fill a new log segment at the same moment. A build that logged every slow sync, apply, commit, request and
+pause of a process showed neither: spikes stayed without checkpoints, and commits were prompt during them. The kernel's own answers to a ping were as late as the requests, for one executors' machine at a time.
+So those are the network's stalls, perhaps while a machine touches new memory.
+
+Waits of 0.5 to 1.3 s at the very start were my script's. It began the load when the executors were ready, while the signers were still decrypting their keys.
+
+## What is left
+
+The leader's machine decides the tail. The slowest of five had a p99 of 75 to 88 ms when it led, and another 48. Handing over to a quicker voter was not built: every voter applies the same entries,
+which would time them, but a leader always looks slower than it would as a follower, so leadership would go round.
