@@ -204,7 +204,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 // sendElsewhere deals with a ticket that another lane suits better, and reports whether it has moved.
 func (s *Scheduler) sendElsewhere(ln *Lane, t *Ticket) bool {
 	switch {
-	case s.prospect(ln, t) == reverted: // That is true of this order alone, so those behind it must not wait with it.
+	case t.priority() == order.Urgent && s.prospect(ln, t) == reverted: // Those behind it may have no other lane.
 		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + tieRetry, lane: s.betterLane(ln, t)})
 	case t.state == ready:
 		return false
