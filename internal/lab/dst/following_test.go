@@ -188,3 +188,17 @@ func TestALaneForgetsThePendingNonceOfAnOutsideTransactionThatAReorgRemoved(t *t
 		require(w.health() == wire.Healthy, "the lane is %s", w.health())
 	})
 }
+
+func TestASecondNonceUsedWithoutATransactionDoesNotWaitForTheNextLookAtTheAccounts(t *testing.T) {
+	scenario(t, idlePool, func(w *world, c *modelChain) {
+		c.shunned, c.meddled = everything, true
+		w.awaitState(order.Sent, w.submitPlain(c, 2)...)
+		c.delegating[0] = true
+		w.await("a halt", func() bool { return w.lane().Halt != "" })
+		c.delegating[0] = true
+		w.await("the first nonce", func() bool { return w.lane().Mined > 0 })
+		first := w.now
+		w.await("the second", func() bool { return w.lane().Mined > 1 })
+		require(w.now-first < 17*time.Second, "the second took %s, and its readings take 15 s", w.now-first)
+	})
+}

@@ -107,6 +107,7 @@ func (l *Ledger) weighHigh(c *chain, ln *lane, nonce order.Nonce) {
 		l.alarm(c, alarm{Signer: ln.ID.Signer, Why: unseenUse(ln.Mined), End: end, Inferred: true, Unseen: true})
 		l.consumeUnseen(c, ln, end)
 		l.proveInferred(c, c.Final)
+		ln.Odd = l.version >= 4 && nonce > ln.Mined // More were used meanwhile, so the readings go on.
 	}
 }
 
