@@ -202,6 +202,8 @@ func TestWhatOneBlockLeadsTo(t *testing.T) {
 		"past the ceiling":    {func(r *rig, _ *Slot) { r.Head.BaseFee = 60 * gwei }, PricedOut, Wait, Wait},
 		"past the balance":    {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare, r.Balance = gwei, 0, callGas*gwei-1 }, Unfunded, Wait, Wait},
 		"past what is spare":  {func(r *rig, _ *Slot) { r.Head.BaseFee, r.Spare = gwei, 0 }, Skipped, Replace, Wait},
+		"a node lacked funds": {func(_ *rig, s *Slot) { s.Sent, s.Complaint = false, chain.NoFunds }, Unfunded, Resend, Wait},
+		"and it is barred":    {func(_ *rig, s *Slot) { s.Sent, s.Complaint, s.Barred = false, chain.NoFunds, &order.Failure{} }, Skipped, Resend, Wait},
 		"others filled it":    {func(r *rig, _ *Slot) { full(r) }, Outbid, Wait, Wait},
 		"we filled it":        {func(r *rig, _ *Slot) { full(r); r.Progress.Mined = 1 }, Queued, Wait, Wait},
 		"with later orders":   {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Normal] = 1, 2 }, Skipped, Wait, Wait},
