@@ -112,8 +112,10 @@ func newRig(t testing.TB, shards int, adjust ...func(*rig)) *rig {
 		self := wire.Member{Name: fmt.Sprint("store-", shard+1), Address: listener.Addr().String()}
 		node.Cluster.Stores = append(node.Cluster.Stores, config.Store{Endpoint: config.Endpoint{Name: self.Name, Address: self.Address}, Shard: shard})
 		leading, stop := context.WithCancel(ctx)
-		r.stopShard = append(r.stopShard, stop)
+		stopped := make(chan struct{})
+		r.stopShard = append(r.stopShard, func() { stop(); <-stopped })
 		running.Go(func() {
+			defer close(stopped)
 			link.Serve(leading, node.Log, listener, credentials(self.Name, pki.Store), func(conn *link.Conn) { r.lead(conn, shard, self) })
 		})
 	}
