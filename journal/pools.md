@@ -35,3 +35,11 @@ The price is that a pool's members are revoked together. Two pools, or fixed exe
 
 A check in the handshake alone would leave the thief's open connections. Each connection's watchdog therefore repeats it every second.
 The list is compared only once it has an entry, so builds of versions 3 and 4 agree on a file without one.
+
+## What was run
+
+One run of 90 s at 1,000 orders/s, with the audit. A cluster of 61c641e was upgraded node by node, with `status` healthy at each of three readings in between. It then got a pool and a webhook by a reload.
+57 members were started, and all but the last three were ended within seconds, by SIGTERM and SIGKILL in turn. `status` was healthy a second later. The pool's certificate was then revoked, and its
+members were cut off 1.4 s after the command. The audit was clean, and no order failed that should not have.
+
+The longest ready wait was 601 ms, and the p99 304 ms. The machine was at a load of about 80 on 32 cores, so that does not say what scaling itself costs.
