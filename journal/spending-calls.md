@@ -31,6 +31,10 @@ Lanes signed up to their window, and a call that waited for the quota was checke
 
 \* With 5,000 orders, where the start weighs more. Base passes 1 because the ideal pays for two calls an order, and bundles need fewer. Ethereum is at 0.90 throughout: it takes one block more than the ideal's nine.
 
+**Arbitrum still misses 0.9,** at 0.896 and 0.895 in two runs. Receipts take a fifth of the quota, which the ideal does not pay, so about 0.93 is the most that this design allows. The rest goes on
+small checks, and on sends that the sequencer drops behind a refused one. Waiting for three quarters of a second's room, or a whole second's, gave 0.89 and 0.88, and 0.87 with seed 2, on a much busier machine.
+The first burst is signed before any limit is known, so lanes still show as `stuck` while it drains. The longest that one stood at a nonce was 24 s.
+
 | Not built | Why |
 |---|---|
 | Read only our receipts, by hash | It would save 1,400 units here. A provider that counts every call alike would charge 120 calls a second for what now takes 8, and Kestrel does not learn weights. |
@@ -44,6 +48,7 @@ Lanes signed up to their window, and a call that waited for the quota was checke
 | Before | 2.7 | 3.9 | 11.8 |
 | A fingerprint of nonces, skipped blocks, and finality read seldom | 0.48 | 1.52 | 1.48 |
 | Headers from the subscription | 0.30 | 1.17 | 1.48 |
+| With the spot check of one account, which came later | 0.48 | 1.17 | 1.65 |
 
 **Nonces in one call.** No opcode reads a nonce, so all accounts were read every 20 s. But the address that an account would `CREATE` is a hash of its nonce, and a state override can make
 it do that. One call now sums the balances and those addresses. The leader sends the same sum from the ledger, so the follower keeps no count of its own. Reading no account at all was a mistake:
@@ -52,7 +57,7 @@ three tests showed that an idle cluster then never notices an endpoint that lies
 **Skipping.** If two endpoints give the ledger's nonces at the head, no block up to it has a receipt of ours. The blocks are then reported from pushed headers, whose hashes prove the links. The sum is held against
 the ledger and not against the parent block, because anvil may answer for a parent [from its child](following.md#with-several-shards). On one endpoint's word the blocks are tentative, and are read in full. A wrong guess costs a round trip, so it is tried only after
 four blocks with nothing of ours. Blocks whose tips the scheduler needs are never skipped, which leaves Base and Ethereum as they were. With no trigger and no open order, three of Arbitrum's blocks share one call.
-A resting trigger still costs a call on each endpoint for each block, so a cluster in real use is not idle in this sense.
+A resting trigger still costs a call on each endpoint for each block, so a cluster in real use is not idle in this sense. The 24 idle seconds of the case hold one spot check.
 
 **Headers.** A block was asked for only to list its transactions, as proof that no receipt is missing. The gas of the receipts proves the same, on an endpoint whose receipts have been adding up. That saves a round trip too.
 
@@ -74,10 +79,19 @@ No seed of the simulation is out for 1,024 blocks, so scenarios cover it. With t
 | | Ethereum | Base | Arbitrum | Target |
 |---|---|---|---|---|
 | In C1, before | 2.14 | 1.21 | 1.39 | 1.5 |
+| In C1, now | 1.77 | 1.22 | 1.36 | 1.5 |
 | More than idle at 5 orders/s, before | 3.40 | 2.50 | 2.19 | 4 |
+| The same, now | 3.42 | 2.90 | 4.29 | 4 |
 
 **Ethereum misses in C1.** A pool takes 16 from one sender, so a block's 200 orders are 15 batches. Each takes conditions and a simulation on both endpoints, and a pending nonce. With the follower, that makes 1.44 if nothing is ever repeated.
 In this market 108 of 1,500 were bumped, and each bump is checked and sent again. One bundle for conditions and simulations would save 0.15, and was [rejected](bundled-checks.md) because views would see the wrong `tx.origin`.
+
+**Arbitrum now misses at 5 orders/s,** because idling is subtracted, and that fell further. All calls together fell from 34 a second to 24. Seven blocks in ten then hold an order, so skipping does not pay.
+A send, its checks and the receipts make about 4.0 by themselves. Reading finality 16 times while a block becomes final, and not 32, saved 0.9 calls a second on this young chain, and less than the runs differ by.
+
+## What did not change
+
+T1 at 1,000 orders/s on the `small` shape, twice in turn, had a p99 of 22.8 and 24.2 ms before, and 23.2 and 24.4 ms after. C1 and C4 met their targets again. So did C2 at the presets' lifts, C3 on Base and Arbitrum, and C5 with killed nodes.
 
 ## Filling a chain
 

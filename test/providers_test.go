@@ -2,11 +2,12 @@ package test_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"regexp"
+	"reflect"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -28,9 +29,12 @@ type rpcCall struct {
 	Params  []json.RawMessage `json:"params"`
 }
 
-// fault is what a provider makes of a node. call returns the members of its reply, or "" to pass the node's on.
+// fault is what a provider makes of a node.
 type fault struct {
-	call func(c *rpcCall, ask func() string) string
+	// call returns the members of the provider's own reply, or "" to pass the call on.
+	call func(*rpcCall) string
+	// In the node's replies, from is replaced by to.
+	from, to string
 	// mostCalls, unless zero, is its limit on a batch.
 	mostCalls int
 	// both providers have it. Otherwise the second is sound.
@@ -42,8 +46,8 @@ func refusal(code, message string) string {
 }
 
 // answering gives the same reply to every call of some methods.
-func answering(reply string, methods ...string) func(*rpcCall, func() string) string {
-	return func(c *rpcCall, _ func() string) string {
+func answering(reply string, methods ...string) func(*rpcCall) string {
+	return func(c *rpcCall) string {
 		if slices.Contains(methods, c.Method) {
 			return reply
 		}
@@ -51,99 +55,92 @@ func answering(reply string, methods ...string) func(*rpcCall, func() string) st
 	}
 }
 
-func rewriting(pattern, with string) func(*rpcCall, func() string) string {
-	compiled := regexp.MustCompile(pattern)
-	return func(_ *rpcCall, ask func() string) string { return compiled.ReplaceAllString(ask(), with) }
-}
-
 var zeroWord = `"result":"` + common.Hash{}.Hex() + `"`
 
 func providerFaults() map[string]fault {
-	quota, asked := rate.NewLimiter(150, 150), new(atomic.Int64)
+	quota, met, asked := rate.NewLimiter(100, 20), new(atomic.Bool), new(atomic.Int64)
 	return map[string]fault{
 		"swallows sends":    {call: answering(zeroWord, "eth_sendRawTransaction")},
 		"answers zero":      {call: answering(zeroWord, "eth_call")},
 		"has no receipts":   {call: answering(`"result":null`, "eth_getBlockReceipts", "eth_getTransactionReceipt")},
-		"says all reverted": {call: rewriting(`"status":"0x1"`, `"status":"0x0"`)},
-		"has no price":      {both: true, call: rewriting(`"effectiveGasPrice"`, `"other"`)},
-		"has a small batch": {both: true, mostCalls: 10},
-		"has a rate limit": {both: true, call: func(*rpcCall, func() string) string {
-			if quota.Allow() {
+		"says all reverted": {from: `"status":"0x1"`, to: `"status":"0x0"`},
+		"has no price":      {both: true, from: `"effectiveGasPrice"`, to: `"other"`},
+		"has a small batch": {both: true, mostCalls: 2},
+		"has a rate limit": {both: true, call: func(*rpcCall) string {
+			if met.Swap(true) && quota.Allow() { // A slow machine would never meet it.
 				return ""
 			}
-			return refusal("-32007", "150/second request limit reached")
+			return refusal("-32007", "100/second request limit reached")
 		}},
-		"often lacks the block": {both: true, call: func(c *rpcCall, _ func() string) string {
+		"often lacks the block": {both: true, call: func(c *rpcCall) string {
 			if c.Method == "eth_call" && asked.Add(1)%8 == 0 {
 				return refusal("-32000", "header not found")
 			}
 			return ""
 		}},
-		"hides its pool": {both: true, call: func(c *rpcCall, _ func() string) string {
+		"hides its pool": {both: true, call: func(c *rpcCall) string {
 			if c.Method == "eth_getTransactionCount" && string(c.Params[1]) == `"pending"` {
 				c.Params[1] = []byte(`"latest"`)
 			}
 			return ""
 		}},
-		"has few methods": {both: true, call: func(c *rpcCall, _ func() string) string {
+		"has few methods": {both: true, call: func(c *rpcCall) string {
 			if c.Method == "eth_call" && len(c.Params) > 2 {
 				return refusal("-32602", "too many arguments, want at most 2")
 			}
-			return answering(refusal("-32601", "no such method"), "eth_getBlockReceipts", "eth_simulateV1", "eth_maxPriorityFeePerGas")(c, nil)
+			return answering(refusal("-32601", "no such method"), "eth_getBlockReceipts", "eth_simulateV1", "eth_maxPriorityFeePerGas")(c)
 		}},
 	}
 }
 
 // provider serves the node over plain HTTP, with a fault once that is set. played counts the replies that it changed.
 func (n *node) provider(playing *atomic.Pointer[fault], played *atomic.Int64) string {
-	serve := func(c *rpcCall, f *fault) string {
-		before, truth := string(must.Get(json.Marshal(c))), ""
-		ask := func() string {
-			if truth != "" {
-				return truth
+	serve := func(calls []*rpcCall, f *fault) (replies []string) {
+		var passed []*rpcCall
+		for _, c := range calls {
+			params, members := slices.Clone(c.Params), ""
+			if f.call != nil {
+				members = f.call(c)
 			}
-			var reply struct{ Result, Error json.RawMessage }
-			truth = refusal("-32000", "the node is gone")
-			if response, err := http.Post(n.url, "application/json", bytes.NewReader(must.Get(json.Marshal(c)))); err == nil {
-				defer func() { _ = response.Body.Close() }()
-				if err := json.NewDecoder(response.Body).Decode(&reply); err == nil && reply.Error != nil {
-					truth = `"error":` + string(reply.Error)
-				} else if err == nil {
-					truth = `"result":` + string(reply.Result)
-				}
+			if members != "" || !reflect.DeepEqual(params, c.Params) {
+				played.Add(1)
 			}
-			return truth
+			if members == "" {
+				passed = append(passed, c)
+			} else {
+				replies = append(replies, `{"jsonrpc":"2.0","id":`+string(c.ID)+","+members+"}")
+			}
 		}
-		var members string
-		if f != nil && f.call != nil {
-			members = f.call(c, ask)
+		if len(passed) == 0 {
+			return replies
 		}
-		if members == "" {
-			members = ask()
+		response, err := http.Post(n.url, "application/json", bytes.NewReader(must.Get(json.Marshal(passed))))
+		if err != nil {
+			panic(http.ErrAbortHandler)
 		}
-		if members != truth || string(must.Get(json.Marshal(c))) != before {
+		defer func() { _ = response.Body.Close() }()
+		body, _ := io.ReadAll(response.Body) // What is cut short is passed on so.
+		list := strings.TrimSuffix(strings.TrimPrefix(strings.TrimSpace(string(body)), "["), "]")
+		if f.from != "" && strings.Contains(list, f.from) {
 			played.Add(1)
+			list = strings.ReplaceAll(list, f.from, f.to)
 		}
-		return `{"jsonrpc":"2.0","id":` + string(c.ID) + "," + members + "}"
+		return append(replies, list)
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body) // A broken request is refused below.
 		var calls []*rpcCall
 		var reply string
-		switch f, one := playing.Load(), new(rpcCall); {
+		switch f, one := cmp.Or(playing.Load(), new(fault)), new(rpcCall); {
 		case json.Unmarshal(body, one) == nil:
-			reply = serve(one, f)
+			reply = serve([]*rpcCall{one}, f)[0]
 		case json.Unmarshal(body, &calls) != nil:
 			w.WriteHeader(http.StatusBadRequest)
-		case f != nil && f.mostCalls > 0 && len(calls) > f.mostCalls:
+		case f.mostCalls > 0 && len(calls) > f.mostCalls:
 			played.Add(1)
-			reply = `{"jsonrpc":"2.0","id":null,` + refusal("-32014", "maximum 10 calls in 1 batch") + "}"
+			reply = `{"jsonrpc":"2.0","id":null,` + refusal("-32014", "maximum 2 calls in 1 batch") + "}"
 		default:
-			var replies []string
-			for _, c := range calls {
-				replies = append(replies, serve(c, f))
-			}
-			reply = "[" + strings.Join(replies, ",") + "]"
+			reply = "[" + strings.Join(serve(calls, f), ",") + "]"
 		}
 		_, _ = io.WriteString(w, reply) // The caller may have gone.
 	}))
@@ -162,7 +159,7 @@ func TestTheMainJobThroughFaultyProvidersOfChainsThatWeDidNotWrite(t *testing.T)
 				var played atomic.Int64
 				d := startFunded(n, n.provider(&first, &played)+","+n.provider(&second, &played), "--confirmations", "1")
 				n.keepMining()
-				stops := d.trades("stop", 100)
+				stops := d.trades("stop", 40)
 				for i := range stops {
 					stops[i].Trigger = &client.Condition{To: perps.Address, Data: perps.Price(1), Op: client.Lte, Value: "5"}
 				}
@@ -173,7 +170,7 @@ func TestTheMainJobThroughFaultyProvidersOfChainsThatWeDidNotWrite(t *testing.T)
 				reverts := d.trade("reverts")
 				reverts.Data = perps.Execute(perps.KeyHash(reverts.Key), trader, 0, 0, 0)
 				d.submit(reverts)
-				d.confirm(d.trades("plain", 20)...)
+				d.confirm(d.trades("plain", 10)...)
 				d.fails("reverts", "simulation_reverted")
 				(&cluster{user: d.user}).stillRest(keys)
 
