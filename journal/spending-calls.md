@@ -87,7 +87,7 @@ No seed of the simulation is out for 1,024 blocks, so scenarios cover it. With t
 In this market 108 of 1,500 were bumped, and each bump is checked and sent again. One bundle for conditions and simulations would save 0.15, and was [rejected](bundled-checks.md) because views would see the wrong `tx.origin`.
 
 **Arbitrum now misses at 5 orders/s,** because idling is subtracted, and that fell further. All calls together fell from 34 a second to 24. Seven blocks in ten then hold an order, so skipping does not pay.
-A send, its checks and the receipts make about 4.0 by themselves. Reading finality 16 times while a block becomes final, and not 32, saved 0.9 calls a second on this young chain, and less than the runs differ by.
+A send, its checks and the receipts make about 4.0 by themselves. Reading finality 16 times while a block becomes final, and not 32, saved 0.9 calls a second on this young chain. The figure was 4.22 before that and the spot check, and 4.29 after.
 
 ## What did not change
 
