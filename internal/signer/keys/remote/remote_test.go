@@ -93,6 +93,7 @@ type scripted struct {
 	delay  time.Duration
 	quota  *rate.Limiter
 	broken common.Hash
+	asked  func(common.Hash)
 }
 
 var scriptedKey = must.Get(crypto.GenerateKey())
@@ -100,6 +101,9 @@ var scriptedKey = must.Get(crypto.GenerateKey())
 func (scripted) public(context.Context) ([]byte, error) { return nil, errors.ErrUnsupported }
 
 func (d scripted) sign(_ context.Context, digest common.Hash) (r, s *big.Int, err error) {
+	if d.asked != nil {
+		d.asked(digest)
+	}
 	switch time.Sleep(d.delay); {
 	case digest == d.broken:
 		return nil, nil, errors.New("it is broken")
@@ -127,14 +131,22 @@ func TestABatchGetsWhatCanBeSignedWhileItsCheckIsFresh(t *testing.T) {
 		"two rounds in time":  {device: scripted{delay: 100 * time.Millisecond}, least: 32, most: 32},
 		"one round in time":   {device: scripted{delay: 300 * time.Millisecond}, least: 16, most: 16},
 		"a store that hangs":  {device: scripted{delay: time.Minute}, failure: "did not sign within"},
-		"a small quota":       {device: scripted{delay: time.Millisecond, quota: rate.NewLimiter(100, 1)}, least: 5, most: 14},
+		"a small quota":       {device: scripted{delay: time.Millisecond, quota: rate.NewLimiter(100, 1)}, least: 5, most: 16},
 		"no quota left":       {device: scripted{delay: time.Millisecond, quota: rate.NewLimiter(0, 0)}, failure: "throttling"},
 		"one call that fails": {device: scripted{delay: time.Millisecond, broken: all[40]}, least: 40, most: 40},
 		"the first fails":     {device: scripted{delay: time.Millisecond, broken: all[0]}, failure: "broken"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				key, began := c.device.key(16), time.Now()
+				began := time.Now()
+				var tried sync.Map
+				c.device.asked = func(digest common.Hash) {
+					// Later calls only fill gaps, of which the first round of 16 may leave many.
+					if _, again := tried.LoadOrStore(digest, true); !again && time.Since(began) > checkAge/4 {
+						t.Errorf("a digest was begun after %s", time.Since(began))
+					}
+				}
+				key := c.device.key(16)
 				signatures, err := key.Sign(t.Context(), all)
 				if n := len(signatures); n < c.least || n > c.most || (err != nil) != (c.failure != "") || err != nil && !strings.Contains(err.Error(), c.failure) || time.Since(began) >= checkAge {
 					t.Errorf("got %d signatures and %v, after %s", n, err, time.Since(began))
