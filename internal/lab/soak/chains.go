@@ -36,6 +36,8 @@ type tx struct {
 	call uint64
 	// altered means that it names an order, and is not that order's call.
 	altered bool
+	// price is the one that was appended.
+	price uint64
 }
 
 type block struct {
@@ -105,7 +107,11 @@ func (c *chainLog) addArrival(a *history.Arrival) error {
 	}
 	if n := argument(data, 4) - firstLimit; argument(data, 2) == traded && n < uint64(len(c.orders)) {
 		o := c.orders[n]
-		t.order, t.altered = o.N, o.ChainID != c.ID || a.To != perps.Address || a.Value != (common.Hash{}) || !bytes.Equal(data, o.call())
+		appended, begins := bytes.CutPrefix(data, o.call())
+		if update, ok := perps.DecodeUpdate(appended); ok && o.Kind == pulled && bytes.Equal(appended, update.Signed()) {
+			t.price, appended = update.Price, nil
+		}
+		t.order, t.altered = o.N, o.ChainID != c.ID || a.To != o.to() || a.Value != (common.Hash{}) || !begins || len(appended) > 0
 	}
 	c.txs[hash] = t
 	return nil

@@ -48,10 +48,10 @@ func (r *run) trade(ctx context.Context) {
 		if last = last.Add(time.Duration(2*pairs) * time.Second / time.Duration(r.Rate)); time.Since(last) > time.Second {
 			last = time.Now()
 		}
-		orders, api := make([]*Order, 2*pairs), cmp.Or(r.audited, r.api)
+		orders, api, modern := make([]*Order, 2*pairs), cmp.Or(r.audited, r.api), r.upgraded.Load()
 		r.locked(func() {
 			for i := range orders {
-				orders[i] = newOrder(r.Seed, len(r.record.Orders), r.upgraded.Load())
+				orders[i] = newOrder(r.Seed, len(r.record.Orders), modern)
 				r.record.Orders = append(r.record.Orders, orders[i])
 			}
 		})
@@ -78,12 +78,16 @@ func (r *run) followUp(ctx context.Context, api *client.Client, o *Order, wait t
 	case o.Kind == repeated:
 		r.submit(api, false, o)
 	default:
-		r.call(func(ctx context.Context) {
-			r.locked(func() { o.CancelSent = now() })
-			result, _ := api.Cancel(ctx, o.key()) // The result holds the error.
-			r.noteCancel(o, result)
-		})
+		r.cancel(api, o)
 	}
+}
+
+func (r *run) cancel(api *client.Client, o *Order) {
+	r.call(func(ctx context.Context) {
+		r.locked(func() { o.CancelSent = cmp.Or(o.CancelSent, now()) })
+		result, _ := api.Cancel(ctx, o.key()) // The result holds the error.
+		r.noteCancel(o, result)
+	})
 }
 
 func (r *run) submit(api *client.Client, first bool, orders ...*Order) {
@@ -187,6 +191,12 @@ func (r *run) readJournal(ctx context.Context, lane client.Lane, next *uint64) {
 // awaitEnds waits until the cluster has nothing more to do. It then reads each order whose end it has not heard,
 // each that was refused, and one in a hundred of the others.
 func (r *run) awaitEnds() {
+	for _, o := range r.record.Orders {
+		// It would wait for an hour, if its prerequisite was never saved.
+		if o.follows() && !o.Refused && r.record.Orders[o.N^1].Accepted == 0 {
+			r.cancel(r.audited, o)
+		}
+	}
 	for deadline, quiet := time.Now().Add(endLimit), 0; time.Now().Before(deadline) && quiet < 3 && r.ctx.Err() == nil; r.sleep(time.Second) {
 		r.call(func(ctx context.Context) {
 			if quiet++; r.mayHaveOpen(ctx, "{soak-") || r.mayHaveOpen(ctx, "{whale}") {

@@ -120,6 +120,7 @@ func (r *run) wrongParts() (deck []card) {
 		deck = append(deck, r.cut(devnet.RoleExecutor, side))
 	}
 	deck = append(deck, r.cut(devnet.RoleSigner, stores), r.cut(devnet.RoleSigner, executors), r.cut(devnet.RoleStore, stores), r.forbid)
+	deck = append(deck, r.outage("source", r.source), r.outage("receiver", r.receiver))
 	for _, c := range r.record.Chains {
 		deck = append(deck, r.poorEndpoint(c.ID), r.poorEndpoint(c.ID), r.lyingEndpoint(c.ID), r.lyingEndpoint(c.ID))
 	}

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 )
 
 const (
@@ -17,6 +19,7 @@ const (
 	gapLimit    = 60 * time.Second
 	maxCheckAge = 500 * time.Millisecond
 	firedFor    = 60 * time.Second
+	fetchLimit  = maxCheckAge / 2
 	// blockedFor is how long a call must block its lane before a no-op may replace it, less a block.
 	blockedFor = 23 * time.Second
 
@@ -24,6 +27,8 @@ const (
 	clockSlack = 20 * time.Millisecond
 	// reloadTime is how long nodes may take to read a changed file.
 	reloadTime = 5 * time.Second
+	// oldPrice is the least age at which the contract may refuse a price. Its times are whole seconds, and a check is of the coming block.
+	oldPrice = perps.MaxPriceAge - 2*time.Second
 	// standstill is how long a chain with room may go without any of our orders, though no fault blocks it.
 	standstill = 30 * time.Second
 	// An urgent order is passed if orders of the flood are signed this long after it was accepted, and as long before it was.
@@ -69,6 +74,8 @@ func (v *verdict) measure(name string, from, to int64) {
 type story struct {
 	calls []*tx
 	mined []receipt
+	// ranIn holds each block in which it succeeded, even if a reorg removed that.
+	ranIn []*block
 }
 
 // court judges one chain.
@@ -89,6 +96,9 @@ func judge(record *Record, logs []*chainLog) *verdict {
 	v := &verdict{broken: map[string]int{}, counts: map[string]int{"faults": len(record.Faults), "orders": len(record.Orders)}, longest: map[string]time.Duration{}}
 	for _, finding := range record.Findings {
 		v.breaks("finding", "%s", finding)
+	}
+	if lost := record.HooksLost; len(lost) > 1 || len(lost) == 1 && (record.Lost.To == 0 || lost[0] < record.Lost.From) {
+		v.breaks("webhooks_lost", "the receiver was told so %d times, first at %s", len(lost), clock(lost[0]))
 	}
 	for _, log := range logs {
 		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders))}
@@ -162,6 +172,11 @@ func (c *court) judgeBlocks() {
 		if b.guardLow {
 			c.guardLows = append(c.guardLows, Span{b.Time, cmp.Or(b.replaced, math.MaxInt64/2) + int64(c.MaxHeadAge)})
 		}
+		for _, r := range b.mined {
+			if r.succeeded && r.tx.order != notOurs {
+				c.stories[r.tx.order].ranIn = append(c.stories[r.tx.order].ranIn, b)
+			}
+		}
 	}
 	lastMined, lastOrder := map[common.Address]int64{}, c.Trading.From
 	for _, b := range c.canonical {
@@ -193,6 +208,34 @@ func (c *court) ran(n int) bool {
 	return n < len(c.stories) && slices.ContainsFunc(c.stories[n].mined, func(r receipt) bool { return r.succeeded })
 }
 
+// ranBy reports whether an order had succeeded in a block or one of its ancestors.
+func (c *court) ranBy(n int, last *block) bool {
+	return slices.ContainsFunc(c.stories[n].ranIn, func(in *block) bool {
+		b := last
+		for b.Number > in.Number {
+			b = c.blocks[shortHash(b.Parent)]
+		}
+		return b == in
+	})
+}
+
+// ranBefore reports whether one order succeeded ahead of another. In one block, only a nonce can ensure that.
+func (c *court) ranBefore(first, second int) bool {
+	if !c.ran(first) {
+		return false
+	}
+	a, b := c.stories[first].mined[0], c.stories[second].mined[0]
+	return a.block.Number < b.block.Number || a.tx.from == b.tx.from && a.tx.nonce < b.tx.nonce
+}
+
+// served returns when the source gave a call's price, or zero if it never did.
+func (c *court) served(t *tx) int64 {
+	if t.price == 0 || t.price > uint64(len(c.Served)) {
+		return 0
+	}
+	return c.Served[t.price-1]
+}
+
 func (c *court) judgeOrder(o *Order) {
 	s, end := c.stories[o.N], lastEnd(o.Ends)
 	slots, tries := map[slot]bool{}, map[int]bool{}
@@ -211,6 +254,8 @@ func (c *court) judgeOrder(o *Order) {
 		c.fails(o, "double_effect", "it was mined in blocks %d and %d", s.mined[0].block.Number, s.mined[1].block.Number)
 	case o.Kind == paired && c.ran(o.N) && c.ran(o.N^1):
 		c.fails(o, "oco_broken", "both of the pair ran")
+	case o.follows() && c.ran(o.N) && !c.ranBefore(o.N^1, o.N):
+		c.fails(o, "out_of_turn", "it ran in block %d%s, and its prerequisite has the ends %v", s.mined[0].block.Number, c.where(s), c.Orders[o.N^1].Ends)
 	case o.Never != 0 && c.ran(o.N):
 		c.fails(o, "ran_after_cancel", "it was answered at %s", clock(o.Never))
 	case o.Refused && (len(s.calls) > 0 || !o.Missing && o.CancelSent == 0):
@@ -223,6 +268,13 @@ func (c *court) judgeOrder(o *Order) {
 		c.fails(o, "never_ended", "it has %d transactions and the ends %v", len(s.calls), o.Ends)
 	case end != nil && len(slots) > end.Try+1 && !o.Replayed:
 		c.fails(o, "second_nonce", "it has %d nonces and the ends %v", len(slots), o.Ends)
+	case c.owesWebhook(o):
+		c.fails(o, "no_webhook", "its end was heard at %s", clock(end.Seen))
+	}
+	for name, is := range map[string]bool{"ran after another": o.follows(), "ran with a price": o.Kind == pulled, "ran, by webhook": o.Hooked} {
+		if is && c.ran(o.N) {
+			c.counts[name]++
+		}
 	}
 	if o.Replayed {
 		c.counts["replayed"]++
@@ -260,6 +312,10 @@ func (c *court) judgeSignature(o *Order, t *tx) {
 	case at-b.Time > int64(c.MaxHeadAge+maxCheckAge+time.Second) && b.replaced != 0 && at-b.replaced > int64(maxCheckAge+clockSlack):
 		// A block's own timestamp is in whole seconds.
 		c.fails(o, "stale_check", "it was signed at %s, on block %d of %s", clock(at), b.Number, clock(b.Time))
+	case o.follows() && a.Kind == "original" && !c.ranBy(o.N^1, b):
+		c.fails(o, "false_check", "its prerequisite had not run by block %d, and it was signed at %s", b.Number, clock(at))
+	case o.Kind == pulled && a.Kind == "original" && at-c.served(t) > int64(fetchLimit+maxCheckAge+clockSlack):
+		c.fails(o, "stale_price", "it was signed at %s, with a price of %s", clock(at), clock(c.served(t)))
 	case o.isGuarded() && b.guardLow:
 		c.fails(o, "false_check", "its precondition was false in block %d, and it was signed at %s", b.Number, clock(at))
 	case o.isStop() && !b.fired && (a.Kind == "original" || at-c.signed[t.slot] > int64(firedFor+time.Second)):
@@ -309,7 +365,11 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "superseded":
 		return o.Kind == paired && c.ran(o.N^1)
 	case "simulation_reverted":
-		return o.Kind == unsound
+		return o.Kind == unsound || o.Kind == pulled && slices.ContainsFunc(s.calls, func(t *tx) bool { return c.noops[t.slot]-c.served(t) > int64(oldPrice) })
+	case "reverted":
+		return o.Kind == pulled && len(s.mined) > 0 && s.mined[0].block.Time-c.served(s.mined[0].tx) > int64(oldPrice)
+	case "dependency_failed":
+		return o.follows() && !c.ran(o.N^1) && lastEnd(c.Orders[o.N^1].Ends) != nil
 	case "precondition_failed":
 		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
 	case "unincludable":

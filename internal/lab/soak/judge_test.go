@@ -34,7 +34,7 @@ func hashOf(n int) (h common.Hash) {
 }
 
 func (w *world) order(k kind, ends ...End) *Order {
-	o := &Order{N: len(w.Orders), Kind: k, ChainID: w.chain.ID, Modern: true, Born: at(1), Accepted: at(1), Ends: ends}
+	o := &Order{N: len(w.Orders), Kind: k, ChainID: w.chain.ID, Modern: true, Hooked: true, Born: at(1), Accepted: at(1), Ends: ends}
 	w.Orders = append(w.Orders, o)
 	return o
 }
@@ -43,7 +43,11 @@ func (w *world) order(k kind, ends ...End) *Order {
 func (w *world) sign(o *Order, nonce uint64, second, minedIn int) uint64 {
 	tx, kind := history.Tx{Hash: hashOf(len(w.arrivals)), From: sender, Nonce: nonce, To: perps.Address}, "noop"
 	if o != nil {
-		tx.Raw, tx.DataLen, kind = o.call(), len(o.call()), "original"
+		if tx.To, tx.Raw, kind = o.to(), o.call(), "original"; o.Kind == pulled {
+			w.Served = append(w.Served, at(second))
+			tx.Raw = append(tx.Raw, perps.Update{Market: traded, Price: uint64(len(w.Served))}.Signed()...)
+		}
+		tx.DataLen = len(tx.Raw)
 	}
 	w.arrivals = append(w.arrivals, history.Arrival{Tx: tx, At: at(second)})
 	w.Journal[shortHash(tx.Hash)] = Attempt{kind, shortHash(hashOf(second)), at(second)}
@@ -98,6 +102,23 @@ func (w *world) rearmed() *Order {
 	o.Ends = append(o.Ends, End{Try: 1, Seen: at(50)})
 	w.sign(o, 1, 40, 41)
 	return o
+}
+
+// pair makes an order, and then the one that it is after.
+func (w *world) pair(end, prerequisiteEnd string) (o, prerequisite *Order) {
+	return w.order(chained, ended(end, 20)), w.order(chained, ended(prerequisiteEnd, 20))
+}
+
+// follow has a prerequisite mined in block 6, and the order after it signed in some second.
+func (w *world) follow(second int) {
+	o, prerequisite := w.pair("", "")
+	w.sign(prerequisite, 0, 5, 6)
+	w.sign(o, 1, second, 8)
+}
+
+func (w *world) revert(block int) {
+	w.sign(w.order(pulled, ended("reverted", 20)), 0, 5, block)
+	w.mined[block][0].Succeeded = false
 }
 
 func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
@@ -159,6 +180,30 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a long gap", "long_gap", func(w *world) { late(w, plain, 5, 70) }},
 		{"a standstill", "standstill", func(w *world) { w.Trading.To = at(60); late(w, plain, 50, 51) }},
 		{"an urgent order behind the flood", "urgent_passed", func(w *world) { late(w, flood, 8, 9); late(w, urgent, 15, 16) }},
+		{"a sound order after another", "", func(w *world) { w.follow(6) }},
+		{"checked before its prerequisite ran", "false_check", func(w *world) { w.follow(5) }},
+		{"mined ahead of its prerequisite", "out_of_turn", func(w *world) {
+			o, prerequisite := w.pair("", "")
+			w.sign(o, 0, 5, 6)
+			w.sign(prerequisite, 1, 5, 6)
+			clear(w.Journal)
+			w.Lost = Span{at(0), at(9)}
+		}},
+		{"a prerequisite that failed", "", func(w *world) { w.move(2, high, low); w.pair("dependency_failed", "precondition_failed") }},
+		{"a prerequisite that did not fail", "untrue_reason", func(w *world) { _, first := w.pair("dependency_failed", ""); w.sign(first, 0, 5, 6) }},
+		{"a sound price", "", func(w *world) { w.run(pulled) }},
+		{"an old price", "stale_price", func(w *world) { w.run(pulled); w.Served[0] = at(4) }},
+		{"a price that was never served", "stale_price", func(w *world) { w.run(pulled); w.Served = nil }},
+		{"bytes that were not asked for", "wrong_call", func(w *world) { w.run(pulled).Kind = plain; w.arrivals[0].To = perps.Address }},
+		{"a bump with a new price", "two_calls", func(w *world) { w.sign(w.run(pulled), 0, 5, 0) }},
+		{"a price that was mined late", "", func(w *world) { w.revert(12) }},
+		{"a fresh price that reverted", "untrue_reason", func(w *world) { w.revert(6) }},
+		{"a price that grew old", "", func(w *world) { w.replaced(pulled, "simulation_reverted", 12) }},
+		{"a fresh price that is given up", "untrue_reason", func(w *world) { w.replaced(pulled, "simulation_reverted", 6) }},
+		{"no webhook", "no_webhook", func(w *world) { w.run(plain).Hooked = false }},
+		{"a webhook that a restore lost", "", func(w *world) { w.run(plain).Hooked, w.Lost, w.HooksLost = false, Span{at(9), at(15)}, []int64{at(14)} }},
+		{"a loss that is not told", "no_webhook", func(w *world) { w.run(plain).Hooked, w.Lost = false, Span{at(9), at(15)} }},
+		{"a loss with no restore", "webhooks_lost", func(w *world) { w.HooksLost = []int64{at(14)} }},
 		{"a crash", "finding", func(w *world) { w.Findings = []string{"store-1 ended"} }},
 	} {
 		w := &world{chain: Chain{ID: roomyChains[0], FinalityDepth: 2, Ceiling: 1, MaxHeadAge: 3 * time.Second}, mined: map[int][]history.Receipt{}}

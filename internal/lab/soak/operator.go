@@ -76,7 +76,6 @@ func (r *run) nodes() []string {
 
 // upgrade follows docs/upgrade.md, in an order that the seed draws.
 func (r *run) upgrade() {
-	defer r.upgraded.Store(true)
 	if r.Released == "" {
 		return
 	}

@@ -44,11 +44,13 @@ const (
 	flood          // one account's, cancelled if it waits long
 	lapsing        // the same account's, which expires instead
 	urgent
+	chained // one of a pair, of which one is guarded, and the other is after it
+	pulled  // has a price appended
 )
 
 // The shares are in thousandths.
 var (
-	roomyShares = map[kind]int{plain: 690, estimated: 30, guarded: 50, untrue: 5, unsound: 5, stop: 40, dropped: 15, raced: 15, repeated: 10, paired: 20, timed: 20}
+	roomyShares = map[kind]int{plain: 620, chained: 40, pulled: 30, estimated: 30, guarded: 50, untrue: 5, unsound: 5, stop: 40, dropped: 15, raced: 15, repeated: 10, paired: 20, timed: 20}
 	fullShares  = map[kind]int{flood: 60, lapsing: 20, plain: 5, guarded: 2, stop: 10, dropped: 1, raced: 1, urgent: 1}
 )
 
@@ -61,6 +63,8 @@ type Record struct {
 	// Trading is when the load ran, and Lost is the history that the restore lost, up to the end of the recovery.
 	Trading, Lost Span
 	Chains        []Chain
+	// Served holds when the source gave each price, from 1 up, and HooksLost when the receiver was told that events are lost.
+	Served, HooksLost []int64
 	// Findings are what went wrong outside the record, such as a node that crashed.
 	Findings []string
 }
@@ -95,10 +99,12 @@ type Order struct {
 	N       int
 	Kind    kind
 	ChainID uint64
-	// Modern means that the cluster had been upgraded, and so takes a priority and rearm.
+	// Modern means that the cluster had been upgraded, and so takes every field, and has a webhook.
 	Modern bool
 	// Refused means that no try was saved, and Missing that the last read found no such order.
 	Refused, Missing, Replayed bool
+	// Hooked means that a webhook brought its last end.
+	Hooked bool
 	// Never is when a cancellation was answered "it will never execute".
 	Born, Accepted, CancelSent, Never int64
 	// Ends holds each different end that was shown. Those from before the order was replayed are in LostEnds.
@@ -136,6 +142,9 @@ func newOrder(seed uint64, n int, modern bool) *Order {
 	for o.Kind = plain; ; o.Kind++ {
 		if draw -= roomyShares[o.Kind]; draw < 0 {
 			o.ChainID = roomyChains[random.IntN(len(roomyChains))]
+			if o.Kind >= chained && !modern {
+				o.Kind = plain
+			}
 			return o
 		}
 		if draw -= fullShares[o.Kind]; draw < 0 {
@@ -163,7 +172,19 @@ func parseKey(key string) (n, try int, ok bool) {
 
 func (o *Order) isStop() bool { return o.Kind == stop || o.Kind == dropped }
 
-func (o *Order) isGuarded() bool { return o.Kind == guarded || o.isStop() }
+func (o *Order) isGuarded() bool {
+	return o.Kind == guarded || o.isStop() || o.Kind == chained && !o.follows()
+}
+
+// follows reports whether it is after the other of its pair. In every second pair, that one is submitted later.
+func (o *Order) follows() bool { return o.Kind == chained && o.N%2 == o.N/2%2 }
+
+func (o *Order) to() common.Address {
+	if o.Kind == pulled {
+		return perps.PullAddress
+	}
+	return perps.Address
+}
 
 // window returns not_before and expires_at.
 func (o *Order) window() (s Span) {
@@ -194,11 +215,15 @@ func priceIs(market uint64, op client.Op, value int64) client.Condition {
 }
 
 func (o *Order) request() client.Request {
-	r := client.Request{Key: o.key(), ChainID: o.ChainID, To: perps.Address, Data: o.call(), GasLimit: perps.OrderGas}
+	r := client.Request{Key: o.key(), ChainID: o.ChainID, To: o.to(), Data: o.call(), GasLimit: perps.OrderGas}
 	r.Preconditions = []client.Condition{priceIs(traded, client.Gt, 0)}
 	switch {
 	case o.Kind == estimated || o.Kind == unsound:
 		r.GasLimit = 0
+	case o.Kind == pulled:
+		r.GasLimit, r.Append = 0, &client.Feed{Source: sourceName, ID: "traded"}
+	case o.follows():
+		r.After = (&Order{N: o.N ^ 1}).key()
 	case o.Kind == untrue:
 		r.Preconditions[0].Op = client.Eq
 	case o.Kind == paired:
@@ -228,6 +253,12 @@ func (o *Order) noteEnd(end End) {
 	if !slices.ContainsFunc(o.Ends, func(e End) bool { e.Seen = end.Seen; return e == end }) {
 		o.Ends = append(o.Ends, end)
 	}
+}
+
+// owesWebhook reports whether the receiver lacks an order's end. Only a restore may lose events, and only if it says so.
+func (r *Record) owesWebhook(o *Order) bool {
+	end := lastEnd(o.Ends)
+	return o.Modern && !o.Hooked && !o.Missing && end != nil && (len(r.HooksLost) == 0 || end.Seen > r.Lost.To)
 }
 
 // lastEnd returns the end that has no successor, or nil.

@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
 	"github.com/kestrel-perps/kestrel/internal/lab/market"
 	"github.com/kestrel-perps/kestrel/internal/lab/partition"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
@@ -64,12 +65,14 @@ type run struct {
 	audit        *audit.Record
 	upgraded     atomic.Bool
 	// trading is held to read by each call of the exchange, and to write by a recovery.
-	trading     sync.RWMutex
-	stopEvents  func()
-	nextInLanes sync.Map
+	trading          sync.RWMutex
+	stopEvents       func()
+	nextInLanes      sync.Map
+	source, receiver *service
 
-	mu     sync.Mutex
-	record Record
+	mu      sync.Mutex
+	record  Record
+	hookIDs map[uint64]bool
 }
 
 // Run plays a soak with the running executable, which must have failpoints, and writes both verdicts to the log.
@@ -78,7 +81,8 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("%s is not empty", options.Dir)
 	}
 	r := &run{Options: options, ctx: ctx, network: partition.New(), chains: map[uint64]*simchain.Control{}}
-	r.record.Journal = map[uint64]Attempt{}
+	r.record.Journal, r.hookIDs = map[uint64]Attempt{}, map[uint64]bool{}
+	r.source, r.receiver = newService(r.servePrice), newService(r.receive)
 	defer r.network.Close()
 	if err := r.start(); err != nil {
 		return err
@@ -192,6 +196,7 @@ func (r *run) start() (err error) {
 		Configure: func(f *config.File) {
 			for i := range roomyChains {
 				f.Chains[i].MaxInFlightPerSigner = new(window)
+				f.Chains[i].Allow = append(f.Chains[i].Allow, config.AllowFile{To: config.Address(perps.PullAddress)})
 			}
 		},
 	})
@@ -238,6 +243,8 @@ func (r *run) play() {
 	defer cancel()
 
 	r.upgrade()
+	r.addServices()
+	r.upgraded.Store(true)
 	stopBackup := r.startBackup()
 	for id := range r.chains {
 		players.Go(func() { r.deal(going, r.dice(id), r.weather(id)) })
@@ -253,6 +260,9 @@ func (r *run) play() {
 
 	r.check(second(r.chains[fullChain].SetMarket(r.ctx, market.Spec{Shape: market.Empty})))
 	r.awaitEnds()
+	r.awaitWebhooks()
+	r.source.Close()
+	r.receiver.Close()
 	stopWatching()
 	watchers.Wait()
 	r.stopEvents()
