@@ -267,6 +267,9 @@ func TestBatchLimitsAreLearntAndOrderKept(t *testing.T) {
 		}})
 		began := time.Now()
 		requireAnswered(t, c.Read(t.Context(), genesis, nonceQueries(100)))
+		if refusals.Load() == 0 || !strings.Contains(c.logged.String(), "gets smaller ones") {
+			t.Errorf("HTTP %d: no limit was learnt", status)
+		}
 		// What was learnt is believed for only a second at first, which a busy machine may outlast.
 		c.locked(func(now time.Time) {
 			budget := &c.remotes[0].Budget

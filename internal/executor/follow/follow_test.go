@@ -397,7 +397,10 @@ func TestFinalityIsReadSeldomButOftenEnoughToShowASilentEndpoint(t *testing.T) {
 		r.head, r.state.Chain.Cursor, r.state.Next, r.state.Idle = 3200, ref(3200), 3201, tc.idle
 		for range 80 {
 			r.final, r.now = new(ref(r.head-tc.depth)), r.now+time.Second
-			r.passes(1)
+			reads := r.finalReads
+			if seen := r.passes(1); r.finalReads > reads && (seen.Final == nil || *seen.Final != *r.final) {
+				t.Fatalf("%s: %v was read, and %v is reported", name, *r.final, seen.Final)
+			}
 		}
 		if r.finalReads != tc.reads {
 			t.Errorf("%s: it was read %d times in 80 s", name, r.finalReads)

@@ -66,12 +66,16 @@ func keepGapPromise(t *trial) {
 	// The line is what was signed while the first nonce blocked. A call that is signed later has 60 s of its own.
 	lineEnds := map[audit.Lane]uint64{}
 	for cleared := t.clearedInTime(); cleared <= shunnedLine; cleared++ {
+		began := time.Now()
 		t.awaitHeld("the held nonces are cleared", func(lane client.Lane, h heldSlots) bool {
 			if lane.MinedNonce <= h.first || lineEnds[h.Lane] == 0 {
 				lineEnds[h.Lane] = min(lane.NextNonce, h.first+h.count)
 			}
 			return lane.MinedNonce >= min(lineEnds[h.Lane], h.first+cleared)
 		})
+		// One block reveals a further call and the next clears it, and a slot may be missed.
+		took := time.Since(began)
+		t.expect(cleared == t.clearedInTime() || took < 3*t.configs[0].Rules().BlockTime, "call %d of the line took %s more", cleared, took)
 	}
 	stop()
 	takeovers.Wait()
@@ -82,7 +86,7 @@ func keepGapPromise(t *trial) {
 }
 
 // clearedInTime returns how many calls of the line one gap's limit must clear. A block shows only one to be shunned, and
-// the first takes three. So where blocks are slow, the rest have limits of their own.
+// the first takes three. So where blocks are slow, the rest take a block each.
 func (t *trial) clearedInTime() uint64 {
 	const firstTrial = 3
 	if t.Model == "" {
