@@ -76,24 +76,34 @@ A witness now never goes back within one process. What it loads from disk can st
 **839365** had a lost no-op in the pool, with a cap of 50 gwei and a tip under the miners' floor. Its replacement's cap only followed its tip, and had reached 28 gwei after a minute.
 The earlier guess, that the fence's no-op was at its ceiling, was wrong. A raise now doubles the cap too.
 
-## The last sweep
+## Seeds that failed later
 
-At 8752039, on new seeds from 200,000: all of 1,200 markets and 2,400 lasting faults passed, and 7 of about 6,000 ordinary seeds failed. None of the seven ran a key twice or ended an order wrongly. Only the first is traced to its cause, and only it is mended.
+At 8752039, on new seeds from 200,000, all of 1,200 markets and 2,400 lasting faults passed, and 7 of about 6,000 ordinary seeds failed. Later sweeps added the rest. None ran a key twice or ended an order wrongly.
+A seed is of 8752039 unless another commit is named. Those marked * were of sweeps with `-full 1 -slow 0.4`.
 
-| Seed | What happened |
+| Seed | Cause | Mended |
+|---|---|---|
+| 205884 | **A false check passed.** One endpoint answered zero to every call, and a call whose gas limit was too low was signed, although its simulation reverts. A plain order's simulation is compared only in a sample, and canaries went only with a sample too. | [Yes](endpoint-core.md#calls) |
+| 203032 | A lane read the pending nonce while an outside transaction was mined, and a reorg then removed that. It never read it again, and stayed `reconciling` until its next takeover. | Yes |
+| 206048; 400024 at a22d9ef | An order that the policy had refused twice slept a minute, and a slip that is mended between two reports wakes nothing. | Yes: the waits now grow |
+| 200087, 205183; 301639 at 026d8f3; 611626 at 2f0be93 | Two nonces of a lane were used without a transaction, one soon after the other. The second was not read until the next look at the accounts. | Yes: each of these seeds passes with that change alone |
+| 510653* at 13eb173 | After a reorg, a stop that could not be sent again waited behind a lapsed call, and then had a trial of its own. | [Yes](slot-decision.md#with-12-s-blocks) |
+| 510920*, 512370*, 512751* at 13eb173 | The first urgent order had reverted from a lane and waited for another. That ended the urgent line for this lane, so normal orders took its room. | INVERSION |
+| 2038 at 892a8bc | The checker took an earlier read that was answered late for the newest, and so called a fresh check stale. | The checker |
+
+### Stalls that are left
+
+A run that misses its limit now goes on for five minutes, and is audited. It fails as `slow` if it then ends, and otherwise as `stuck`. SWEEPS
+
+| Seed | Faults that it takes |
 |---|---|
-| 205884 | **A false check passed.** One endpoint answered zero to every call, and a call whose gas limit was too low was signed, although its simulation reverts. A plain order's simulation is compared only in a sample, and canaries went only with a sample too. So for up to 2 s such an endpoint could pass one. [Mended since](endpoint-core.md#calls). |
-| 203032 | A lane stayed `reconciling` for four minutes after healing, over a pending nonce that no node had any more. |
-| 206048 | An order that the signers' policy had forbidden was still queued 60 s after healing. |
-| 200087 | A recovery had not ended 60 s after healing. |
-| 202634, 204482, 205183 | Orders had not ended 60 s after healing. No gap had lasted 60 s. |
+| 202634, 204482; 103317 at 539c267; 400335 at a22d9ef; 504640 at 305a38a | A recovery, and nonces that were used without a transaction. Each such nonce is believed only after 15 readings, and the fence waits for that. Orders that are released afterwards may then wait 25 s for a no-op. |
+| 504369 at the same commit | A recovery that took 27 s, and then an order that waited 25 s for its no-op. |
+| 530033 at 13eb173 | A wild suggested tip, and bumps that followed it. The scheduler took 15 gwei for the miners' floor, and kept that for its minute. An order with a lower `max_fee` waited as long. |
+| 540030* at f7042c2 | On 12 s blocks, no block was reported for 34 s after healing, in a run with lagging nodes. Then came a hidden tip floor and a lapsed check, and the gap passed 60 s. |
+| Market 100186 at 539c267 | A window of hundreds, where the pool kept 16. An urgent order waited 30 blocks behind them. No preset is like that. |
 
-At 026d8f3, from seed 300,000, all of 300 markets and 600 lasting faults passed. Of 3,000 ordinary seeds only 301639 failed: its orders had not ended 60 s after healing.
-
-At 539c267 two others failed. In seed 103317 a recovery met several nonces that were used without a transaction, and took over 60 s. In market 100186 an urgent order waited 30 blocks, in a lane whose
-window was far above the 16 that the pool kept.
-
-The last sweep was stopped early, at 109 GB. A follower's coroutine that was stopped could start another, which kept its whole world in memory. That is mended.
+One sweep was stopped early, at 109 GB. A follower's coroutine that was stopped could start another, which kept its whole world in memory. That is mended.
 
 Of 37 safeguards that `sabotage.sh` now removes, a test noticed each. One scenario had stopped reaching its safeguard, and was rewritten. One more removal, of the second fix above, went unnoticed and has a unit test instead.
 

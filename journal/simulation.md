@@ -195,4 +195,4 @@ new seeds on the same code found three more. So about one seed in 100,000 still 
 
 Each of the last two failed as a recovery that had not finished 60 s after healing. In seed 809574 an order is still held, after several
 restores and rollbacks. In seed 839365 a fence's first no-op is not mined after ten attempts, on a chain without empty blocks. Both were
-[traced later](simulating-full-chains.md#the-two-seeds-that-were-left-open), and the first was a wrong answer after all. Both were [traced later](safe-recovery.md#the-two-seeds-that-were-open).
+[traced later](simulating-full-chains.md#the-two-seeds-that-were-left-open), and the first was a wrong answer after all.

@@ -98,7 +98,9 @@ like one with 16 until the fifth block, which must hold no-ops for all of them o
 | **One in each block** | 0, or one that a builder passes over by chance just then | 84 s; 228 s |
 
 Giving up untried calls helps no order. The sound ones are lost, and the shunned ones end only with finality, 13 minutes later. It only frees the lane sooner, and other lanes take the new orders.
-Every nonce is still filled within 60 s of being the gap, which is how the audit has always measured it. Three tests that asked 60 s for a whole line on 12 s blocks now ask this of it.
+Every nonce is still filled within 60 s of being the gap, which is how the audit has always measured it. Three tests asked 60 s for a whole line on 12 s blocks. The two simulated ones now ask for two nonces in 60 s and then one in every block.
+`gap-promise` gives the first 60 s from its turn, and each further one under three blocks. It first counted from the signing, and failed two seeds of three in which a sound nonce was still ahead. Its two keys carry 2.7 orders a second on that model, so at
+`--rate 3` the queue only grows, and its last probe is late.
 
 Blocks of up to 3 s keep the last moment, since at least eight calls in a row can be tried before it.
 

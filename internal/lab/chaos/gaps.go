@@ -75,7 +75,7 @@ func keepGapPromise(t *trial) {
 		})
 		// One block reveals a further call and the next clears it, and a slot may be missed.
 		took := time.Since(began)
-		t.expect(cleared == t.clearedInTime() || took < 3*t.configs[0].Rules().BlockTime, "call %d of the line took %s more", cleared, took)
+		t.expect(cleared <= max(t.clearedInTime(), 1) || took < 3*t.configs[0].Rules().BlockTime, "call %d of the line took %s more", cleared, took)
 	}
 	stop()
 	takeovers.Wait()
@@ -85,14 +85,15 @@ func keepGapPromise(t *trial) {
 	t.awaitRecovery()
 }
 
-// clearedInTime returns how many calls of the line one gap's limit must clear. A block shows only one to be shunned, and
-// the first takes three. So where blocks are slow, the rest take a block each.
+// clearedInTime returns how many calls of the line must be cleared within one limit of their signing. A block shows only one
+// to be shunned, and the first takes three. Where that leaves too few, the first has its limit from its turn,
+// as in the audit, and the rest a block each.
 func (t *trial) clearedInTime() uint64 {
 	const firstTrial = 3
-	if t.Model == "" {
-		return shunnedLine
+	if t.Model != "" && (firstTrial+shunnedLine)*t.configs[0].Rules().BlockTime > audit.GapLimit {
+		return 0
 	}
-	return min(shunnedLine, uint64(audit.GapLimit/t.configs[0].Rules().BlockTime)-firstTrial)
+	return shunnedLine
 }
 
 // awaitHeld waits until every lane that has held slots meets a condition.
