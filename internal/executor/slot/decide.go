@@ -182,7 +182,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 
 // tipFor returns the tip that the market asks of a slot.
 func (l *Line) tipFor(s *Slot, v *View) uint64 {
-	if s.Order.Nonce < l.floorBelow {
+	if s.Order.Nonce < l.floorBelow && (!l.noopsOnly || !s.isCall()) {
 		return max(v.tipAt(s.Order), l.floor)
 	}
 	return v.tipAt(s.Order)

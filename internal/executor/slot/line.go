@@ -48,9 +48,11 @@ type Line struct {
 	inherited bool
 	// previous is the last slot that was mined, if that is known.
 	previous *order.Order
-	// floor is a tip that the chain has shown that it wants, for the slots below floorBelow.
+	// floor is a tip that the chain has shown that it wants, for the slots below floorBelow. One that a no-op
+	// paid may be its whole ceiling, so it holds only for no-ops.
 	floor      uint64
 	floorBelow order.Nonce
+	noopsOnly  bool
 	// shunnedBelow ends a run of slots whose calls the chain ignores. The next joins it once a block has skipped that too.
 	shunnedBelow order.Nonce
 }
@@ -250,7 +252,7 @@ func (l *Line) Refused(s, before *Slot, v *View) bool {
 	floor, below := l.floor, l.floorBelow
 	switch tip := s.Attempt.Fees.Tip; {
 	case v.Hint > tip:
-		l.floor, l.floorBelow = v.raised(tip), v.Next
+		l.floor, l.floorBelow, l.noopsOnly = v.raised(tip), v.Next, false
 	case before != nil && before.Sent:
 		l.follow(before.Order, s, v)
 	case before == nil && l.previous != nil:
@@ -265,7 +267,7 @@ func (l *Line) follow(before *order.Order, s *Slot, v *View) {
 	last := before.Newest()
 	alike := len(before.Attempts) > 1 && before.Nonce+1 == s.Order.Nonce && (last.Kind != order.Noop || !s.isCall())
 	if alike && last.Fees.Tip > s.Attempt.Fees.Tip {
-		l.floor, l.floorBelow = last.Fees.Tip, v.Next
+		l.floor, l.floorBelow, l.noopsOnly = last.Fees.Tip, v.Next, last.Kind == order.Noop
 	}
 }
 

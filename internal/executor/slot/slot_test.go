@@ -378,6 +378,18 @@ func TestALaneFindsTheTipThatAChainWants(t *testing.T) {
 	}
 }
 
+func TestCallsDoNotOfferWhatANoopBeforeThemPaid(t *testing.T) {
+	r := newRig(slow)
+	r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= gwei }
+	for range 2 {
+		r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
+	}
+	call := r.open(order.Spec{})
+	if r.run(promise); len(r.mined) != 2 || r.mined[1].Newest().Fees.Tip < 50*gwei || call.Attempt.Fees.Tip > 2*gwei {
+		t.Errorf("after %d no-ops, the call has had %+v", len(r.mined), call.Order.Attempts)
+	}
+}
+
 func TestTheFirstRaiseDoublesTipAndCap(t *testing.T) {
 	r := newRig(fast)
 	r.Profile.FeeHeadroom = 200
