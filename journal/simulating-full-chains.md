@@ -88,19 +88,21 @@ A seed is of 8752039 unless another commit is named. Those marked * were of swee
 | 206048; 400024 at a22d9ef | An order that the policy had refused twice slept a minute, and a slip that is mended between two reports wakes nothing. | Yes: the waits now grow |
 | 200087, 205183; 301639 at 026d8f3; 611626 at 2f0be93 | Two nonces of a lane were used without a transaction, one soon after the other. The second was not read until the next look at the accounts. | Yes: each of these seeds passes with that change alone |
 | 510653* at 13eb173 | After a reorg, a stop that could not be sent again waited behind a lapsed call, and then had a trial of its own. | [Yes](slot-decision.md#with-12-s-blocks) |
-| 510920*, 512370*, 512751* at 13eb173 | The first urgent order had reverted from a lane and waited for another. That ended the urgent line for this lane, so normal orders took its room. | INVERSION |
+| 510920*, 512370*, 512751* at 13eb173 | The first urgent order had reverted from a lane and waited for another. That ended the urgent line for this lane, so normal orders took its room. | Yes: others now pass it |
 | 2038 at 892a8bc | The checker took an earlier read that was answered late for the newest, and so called a fresh check stale. | The checker |
+| 644966 at b73f3b1 | An operator's adoption from before a second rollback found its key unknown, so the order was saved without a call until it was replayed. The transaction was the key's own. The checker knew of no such order. | The checker |
+| Seen in 641706 at b73f3b1 | Two no-ops in a row needed their ceiling, and the calls behind them were then raised to theirs: 50 gwei, where 1 was enough. | Yes: a no-op's tip holds only for no-ops |
 
 ### Stalls that are left
 
-A run that misses its limit now goes on for five minutes, and is audited. It fails as `slow` if it then ends, and otherwise as `stuck`. SWEEPS
+A run that misses its limit now goes on for five minutes, and is audited. It fails as `slow` if it then ends, and otherwise as `stuck`. In 39,000 seeds from 305a38a to b73f3b1, none was stuck and 6 were slow.
 
 | Seed | Faults that it takes |
 |---|---|
 | 202634, 204482; 103317 at 539c267; 400335 at a22d9ef; 504640 at 305a38a | A recovery, and nonces that were used without a transaction. Each such nonce is believed only after 15 readings, and the fence waits for that. Orders that are released afterwards may then wait 25 s for a no-op. |
 | 504369 at the same commit | A recovery that took 27 s, and then an order that waited 25 s for its no-op. |
 | 530033 at 13eb173 | A wild suggested tip, and bumps that followed it. The scheduler took 15 gwei for the miners' floor, and kept that for its minute. An order with a lower `max_fee` waited as long. |
-| 540030* at f7042c2 | On 12 s blocks, no block was reported for 34 s after healing, in a run with lagging nodes. Then came a hidden tip floor and a lapsed check, and the gap passed 60 s. |
+| 540030* at f7042c2; 641706 at b73f3b1 | On 12 s blocks, no block was reported for 34 s after healing, probably since a lagging node imports its blocks late even then. Next came a hidden tip floor and a lapsed check, and the gap passed 60 s. |
 | Market 100186 at 539c267 | A window of hundreds, where the pool kept 16. An urgent order waited 30 blocks behind them. No preset is like that. |
 
 One sweep was stopped early, at 109 GB. A follower's coroutine that was stopped could start another, which kept its whole world in memory. That is mended.

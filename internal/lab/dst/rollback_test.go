@@ -163,12 +163,14 @@ func (k *checker) doubting() bool { return k.unaware || k.recovering }
 func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 	o := r.order()
 	switch {
-	case o.Adoption != nil && old.Adoption == nil:
+	case o.Adoption != nil && (old.Adoption == nil || old.Adoption.Bare):
 		k.w.counts["ended: adopted"]++
 		c := k.w.chain(o.Spec.ChainID)
 		mined := c.final.receipt(o.Adoption.Slot.Lane.Signer, o.Adoption.Slot.Nonce)
-		require(mined != nil && mined.hash == o.Inclusion.Hash && makes(o.Spec, mined.call), "%s adopts what is not its call in a final block", r.key)
-		require(o.Ended() && (o.State == order.Failed) == mined.reverted && slices.ContainsFunc(r.sent, o.Spec.Equal), "%s is adopted against the chain", r.key)
+		// An operator's request from before a second rollback can find the key unknown. The order then shows no call until it is replayed.
+		own := func(spec *order.Spec) bool { return makes(spec, mined.call) && (o.Adoption.Bare || spec.Equal(o.Spec)) }
+		require(mined != nil && mined.hash == o.Inclusion.Hash && slices.ContainsFunc(r.sent, own), "%s adopts what is not its call in a final block", r.key)
+		require(o.Ended() && (o.State == order.Failed) == mined.reverted, "%s is adopted against the chain", r.key)
 		if !old.Ended() {
 			k.open--
 		}

@@ -137,7 +137,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 }
 
 func isEvent(old, o *order.Order) bool {
-	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision
+	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision || old.Adoption != nil && old.Adoption.Bare && !o.Adoption.Bare
 }
 
 func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
