@@ -99,6 +99,8 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 		return false
 	case (l.behindGap() || seen && l.behindNoop()) && s.obstacle(v) != nil:
 		return true
+	case seen && l.behindNoop() && v.slowBlocks() && !s.hasRoom(v): // There is no time for a trial, and no raise to try in it.
+		return true
 	case s.Order.Nonce <= l.shunnedBelow && l.shunnedBelow != 0, l.behindGap() && (l.seenSkips > v.round() || blocked >= v.inTime(lastClearing)):
 		return true
 	case blocked >= v.inTime(lastResort) && l.seenFor >= trial && l.seenSkips >= trialRounds:

@@ -195,6 +195,21 @@ func TestAnOrdersOwnMaxFee(t *testing.T) {
 			w.fails(order.FeeLimit, spec)
 		})
 	})
+	t.Run("nor with a no-op between two that miners find too cheap", func(t *testing.T) {
+		pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
+			c.shunned = calls
+			var specs []*order.Spec
+			for range 3 {
+				spec := w.newOrder(c, 0)
+				spec.GasLimit, spec.MaxFee = tradeGas, uint256.Int{13 * usualBaseFee / 10 * tradeGas}
+				w.submit(spec)
+				w.awaitAttempts(spec, 1)
+				specs = append(specs, spec)
+			}
+			w.cancel(specs[1].Key)
+			w.fills(c, 3, w.now+slowBlockTime) // The block that takes two no-ops does not stand still.
+		})
+	})
 	t.Run("nor behind a call that blocks until it is cancelled", func(t *testing.T) {
 		onEachPace(t, func(w *world, c *modelChain) {
 			c.shunned = func(tx *transaction) bool { return tx.nonce == 0 && calls(tx) }
