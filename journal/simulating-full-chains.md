@@ -89,6 +89,8 @@ A seed is of 8752039 unless another commit is named. Those marked * were of swee
 | 200087, 205183; 301639 at 026d8f3; 611626 at 2f0be93 | Two nonces of a lane were used without a transaction, one soon after the other. The second was not read until the next look at the accounts. | Yes: each of these seeds passes with that change alone |
 | 510653* at 13eb173 | After a reorg, a stop that could not be sent again waited behind a lapsed call, and then had a trial of its own. | [Yes](slot-decision.md#with-12-s-blocks) |
 | 510920*, 512370*, 512751* at 13eb173 | The first urgent order had reverted from a lane and waited for another. That ended the urgent line for this lane, so normal orders took its room. | Yes: others now pass it |
+| 902335, 910765* near babee8d | On 12 s blocks, miners wanted more than two calls' `max_fee`, and a no-op between them began the second's trial anew. | Yes |
+| 910969* near babee8d | After a reorg of 34 blocks, the search for the fork overshot. On its way back an agreed block that differed began it again, for ever. | Yes: none is reported during the search |
 | 2038 at 892a8bc | The checker took an earlier read that was answered late for the newest, and so called a fresh check stale. | The checker |
 | 644966 at b73f3b1 | An operator's adoption from before a second rollback found its key unknown, so the order was saved without a call until it was replayed. The transaction was the key's own. The checker knew of no such order. | The checker |
 | Seen in 641706 at b73f3b1 | Two no-ops in a row needed their ceiling, and the calls behind them were then raised to theirs: 50 gwei, where 1 was enough. | Yes: a no-op's tip holds only for no-ops |

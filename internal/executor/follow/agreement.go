@@ -71,6 +71,9 @@ func (a *agreement) ready() bool {
 func (f *Follower) seekAgreement(seen *wire.Observation, now time.Duration) {
 	a := &f.agreement
 	f.agreeBlocks(seen, now)
+	if n := len(seen.Blocks); n > 0 && seen.Blocks[n-1].Ref.Number < f.state.Chain.Cursor.Number {
+		seen.Agreed = nil // The ledger is looking for a fork. Another block that differs would begin that search again.
+	}
 	if seen.Nonces, _ = a.nonces.collect(); seen.Nonces != nil {
 		a.sighted = seen.Nonces.At
 	}

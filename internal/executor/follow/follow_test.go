@@ -365,6 +365,18 @@ func TestBlocksDoNotWaitForAnEndpointThatHasNotAgreed(t *testing.T) {
 	}
 }
 
+func TestAgreedBlocksDoNotInterruptTheSearchForAFork(t *testing.T) {
+	r := newRig(t)
+	r.passes(3 * chain.MaxBlocks)
+	r.state.AgreedTo, r.tentative, r.receipts = r.head, true, make([]wire.Receipt, 1)
+	r.passes(1)
+	r.errands[len(r.errands)-1](t.Context(), r)
+	r.state.Next, r.state.Stopped, r.tentative = 2, true, false
+	if seen := r.passes(1); len(seen.Blocks) != chain.MaxBlocks || len(seen.Agreed) > 0 {
+		t.Fatalf("%d blocks come with %+v", len(seen.Blocks), seen.Agreed)
+	}
+}
+
 func TestAgreementKeepsUpBesideAnEndpointThatTakesThirtyBlocksToAnswer(t *testing.T) {
 	const delay = 30
 	r, agreed := newRig(t), map[uint64]bool{}
