@@ -74,3 +74,24 @@ They are msgp-encoded frames on mutual TLS, one-way, with a writer that joins wh
 measured. The protocol needs pushes in both directions and one order across all kinds of message (a grant before
 its stream, orders before a write is reported done), which is a single bidirectional stream, and then gRPC would
 add only its framing.
+
+## Version 4 at one shard's highest rate
+
+Version 4 had put more under the lock. On [separate machines](separate-machines.md#version-4) at 36,000 orders/s, applying took all 6 s of a profile where the release's took 4.9. The line then grew until
+orders were refused, and p99 was 6.1 s against 0.6. Each change below was profiled once, on machines whose speed varied by a third, so only the function's own time is given.
+
+| Change | Before | After |
+|---|---|---|
+| Each lane keeps 24 bytes for each unmined slot, so that a block does not visit every order | 1.12 s | 0.17 s |
+| A tag with one ready order has no tree, a ticket keeps its size, and a paced chain is not surveyed | 0.52 s to issue tickets, at 36,000/s | 0.31 s, at 27,000/s |
+
+That leaves the lock held 12% longer than at the release: 5.5 s against 4.9 at 27,000/s. The ledger costs the same, and the scheduler is the difference.
+
+| What lost | Result |
+|---|---|
+| Huge pages for the whole machine | Applying took 4.0 s against 5.7, in one run |
+| Huge pages for the store's heap, as [once before](write-behind.md) | 5.5 and 5.7 s against 5.7, so the first was probably noise |
+| Reading a block's or a settlement's orders in a tight loop first, so that cache misses overlap | A follower applied in 2.5 s against 2.2 |
+
+**What limits a shard** is this one thread, at 20 to 35 µs an order on those machines. No line of it takes 5%: an order is copied four times, and each time has left the cache. 75,000/s needs 13 µs.
+That would take a ledger and a dispatcher for each chain, or a dispatcher that runs beside the ledger on a copy of what it reads. Neither was built. More shards do the same today.
