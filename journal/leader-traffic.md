@@ -3,7 +3,7 @@
 **Problem.** With stores of 2 cores, T1's p99 was 20 to 60 round trips, where five are needed. The leader's machine was 75 to 90% busy, and over half of that was
 the kernel and the network's tunnel. It sent 5.3 KB and took part in four messages for each order. No function of ours stood out.
 
-**Result.** The leader sends 38% of the bytes, and makes 52% of the writes. That shortens the tail on a slow leader, and **still misses 15 round trips**:
+**Result.** The leader sends 38% of the bytes, and makes 52% of the writes. The tail is a little shorter, and **still misses 15 round trips**:
 [the figures](separate-machines.md#version-4). Executors use a quarter less CPU.
 
 ## Each change
@@ -53,5 +53,5 @@ Waits of 0.5 to 1.3 s at the very start were my script's. It began the load when
 
 ## What is left
 
-The leader's machine decides the tail. The slowest of five had a p99 of 75 to 88 ms when it led, and another 48. Handing over to a quicker voter was not built: every voter applies the same entries,
+The leader's machine decides the tail. The slowest of five had a p99 of 75 to 92 ms when it led, and another 48. Handing over to a quicker voter was not built: every voter applies the same entries,
 which would time them, but a leader always looks slower than it would as a follower, so leadership would go round.

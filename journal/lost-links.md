@@ -28,3 +28,6 @@ Longest waits in ms, from one run each of T3's `links` at 1,000/s with 8 executo
 
 The leader judges itself only when several nodes of a role are connected, since a single silent one is more likely at fault itself. With one signer or one executor, a cut still takes about 6 s.
 Signers of version 3 send no heartbeat and answer no question, so the same holds until they are upgraded. When every signer is frozen, leadership moves once every 2 s until their connections close.
+
+A follower knows only that connections are open. So if two stores lose the executors together, the leader may hand over to the other, which has never had a heartbeat to miss. That took 4.5 s on
+[separate machines](separate-machines.md#t3). Handing over from a leader that has heard nobody yet would mend it, but could pass leadership round for ever on starved machines.

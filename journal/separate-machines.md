@@ -2,6 +2,76 @@
 
 One machine cannot show whether fsync is honoured, what a network costs, or whether shards add capacity.
 
+## Version 4
+
+**T1, T3 and T11 are all still missed here.** T1 is no worse than at the release, 61c641e, and so is most of T3. One shard's highest rate is lower. Every audit was clean.
+
+The machines were of [the same kind](#the-machines), and were not sorted by speed. Each run had a new cluster, whose load began 2 to 4 s after every signer was ready. The builds took turns, each with its own
+client, chains and benchmark. These are simulator figures.
+
+### T1
+
+Five stores of 2 cores with disks capped at 3,000 IOPS, three machines of 8 with a signer and 8 executors of two threads each, and one of 8 for the chains and the load. Runs lasted 60 s. A round trip is the
+median of the stores' medians for a TCP connection to the load's machine, during the run. The target is 15 of them. No run had an election or a lease move.
+
+| Build | Seed | Leader's machine | p50 / p99, ms | Round trip | p99 in round trips | Cores |
+|---|---|---|---|---|---|---|
+| a373af6 | 811 | The slowest | 29 / **92** | 2.4 | 38 | 4.6 |
+| | 813 | The slowest | 38 / 89 | 3.2 | 28 | 4.5 |
+| | 815 | The slowest | 34 / 85 | 2.5 | 34 | 4.7 |
+| 61c641e | 812 | The slowest | 38 / 93 | 2.6 | 36 | 6.4 |
+| | 814 | The slowest | 47 / **113** | 2.9 | 39 | 6.8 |
+| 102a8a9, half an hour earlier | 401 | The slowest | 27 / **88** | 2.4 | 36 | 4.6 |
+| | 403 | The slowest | 27 / 75 | 2.3 | 32 | 4.7 |
+| | 405 | Another | 22 / 48 | 2.1 | 23 | 4.5 |
+| 61c641e | 402 | Another | 24 / 52 | 2.2 | 24 | 7.2 |
+| | 404 | The slowest | 36 / **202** | 2.4 | 84 | 6.7 |
+| | 406 | The slowest | 32 / 82 | 2.3 | 36 | 6.7 |
+
+Which machine leads matters more than the build. [The leader's traffic](leader-traffic.md) says where the time goes, and what was tried. The build before those changes, a22d9ef, was not behind the release
+here either: in runs of 30 s under the slowest leader with no cap on the disks, its p99 was 72 ms, the release's 147 and 78, and the changed build's 66 and 61.
+
+### T3
+
+The same machines and load for 120 s, with a fault of 3 s every 6 s. A fault of executors hits all 8 of one machine, and a cut takes its signer too. Each store was cut off in turn, and then cut from the
+executors' machines alone. The longest waits in ms, killed / paused / cut off:
+
+| Build | Seed | Leader (target 500) | Follower (250) | Executors (250) | Signer (250) | Leader cut from executors and signers (1,000) |
+|---|---|---|---|---|---|---|
+| fd089b0, before a rebase | 711 | 220 / 491 / 475 | 106 / 109 / 99 | 88 / 201 / 249 | 92 / 97 | Came after the load had ended |
+| | 721 | 389 / 424 / **503** | 58 / 73 / 75 | 220 / 206 / **332** | 74 / 93 | With a second store: **4,492** |
+| a373af6 | 751 | 237 / 482 / **576** | 111 / 195 / 98 | 153 / **426** / 236 | 96 / 101 | **1,038** |
+| Before the client's later hedges came sooner | 701 | 275 / **600** / **554** | 118 / 85 / 111 | 102 / **616** / **683** | 94 / 139 | 747 |
+| 61c641e | 731 | 91 / **589** / **516** | 57 / 143 / 97 | **470** / **419** / **489** | 137 / 107 | With a second store: **4,072** |
+
+- **Executors.** In seed 701 the waits fit a hedge that met another executor of the same machine, after which the next came 500 ms later. Up to three now come soon, and a hedge is never a probe of one that has failed.
+- **The leader.** 250 ms pass before anyone stands. The rest is an election, a commit, comparing the lanes with the chains, and the backlog, and was not traced. A shorter timeout was not tried.
+- **A killed leader** cost more than in the release's one run. In seed 721 it took two elections.
+- **Two stores cut from the executors** is [not handled](lost-links.md#limits).
+
+Two more runs are void, through slips of the script: one began late, and one before the last had ended.
+
+### T11
+
+Every machine had 8 cores. A shard had three stores. Three more machines each ran an executor and a signer, three ran a chain each, and two sent the load. There were 160 keys, and chains of 40 times the size.
+*Carried* is the highest 5 s step with p99 ≤ 100 ms, and steps are 14.5% apart. *Peak* is the most that became ready in a step.
+
+| One shard | Seeds | Carried | Peak |
+|---|---|---|---|
+| cfa4e22, before a rebase | 601 | 18,320 | 30,649 |
+| fd089b0, before a rebase | 611, 613 | 18,000, none | 33,858, 34,960 |
+| a373af6 | 621 | 20,610 | 34,214 |
+| 61c641e | 602, 612, 614 | 27,500, 23,598, 27,020 | 40,475, 44,172, 50,375 |
+
+So a shard reaches about three quarters of the release's rate. At its peak the release had fallen behind in following the chains, with a pace of 0.8 to 0.9, where version 4 kept pace.
+[The leader's lock](leader-lock.md#version-4-at-one-shards-highest-rate) is the limit. One machine of the three was slower than the others, and led at some time in all but seed 621.
+
+Four shards had six machines for executors and signers, and four for the load. In one run each, no step from 40,000/s had a p99 under 100 ms. The peak was 73,719/s at a373af6 (seed 901), which is 2.2 times one shard's, and
+55,256 at the release (seed 902). The three chains' machines were 83 to 88% busy in the first, and no store's was over 56%, so the simulator is the likely limit. Six chains, and 200,000/s, were not tried.
+
+**Overload** on one shard was 10 s each at 30,000, 60,000 and 3,000/s, one run each. 102a8a9 made 33,085/s ready under it and recovered in 0.5 s, with refusals at a p99 of 289 ms, while the generator ran up to 263 ms late. The
+release made 43,145/s ready and had not recovered after 10 s, with refusals at 574 ms.
+
 ## Wrong clocks, lost power and lost stores (b1d8d14 to 7fa7de9)
 
 Nine machines of [the same kind](#the-machines): 5 stores on 4 cores each, two of 6 cores that each ran a signer and 2 executors, one of 8 for the simulated chains and the load,
@@ -57,7 +127,7 @@ Each new cluster's first full copy took 14 s and raised `backup_late` for a few 
 - **Not fixed:** after the rollback, `backup verify` exits 1 and asks for `--series`, although nothing is damaged.
 - The manual did not say that a restored shard waits for all its stores, that `backup init` must reach the target, that a store's new address needs restarts, or where `drill` gets its `cluster.json`. It now does.
 
-## The newest figures of speed (b826ffd to 42b11e8)
+## The first release's figures of speed (b826ffd to 42b11e8)
 
 | Case | Median | Worst | Seeds | Commit | Target |
 |---|---|---|---|---|---|
