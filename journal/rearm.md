@@ -43,7 +43,8 @@ If the signers' differ, `config_differs` says so.
 ## Listing ended orders
 
 An index by state would cost every order one more scattered write, and would lack all that ended before the upgrade. Merging the 1,024 buckets of the key index
-gives key order, which does not answer "what has just failed". So a page goes back by ID through at most 10,000 orders, or through one tag's keys.
+gives key order, which does not answer "what has just failed". So a page goes back by ID through at most 2,000 orders, or through one tag's keys. At first that was 10,000. Under the race detector a listing then never
+ended, most likely since a page outlasted the executor's 2 s and the store went on answering each abandoned try. It now also drops a read that has waited that long.
 
 ## Orders that name their signer
 

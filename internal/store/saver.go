@@ -25,6 +25,8 @@ const (
 	saverPoll  = 250 * time.Millisecond
 	// maxScans bounds the range reads that wait for a checkpoint.
 	maxScans = 1024
+	// scanPatience is how long one may wait. Its executor has given up by then, and answering it would only make the next late too.
+	scanPatience = 2 * time.Second
 )
 
 var errClosed = errors.New("the store's state could not be reopened")
@@ -45,13 +47,19 @@ type saver struct {
 type scan struct {
 	peer    dispatch.Peer
 	request *wire.Request
+	since   time.Time
+}
+
+func (s scan) refuse() {
+	s.peer.Send(&wire.Message{Reply: &wire.Reply{ID: s.request.ID, Problem: wire.Busy}})
 }
 
 func (s *store) Scan(p dispatch.Peer, request *wire.Request) {
+	next := scan{p, request, time.Now()}
 	select {
-	case s.saver.scans <- scan{p, request}:
+	case s.saver.scans <- next:
 	default:
-		p.Send(&wire.Message{Reply: &wire.Reply{ID: request.ID, Problem: wire.Busy}})
+		next.refuse()
 	}
 }
 
@@ -110,7 +118,11 @@ func (s *store) scan(first scan) error {
 		return err
 	}
 	for _, next := range scans {
-		next.peer.Send(&wire.Message{Reply: ledger.Scan(s.disk, next.request)})
+		if time.Since(next.since) > scanPatience {
+			next.refuse()
+		} else {
+			next.peer.Send(&wire.Message{Reply: ledger.Scan(s.disk, next.request)})
+		}
 	}
 	return nil
 }

@@ -18,7 +18,7 @@ const (
 	// MaxReplyBytes is the size past which a reply takes no more orders.
 	MaxReplyBytes = 16 << 20
 	// readsPerPage bounds the orders that are read for a page which leaves some out, since checkpoints wait meanwhile.
-	readsPerPage = 10_000
+	readsPerPage = 2_000
 )
 
 // Scan answers a List, Slots, Find or Events request from a view of the disk. The view must hold a
