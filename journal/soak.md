@@ -9,9 +9,9 @@ none of Kestrel wrote its judge from the documents, and read product code only t
 Five stores, three signers and six executors share 16 keys. Nine tenths of 3,000 orders a second go to the chains 9001 and 9002. The rest, of 300,000 gas each, go to a
 model of Base that is cut to 200 a second, and that other users bid for. Most of those are one account's flood.
 
-1. The cluster starts on the released binary, and is upgraded one node at a time under load.
-2. One part at a time is wrong: a node is killed, paused, skewed or cut from some or all others in one or both directions; an endpoint is slow, poor or lies; or every
-   policy forbids the full chain's call. One fault in eight lasts up to a twentieth of the run. Meanwhile each chain has its own reorgs, halts, lost sends, fee spikes,
+1. The cluster starts on the released binary, and is upgraded one node at a time under load. It then gets a price source, and a webhook for every end.
+2. One part at a time is wrong: a node is killed, paused, skewed or cut from some or all others in one or both directions; an endpoint is slow, poor or lies; the source or the
+   webhook's receiver refuses or hangs; or every policy forbids the full chain's call. One fault in eight lasts up to a twentieth of the run. Meanwhile each chain has its own reorgs, halts, lost sends, fee spikes,
    shunned calls and markets, and prices fire the stops in wicks and cascades.
 3. A third of the way through, the backup dies, and 8 s later every store. The restore and the recovery follow the documents, and take no risky flag. The load rests during the recovery.
 4. The faults go on. At the end every stop is fired, and every order must end.
@@ -30,13 +30,17 @@ model of Base that is cut to 200 a second, and that other users bid for. Most of
 | No order is destroyed for price | `untrue_reason`: no order has a `max_fee`, so `fee_limit` is never true, and `unincludable` needs a cause |
 | Urgent orders pass a backlog | `urgent_passed` |
 | A policy holds orders, and does not end them | `against_policy`, `untrue_reason`, `never_ended` |
+| An order with `after` follows its prerequisite's success | `out_of_turn`, `false_check`, and `untrue_reason` for `dependency_failed` |
+| `append` signs fresh bytes from the source, which never change | `stale_price`, `wrong_call`, `two_calls`. The source gives each answer a price of its own, so a call shows when it was fetched. |
+| A webhook brings each end, signed, or says after a recovery that events are lost | `no_webhook`, `webhooks_lost`. The receiver drops repeated IDs, and its ends are held to all the rules above. |
 | One wrong part costs time, and no answer | All of the above, with no excuse for any fault. `standstill`: a chain with room may not wait 30 s. |
 | A recovery doubles no key, and runs no cancelled order | The same rules, which also hold the ends that were heard before the restore |
 
-The judge's test plants 36 violations, and each must break its own rule alone. A build without the turns of `oco` sets broke `oco_broken` 194 times in one minute at 300 orders a second.
+The judge's test plants 48 violations, and each must break its own rule alone. A build without the turns of `oco` sets broke `oco_broken` 194 times in one minute at 300 orders a second.
 
 The audit runs too, on the orders made after the recovery, since it knows of no lost history. Only it judges revisions, `exclusive`, `max_fee`, missed triggers and
-the order of replies. Neither covers several shards, wiped or rolled-back single disks, or 12 s blocks; the fault scenarios do. The judge takes the time and the block of each check
+the order of replies. Neither covers several shards, wiped or rolled-back single disks, or 12 s blocks; the fault scenarios do. Nor do they cover executor pools, a trigger with `append`,
+or the order of one key's webhooks, which have tests on running clusters. The judge takes the time and the block of each check
 from the journal, and holds them against the chain's blocks and the transaction's arrival.
 
 ## First runs
@@ -59,3 +63,20 @@ The seven findings were the judge's. The same record passes with the two rules m
 - **A stop failed as `unincludable` on a lane that no miner shunned.** A reorg undid its call and made its precondition false for 6 s. An earlier call of its tag was stuck on
   another lane, so the failed check did not count, and the stop blocked its own lane for 25 s. Its second successor ran. The reason is true, but no page named that cause, and now
   [one does](../docs/guarantees.md#the-60-seconds). So **one stuck lane can hold up a second through a tag.** The judge allows it only if the chain shows such an earlier call.
+
+## Runs for version 4
+
+Each had the upgrade and the restore, and shared its machine. The first was made before the load had `after`, `append` and webhooks.
+
+| Commit | Seed | Minutes | Orders/s | Orders | Faults | Longest gap | Judge | Audit |
+|---|---|---|---|---|---|---|---|---|
+| a373af6 | 11 | 6 | 3,000 | 935,038 | 114 | 25.2 s | Passed | Passed |
+| 18f77be | 12 | 5 | 1,500 | 397,790 | 106 | 25.4 s | Passed | Passed |
+| 5d65c3a | 13 | 6 | 3,000 | 830,228 | 125 | 25.5 s | Passed | Passed |
+
+In the first two, urgent orders waited 53 s and 40 s at the median, which was longer than the flood did. Base's blocks show why. A market with a spike held the base fee
+at or over the 20 gwei ceiling for about half of each run. Urgent orders waited that out, while the flood's were refused, cancelled or expired, and so are not in its median.
+Such a spike leaves a short run little time on a full chain.
+
+Two runs of `gap-promise` on the Ethereum model failed, both by the scenario's own fault, and neither had a gap over 48 s. At its own rate of 30 orders a second, the
+queue never drains, since two keys land under 3 a second there. At `--rate 1`, it started its 60 s while a sound nonce was still ahead of the held one, which is mended.
