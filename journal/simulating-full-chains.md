@@ -91,6 +91,9 @@ A seed is of 8752039 unless another commit is named. Those marked * were of swee
 | 510920*, 512370*, 512751* at 13eb173 | The first urgent order had reverted from a lane and waited for another. That ended the urgent line for this lane, so normal orders took its room. | Yes: others now pass it |
 | 902335, 910765* near babee8d | On 12 s blocks, miners wanted more than two calls' `max_fee`, and a no-op between them began the second's trial anew. | Yes |
 | 910969* near babee8d | After a reorg of 34 blocks, the search for the fork overshot. On its way back an agreed block that differed began it again, for ever. | Yes: none is reported during the search |
+| 670601 at 75538b6 | **The leader spun for ever.** That fix for urgent orders sent one from the lane where it had reverted to another, which made it ready again since a third suited it better. | The fix is to let it move only on to better lanes. |
+| 661770 at 6aa8f60 | **A call was signed although its simulation reverts at the block that the journal names.** It passed on the block before, the newest that both endpoints were known to have. For the next, only an endpoint that hid reverts answered. | No. The check was one block older than the journal says. |
+| 675393 at 75538b6 | After a rollback, an adopted order also won the `oco` set of its saved revision, although a later one with the same call had run. The store cannot tell which did. The checker allowed that only for a replayed revision. | The checker |
 | 2038 at 892a8bc | The checker took an earlier read that was answered late for the newest, and so called a fresh check stale. | The checker |
 | 644966 at b73f3b1 | An operator's adoption from before a second rollback found its key unknown, so the order was saved without a call until it was replayed. The transaction was the key's own. The checker knew of no such order. | The checker |
 | Seen in 641706 at b73f3b1 | Two no-ops in a row needed their ceiling, and the calls behind them were then raised to theirs: 50 gwei, where 1 was enough. | Yes: a no-op's tip holds only for no-ops |

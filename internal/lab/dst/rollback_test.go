@@ -174,9 +174,9 @@ func (k *checker) auditRecovered(r *record, old *order.Order) bool {
 		if !old.Ended() {
 			k.open--
 		}
-		// The chain does not show which of these ran. One that was refused did not, but if it is replayed the store cannot know that.
+		// The chain does not show which of these ran. One that was refused did not, but if it is saved or replayed the store cannot know that.
 		for _, spec := range r.sent {
-			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !spec.Equal(k.ranAs(o)) && !slices.ContainsFunc(r.claimed, spec.Equal)
+			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !spec.Equal(k.ranAs(o)) && !spec.Equal(old.Spec) && !slices.ContainsFunc(r.claimed, spec.Equal)
 			if spec.OCO != "" && sameCall(spec, o.Spec) && !refused {
 				k.turns[setOf(spec)] = append(k.turns[setOf(spec)], r)
 			}
