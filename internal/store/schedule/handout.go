@@ -204,7 +204,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 // sendElsewhere deals with a ticket that another lane suits better, and reports whether it has moved.
 func (s *Scheduler) sendElsewhere(ln *Lane, t *Ticket) bool {
 	switch {
-	case t.priority() == order.Urgent && s.prospect(ln, t) == reverted: // Those behind it may have no other lane.
+	// Those behind it may have no other lane. Once it has left its line it only moves on to better lanes, or it could go round for ever.
+	case t.priority() == order.Urgent && (s.prospect(ln, t) == reverted || t.state != ready && len(t.reverts) > 0):
 		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + tieRetry, lane: s.betterLane(ln, t)})
 	case t.state == ready:
 		return false

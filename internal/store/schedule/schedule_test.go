@@ -158,6 +158,23 @@ func TestAnUrgentOrderThatRevertsHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+func TestAnUrgentOrderThatRevertedIsNotPassedBetweenLanes(t *testing.T) {
+	r := newRig(4)
+	r.exhaust()
+	r.flood("flood", 1000, order.Spec{})
+	r.sign()
+	// It has reverted on the kept lane. The first lane is clear too, but busy, and the second has room behind the flood.
+	busy, mixed, kept := r.queue.lanes[0], r.queue.lanes[1], r.queue.lanes[3]
+	busy.state.Mined, busy.batch, mixed.room = busy.state.Next, &batch{}, 1
+	id := r.submit(order.Spec{Key: "reverts", Priority: order.Urgent})
+	r.tickets[id].reverts = []revert{{from: kept.state.ID.Signer}}
+	r.pass(time.Second)
+	r.HandOut(r.queue, r.clock)
+	if r.tickets[id].nap.lane != busy {
+		t.Errorf("it does not wait for the clear lane: %+v", r.tickets[id])
+	}
+}
+
 func TestALaneIsKeptBeforeAnyBlockIsSeen(t *testing.T) {
 	r := newRig(4)
 	r.state.Debt = order.Debt{}
