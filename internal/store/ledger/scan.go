@@ -99,7 +99,7 @@ func idsOf(index iter.Seq2[[]byte, []byte]) iter.Seq[order.ID] {
 func readPage(view Disk, ids iter.Seq[order.ID], list *wire.List, reply *wire.Reply) (last *order.Order) {
 	size, reads := 0, 0
 	for id := range ids {
-		if reply.More = len(reply.Orders) == PageSize(list.Limit) || size > MaxReplyBytes || reads == readsPerPage; reply.More {
+		if reply.More = len(reply.Orders) == PageSize(list.Limit) || size > MaxReplyBytes || list.State != 0 && reads == readsPerPage; reply.More {
 			break
 		}
 		last = readOrders(view, []order.ID{id})[0]
