@@ -39,6 +39,8 @@ type fault struct {
 	mostCalls int
 	// both providers have it. Otherwise the second is sound.
 	both bool
+	// second, if set, is what the second provider does instead.
+	second *fault
 }
 
 func refusal(code, message string) string {
@@ -59,8 +61,18 @@ var zeroWord = `"result":"` + common.Hash{}.Hex() + `"`
 
 func providerFaults() map[string]fault {
 	quota, met, asked := rate.NewLimiter(100, 20), new(atomic.Bool), new(atomic.Int64)
+	// The keys are random, and may all prefer one provider. So the one that gets the first send swallows them all.
+	var swallower atomic.Int32
+	swallows := func(provider int32) func(*rpcCall) string {
+		return func(c *rpcCall) string {
+			if c.Method == "eth_sendRawTransaction" && (swallower.CompareAndSwap(0, provider) || swallower.Load() == provider) {
+				return zeroWord
+			}
+			return ""
+		}
+	}
 	return map[string]fault{
-		"swallows sends":    {call: answering(zeroWord, "eth_sendRawTransaction")},
+		"swallows sends":    {call: swallows(1), second: &fault{call: swallows(2)}},
 		"answers zero":      {call: answering(zeroWord, "eth_call")},
 		"has no receipts":   {call: answering(`"result":null`, "eth_getBlockReceipts", "eth_getTransactionReceipt")},
 		"says all reverted": {from: `"status":"0x1"`, to: `"status":"0x0"`},
@@ -164,6 +176,7 @@ func TestTheMainJobThroughFaultyProvidersOfChainsThatWeDidNotWrite(t *testing.T)
 					stops[i].Trigger = &client.Condition{To: perps.Address, Data: perps.Price(1), Op: client.Lte, Value: "5"}
 				}
 				keys := d.submit(stops...)
+				second.Store(f.second)
 				if first.Store(&f); f.both {
 					second.Store(&f)
 				}

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -147,6 +148,9 @@ func TestConformanceOfSends(t *testing.T) {
 	w.mine()
 	w.agreeOnNonce(alice, "latest", 1)
 	w.agreeOnNonce(bob, "latest", 0)
+	w.eventually("geth's pool to see the block", func() bool {
+		return !strings.Contains(w.answer(0, "txpool_contentFrom", alice.address), `"nonce":"0x0"`)
+	})
 	w.agreeOnSend("replaced and mined", first)
 	w.agreeOnSend("gap filled", w.tx(alice, 1, highCap))
 	w.agreeOnSend("a tip under the floor", w.tx(alice, 3, fees(1, 10*params.GWei)))

@@ -100,4 +100,4 @@ func (l *BlockLog) Read(offset int64) (*Block, error) {
 func (l *BlockLog) Sync() error { return l.out.file.Sync() }
 
 // Close syncs and closes the file.
-func (l *BlockLog) Close() error { return errors.Join(l.Sync(), l.out.file.Close()) }
+func (l *BlockLog) Close() error { return errors.Join(l.Sync(), l.out.close()) }

@@ -48,6 +48,11 @@ func openAppender(path string, visit func(offset int64, payload []byte) error) (
 	return &appender{file: file, size: size}, nil
 }
 
+// close unlocks the file first, since a child process that is being started shares it for a moment.
+func (a *appender) close() error {
+	return errors.Join(syscall.Flock(int(a.file.Fd()), syscall.LOCK_UN), a.file.Close())
+}
+
 // append writes the records, each as a frame, in one system call, and returns their offsets.
 func (a *appender) append(records ...func([]byte) ([]byte, error)) (offsets []int64, err error) {
 	if a.err != nil {

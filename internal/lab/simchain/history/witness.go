@@ -104,4 +104,4 @@ func (w *WitnessLog) Flush() error {
 }
 
 // Close flushes and closes the file.
-func (w *WitnessLog) Close() error { return errors.Join(w.Flush(), w.out.file.Close()) }
+func (w *WitnessLog) Close() error { return errors.Join(w.Flush(), w.out.close()) }
