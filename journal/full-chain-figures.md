@@ -56,7 +56,18 @@ At b32a6b6 C1 to C3 also met their targets at a lift of 4, and C5 met its own un
 | C6 on Base lost 444 | Lanes signed 1,800 while the quota sent 70 a block. One lane's first call reached no node for 72 s, and was then given up with those behind it. | [Sends and checks are rationed apart](endpoint-core.md#rate-limits), and an unsent call is not given up. | None lost |
 | C6 on Arbitrum had 6,104 unsent after 13 minutes | Each endpoint served 10 to 15 `eth_getBlockReceipts` a second for 4 blocks, up to three quarters of its quota. A refusal made the follower read the whole range again, which brought more refusals. | b32a6b6 asks a rationed endpoint once. | 7 sends a second to 43; none lost |
 
-## What is still missed
+## At 7a76867
+
+[The manual](../docs/performance.md) has the worst of three runs. The seeds were 2985599894, 325004558 and 1971717527 for C1; 4248035059, 222895131 and 1392991708 for C2; 375393827, 1907585905 and @S@ for C3;
+3332703479, 3984909812 and 2190954788 for C4; and 1833965377, 210286741 and 276309088 for C5. One more run of C2 did not start, since its machine gave the cluster's ports to outgoing connections.
+Of three earlier runs at 1c82684, one missed C2 on Ethereum at a lift of 4, with a `time_ratio` of 2.03, and one was cut off after 11 minutes with no output, probably in a long C3.
+
+C7 had been tuned at seed 1, where Base takes 1.2 calls an order. That market needs no bumps. In three new ones a quarter to a third of the orders were bumped, and it took 1.6 to 1.7.
+
+The markets in simulated time began at seeds 5,000,000 (700), 5,003,000 (500, lift 4), and 5,004,000 and 5,005,000 (400 each, two shards). Two more ranges never ran. The sweep's test fails on each range, since it
+allows no order to be given up: 16 were, all on Ethereum. [One earlier case](own-lift.md#not-solved) was traced. The dear markets on Arbitrum were not. They cost up to 20 times the ideal at a lift of 4, and 2.7 times at the preset.
+
+## What was still missed at b32a6b6
 
 - **C2 on Arbitrum when others surge** (seed 3). Urgent p99 is 0.8 to 1.2 s against a bound of 0.75, and other tags' 1.4 to 1.8 s against 1.0. Others fill the sequencer's queue,
   and an order that is ready in 10 ms then waits up to 1.2 s in it. Nothing overtakes there, whereas the ideal's urgent orders pass its own two queued blocks. Signing less ahead would

@@ -114,6 +114,24 @@ One sweep was stopped early, at 109 GB. A follower's coroutine that was stopped 
 
 Of 37 safeguards that `sabotage.sh` now removes, a test noticed each. One scenario had stopped reaching its safeguard, and was rewritten. One more removal, of the second fix above, went unnoticed and has a unit test instead.
 
+### A sweep of 100,000 seeds
+
+At bb0228c, 100,200 new seeds ran as six ranges of 16,700, from 2,060,000, 2,080,000, 2,160,000, 2,180,000, 2,260,000 and 2,280,000. Eight failed. None doubled an order, lost an accepted one or ended one wrongly.
+
+| Seed | What happened | Fixed |
+|---|---|---|
+| 2089984, 2169250, 2272014, 2289688 | Slow: every order ended and the audit passed, but over 60 s after healing. | No |
+| 2060274 | A chain that had stopped was also paused. A call that the pause held got its no-op after 25 s, although no block had been made. | No |
+| 2071951 | On 12 s blocks, after a restore, a rollback and shunned calls, a row of calls that no node took held its lane for over 60 s. | No |
+| 2274194 | On a chain without empty blocks, the tip stayed at 31 gwei after a spike, and an order with a lower `max_fee` waited for good. Tips are lowered only by a block, and none came. | No |
+| 2176387 | After a rollback, no single key was suggested for a lost transaction. It was not traced. | No |
+
+An earlier sweep, at 7a76867, never finished two of its six ranges, probably in the loop that bb0228c ended. It found three more, which were read but not fixed. In 1056361 a call was signed although it reverts at the
+journaled block, beside a lagging and a lying endpoint, as in 661770. In 1072784 a stop that could not be sent again was the last slot on a chain without empty blocks. 1091725 is like 2060274.
+
+That sweep also ran 10,020 markets, of which 9 failed. In four an urgent order waited 21 to 31 blocks; the one that was read is like market 100186. In four a normal order was signed before an urgent one, and in one a gap lasted 60 s.
+Those five were not traced. All 20,040 lasting faults passed.
+
 ## What still waits
 
 - On a chain that may be idle and has two endpoints, one whose head is stuck holds up triggers and finality until it mends or is removed. The other's blocks may be false, so that is by design. The
