@@ -62,10 +62,13 @@ At b32a6b6 C1 to C3 also met their targets at a lift of 4, and C5 met its own un
 3332703479, 3984909812 and 2190954788 for C4; and 1833965377, 210286741 and 276309088 for C5. One more run of C2 did not start, since its machine gave the cluster's ports to outgoing connections.
 Of three earlier runs at 1c82684, one missed C2 on Ethereum at a lift of 4, with a `time_ratio` of 2.03, and one was cut off after 11 minutes with no output, probably in a long C3.
 
+The scenarios `mixed` and `full-chain` ran once on each model at bb0228c. Seven of the eight passed. `mixed` on Ethereum (seed 3053456770) kept all five promises, but failed because four queued orders did not move
+for a minute at its end. Eight blocks of finality take 96 s there, and they may have been waiting for a sibling's. That was not traced.
+
 C7 had been tuned at seed 1, where Base takes 1.2 calls an order. That market needs no bumps. In three new ones a quarter to a third of the orders were bumped, and it took 1.6 to 1.7.
 
-The markets in simulated time began at seeds 5,000,000 (700), 5,003,000 (500, lift 4), and 5,004,000 and 5,005,000 (400 each, two shards). Two more ranges never ran. The sweep's test fails on each range, since it
-allows no order to be given up: 16 were, all on Ethereum. [One earlier case](own-lift.md#not-solved) was traced. The dear markets on Arbitrum were not. They cost up to 20 times the ideal at a lift of 4, and 2.7 times at the preset.
+The markets in simulated time began at seeds 5,000,000, 5,001,000 and 5,002,000 (700 each), 5,003,000 (500, lift 4), and 5,004,000 and 5,005,000 (400 each, two shards). The sweep's test fails on each range, since it
+allows no order to be given up: 28 were, all on Ethereum, and 20 of those in C3. [One earlier case](own-lift.md#not-solved) was traced. The dear markets on Arbitrum were not. They cost up to 20 times the ideal at a lift of 4, and 2.7 times at the preset.
 
 ## What was still missed at b32a6b6
 
