@@ -58,7 +58,7 @@ At b32a6b6 C1 to C3 also met their targets at a lift of 4, and C5 met its own un
 
 ## At 7a76867
 
-[The manual](../docs/performance.md) has the worst of three runs. The seeds were 2985599894, 325004558 and 1971717527 for C1; 4248035059, 222895131 and 1392991708 for C2; 375393827, 1907585905 and @S@ for C3;
+[The manual](../docs/performance.md) has the worst of three runs. The seeds were 2985599894, 325004558 and 1971717527 for C1; 4248035059, 222895131 and 1392991708 for C2; 375393827, 1907585905 and the unfinished 3600600034 for C3;
 3332703479, 3984909812 and 2190954788 for C4; and 1833965377, 210286741 and 276309088 for C5. One more run of C2 did not start, since its machine gave the cluster's ports to outgoing connections.
 Of three earlier runs at 1c82684, one missed C2 on Ethereum at a lift of 4, with a `time_ratio` of 2.03, and one was cut off after 11 minutes with no output, probably in a long C3.
 

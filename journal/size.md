@@ -3,6 +3,8 @@
 Version 3 had grown by 54%. The aim for version 4 was to replace three piles of rules with pure cores, and end no larger.
 **That aim was missed.** From 61c641e (version 3) to de0fdf8, the product grew by 24%, and its named numbers by 30%.
 
+At b8050af it has 53,897 lines, which is 32% more than version 3. The 3,269 since de0fdf8 are mostly `append`, `after`, webhooks, pools of executors and skipping blocks. Named numbers were not counted again.
+
 ## The count
 
 Lines are those of hand-written Go, comments and blanks included, without tests and the lab. `cmd/` counts whole, with the lab's commands.
