@@ -80,3 +80,26 @@ Such a spike leaves a short run little time on a full chain.
 
 Two runs of `gap-promise` on the Ethereum model failed, both by the scenario's own fault, and neither had a gap over 48 s. At its own rate of 30 orders a second, the
 queue never drains, since two keys land under 3 a second there. At `--rate 1`, it started its 60 s while a sound nonce was still ahead of the held one, which is mended.
+
+## The full check of version 4
+
+**It failed two rules,** for 26 of 5.3 million orders. Neither is mended, and the judge is left as strict as it was. No key had two effects, no order was lost, no nonce
+carried two calls, and every end agreed with the chain about whether the order ran.
+
+| Commit | Seed | Minutes | Orders/s | Orders | Faults | Longest gap | Judge | Audit |
+|---|---|---|---|---|---|---|---|---|
+| 7d1b696 | 1586682959 | 30 | 3,000 | 5,319,640 | 456 | 42.0 s | **`out_of_turn` 13, `untrue_reason` 13** | AUDIT1 |
+
+**An order with `after` ran, although its prerequisite failed.** That was 13 of the 89,327 that ran. Five were traced, and had one cause. The order was signed on a block that held
+its prerequisite. A reorg removed that block and made the prerequisite's precondition false. Kestrel signed a no-op for each within half a second, but only the prerequisite's was mined.
+
+- On 9002, a sequencer, the order's call was waiting behind the gap. The prerequisite's no-op released it, and nothing can replace a transaction there.
+- On 9001, one no-op arrived 64 ms after the prerequisite's, and 16 ms before the block. Another was mined, and a second reorg put the call in its place.
+
+The manual promised the no-op, and now [says that it may lose](../docs/orders.md#one-order-after-another). Sending the later no-op first, or on a sequencer waiting until it has
+dropped the call, would make this rarer. Only waiting for the prerequisite's finality rules it out.
+
+**Sound orders on Base failed as `unincludable`, for price.** The eight examples were signed and ended together, and two were traced. The base fee was 19.3 gwei, so their cap was the ceiling of 20, with no room for a bump.
+It then fell to 8 gwei while blocks filled and Kestrel's tip rose from 0.5 to 10. Nodes refused the reissue as underpriced, later calls passed them, and they got no-ops.
+Those came 34 s after signing, but only 20 s after the last block that was over the ceiling, where the count of 25 s should start again. An election fell in between. A count that is read back
+from the journal does not know of such blocks, which is the likely cause, but that was not confirmed. Signing nothing until the cap leaves room for one bump would avoid the loss.
