@@ -83,14 +83,16 @@ queue never drains, since two keys land under 3 a second there. At `--rate 1`, i
 
 ## The full check of version 4
 
-**It failed two rules,** for 26 of 5.3 million orders. Neither is mended, and the judge is left as strict as it was. No key had two effects, no order was lost, no nonce
-carried two calls, and every end agreed with the chain about whether the order ran.
+**All three runs failed the judge.** Nothing below is mended, and the judge is left as strict as it was. In none did a key have two effects, was an order lost, or did a nonce
+carry two calls, and every end agreed with the chain about whether the order ran. The two long runs overlapped on one machine.
 
 | Commit | Seed | Minutes | Orders/s | Orders | Faults | Longest gap | Judge | Audit |
 |---|---|---|---|---|---|---|---|---|
-| 7d1b696 | 1586682959 | 30 | 3,000 | 5,319,640 | 456 | 42.0 s | **`out_of_turn` 13, `untrue_reason` 13** | AUDIT1 |
+| 7d1b696 | 1586682959 | 30 | 3,000 | 5,319,640 | 456 | 42.0 s | **`out_of_turn` 13, `untrue_reason` 13** | Passed |
+| bb0228c | 4015034901 | 20 | 1,500, on 8 cores | | | | **`out_of_turn` 7** | Passed |
+| bb0228c | 4128653360 | 30 | 3,000 | 5,312,888 | 409 | 25.5 s | **`out_of_turn` 10, `untrue_reason` 14, `never_ended` 11,932, `not_journaled` 5,925** | Stopped before it ended |
 
-**An order with `after` ran, although its prerequisite failed.** That was 13 of the 89,327 that ran. Five were traced, and had one cause. The order was signed on a block that held
+**An order with `after` ran, although its prerequisite failed.** In the first run, that was 13 of the 89,327 that ran. Five were traced, and had one cause. The order was signed on a block that held
 its prerequisite. A reorg removed that block and made the prerequisite's precondition false. Kestrel signed a no-op for each within half a second, but only the prerequisite's was mined.
 
 - On 9002, a sequencer, the order's call was waiting behind the gap. The prerequisite's no-op released it, and nothing can replace a transaction there.
@@ -99,7 +101,14 @@ its prerequisite. A reorg removed that block and made the prerequisite's precond
 The manual promised the no-op, and now [says that it may lose](../docs/orders.md#one-order-after-another). Sending the later no-op first, or on a sequencer waiting until it has
 dropped the call, would make this rarer. Only waiting for the prerequisite's finality rules it out.
 
-**Sound orders on Base failed as `unincludable`, for price.** The eight examples were signed and ended together, and two were traced. The base fee was 19.3 gwei, so their cap was the ceiling of 20, with no room for a bump.
+**In the first run, 13 sound orders on Base failed as `unincludable`, for price.** The eight examples were signed and ended together, and two were traced. The base fee was 19.3 gwei, so their cap was the ceiling of 20, with no room for a bump.
 It then fell to 8 gwei while blocks filled and Kestrel's tip rose from 0.5 to 10. Nodes refused the reissue as underpriced, later calls passed them, and they got no-ops.
-Those came 34 s after signing, but only 20 s after the last block that was over the ceiling, where the count of 25 s should start again. An election fell in between. A count that is read back
-from the journal does not know of such blocks, which is the likely cause, but that was not confirmed. Signing nothing until the cap leaves room for one bump would avoid the loss.
+Those came 34 s after signing, but only 20 s after the last block that was over the ceiling, where the count of 25 s should start again. Their lanes had moved 3 s earlier, and a new holder
+reads the count from the journal, which does not know of such blocks. Without that they would have been given up about 10 s later. Signing nothing until the cap leaves room for one bump would avoid the loss.
+
+**In the last run, 14 orders with `append` failed unsigned as `simulation_reverted`, although the source was sound.** The eight examples were made just after a halt and a reorg of 9001,
+and were heard to end 16 s later. The one that was read says "price too old". **The cause is not known.** They had no effect.
+
+**The last run also ended before Base had drained.** Its base fee was over the ceiling for most of the last minutes, and two more after the load. Kestrel then filled every block for
+three and a half minutes, and the soak waits only three. So it took orders that were still open for `never_ended`, and transactions whose journal it had not yet read for `not_journaled`.
+Every example is of that chain, and each such transaction arrived in the last half minute. The one order that was read again had confirmed. The rest were not checked.
