@@ -106,8 +106,8 @@ It then fell to 8 gwei while blocks filled and Kestrel's tip rose from 0.5 to 10
 Those came 34 s after signing, but only 20 s after the last block that was over the ceiling, where the count of 25 s should start again. Their lanes had moved 3 s earlier, and a new holder
 reads the count from the journal, which does not know of such blocks. Without that they would have been given up about 10 s later. Signing nothing until the cap leaves room for one bump would avoid the loss.
 
-**In the last run, 14 orders with `append` failed unsigned as `simulation_reverted`, although the source was sound.** The eight examples were made just after a halt and a reorg of 9001,
-and were heard to end 16 s later. The one that was read says "price too old". **The cause is not known.** They had no effect.
+**In the last run, 14 orders with `append` failed as `simulation_reverted`, which the judge wrongly took for untrue.** All eight examples were signed just after a reorg of 9001, and got a
+no-op 6 to 13 s later, when their price was too old, as documented. The judge knows only calls that reached the chain, and these never did. Why they were not sent was not traced.
 
 **The last run also ended before Base had drained.** Its base fee was over the ceiling for most of the last minutes, and two more after the load. Kestrel then filled every block for
 three and a half minutes, and the soak waits only three. So it took orders that were still open for `never_ended`, and transactions whose journal it had not yet read for `not_journaled`.
