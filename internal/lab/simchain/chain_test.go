@@ -70,12 +70,12 @@ func TestContractReverts(t *testing.T) {
 func TestBlockHashOpcode(t *testing.T) {
 	r := newRig(t, gethLike)
 	r.mine(2)
-	// Deploys, as its code, the hash of the block two before.
-	initCode := common.FromHex("60024303405f5260205ff3")
+	// Deploys, as its code, a zero byte and the hash of the block two before. Code may not begin with 0xef, and a hash may.
+	initCode := common.FromHex("600243034060015260215ff3")
 	hashOf := func(number int64) string {
 		return must.Get(r.eth.HeaderByNumber(t.Context(), big.NewInt(number))).Hash().Hex()
 	}
-	same(t, "in a call", hexutil.Encode(must.Get(r.eth.CallContract(t.Context(), ethereum.CallMsg{Data: initCode}, nil))), hashOf(0))
+	same(t, "in a call", hexutil.Encode(must.Get(r.eth.CallContract(t.Context(), ethereum.CallMsg{Data: initCode}, nil))), "0x00"+hashOf(0)[2:])
 	// Stores it instead.
 	tx := r.send(alice, 0, to(nil), data(common.FromHex("60024303405f55")))
 	r.mine(1)
