@@ -102,6 +102,8 @@ type Query struct {
 	// Decisive means that a wrong pass of this Call would change an order's fate, so Read compares it as it does a probe.
 	// A decisive read of accounts is compared too, but only with an endpoint that is prompt.
 	Decisive bool
+	// Joint means that this Call's check has conditions too. It is read at each block that they are, so that one block passes all of it.
+	Joint bool
 	// Words, unless zero, has a bit for each 32-byte word of a probe's result on which a verdict rests.
 	// Honest endpoints may differ on the others.
 	Words uint64
@@ -157,7 +159,7 @@ type Answer struct {
 	// Alone means that it rests on one endpoint.
 	Alone bool
 	// Earlier, unless nil, is the answer at the newest block that a second endpoint has. A check must pass on both.
-	Earlier *Answer
+	Earlier *Earlier
 	Runs    []Run
 	// Limit, if set, is the node's limit that the query may have met.
 	Limit Limit
@@ -165,6 +167,12 @@ type Answer struct {
 	FromSource bool
 	// Fetched, unless zero, is a hash of the bytes that were appended to the call.
 	Fetched uint64
+}
+
+// Earlier is an answer at another block than the one that was asked about.
+type Earlier struct {
+	Block order.BlockRef
+	Answer
 }
 
 // Status says what may be concluded from an Answer.

@@ -164,8 +164,8 @@ func (z *Adoption) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint8(o, uint8(z.Kind))
 	// array header, size 3
 	o = append(o, 0x93)
@@ -188,6 +188,14 @@ func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, int64(z.At))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Agreed.Number)
+	o, err = (*packedHash)(&z.Agreed.Hash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Agreed", "Hash")
+		return
+	}
 	return
 }
 
@@ -328,6 +336,40 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Agreed")
+			return
+		}
+		for zb0007 > 0 {
+			z.Agreed.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Agreed", "Number")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			bts, err = (*packedHash)(&z.Agreed.Hash).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Agreed", "Hash")
+				return
+			}
+			if zb0007--; zb0007 == 0 {
+				break
+			}
+			for ; zb0007 > 0; zb0007-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -342,7 +384,7 @@ func (z *Attempt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Attempt) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedHash)(&z.Hash).Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Checked.Hash).Msgsize() + msgp.Int64Size
+	s = 1 + msgp.Uint8Size + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedHash)(&z.Hash).Msgsize() + msgp.ArrayHeaderSize + (65 * (msgp.ByteSize)) + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Checked.Hash).Msgsize() + msgp.Int64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Agreed.Hash).Msgsize()
 	return
 }
 

@@ -9,6 +9,7 @@
 package order
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -303,9 +304,15 @@ type Attempt struct {
 	// Signature is r, s and the recovery bit. Only a lane's holder is sent it; it is blank elsewhere.
 	Signature [65]byte
 	Epoch     Epoch
-	Checked   BlockRef
-	At        Time
+	// Checked is the newest block that its holder had. No sound endpoint showed the check false there.
+	Checked BlockRef
+	At      Time
+	// Agreed, unless zero, is the earlier block on which two endpoints passed the check, since only one had Checked. It is zero before version 4.
+	Agreed BlockRef
 }
+
+// RestsOn returns the block on which the attempt's check passed, whichever one endpoint may have been wrong.
+func (a *Attempt) RestsOn() BlockRef { return cmp.Or(a.Agreed, a.Checked) }
 
 // Outcome is what consumed a slot.
 type Outcome uint8

@@ -142,6 +142,8 @@ type Unsigned struct {
 	Replaces *Replaced
 	// Appended, in an original, is the end of Call.Data that was fetched. A Journal keeps it.
 	Appended []byte
+	// Agreed is as in an order.Attempt.
+	Agreed order.BlockRef
 }
 
 // Refusal tells an executor that a signer left out part of a Sign. It says nothing about the journal.

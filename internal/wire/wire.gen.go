@@ -10867,8 +10867,8 @@ func (z *Unreadable) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -10916,6 +10916,11 @@ func (z *Unsigned) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Appended)
+	o, err = z.Agreed.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Agreed")
+		return
+	}
 	return
 }
 
@@ -11054,6 +11059,14 @@ func (z *Unsigned) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Agreed.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Agreed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11079,7 +11092,7 @@ func (z *Unsigned) Msgsize() (s int) {
 	} else {
 		s += z.Replaces.Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Appended)
+	s += msgp.BytesPrefixSize + len(z.Appended) + z.Agreed.Msgsize()
 	return
 }
 

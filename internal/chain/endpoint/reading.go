@@ -87,11 +87,15 @@ func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, ma
 	// The rest of the time is for the signature and the journal.
 	s.checkLimit = cmp.Or(maxAge*3/4, s.checkLimit)
 	first := r.addPart(s, at, need, all, r.compared, maxAge*3/4, now)
-	if need == needOne || need == needAgreed || disputed {
+	if need == needOne && !slices.ContainsFunc(all, r.goesBack) || need == needAgreed || disputed {
 		return r
 	}
 	if block, behind := s.commonBlock(first, now); behind {
-		r.addPart(s, block, need, r.compared, r.compared, first.limit, now)
+		wanted := slices.DeleteFunc(slices.Clone(all), func(i int) bool {
+			_, compared := slices.BinarySearch(r.compared, i)
+			return !compared && !r.goesBack(i)
+		})
+		r.addPart(s, block, need, wanted, r.compared, first.limit, now)
 		first.need, first.compared = needOne, nil
 		if purpose == Watch && need == needSound {
 			first.wanted = slices.DeleteFunc(all, func(i int) bool { return r.decides(i) })
@@ -145,6 +149,9 @@ func (r *Reading) decides(i int) bool {
 		return true
 	}
 }
+
+// goesBack reports whether a query's verdict rests on the second endpoint's block, if that one is behind.
+func (r *Reading) goesBack(i int) bool { return r.decides(i) || r.queries[i].Joint }
 
 func (r *Reading) addPart(s *Set, at order.BlockRef, need need, wanted, compared []int, limit time.Duration, now time.Time) *Part {
 	p := &Part{reading: r, Strict: need == needAgreed, wanted: wanted, compared: compared}
@@ -307,14 +314,17 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 	owed = second.owed(now)
 	for _, i := range second.wanted {
 		switch before := second.answer(i, owed, now); {
-		case !r.decides(i):
+		case !r.goesBack(i):
+			if r.queries[i].Simulates() && before.Detail == NotAgreed { // Only a sample was compared, but it has shown one of them wrong.
+				answers[i] = before
+			}
 		case r.purpose == Watch:
 			answers[i] = before
 		case r.queries[i].Kind == chain.Simulate && before.Status == chain.Unknown:
 			answers[i] = before
 		default:
 			takeWorse(&r.queries[i], &answers[i], &before)
-			answers[i].Earlier, answers[i].Alone = &before, before.Alone
+			answers[i].Earlier, answers[i].Alone = &chain.Earlier{Block: second.block, Answer: before}, before.Alone
 		}
 	}
 }

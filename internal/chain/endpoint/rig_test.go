@@ -196,7 +196,7 @@ func always(price byte) func(uint64) byte { return func(uint64) byte { return pr
 
 // believes reports whether a check could pass on a price.
 func believes(a chain.Answer, price byte) bool {
-	return a.Status == chain.Answered && a.Data[0] == price && (a.Earlier == nil || believes(*a.Earlier, price))
+	return a.Status == chain.Answered && a.Data[0] == price && (a.Earlier == nil || believes(a.Earlier.Answer, price))
 }
 
 func (r *rig) warns(words string) bool {

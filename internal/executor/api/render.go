@@ -185,8 +185,9 @@ func (o *object) attempt(a *order.Attempt) {
 	o.number("gas_limit", a.Fees.Gas)
 	o.amount("max_fee_per_gas", uint256.NewInt(a.Fees.Cap), false)
 	o.amount("max_priority_fee_per_gas", uint256.NewInt(a.Fees.Tip), false)
-	o.number("checked_block", a.Checked.Number)
-	o.hex("checked_block_hash", a.Checked.Hash[:])
+	checked := a.RestsOn()
+	o.number("checked_block", checked.Number)
+	o.hex("checked_block_hash", checked.Hash[:])
 	o.time("at", a.At)
 	o.close()
 }

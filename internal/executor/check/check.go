@@ -5,7 +5,6 @@
 package check
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -103,7 +102,10 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	case gas == 0: // An estimate simulates the call too.
 		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call, Append: spec.Append})
 	case !spec.SkipSimulate:
-		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas, Decisive: spec.Trigger != nil || spec.GasLimit == 0})
+		c.run = p.Add(chain.Query{
+			Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas,
+			Decisive: spec.Trigger != nil || spec.GasLimit == 0, Joint: len(c.reads) > 0,
+		})
 	}
 	return c
 }
@@ -122,6 +124,8 @@ type Result struct {
 	Support      wire.Support
 	// Alone means that some of it rests on one endpoint.
 	Alone bool
+	// Agreed, unless zero, is the earlier block on which a pass rests, since no second endpoint had the one that was asked about.
+	Agreed order.BlockRef
 	// Appended is the bytes with which the call passed.
 	Appended []byte
 	// Unfed and Fetched are as in a wire.Verdict.
@@ -146,16 +150,36 @@ func (r Result) with(answer *chain.Answer) Result {
 // Result reads the check's part of the plan's answers. Where one endpoint is behind, the check must pass
 // both at its block and at the newest.
 func (c *Check) Result(answers []chain.Answer) Result {
-	result, behind := c.result(func(at int) *chain.Answer { return &answers[at] }), false
-	for _, at := range append(c.reads, c.run) {
-		if at >= 0 {
-			result.Alone, behind = result.Alone || answers[at].Alone, behind || answers[at].Earlier != nil
+	result, mixed := c.result(func(at int) *chain.Answer { return &answers[at] }), false
+	for i, at := range append(c.reads, c.run) {
+		if at < 0 {
+			continue
 		}
+		var block order.BlockRef
+		if earlier := answers[at].Earlier; earlier != nil {
+			block = earlier.Block
+		}
+		mixed = mixed || i > 0 && block != result.Agreed
+		result.Alone, result.Agreed = result.Alone || answers[at].Alone, block
 	}
-	if result.Passed && behind && !c.result(func(at int) *chain.Answer { return cmp.Or(answers[at].Earlier, &answers[at]) }).Passed {
+	switch {
+	case !result.Passed:
+	case mixed: // A large plan is read in parts, and the endpoint got a block between them.
+		return unknown("the endpoints agreed on its reads at different blocks")
+	case result.Agreed != order.BlockRef{} && (result.Agreed.Number < c.spec.MinBlock || !c.result(earlier(answers)).Passed):
 		return unknown("it passes on the newest block, which no second endpoint has yet")
 	}
 	return result
+}
+
+// earlier gives the answers at the second endpoint's block. What a source gave belongs to no block.
+func earlier(answers []chain.Answer) func(at int) *chain.Answer {
+	return func(at int) *chain.Answer {
+		if answers[at].Earlier == nil {
+			return &answers[at]
+		}
+		return &answers[at].Earlier.Answer
+	}
 }
 
 func (c *Check) result(answer func(at int) *chain.Answer) Result {

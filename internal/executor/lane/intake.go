@@ -275,7 +275,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		budget = less(budget, l.cost(order.Tx{Call: item.Spec.Call, Fees: fees}))
 		in.usualCost = fees.Gas*fees.Cap + l.cfg.Profile.L1FeeReserve
 		txs = append(txs, wire.Unsigned{
-			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original,
+			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original, Agreed: result.Agreed,
 			Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees, Call: item.Spec.Call.Extended(result.Appended), Appended: result.Appended,
 		})
 	}

@@ -236,8 +236,9 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 		return tx, false
 	}
 	var passed bool
+	var result check.Result
 	if c.check != nil {
-		result := c.check.Result(answers)
+		result = c.check.Result(answers)
 		passed = l.judgeRecheck(j, c, result) && l.mayRestOn(&result)
 	}
 	if l.line.Refused(&s.Slot, l.before(s), view) {
@@ -247,7 +248,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts), Fees: action.Fees}
 	switch {
 	case action.Verb == slot.Replace && passed:
-		tx.Kind, tx.Call = order.FeeBump, o.Call()
+		tx.Kind, tx.Call, tx.Agreed = order.FeeBump, o.Call(), result.Agreed
 	case action.Verb == slot.Cancel:
 		tx.Kind, tx.Why = order.Noop, action.Why
 		if call := o.DearestCall(); call != nil {

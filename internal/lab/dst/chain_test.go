@@ -185,6 +185,8 @@ type modelChain struct {
 	delegating, delegated [maxKeys]bool
 	// troubledUntil is when the clients will have had time to learn that a node has become slower.
 	troubledUntil time.Duration
+	// liedAt is when a node last gave a false answer to a check or a trigger.
+	liedAt time.Duration
 	// misled means that a node has reported nonces that the journal cannot explain.
 	misled bool
 	// meddled means that something besides Kestrel has used its keys.

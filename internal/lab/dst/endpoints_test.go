@@ -275,7 +275,7 @@ func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []
 // withoutDoubleFaults takes out the lies that passed because the other nodes had truly failed. Nothing is promised against that.
 func (r *rpcClient) withoutDoubleFaults(answers []chain.Answer, lies map[int]chain.Answer, purpose endpoint.Purpose, began time.Duration) []chain.Answer {
 	for i, lie := range lies {
-		if a := &answers[i]; a.Alone && (alike(a, &lie) || a.Earlier != nil && alike(a.Earlier, &lie)) && purpose != endpoint.Confirm && r.excuses(purpose, began) {
+		if a := &answers[i]; a.Alone && (alike(a, &lie) || a.Earlier != nil && alike(&a.Earlier.Answer, &lie)) && purpose != endpoint.Confirm && r.excuses(purpose, began) {
 			answers[i] = chain.Answer{}
 			r.w.counts["lies that two faults would pass"]++
 		}
@@ -314,7 +314,7 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 				truth = n.fingerprint(b, q)
 			}
 			if answers[k], result = n.falsify(q, truth, purpose == endpoint.Confirm), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {
-				lies[indexes[k]] = answers[k]
+				lies[indexes[k]], c.liedAt = answers[k], r.w.now
 			}
 		}
 		return func() endpoint.Result {

@@ -263,3 +263,55 @@ func TestAFalsePendingNonceStopsALaneOnlyUntilItsEndpointIsTested(t *testing.T) 
 		})
 	}
 }
+
+// lagBehind gives the chain a second node, and has the first import its blocks late.
+func (w *world) lagBehind(c *modelChain, lag time.Duration) {
+	c.addNode()
+	c.nodes[0].lag = lag
+	w.confirms(w.send(c))
+	w.run(5 * time.Second)
+}
+
+func (w *world) movePrice(c *modelChain, price int64) {
+	c.price = price
+	w.await("the price's move", func() bool { return c.head.market.price == price })
+	w.run(blockTime / 5)
+}
+
+func TestACheckBesideALaggingEndpointRestsOnTheBlockThatBothHave(t *testing.T) {
+	const lag = 6 * blockTime
+	variant(t, "the journal names that block", func(w *world, c *modelChain) {
+		w.lagBehind(c, lag)
+		c.nodes[1].tell(successes)
+		w.movePrice(c, -5)
+		spec := w.newOrder(c, 0)
+		spec.Call = w.call(trade, 0, 0)
+		w.submit(spec)
+		w.awaitState(order.Sent, spec)
+		attempt := w.order(spec).Attempts[0]
+		require(c.blocks[attempt.RestsOn().Hash].market.price == 0 && c.blocks[attempt.Checked.Hash].market.price == -5, "the attempt is %+v", attempt)
+	})
+	variant(t, "it is not before min_block", func(w *world, c *modelChain) {
+		w.lagBehind(c, lag)
+		c.nodes[1].tell(successes)
+		w.movePrice(c, -5)
+		spec := w.newOrder(c, 0)
+		spec.Call, spec.MinBlock = w.call(trade, 0, 0), c.head.Number
+		w.submit(spec)
+		w.run(2 * lag)
+		c.nodes[1].tell("")
+		w.fails(order.SimulationReverted, spec)
+	})
+	variant(t, "a simulation passes on the same block as its conditions", func(w *world, c *modelChain) {
+		w.lagBehind(c, lag)
+		w.movePrice(c, 5)
+		specs := make([]*order.Spec, 3)
+		for i := range specs {
+			specs[i] = w.newOrder(c, 0)
+			specs[i].Call, specs[i].GasLimit, specs[i].Preconditions = w.call(trade, 0, 5), 100_000, []order.Condition{*priceIs(order.Gte, 0)}
+			w.submit(specs[i])
+			w.run(blockTime)
+		}
+		w.confirms(specs...)
+	})
+}

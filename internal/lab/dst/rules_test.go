@@ -153,7 +153,8 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 		}
 		return
 	}
-	checked, fee := k.w.chain(spec.ChainID).blocks[attempt.Checked.Hash], attempt.Fees.MaxFee()
+	c, fee := k.w.chain(spec.ChainID), attempt.Fees.MaxFee()
+	checked, head := c.blocks[attempt.RestsOn().Hash], c.blocks[attempt.Checked.Hash]
 	require(k.w.signatureAt(attempt.Signature[:]).revision == spec.Revision, "%s is signed on the check of another revision", r.key)
 	require(k.w.signatureAt(attempt.Signature[:]).check.spec.Equal(spec), "%s is signed on the check of other content", r.key)
 	require(checked.Number >= spec.MinBlock, "%s is checked before its min_block", r.key)
@@ -162,6 +163,8 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 		rechecked.Trigger = nil
 	}
 	require(checked.market.permits(&rechecked), "%s is signed, though its check is false at block %d, where the price is %d: %+v", r.key, checked.Number, checked.market.price, *spec)
+	require(head.market.permits(&rechecked) || c.liedAt >= k.w.signatureAt(attempt.Signature[:]).check.began,
+		"%s is signed, though its check is false at the newer block %d, and no endpoint hid that", r.key, head.Number)
 	require(!old.Ended() && old.Failure == nil && (!old.HasSlot() || old.Newest().Kind != order.Noop), "%s gets a call after it was stopped", r.key)
 	proposed := wallOrigin.Add(k.w.signatureAt(attempt.Signature[:]).proposed)
 	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(proposed, spec.ExpiresAt), "%s is signed after its expiry", r.key)

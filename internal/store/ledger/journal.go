@@ -133,11 +133,12 @@ func (l *Ledger) admitCall(c *chain, ln *lane, o *order.Order, tx *wire.Unsigned
 
 func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked order.BlockRef) {
 	tx := &signed.Tx
+	attempt := order.Attempt{Kind: tx.Kind, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now}
+	if l.version >= 4 {
+		attempt.Agreed = tx.Agreed
+	}
 	o = l.update(o, func(o *order.Order) {
-		o.Attempts = append(slices.Clip(o.Attempts), order.Attempt{
-			Kind: tx.Kind, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature,
-			Epoch: ln.Epoch, Checked: checked, At: l.now,
-		})
+		o.Attempts = append(slices.Clip(o.Attempts), attempt)
 		if tx.Kind == order.Original {
 			o.State, o.Signer, o.Nonce, o.Appended = order.Sent, ln.ID.Signer, tx.Nonce, tx.Appended
 		}
