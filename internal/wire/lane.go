@@ -38,6 +38,8 @@ type Ready struct {
 	Detail   string
 	// Findings answer a cross-check. A Ready that has any says nothing else of the lane.
 	Findings []Verdict
+	// Stall is set when that count has changed.
+	Stall *Stall
 }
 
 // Support is what stands behind a failed check.

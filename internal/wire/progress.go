@@ -1,8 +1,12 @@
 package wire
 
-import "github.com/kestrel-perps/kestrel/internal/order"
+import (
+	"time"
 
-//msgp:vartuple Progress Replaced
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+//msgp:vartuple Progress Stall Replaced
 
 // Progress is what a lane's holder needs to know of the blocks and of the other lanes. It comes with each
 // block while the lane has unmined slots.
@@ -18,8 +22,21 @@ type Progress struct {
 	Unfired []order.Nonce
 	// Behind are the slots whose tag has an earlier call that is not mined, on whose effect their checks may rest.
 	Behind []order.Nonce
-	// Previous is the lane's last mined slot. Only a new holder is told.
+	// Previous is the lane's last mined slot, and Stall what its holders have counted. Only a new holder is told.
 	Previous *order.Order
+	Stall    *Stall
+}
+
+// Stall is how long blocks have skipped a lane. The stores keep it, so that a takeover neither restarts
+// the count nor adds time that had an excuse.
+type Stall struct {
+	// Nonce is the first open slot, and Next is past the last.
+	Nonce, Next order.Nonce
+	// Block is the newest that was counted, and Skips how many have skipped that slot as the first.
+	Block uint64
+	Skips int
+	// Lost is the time for which the lane was skipped with that slot open.
+	Lost time.Duration
 }
 
 // Replaced is the signed call that a no-op is to replace.

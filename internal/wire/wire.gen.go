@@ -6455,8 +6455,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -6485,6 +6485,15 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Previous.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Previous")
+			return
+		}
+	}
+	if z.Stall == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Stall.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stall")
 			return
 		}
 	}
@@ -6605,6 +6614,25 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Stall = nil
+		} else {
+			if z.Stall == nil {
+				z.Stall = new(Stall)
+			}
+			bts, err = z.Stall.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stall")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6631,6 +6659,11 @@ func (z *Progress) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Previous.Msgsize()
+	}
+	if z.Stall == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Stall.Msgsize()
 	}
 	return
 }
@@ -6894,8 +6927,8 @@ func (z *Reading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -6923,6 +6956,15 @@ func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Findings[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Findings", za0002)
+			return
+		}
+	}
+	if z.Stall == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Stall.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stall")
 			return
 		}
 	}
@@ -7040,6 +7082,25 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Stall = nil
+		} else {
+			if z.Stall == nil {
+				z.Stall = new(Stall)
+			}
+			bts, err = z.Stall.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stall")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7061,6 +7122,11 @@ func (z *Ready) Msgsize() (s int) {
 	s += msgp.IntSize + msgp.StringPrefixSize + len(string(z.Health)) + msgp.StringPrefixSize + len(z.Detail) + msgp.ArrayHeaderSize
 	for za0002 := range z.Findings {
 		s += z.Findings[za0002].Msgsize()
+	}
+	if z.Stall == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Stall.Msgsize()
 	}
 	return
 }
@@ -10060,6 +10126,94 @@ func (z *Slots) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Slots) Msgsize() (s int) {
 	s = 1 + z.From.Msgsize() + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = z.Nonce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Nonce")
+		return
+	}
+	o, err = z.Next.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Next")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendInt(o, z.Skips)
+	o = msgp.AppendDuration(o, z.Lost)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Nonce.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nonce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Next.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Skips, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Skips")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lost, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Stall) Msgsize() (s int) {
+	s = 1 + z.Nonce.Msgsize() + z.Next.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.DurationSize
 	return
 }
 

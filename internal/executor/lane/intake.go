@@ -75,10 +75,10 @@ func (l *Lane) stepIntake() {
 		return
 	}
 	room, health, detail := l.room()
-	if told := &in.told; told.Batch != in.done || told.Room != room || told.Health != health {
+	if told, stall := &in.told, l.line.Stall(&l.view); told.Batch != in.done || told.Room != room || told.Health != health || stall != nil {
 		*told = wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Batch: in.done, Room: room, Health: health, Detail: detail}
 		ready := *told
-		ready.Verdicts, in.verdicts = in.verdicts, nil
+		ready.Stall, ready.Verdicts, in.verdicts = stall, in.verdicts, nil
 		l.world.Ready(&ready)
 	}
 }

@@ -90,6 +90,8 @@ type Lane struct {
 	view      slot.View
 	line      slot.Line
 	following bool
+	// stall is what earlier holders counted.
+	stall wire.Stall
 
 	gasFacts
 	reads       silence
@@ -201,7 +203,7 @@ func (l *Lane) followLine() {
 			found = append(found, &s.Slot)
 		}
 		l.following = true
-		l.line.Inherit(found, &l.view)
+		l.line.Resume(found, l.stall, &l.view)
 	}
 	var first *slot.Slot
 	if s := l.slots[l.state.Mined]; s != nil {
@@ -236,6 +238,9 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 	if m.Progress != nil {
 		if l.view.Progress = *m.Progress; m.Progress.Previous != nil {
 			l.line.Mined(m.Progress.Previous)
+		}
+		if m.Progress.Stall != nil {
+			l.stall = *m.Progress.Stall
 		}
 	}
 	for _, o := range m.Orders {

@@ -10,13 +10,6 @@ import (
 )
 
 const (
-	// promise is how long a gap may last.
-	promise = 60 * time.Second
-	// A call may block its lane for patience. A no-op offers all that it may at lastResort, and a run of ignored calls is
-	// given up whole at lastClearing. Where blocks are slow, each comes in time for two more blocks within the promise.
-	patience, lastResort, lastClearing = 25 * time.Second, 40 * time.Second, 50 * time.Second
-	// A call is not given up before it has been the first for a trial: so long, so many rounds, and so many raises.
-	trial, trialRounds, trialRaises = 5 * time.Second, 3, 2
 	// promptRaises is how many times a tip that a node refuses is raised without waiting for a block.
 	promptRaises = 3
 	// closeFollows is how many attempts may follow the market by a tenth. Later ones wait until it doubles, so that they last.
@@ -86,40 +79,6 @@ func (l *Line) reasonToCancel(s *Slot, v *View) *order.Failure {
 	return &order.Failure{Reason: cause.Reason, Detail: fmt.Sprintf("it blocked its lane for %s (%s)", blocked, cause.Detail)}
 }
 
-// overdue reports whether a call has kept a nonce that the chain would take for as long as the promise allows.
-func (l *Line) overdue(s *Slot, v *View) bool {
-	// Behind a no-op that was signed for another reason than blocking, the journal's estimate is no proof of a gap.
-	blocked, seen := l.blocked(s, v), l.lost >= v.inTime(patience)
-	switch {
-	case blocked < v.inTime(patience) || l.first == nil:
-		return false
-	case s != l.first: // Those that would block next go with the first.
-		return s.Order.Nonce < l.shunnedBelow || (givenUp(l.first.Order) || seen && !l.first.isCall()) && s.obstacle(v) != nil
-	case l.Standing != Skipped:
-		return false
-	case (l.behindGap() || seen && l.behindNoop()) && s.obstacle(v) != nil:
-		return true
-	case seen && l.behindNoop() && v.slowBlocks() && !s.hasRoom(v): // There is no time for a trial, and no raise to try in it.
-		return true
-	case s.Order.Nonce <= l.shunnedBelow && l.shunnedBelow != 0, l.behindGap() && (l.seenSkips > v.round() || blocked >= v.inTime(lastClearing)):
-		return true
-	case blocked >= v.inTime(lastResort) && l.seenFor >= trial && l.seenSkips >= trialRounds:
-		return true
-	}
-	raised := l.raises(s) >= trialRaises && l.passes > s.passes
-	return l.seenSkips >= v.round() && l.skips >= trialRounds*v.round() && l.waited >= trial && (raised || !s.canRaise(v))
-}
-
-// inTime brings a moment forward if a transaction signed at the first block after it would not see two more within the promise.
-func (v *View) inTime(moment time.Duration) time.Duration {
-	return max(min(moment, promise-3*v.Profile.BlockTime), v.Profile.BlockTime)
-}
-
-// round returns how many blocks an attempt gets before it counts as slow.
-func (v *View) round() int {
-	return int(max(min(v.Profile.InclusionBlocks, uint64(patience/trialRounds/v.Profile.BlockTime)), 1))
-}
-
 // cancel prices a slot's first no-op. It is signed whatever the funds, since it also stops the call from being sent.
 func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 	if !l.replaceable(s, v) && l.blocked(s, v) < v.inTime(patience) || len(s.Order.Attempts) >= order.MaxAttempts {
@@ -134,16 +93,8 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 	if !ok {
 		return Action{}
 	}
-	fees, _ = s.afford(order.Noop, v.lastOffer(fees, limit), v)
+	fees, _ = s.afford(order.Noop, fees, v)
 	return Action{Verb: Cancel, Fees: fees, Why: why}
-}
-
-// lastOffer gives all that it may to a no-op that nothing could outbid.
-func (v *View) lastOffer(fees order.Fees, limit uint64) order.Fees {
-	if fees.Cap == limit && v.Profile.Replacement {
-		fees.Tip = max(fees.Tip, above(min(limit, v.Configured.Noop), v.Head.BaseFee))
-	}
-	return fees
 }
 
 // bump prices the next attempt of the kind that a slot has, if it needs one: to follow the market, to get past
@@ -170,9 +121,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}
 	fees, ok := v.replacement(last, want, limit)
-	if ok && kind == order.Noop {
-		fees = v.lastOffer(fees, limit)
-	} else if !ok && action.Raise && len(s.Order.Attempts) < most-spareAttempts && l.mayBeDropped(s, v) {
+	if !ok && action.Raise && len(s.Order.Attempts) < most-spareAttempts && l.mayBeDropped(s, v) {
 		fees, ok = v.reissue(s.Order.Newest().Fees, want, limit)
 	}
 	fees, funded := s.afford(kind, fees, v)
@@ -180,14 +129,6 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		return Action{}
 	}
 	return action
-}
-
-// tipFor returns the tip that the market asks of a slot.
-func (l *Line) tipFor(s *Slot, v *View) uint64 {
-	if s.Order.Nonce < l.floorBelow && (!l.noopsOnly || !s.isCall()) {
-		return max(v.tipAt(s.Order), l.floor)
-	}
-	return v.tipAt(s.Order)
 }
 
 // behind reports whether the market has left a slot's price behind: the next block's base fee may pass its cap,
@@ -199,7 +140,7 @@ func (s *Slot) behind(tip uint64, v *View) bool {
 		enough = add(times(last.Tip, 2), 1)
 	}
 	leftOut := s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
-	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(add(base, base/8), min(last.Tip, tip)))
+	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
 }
 
 // slow reports whether a slot's tip is to be raised past the market's.
@@ -217,12 +158,11 @@ func (l *Line) spacing(s *Slot, v *View) int {
 	return max(min(v.round()*(l.raises(s)-1), v.trialBlocks()), v.round())
 }
 
-func (v *View) trialBlocks() int { return max(int(trial/v.Profile.BlockTime), v.round()) }
-
 // mayBeDropped reports whether other bytes might get a slot in, at no higher price.
 func (l *Line) mayBeDropped(s *Slot, v *View) bool {
 	refused := s.Complaint == chain.Cheap && !v.Profile.Replacement && s.tip(v) < above(s.Attempt.Fees.Cap, v.Head.BaseFee)
-	return refused || s.Complaint != chain.SlotHeld && v.blockTimes(uint64(max(l.passes-s.passes, 0))) >= v.reissueAfter()
+	held := s.Complaint == chain.SlotHeld || v.Profile.Replacement && s.State(v) == Pooled
+	return refused || !held && v.blockTimes(uint64(max(l.passes-s.passes, 0))) >= v.reissueAfter()
 }
 
 func (v *View) reissueAfter() time.Duration {
@@ -303,72 +243,4 @@ func (v *View) Reserve() uint64 { return v.NoopGas * v.NoopLimit(v.NoopGas, 0) }
 // tip returns what the slot's attempt would pay a block's maker now.
 func (s *Slot) tip(v *View) uint64 {
 	return min(s.Attempt.Fees.Tip, above(s.Attempt.Fees.Cap, v.Head.BaseFee))
-}
-
-// underpriced reports whether the slot's price explains why it is not mined.
-func (s *Slot) underpriced(v *View) bool {
-	fees := s.Attempt.Fees
-	return fees.Cap < add(v.Head.BaseFee, min(fees.Tip, v.Profile.MinTip)) || v.full() && outbid(s.tip(v)) <= v.tipAt(s.Order)
-}
-
-// pricedOut reports whether a ceiling keeps the slot under the market, as it would any other.
-func (s *Slot) pricedOut(v *View) bool {
-	if !s.isCall() {
-		return s.underpriced(v) && v.Price() > s.noopLimit(s.Attempt.Fees.Gas, v)
-	}
-	return s.underpriced(v) && (v.TooHigh() || outbid(s.Attempt.Fees.Cap) > v.Ceilings.Call && s.Attempt.Fees.Cap >= v.Price())
-}
-
-// unfunded reports whether the slot waits for a top-up, as any other would.
-func (s *Slot) unfunded(v *View) bool {
-	// A barred call is not sent again, so no node can take its complaint back.
-	if s.Complaint == chain.NoFunds && s.Barred == nil || s.reserved() > v.Balance {
-		return !s.isCall() || s.Order.Spec.Call.Value.IsZero() || v.Balance < times(v.NoopGas, outbid(s.Attempt.Fees.Cap))
-	}
-	return s.isCall() && s.underpriced(v) && s.hasRoom(v) && !s.affordsBump(v)
-}
-
-// obstacle returns what is known to keep a call from the chain, when that would take another. It may pass.
-func (s *Slot) obstacle(v *View) *order.Failure {
-	unincludable := func(detail string) *order.Failure { return &order.Failure{Reason: order.Unincludable, Detail: detail} }
-	switch state, fees := s.State(v), s.Attempt.Fees; {
-	case !s.isCall():
-	case state == Withheld:
-		if s.Order.Nonce < v.Awaited {
-			return unincludable("it was held by a pause, and later nonces were waiting")
-		}
-	case fees.Gas > v.Head.GasLimit:
-		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Gas, v.Head.GasLimit))
-	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.NoFunds || s.Ignored):
-		return unincludable(s.Trouble())
-	case s.pricedOut(v):
-	case s.Barred != nil && (state == Unsent || s.underpriced(v)):
-		return s.Barred
-	case s.underpriced(v) && !s.hasRoom(v):
-		detail := fmt.Sprintf("it was not mined at a cap of %s a gas, and its limit is %s", order.Gwei(fees.Cap), order.Gwei(s.callLimit(v)))
-		return &order.Failure{Reason: order.FeeLimit, Detail: detail}
-	}
-	return nil
-}
-
-var complaints = map[chain.Class]string{
-	chain.NonceGap:  "the node lacks an earlier nonce",
-	chain.Cheap:     "the node says that it is underpriced or that the pool is full",
-	chain.NoFunds:   "the node says that the balance is too low",
-	chain.BadGas:    "the node refuses its gas limit",
-	chain.NodeLimit: "the node's own cap on a transaction's fee or size refuses it",
-	chain.Delegated: "the signer has an EIP-7702 delegation, so nodes take few of its transactions",
-}
-
-// Trouble says, for people, why a slot that is slow is not mined.
-func (s *Slot) Trouble() string {
-	switch {
-	case complaints[s.Complaint] != "":
-		return complaints[s.Complaint]
-	case s.Barred != nil:
-		return s.Barred.Detail
-	case !s.Sent:
-		return "no node has taken it"
-	}
-	return "it is not being mined"
 }

@@ -41,6 +41,9 @@ func (v *View) Price() uint64 { return add(v.Head.BaseFee, v.Tip(order.Normal)) 
 // TooHigh reports whether the ceiling prices every call out.
 func (v *View) TooHigh() bool { return v.Price() > v.Ceilings.Call }
 
+// nextBaseFee returns the most that the next block's base fee can be.
+func (v *View) nextBaseFee() uint64 { return add(v.Head.BaseFee, v.Head.BaseFee/8) }
+
 // full reports whether the newest block may have had no room.
 func (v *View) full() bool { return v.Head.GasUsed >= v.Head.GasLimit-v.Head.GasLimit/10 }
 
@@ -69,12 +72,20 @@ func (v *View) capFor(gas, tip, limit uint64) uint64 {
 	return max(generous, usual, add(add(base, base/4), tip))
 }
 
-// within brings a cap under a limit. One that nothing could outbid goes right up to it.
-func within(feeCap, limit uint64) uint64 {
-	if outbid(feeCap) > limit {
-		return limit
+// fit brings an attempt's fees under a limit, and keeps them at least or above. It leaves room for one more replacement if the
+// next block allows. Otherwise nothing can outbid it, so it offers the whole limit as its tip: tips that rise later cannot leave it behind.
+func (v *View) fit(fees, least order.Fees, limit uint64) order.Fees {
+	roomy := limit - limit/11 - min(limit, 1)
+	switch {
+	case fees.Cap <= roomy:
+	case max(least.Cap, add(v.nextBaseFee(), fees.Tip)) <= roomy:
+		fees.Cap = roomy
+	case v.Profile.Replacement: // Past a ceiling that has been lowered, signers allow only the tip that it takes to replace.
+		fees.Cap, fees.Tip = limit, min(max(least.Tip, v.Configured.Noop), limit)
+	default:
+		fees.Cap, fees.Tip = limit, min(fees.Tip, limit)
 	}
-	return feeCap
+	return fees
 }
 
 // outbid returns the least that pools take in place of a tip or a cap.
@@ -122,8 +133,9 @@ func (v *View) FirstNoop(funds uint64) (order.Fees, bool) {
 func (v *View) first(gas, tip, limit, funds uint64) (fees order.Fees, funded bool) {
 	base := v.Head.BaseFee
 	tip = min(tip, limit-base)
-	fees = order.Fees{Gas: gas, Tip: tip, Cap: min(within(v.capFor(gas, tip, limit), limit), funds/max(gas, 1))}
-	return fees, fees.Cap >= min(add(base+tip, base/4), limit)
+	affordable := funds / max(gas, 1)
+	fees = v.fit(order.Fees{Gas: gas, Tip: tip, Cap: min(v.capFor(gas, tip, limit), affordable)}, order.Fees{}, limit)
+	return fees, affordable >= min(add(base+tip, base/4), limit) && affordable >= fees.Cap
 }
 
 func (v *View) describe(tip, limit uint64) string {
@@ -135,8 +147,8 @@ func (v *View) describe(tip, limit uint64) string {
 func (v *View) replacement(last, want order.Fees, limit uint64) (order.Fees, bool) {
 	least := order.Fees{Tip: outbid(last.Tip), Cap: outbid(last.Cap)}
 	fees := order.Fees{Gas: want.Gas, Tip: max(want.Tip, least.Tip)}
-	fees.Cap = within(max(want.Cap, least.Cap, v.capFor(want.Gas, fees.Tip, limit)), limit)
-	fees.Tip = min(max(min(fees.Tip, above(fees.Cap, v.Head.BaseFee)), least.Tip), fees.Cap)
+	fees.Cap = max(want.Cap, least.Cap, v.capFor(want.Gas, fees.Tip, limit))
+	fees = v.fit(fees, least, limit)
 	return fees, fees.Cap >= least.Cap && fees.Cap >= v.Head.BaseFee
 }
 
@@ -144,7 +156,7 @@ func (v *View) replacement(last, want order.Fees, limit uint64) (order.Fees, boo
 // not hold last: one that has refused it, or has dropped it and may call it "already known" for ever.
 func (v *View) reissue(last, want order.Fees, limit uint64) (order.Fees, bool) {
 	fees := order.Fees{Gas: want.Gas, Cap: min(above(last.Cap, 1), limit)}
-	fees.Tip = min(max(want.Tip, last.Tip), above(fees.Cap, v.Head.BaseFee))
+	fees.Tip = min(max(want.Tip, last.Tip), fees.Cap)
 	return fees, fees.Cap >= add(v.Head.BaseFee, v.Profile.MinTip)
 }
 

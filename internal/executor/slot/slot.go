@@ -2,7 +2,7 @@
 // replaced at a higher price, or is cancelled by a no-op.
 //
 // Line follows a lane's blocks and says why its first nonce is not moving. Decide is a pure function of a slot,
-// that line and the lane's view. What a Line counts can be read back from the journal, so a new holder goes on
+// that line and the lane's view. The stores keep what a Line counts, so a new holder goes on
 // where the last one stopped. Prices are in wei per gas.
 package slot
 

@@ -37,6 +37,8 @@ type rig struct {
 	mined []*order.Order
 	// minedAt is when the last of them was.
 	minedAt time.Duration
+	// stall is what the stores keep.
+	stall wire.Stall
 }
 
 func newRig(blockTime time.Duration) *rig {
@@ -47,7 +49,6 @@ func newRig(blockTime time.Duration) *rig {
 		Ceilings: ceilings, Configured: ceilings, NoopGas: params.TxGas, MaxGas: blockGas, Answering: true, ShowsPool: true, Pending: math.MaxUint32,
 		Balance: params.Ether, Spare: params.Ether, Share: params.Ether,
 	}}
-	r.line.Inherit(nil, &r.View)
 	return r
 }
 
@@ -87,6 +88,9 @@ func (r *rig) block() {
 		return
 	}
 	r.line.Follow(r.slots[0], &r.View)
+	if stall := r.line.Stall(&r.View); stall != nil {
+		r.stall = *stall
+	}
 	view := r.View
 	view.Hint = r.hint
 	for _, s := range r.slots {
@@ -109,7 +113,7 @@ func (r *rig) run(d time.Duration) {
 	}
 }
 
-// takeOver forgets all that the journal does not hold.
+// takeOver forgets all that the stores do not hold.
 func (r *rig) takeOver() {
 	if r.line = (Line{}); len(r.mined) > 0 {
 		r.line.Mined(r.mined[len(r.mined)-1])
@@ -119,7 +123,7 @@ func (r *rig) takeOver() {
 		r.line.Take(r.slots[i], old.Order, &r.View)
 		r.slots[i].Sent = true
 	}
-	r.line.Inherit(r.slots, &r.View)
+	r.line.Resume(r.slots, r.stall, &r.View)
 }
 
 func isNoop(o *order.Order) bool { return o.Newest().Kind == order.Noop }
@@ -137,10 +141,11 @@ func TestFirstAttempts(t *testing.T) {
 		"or what it can pay":                 {base: 100, funds: 200 * callGas, tip: 10, cap: 200},
 		"but not less than two blocks need":  {base: 100, funds: 120 * callGas},
 		"it leaves room for replacements":    {base: 5000, tip: 10, cap: 7500},
-		"unless the next blocks need it":     {base: 7500, tip: 10, cap: 10_000},
+		"for one, near the ceiling":          {base: 8000, tip: 10, cap: 9090},
+		"or else offers all that it may":     {base: 8100, tip: 10_000, cap: 10_000},
 		"it waits above the ceiling":         {base: 9991},
 		"urgent tips more":                   {base: 100, spec: order.Spec{Priority: order.Urgent}, tip: 20, cap: 820},
-		"as far as the ceiling allows":       {base: 9985, spec: order.Spec{Priority: order.Urgent}, tip: 15, cap: 10_000},
+		"as far as the ceiling allows":       {base: 9985, spec: order.Spec{Priority: order.Urgent}, tip: 10_000, cap: 10_000},
 		"a max_fee bounds the cap":           {base: 100, spec: withMaxFee(200), tip: 10, cap: 150},
 		"one that a full block passes waits": {base: 100, spec: withMaxFee(115), needs: 104},
 		"one under the market waits":         {base: 100, spec: withMaxFee(55), needs: 50},
@@ -165,6 +170,7 @@ func TestReplacementsAlwaysReplace(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	price := func() uint64 { return random.Uint64() >> (20 + random.IntN(45)) }
 	r, allowed := newRig(fast), 0
+	r.Configured.Noop = math.MaxUint64
 	for range 100_000 {
 		last, want, limit := order.Fees{Tip: price()}, order.Fees{Tip: price(), Cap: price()}, price()
 		last.Cap, r.Head.BaseFee = last.Tip+price(), price()
@@ -174,7 +180,7 @@ func TestReplacementsAlwaysReplace(t *testing.T) {
 		}
 		allowed++
 		outbids := fees.Tip > last.Tip && fees.Tip*10 >= last.Tip*11 && fees.Cap > last.Cap && fees.Cap*10 >= last.Cap*11
-		stranded := fees.Cap < limit && fees.Cap+fees.Cap/10 >= limit
+		stranded := outbid(fees.Cap) > limit && fees.Tip < limit
 		if !outbids || stranded || fees.Cap > limit || fees.Tip > fees.Cap || fees.Cap < r.Head.BaseFee {
 			t.Fatalf("%+v after %+v at a base fee of %d under %d", fees, last, r.Head.BaseFee, limit)
 		}
@@ -207,6 +213,7 @@ func TestWhatOneBlockLeadsTo(t *testing.T) {
 		"others filled it":    {func(r *rig, _ *Slot) { full(r) }, Outbid, Wait, Wait},
 		"we filled it":        {func(r *rig, _ *Slot) { full(r); r.Progress.Mined = 1 }, Queued, Wait, Wait},
 		"with later orders":   {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Normal] = 1, 2 }, Skipped, Wait, Wait},
+		"but not this block":  {func(r *rig, _ *Slot) { full(r); r.Progress.Served[order.Normal] = 2 }, Outbid, Wait, Wait},
 		"first come":          {func(r *rig, _ *Slot) { r.Profile.Replacement, r.Progress.Mined = false, 1 }, Queued, Wait, Wait},
 		"no node answers":     {func(r *rig, _ *Slot) { r.Answering = false }, Unreachable, Wait, Wait},
 		"paused before sent":  {func(r *rig, s *Slot) { r.Paused, s.Sent = true, false }, Paused, Wait, Wait},
@@ -266,11 +273,7 @@ func TestWaitingIsNoReasonForANoop(t *testing.T) {
 // fills requires no-ops to clear the lane within the promise, and no sooner than they must.
 func (r *rig) fills(t *testing.T, takeovers time.Duration, reason order.Reason) {
 	t.Helper()
-	limit := promise
-	if r.Profile.BlockTime == slow && reason == order.Unincludable { // Each is tried, so every one after the second takes a block.
-		limit += time.Duration(max(len(r.slots)-2, 0)) * slow
-	}
-	for ; len(r.slots) > 0 && r.Now < limit; r.block() {
+	for ; len(r.slots) > 0 && r.Now < promise; r.block() {
 		if r.Now%takeovers < r.Profile.BlockTime {
 			r.takeOver()
 		}
@@ -334,10 +337,11 @@ func TestACallThatLaterOnesPassInFullBlocksIsClearedInTime(t *testing.T) {
 	})
 }
 
+// Each block shows one more shunned call, and the promise has only so many blocks.
 func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
-	for _, blockTime := range []time.Duration{fast, time.Second, 2 * time.Second, 4 * time.Second, slow} {
+	for blockTime, shunned := range map[time.Duration]int{fast: 90, time.Second: 20, 2 * time.Second: 7, 4 * time.Second: 2, slow: 1} {
 		r := newRig(blockTime)
-		r.takes = func(o *order.Order) bool { return o.Nonce >= 6 || isNoop(o) }
+		r.takes = func(o *order.Order) bool { return int(o.Nonce) >= shunned || isNoop(o) }
 		for range 128 {
 			r.open(order.Spec{})
 		}
@@ -345,10 +349,59 @@ func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
 			r.run(promise / 3)
 			r.takeOver()
 		}
-		if noops := len(slices.DeleteFunc(r.mined, func(o *order.Order) bool { return !isNoop(o) })); noops != 6 || len(r.slots) > 0 {
+		if noops := len(slices.DeleteFunc(r.mined, func(o *order.Order) bool { return !isNoop(o) })); noops != shunned || len(r.slots) > 0 {
 			t.Errorf("with blocks of %s, %d got no-ops and %d are open", blockTime, noops, len(r.slots))
 		}
 	}
+}
+
+func TestALineTakesNoCallThatStillHasTime(t *testing.T) {
+	r := newRig(slow)
+	r.takes = func(o *order.Order) bool { return o.Nonce >= 4 || isNoop(o) }
+	for range 4 {
+		r.open(order.Spec{})
+	}
+	r.run(2 * slow)
+	late := r.open(order.Spec{})
+	if r.run(promise - 2*slow); len(r.slots) > 0 || isNoop(late.Order) {
+		t.Errorf("%d are open, and the last has a %s", len(r.slots), late.Attempt.Kind)
+	}
+}
+
+func TestACallSignedNearTheCeilingOutlastsRisingTips(t *testing.T) {
+	for _, baseFee := range []uint64{30 * gwei, 40 * gwei, 45 * gwei, 49 * gwei} {
+		onEachPace(t, order.Gwei(baseFee), func(t *testing.T, r *rig) {
+			r.Head.BaseFee = baseFee
+			s := r.open(order.Spec{})
+			r.Head.BaseFee, r.Head.GasUsed = 10*gwei, blockGas
+			r.takes = func(*order.Order) bool { return s.tip(&r.View) >= r.Tip(order.Normal) }
+			for tip := uint64(gwei); len(r.slots) > 0 && r.Now < 3*promise; tip = min(2*tip, 30*gwei) {
+				r.Prices.Tip[order.Normal], r.Progress.Mined = tip, r.Cursor+1
+				r.block()
+			}
+			if len(r.slots) > 0 || isNoop(s.Order) {
+				t.Fatalf("it is left with %s at %+v", s.Attempt.Kind, s.Attempt.Fees)
+			}
+		})
+	}
+}
+
+func TestANewHolderCountsNoTimeThatHadAnExcuse(t *testing.T) {
+	onEachPace(t, "past the ceiling", func(t *testing.T, r *rig) {
+		usual := r.Head.BaseFee
+		r.open(order.Spec{})
+		r.run(patience / 2)
+		r.Head.BaseFee = 200 * gwei
+		r.run(3 * promise)
+		r.Head.BaseFee = usual
+		r.takeOver()
+		if r.run(slow); !r.slots[0].isCall() {
+			t.Fatal(r.slots[0].Order.Failure.Detail)
+		}
+		if r.run(patience); r.slots[0].isCall() {
+			t.Fatal("it still blocks its lane")
+		}
+	})
 }
 
 func TestALaneFindsTheTipThatAChainWants(t *testing.T) {

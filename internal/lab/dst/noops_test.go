@@ -62,26 +62,16 @@ func TestALineOfShunnedSlotsIsClearedInTime(t *testing.T) {
 			onEachPace(t, func(w *world, c *modelChain) {
 				c.shunned = calls
 				w.awaitState(order.Sent, w.submitPlain(c, length)...)
-				if c.BlockTime == slowBlockTime {
-					w.fillsInTurn(c, order.Nonce(length), w.now)
-				} else {
-					w.fills(c, order.Nonce(length), w.now)
-				}
+				w.fills(c, order.Nonce(length), w.now)
 			})
 		})
 	}
 }
 
-// fillsInTurn is fills for slow blocks: two nonces within 60 s, and then one in every block.
-func (w *world) fillsInTurn(c *modelChain, next order.Nonce, since time.Duration) {
-	for nonce := min(2, next); nonce <= next; nonce, since = nonce+1, since+c.BlockTime {
-		w.fills(c, nonce, since)
-	}
-}
-
-func TestSlowBlocksCostNoSoundCallBehindShunnedOnes(t *testing.T) {
+// Slow blocks leave time to try two calls. One that is shunned costs no other, and more are cleared in time, with any that were signed beside them.
+func TestALineOnSlowBlocksIsClearedInTimeThroughTakeovers(t *testing.T) {
 	const window = 16
-	for shunned := order.Nonce(1); shunned < window; shunned++ {
+	for shunned := order.Nonce(1); shunned <= window; shunned++ {
 		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
 			t.Run(fmt.Sprint(shunned, "/takeovers every ", takeovers), func(t *testing.T) {
 				pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
@@ -98,11 +88,10 @@ func TestSlowBlocksCostNoSoundCallBehindShunnedOnes(t *testing.T) {
 					})
 					w.run(3 * slowBlockTime)
 					late := w.submitPlain(c, 1)[0]
-					w.fillsInTurn(c, shunned-1, since)
-					require(!w.order(late).HasSlot(), "a new order joined the line")
-					w.fillsInTurn(c, shunned, since)
-					for _, spec := range append(specs, late) {
-						if o := w.order(spec); !o.HasSlot() || o.Nonce >= shunned {
+					w.fills(c, window, since)
+					w.runsWithoutNoop(late)
+					for _, spec := range specs {
+						if shunned == 1 && w.order(spec).Nonce > 0 {
 							w.runsWithoutNoop(spec)
 						}
 					}

@@ -181,6 +181,7 @@ func (ln *lane) view() *slot.View {
 	v := &slot.View{
 		Profile: &h.profile, Now: h.now, Wall: h.clock().Wall, Head: h.head, Cursor: h.state.Cursor.Number, Prices: h.queue.Prices(), Progress: h.progress,
 		Ceilings: h.ceilings, Configured: h.ceilings, NoopGas: noopGas, MaxGas: h.world.Limit, Mined: ln.state.Mined, Next: ln.state.Next, Answering: true,
+		ShowsPool: h.profile.Replacement && h.profile.PendingNonce, Pending: math.MaxUint64,
 		Balance: math.MaxUint64, Spare: math.MaxUint64, Share: math.MaxUint64,
 	}
 	for _, p := range ln.slots {

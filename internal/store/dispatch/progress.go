@@ -100,6 +100,9 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 	if ln.attached && ln.state.Mined > ln.state.First {
 		p.Previous = l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined - 1})
 	}
+	if ln.attached {
+		p.Stall = new(l.ledger.Stall(ln.id))
+	}
 	earliest := l.earliestCalls(c)
 	for i, slot := range l.outlinesUntil(ln, ln.state.Next) {
 		nonce := ln.state.Mined + order.Nonce(i)

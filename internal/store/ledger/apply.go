@@ -100,6 +100,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		for i := range op.Rulings {
 			l.rule(&op.Rulings[i])
 		}
+	case op.Stall != nil:
+		l.noteStall(op.Stall)
 	case op.Window != nil:
 		l.setWindow(op.Window)
 	case op.Delivered != nil:

@@ -162,8 +162,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -289,6 +289,22 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.By)
+	if z.Stall == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Stall.Lane.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stall", "Lane")
+			return
+		}
+		o, err = z.Stall.Count.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stall", "Count")
+			return
+		}
+	}
 	return
 }
 
@@ -666,6 +682,51 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Stall = nil
+		} else {
+			if z.Stall == nil {
+				z.Stall = new(Stall)
+			}
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stall")
+				return
+			}
+			for zb0009 > 0 {
+				bts, err = z.Stall.Lane.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stall", "Lane")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				bts, err = z.Stall.Count.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stall", "Count")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -745,6 +806,11 @@ func (z *Op) Msgsize() (s int) {
 		s += z.Delivered.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.By)
+	if z.Stall == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + z.Stall.Lane.Msgsize() + z.Stall.Count.Msgsize()
+	}
 	return
 }
 
@@ -833,6 +899,67 @@ func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ruling) Msgsize() (s int) {
 	s = 1 + z.Order.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Failure.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Lane.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	o, err = z.Count.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Count")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Lane.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lane")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Count.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Stall) Msgsize() (s int) {
+	s = 1 + z.Lane.Msgsize() + z.Count.Msgsize()
 	return
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
-//msgp:vartuple Command Op Submission Grant Ruling
+//msgp:vartuple Command Op Submission Grant Stall Ruling
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -55,6 +55,8 @@ type Op struct {
 	Delivered *wire.Delivery
 	// By is the name of the token behind Submit or Cancel. It counts from version 4.
 	By string
+	// Stall counts from version 4.
+	Stall *Stall
 
 	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
 	proven []*order.Spec
@@ -72,6 +74,12 @@ type Grant struct {
 	Lane order.LaneID
 	// Holder is empty to leave it with nobody.
 	Holder string
+}
+
+// Stall is a holder's count of how long its lane has been skipped.
+type Stall struct {
+	Lane  order.LaneID
+	Count wire.Stall
 }
 
 // Ruling is a failed check of a queued order, which ends it or sends it back to rest. One without a

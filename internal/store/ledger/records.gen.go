@@ -982,8 +982,8 @@ func (z *halts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -1039,6 +1039,11 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Halts.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Halts")
+		return
+	}
+	o, err = z.Stall.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Stall")
 		return
 	}
 	return
@@ -1191,6 +1196,14 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Stall.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stall")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1205,7 +1218,7 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize()
+	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize()
 	return
 }
 

@@ -124,6 +124,7 @@ type laneRecord struct {
 	// Outside is above every nonce that was agreed to be used by something that the journal does not hold.
 	Outside order.Nonce
 	Halts   halts
+	Stall   wire.Stall
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.

@@ -25,6 +25,18 @@ func (l *Ledger) setWindow(w *wire.ChainWindow) {
 // WidestWindow returns the widest window that a chain has had in this history.
 func (l *Ledger) WidestWindow(chainID uint64) uint64 { return l.chains[chainID].Widest }
 
+func (l *Ledger) noteStall(s *Stall) {
+	if _, ln := l.lane(s.Lane); ln != nil && l.version >= 4 {
+		ln.Stall = s.Count
+	}
+}
+
+// Stall returns what a lane's holders last counted.
+func (l *Ledger) Stall(id order.LaneID) wire.Stall {
+	_, ln := l.lane(id)
+	return ln.Stall
+}
+
 // grant raises the epoch, which fences every write of the former holder.
 func (l *Ledger) grant(g *Grant) {
 	switch c, ln := l.lane(g.Lane); {

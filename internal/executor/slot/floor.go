@@ -1,0 +1,50 @@
+package slot
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// floor is a tip that the chain has shown that it wants, for the slots below a nonce.
+type floor struct {
+	tip   uint64
+	below order.Nonce
+	// noopsOnly marks a tip that a no-op paid, which may be its whole ceiling.
+	noopsOnly bool
+}
+
+// tipFor returns the tip that the market asks of a slot.
+func (l *Line) tipFor(s *Slot, v *View) uint64 {
+	if f := l.floor; s.Order.Nonce < f.below && (!f.noopsOnly || !s.isCall()) {
+		return max(v.tipAt(s.Order), f.tip)
+	}
+	return v.tipAt(s.Order)
+}
+
+// Refused looks at a slot that a node may have refused as too cheap, behind an open slot or nil. If the chain shows
+// what it wants, every open slot is to offer that, and Refused reports it.
+func (l *Line) Refused(s, before *Slot, v *View) bool {
+	if s.Complaint != chain.Cheap || s.Sent || s.Attempt.Fees.Cap < v.Head.BaseFee {
+		return false
+	}
+	was := l.floor
+	switch tip := s.Attempt.Fees.Tip; {
+	case v.Hint > tip:
+		l.floor = floor{tip: v.raised(tip), below: v.Next}
+	case before != nil && before.Sent:
+		l.learnFloor(before.Order, s, v)
+	case before == nil && l.previous != nil:
+		l.learnFloor(l.previous, s, v)
+	}
+	return l.floor != was
+}
+
+// learnFloor takes a slot that the chain will not have, behind one that it took. If that one needed a higher tip, the chain
+// wants more than the market shows. So every open slot offers as much, and does not have to find out for itself.
+func (l *Line) learnFloor(before *order.Order, s *Slot, v *View) {
+	last := before.Newest()
+	alike := len(before.Attempts) > 1 && before.Nonce+1 == s.Order.Nonce && (last.Kind != order.Noop || !s.isCall())
+	if alike && last.Fees.Tip > s.Attempt.Fees.Tip {
+		l.floor = floor{tip: last.Fees.Tip, below: v.Next, noopsOnly: last.Kind == order.Noop}
+	}
+}

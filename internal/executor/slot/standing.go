@@ -1,0 +1,155 @@
+package slot
+
+import (
+	"fmt"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Standing is why the last block did not mine a lane's first open slot.
+type Standing uint8
+
+// The standings. Only Skipped counts towards a no-op.
+const (
+	// Moving means that no block has left the slot out yet.
+	Moving Standing = iota
+	// Queued waits behind our own earlier transactions. A higher tip would only outbid those.
+	Queued
+	// Outbid was left out of a full block.
+	Outbid
+	// Idle is on a chain that makes no block without a transaction that suits it. A halt looks the same.
+	Idle
+	// Skipped blocks a nonce that the chain would take.
+	Skipped
+	// Unreachable means that no node is answering sends, or that none has had this one yet.
+	Unreachable
+	// PricedOut is under the market because of the ceiling, as every other call would be. It and the rest restart the count.
+	PricedOut
+	Unfunded
+	Paused
+)
+
+// passedOver reports whether a higher tip might help.
+func (s Standing) passedOver() bool { return s == Outbid || s == Idle || s == Skipped }
+
+// judge says why a block, or the lack of one, has left the first slot out.
+func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
+	switch state := s.State(v); {
+	case state == Withheld && s.Order.Nonce >= v.Awaited:
+		return Paused
+	case !v.Answering:
+		return Unreachable
+	case s.pricedOut(v):
+		return PricedOut
+	case s.unfunded(v):
+		return Unfunded
+	case s.obstacle(v) != nil:
+		return Skipped
+	case state == Unsent && s.Complaint == chain.Unanswered && !s.Ignored && !s.Stopping():
+		return Unreachable
+	case idle && s.mayAwaitAHalt(v):
+		return Idle
+	case idle || s.overtaken(v) || l.outbidsMarket(s, v):
+		return Skipped
+	case (v.full() || !v.Profile.Replacement) && v.minedOurs():
+		return Queued
+	case v.full():
+		return Outbid
+	}
+	return Skipped
+}
+
+// mayAwaitAHalt reports whether a call is given the benefit of the doubt when no block comes. One that nodes refuse is not. Nor is one
+// that cannot be bumped past a silent drop: that of an ended order, or one that is capped while others wait behind it.
+func (s *Slot) mayAwaitAHalt(v *View) bool {
+	state := s.State(v)
+	refused := state == Unsent && s.Complaint > chain.Acknowledged || v.ShowsPool && state != Pooled
+	return !refused && s.isCall() && !s.Order.Ended() && (s.Order.Nonce+1 == v.Next || !s.capped(v))
+}
+
+// overtaken reports whether the newest block mined others of ours, although the slot's turn had come: an order that was signed later
+// has been mined. Blocks take equal tips in their order of arrival, give or take what lanes see of the head.
+func (s *Slot) overtaken(v *View) bool {
+	served, checked := v.Progress.Served[s.Order.Spec.Priority], s.Attempt.Checked.Number
+	return v.minedOurs() && (served > checked+1 || served > checked && v.slowBlocks())
+}
+
+// outbidsMarket reports whether the slot has been raised so far that a full block is no excuse: to four times the market's tip, or, once
+// it has been skipped, past others of ours that were mined. Near the ceiling the market's tip is cut to fit, and shows nothing.
+func (l *Line) outbidsMarket(s *Slot, v *View) bool {
+	fees, market := s.Attempt.Fees, v.tipAt(s.Order)
+	tip := min(fees.Tip, above(fees.Cap, v.nextBaseFee()))
+	return v.Prices.Block != 0 && l.raises(s) > 0 && tip > times(market, 4) || l.skips > 0 && v.minedOurs() && tip >= outbid(market)
+}
+
+// minedOurs reports whether the newest block that the store has followed mined a slot of any lane.
+func (v *View) minedOurs() bool { return v.Progress.Mined >= v.Cursor }
+
+// underpriced reports whether the slot's price explains why it is not mined.
+func (s *Slot) underpriced(v *View) bool {
+	fees := s.Attempt.Fees
+	return fees.Cap < add(v.Head.BaseFee, min(fees.Tip, v.Profile.MinTip)) || v.full() && outbid(s.tip(v)) <= v.tipAt(s.Order)
+}
+
+// pricedOut reports whether a ceiling keeps the slot under the market, as it would any other.
+func (s *Slot) pricedOut(v *View) bool {
+	if !s.isCall() {
+		return s.underpriced(v) && v.Price() > s.noopLimit(s.Attempt.Fees.Gas, v)
+	}
+	return s.underpriced(v) && (v.TooHigh() || outbid(s.Attempt.Fees.Cap) > v.Ceilings.Call && s.Attempt.Fees.Cap >= v.Price())
+}
+
+// unfunded reports whether the slot waits for a top-up, as any other would.
+func (s *Slot) unfunded(v *View) bool {
+	// A barred call is not sent again, so no node can take its complaint back.
+	if s.Complaint == chain.NoFunds && s.Barred == nil || s.reserved() > v.Balance {
+		return !s.isCall() || s.Order.Spec.Call.Value.IsZero() || v.Balance < times(v.NoopGas, outbid(s.Attempt.Fees.Cap))
+	}
+	return s.isCall() && s.underpriced(v) && s.hasRoom(v) && !s.affordsBump(v)
+}
+
+// obstacle returns what is known to keep a call from the chain, when that would take another. It may pass.
+func (s *Slot) obstacle(v *View) *order.Failure {
+	unincludable := func(detail string) *order.Failure { return &order.Failure{Reason: order.Unincludable, Detail: detail} }
+	switch state, fees := s.State(v), s.Attempt.Fees; {
+	case !s.isCall():
+	case state == Withheld:
+		if s.Order.Nonce < v.Awaited {
+			return unincludable("it was held by a pause, and later nonces were waiting")
+		}
+	case fees.Gas > v.Head.GasLimit:
+		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Gas, v.Head.GasLimit))
+	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.NoFunds || s.Ignored):
+		return unincludable(s.Trouble())
+	case s.pricedOut(v):
+	case s.Barred != nil && (state == Unsent || s.underpriced(v)):
+		return s.Barred
+	case s.underpriced(v) && !s.hasRoom(v):
+		detail := fmt.Sprintf("it was not mined at a cap of %s a gas, and its limit is %s", order.Gwei(fees.Cap), order.Gwei(s.callLimit(v)))
+		return &order.Failure{Reason: order.FeeLimit, Detail: detail}
+	}
+	return nil
+}
+
+var complaints = map[chain.Class]string{
+	chain.NonceGap:  "the node lacks an earlier nonce",
+	chain.Cheap:     "the node says that it is underpriced or that the pool is full",
+	chain.NoFunds:   "the node says that the balance is too low",
+	chain.BadGas:    "the node refuses its gas limit",
+	chain.NodeLimit: "the node's own cap on a transaction's fee or size refuses it",
+	chain.Delegated: "the signer has an EIP-7702 delegation, so nodes take few of its transactions",
+}
+
+// Trouble says, for people, why a slot that is slow is not mined.
+func (s *Slot) Trouble() string {
+	switch {
+	case complaints[s.Complaint] != "":
+		return complaints[s.Complaint]
+	case s.Barred != nil:
+		return s.Barred.Detail
+	case !s.Sent:
+		return "no node has taken it"
+	}
+	return "it is not being mined"
+}
