@@ -41,9 +41,10 @@ func (s *Set) Blocks(from, last uint64, strict bool, now time.Time) *Ballot[[]Bl
 		return Counted{}, false, progress{wanting: true, contested: len(lists) > 0}
 	})
 	b.block.Number = height
-	// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer.
+	// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer,
+	// or an answer to the very question that it had missed.
 	b.keepsSilence = func(t *Try) bool {
-		if t.result != Answered || !t.records[Blocks].owing {
+		if _, asked := b.asked(t.Endpoint, false); t.result != Answered || !t.records[Blocks].owing || asked > 1 {
 			return strict || t.records[Blocks].long()
 		}
 		return (strict || b.contested || t.records[Blocks].long()) && slices.ContainsFunc(b.votes, func(list vote[[]Block]) bool {

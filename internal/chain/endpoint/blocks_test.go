@@ -2,6 +2,7 @@ package endpoint
 
 import (
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -21,6 +22,37 @@ func TestOneEndpointCannotRaiseABlocksPrices(t *testing.T) {
 			if got := r.countBlocks(lists, r.now); got.Agreed != 1 || got.Blocks[0].Load != honest {
 				t.Errorf("%s: %+v", name, got)
 			}
+		}
+	}
+}
+
+// The second endpoint loses two requests for a block, which time out much later.
+func TestRequestsForBlocksThatWereLostLongAgoMakeNoEndpointSilent(t *testing.T) {
+	for name, answers := range map[string]bool{"it answers the third": true, "the caller gives up": false} {
+		r := newRig(t, &node{}, &node{})
+		ballot, began := r.Blocks(1, 1, true, r.now), r.now
+		var lost []*Try
+		for r.now.Sub(began) < 2*repeatGap+time.Second {
+			tries, _, _ := ballot.Step(r.now)
+			for _, try := range tries {
+				if try.Place == 1 && (len(lost) < 2 || !answers) {
+					lost = append(lost, try)
+					continue
+				}
+				ballot.Enter(try, []Block{{Block: wire.Block{Ref: block(1).BlockRef}}})
+				ballot.End(try, Answered, r.now)
+			}
+			r.pass(100 * ms)
+		}
+		if owing := r.all[1].records[Blocks].owing; owing == answers {
+			t.Errorf("%s: whether it owes an answer is %t", name, owing)
+		}
+		for _, try := range lost {
+			r.pass(try.began.Add(15 * time.Second).Sub(r.now))
+			ballot.End(try, Failed, r.now)
+		}
+		if state := r.all[1].State(Blocks, r.now); len(lost) < 2 || state >= Silent {
+			t.Errorf("%s: after %d lost requests its state is %d", name, len(lost), state)
 		}
 	}
 }

@@ -104,6 +104,8 @@ type Try struct {
 	result       Result
 	// sample means that nobody waits for it, and early that the endpoint had not shown the block.
 	sample, early bool
+	// timed means that its endpoint's silence has been counted for as long as somebody waited for it.
+	timed bool
 }
 
 func (s *Set) newRequest(subject Subject, need need, tally func(time.Time) progress, now time.Time) Request {
@@ -178,6 +180,7 @@ func (r *Request) noteOverdue(need need, now time.Time) (found bool) {
 			r.set.poll(t.Endpoint)
 		}
 		if record.late, found = true, true; need == needAgreed {
+			t.timed = true
 			record.missed(t.began, now)
 		}
 	}
@@ -380,7 +383,7 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 		}
 		s.examine(e) // A test at its own head will show whose fault it is.
 	default:
-		if record.late = true; counts {
+		if record.late = true; counts && (!t.timed || record.long()) {
 			record.missed(t.began, now)
 		}
 		if result != Limited {
