@@ -86,6 +86,8 @@ type record struct {
 	firstSent time.Duration
 	// overtakenAt is when an order of a lower priority was first signed while its present revision was queued.
 	overtakenAt time.Duration
+	// queuedAt is when it last joined the queue.
+	queuedAt time.Duration
 	// abandoned were refused in a history that is lost. eventsFrom is the first version of this generation.
 	abandoned  []*order.Spec
 	eventsFrom int

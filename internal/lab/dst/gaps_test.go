@@ -92,18 +92,20 @@ func (k *checker) atALimit(o *order.Order) bool {
 
 // overtaken returns a queued order that should have been signed before o, if there is one. It is of a higher
 // priority, nothing of its own holds it back, and lower ones have been passing it for longer than a batch may take.
+// One whose check had begun when it joined the queue has not passed it.
 func (k *checker) overtaken(o *order.Order) *record {
 	w := k.w
 	patience := 2 * w.tuning.MaxCheckAge
 	if o.Spec.Priority == order.Urgent || !w.healed || w.now < w.healedAt+10*time.Second {
 		return nil
 	}
+	began := w.signatureAt(o.Attempts[0].Signature[:]).check.began
 	for _, r := range k.records {
 		other := r.order()
 		if other == nil || other.State != order.Queued || other.Spec.ChainID != o.Spec.ChainID {
 			continue
 		}
-		if rank := [...]int{order.Urgent: 0, order.Normal: 1, order.Low: 2}; rank[other.Spec.Priority] < rank[o.Spec.Priority] && isPlain(other.Spec) {
+		if rank := [...]int{order.Urgent: 0, order.Normal: 1, order.Low: 2}; rank[other.Spec.Priority] < rank[o.Spec.Priority] && isPlain(other.Spec) && r.queuedAt < began {
 			if r.overtakenAt = cmp.Or(r.overtakenAt, w.now); w.now-r.overtakenAt > patience {
 				return r
 			}

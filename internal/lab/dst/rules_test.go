@@ -124,6 +124,9 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	if len(o.Attempts) > len(old.Attempts) {
 		k.auditAttempt(r, old, now)
 	}
+	if len(r.versions) == 1 || old.State != order.Queued {
+		r.queuedAt = k.w.now
+	}
 	if old.State == order.Waiting && o.State == order.Queued && o.Spec.Trigger != nil {
 		k.w.counts["triggers fired"]++
 	}
