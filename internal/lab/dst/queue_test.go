@@ -2,6 +2,9 @@ package dst
 
 import (
 	"testing"
+	"time"
+
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -24,6 +27,33 @@ func TestAnIdleChainsBudgetDoesNotWaitForABlock(t *testing.T) {
 				low.Priority = order.Low
 				w.submit(low)
 				w.confirms(low)
+			})
+		})
+	}
+}
+
+// learnAWildTip has an order mined only after raises that follow a wild suggestion, and returns one that cannot pay that tip.
+func (w *world) learnAWildTip(c *modelChain) (thrifty *order.Spec) {
+	c.suggestedTip, c.shunned = 80*gwei, func(tx *transaction) bool { return tx.fees.Tip < 4*gwei }
+	for range 4 {
+		w.confirms(w.submitPlain(c, 1)...)
+	}
+	c.suggestedTip, c.shunned = usualTip, nil
+	thrifty = w.newOrder(c, 0)
+	thrifty.GasLimit, thrifty.MaxFee = 100_000, uint256.Int{100_000 * gwei}
+	w.submit(thrifty)
+	w.run(time.Second)
+	require(w.order(thrifty).State == order.Queued, "the tip does not keep it out")
+	return thrifty
+}
+
+func TestALearntTipLapsesSoonWhetherOrNotBlocksCome(t *testing.T) {
+	for _, f := range []flavour{publicPool, idlePool} {
+		t.Run(f.name, func(t *testing.T) {
+			scenario(t, f, func(w *world, c *modelChain) {
+				thrifty, since := w.learnAWildTip(c), w.now
+				w.awaitState(order.Included, thrifty)
+				require(w.now-since < 20*time.Second, "it waited %s", w.now-since)
 			})
 		})
 	}

@@ -47,7 +47,11 @@ func (l *Leader) reviewQueues() {
 		if rules := l.permit(c).rules; rules != nil {
 			c.queue.Ceiling = rules.Ceilings.Call
 		}
-		l.schedule.Tick(c.queue, l.now)
+		if l.schedule.Tick(c.queue, l.now) {
+			for _, ln := range c.lanes {
+				l.touch(ln)
+			}
+		}
 		warnings = append(warnings, c.queue.LackingRights(l.now.Monotonic)...)
 	}
 	l.warnings.Set("rights", warnings...)

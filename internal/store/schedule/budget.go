@@ -28,6 +28,8 @@ type market struct {
 	order.Debt
 	// last is the newest load, unless that was in an earlier term.
 	last wire.Load
+	// idle means that no block has followed it for long, so nobody is bidding.
+	idle bool
 	chain.Capacity
 }
 
@@ -47,7 +49,7 @@ func (m *market) see(load *wire.Load) {
 	if floored || m.Anchor == 0 {
 		m.forgive(load.BaseFee, load.Time)
 	}
-	m.last, m.GasLimit, m.BaseFee = *load, load.GasLimit, load.BaseFee
+	m.last, m.idle, m.GasLimit, m.BaseFee = *load, false, load.GasLimit, load.BaseFee
 	m.Capacity = m.profile.FeeRule().Capacity(load.GasLimit)
 	if !m.firstCome() && m.known() { // The next block's fee follows from this header.
 		m.BaseFee = uint64(float64(load.BaseFee) * (1 + (min(float64(load.GasUsed), m.Limit)-m.Target)/m.Fold))

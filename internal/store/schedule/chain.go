@@ -36,8 +36,9 @@ type Chain struct {
 	market  market
 	floor   floorLesson
 	meter   meter
-	// offered are the prices for the next block. They only rise until it is seen.
-	offered wire.Prices
+	// offered are the prices for the next block. They have only risen since pricedAt.
+	offered  wire.Prices
+	pricedAt time.Duration
 	pacing
 }
 
@@ -63,7 +64,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 func (s *Scheduler) Track(state *order.Chain, profile *chain.Profile) *Chain {
 	c := s.Chain(state.ID)
 	c.state, c.profile, c.market = state, profile, newMarket(profile, state.Debt)
-	c.floor.until = s.now.Monotonic + firstFloorLife
+	c.floor.until, c.pricedAt = s.now.Monotonic+firstFloorLife(profile), s.now.Monotonic
 	c.meter.refill(&c.market)
 	return c
 }
@@ -122,11 +123,29 @@ func (s *Scheduler) Followed(c *Chain, loads []wire.Load, from uint64, now Clock
 		c.meter.refill(m)
 	})
 	if seen > 0 {
-		c.meter.ownGas, c.offered = 0, wire.Prices{}
-		c.floor.conclude(&c.market, now.Monotonic)
-		c.reprice(c.survey())
+		c.meter.ownGas = 0
+		c.priceAnew(now.Monotonic)
 	}
 	s.wakeForBlock(c)
+}
+
+// noteIdling takes a long time without a block for an empty one, on a chain that makes none, and reports whether
+// that changed the tips. Otherwise they would keep out the very transactions that could bring a cheaper block.
+func (s *Scheduler) noteIdling(c *Chain) bool {
+	if !c.market.known() || c.profile.EmptyBlocks || s.now.Monotonic-c.pricedAt < c.profile.MaxHeadAge {
+		return false
+	}
+	former := c.offered
+	c.market.idle = true
+	c.priceAnew(s.now.Monotonic)
+	s.wakeForBlock(c)
+	return c.offered != former
+}
+
+func (c *Chain) priceAnew(now time.Duration) {
+	c.offered, c.pricedAt = wire.Prices{}, now
+	c.floor.conclude(&c.market, now)
+	c.reprice(c.survey())
 }
 
 // reprice raises the tips to what the gas that we now want needs.

@@ -17,6 +17,8 @@ const (
 	maxBatchBytes = 1 << 20
 	// maxTicketsPerBatch bounds the time spent on tickets that turn out not to be ready.
 	maxTicketsPerBatch = 4096
+	// maxPassed is how many tickets of a line a lane may pass over.
+	maxPassed = 64
 	// timeRetry is how long an order waits when it may have expired, or the time is disputed.
 	timeRetry = 100 * time.Millisecond
 )
@@ -138,6 +140,7 @@ type filling struct {
 	usage              *usage
 	limit, size, tried int
 	gasLimit           float64
+	passed             []*Ticket
 }
 
 func (f *filling) hasRoom() bool {
@@ -155,13 +158,14 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 				break
 			}
 		}
+		s.putBack(f)
 	}
 	for f.hasRoom() {
 		if t, charged := c.exception(*u); t == nil || !s.offer(f, t, charged) {
 			break
 		}
 	}
-	if len(f.items) == 0 {
+	if s.putBack(f); len(f.items) == 0 {
 		return false
 	}
 	s.batches++
@@ -194,25 +198,33 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	case only != nil && only != f.lane:
 		s.tie(t, only)
 	case only == nil && s.betterLane(f.lane, t) != nil:
-		return s.sendElsewhere(f.lane, t)
+		return s.passOver(f, t)
 	default:
 		s.take(f, t, item, charged)
 	}
 	return true
 }
 
-// sendElsewhere deals with a ticket that another lane suits better, and reports whether it has moved.
-func (s *Scheduler) sendElsewhere(ln *Lane, t *Ticket) bool {
-	switch {
-	// Those behind it may have no other lane. Once it has left its line it only moves on to better lanes, or it could go round for ever.
-	case t.priority() == order.Urgent && (s.prospect(ln, t) == reverted || t.state != ready && len(t.reverts) > 0):
-		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + tieRetry, lane: s.betterLane(ln, t)})
-	case t.state == ready:
-		return false
-	default:
+// passOver leaves a ticket for a lane that suits it better, and reports whether those behind it may be offered.
+// They may have no other lane, unless this one is wrong for their whole priority.
+func (s *Scheduler) passOver(f *filling, t *Ticket) bool {
+	if t.state == ready {
+		if len(f.passed) >= maxPassed || s.prospect(f.lane, t) == misplaced {
+			return false
+		}
+		t.turn = t.tag.turn
+	}
+	s.enter(t, passedOver)
+	f.passed = append(f.passed, t)
+	return true
+}
+
+// putBack gives the tickets that were passed over their places again.
+func (s *Scheduler) putBack(f *filling) {
+	for _, t := range f.passed {
 		s.enter(t, ready)
 	}
-	return true
+	f.passed = f.passed[:0]
 }
 
 func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
@@ -275,7 +287,8 @@ func (s *Scheduler) Writing(ln *Lane, write *wire.Journal, now Clock) (applied f
 }
 
 // Tick takes back the batches whose stamps are too old for a journal write, and looks at deadlines.
-func (s *Scheduler) Tick(c *Chain, now Clock) {
+// It reports whether the chain's prices have fallen, which the lanes must then be told.
+func (s *Scheduler) Tick(c *Chain, now Clock) (repriced bool) {
 	s.now = now
 	for _, ln := range c.lanes {
 		if ln.batch != nil && now.Monotonic > ln.batch.reclaimAt {
@@ -283,4 +296,5 @@ func (s *Scheduler) Tick(c *Chain, now Clock) {
 		}
 	}
 	c.reviewDeadlines(now.Wall)
+	return s.noteIdling(c)
 }

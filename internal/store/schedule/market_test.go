@@ -136,7 +136,7 @@ func TestAFloorIsLearntOnlyFromBlocksThatTookNothingCheaper(t *testing.T) {
 		if lesson.conclude(m, time.Hour); m.leastTip() != c.want {
 			t.Errorf("%s: the least tip is %d, want %d", c.name, m.leastTip(), c.want)
 		}
-		if lesson.conclude(m, time.Hour+2*firstFloorLife); m.leastTip() != least {
+		if lesson.conclude(m, time.Hour+2*firstFloorLife(m.profile)); m.leastTip() != least {
 			t.Errorf("%s: the least tip is still %d", c.name, m.leastTip())
 		}
 	}
@@ -147,7 +147,7 @@ func TestAFloorThatIsLearntEarlyInATermLasts(t *testing.T) {
 	m, lesson := &r.queue.market, &r.queue.floor
 	lesson.needed = 2 * m.leastTip()
 	lesson.conclude(m, r.clock.Monotonic)
-	if lesson.conclude(m, r.clock.Monotonic+firstFloorLife/2); m.TipFloor == 0 {
+	if lesson.conclude(m, r.clock.Monotonic+firstFloorLife(m.profile)/2); m.TipFloor == 0 {
 		t.Fatal("it was given up at once")
 	}
 }

@@ -170,8 +170,13 @@ func TestAnUrgentOrderThatRevertedIsNotPassedBetweenLanes(t *testing.T) {
 	r.tickets[id].reverts = []revert{{from: kept.state.ID.Signer}}
 	r.pass(time.Second)
 	r.HandOut(r.queue, r.clock)
-	if r.tickets[id].nap.lane != busy {
-		t.Errorf("it does not wait for the clear lane: %+v", r.tickets[id])
+	if r.tickets[id].batch != nil {
+		t.Fatalf("it does not wait for the clear lane: %+v", r.tickets[id])
+	}
+	busy.batch, busy.room = nil, 1
+	r.pass(time.Second)
+	if r.HandOut(r.queue, r.clock); busy.batch == nil || r.tickets[id].batch != busy.batch {
+		t.Errorf("the clear lane does not get it: %+v", r.tickets[id])
 	}
 }
 
@@ -347,5 +352,17 @@ func TestTheEndOfABoundIsRationed(t *testing.T) {
 		if taken != c.want {
 			t.Errorf("%+v: %d were taken", c, taken)
 		}
+	}
+}
+
+func TestAnIdleChainsTipForgetsTheLastBlocksBids(t *testing.T) {
+	r := newRig(1)
+	r.profile.EmptyBlocks = false
+	r.block(wire.Load{BaseFee: baseFee, GasUsed: blockGas, Bids: []wire.Bid{{Tip: 30 * baseFee, Gas: blockGas}}})
+	if r.Tick(r.queue, r.clock) || r.queue.Prices().Tip[order.Normal] < 30*baseFee {
+		t.Fatalf("after a full block the tips are %v", r.queue.Prices().Tip)
+	}
+	if r.pass(r.profile.MaxHeadAge); !r.Tick(r.queue, r.clock) || r.queue.Prices().Tip[order.Urgent] > baseFee {
+		t.Fatalf("long after it they are %v", r.queue.Prices().Tip)
 	}
 }

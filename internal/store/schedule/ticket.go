@@ -56,6 +56,8 @@ type state uint8
 const (
 	// ready waits in its line for a lane and for the budget.
 	ready state = iota + 1
+	// passedOver is out of its line only while one lane's batch is put together.
+	passedOver
 	// inHand is in a lane's batch.
 	inHand
 	// ruled waits for a ruling on it to be applied.

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -27,10 +28,13 @@ const (
 
 	// maxFloorStep bounds what one lesson can cost, since a transaction may have waited for another reason than its tip.
 	maxFloorStep = 16
-	// A floor is given up after firstFloorLife. Each time that it must be learnt again, it lasts longer.
-	firstFloorLife, maxFloorLife = time.Minute, time.Hour
-	floorLifeGrowth              = 4
+	// A floor that must be learnt again lasts floorLifeGrowth times as long as the one before.
+	floorLifeGrowth, maxFloorLife = 4, time.Hour
 )
+
+// firstFloorLife is short, since a floor may be only a raise that followed a wild suggestion. While it lasts,
+// every order pays it, and one with a lower max_fee waits.
+func firstFloorLife(p *chain.Profile) time.Duration { return max(15*time.Second, 5*p.BlockTime) }
 
 func (m *market) full() bool { return float64(m.last.GasUsed) > fullAt*m.Limit }
 
@@ -47,6 +51,9 @@ func (m *market) leastTip() uint64 {
 
 // tipFor returns the tip that wins this much gas in a block like the last. former was offered for that block.
 func (m *market) tipFor(gas float64, former uint64) uint64 {
+	if m.idle {
+		return m.leastTip()
+	}
 	if m.last.Block == 0 { // The term has seen no block, so the last one's price stands.
 		return max(former, m.leastTip())
 	}
@@ -120,8 +127,8 @@ func (f *floorLesson) mined(o *order.Order, m *market) {
 func (f *floorLesson) conclude(m *market, now time.Duration) {
 	switch {
 	case f.needed != 0 && !f.cheap && f.hadRoom && !m.full():
-		if f.life == 0 || now > f.until+f.life {
-			f.life = firstFloorLife
+		if f.life == 0 || now > f.until+f.life*floorLifeGrowth {
+			f.life = firstFloorLife(m.profile)
 		} else if now > f.until {
 			f.life = min(f.life*floorLifeGrowth, maxFloorLife)
 		}
