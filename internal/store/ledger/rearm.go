@@ -2,12 +2,15 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // A key never gets a second slot. So an order that may try again does so as a successor, under a key of its own.
 // The entry that ends it by a final no-op makes that successor, so at most one of a line is ever open, and at most one runs.
+
+func mayRearm(o *order.Order) bool { return o != nil && o.Spec.Rearm > 0 && o.HasSlot() && !o.Ended() }
 
 // wantsSuccessor reports whether an open order's no-op is for a reason that may pass.
 func wantsSuccessor(o *order.Order) bool {
@@ -62,6 +65,9 @@ func (l *Ledger) createSuccessor(ended *order.Order) {
 	o.Deadline, o.MinBlock = cmp.Or(ended.Deadline, o.Deadline), max(o.MinBlock, ended.Inclusion.Block.Number)
 	if l.Recovering() { // The lost history may have made it too, and run or cancelled it.
 		hold(&o, order.InDoubt)
+		if slices.ContainsFunc(l.recovery.claims[ended.Spec.Key], func(c claim) bool { return c.Equal(ended.Spec) }) {
+			o.Hold = order.Wanted
+		}
 	}
 	l.create(o)
 }

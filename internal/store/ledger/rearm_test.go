@@ -188,6 +188,24 @@ func TestARecoveryTreatsALineAsOneOrder(t *testing.T) {
 	}
 }
 
+func TestAReplayVouchesForASuccessorThatIsMadeAfterIt(t *testing.T) {
+	run(t, func(r *rig) {
+		stop := spec("stop", stopAtFive, rearms(1))
+		r.submit(stop, wire.Saved)
+		r.fall()
+		_, noop := r.giveUp("stop", order.FeeLimit)
+		r.restore()
+		r.submit(stop, wire.AlreadySaved)
+		r.mine(noop)
+		r.finalize()
+		r.fence()
+		r.endRecovery("")
+		if o := r.Order("stop/1"); o.Hold != 0 {
+			r.Fatalf("the successor is still held: %+v", o)
+		}
+	})
+}
+
 func TestASuccessorStaysInItsShard(t *testing.T) {
 	for i := range 100 {
 		for _, key := range []string{fmt.Sprint("plain-", i), fmt.Sprintf("{%d}tagged", i), strings.Repeat("{", i+1)} {

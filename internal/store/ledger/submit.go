@@ -45,7 +45,9 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 			return heard
 		}
 	}
-	l.claimIfSignedInVain(saved)
+	if l.claimIfSignedInVain(saved); l.Recovering() && mayRearm(saved) && compareSaved(saved, spec) == wire.AlreadySaved {
+		l.addClaim(spec) // It vouches for a successor that is yet to come too.
+	}
 	switch {
 	case l.awaitsHold(saved):
 		return wire.Result{Status: wire.Overloaded}
