@@ -160,6 +160,8 @@ type Order struct {
 	Queue *Place `json:"queue,omitzero"`
 	// Successor is the key of the order that took over when this one failed.
 	Successor string `json:"successor,omitzero"`
+	// OutOfTurn means that its call ran although the order that After names had not succeeded. Only a reorg can cause that.
+	OutOfTurn bool `json:"out_of_turn,omitzero"`
 	// SubmittedBy is the token that submitted this revision, and CancelledBy the first that cancelled the order while it was open.
 	SubmittedBy string `json:"submitted_by,omitzero"`
 	CancelledBy string `json:"cancelled_by,omitzero"`

@@ -214,7 +214,7 @@ type Order struct {
 	Disarmed Reason
 	// Appended is the bytes of Spec.Append. They are set for ever with the first attempt.
 	Appended []byte
-	// Dependency is how far the order that Spec.After names had come while this one was unsigned.
+	// Dependency is how far the order that Spec.After names had come while this one was unsigned, unless it is OutOfTurn.
 	Dependency Dependency
 	// SubmittedBy and CancelledBy are the names of tokens. They are empty before version 4.
 	SubmittedBy, CancelledBy string
@@ -231,6 +231,8 @@ const (
 	Unmet
 	// Provisional means that the prerequisite has succeeded in a block that is not final.
 	Provisional
+	// OutOfTurn means that the order's call has run although a reorg had undone that success.
+	OutOfTurn
 )
 
 // Hold is why an order that was open when its store went back in time does not go on.

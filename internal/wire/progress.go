@@ -25,6 +25,8 @@ type Progress struct {
 	// Previous is the lane's last mined slot, and Stall what its holders have counted. Only a new holder is told.
 	Previous *order.Order
 	Stall    *Stall
+	// Stranded are the slots of orders whose prerequisite a reorg has undone.
+	Stranded []order.Nonce
 }
 
 // Stall is how long blocks have skipped a lane. The stores keep it, so that a takeover neither restarts

@@ -6455,8 +6455,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -6494,6 +6494,14 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Stall.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Stall")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stranded)))
+	for za0004 := range z.Stranded {
+		o, err = z.Stranded[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Stranded", za0004)
 			return
 		}
 	}
@@ -6633,6 +6641,31 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stranded")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Stranded) >= int(zb0005) {
+			z.Stranded = (z.Stranded)[:zb0005]
+		} else {
+			z.Stranded = make([]order.Nonce, zb0005)
+		}
+		for za0004 := range z.Stranded {
+			bts, err = z.Stranded[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stranded", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6664,6 +6697,10 @@ func (z *Progress) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Stall.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Stranded {
+		s += z.Stranded[za0004].Msgsize()
 	}
 	return
 }

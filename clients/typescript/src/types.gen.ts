@@ -348,6 +348,10 @@ export interface Order {
    */
   successor?: string;
   /**
+   * `outOfTurn` means that its call ran although the order that `after` names had not succeeded. Only a reorg can cause that.
+   */
+  outOfTurn?: boolean;
+  /**
    * `submittedBy` is the token that submitted this revision, and `cancelledBy` the first that cancelled the order while it was open.
    */
   submittedBy?: string;

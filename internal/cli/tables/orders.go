@@ -34,6 +34,9 @@ func Order(w io.Writer, o *client.Order) error {
 		if o.Held {
 			t.field("held", heldNote)
 		}
+		if o.OutOfTurn {
+			t.field("out of turn", "a reorg mined it although "+o.After+" had not succeeded")
+		}
 		t.field("submitted by", o.SubmittedBy)
 		t.field("cancelled by", o.CancelledBy)
 		t.field("adopted by", o.AdoptedBy)

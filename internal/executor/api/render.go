@@ -89,6 +89,9 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	if saved.Failure == nil && (saved.Hold == order.InDoubt || saved.Hold == order.Unclaimed) {
 		o.raw("held", "true")
 	}
+	if saved.Dependency == order.OutOfTurn {
+		o.raw("out_of_turn", "true")
+	}
 	if adoption := saved.Adoption; adoption != nil {
 		o.text("adopted_by", adoption.By)
 		o.slot(saved, adoption.Slot)

@@ -80,6 +80,8 @@ type send struct {
 type sentTx struct {
 	*openSlot
 	offered *order.Attempt
+	// ahead marks a no-op that went before its turn, to displace its call. It goes again in its turn.
+	ahead bool
 }
 
 func newBroadcast(profile *chain.Profile) broadcast {
@@ -110,7 +112,7 @@ func (l *Lane) sendable(s *openSlot) bool {
 	}
 	recent := s.checkedAt != 0 && l.now-s.checkedAt < checkLifetime
 	unchanged := l.current && l.stamped && s.checkedOn == l.head.BlockRef && s.Order.InTime(l.stamp.Interval())
-	return !s.Stopping() && (recent || unchanged)
+	return !s.Stopping() && !l.stranded(s) && (recent || unchanged)
 }
 
 // stepBroadcast keeps one send in flight, in nonce order, since nodes drop what arrives far ahead.
@@ -182,11 +184,21 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 	b, size := &l.broadcast, 0
 	from := b.firstDue
 	b.firstDue = l.state.Next
+	var held heldNoops
 	for s := range l.unmined(from) {
 		if s.Sent {
 			continue
 		}
 		b.offer(s.Order.Nonce)
+		if s.Attempt.Kind == order.Noop && held == nil {
+			held = l.heldNoops()
+		}
+		if held.has(s) {
+			if len(txs) == 0 {
+				return l.displacers(held)
+			}
+			break
+		}
 		if s.State(&l.view) == slot.Withheld {
 			break
 		}
@@ -194,14 +206,16 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			l.repair.hurry(l.now)
 			break
 		}
-		if len(txs) == min(b.window, max(l.cfg.Profile.MaxBatch-1, 1)) || size > maxSendBytes {
+		if len(txs) == l.sendLimit() || size > maxSendBytes {
 			break
 		}
 		raw := s.Order.Raw(s.Attempt)
-		txs, raws, size = append(txs, sentTx{s, s.Attempt}), append(raws, raw), size+len(raw)
+		txs, raws, size = append(txs, sentTx{openSlot: s, offered: s.Attempt}), append(raws, raw), size+len(raw)
 	}
 	return txs, raws
 }
+
+func (l *Lane) sendLimit() int { return min(l.broadcast.window, max(l.cfg.Profile.MaxBatch-1, 1)) }
 
 // Sent takes the reply to a Send.
 func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
@@ -255,6 +269,11 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 	b := &l.broadcast
 	for i, s := range sent.txs {
 		if s.Attempt != s.offered {
+			continue
+		}
+		if s.ahead {
+			s.displacement.done = result.Classes[i] == chain.Acknowledged || result.Classes[i] == chain.NonceGap
+			refused = refused || !s.displacement.done
 			continue
 		}
 		switch s.Complaint, s.tried = result.Classes[i], true; s.Complaint {

@@ -127,7 +127,8 @@ type openSlot struct {
 	waitsPast order.BlockRef
 	wasBehind bool
 	// learntAt is when this holder learnt of its attempt.
-	learntAt time.Duration
+	learntAt     time.Duration
+	displacement displacement
 }
 
 // New takes over a lane. State must be called next.
@@ -236,6 +237,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 	l.view.Now, l.view.Cursor = now, l.floor
 	l.notePrices(m.Prices)
 	if m.Progress != nil {
+		l.forgetDisplacements(m.Progress.Stranded)
 		if l.view.Progress = *m.Progress; m.Progress.Previous != nil {
 			l.line.Mined(m.Progress.Previous)
 		}
@@ -277,7 +279,7 @@ func (l *Lane) learn(o *order.Order) {
 		l.broadcast.setbacks, l.broadcast.nextAt = 0, 0
 	}
 	l.reserved.Sub(&l.reserved, &s.cost)
-	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked}
+	*s = openSlot{Slot: s.Slot, learntAt: l.now, checkedAt: l.signing.checkedAt(s.Attempt), checkedOn: s.Attempt.Checked, displacement: s.displacement}
 	s.cost = l.cost(order.NewTx(o.Slot(), s.Attempt.Kind, o.Spec.Call, s.Attempt.Fees))
 	l.reserved.Add(&l.reserved, &s.cost)
 	l.broadcast.offer(o.Nonce)

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -54,6 +55,145 @@ func (k *checker) lostPrerequisite(o *order.Order) bool {
 	return slices.ContainsFunc(line, func(p *record) bool {
 		first := slices.IndexFunc(p.versions, hadSucceeded)
 		return first >= 0 && slices.ContainsFunc(p.versions[first:], func(v *order.Order) bool { return !hadSucceeded(v) && (v.Failure != nil || v.Inclusion != nil) })
+	})
+}
+
+// auditRelease holds a no-op, as it first reaches a chain, against the signed calls that it would let run without their prerequisite.
+// Each must have had its own no-op sent before or, on a sequencer, have had time to be dropped.
+func (k *checker) auditRelease(c *modelChain, noop *transaction) {
+	id := order.LaneID{ChainID: c.ID, Signer: noop.from}
+	r := k.slots[order.Slot{Lane: id, Nonce: noop.nonce}]
+	if r == nil || noop.outside || slices.ContainsFunc(c.seen[r.order().Slot()], func(tx *transaction) bool { return tx != noop && tx.noop() }) {
+		return
+	}
+	p := r.order()
+	first := slices.IndexFunc(p.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
+	for nonce := noop.nonce + 1; first >= 0 && nonce < k.lane(id).Next; nonce++ {
+		later := k.slots[order.Slot{Lane: id, Nonce: nonce}]
+		if later == nil || later.order().Spec.After != order.FirstKey(r.key) {
+			continue
+		}
+		d := later.order()
+		stoppedAt := k.w.signatureAt(p.Attempts[first].Signature[:]).proposed
+		// A no-op that was signed before the later call may have been on its way.
+		if d.Dependency == order.Met || d.Ended() || p.Ended() || stoppedAt <= k.w.signatureAt(d.Attempts[0].Signature[:]).proposed {
+			continue
+		}
+		k.w.counts["no-ops ahead of a dependent"]++
+		// Nodes may have refused or lost its no-op for 10 s.
+		displaced := slices.ContainsFunc(c.seen[d.Slot()], (*transaction).noop) || k.w.now-stoppedAt >= 10*time.Second
+		if c.sequencer {
+			displaced = !slices.ContainsFunc(c.seen[d.Slot()], func(tx *transaction) bool { return !tx.noop() && k.w.now-tx.sent < sequencerHold })
+		}
+		require(displaced, "the no-op of %s goes out while the call of %s may wait behind it", r.key, later.key)
+	}
+}
+
+// auditTurn requires a confirmed order to say whether it ran without its prerequisite.
+func (k *checker) auditTurn(c *modelChain, o *order.Order) {
+	if o.Spec.After == "" || o.State != order.Confirmed || o.Adoption != nil || c.finalReorged() {
+		return
+	}
+	inTurn := slices.ContainsFunc(k.line(k.record(o.Spec.After)), func(p *record) bool {
+		return p.order().State == order.Confirmed || hadSucceeded(p.order())
+	})
+	if o.Dependency == order.OutOfTurn {
+		k.w.counts["ran out of turn"]++
+		// Only a successor can have succeeded since.
+		inTurn = k.record(o.Spec.After).order().State != order.Confirmed
+	}
+	require(inTurn, "%s says wrongly whether it ran out of turn: %d", o.Spec.Key, o.Dependency)
+}
+
+// sequencerHold is how long a sequencer keeps a call whose nonce is ahead.
+const sequencerHold = time.Second
+
+// guardedPair returns an entry that needs the price to stay where it is, and an exit after it that needs nothing.
+func (w *world) guardedPair(c *modelChain) (entry, exit *order.Spec) {
+	entry, exit = w.newOrder(c, 0), w.newOrder(c, 0)
+	entry.Preconditions, exit.After = []order.Condition{*priceIs(order.Gte, c.price)}, entry.Key
+	return entry, exit
+}
+
+// undoPrerequisite lets a reorg take an entry away, and its precondition with it, as soon as its exit is signed.
+func undoPrerequisite(w *world, c *modelChain) {
+	entry, exit := w.guardedPair(c)
+	w.submit(entry, exit)
+	var watch func()
+	watch = func() {
+		if o := w.order(exit); w.healed || o.Ended() {
+			return
+		} else if !o.HasSlot() {
+			w.after(c.BlockTime/2, watch)
+			return
+		}
+		c.price--
+		c.reorg(finalityBlocks, w.chance(0.2))
+	}
+	watch()
+}
+
+func TestAnOrderDoesNotRunWhenAReorgUndoesItsPrerequisite(t *testing.T) {
+	// strand leaves the last order's call with the nodes, and has them forget the others.
+	strand := func(w *world, c *modelChain, specs ...*order.Spec) {
+		last := specs[len(specs)-1]
+		c.shunned = func(tx *transaction) bool { return bytes.Equal(tx.call.Data, last.Call.Data) }
+		w.submit(specs...)
+		w.awaitAttempts(last, 1)
+		c.price--
+		c.reorg(finalityBlocks, false)
+		c.shunned = nil
+		if o := w.order(last); c.sequencer {
+			w.after(sequencerHold, func() { delete(c.nodes[0].pool[keyOf(o.Signer)], o.Nonce) })
+		}
+	}
+	for _, f := range []flavour{publicPool, privatePool, sequencer} {
+		t.Run(f.name+", and the entry's precondition", func(t *testing.T) {
+			scenario(t, f, func(w *world, c *modelChain) {
+				entry, exit := w.guardedPair(c)
+				strand(w, c, entry, exit)
+				w.fails(order.PreconditionFailed, entry)
+				w.fails(order.DependencyFailed, exit)
+				w.confirms(w.send(c))
+			})
+		})
+		t.Run(f.name+", two orders back and with a new holder", func(t *testing.T) {
+			scenario(t, f, func(w *world, c *modelChain) {
+				entry, exit := w.guardedPair(c)
+				last := w.newOrder(c, 0)
+				last.After = exit.Key
+				strand(w, c, entry, exit, last)
+				w.await("the entry's no-op", func() bool { return w.order(entry).Failure != nil })
+				w.restartExecutors()
+				w.fails(order.DependencyFailed, exit)
+				w.fails(order.DependencyFailed, last)
+			})
+		})
+		t.Run(f.name+", which is sent again and reverts", func(t *testing.T) {
+			scenario(t, f, func(w *world, c *modelChain) {
+				entry, exit := w.guardedPair(c)
+				entry.Preconditions, entry.Call = nil, w.call(trade, 0, int8(c.price))
+				entry.SkipSimulate, entry.GasLimit = true, tradeGas
+				w.submit(entry, exit)
+				w.awaitState(order.Included, exit)
+				c.price--
+				c.reorg(finalityBlocks, false)
+				w.fails(order.Reverted, entry)
+				w.fails(order.DependencyFailed, exit)
+			})
+		})
+	}
+	variant(t, "unless miners take both calls again, and then it says so", func(w *world, c *modelChain) {
+		entry, exit := w.guardedPair(c)
+		entry.Call = w.call(trade, 0, int8(c.price))
+		w.submit(entry, exit)
+		w.awaitState(order.Included, exit)
+		require(w.order(exit).Dependency != order.OutOfTurn, "it says so too early")
+		c.price--
+		c.reorg(finalityBlocks, true)
+		w.fails(order.Reverted, entry)
+		w.confirms(exit)
+		require(w.order(exit).Dependency == order.OutOfTurn, "it does not say so")
 	})
 }
 

@@ -60,8 +60,8 @@ type transaction struct {
 	fees  order.Fees
 	// outside means that Kestrel did not sign it.
 	outside bool
-	// arrived is when a node first had it.
-	arrived time.Duration
+	// arrived is when a node first had it, and sent when one last did.
+	arrived, sent time.Duration
 }
 
 func (tx *transaction) noop() bool { return tx.call.Equal(order.Call{To: tx.from}) }

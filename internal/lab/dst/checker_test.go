@@ -184,6 +184,7 @@ func (k *checker) broadcast(c *modelChain, signed *signature) {
 	tx := signed.tx
 	require(signed.committed, "chain %d gets a transaction that the journal has not committed", c.ID)
 	if tx.outside = k.lost[signed]; tx.noop() {
+		k.auditRelease(c, tx)
 		return
 	}
 	slot, call := order.Slot{Lane: order.LaneID{ChainID: c.ID, Signer: tx.from}, Nonce: tx.nonce}, string(tx.call.Data)

@@ -58,6 +58,7 @@ var faults = append([]fault{
 		c.reorg(1+w.rand.Uint64N(finalityBlocks), w.chance(0.5))
 		w.rates = usual
 	})},
+	{"undone prerequisite", 2, onChain(undoPrerequisite)},
 	{"reorg of a final block", 1, onChain(func(w *world, c *modelChain) {
 		// The ledger cannot follow a reorg below the first block that it saw.
 		if first := w.checker.lane(order.LaneID{ChainID: c.ID}).firstFollowed; first != 0 && c.final.Number > first+3 && w.checker.rollbacks == 0 && w.chance(0.3) {

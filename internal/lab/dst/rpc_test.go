@@ -149,6 +149,7 @@ func (c *modelChain) decode(raw []byte) *transaction {
 		c.w.checker.broadcast(c, signed)
 	}
 	c.w.counts["sends"]++
+	signed.tx.sent = c.w.now
 	return signed.tx
 }
 

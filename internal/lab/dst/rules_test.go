@@ -244,6 +244,7 @@ func (k *checker) auditEnd(r *record, now order.Time) {
 	c := k.w.chain(o.Spec.ChainID)
 	agrees := slices.ContainsFunc(c.finals(), func(final *block) bool { return faultOfEnd(o, final) == "" })
 	require(agrees, "%s ends %s %v %s", r.key, o.State, o.Failure, faultOfEnd(o, c.final))
+	k.auditTurn(c, o)
 	if o.Failure != nil && o.Failure.Reason == order.NonceTaken {
 		return
 	}

@@ -83,4 +83,6 @@ without "handing over" store/dispatch/handover.go 'len(fitter) == 0' 'true'
 without "moving a lease that achieves nothing" store/dispatch/rotation.go 'if next != nil {' 'if false {'
 without "the nonces that let blocks be skipped" executor/follow/skip.go 'found.Nonces != f.state.Accounts.Nonces' 'false'
 without "the nonces that allow a leap" executor/follow/leap.go 'known.nonces == s.Accounts.Nonces && ' ''
+without "holding a prerequisite's no-op" executor/lane/broadcast.go 'if held.has(s) {' 'if false {'
+without "holding a stranded call" executor/lane/after.go '	return found' '	return found && false'
 exit "$unnoticed"

@@ -44,6 +44,8 @@ type outline struct {
 	tag                tagHash
 	checked            uint64
 	triggered, stopped bool
+	// follows means that it was signed before its prerequisite was final.
+	follows bool
 }
 
 func outlineOf(o *order.Order) (slot outline) {
@@ -54,6 +56,7 @@ func outlineOf(o *order.Order) (slot outline) {
 		slot.tag = tagHash(xxhash.Sum64String(tag))
 	}
 	slot.checked, slot.triggered, slot.stopped = o.Attempts[0].Checked.Number, o.Spec.Trigger != nil, o.Failure != nil
+	slot.follows = o.Dependency != order.Met
 	return slot
 }
 
@@ -108,6 +111,9 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 		nonce := ln.state.Mined + order.Nonce(i)
 		if slot.triggered && l.ledger.Orphaned(c.state.ID, l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce}).Attempts[0].Checked) {
 			p.Unfired = append(p.Unfired, nonce)
+		}
+		if slot.follows && l.ledger.Stranded(l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce})) {
+			p.Stranded = append(p.Stranded, nonce)
 		}
 		if first, known := earliest[slot.tag]; known && first < slot.checked {
 			p.Behind = append(p.Behind, nonce)

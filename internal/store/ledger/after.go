@@ -134,6 +134,20 @@ func (l *Ledger) review(o *order.Order) *order.Order {
 	return o
 }
 
+// Stranded reports whether a reorg has undone the success on which an order was signed, and no block has brought it back.
+func (l *Ledger) Stranded(o *order.Order) bool {
+	return o.Dependency != order.Met && !o.Ended() && !succeeded(l.Prerequisite(o))
+}
+
+// noteTurn edits a signed order whose inclusion has changed. Its prerequisite has an earlier nonce, so what became of that is known.
+func (l *Ledger) noteTurn(o *order.Order) {
+	if succeeded(o) && l.Stranded(o) {
+		o.Dependency = order.OutOfTurn
+	} else if o.Dependency == order.OutOfTurn {
+		o.Dependency = order.Provisional
+	}
+}
+
 // slotToFollow returns the slot of a spec's prerequisite for as long as a reorg could undo it. That is so again once one has undone a final block.
 func (l *Ledger) slotToFollow(spec *order.Spec) []order.Slot {
 	if p, _ := l.prerequisite(spec); p != nil && p.HasSlot() && p.Adoption == nil && p.Spec.ChainID == spec.ChainID {

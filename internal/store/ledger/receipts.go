@@ -167,7 +167,10 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 	if l.version >= 4 {
 		l.chains[ln.ID.ChainID].spend(o.Inclusion, inclusion)
 	}
-	l.update(o, func(o *order.Order) { o.State, o.Inclusion = state, inclusion })
+	l.update(o, func(o *order.Order) {
+		o.State, o.Inclusion = state, inclusion
+		l.noteTurn(o)
+	})
 }
 
 // spend counts one inclusion's fee in place of another's, which may be from before fees were counted. Either may be nil.

@@ -76,6 +76,7 @@ export function drawOrder(order: Order): Child[] {
     ["Failure", failure(order.failure)],
     ["Revert data", code(order.failure?.revertData)],
     ["Successor", successor && link(successor)],
+    ["Out of turn", order.outOfTurn && `A reorg mined it although ${order.after} had not succeeded.`],
     ["Submitted by", order.submittedBy],
     ["Cancelled by", order.cancelledBy],
     ["Adopted", order.adoptedBy && h("span", {}, code(order.txHash), ` by ${order.adoptedBy}`)],
