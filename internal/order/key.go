@@ -42,7 +42,11 @@ func Bucket(key string) uint16 {
 	} else {
 		key = FirstKey(key)
 	}
-	return uint16(crc32.ChecksumIEEE([]byte(key)) % Buckets)
+	crc := ^uint32(0) // crc32.ChecksumIEEE would allocate a copy of the key.
+	for i := range len(key) {
+		crc = crc32.IEEETable[byte(crc)^key[i]] ^ crc>>8
+	}
+	return uint16(^crc % Buckets)
 }
 
 // ShardOf returns the shard, from 0, that owns a key.

@@ -20,7 +20,10 @@ import (
 const (
 	benchLanes     = 50
 	ordersPerBlock = 1000
+	benchGasUsed   = 52_000
 )
+
+var benchContract = common.HexToAddress("0x5fbdb2315678afecb367f032d93f642f64180aa3")
 
 // BenchmarkVoter is one follower's work on its state, without the network or the log. An operation is an order's whole
 // life. Compaction grows with the data, so run it long: -benchtime 5000000x.
@@ -61,9 +64,14 @@ type voter struct {
 	orders  order.ID
 }
 
-func newVoter(tb testing.TB) *voter {
+func blankVoter(tb testing.TB) *voter {
 	v := &voter{store: openIn(tb, tb.TempDir()), TB: tb, random: rand.NewChaCha8([32]byte{}), blocks: []order.BlockRef{{}}}
 	v.traders = rand.NewZipf(rand.New(v.random), 1.01, 1, 400_000*200)
+	return v
+}
+
+func newVoter(tb testing.TB) *voter {
+	v := blankVoter(tb)
 	start := &wire.Observation{ChainID: 1, Epoch: 1, Blocks: []wire.Block{{}}, Final: &order.BlockRef{}}
 	var ops []ledger.Op
 	for i := range byte(benchLanes) {
@@ -95,17 +103,28 @@ func (v *voter) spec() *order.Spec {
 		}
 		return data
 	}
-	contract := common.HexToAddress("0x5fbdb2315678afecb367f032d93f642f64180aa3")
 	spec := &order.Spec{
 		Key: fmt.Sprintf("{acct-%d:9001:m%d}plain-5f3a9c21e-%d", trader, market, v.orders), ChainID: 1, GasLimit: 120_000,
-		Call: order.Call{To: contract, Data: call(0, trader, market, 5, 0)},
+		Call: order.Call{To: benchContract, Data: call(0, trader, market, 5, 0)},
 		Preconditions: []order.Condition{
-			{Probe: order.Probe{To: contract, Data: call(market)}, Op: order.Gte, Value: [4]uint64{v.random.Uint64() >> 32}},
-			{Probe: order.Probe{To: contract, Data: call(trader, market)}, Op: order.Gte, Value: [4]uint64{1 << 63, 1 << 63, 1 << 63, 1 << 63}},
+			{Probe: order.Probe{To: benchContract, Data: call(market)}, Op: order.Gte, Value: [4]uint64{v.random.Uint64() >> 32}},
+			{Probe: order.Probe{To: benchContract, Data: call(trader, market)}, Op: order.Gte, Value: [4]uint64{1 << 63, 1 << 63, 1 << 63, 1 << 63}},
 		},
 	}
 	v.noise(spec.Call.Data[4:36])
 	return spec
+}
+
+func (v *voter) signed(slot order.Slot, id order.ID, spec *order.Spec) wire.Signed {
+	fees := order.Fees{Gas: 120_000, Tip: 1_500_000, Cap: 20e9}
+	signed := wire.Signed{Tx: wire.Unsigned{Order: id, Nonce: slot.Nonce, Kind: order.Original, Fees: fees}}
+	v.noise(signed.Signature[:64])
+	signed.Hash = order.NewTx(slot, order.Original, spec.Call, fees).Hash(&signed.Signature)
+	return signed
+}
+
+func benchReceipt(signer common.Address, hash common.Hash) wire.Receipt {
+	return wire.Receipt{Signer: signer, Hash: hash, GasUsed: benchGasUsed, Fee: [4]uint64{5e12}}
 }
 
 // block submits, signs and mines a block's orders, and returns the time taken to apply that.
@@ -119,12 +138,10 @@ func (v *voter) block(finalAfter uint64) time.Duration {
 		submit, write := ledger.Op{}, &wire.Journal{Lane: lane.ID, Epoch: 1, Checked: head}
 		for i := range order.Nonce(ordersPerBlock / benchLanes) {
 			v.orders++
-			spec, fees := v.spec(), order.Fees{Gas: 120_000, Tip: 1_500_000, Cap: 20e9}
-			signed := wire.Signed{Tx: wire.Unsigned{Order: v.orders, Nonce: lane.Next + i, Kind: order.Original, Fees: fees}}
-			v.noise(signed.Signature[:64])
-			signed.Hash = order.NewTx(order.Slot{Lane: lane.ID, Nonce: signed.Tx.Nonce}, order.Original, spec.Call, fees).Hash(&signed.Signature)
+			spec := v.spec()
+			signed := v.signed(order.Slot{Lane: lane.ID, Nonce: lane.Next + i}, v.orders, spec)
 			submit.Submit, write.Txs = append(submit.Submit, ledger.Submission{Spec: spec}), append(write.Txs, signed)
-			mined.Receipts = append(mined.Receipts, wire.Receipt{Signer: lane.ID.Signer, Hash: signed.Hash, GasUsed: 52_000, Fee: [4]uint64{5e12}})
+			mined.Receipts = append(mined.Receipts, benchReceipt(lane.ID.Signer, signed.Hash))
 		}
 		submits, writes = append(submits, submit), append(writes, ledger.Op{Journal: write})
 	}

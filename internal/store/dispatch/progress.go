@@ -73,6 +73,15 @@ func (l *Leader) outlinesUntil(ln *laneState, end order.Nonce) []outline {
 	return ln.outlines
 }
 
+// outline notes a new version of the order in an unmined slot.
+func (l *Leader) outline(ln *laneState, o *order.Order) {
+	if i := int(o.Nonce - ln.state.Mined); i < len(l.outlinesUntil(ln, o.Nonce)) {
+		ln.outlines[i] = outlineOf(o)
+	} else {
+		ln.outlines = append(ln.outlines, outlineOf(o))
+	}
+}
+
 // earliestCalls returns progress.earliest for the chain's newest block.
 func (l *Leader) earliestCalls(c *chainState) map[tagHash]uint64 {
 	p, cursor := &c.progress, c.state.Cursor

@@ -72,6 +72,9 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 	out = make([]ledger.Submission, len(in))
 	for i, submission := range in {
 		out[i].Spec = submission.Spec
+	}
+	l.ledger.Fetch(out)
+	for i, submission := range in {
 		if submission.Refused || submission.Spec == nil || submission.Spec.Priority >= order.Priorities {
 			out[i].Refusal = wire.Forbidden
 		} else if out[i].Refusal = l.room(submission.Spec); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
@@ -106,13 +109,11 @@ func (l *Leader) room(spec *order.Spec) wire.Status {
 func resultsReply(results []wire.Result) *wire.Reply {
 	size := 0
 	for i := range results {
-		o := results[i].Order.Order()
-		if o == nil {
+		// A small request can name large saved orders. An accepted one is no larger than its request.
+		if status := results[i].Status; status == wire.Saved || status == wire.AlreadySaved {
 			continue
 		}
-		// A small request can name large saved orders. An accepted one is no larger than its request.
-		accepted := results[i].Status == wire.Saved || results[i].Status == wire.AlreadySaved
-		if size += o.Msgsize(); size > ledger.MaxReplyBytes && !accepted {
+		if size += results[i].Order.Msgsize(); size > ledger.MaxReplyBytes {
 			results[i].Order = order.Redacted{}
 		}
 	}

@@ -118,7 +118,7 @@ func (l *Leader) streamChange(o *order.Order) {
 	ln := l.lanes[o.Slot().Lane]
 	if ln.chain.progress.note(o); o.Nonce >= ln.state.Mined {
 		ln.orders = append(ln.orders, o)
-		l.outlinesUntil(ln, o.Nonce+1)[o.Nonce-ln.state.Mined] = outlineOf(o)
+		l.outline(ln, o)
 		l.touch(ln)
 	}
 }

@@ -83,7 +83,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	}
 	switch {
 	case saved == nil:
-		l.create(adopted)
+		l.create(&adopted)
 	case saved.HasSlot() && adoption.Bare:
 		// The journal rebuilds the slot's bytes from the spec.
 		return wire.Resolution{Refused: fmt.Sprintf("the key was signed with another call, at nonce %d", saved.Nonce)}

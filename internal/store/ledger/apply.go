@@ -72,6 +72,7 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 	}
 	switch {
 	case op.Submit != nil:
+		l.Fetch(op.Submit)
 		out.Results = make([]wire.Result, len(op.Submit))
 		for i, submission := range op.Submit {
 			out.Results[i] = l.submit(submission)

@@ -134,6 +134,9 @@ func (l *Ledger) settle(created int) {
 }
 
 func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
+	if ln.Final < ln.SettleTo {
+		l.fetchSlots(ln, ln.Final, int(min(ln.SettleTo-ln.Final, order.Nonce(budget))))
+	}
 	for ; ln.Final < ln.SettleTo && used < budget; used++ {
 		if ln.Final == ln.Next && l.version >= 3 {
 			ln.skipFinal()

@@ -18,9 +18,10 @@ type Checkpoint struct {
 
 	number uint64
 	// tables holds all writes but the orders' records, by the first byte of their keys.
-	tables    [tableSlot + 1][]write
-	orders    []version
-	entries   []*entry
+	tables [tableSlot + 1][]write
+	orders []version
+	// ids are those of orders, sorted. Write lists them.
+	ids       []order.ID
 	lastEvent uint64
 }
 
@@ -34,19 +35,16 @@ type version struct {
 type write struct{ key, value []byte }
 
 // Unsaved returns how many orders have changed since the last checkpoint was taken.
-func (l *Ledger) Unsaved() int { return len(l.orders.dirty) }
+func (l *Ledger) Unsaved() int { return len(l.orders.versions) }
 
 // Checkpoint takes a checkpoint. Each must be written, and passed to Saved, before the next is taken.
 func (l *Ledger) Checkpoint() *Checkpoint {
 	l.checkpoints++
-	cp := &Checkpoint{
-		Applied: l.meta.Applied, number: l.checkpoints, entries: l.orders.dirty, lastEvent: l.meta.LastEvent,
-		orders: l.orders.versions,
-	}
+	cp := &Checkpoint{Applied: l.meta.Applied, number: l.checkpoints, lastEvent: l.meta.LastEvent, orders: l.orders.versions}
 	for _, page := range l.events.pages[l.events.after(l.events.taken):] {
 		cp.set(numberKey(tableEvents, page.last), page.data)
 	}
-	l.orders.dirty, l.orders.versions = make([]*entry, 0, len(cp.entries)), make([]version, 0, len(cp.entries))
+	l.orders.versions = make([]version, 0, len(cp.orders)*9/8)
 	l.events.taken = l.meta.LastEvent
 	cp.set([]byte{tableFence}, []byte{})
 	cp.set([]byte{tableMeta}, encode([]byte{l.Version()}, &l.meta))
@@ -89,7 +87,9 @@ func (cp *Checkpoint) takeChain(c *chain) {
 // Write adds the checkpoint to a batch, in the order of its keys.
 func (cp *Checkpoint) Write(batch Batch) {
 	slices.SortFunc(cp.orders, func(a, b version) int { return cmp.Compare(a.id, b.id) })
-	for _, v := range cp.orders {
+	cp.ids = make([]order.ID, len(cp.orders))
+	for i, v := range cp.orders {
+		cp.ids[i] = v.id
 		cp.index(v.written, v.order)
 	}
 	for table, writes := range &cp.tables {
@@ -138,7 +138,7 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 // Saved tells the ledger that its disk now shows a checkpoint, so memory may let go of it.
 func (l *Ledger) Saved(cp *Checkpoint) {
 	l.saved = cp.number
-	l.orders.saved = append(l.orders.saved, cp.entries...)
+	l.orders.saved = append(l.orders.saved, cp.ids...)
 	maps.DeleteFunc(l.groups, func(_ string, g *cachedGroup) bool { return g.checkpoint <= cp.number })
 
 	l.events.pages = slices.Delete(l.events.pages, 0, max(l.events.after(cp.lastEvent)-savedPagesKept, 0))

@@ -113,7 +113,7 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 	for try := 0; spec.Key == "" || !l.owns(spec.Key) || l.Order(spec.Key) != nil; try++ {
 		spec.Key = fmt.Sprintf("fence-%x-%d", signed.Hash[:8], try)
 	}
-	o := l.create(order.Order{
+	o := l.create(&order.Order{
 		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: fenceNoop,
 		Attempts: []order.Attempt{{Kind: order.Noop, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now}},
 	})

@@ -45,6 +45,9 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error)
 	}
 	c, ln := l.lane(write.Lane)
 	for i := range write.Txs {
+		if i%fetchedAtOnce == 0 {
+			l.fetchSigned(write.Txs[i:])
+		}
 		signed := &write.Txs[i]
 		if signed.Tx.FillsFence() {
 			if err := l.fill(ln, signed, write.Checked); err != nil {

@@ -16,7 +16,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	l := &Ledger{
 		disk: disk, shard: shard, shards: shards, meta: meta{Shards: shards},
 		chains:     map[uint64]*chain{},
-		orders:     orderCache{byID: entries{}, byKey: map[string]*entry{}},
+		orders:     orderCache{byID: entries{}},
 		groups:     map[string]*cachedGroup{},
 		timers:     NewTree(timer.before),
 		ocoSets:    map[string]map[order.ID]struct{}{},
@@ -90,7 +90,8 @@ func (l *Ledger) loadResidentOrders(included []order.ID) {
 	for chunk := range slices.Chunk(ids, loadChunk) {
 		for _, o := range readOrders(l.disk, chunk) {
 			if resident(o) {
-				l.reindex(l.orders.add(o), nil)
+				l.orders.measure(l.orders.add(o))
+				l.reindex(nil, o)
 			}
 		}
 	}

@@ -64,7 +64,7 @@ func (l *Ledger) createSuccessor(ended *order.Order) {
 	o.SubmittedBy = ended.SubmittedBy
 	o.Deadline, o.MinBlock = cmp.Or(ended.Deadline, o.Deadline), max(o.MinBlock, ended.Inclusion.Block.Number)
 	if l.Recovering() { // The lost history may have made it too, and run or cancelled it.
-		hold(&o, order.InDoubt)
+		hold(o, order.InDoubt)
 		if slices.ContainsFunc(l.recovery.claims[ended.Spec.Key], func(c claim) bool { return c.Equal(ended.Spec) }) {
 			o.Hold = order.Wanted
 		}

@@ -34,6 +34,7 @@ func (l *Ledger) explain(c *chain, b *wire.Block, begun *block) (uses []use, une
 	var ln *lane
 	var p *progress
 	lanes := map[*lane]*progress{}
+	uses = make([]use, 0, len(b.Receipts))
 	for i := range b.Receipts {
 		receipt := &b.Receipts[i]
 		if i == 0 || receipt.Signer != b.Receipts[i-1].Signer {
@@ -42,6 +43,9 @@ func (l *Ledger) explain(c *chain, b *wire.Block, begun *block) (uses []use, une
 			}
 			if p = lanes[ln]; p != nil && i == 0 {
 				p.position = b.Skipped
+			}
+			if p != nil {
+				l.fetchSlots(ln, p.expected, signersRun(b.Receipts[i:]))
 			}
 		}
 		if ln == nil || !ln.Started {
@@ -64,6 +68,14 @@ func (l *Ledger) explain(c *chain, b *wire.Block, begun *block) (uses []use, une
 		p.expected, uses = max(p.expected, u.nonce+1), append(uses, u)
 	}
 	return uses, nil
+}
+
+// signersRun counts the receipts in a row that are from the first one's signer.
+func signersRun(receipts []wire.Receipt) (count int) {
+	for count < len(receipts) && receipts[count].Signer == receipts[0].Signer {
+		count++
+	}
+	return count
 }
 
 // taken returns how many of a lane's receipts have been applied from a block that lacks parts.

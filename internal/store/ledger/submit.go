@@ -76,7 +76,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 		return wire.Result{Status: wire.Saved, Order: order.Redact(l.create(fresh))}
 	}
 	fresh.ID, fresh.AcceptedAt = saved.ID, saved.AcceptedAt
-	return wire.Result{Status: wire.Saved, Order: order.Redact(l.put(saved, &fresh))}
+	return wire.Result{Status: wire.Saved, Order: order.Redact(l.put(saved, fresh))}
 }
 
 // needsRoom is false for a revision that is no larger, so that a full store still lets a stop trail.
@@ -102,9 +102,9 @@ func compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
 }
 
 // accept returns the order as it starts out.
-func (l *Ledger) accept(spec *order.Spec) order.Order {
-	o := order.Order{Spec: spec, Deadline: spec.ExpiresAt, MinBlock: spec.MinBlock, SubmittedBy: l.by}
-	if lacksDeadline(&o) {
+func (l *Ledger) accept(spec *order.Spec) *order.Order {
+	o := &order.Order{Spec: spec, Deadline: spec.ExpiresAt, MinBlock: spec.MinBlock, SubmittedBy: l.by}
+	if lacksDeadline(o) {
 		o.Deadline = l.defaultDeadline()
 	}
 	p, _ := l.prerequisite(spec)
@@ -112,7 +112,7 @@ func (l *Ledger) accept(spec *order.Spec) order.Order {
 		o.Failure = superseded
 	}
 	if o.State = order.Failed; o.Failure == nil {
-		l.start(&o)
+		l.start(o)
 	}
 	return o
 }
@@ -139,11 +139,11 @@ func (l *Ledger) cancel(key string) wire.Result {
 	}
 	o := l.newest(key)
 	if o == nil {
-		barred := order.Order{Spec: order.Tombstone(order.FirstKey(key)), State: order.Failed, CancelledBy: l.by}
+		barred := &order.Order{Spec: order.Tombstone(order.FirstKey(key)), State: order.Failed, CancelledBy: l.by}
 		barred.Failure = &order.Failure{Reason: order.Cancelled, Detail: "cancelled before it was submitted"}
 		if l.Recovering() {
 			barred.Failure.Detail = "cancelled during a recovery, which had no order under this key"
-			hold(&barred, order.InDoubt)
+			hold(barred, order.InDoubt)
 		}
 		o = l.create(barred)
 	} else if !o.Ended() && o.CancelledBy == "" && l.by != "" {

@@ -64,7 +64,7 @@ func TestIllegalChangesOfAnOrderStopTheNode(t *testing.T) {
 		"another key":                   {queued, edited(queued, func(o *order.Order) { o.Spec = &order.Spec{Key: "b"} }), false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := &Ledger{orders: orderCache{byID: entries{}, byKey: map[string]*entry{}}, timers: NewTree(timer.before)}
+			l := &Ledger{orders: orderCache{byID: entries{}}, timers: NewTree(timer.before)}
 			defer func() {
 				stopped, _ := recover().(string)
 				if (stopped == "") != c.legal {

@@ -1,0 +1,270 @@
+package store
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The leader's load is 50,000 orders a second of simulated time. Each round trip takes one beat.
+const (
+	beat            = 2 * time.Millisecond
+	requestsPerBeat = 4
+	ordersPerBatch  = 25
+	benchKeys       = 160
+	finalAfter      = 4 * time.Second
+	receiptsPerPart = 256
+	// warmUpOrders bring the heap to its full size.
+	warmUpOrders = 750_000
+)
+
+// BenchmarkLeader times what a leader does under its lock, which limits a shard's rate. An operation is an order's whole life, and
+// locked-ns/op is the figure. The rest happens on other threads, so that the leader's cache holds only its own work. Run it
+// over whole checkpoints: -benchtime 500000x.
+func BenchmarkLeader(b *testing.B) {
+	if b.N == 1 {
+		return // The trial run would take as long as the real one.
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	w := newWorld(b)
+	for w.orders < warmUpOrders {
+		w.beat(requestsPerBeat)
+	}
+	clear(w.took)
+	b.ResetTimer()
+	for int(w.orders) < warmUpOrders+b.N {
+		w.beat(requestsPerBeat)
+	}
+	b.StopTimer()
+	var locked time.Duration
+	for part, took := range w.took {
+		locked += took
+		b.ReportMetric(float64(took)/float64(w.orders-warmUpOrders), part+"-ns/op")
+	}
+	b.ReportMetric(float64(locked)/float64(w.orders-warmUpOrders), "locked-ns/op")
+	for end := w.now.Monotonic + finalAfter + 3*time.Second; w.now.Monotonic < end; {
+		w.beat(0)
+	}
+	if counts := w.ledger.Counts(); counts[order.Confirmed] != uint64(w.orders) {
+		b.Fatalf("of %d orders, these are in each state: %v", w.orders, counts)
+	}
+}
+
+// world plays a leader's host, one executor, one signer and the chains.
+type world struct {
+	*voter
+	leader *dispatch.Leader
+	now    dispatch.Clock
+	took   map[string]time.Duration
+
+	executor, signer mailbox
+	inbox            []*wire.Message
+	proposed         []proposal
+	chains           []*benchChain
+	holders          map[order.LaneID]*holder
+}
+
+type mailbox struct{ messages []*wire.Message }
+
+func (m *mailbox) Send(message *wire.Message) { m.messages = append(m.messages, message) }
+
+type benchChain struct {
+	chain.Profile
+	epoch  order.Epoch
+	blocks []order.BlockRef
+	nextAt time.Duration
+	pool   []wire.Receipt
+}
+
+type holder struct {
+	next  order.Nonce
+	batch uint64
+}
+
+func newWorld(tb testing.TB) *world {
+	w := &world{voter: blankVoter(tb), now: dispatch.Clock{Monotonic: time.Second, Wall: order.TimeOf(time.Now())}, took: map[string]time.Duration{}, holders: map[order.LaneID]*holder{}}
+	rules := &policy.Rules{Allow: []policy.Allow{{To: benchContract}}, MaxGas: 1e6, Ceilings: order.Ceilings{Call: 1e12, Noop: 1e12}}
+	cfg := dispatch.Config{Shards: 1, Chains: map[uint64]chain.Profile{}, Tuning: config.DefaultTuning(), Policy: func(uint64) *policy.Rules { return rules }}
+	cfg.Tuning.Lease = time.Hour
+	hello := &wire.Heartbeat{CanSign: true}
+	for _, id := range []uint64{9001, 9002, 9003} {
+		profile, _, _ := chain.DefaultProfile(id)
+		profile.MaxInFlight *= 40
+		cfg.Chains[id], hello.Chains = profile, append(hello.Chains, id)
+		w.chains = append(w.chains, &benchChain{Profile: profile})
+		for key := range byte(benchKeys) {
+			cfg.Lanes = append(cfg.Lanes, order.LaneID{ChainID: id, Signer: common.Address{key + 1}})
+		}
+	}
+	w.leader = dispatch.New(cfg, w.ledger, w, 1, w.now)
+	w.leader.Connect(&w.executor, pki.Identity{Name: "executor", Role: pki.Executor})
+	w.leader.Connect(&w.signer, pki.Identity{Name: "signer", Role: pki.Signer})
+	w.post(wire.Message{Heartbeat: hello})
+	for range time.Second / beat {
+		w.beat(0)
+	}
+	must.Do(w, w.fillFilter())
+	return w
+}
+
+func (w *world) Propose(command *ledger.Command) {
+	w.proposed = append(w.proposed, proposal{command, w.ledger.Prove(command)})
+}
+func (*world) Scan(dispatch.Peer, *wire.Request) {}
+func (*world) Stores() []wire.StoreView          { return nil }
+func (*world) DiskFull() bool                    { return false }
+func (*world) Waited(time.Duration)              {}
+
+func (w *world) locked(part string, do func()) {
+	began := time.Now()
+	do()
+	w.took[part] += time.Since(began)
+}
+
+// post has a message arrive in the next beat, laid out in memory as a decoder leaves it.
+func (w *world) post(m wire.Message) {
+	decoded := new(wire.Message)
+	must.Get(decoded.UnmarshalMsg(must.Get(m.MarshalMsg(nil))))
+	w.inbox = append(w.inbox, decoded)
+}
+
+func (w *world) beat(requests int) {
+	w.now.Monotonic, w.now.Wall = w.now.Monotonic+beat, w.now.Wall.Add(beat)
+	var done atomic.Bool
+	go func() {
+		defer done.Store(true)
+		w.others(requests)
+	}()
+	for !done.Load() { //nolint:revive // A busy leader keeps its core.
+	}
+	for _, p := range w.proposed {
+		var outcomes []ledger.Outcome
+		var changes []ledger.Change
+		w.locked("ledger", func() { outcomes, changes = w.ledger.Apply(w.ledger.Applied()+1, p.command) })
+		w.locked("applied", func() { w.leader.Applied(outcomes, changes, w.now) })
+	}
+	w.proposed = nil
+	w.locked("receive", func() {
+		for _, m := range w.inbox {
+			if m.Journal != nil {
+				w.leader.Receive(&w.signer, m, w.now)
+			} else {
+				w.leader.Receive(&w.executor, m, w.now)
+			}
+		}
+	})
+	w.inbox = nil
+	w.locked("step", func() { w.leader.Step(w.now) })
+}
+
+// others does a beat's work for everything but the leader's lock.
+func (w *world) others(requests int) {
+	for _, p := range w.proposed {
+		ledger.Encode(p.command)
+		p.prove()
+	}
+	if w.now.Monotonic%savePeriod == 0 {
+		must.Do(w, errors.Join(w.saveDurably(), w.fillFilter()))
+	}
+	for _, m := range w.executor.messages {
+		must.Get(m.MarshalMsg(nil))
+		switch {
+		case m.Work != nil:
+			w.sign(m.Work)
+		case m.LaneState != nil:
+			w.hold(m.LaneState)
+		case m.ChainState != nil:
+			w.chain(m.ChainState.Chain.ID).epoch = m.ChainState.Chain.Epoch
+		}
+	}
+	w.executor.messages = nil
+	for _, c := range w.chains {
+		if c.epoch != 0 && w.now.Monotonic >= c.nextAt {
+			w.mine(c)
+		}
+	}
+	for range requests {
+		request := &wire.Request{By: "engine"}
+		for range ordersPerBatch {
+			w.orders++
+			spec := w.spec()
+			spec.ChainID = w.chains[w.random.Uint64()%uint64(len(w.chains))].ID
+			request.Submit = append(request.Submit, wire.Submission{Spec: spec})
+		}
+		w.post(wire.Message{Request: request})
+	}
+}
+
+func (w *world) chain(id uint64) *benchChain {
+	return w.chains[slices.IndexFunc(w.chains, func(c *benchChain) bool { return c.ID == id })]
+}
+
+func (w *world) sign(work *wire.Work) {
+	c, h := w.chain(work.Lane.ChainID), w.holders[work.Lane]
+	h.batch = work.Batch
+	write := &wire.Journal{Lane: work.Lane, Epoch: work.Epoch, Write: work.Batch, Stamp: work.Stamp, Checked: c.blocks[len(c.blocks)-1]}
+	for i, item := range work.Items {
+		write.Txs = append(write.Txs, w.signed(order.Slot{Lane: work.Lane, Nonce: h.next + order.Nonce(i)}, item.Order, item.Spec))
+	}
+	w.post(wire.Message{Journal: write})
+}
+
+func (w *world) hold(state *wire.LaneState) {
+	id := state.Lane.ID
+	h, c := w.holders[id], w.chain(id.ChainID)
+	for _, o := range state.Orders {
+		c.pool = append(c.pool, benchReceipt(o.Signer, o.Newest().Hash))
+	}
+	if h == nil || state.Write != 0 {
+		if h == nil {
+			h = new(holder)
+		}
+		h.next, w.holders[id] = state.Lane.Next, h
+		w.post(wire.Message{Ready: &wire.Ready{Lane: id, Epoch: state.Lane.Epoch, Batch: h.batch, Room: 256, Health: wire.Healthy}})
+	}
+}
+
+func (w *world) mine(c *benchChain) {
+	mined := wire.Block{Ref: order.BlockRef{Number: uint64(len(c.blocks))}}
+	w.noise(mined.Ref.Hash[:])
+	seen := &wire.Observation{ChainID: c.ID, Epoch: c.epoch, At: mined.Ref, Compared: true}
+	if len(c.blocks) > 0 {
+		mined.Parent = c.blocks[len(c.blocks)-1].Hash
+	}
+	c.blocks, c.nextAt = append(c.blocks, mined.Ref), w.now.Monotonic+c.BlockTime
+	seen.Final = &c.blocks[max(len(c.blocks)-1-int(finalAfter/c.BlockTime), 0)]
+	used := uint64(len(c.pool)) * benchGasUsed
+	seen.Loads = []wire.Load{{Block: mined.Ref.Number, Time: uint64(w.now.Wall.Std().Unix()), BaseFee: 1e8, GasLimit: uint64(16e9 * c.BlockTime.Seconds()), GasUsed: used, OurGas: used}}
+	for key := 0; len(c.blocks) == 1 && key < benchKeys; key++ {
+		seen.Accounts = append(seen.Accounts, wire.Account{Signer: common.Address{byte(key + 1)}, Quiet: true, Balance: *uint256.NewInt(1e19)})
+	}
+	slices.SortStableFunc(c.pool, func(a, b wire.Receipt) int { return a.Signer.Cmp(b.Signer) })
+	for more := true; more; mined.Part++ {
+		end := min(receiptsPerPart, len(c.pool))
+		for end < len(c.pool) && c.pool[end].Signer == c.pool[end-1].Signer {
+			end++
+		}
+		mined.Receipts, c.pool = c.pool[:end], c.pool[end:]
+		more = len(c.pool) > 0
+		mined.More = more
+		seen.Blocks = append(seen.Blocks, mined)
+	}
+	w.post(wire.Message{Observation: seen})
+}

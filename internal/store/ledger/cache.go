@@ -1,0 +1,166 @@
+package ledger
+
+import "github.com/kestrel-perps/kestrel/internal/order"
+
+const (
+	entriesPerPage = 32
+	// MaxIncludedBytes bounds the orders that stay in memory until they are final, although the disk has them. The others wait there.
+	MaxIncludedBytes = 256 << 20
+	// keptOverhead is counted for each of those, besides its spec.
+	keptOverhead = 256
+	// evictionsPerApply spreads the work of a saved checkpoint over many commands.
+	evictionsPerApply = 512
+)
+
+// orderCache holds every order that is open without a block, or that no saved checkpoint holds.
+type orderCache struct {
+	byID  entries
+	byKey keyIndex
+	// versions has the orders that have changed since the last checkpoint was taken. Kept up to date, they let one be taken at once.
+	versions []version
+	// saved were in a checkpoint that has been written, and may be fit to evict.
+	saved []order.ID
+	// specBytes is the size of every entry's spec. keptBytes counts against MaxIncludedBytes.
+	specBytes, keptBytes int
+	// touched keeps the compiler from dropping reads that only fill the processor's cache.
+	touched int
+}
+
+// entry has all that evicting an order needs, since the order itself has left the processor's cache by then.
+type entry struct {
+	order   *order.Order
+	keyHash uint64
+	// checkpoint is the number of the checkpoint that does, or will, hold the order as it is, and
+	// version is its place there.
+	checkpoint uint64
+	version    int32
+	// specBytes is what the order adds to the cache's, and keptBytes likewise.
+	specBytes, keptBytes int32
+	state                order.State
+}
+
+// Order returns the order saved under a key, or nil.
+func (l *Ledger) Order(key string) *order.Order {
+	for id := range l.orders.byKey.find(hashKey(key)) {
+		if o := l.order(id); o.Spec.Key == key {
+			return o
+		}
+	}
+	return l.order(readID(l.disk, key))
+}
+
+func (l *Ledger) order(id order.ID) *order.Order {
+	if e := l.orders.byID.get(id); e != nil {
+		return e.order
+	}
+	if id == 0 || id > l.meta.LastOrder {
+		return nil
+	}
+	return readOrders(l.disk, []order.ID{id})[0]
+}
+
+func (c *orderCache) add(o *order.Order) *entry {
+	e := c.byID.add(o)
+	e.state, e.keyHash = o.State, hashKey(o.Spec.Key)
+	c.byKey.add(e.keyHash, o.ID)
+	return e
+}
+
+// replace makes fresh an order's version in the next checkpoint, which has this number. old is nil for a new order.
+func (c *orderCache) replace(old, fresh *order.Order, checkpoint uint64) {
+	e := c.byID.get(fresh.ID)
+	if e == nil {
+		e = c.add(fresh)
+	}
+	if e.checkpoint < checkpoint {
+		e.checkpoint, e.version = checkpoint, int32(len(c.versions))
+		c.versions = append(c.versions, version{fresh.ID, old, fresh})
+	} else {
+		c.versions[e.version].order = fresh
+	}
+	c.keptBytes -= int(e.keptBytes)
+	e.order, e.state, e.keptBytes = fresh, fresh.State, 0
+	if e.specBytes == 0 || old.Spec != fresh.Spec || len(old.Appended) != len(fresh.Appended) {
+		c.measure(e)
+	}
+}
+
+func (c *orderCache) measure(e *entry) {
+	size := e.order.Spec.Msgsize() + len(e.order.Appended)
+	c.specBytes, e.specBytes = c.specBytes+size-int(e.specBytes), int32(size)
+}
+
+// evict drops some orders that the disk holds as they are. It keeps up with those that are created,
+// each of which may be in several checkpoints.
+func (l *Ledger) evict(created int) {
+	c := &l.orders
+	n := min(len(c.saved), evictionsPerApply+4*created)
+	leaving := make([]keyCell, 0, n)
+	for _, id := range c.saved[:n] {
+		switch e := c.byID.get(id); {
+		case e == nil || e.checkpoint > l.saved || e.state < order.Included || e.keptBytes > 0:
+		case e.state == order.Included && c.keptBytes+int(e.specBytes)+keptOverhead <= MaxIncludedBytes:
+			e.keptBytes = e.specBytes + keptOverhead
+			c.keptBytes += int(e.keptBytes)
+		default:
+			c.specBytes -= int(e.specBytes)
+			leaving = append(leaving, keyCell{e.keyHash, id})
+			c.byID.remove(id)
+		}
+	}
+	for _, cell := range leaving {
+		c.touched += int(c.byKey.first(cell.hash).id)
+	}
+	for _, cell := range leaving {
+		c.byKey.remove(cell.hash, cell.id)
+	}
+	c.saved = c.saved[n:]
+}
+
+// entries maps IDs to cached orders. Orders that are worked on together have neighbouring IDs, so
+// pages keep a lookup in the processor's cache where one large map would miss it every time.
+type entries map[order.ID]*entryPage
+
+type entryPage struct {
+	entries [entriesPerPage]entry
+	used    int
+}
+
+func (m entries) get(id order.ID) *entry {
+	if page := m[id/entriesPerPage]; page != nil && page.entries[id%entriesPerPage].order != nil {
+		return &page.entries[id%entriesPerPage]
+	}
+	return nil
+}
+
+// add takes an order that is not there, and remove an ID that is.
+func (m entries) add(o *order.Order) *entry {
+	page := m[o.ID/entriesPerPage]
+	if page == nil {
+		page = new(entryPage)
+		m[o.ID/entriesPerPage] = page
+	}
+	page.used++
+	e := &page.entries[o.ID%entriesPerPage]
+	e.order = o
+	return e
+}
+
+func (m entries) remove(id order.ID) {
+	page := m[id/entriesPerPage]
+	page.entries[id%entriesPerPage] = entry{}
+	if page.used--; page.used == 0 {
+		delete(m, id/entriesPerPage)
+	}
+}
+
+// all visits the cached orders, in no particular order.
+func (m entries) all(yield func(*order.Order) bool) {
+	for _, page := range m {
+		for i := range page.entries {
+			if o := page.entries[i].order; o != nil && !yield(o) {
+				return
+			}
+		}
+	}
+}
