@@ -57,6 +57,13 @@ func guarded(denied ...common.Address) []byte {
 	return p.Bytes()
 }
 
+// thrifty reverts unless its gas is free, as it is in a simulation that names no price.
+func thrifty() []byte {
+	p := skipIf(program.New().Op(vm.GASPRICE, vm.ISZERO), func(p *program.Program) { p.Push(0).Push(0).Op(vm.REVERT) })
+	effect(p)
+	return p.Bytes()
+}
+
 // toggle flips two slots between empty and full.
 func toggle() []byte {
 	p := program.New().Sstore(0, 1)

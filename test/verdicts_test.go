@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -168,6 +169,53 @@ func TestANodesOwnLimitFailsNoOrder(t *testing.T) {
 			d.audit()
 		})
 	}
+}
+
+func TestACallThatRevertsOnlyAtARealGasPriceIsNotSigned(t *testing.T) {
+	t.Parallel()
+	for kind, start := range nodes {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			n := start(t)
+			d := startAwkward(n, n.url, func([]common.Address) []byte { return thrifty() })
+			n.keepMining()
+			orders := d.awkwardCalls("thrifty", 3)
+			orders[0].GasLimit, orders[1].GasLimit = 300_000, 300_000
+			for _, key := range d.submit(orders...) {
+				d.fails(key, "simulation_reverted")
+			}
+		})
+	}
+}
+
+func TestAnInternalErrorFailsOnlyAnOrderWhoseLimitIsTooLow(t *testing.T) {
+	t.Parallel()
+	n := startGeth(t)
+	var besu atomic.Pointer[fault]
+	var played atomic.Int64
+	d := startFunded(n, n.provider(&besu, &played), "--confirmations", "1")
+	n.keepMining()
+	besu.Store(&fault{from: `"code":-32000,"message":"out of gas"`, to: `"code":-32603,"message":"Internal error"`})
+	short, sound := d.trade("short"), d.trade("sound")
+	short.GasLimit, sound.GasLimit = 25_000, 500_000
+	d.submit(short)
+	if d.fails("short", "simulation_reverted"); played.Load() == 0 {
+		t.Error("the fault never showed")
+	}
+
+	var refused atomic.Int64
+	besu.Store(&fault{call: func(c *rpcCall) string {
+		if c.Method != "eth_call" || !bytes.Contains(c.Params[0], []byte(`"from"`)) {
+			return ""
+		}
+		refused.Add(1)
+		return refusal("-32603", "Internal error")
+	}})
+	d.submit(sound)
+	began := time.Now()
+	eventually(t, "the node has failed for longer than a verdict takes", func() bool { return refused.Load() > 4 && time.Since(began) > 5*time.Second })
+	besu.Store(nil)
+	d.reach(client.Confirmed, "sound")
 }
 
 func TestTheSignedGasLimitFitsTheComingBlock(t *testing.T) {

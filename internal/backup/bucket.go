@@ -10,18 +10,24 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-// bucketTries is low, because the writer tries again itself, and says why meanwhile.
-const bucketTries = 3
+const (
+	// bucketTries is low, because the writer tries again itself, and says why meanwhile. readTries last about half a
+	// minute, because one read that fails ends a restore.
+	bucketTries, readTries = 3, 60
+	// pageTimeout bounds each page of a listing. The whole of days of log may take any time.
+	pageTimeout = time.Minute
+)
 
 // bucket is a Target in a store that speaks S3.
 type bucket struct {
-	client       *minio.Client
-	name, prefix string
+	client, reader *minio.Client
+	name, prefix   string
 }
 
 // openBucket repeats none of text in an error, in case it holds a secret.
@@ -45,10 +51,15 @@ func openBucket(text string) (*bucket, error) {
 		sources = append(sources, &credentials.IAM{})
 	}
 	b := &bucket{name: address.Host, prefix: strings.TrimPrefix(strings.Trim(address.Path, "/")+"/", "/")}
-	b.client, err = minio.New(endpoint.Host, &minio.Options{
+	options := minio.Options{
 		Creds: credentials.NewChainCredentials(sources), Secure: endpoint.Scheme == "https",
 		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: bucketTries,
-	})
+	}
+	if b.client, err = minio.New(endpoint.Host, &options); err != nil {
+		return nil, err
+	}
+	options.MaxRetries = readTries
+	b.reader, err = minio.New(endpoint.Host, &options)
 	return b, err
 }
 
@@ -58,7 +69,7 @@ func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader
 }
 
 func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	content, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	content, _, _, err := minio.Core{Client: b.reader}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
 	}
@@ -74,13 +85,17 @@ func (b *bucket) Size(ctx context.Context, name string) (int64, error) {
 }
 
 func (b *bucket) List(ctx context.Context, prefix string) (listed []Stored, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(pageTimeout, func() { cancel(context.DeadlineExceeded) })
+	defer stalled.Stop()
 	for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true}) {
-		if info.Err != nil {
-			return nil, info.Err
+		if stalled.Reset(pageTimeout); info.Err != nil {
+			return nil, cmp.Or(context.Cause(ctx), info.Err)
 		}
 		listed = append(listed, Stored{strings.TrimPrefix(info.Key, b.prefix), info.Size, info.LastModified})
 	}
-	return listed, ctx.Err() // The library ends a listing early without a word when ctx ends.
+	return listed, context.Cause(ctx) // The library ends a listing early without a word when ctx ends.
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {

@@ -3,10 +3,12 @@ package backup
 import (
 	"errors"
 	"io/fs"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"filippo.io/age"
@@ -84,7 +86,15 @@ func TestADirectoryThatIsNotMountedIsNotMadeAnew(t *testing.T) {
 func TestAnObjectStore(t *testing.T) {
 	buckets := s3mem.New()
 	must.Do(t, buckets.CreateBucket("backups"))
-	server := httptest.NewServer(gofakes3.New(buckets).Server())
+	var busyFor atomic.Int64
+	store := gofakes3.New(buckets).Server()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if busyFor.Add(-1) >= 0 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		store.ServeHTTP(w, r)
+	}))
 	defer server.Close()
 	t.Setenv("AWS_ACCESS_KEY_ID", "test")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
@@ -101,6 +111,7 @@ func TestAnObjectStore(t *testing.T) {
 	if r.expectWhole(1); len(r.catalog().newest().bases) != basesKept {
 		t.Errorf("left %+v", r.catalog().newest())
 	}
+	busyFor.Store(bucketTries + 1) // A read outlasts that.
 	if _, err := target.Get(t.Context(), "absent"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("got %v", err)
 	}

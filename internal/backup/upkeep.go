@@ -149,7 +149,7 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 	needed := current.chain()
 	u.mu.Unlock()
 	u.listAt = time.Now().Add(listPeriod)
-	found, err := u.list(ctx)
+	found, err := u.shelf.catalog(ctx)
 	if err != nil {
 		return err
 	}

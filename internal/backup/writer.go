@@ -24,8 +24,6 @@ const (
 	// askTimeout and putTimeout bound the reading and the writing of one object of the log.
 	askTimeout = 10 * time.Second
 	putTimeout = 20 * time.Second
-	// listTimeout is for the listing of days of log.
-	listTimeout = 5 * time.Minute
 )
 
 var (
@@ -105,7 +103,7 @@ func (w *writer) repeat(ctx context.Context, task int, step func() (again bool, 
 // attach finds the series of a store's generation, or begins one. Other series on the shelf may be newer, and
 // be those of a copy of the cluster.
 func (w *writer) attach(ctx context.Context, store polled) (again bool, err error) {
-	found, err := w.list(ctx)
+	found, err := w.shelf.catalog(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -135,12 +133,6 @@ func (w *writer) attach(ctx context.Context, store polled) (again bool, err erro
 	w.follow(own)
 	w.log.Info("backing up", "series", own.number, "reaches", own.reach())
 	return true, nil
-}
-
-func (w *writer) list(ctx context.Context) (*catalog, error) {
-	ctx, cancel := context.WithTimeout(ctx, listTimeout)
-	defer cancel()
-	return w.shelf.catalog(ctx)
 }
 
 func (w *writer) follow(s *series) {
@@ -250,7 +242,7 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	default:
 		return w.put(ctx, w.series, entries[1:])
 	}
-	found, listErr := w.list(ctx)
+	found, listErr := w.shelf.catalog(ctx)
 	if listErr != nil {
 		return false, listErr
 	}

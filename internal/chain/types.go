@@ -67,6 +67,8 @@ type Profile struct {
 	MaxFeeLift float64 `json:",omitempty"`
 	// MinEndpoints is how many endpoints must pass a check before a call is signed.
 	MinEndpoints int `json:",omitempty"`
+	// NodeFeeCap, unless zero, is the most wei that the endpoints let one transaction offer for gas.
+	NodeFeeCap uint64 `json:",omitempty"`
 }
 
 // Idling tells an idle chain from a stalled node, both of which show an old head.
@@ -99,6 +101,8 @@ type Query struct {
 	Call order.Call
 	// Gas limits a call if it is not zero.
 	Gas uint64
+	// Price, unless zero, is the wei that a simulation offers for a gas. An endpoint that gives no verdict is asked again without it.
+	Price uint64
 	// Decisive means that a wrong pass of this Call would change an order's fate, so Read compares it as it does a probe.
 	// A decisive read of accounts is compared too, but only with an endpoint that is prompt.
 	Decisive bool

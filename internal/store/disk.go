@@ -39,8 +39,8 @@ const (
 	maxReaders    = 8
 )
 
-// disk is the ledger's state in Pebble. It has no write-ahead log: a batch is atomic and is durable
-// once flushed, and ingested files are both at once.
+// disk is the ledger's state in Pebble. It has no write-ahead log: a batch and an ingest are each atomic,
+// and are durable once flushed.
 type disk struct {
 	db      *pebble.DB
 	dataDir string

@@ -94,7 +94,7 @@ func (t *tables) next(key []byte) *table {
 	return t.current
 }
 
-// ingest writes a checkpoint straight to table files, and adds them all at once and durably.
+// ingest writes a checkpoint straight to table files, and adds them all at once. Pebble may only queue them until the next flush.
 func (d *disk) ingest(checkpoint *ledger.Checkpoint) error {
 	files := &tables{dir: filepath.Join(d.dataDir, incomingDir)}
 	// A file that a crash left here may be linked into the state, so it must not be written over.

@@ -70,7 +70,7 @@ type explanation struct {
 type explanations []*explanation
 
 func (e *explanations) add(subject string, d client.Diagnosis, changed *client.Change) {
-	if d.Health == client.Healthy {
+	if d.Health == client.Healthy && d.Detail == "" {
 		return
 	}
 	var cause *explanation

@@ -17,7 +17,9 @@ import (
 // Plan collects the reads of one batch. Equal reads of probes and nonces are made once.
 type Plan struct {
 	Queries []chain.Query
-	shared  map[sharedRead]int
+	// Price, if set, gives the price at which to simulate a call. A contract may look at it.
+	Price  func(spec *order.Spec, gas uint64) uint64
+	shared map[sharedRead]int
 }
 
 type sharedRead struct {
@@ -106,6 +108,9 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 			Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas,
 			Decisive: spec.Trigger != nil || spec.GasLimit == 0, Joint: len(c.reads) > 0,
 		})
+	}
+	if c.run >= 0 && p.Price != nil {
+		p.Queries[c.run].Price = p.Price(spec, gas)
 	}
 	return c
 }

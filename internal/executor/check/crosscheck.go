@@ -29,7 +29,7 @@ func (p *Plan) CrossCheck(spec *order.Spec, signer common.Address, others []comm
 		return h
 	}
 	if spec.GasLimit != 0 {
-		h.estimate = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call, Append: spec.Append})
+		h.estimate = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call, Append: spec.Append, Price: p.Queries[h.check.run].Price})
 	}
 	for _, other := range others {
 		if !spec.Allows(other) {

@@ -44,9 +44,9 @@ var bundler = common.FromHex("5a333014600857005b6000358060ff1c605957818111919003
 
 // bundle is some of a request's queries, by their indexes.
 type bundle struct {
-	from    common.Address
-	members []int
-	gas     uint64
+	from       common.Address
+	members    []int
+	gas, price uint64
 }
 
 // gasInBundle returns what a query's call has left when it starts to run, and whether it can be bundled.
@@ -92,7 +92,7 @@ func (r *request) bundle(b *bundle, queries []*chain.Query, at order.BlockRef) {
 	}
 	// The first word is priced as zeros, which makes a surcharge seem a little more, never less.
 	binary.BigEndian.PutUint64(input[common.HashLength-8:], b.gas-intrinsicGas(input))
-	r.method("eth_call").call(&chain.Query{From: b.from, Call: order.Call{To: b.from, Data: input}, Gas: b.gas}).pin(at.Hash)
+	r.method("eth_call").call(&chain.Query{From: b.from, Call: order.Call{To: b.from, Data: input}, Gas: b.gas, Price: b.price}).pin(at.Hash)
 	r.text(",{").hex(b.from[:]).text(`:{"code":`).hex(bundler).text("}}")
 }
 
@@ -133,8 +133,8 @@ func (m *misfits) bundles(queries []*chain.Query, canary int) (bundles []*bundle
 		gas, ok := gasInBundle(q)
 		if !ok || len(m.keys) > 0 && (m.keys[callKey(q)] || m.keys[functionKey(q)]) {
 			plain = append(plain, i)
-		} else if !slices.ContainsFunc(bundles, func(b *bundle) bool { return b.from == q.From && b.add(i, q, gas) }) {
-			if next := (&bundle{from: q.From, gas: entryGas}); next.add(i, q, gas) {
+		} else if !slices.ContainsFunc(bundles, func(b *bundle) bool { return b.from == q.From && b.price == q.Price && b.add(i, q, gas) }) {
+			if next := (&bundle{from: q.From, gas: entryGas, price: q.Price}); next.add(i, q, gas) {
 				bundles = append(bundles, next)
 			} else {
 				plain = append(plain, i)
@@ -159,7 +159,8 @@ func (c *Client) exchangeBundled(ctx context.Context, e *remote, at order.BlockR
 	if len(bundles) == 0 {
 		return c.exchange(ctx, e, calls)
 	}
-	read := make([]bool, len(queries))
+	// A bundle that its sender cannot pay for, or whose price is too low, says nothing of its members.
+	read, unpaid := make([]bool, len(queries)), false
 	var failure error
 	deliver := func(i int, result *fastjson.Value, refused *refusal) {
 		read[i], failure = true, cmp.Or(failure, calls.read(i, result, refused))
@@ -179,6 +180,7 @@ func (c *Client) exchangeBundled(ctx context.Context, e *remote, at order.BlockR
 				deliver(plain[k-len(bundles)], result, refused)
 				return nil
 			}
+			unpaid = unpaid || refused != nil && bundles[k].price != 0 && refused.class() != chain.Unanswered
 			for n, data := range bundles[k].returns(queries, result) {
 				if data != nil {
 					deliver(bundles[k].members[n], arena.NewString(hexutil.Encode(data)), nil)
@@ -204,7 +206,7 @@ func (c *Client) exchangeBundled(ctx context.Context, e *remote, at order.BlockR
 		size:  len(rest),
 		write: func(r *request, k int) { calls.write(r, rest[k]) },
 		read: func(k int, result *fastjson.Value, refused *refusal) error {
-			if rest[k] != canary {
+			if rest[k] != canary && !unpaid {
 				e.misfits.note(queries[rest[k]], refused == nil)
 			}
 			return calls.read(rest[k], result, refused)

@@ -89,9 +89,10 @@ var witnesses = []string{
 	`CALLER EXTCODESIZE @no JUMPI 32 0 RETURN no: 0 0 REVERT ; serves no contract`,
 	`0 CALLDATALOAD 248 SHR @no JUMPI 32 0 RETURN no: 0 0 REVERT ; reverts unless its first byte is zero`,
 	`200 200 MUL 10 MUL MLOAD 32 0 RETURN ; uses 340,000 gas`,
+	`GASPRICE 0 MSTORE 32 0 RETURN`,
 }
 
-const whoCalls, counter, refunder, snob, picky, heavy = 0, 1, 2, 3, 4, 5
+const whoCalls, counter, refunder, snob, picky, heavy, pricer = 0, 1, 2, 3, 4, 5, 6
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }
 
@@ -188,6 +189,24 @@ func TestABatchTakesTwoCallsAndEachKeepsItsSenderAndItsOwnState(t *testing.T) {
 		}
 		if calls := n.expectAsPlain(t, queries); calls != 2 {
 			t.Errorf("it took %d calls", calls)
+		}
+	})
+}
+
+func TestASimulationSeesItsPriceOrIsAskedWithoutOne(t *testing.T) {
+	onEveryClient(t, func(t *testing.T, n *countingNode) {
+		const price = 50_000_000_000
+		paid := simulation(pricer, 300_000, 0)
+		paid.Price = price
+		unpaid, estimate := paid, paid
+		unpaid.From, estimate.From, estimate.Kind, estimate.Gas = common.Address{7}, common.Address{7}, chain.Estimate, 0
+		for i, a := range n.Read(t.Context(), n.head, []chain.Query{paid, paid, unpaid, unpaid, estimate}) {
+			if seen := common.BytesToHash(a.Data).Big().Uint64(); a.Status != chain.Answered || i < 2 && seen != price {
+				t.Errorf("query %d: %+v", i, a)
+			}
+		}
+		if calls := n.expectAsPlain(t, []chain.Query{paid, paid, paid}); calls != 1 {
+			t.Errorf("after a sender that could not pay, a batch took %d calls", calls)
 		}
 	})
 }

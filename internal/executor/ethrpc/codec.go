@@ -55,6 +55,9 @@ func (r *request) call(q *chain.Query) *request {
 	if q.Gas != 0 {
 		r.text(`,"gas":`).quantity(q.Gas)
 	}
+	if q.Price != 0 {
+		r.text(`,"gasPrice":`).quantity(q.Price)
+	}
 	return r.text(`}`)
 }
 

@@ -64,8 +64,8 @@ func (c *Client) outsideTxsByIndex(ctx context.Context, e *remote, block order.B
 
 type transaction struct {
 	wire.OutsideTx
-	from common.Address
-	gas  uint64
+	from       common.Address
+	gas, price uint64
 }
 
 // transaction requires the transaction with a hash. A contract creation's To is zero.
@@ -76,6 +76,7 @@ func (d *decoder) transaction(v *fastjson.Value, hash common.Hash) transaction {
 	if to := v.Get("to"); !isNull(to) {
 		t.Call.To = d.address(to)
 	}
+	t.price = new(decoder).uint64(v.Get("gasPrice")) // It only helps to find why a call reverted.
 	d.require(t.Hash == hash)
 	return t
 }

@@ -311,7 +311,7 @@ func (c *Client) replay(ctx context.Context, block order.BlockRef, hash common.H
 	if err != nil {
 		return "", ""
 	}
-	answer := c.Read(ctx, block, []chain.Query{{Kind: chain.Call, From: tx.from, Call: tx.Call, Gas: tx.gas}})[0]
+	answer := c.Read(ctx, block, []chain.Query{{Kind: chain.Call, From: tx.from, Call: tx.Call, Gas: tx.gas, Price: tx.price}})[0]
 	if answer.Status == chain.Reverted || answer.Limit == chain.OutOfGas {
 		return answer.Detail, answer.RevertData
 	}

@@ -142,7 +142,9 @@ func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
 	case runs && r.outOfGas() && q.From == (common.Address{}):
 		// A probe has all the gas that the node allows, so it is not worth trying there again.
 		return chain.Reverted, chain.OutOfGas
-	case runs && r.outOfGas():
+	case runs && r.outOfGas(),
+		// Besu has no other words for it. No order fails on that until an estimate shows that its limit is too low.
+		q.Kind == chain.Call && q.Gas != 0 && r.text == "internal error":
 		return chain.Unknown, chain.OutOfGas
 	}
 	return chain.Unknown, 0

@@ -55,7 +55,7 @@ func (l *Lane) stepCrossChecks() {
 	}
 	signer, count := l.state.ID.Signer, min(len(h.waiting), maxCrossChecked)
 	others := slices.DeleteFunc(l.world.Addresses(), func(a common.Address) bool { return a == signer })
-	var plan check.Plan
+	plan := check.Plan{Price: l.view.TrialPrice}
 	for _, c := range h.waiting[:count] {
 		otherSenders := others
 		switch {

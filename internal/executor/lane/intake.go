@@ -163,6 +163,9 @@ func (l *Lane) room() (int, wire.Health, string) {
 	if l.signing.staleWrites >= missesShown {
 		return room, wire.SlowChecks, "checks and signatures keep taking longer than max_check_age"
 	}
+	if l.now < l.simulateAt {
+		return room, wire.Healthy, "no endpoint serves eth_simulateV1, so gas limits rest on estimates alone"
+	}
 	return room, wire.Healthy, ""
 }
 

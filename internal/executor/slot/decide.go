@@ -198,7 +198,7 @@ func (s *Slot) hasRoom(v *View) bool {
 
 // capped reports whether something of the order's own keeps its call from another bump.
 func (s *Slot) capped(v *View) bool {
-	return s.Barred != nil || ownLimit(s.Order.Spec, s.Gas) < min(outbid(s.Attempt.Fees.Cap), v.Ceilings.Call)
+	return s.Barred != nil || v.ownLimit(s.Order.Spec, s.Gas) < min(outbid(s.Attempt.Fees.Cap), v.Ceilings.Call)
 }
 
 func (s *Slot) affordsBump(v *View) bool {
@@ -215,7 +215,9 @@ func (s *Slot) highest() order.Fees {
 	return fees
 }
 
-func (s *Slot) callLimit(v *View) uint64 { return min(v.Ceilings.Call, ownLimit(s.Order.Spec, s.Gas)) }
+func (s *Slot) callLimit(v *View) uint64 {
+	return min(v.Ceilings.Call, v.ownLimit(s.Order.Spec, s.Gas))
+}
 
 func (s *Slot) noopLimit(gas uint64, v *View) uint64 {
 	if call := s.Order.DearestCall(); call != nil {

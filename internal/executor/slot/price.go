@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// nodeFeeCap is the most wei that nodes let one transaction offer for gas.
-	nodeFeeCap = params.Ether
 	// usualHeadroom is how many times the base fee a cap covers, unless the lane is rich enough for more.
 	usualHeadroom = 4
 	// maxHintStep bounds how far one endpoint's suggestion can lift a tip beyond a raise.
@@ -47,9 +45,21 @@ func (v *View) nextBaseFee() uint64 { return add(v.Head.BaseFee, v.Head.BaseFee/
 // full reports whether the newest block may have had no room.
 func (v *View) full() bool { return v.Head.GasUsed >= v.Head.GasLimit-v.Head.GasLimit/10 }
 
+// nodeFeeCap returns the most wei that nodes let one transaction offer for gas.
+func (v *View) nodeFeeCap() uint64 { return max(v.Profile.NodeFeeCap, params.Ether) }
+
+// TrialPrice returns the price at which to simulate a call with this gas limit, which is zero if it is not known yet.
+// It returns zero if the call may not be signed at the market's price, since it then waits for a lower one.
+func (v *View) TrialPrice(spec *order.Spec, gas uint64) uint64 {
+	if v.Price() > min(v.Ceilings.Call, v.ownLimit(spec, gas)) || gas == 0 && !spec.MaxFee.IsZero() {
+		return 0
+	}
+	return v.Price()
+}
+
 // ownLimit returns the highest cap that an order's max_fee allows with this gas limit.
-func ownLimit(spec *order.Spec, gas uint64) uint64 {
-	budget := uint64(nodeFeeCap)
+func (v *View) ownLimit(spec *order.Spec, gas uint64) uint64 {
+	budget := v.nodeFeeCap()
 	if !spec.MaxFee.IsZero() && spec.MaxFee.LtUint64(budget) {
 		budget = spec.MaxFee.Uint64()
 	}
@@ -60,7 +70,7 @@ func ownLimit(spec *order.Spec, gas uint64) uint64 {
 // keeps it from replacing that call, or any that is allowed now: the gap would never be filled.
 func (v *View) NoopLimit(gas, callCap uint64) uint64 {
 	ceiling := min(max(v.Ceilings.Noop, order.ReplacementCeiling(v.Ceilings.Call)), v.Configured.Noop)
-	return min(max(ceiling, order.ReplacementCeiling(callCap)), nodeFeeCap/max(gas, 1))
+	return min(max(ceiling, order.ReplacementCeiling(callCap)), v.nodeFeeCap()/max(gas, 1))
 }
 
 // capFor returns a cap for a tip. Only the block's base fee is paid, so it is generous, but it leaves room under
@@ -100,7 +110,7 @@ type Delay struct {
 
 // First prices an order's first attempt, which may offer funds wei for its gas.
 func (v *View) First(spec *order.Spec, gas, funds uint64) (order.Fees, *Delay) {
-	base, own := v.Head.BaseFee, ownLimit(spec, gas)
+	base, own := v.Head.BaseFee, v.ownLimit(spec, gas)
 	tip := v.Tip(spec.Priority)
 	least := min(tip, v.Tip(order.Normal))
 	price, limit := add(base, least), min(own, v.Ceilings.Call)

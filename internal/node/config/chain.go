@@ -28,6 +28,8 @@ const (
 	noopMargin   = 2
 	maxEndpoints = 16
 	maxFeeLift   = 1_000_000
+	// maxNodeFeeCap keeps a transaction's fee within 64 bits.
+	maxNodeFeeCap = 10 * params.Ether
 
 	fromEnv  = "env:"
 	fromFile = "file:"
@@ -85,6 +87,8 @@ func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
 	positive(c, place, "fee_headroom", &p.FeeHeadroom, f.FeeHeadroom)
 	c.wei(place, "min_tip", &p.MinTip, f.MinTip, maxPrice)
 	c.wei(place, "l1_fee_reserve", &p.L1FeeReserve, f.L1FeeReserve, params.Ether)
+	c.wei(place, "node_fee_cap", &p.NodeFeeCap, f.NodeFeeCap, maxNodeFeeCap)
+	c.require(f.NodeFeeCap == nil || !f.NodeFeeCap.Wei.LtUint64(params.Ether), place, "node_fee_cap: must be at least 1 coin")
 	c.require(!p.EmptyBlocks || p.MaxHeadAge > p.BlockTime, place,
 		"max_head_age: %s must exceed block_time, %s, or no head would stay current until the next", p.MaxHeadAge, p.BlockTime)
 }

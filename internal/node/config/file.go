@@ -77,6 +77,7 @@ type ChainFile struct {
 	MinTip         *Amount  `toml:"min_tip,omitempty"`
 	FeeHeadroom    *uint64  `toml:"fee_headroom,omitempty"`
 	L1FeeReserve   *Amount  `toml:"l1_fee_reserve,omitempty"`
+	NodeFeeCap     *Amount  `toml:"node_fee_cap,omitempty"`
 	MaxFeeLift     *float64 `toml:"max_fee_lift,omitempty"`
 	MinEndpoints   *int     `toml:"min_endpoints,omitempty"`
 
