@@ -92,7 +92,7 @@ A seed is of 8752039 unless another commit is named. Those marked * were of swee
 | 902335, 910765* near babee8d | On 12 s blocks, miners wanted more than two calls' `max_fee`, and a no-op between them began the second's trial anew. | Yes |
 | 910969* near babee8d | After a reorg of 34 blocks, the search for the fork overshot. On its way back an agreed block that differed began it again, for ever. | Yes: none is reported during the search |
 | 670601 at 75538b6 | **The leader spun for ever.** That fix for urgent orders sent one from the lane where it had reverted to another, which made it ready again since a third suited it better. | The fix is to let it move only on to better lanes. |
-| 661770 at 6aa8f60 | **A call was signed although its simulation reverts at the block that the journal names.** It passed on the block before, the newest that both endpoints were known to have. For the next, only an endpoint that hid reverts answered. | No. The check was one block older than the journal says. |
+| 661770 at 6aa8f60 | **A call was signed although its simulation reverts at the block that the journal names.** It passed on the block before, the newest that both endpoints were known to have. For the next, only an endpoint that hid reverts answered. | [Yes](agreed-block.md) |
 | 675393 at 75538b6 | After a rollback, an adopted order also won the `oco` set of its saved revision, although a later one with the same call had run. The store cannot tell which did. The checker allowed that only for a replayed revision. | The checker |
 | 2038 at 892a8bc | The checker took an earlier read that was answered late for the newest, and so called a fresh check stale. | The checker |
 | 644966 at b73f3b1 | An operator's adoption from before a second rollback found its key unknown, so the order was saved without a call until it was replayed. The transaction was the key's own. The checker knew of no such order. | The checker |
@@ -106,7 +106,7 @@ A run that misses its limit now goes on for five minutes, and is audited. It fai
 |---|---|
 | 202634, 204482; 103317 at 539c267; 400335 at a22d9ef; 504640 at 305a38a | A recovery, and nonces that were used without a transaction. Each such nonce is believed only after 15 readings, and the fence waits for that. Orders that are released afterwards may then wait 25 s for a no-op. |
 | 504369 at the same commit | A recovery that took 27 s, and then an order that waited 25 s for its no-op. |
-| 530033 at 13eb173 | A wild suggested tip, and bumps that followed it. The scheduler took 15 gwei for the miners' floor, and kept that for its minute. An order with a lower `max_fee` waited as long. |
+| 530033 at 13eb173 | A wild suggested tip, and bumps that followed it. The scheduler took 15 gwei for the miners' floor, and kept that for its minute. An order with a lower `max_fee` waited as long. [Mended](tips.md#when-a-tip-lapses). |
 | 540030* at f7042c2; 641706 at b73f3b1 | On 12 s blocks, no block was reported for 34 s after healing, probably since a lagging node imports its blocks late even then. Next came a hidden tip floor and a lapsed check, and the gap passed 60 s. |
 | Market 100186 at 539c267 | A window of hundreds, where the pool kept 16. An urgent order waited 30 blocks behind them. No preset is like that. |
 
@@ -120,17 +120,36 @@ At bb0228c, 100,200 new seeds ran as six ranges of 16,700, from 2,060,000, 2,080
 
 | Seed | What happened | Fixed |
 |---|---|---|
-| 2089984, 2169250, 2272014, 2289688 | Slow: every order ended and the audit passed, but over 60 s after healing. | No |
+| 2089984 | Slow: it ended 63 s after healing. It is like 530033. | [Yes](tips.md#when-a-tip-lapses) |
+| 2169250, 2272014, 2289688 | Slow: 61 to 64 s. After two or three rollbacks, nonces had been used without a transaction. The fence waited 26 to 36 s for them to be believed, and only then were the held orders signed. | No |
 | 2060274 | A chain that had stopped was also paused. A call that the pause held got its no-op after 25 s, although no block had been made. | No |
 | 2071951 | On 12 s blocks, after a restore, a rollback and shunned calls, a row of calls that no node took held its lane for over 60 s. | No |
-| 2274194 | On a chain without empty blocks, the tip stayed at 31 gwei after a spike, and an order with a lower `max_fee` waited for good. Tips are lowered only by a block, and none came. | No |
-| 2176387 | After a rollback, no single key was suggested for a lost transaction. It was not traced. | No |
+| 2274194 | On a chain without empty blocks, the tip stayed at 31 gwei after a spike, and an order with a lower `max_fee` waited for good. Tips are lowered only by a block, and none came. | [Yes](tips.md#when-a-tip-lapses) |
+| 2176387 | After a rollback, no single key was suggested for a lost transaction. A client had replayed an order whose no-op was not final yet. The successor that the recovery then made counted as not replayed. | Yes: the replay is kept as a claim |
 
-An earlier sweep, at 7a76867, never finished two of its six ranges, probably in the loop that bb0228c ended. It found three more, which were read but not fixed. In 1056361 a call was signed although it reverts at the
-journaled block, beside a lagging and a lying endpoint, as in 661770. In 1072784 a stop that could not be sent again was the last slot on a chain without empty blocks. 1091725 is like 2060274.
+An earlier sweep, at 7a76867, never finished two of its six ranges, probably in the loop that bb0228c ended. It found three more. In 1056361 a call was signed although it reverts at the
+journaled block, beside a lagging and a lying endpoint, as in 661770, and that [is mended](agreed-block.md). In 1072784 a stop that could not be sent again was the last slot on a chain without empty blocks. 1091725 is like 2060274.
 
 That sweep also ran 10,020 markets, of which 9 failed. In four an urgent order waited 21 to 31 blocks; the one that was read is like market 100186. In four a normal order was signed before an urgent one, and in one a gap lasted 60 s.
-Those five were not traced. All 20,040 lasting faults passed.
+All 20,040 lasting faults passed.
+
+**The four inversions were the checker's** (1017490, 1018212, 1034077 and 1067900). It times an urgent order from when it is first passed. In each, a batch that was already out when the order arrived was
+journaled 1 to 3 ms after it, and started that clock. Seconds later another lane's batch beat the order's own to the journal. An order whose check has begun now passes none that comes later, and all four pass with that change alone.
+
+**The long waits need a pool that keeps fewer of a sender's transactions than the window.** Such lanes look stuck for a block at a time. Fewer than four then work, so none is kept for urgent orders, and the flood fills the last.
+We tried counting a lane that has been stuck for under two blocks. In market 3000204 at 7ad43aa a normal order of a quiet tag then waited the 21 blocks instead, so that was dropped. The cure is a window that fits the pool, as each preset's does.
+
+### Passing over a ticket
+
+An urgent order that had reverted from one lane used to sleep, tied to a better lane, so that others could pass it. Moving it from lane to lane once made the leader spin. Now a lane that is being filled passes over up to 64 tickets
+of any priority, and they return to their places before the next priority is served. No ticket stays changed by a lane that declines it, so there is nothing to go round.
+
+### A silence that had ended
+
+In seed 4100223, of a branch near 4bbda83, **an order that ran was reported as reverted.** A follower lost two requests for a block to the honest endpoint, and the third was answered after 6 s. That block had no receipts, so the answer did not end
+the silence. The two lost requests timed out at 15 and 18 s, and added 8 s more. At 25 s the same executor followed again, took the honest endpoint for silent, and believed the other's false receipts.
+
+Now an answer to the very question that was missed ends a silence. A request that was timed while somebody waited for it adds nothing when it times out. Either change alone would have kept the endpoint under 10 s.
 
 ## What still waits
 

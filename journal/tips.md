@@ -41,3 +41,18 @@ less than a tenth makes new transactions pass older ones that cannot yet be repl
   Between two blocks the tip only rises, so that a lane's later order is not held up by a cheaper one before it.
 - **A floor is learnt from our own inclusions.** Some chains ignore tips under a level that no block shows. If two blocks had room, and the second took only our replacements, their lowest
   tip becomes the least. An outage of inclusion looks the same, so one lesson raises it at most sixteenfold, and it lapses after a minute, or longer if it keeps returning.
+
+## When a tip lapses
+
+Only a block used to lower a tip. On a chain without empty blocks, a floor of 31 gwei kept out the one order that would have brought a block, for good (seed 2274194 at bb0228c). The last block's bids could do the same.
+Now `max_head_age` without a block counts as an empty one there: the bids are forgotten, and a floor that has had its time is dropped. The base fee still needs a block to fall.
+
+A raise follows an endpoint's suggestion, so a wild one can teach a floor of 15 gwei (530033 at 13eb173, 2089984 at bb0228c). Every order paid that for a minute, and those with a lower `max_fee` waited.
+
+| Option | Verdict |
+|---|---|
+| Learn only twice the highest tip that failed | An honest suggestion would no longer help, so a true floor would take more lessons. |
+| Drop the floor when an outsider is mined under it | Some chains' own transactions pay no tip, and a quiet chain has no outsiders. |
+| Keep a first floor for 15 s, or five blocks | Chosen. A true floor costs one more lesson, and then lasts as long as before. |
+
+The first two were weighed by argument, and not built.
