@@ -43,8 +43,12 @@ func (l *Line) Refused(s, before *Slot, v *View) bool {
 // wants more than the market shows. So every open slot offers as much, and does not have to find out for itself.
 func (l *Line) learnFloor(before *order.Order, s *Slot, v *View) {
 	last := before.Newest()
-	alike := len(before.Attempts) > 1 && before.Nonce+1 == s.Order.Nonce && (last.Kind != order.Noop || !s.isCall())
-	if alike && last.Fees.Tip > s.Attempt.Fees.Tip {
+	switch {
+	case len(before.Attempts) == 1 || before.Nonce+1 != s.Order.Nonce || last.Fees.Tip <= s.Attempt.Fees.Tip:
+	case last.Kind != order.Noop || !s.isCall():
 		l.floor = floor{tip: last.Fees.Tip, below: v.Next, noopsOnly: last.Kind == order.Noop}
+	case noopWasRaised(before) && l.blocked(s, v) >= v.inTime(patience):
+		// A no-op's tip may be far more than it needed, so a call offers as much only when it would otherwise be given up.
+		l.floor = floor{tip: last.Fees.Tip, below: s.Order.Nonce + 1}
 	}
 }

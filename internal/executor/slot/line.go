@@ -151,7 +151,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		l.learnFloor(l.previous, first, v)
 	}
 	if first.isCall() {
-		l.shunned = l.behindGap() && l.overdue(first, v) && first.obstacle(v) == nil && first.Barred == nil
+		l.shunned = l.behindIgnored() && l.overdue(first, v) && first.obstacle(v) == nil && first.Barred == nil
 	}
 	return true, l.resends(v) > resends
 }

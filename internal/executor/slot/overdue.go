@@ -2,6 +2,7 @@ package slot
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -37,7 +38,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 func (l *Line) failedTrial(v *View) bool {
 	s := l.first
 	if l.behindNoop() {
-		return l.skips > v.round() || l.behindShunned || s.obstacle(v) != nil || l.outOfTime(s, v) && (l.behindGap() || !s.canRaise(v))
+		return l.skips > v.round() || l.behindShunned || s.obstacle(v) != nil || l.outOfTime(s, v) && (l.behindIgnored() || !s.canRaise(v))
 	}
 	raised := l.raises(s) >= trialRaises && l.passes > s.passes
 	return l.skips >= max(trialRounds*v.round(), v.trialBlocks()) && (raised || !s.canRaise(v) || l.blocked(s, v) >= max(lastResort, 4*v.Profile.BlockTime))
@@ -57,14 +58,19 @@ func (l *Line) gapGoesOn(v *View) bool {
 	return l.first != nil && l.behindNoop() && l.blocked(l.first, v) >= trial
 }
 
-func (l *Line) behindGap() bool { return l.behindNoop() && givenUp(l.previous) }
-
-// givenUp reports whether an order's call was replaced for blocking its lane.
-func givenUp(o *order.Order) bool {
-	if o.Newest().Kind != order.Noop {
+// behindIgnored reports whether the call before the first was given up, and its no-op showed that a higher tip was not what it lacked.
+func (l *Line) behindIgnored() bool {
+	if !l.behindNoop() || noopWasRaised(l.previous) {
 		return false
 	}
-	return o.Failure == nil || o.Failure.Reason == order.Unincludable || o.Failure.Reason == order.FeeLimit || o.Failure.Reason == order.Policy
+	why := l.previous.Failure
+	return why == nil || why.Reason == order.Unincludable || why.Reason == order.FeeLimit || why.Reason == order.Policy
+}
+
+// noopWasRaised reports whether an order's no-op came to offer twice the tip that it began with.
+func noopWasRaised(o *order.Order) bool {
+	first := slices.IndexFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
+	return first >= 0 && o.Newest().Fees.Tip/2 >= max(o.Attempts[first].Fees.Tip, 1)
 }
 
 // inTime brings a moment forward if a transaction signed at the first block after it would not see two more within the promise.

@@ -431,15 +431,22 @@ func TestALaneFindsTheTipThatAChainWants(t *testing.T) {
 	}
 }
 
-func TestCallsDoNotOfferWhatANoopBeforeThemPaid(t *testing.T) {
-	r := newRig(slow)
-	r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= gwei }
-	for range 2 {
-		r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
-	}
-	call := r.open(order.Spec{})
-	if r.run(promise); len(r.mined) != 2 || r.mined[1].Newest().Fees.Tip < 50*gwei || call.Attempt.Fees.Tip > 2*gwei {
-		t.Errorf("after %d no-ops, the call has had %+v", len(r.mined), call.Order.Attempts)
+func TestACallOffersWhatANoopBeforeItPaidOnlyToAvoidOneOfItsOwn(t *testing.T) {
+	for blockTime, atStake := range map[time.Duration]bool{fast: false, slow: true} {
+		r := newRig(blockTime)
+		r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip >= gwei }
+		for range 2 {
+			r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
+		}
+		calls := []*Slot{r.open(order.Spec{}), r.open(order.Spec{}), r.open(order.Spec{})}
+		if r.run(2 * promise); len(r.slots) > 0 {
+			t.Fatalf("with blocks of %s, %d are open", blockTime, len(r.slots))
+		}
+		for _, call := range calls {
+			if paid := call.Attempt.Fees.Tip; isNoop(call.Order) || paid > 2*gwei != atStake {
+				t.Errorf("with blocks of %s, a %s paid a tip of %d", blockTime, call.Attempt.Kind, paid)
+			}
+		}
 	}
 }
 
