@@ -247,11 +247,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	}
 	f.gas, f.usage.orders = f.gas+t.expected, f.usage.orders+1
 	f.usage.add(t.expected, t.priority() == order.Urgent)
-	if t.priority() == order.Urgent {
-		c.meter.urgentAt = c.market.last.Time
-	} else {
-		f.slow = true
-	}
+	f.slow = f.slow || t.priority() != order.Urgent
 	if t.company != 0 {
 		f.limit, f.suspect = min(f.limit, t.company), true
 	}

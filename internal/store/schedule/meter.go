@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -15,9 +14,6 @@ const (
 	// On a first-come chain an urgent order waits for all that is signed, so the lead there is under a block,
 	// or leadCycles times what a batch takes, if endpoints are far away.
 	leadCycles = 4
-	// Once others take crowdedAt of its full blocks, all that is signed drains at half the pace. So for urgentMemory
-	// after an urgent order, only crowdedDepth of a block is. See journal/lane-depth.md.
-	crowdedAt, crowdedDepth, urgentMemory = 0.4, 0.7, time.Minute
 	// deadlineBlocks and deadlineSlack are what an order needs from its turn to a block, with room to spare.
 	deadlineBlocks = 3
 	deadlineSlack  = time.Second
@@ -31,8 +27,6 @@ type meter struct {
 	allowance [order.Priorities]float64
 	// pressedUntil, unless zero, is the latest deadline that the budget would make an order miss.
 	pressedUntil order.Time
-	// urgentAt is the time of the newest block when an urgent order was last handed out, in Unix seconds.
-	urgentAt uint64
 }
 
 // refill grants one block's budget. Shards need no messages: each takes an equal part, or all that the others left.
@@ -109,16 +103,7 @@ func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 	case c.meter.pressedUntil != 0: // Orders that skip the budget must not use up the depth of those that keep to it.
 		budget = limit
 	}
-	return u.gas < min(c.depth(budget), c.yieldingDepth())+loan
-}
-
-// yieldingDepth bounds what urgent orders find ahead of them in a sequencer's queue, where they cannot overtake.
-func (c *Chain) yieldingDepth() float64 {
-	m := &c.market
-	if !m.firstCome() || !m.full() || m.othersGas() < crowdedAt*m.Limit || m.last.Time > c.meter.urgentAt+uint64(urgentMemory.Seconds()) {
-		return math.Inf(1)
-	}
-	return c.meter.share * crowdedDepth * m.Limit
+	return u.gas < c.depth(budget)+loan
 }
 
 // exception returns an order that goes although the budget is spent, or nil, and whether it is charged to the next block's.
