@@ -180,17 +180,14 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 
 func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
 	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id, ctx, new(atomic.Bool), e.sources.Watch(ctx)}, follow.PartSize)
-	last := &wire.ChainState{}
 	unreadable := e.unreadable.WithLabelValues(strconv.FormatUint(id.chainID, 10), strconv.Itoa(id.shard))
 	defer unreadable.Set(0)
 	for {
 		select {
 		case state := <-f.told:
-			core.Tell(state)
-			if stuck := state.Chain.Cursor == last.Chain.Cursor && state.Next == last.Next; stuck {
+			if core.Tell(state) {
 				f.pause(ctx)
 			}
-			last = state
 		case <-ctx.Done():
 			return
 		}

@@ -47,8 +47,8 @@ type ChainState struct {
 	Settled []order.Slot
 	// Accounts is the fingerprint of Signers at the cursor, as the ledger counts them. It is zero while that is in any doubt.
 	Accounts Fingerprint
-	// Idle means that, with nothing in doubt, no order waits for a block or for its finality.
-	Idle bool
+	// Clear means that, with nothing in doubt, no order waits for a block. Idle means that none waits for finality either.
+	Idle, Clear bool
 }
 
 // Fingerprint sums up some accounts, so that one call shows whether any has changed. Zero means that there is none.

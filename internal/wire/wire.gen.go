@@ -564,8 +564,8 @@ func (z *ChainRules) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -640,6 +640,7 @@ func (z *ChainState) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Idle)
+	o = msgp.AppendBool(o, z.Clear)
 	return
 }
 
@@ -916,6 +917,14 @@ func (z *ChainState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Clear, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clear")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -954,7 +963,7 @@ func (z *ChainState) Msgsize() (s int) {
 	for za0006 := range z.Settled {
 		s += z.Settled[za0006].Msgsize()
 	}
-	s += 1 + (*packedAmount)(&z.Accounts.Balances).Msgsize() + (*packedAmount)(&z.Accounts.Nonces).Msgsize() + msgp.BoolSize
+	s += 1 + (*packedAmount)(&z.Accounts.Balances).Msgsize() + (*packedAmount)(&z.Accounts.Nonces).Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -403,8 +403,9 @@ func (r *Request) learn(t *Try) {
 	r.set.hedges[r.subject].Took(t.ended.Sub(t.began), r.units)
 	for _, slower := range r.tries {
 		if slower.running && slower.Leads && slower.began.Before(t.began) {
-			slower.overtaken = true
-			r.set.poll(slower.Endpoint)
+			if slower.overtaken = true; t.Hedges { // Two that are asked together often end in the other order.
+				r.set.poll(slower.Endpoint)
+			}
 		}
 	}
 }

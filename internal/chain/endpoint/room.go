@@ -13,7 +13,7 @@ import (
 
 const (
 	// A check costs the same for one call as for many, so a signer waits until there is room for a gathering's worth of sends.
-	gathering = saved / 2
+	gathering = saved * 3 / 4
 	// That falls to nothing as it waits for longestTurn, so the one that has waited longest goes first.
 	longestTurn = 8 * time.Second
 	// reservationLasts covers a check, a signature and the journal.

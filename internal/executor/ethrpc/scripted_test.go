@@ -450,6 +450,35 @@ func TestRetryOvertakesAHungSend(t *testing.T) {
 	}
 }
 
+func TestARefusedSendIsRepeatedOnlyWhileASequencerHoldsALaterNonce(t *testing.T) {
+	var asked [3]atomic.Int64
+	gapFilled := make(chan struct{})
+	s := &script{chainID: scriptedID, reply: func(call scriptedCall) string {
+		var raw hexutil.Bytes
+		_ = json.Unmarshal(call.Params[0], &raw) // Only sends come here.
+		switch nonce, count := raw[0], asked[raw[0]].Add(1); {
+		case nonce == 0 && count == 2:
+			close(gapFilled)
+		case nonce != 1:
+			return `"error":{"code":429,"message":"rate limit"}`
+		}
+		select {
+		case <-gapFilled:
+		case <-time.After(10 * time.Second):
+		}
+		return fmt.Sprintf(`"result":"%s"`, hashOf(1))
+	}}
+	s.head.Store(1)
+	profile := profileOf(scriptedID)
+	profile.Replacement, profile.PendingNonce = false, false
+	r := start(t, profile, s.serve(t).URL)
+	r.headAt(t, 1)
+	sent := r.Send(t.Context(), common.Address{1}, [][]byte{{0}, {1}, {2}}, false)
+	if want := []chain.Class{chain.Acknowledged, chain.Acknowledged, chain.Unanswered}; !slices.Equal(sent.Classes, want) || asked[2].Load() != 1 {
+		t.Errorf("the classes are %v, and the last was sent %d times", sent.Classes, asked[2].Load())
+	}
+}
+
 func TestURLSecretsStayHidden(t *testing.T) {
 	const path, query, password = "pathsecret123", "querysecret456", "password789"
 	server := (&script{intercept: func(w http.ResponseWriter, r *http.Request, _ []scriptedCall) bool {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -85,21 +86,34 @@ func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, r
 	// A sequencer may answer each send only once it is in a block, and run a batch's calls in turn. It
 	// holds a nonce that comes early for long enough that requests side by side need not keep their order.
 	var sends errgroup.Group
+	out := make([]atomic.Bool, len(raws))
+	for i := range out {
+		out[i].Store(true)
+	}
 	for i := range raws {
 		sends.Go(func() error {
-			return c.sendHeld(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false))
+			return c.sendHeld(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false), out[i:])
 		})
 	}
 	return sends.Wait()
 }
 
-// sendHeld soon repeats a send that meets a rate limit. The sequencer may be holding later nonces for it, which have been paid
-// for, and drops them after a second.
-func (c *Client) sendHeld(ctx context.Context, e *remote, send batch) error {
-	const repeats, gap = 3, 50 * time.Millisecond
+// sendHeld repeats a send that meets a rate limit, while the sequencer holds later nonces for it. They have been paid for, and are
+// dropped after a second. out says which have had no answer yet, from this one on.
+func (c *Client) sendHeld(ctx context.Context, e *remote, send batch, out []atomic.Bool) error {
+	const repeats, gap = 16, 50 * time.Millisecond
 	for try := 0; ; try++ {
+		out[0].Store(true)
 		err := c.exchange(ctx, e, send)
+		out[0].Store(false)
 		if asked, _ := errors.AsType[retryAfter](err); try == repeats || asked > 0 || !errors.Is(err, errRateLimited) || !sleep(ctx, gap, nil) {
+			return err
+		}
+		awaited := false
+		for i := range out {
+			awaited = awaited || out[i].Load()
+		}
+		if !awaited {
 			return err
 		}
 	}

@@ -55,6 +55,8 @@ type Follower struct {
 	// partSize is the count of receipts at which a block's part is full.
 	partSize int
 	state    *wire.ChainState
+	// toldNext is the block that the leader last asked for, which state may have given up on.
+	toldNext uint64
 	signers  map[common.Address]bool
 
 	probes    probes
@@ -74,8 +76,11 @@ type Follower struct {
 	observed   order.BlockRef
 	// quiet counts the blocks in a row that had no receipt of ours.
 	quiet int
-	// waiting means that the last observation left its blocks to the next.
+	// scanAt is when a block must next be read in full.
+	scanAt time.Duration
+	// waiting means that the last observation left its blocks to the next. cleared is the last that the answer to such a one cleared.
 	waiting  bool
+	cleared  uint64
 	accounts accounts
 }
 
@@ -84,9 +89,12 @@ func New(profile chain.Profile, source Source, partSize int) *Follower {
 	return &Follower{profile: profile, source: source, partSize: partSize, observedAt: -idlePeriod, accounts: accounts{lookedAt: -accountsPeriod}}
 }
 
-// Tell takes the leader's answer to the last observation.
-func (f *Follower) Tell(state *wire.ChainState) {
-	f.state = state
+// Tell takes the leader's answer to the last observation. It reports whether that got nowhere, so that the next should wait a moment.
+func (f *Follower) Tell(state *wire.ChainState) (stuck bool) {
+	stuck = !f.waiting && f.state != nil && state.Chain.Cursor == f.state.Chain.Cursor && state.Next == f.toldNext
+	if f.state, f.toldNext = state, state.Next; f.waiting && state.Clear {
+		f.cleared = f.observed.Number
+	}
 	if state.NewProbes {
 		f.probes.replace(state.Probes)
 	}
@@ -98,6 +106,7 @@ func (f *Follower) Tell(state *wire.ChainState) {
 	for _, signer := range state.Signers {
 		f.signers[signer] = true
 	}
+	return stuck
 }
 
 // FinalError returns why the last observation could not read the final block, or nil. No signed
@@ -110,8 +119,10 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	if head.Number < cursor.Number {
 		return false // These endpoints are behind those of the last follower.
 	}
-	if f.waiting && head.BlockRef == f.observed && now-f.observedAt < f.profile.BlockTime && f.mayWait(f.skippable(head)) {
-		return false
+	if f.waiting && head.BlockRef == f.observed && now-f.observedAt < f.profile.BlockTime {
+		if gathered := len(f.skippable(head)); gathered > 0 && f.mayGather(gathered+1) {
+			return false
+		}
 	}
 	// A new trigger may already be true. Each block is read again at most once for such.
 	newTrigger := f.probes.unread && !f.repeated
@@ -121,10 +132,13 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 
 // Observe reads the chain up to head, or part of the way.
 func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Duration) (*wire.Observation, error) {
-	headers, news := f.skippable(head), head.BlockRef != f.observed
+	headers := f.worthSkipping(head)
+	if len(headers) > 0 {
+		head = headers[len(headers)-1]
+	}
 	f.observedAt, f.observed, f.repeated = now, head.BlockRef, head.BlockRef == f.state.Chain.Cursor
 	seen := &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}
-	if f.waiting = news && f.mayWait(headers); f.waiting {
+	if f.waiting {
 		return seen, nil // The answer will say whether an order has come meanwhile.
 	}
 	if f.state.Settled != nil {
@@ -201,7 +215,7 @@ func (f *Follower) readBlocks(ctx context.Context, source Source, head chain.Hea
 				return err
 			}
 		}
-		f.rest = inParts(blocks, f.partSize)
+		f.rest, f.scanAt = inParts(blocks, f.partSize), f.observedAt+scanPeriod
 	}
 	seen.Blocks, f.rest = oneObservation(f.rest)
 	for i := range seen.Blocks {

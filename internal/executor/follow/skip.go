@@ -11,20 +11,25 @@ import (
 
 // If the signers' nonces at the head are still the ledger's, no block up to it has a receipt of ours. Such blocks are
 // reported from the headers that the endpoints have pushed, at the cost of one call for all of them.
+//
+// That call is wasted if a nonce has moved. So on a fast chain the follower first asks the leader: a block is cleared if, after
+// it was made, still no slot is open. Cleared blocks are gathered. Where a trigger cannot wait for that, it guesses.
 
 const (
-	// quietBlocks in a row must have had no receipt of ours, since a guess that fails costs a round trip.
+	// quietBlocks in a row must have had no receipt of ours before a guess, since one that fails costs a round trip.
 	quietBlocks = 4
 	// restBlocks more must follow a guess that no endpoint answered.
 	restBlocks = 64
 	// idleSpan is how much of a chain may go unreported while no order waits for it. The leader's patience is a second.
 	idleSpan = 750 * time.Millisecond
+	// scanPeriod is how often a block is read all the same, lest it show only at the next order that none can be.
+	scanPeriod = 30 * time.Second
 )
 
-// skippable returns the headers from the cursor up to head, if their receipts are not likely to be needed.
+// skippable returns the headers from the cursor up to head, if nothing but receipts of ours is needed of their blocks.
 func (f *Follower) skippable(head chain.Head) []chain.Head {
 	s := f.state
-	if f.quiet < quietBlocks || s.Accounts.Nonces.IsZero() || s.Stopped || s.Next != s.Chain.Cursor.Number+1 || len(f.rest) > 0 {
+	if f.quiet < 0 || f.observedAt >= f.scanAt || s.Accounts.Nonces.IsZero() || s.Stopped || s.Next != s.Chain.Cursor.Number+1 || len(f.rest) > 0 {
 		return nil
 	}
 	headers := f.source.Headers(s.Next, head.BlockRef)
@@ -34,10 +39,24 @@ func (f *Follower) skippable(head chain.Head) []chain.Head {
 	return headers
 }
 
-// mayWait reports whether skippable blocks can wait for those after them.
-func (f *Follower) mayWait(headers []chain.Head) bool {
-	span := time.Duration(len(headers)+1) * f.profile.BlockTime
-	return len(headers) > 0 && span <= idleSpan && f.state.Idle && !f.state.Compare && len(f.probes.byDigest) == 0
+// mayGather reports whether so many blocks may go unreported. Where finality takes seconds, an order would notice that.
+func (f *Follower) mayGather(blocks int) bool {
+	s := f.state
+	return time.Duration(max(blocks, 2))*f.profile.BlockTime <= idleSpan && (s.Idle || s.Clear && !f.profile.SteadyFinality) && !s.Compare && len(f.probes.byDigest) == 0
+}
+
+// worthSkipping returns the first of the skippable headers, as far as they are likely to have no receipt of ours.
+// It sets waiting instead if the leader is to be asked first.
+func (f *Follower) worthSkipping(head chain.Head) []chain.Head {
+	headers := f.skippable(head)
+	switch f.waiting = len(headers) > 0 && head.Number > f.cleared && f.mayGather(len(headers)); {
+	case f.waiting:
+	case len(headers) > 0 && headers[0].Number <= f.cleared:
+		return headers[:min(len(headers), int(f.cleared-headers[0].Number+1))]
+	case f.quiet >= quietBlocks && f.state.Clear:
+		return headers
+	}
+	return nil
 }
 
 // skip returns the blocks of skippable headers, or nil if a nonce may have moved. It also returns the fingerprint at the last.
@@ -60,7 +79,7 @@ func (f *Follower) skip(ctx context.Context, source Source, headers []chain.Head
 func (f *Follower) countQuiet(blocks []wire.Block) {
 	for i := range blocks {
 		if f.quiet++; len(blocks[i].Receipts) > 0 {
-			f.quiet = 0
+			f.quiet = min(f.quiet, 0)
 		}
 	}
 }

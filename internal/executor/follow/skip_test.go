@@ -2,7 +2,9 @@ package follow_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,8 +30,8 @@ type sequencer struct {
 
 func newSequencer(t *testing.T, chainID uint64) *sequencer {
 	s := &sequencer{rig: newRig(t), truth: wire.Fingerprint{Nonces: uint256.Int{1}}}
-	s.Follower = follow.New(chain.Profile{ID: chainID, BlockTime: 250 * time.Millisecond}, s, follow.PartSize)
-	s.state.Signers, s.state.Accounts = []common.Address{{1}}, s.truth
+	s.Follower = follow.New(chain.Profile{ID: chainID, BlockTime: 250 * time.Millisecond, SteadyFinality: true}, s, follow.PartSize)
+	s.state.Signers, s.state.Accounts, s.state.Clear = []common.Address{{1}}, s.truth, true
 	s.blocks(8)
 	return s
 }
@@ -95,6 +97,13 @@ func TestBlocksAreSkippedOnlyWhileNoNonceHasMoved(t *testing.T) {
 	}
 }
 
+func TestAnIdleChainStillHasABlockReadNowAndThen(t *testing.T) {
+	s := newSequencer(t, arbitrum)
+	if s.blocks(65 * 4); s.scans != 2 {
+		t.Errorf("%d were read in 65 s", s.scans)
+	}
+}
+
 func TestABlockWhoseTipsMatterIsNotSkipped(t *testing.T) {
 	for chainID, want := range map[uint64]int{arbitrum: 0, 8453: 4} {
 		s := newSequencer(t, chainID)
@@ -105,22 +114,50 @@ func TestABlockWhoseTipsMatterIsNotSkipped(t *testing.T) {
 	}
 }
 
+// play makes a block for each letter, and lets the follower do all that is due. An 'x' has a receipt of ours, whose slot is
+// open from just before it. It returns how many blocks each observation had, with an 's' if they were skipped.
+func (s *sequencer) play(blocks string) (observed []string) {
+	for _, letter := range blocks {
+		s.now, s.head, s.receipts = s.now+250*time.Millisecond, s.head+1, nil
+		if letter == 'x' {
+			s.state.Clear, s.receipts = false, make([]wire.Receipt, 1)
+		}
+		for head := (chain.Head{BlockRef: ref(s.head)}); s.Due(head, s.now); s.Tell(new(s.state)) {
+			scans := s.scans
+			seen := must.Get(s.Observe(s.t.Context(), head, s.now))
+			if len(seen.Blocks) == 0 {
+				continue
+			}
+			s.state.Chain.Cursor = seen.Blocks[len(seen.Blocks)-1].Ref
+			s.state.Next, s.state.Clear = s.state.Chain.Cursor.Number+1, s.state.Clear || s.scans > scans
+			observed = append(observed, fmt.Sprint(len(seen.Blocks), map[bool]string{true: "s"}[s.scans == scans]))
+		}
+	}
+	return observed
+}
+
 func TestBlocksAreGatheredOnlyWhileNothingWaitsForThem(t *testing.T) {
-	s := newSequencer(t, arbitrum)
-	s.state.Idle = true
-	if s.blocks(13); s.scans != 0 || s.fingerprints != 4 || s.state.Chain.Cursor.Number != s.head-1 {
-		t.Fatalf("%d scans and %d fingerprints, and the cursor is %d of %d", s.scans, s.fingerprints, s.state.Chain.Cursor.Number, s.head)
-	}
-	head, busy := chain.Head{BlockRef: ref(s.head)}, s.state
-	if s.Tell(&s.state); s.Due(head, s.now) {
-		t.Error("it reports the same again")
-	}
-	busy.Idle = false
-	if s.Tell(&busy); !s.Due(head, s.now) {
-		t.Error("it keeps an order waiting")
-	}
-	if s.watch(prompt, 1); len(slices.Concat(s.blocks(1).Readings, s.blocks(1).Readings)) != 2 {
-		t.Error("a trigger is not read at each block")
+	for _, c := range []struct {
+		name, blocks, want    string
+		steady, idle, trigger bool
+	}{
+		{name: "no order", blocks: "......", want: "3s 3s", steady: true, idle: true},
+		{name: "an order waits for quick finality", blocks: "...", want: "1s 1s 1s", steady: true},
+		{name: "between orders", blocks: "x..x.xx....x", want: "1 2s 1 1s 1 1 3s 1s 1"},
+		{name: "a trigger rests", blocks: "...", want: "1s 1s 1s", idle: true, trigger: true},
+	} {
+		s := newSequencer(t, arbitrum)
+		s.Follower = follow.New(chain.Profile{ID: arbitrum, BlockTime: 250 * time.Millisecond, SteadyFinality: c.steady}, s, follow.PartSize)
+		if c.trigger {
+			s.watch(prompt, 1)
+		}
+		s.state.Clear = false
+		s.blocks(8)
+		s.state.Clear, s.state.Idle = true, c.idle
+		s.Tell(new(s.state))
+		if got := strings.Join(s.play(c.blocks), " "); got != c.want {
+			t.Errorf("%s: it observed %q, want %q", c.name, got, c.want)
+		}
 	}
 }
 

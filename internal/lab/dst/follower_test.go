@@ -91,7 +91,7 @@ func (f *follower) follow(yield func(struct{}) bool) {
 	core, last := follow.New(f.chain.Profile, f, f.w.partSizes[int(f.epoch)%len(f.w.partSizes)]), &wire.ChainState{}
 	for f.await(func() bool { return f.told != last }) {
 		state := f.told
-		if core.Tell(state); state.Chain.Cursor == last.Chain.Cursor && state.Next == last.Next {
+		if core.Tell(state) {
 			f.rest()
 		}
 		for last = state; !f.ended && !f.report(core); {

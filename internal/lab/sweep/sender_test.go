@@ -48,7 +48,9 @@ type sender struct {
 
 	landings    []ideal.Landing
 	left, noops int
-	hashes      uint64
+	// bumps counts fee bumps, and batches the checks of one lane's orders together.
+	bumps, batches int
+	hashes         uint64
 	// waste is the wei paid for no-ops.
 	waste float64
 }
@@ -193,7 +195,7 @@ func (ln *lane) view() *slot.View {
 // Hand signs a batch after its delay. Every check passes.
 func (h *shard) Hand(work *wire.Work) {
 	ln := h.lanes[work.Lane.Signer[0]]
-	ln.busy = true
+	ln.busy, h.batches = true, h.batches+1
 	h.after(signDelay, func() {
 		v, ready := ln.view(), wire.Ready{Batch: work.Batch}
 		for _, item := range work.Items {
@@ -272,13 +274,16 @@ func (h *shard) follow(load *wire.Load, mined []inclusion) {
 
 // repair does what the slots' decision says.
 func (ln *lane) repair() {
-	v := ln.view()
+	v, before := ln.view(), ln.shard.bumps
 	ln.line.Follow(ln.first(), v)
 	for _, p := range ln.slots[ln.taken:] {
 		action, kind := slot.Decide(&p.Slot, &ln.line, v), order.FeeBump
-		if action.Verb == slot.Cancel {
+		switch action.Verb {
+		case slot.Cancel:
 			kind = order.Noop
-		} else if action.Verb != slot.Replace {
+		case slot.Replace:
+			ln.shard.bumps++
+		default:
 			continue
 		}
 		o := ln.withAttempt(p.Order, kind, action.Fees)
@@ -288,6 +293,7 @@ func (ln *lane) repair() {
 		ln.line.Take(&p.Slot, o, v)
 		p.Sent, p.arrival = true, ln.shard.now
 	}
+	ln.shard.batches += min(ln.shard.bumps-before, 1)
 }
 
 const noopGas = 21_000

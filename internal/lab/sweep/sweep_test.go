@@ -129,6 +129,8 @@ type trial struct {
 	noops       int
 	// time leaves out the two blocks that are allowed. late is by how many seconds urgent orders miss their bound.
 	time, cost, late float64
+	// bumps and batches are for each order. Each costs RPC calls.
+	bumps, batches float64
 }
 
 func (r run) try(seed uint64) trial {
@@ -141,6 +143,7 @@ func (r run) try(seed uint64) trial {
 	block := r.rules.BlockTime.Seconds()
 	t.time, t.cost = max(t.ours.wait-2*block, 0)/t.ideal.wait, (t.ours.price+s.waste/float64(t.ours.landed)/float64(r.rules.OrderGas))/t.ideal.price
 	t.late = t.ours.urgent - t.ideal.urgent - max(block, 0.5)
+	t.bumps, t.batches = float64(s.bumps)/float64(len(orders)), float64(s.batches)/float64(len(orders))
 	return t
 }
 
@@ -179,6 +182,7 @@ func (r run) report(trials []trial) string {
 	fmt.Fprintf(&text, "%-4s %-8s met %5.1f%%, no-ops %d, time %s, cost %s, mean wait %s s, gwei %s", r.name, r.rules.Name, 100-100*float64(len(missed))/float64(len(trials)), noops,
 		spread(func(t trial) float64 { return t.time }), spread(func(t trial) float64 { return t.cost }),
 		spread(func(t trial) float64 { return t.ours.mean }), spread(func(t trial) float64 { return t.ours.price / 1e9 }))
+	fmt.Fprintf(&text, ", bumps %s, batches %s", spread(func(t trial) float64 { return t.bumps }), spread(func(t trial) float64 { return t.batches }))
 	if r.flood {
 		fmt.Fprintf(&text, ", urgent late %s s", spread(func(t trial) float64 { return t.late }))
 	}

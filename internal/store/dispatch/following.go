@@ -240,7 +240,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 	if wanted.Base {
 		m.Next = wanted.Confirm
 	}
-	c.omitted, m.Idle = nil, c.queue.Empty()
+	c.omitted, m.Idle, m.Clear = nil, c.queue.Empty(), c.queue.Empty()
 	for _, ln := range c.lanes {
 		if l.unwatched(ln) {
 			c.omitted = append(c.omitted, ln)
@@ -248,6 +248,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 		}
 		m.Signers = append(m.Signers, ln.id.Signer)
 		chain.AddAccount(&m.Accounts, ln.id.Signer, ln.state.Mined, &ln.state.Balance)
+		m.Clear = m.Clear && ln.state.Mined >= ln.state.Next
 		if m.Idle = m.Idle && ln.state.Final >= max(ln.state.Next, ln.state.Mined); !ln.state.Started {
 			m.Unstarted = append(m.Unstarted, ln.id.Signer)
 		} else if wanted.Base {
@@ -258,7 +259,7 @@ func (l *Leader) tellFollower(c *chainState, followed ledger.Followed) {
 		}
 	}
 	if !wanted.Certain || len(m.Unstarted) > 0 {
-		m.Accounts, m.Idle = wire.Fingerprint{}, false
+		m.Accounts, m.Idle, m.Clear = wire.Fingerprint{}, false, false
 	}
 	if version := l.ledger.ProbesVersion(c.state.ID); version != c.toldProbes {
 		m.NewProbes, m.Probes, c.toldProbes = true, l.ledger.ListProbes(c.state.ID), version

@@ -13,6 +13,8 @@ import (
 const (
 	// fullBatch is the size at which a batch goes out without waiting for its interval.
 	fullBatch = 128
+	// cheapBatch is the size below which orders are not spread over more lanes. A check and a send take five RPC calls, whatever they carry.
+	cheapBatch = 16
 	// maxBatchBytes is the size past which a batch takes no more orders.
 	maxBatchBytes = 1 << 20
 	// maxTicketsPerBatch bounds the time spent on tickets that turn out not to be ready.
@@ -59,7 +61,7 @@ func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 		if c.paced(now.Monotonic) {
 			return c.nextAt
 		}
-		ln, passed := s.nextLane(c, u)
+		ln, passed := s.nextLane(c, u, declined == 0)
 		if ln == nil {
 			break
 		}
@@ -100,7 +102,7 @@ func (c *Chain) batchGas(u usage) float64 {
 	if c.reserved != nil {
 		lanes--
 	}
-	return c.depth(c.market.budget(order.Normal)) / float64(max(lanes, 1))
+	return max(c.depth(c.market.budget(order.Normal))/float64(max(lanes, 1)), (cheapBatch-0.5)*c.functions.typical())
 }
 
 // wantsLane reports whether the budget would let any order go.
@@ -118,10 +120,17 @@ func (c *Chain) serves(p order.Priority, u usage) bool {
 }
 
 // nextLane returns a free lane that an order is waiting for, or else the next free one in turn. It also returns how many lanes that passed.
-func (s *Scheduler) nextLane(c *Chain, u usage) (free *Lane, passed int) {
+// In a backlog its first choice is one that is empty, and so can take a whole batch.
+func (s *Scheduler) nextLane(c *Chain, u usage, first bool) (free *Lane, passed int) {
 	for i := 0; c.sleeping[wire.ForLane] > 0 && i < len(c.lanes); i++ {
 		if t, ok := c.lanes[i].tied.Min(); ok && c.serves(t.priority(), u) && s.free(c.lanes[i]) {
 			return c.lanes[i], 1
+		}
+	}
+	for i := 1; first && c.backlog && c.ready() > 0 && i <= len(c.lanes); i++ {
+		if at := (c.lastLane + i) % len(c.lanes); c.lanes[at].state.Unmined() == 0 && c.lanes[at] != c.reserved && s.free(c.lanes[at]) {
+			c.lastLane = at
+			return c.lanes[at], 1
 		}
 	}
 	for passed = 1; c.ready() > 0 && passed <= len(c.lanes); passed++ {

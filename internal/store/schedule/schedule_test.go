@@ -92,6 +92,32 @@ func TestHowMuchIsSignedForOneBlock(t *testing.T) {
 	}
 }
 
+func TestASlowBlockHasLittleSignedBeyondIt(t *testing.T) {
+	for blockTime, want := range map[time.Duration]int{time.Second: 350, 2 * time.Second: 213} {
+		r := newRig(16)
+		r.profile.BlockTime = blockTime
+		r.flood("f", 1000, order.Spec{})
+		if got := len(r.sign()); got != want {
+			t.Errorf("with blocks of %s, %d were signed, want %d", blockTime, got, want)
+		}
+	}
+}
+
+func TestASmallBudgetGoesInWholeBatchesToEmptyLanes(t *testing.T) {
+	r := newRig(16)
+	r.exhaust()
+	r.lanes[1].Next++ // It is the next in turn.
+	r.flood("f", 1000, order.Spec{})
+	r.sign()
+	var got []int
+	for _, ln := range r.lanes[:5] {
+		got = append(got, ln.Unmined())
+	}
+	if want := []int{0, 1, 16, 9, 0}; !slices.Equal(got, want) {
+		t.Errorf("the lanes hold %v, want %v", got, want)
+	}
+}
+
 func TestTheBudgetOutlastsAnElection(t *testing.T) {
 	r := newRig(16)
 	r.exhaust()
