@@ -41,14 +41,18 @@ func (s *Set) Blocks(from, last uint64, strict bool, now time.Time) *Ballot[[]Bl
 		return Counted{}, false, progress{wanting: true, contested: len(lists) > 0}
 	})
 	b.block.Number = height
-	// Only what somebody waits for makes an endpoint silent, and only receipts show that it is no longer,
-	// or an answer to the very question that it had missed.
+	// Only what somebody waits for makes an endpoint silent, and only receipts, or the very block that it missed,
+	// show that it is no longer. An empty block may be all that it can give.
 	b.keepsSilence = func(t *Try) bool {
-		if _, asked := b.asked(t.Endpoint, false); t.result != Answered || !t.records[Blocks].owing || asked > 1 {
-			return strict || t.records[Blocks].long()
+		record := &t.records[Blocks]
+		if t.result != Answered || !record.owing {
+			return strict || record.long()
 		}
-		return (strict || b.contested || t.records[Blocks].long()) && slices.ContainsFunc(b.votes, func(list vote[[]Block]) bool {
-			return list.by == t.Endpoint && slices.ContainsFunc(list.value, func(b Block) bool { return len(b.Receipts) > 0 })
+		telling := strict || b.contested || record.long()
+		return slices.ContainsFunc(b.votes, func(list vote[[]Block]) bool {
+			return list.by == t.Endpoint && slices.ContainsFunc(list.value, func(b Block) bool {
+				return b.Ref.Number == record.missedBlock || telling && len(b.Receipts) > 0
+			})
 		})
 	}
 	return b

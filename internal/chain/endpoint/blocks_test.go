@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,6 +54,38 @@ func TestRequestsForBlocksThatWereLostLongAgoMakeNoEndpointSilent(t *testing.T) 
 		}
 		if state := r.all[1].State(Blocks, r.now); len(lost) < 2 || state >= Silent {
 			t.Errorf("%s: after %d lost requests its state is %d", name, len(lost), state)
+		}
+	}
+}
+
+// No block has a receipt of ours, and every few seconds the second endpoint stumbles over one.
+func TestStumblesOnAQuietChainDoNotAddUpToSilence(t *testing.T) {
+	for name, first := range map[string]Result{"it is late": Answered, "it fails, and is asked again": Failed} {
+		r := newRig(t, &node{}, &node{})
+		ask := func(number uint64, result Result) {
+			ballot := r.Blocks(number, number, true, r.now)
+			tries, _, _ := ballot.Step(r.now)
+			slices.SortFunc(tries, func(a, b *Try) int { return a.Place - b.Place })
+			for _, try := range tries {
+				if try.Place == 1 && result == Failed {
+					ballot.End(try, Failed, r.now)
+					continue
+				}
+				if try.Place == 1 && first == Answered {
+					r.pass(time.Duration(number) * 300 * ms)
+					ballot.Step(r.now)
+				}
+				ballot.Enter(try, []Block{{Block: wire.Block{Ref: block(number).BlockRef}}})
+				ballot.End(try, Answered, r.now)
+			}
+		}
+		for number := uint64(1); number < 6; number++ {
+			if ask(number, first); first == Failed {
+				ask(number, Answered)
+			}
+			if r.pass(4 * time.Second); r.all[1].State(Blocks, r.now) >= Silent {
+				t.Fatalf("%s: it is silent after %d blocks", name, number)
+			}
 		}
 	}
 }

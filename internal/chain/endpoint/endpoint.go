@@ -91,6 +91,8 @@ type record struct {
 	times times
 	late  bool
 	silence
+	// missedBlock is the block of the last question that counted as silence.
+	missedBlock uint64
 	// sampling is set while it has a request that nobody waits for. The last began at sampled.
 	sampling bool
 	sampled  time.Time

@@ -180,7 +180,7 @@ func (r *Request) noteOverdue(need need, now time.Time) (found bool) {
 			r.set.poll(t.Endpoint)
 		}
 		if record.late, found = true, true; need == needAgreed {
-			t.timed = true
+			t.timed, record.missedBlock = true, r.block.Number
 			record.missed(t.began, now)
 		}
 	}
@@ -384,6 +384,7 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 		s.examine(e) // A test at its own head will show whose fault it is.
 	default:
 		if record.late = true; counts && (!t.timed || record.long()) {
+			record.missedBlock = r.block.Number
 			record.missed(t.began, now)
 		}
 		if result != Limited {
