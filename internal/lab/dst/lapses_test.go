@@ -47,3 +47,22 @@ func TestACheckThatRestsOnAnUndoneCallOfItsTagDoesNotLapse(t *testing.T) {
 		w.runsWithoutNoop(opening, closing)
 	}, threeKeys)
 }
+
+// A nonce that was used without a transaction is believed later, and here no block comes to bring that news.
+func TestALapsedCallDoesNotWaitForAnEarlierOneThatHasLostItsNonce(t *testing.T) {
+	scenario(t, idlePool, func(w *world, c *modelChain) {
+		c.shunned = everything
+		earlier := w.send(c)
+		c.delegating[0], c.meddled = true, true
+		w.run(2 * blockTime)
+		later := w.atPrice(c, 0)
+		w.submit(later)
+		w.awaitAttempts(later, 1)
+		w.movePrice(c, 1)
+		c.emptyPools()
+		c.shunned = calls
+		w.fails(order.NonceTaken, earlier)
+		w.resume(c)
+		w.fails(order.PreconditionFailed, later)
+	})
+}

@@ -116,6 +116,13 @@ func (l *Leader) streamChange(o *order.Order) {
 		return
 	}
 	ln := l.lanes[o.Slot().Lane]
+	if o.Inclusion != nil && o.Inclusion.Outcome == order.TakenByOutsideTx { // That may be found without a new block.
+		ln.chain.progress.earliest = nil
+		for _, other := range ln.chain.lanes {
+			other.toldChain.Cursor = order.BlockRef{}
+			l.touch(other)
+		}
+	}
 	if ln.chain.progress.note(o); o.Nonce >= ln.state.Mined {
 		ln.orders = append(ln.orders, o)
 		l.outline(ln, o)
