@@ -39,6 +39,8 @@ type Stall struct {
 	Skips int
 	// Lost is the time for which the lane was skipped with that slot open.
 	Lost time.Duration
+	// Ignored means that nodes gave no answer for that slot, and did for others.
+	Ignored bool
 }
 
 // Replaced is the signed call that a no-op is to replace.

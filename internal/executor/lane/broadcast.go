@@ -30,7 +30,7 @@ const (
 	// blindAfter is how often a pending nonce must have missed a transaction that is then mined, to show that it omits our sends.
 	blindAfter = 3
 	// A slot without an answer is tested every testPeriod, and counts as ignored after so many tests in a row.
-	testPeriod, ignoredAfter = 4 * time.Second, 2
+	testPeriod, ignoredAfter = time.Second, 2
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -128,6 +128,7 @@ func (l *Lane) stepBroadcast() {
 		b.overdue, b.window, b.probeAt = true, max(len(last.txs)/2, gapWindow), 0
 		if b.setbacks++; len(last.txs) > 0 {
 			b.silence.missed(l.now)
+			last.txs[0].tried = true
 		}
 	}
 	if l.now < b.nextAt || !l.state.Started {
@@ -170,7 +171,7 @@ func (s *openSlot) noteOthers(answered bool) {
 	if s.singledOut++; !answered {
 		s.singledOut = 0
 	}
-	s.Ignored = s.singledOut >= ignoredAfter
+	s.Ignored = answered && (s.Ignored || s.singledOut >= ignoredAfter)
 }
 
 // probesInstead makes the repeat of a send that hangs a bare read of the pending nonce: every other time, and when repeats

@@ -71,7 +71,7 @@ func (l *Line) Previous() *order.Order { return l.previous }
 func (l *Line) Stall(v *View) *wire.Stall {
 	var stall wire.Stall
 	if l.first != nil && l.blocked(l.first, v) >= time.Second {
-		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.lost - max(l.first.lost, l.forgiven)}
+		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.lost - max(l.first.lost, l.forgiven), Ignored: l.first.Ignored}
 	}
 	if (stall.Lost - l.saved.Lost).Abs() < time.Second {
 		return nil
@@ -101,7 +101,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 		l.since = max(l.since, l.previous.Inclusion.Block.Number)
 	}
 	if first.Nonce == saved.Nonce {
-		l.skips = saved.Skips
+		l.skips, slots[0].Ignored = saved.Skips, saved.Ignored
 	}
 	l.resumed, l.unseen = true, min(above(v.Cursor, max(l.since, saved.Block)), uint64(max(takeover/v.Profile.BlockTime, 1)))
 }
@@ -151,7 +151,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		l.learnFloor(l.previous, first, v)
 	}
 	if first.isCall() {
-		l.shunned = l.behindIgnored() && l.overdue(first, v) && first.obstacle(v) == nil && first.Barred == nil
+		l.shunned = l.behindIgnored() && l.overdue(first, v) && (first.obstacle(v) == nil || first.Ignored) && first.Barred == nil
 	}
 	return true, l.resends(v) > resends
 }
