@@ -37,8 +37,8 @@ type Stall struct {
 	// Block is the newest that was counted, and Skips how many have skipped that slot as the first.
 	Block uint64
 	Skips int
-	// Lost is the time for which the lane was skipped with that slot open.
-	Lost time.Duration
+	// Lost is the time for which the lane was skipped with that slot open, and Clearing that for which only no-ops have moved it.
+	Lost, Clearing time.Duration
 	// Ignored means that nodes gave no answer for that slot, and did for others.
 	Ignored bool
 }

@@ -10178,8 +10178,8 @@ func (z *Slots) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.Nonce.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Nonce")
@@ -10193,6 +10193,7 @@ func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendInt(o, z.Skips)
 	o = msgp.AppendDuration(o, z.Lost)
+	o = msgp.AppendDuration(o, z.Clearing)
 	o = msgp.AppendBool(o, z.Ignored)
 	return
 }
@@ -10246,6 +10247,14 @@ func (z *Stall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Clearing, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clearing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.Ignored, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Ignored")
@@ -10268,7 +10277,7 @@ func (z *Stall) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Stall) Msgsize() (s int) {
-	s = 1 + z.Nonce.Msgsize() + z.Next.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.DurationSize + msgp.BoolSize
+	s = 1 + z.Nonce.Msgsize() + z.Next.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

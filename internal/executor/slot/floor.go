@@ -47,7 +47,7 @@ func (l *Line) learnFloor(before *order.Order, s *Slot, v *View) {
 	case len(before.Attempts) == 1 || before.Nonce+1 != s.Order.Nonce || last.Fees.Tip <= s.Attempt.Fees.Tip:
 	case last.Kind != order.Noop || !s.isCall():
 		l.floor = floor{tip: last.Fees.Tip, below: v.Next, noopsOnly: last.Kind == order.Noop}
-	case noopWasRaised(before) && l.blocked(s, v) >= v.inTime(patience):
+	case noopWasRaised(before) && l.blocked(s, v)+v.blockTimes(uint64(v.round())) >= v.inTime(patience):
 		// A no-op's tip may be far more than it needed, so a call offers as much only when it would otherwise be given up.
 		l.floor = floor{tip: last.Fees.Tip, below: s.Order.Nonce + 1}
 	}

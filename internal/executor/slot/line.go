@@ -21,8 +21,11 @@ type Line struct {
 	// was passed over. Time lost before forgiven counts against no slot.
 	lost, forgiven time.Duration
 	passes         int
-	// previous is the last slot that was mined, if that is known.
-	previous *order.Order
+	// clearing is the time for which only no-ops have moved the lane. It uses up the promise, but is held against no call.
+	clearing time.Duration
+	// previous is the last slot that was mined, if that is known. Those from noopsFrom up to it had no-ops.
+	previous  *order.Order
+	noopsFrom order.Nonce
 	floor    floor
 	// saved is what the stores last had of these counts.
 	saved wire.Stall
@@ -62,7 +65,11 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 }
 
 // Mined takes the last slot that a block has mined.
-func (l *Line) Mined(o *order.Order) { l.previous = o }
+func (l *Line) Mined(o *order.Order) {
+	if l.previous = o; o.Newest().Kind != order.Noop {
+		l.noopsFrom, l.clearing = o.Nonce+1, 0
+	}
+}
 
 // Previous returns the last slot that was mined, or nil.
 func (l *Line) Previous() *order.Order { return l.previous }
@@ -71,9 +78,12 @@ func (l *Line) Previous() *order.Order { return l.previous }
 func (l *Line) Stall(v *View) *wire.Stall {
 	var stall wire.Stall
 	if l.first != nil && l.blocked(l.first, v) >= time.Second {
-		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips, Lost: l.lost - max(l.first.lost, l.forgiven), Ignored: l.first.Ignored}
+		stall = wire.Stall{
+			Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips,
+			Lost: l.lost - max(l.first.lost, l.forgiven), Clearing: l.clearing, Ignored: l.first.Ignored,
+		}
 	}
-	if (stall.Lost - l.saved.Lost).Abs() < time.Second {
+	if (stall.Lost + stall.Clearing - l.saved.Lost - l.saved.Clearing).Abs() < time.Second {
 		return nil
 	}
 	l.saved = stall
@@ -82,7 +92,7 @@ func (l *Line) Stall(v *View) *wire.Stall {
 
 // Resume takes the slots that a new holder finds open, and goes on from the counts that the stores have kept.
 func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
-	l.lost, l.saved = saved.Lost, saved
+	l.lost, l.clearing, l.saved = saved.Lost, saved.Clearing, saved
 	for _, s := range slots {
 		age := saved.Lost
 		if v.Wall != 0 {
@@ -113,17 +123,9 @@ func (l *Line) begin(first *Slot, v *View) {
 // Follow takes the lane's first open slot, or nil, at any time. It reports whether another block has left that slot out,
 // and whether it is time to send again what nodes may have dropped.
 func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
-	if first != l.first {
-		next := first != nil && l.first != nil && l.first.Order == l.previous && l.previous.Nonce+1 == first.Order.Nonce
-		// The block that took the last slot could have taken this one too. One that took it for a small raise wanted that.
-		if next && l.passedOver(v) && l.raises(l.first) <= trialRaises && !v.full() {
-			l.learnFloor(l.previous, first, v)
-		}
-		before := l.front
-		if l.begin(first, v); before.first == nil || !l.gapGoesOn(v) {
-			return false, false
-		}
-		l.cursor, l.at, l.behindShunned = before.cursor, before.at, before.shunned
+	moved := first != l.first
+	if moved && !l.move(first, v) {
+		return false, false
 	}
 	l.cursor = min(l.cursor, v.Cursor)
 	blocks, elapsed := v.Cursor-l.cursor, v.Now-l.at
@@ -146,7 +148,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	}
 	resends := l.resends(v)
 	l.Standing = l.judge(first, idle, v)
-	l.count(blocks, open, v)
+	l.count(blocks, open, moved, v)
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
 		l.learnFloor(l.previous, first, v)
 	}
@@ -154,6 +156,21 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		l.shunned = l.behindIgnored() && l.overdue(first, v) && (first.obstacle(v) == nil || first.Ignored) && first.Barred == nil
 	}
 	return true, l.resends(v) > resends
+}
+
+// move takes a new first slot, and reports whether the block that moved the lane is to be judged for it too. It is if that block only cleared a gap.
+func (l *Line) move(first *Slot, v *View) bool {
+	before := l.front
+	// The block that took the last slot could have taken this one too. One that took it for a small raise wanted that.
+	if first != nil && before.first != nil && before.first.Order == l.previous && l.passedOver(v) && l.raises(before.first) <= trialRaises && !v.full() {
+		l.learnFloor(l.previous, first, v)
+	}
+	if l.begin(first, v); before.first == nil || before.first.Order.Nonce < l.noopsFrom || !l.gapGoesOn(v) {
+		l.clearing = 0
+		return false
+	}
+	l.cursor, l.at, l.behindShunned = before.cursor, before.at, before.shunned
+	return true
 }
 
 // passedOver reports whether this holder has seen the first slot left out for a round, with no excuse but perhaps its tip.
@@ -169,19 +186,21 @@ func (l *Line) resends(v *View) int {
 	return 1 + (l.seenPasses-v.round())/v.trialBlocks()
 }
 
-func (l *Line) count(blocks uint64, open time.Duration, v *View) {
+func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
 	if l.Standing.passedOver() {
 		l.passes, l.seenPasses = l.passes+int(blocks), l.seenPasses+int(blocks)
 	}
 	switch {
 	case l.Standing == Unreachable:
 		return
+	case l.Standing == Skipped && moved:
+		l.skips, l.clearing = 1, l.clearing+open
 	case l.Standing == Skipped && l.resumed:
 		l.skips, l.lost = l.skips+int(blocks+l.unseen), l.lost+max(open, v.blockTimes(blocks+l.unseen))
 	case l.Standing == Skipped:
 		l.skips, l.lost = l.skips+int(blocks), l.lost+open
 	case l.Standing >= PricedOut:
-		l.forgiven, l.skips, l.seenPasses = l.lost, 0, 0
+		l.forgiven, l.clearing, l.skips, l.seenPasses = l.lost, 0, 0, 0
 	}
 	l.resumed = false
 }

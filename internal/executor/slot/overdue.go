@@ -37,16 +37,19 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 // one raise. It goes without if that cannot help, or if time is short and the call before it was ignored too.
 func (l *Line) failedTrial(v *View) bool {
 	s := l.first
+	if l.passes <= s.passes { // No block has seen its attempt.
+		return false
+	}
 	if l.behindNoop() {
 		return l.skips > v.round() || l.behindShunned || s.obstacle(v) != nil || l.outOfTime(s, v) && (l.behindIgnored() || !s.canRaise(v))
 	}
-	raised := l.raises(s) >= trialRaises && l.passes > s.passes
-	return l.skips >= max(trialRounds*v.round(), v.trialBlocks()) && (raised || !s.canRaise(v) || l.blocked(s, v) >= max(lastResort, 4*v.Profile.BlockTime))
+	raised := l.raises(s) >= trialRaises || !s.canRaise(v) || l.blocked(s, v) >= lastResort
+	return l.skips >= max(trialRounds*v.round(), v.trialBlocks()) && raised
 }
 
 // outOfTime reports whether a no-op that waited for another block might come too late.
 func (l *Line) outOfTime(s *Slot, v *View) bool {
-	return l.blocked(s, v) >= min(lastClearing, promise-2*v.Profile.BlockTime)
+	return min(l.blocked(s, v)+l.clearing, v.Now-s.signedAt) >= min(lastClearing, promise-2*v.Profile.BlockTime)
 }
 
 func (l *Line) behindNoop() bool {

@@ -355,6 +355,19 @@ func TestSoundCallsBehindAFewShunnedOnesRun(t *testing.T) {
 	}
 }
 
+func TestALastBumpGetsABlockBeforeItIsJudged(t *testing.T) {
+	r := newRig(slow)
+	r.takes, r.Head.BaseFee = func(*order.Order) bool { return r.Cursor > 3 && r.Mined == 0 }, 38*gwei
+	r.open(order.Spec{}).Order.Failure = &order.Failure{Reason: order.Cancelled}
+	s := r.open(order.Spec{})
+	for len(s.Order.Attempts) == 1 {
+		r.block()
+	}
+	if action := Decide(s, &r.line, &r.View); s.Attempt.Kind != order.FeeBump || s.hasRoom(&r.View) || action.Verb != Wait {
+		t.Errorf("a %s at %+v is followed by %+v", s.Attempt.Kind, s.Attempt.Fees, action)
+	}
+}
+
 func TestALineTakesNoCallThatStillHasTime(t *testing.T) {
 	r := newRig(slow)
 	r.takes = func(o *order.Order) bool { return o.Nonce >= 4 || isNoop(o) }
