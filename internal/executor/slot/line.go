@@ -26,7 +26,7 @@ type Line struct {
 	// previous is the last slot that was mined, if that is known. Those from noopsFrom up to it had no-ops.
 	previous  *order.Order
 	noopsFrom order.Nonce
-	floor    floor
+	floor     floor
 	// saved is what the stores last had of these counts.
 	saved wire.Stall
 }

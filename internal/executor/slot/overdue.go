@@ -43,7 +43,7 @@ func (l *Line) failedTrial(v *View) bool {
 	if l.behindNoop() {
 		return l.skips > v.round() || l.behindShunned || s.obstacle(v) != nil || l.outOfTime(s, v) && (l.behindIgnored() || !s.canRaise(v))
 	}
-	raised := l.raises(s) >= trialRaises || !s.canRaise(v) || l.blocked(s, v) >= lastResort
+	raised := l.raises(s) >= trialRaises || !s.canRaise(v) || s.Ignored || l.blocked(s, v) >= lastResort
 	return l.skips >= max(trialRounds*v.round(), v.trialBlocks()) && raised
 }
 

@@ -368,6 +368,21 @@ func TestALastBumpGetsABlockBeforeItIsJudged(t *testing.T) {
 	}
 }
 
+func TestACallThatNodesIgnoreIsGivenUpOnTimeThroughTakeovers(t *testing.T) {
+	r := newRig(fast)
+	r.Profile.Replacement, r.ShowsPool = false, false
+	r.open(order.Spec{}).Ignored = true
+	for r.slots[0].isCall() {
+		r.slots[0].Sent, r.slots[0].Complaint = false, chain.Unanswered
+		if r.block(); r.Now%(5*time.Second) == 0 {
+			r.takeOver()
+		}
+		if r.Now > patience+trial {
+			t.Fatal("it still blocks its lane")
+		}
+	}
+}
+
 func TestALineTakesNoCallThatStillHasTime(t *testing.T) {
 	r := newRig(slow)
 	r.takes = func(o *order.Order) bool { return o.Nonce >= 4 || isNoop(o) }
