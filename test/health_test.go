@@ -15,7 +15,7 @@ func TestStatusIsNotHealthyWhileATriggerIsUnreadableOrOrdersRevert(t *testing.T)
 	blind.Trigger = &client.Condition{To: perps.Address, Data: perps.Price(0), Word: 5, Op: client.Lt, Value: client.Int(0)}
 	traps := c.trades("trap", 11)
 	for i := range traps {
-		traps[i].Data = perps.Trap(perps.KeyHash(traps[i].Key), false)
+		traps[i].Data, traps[i].GasLimit, traps[i].Simulate = perps.Trap(perps.KeyHash(traps[i].Key), false), perps.OrderGas, new(false)
 	}
 	c.submit(append(traps, blind)...)
 	c.awaitStatus("both warnings, and the fees", func(s *client.Status) bool {

@@ -118,7 +118,7 @@ const (
 	Sliced Kind = "sliced"
 	// Rivals are exclusive orders that each need their position to be untouched.
 	Rivals Kind = "rivals"
-	// Trapped passes its simulation and reverts on chain.
+	// Trapped skips its simulation and reverts on chain.
 	Trapped Kind = "trapped"
 	// Marginal has a precondition or a limit that a swinging price makes true or false.
 	Marginal Kind = "marginal"

@@ -181,7 +181,7 @@ func (s *story) compete(ctx context.Context) {
 
 func (s *story) trap(ctx context.Context) {
 	order := s.begin("")
-	order.Data = perps.Trap(perps.KeyHash(order.Key), s.IntN(2) == 0)
+	order.Data, order.GasLimit, order.Simulate = perps.Trap(perps.KeyHash(order.Key), s.IntN(2) == 0), perps.OrderGas, new(false)
 	s.g.submit(ctx, order)
 }
 
