@@ -97,6 +97,7 @@ linters:
             - "**/internal/chain/**"
             - "**/internal/store/ledger/*.go"
             - "**/internal/store/clock/*.go"
+            - "**/internal/store/prefetch/*.go"
             - "**/internal/store/dispatch/*.go"
             - "**/internal/store/schedule/*.go"
             - "**/internal/store/replica/consensus/*.go"
@@ -146,6 +147,7 @@ linters:
             - github.com/kestrel-perps/kestrel/internal/version
             - github.com/kestrel-perps/kestrel/internal/store/ledger
             - github.com/kestrel-perps/kestrel/internal/store/clock
+            - github.com/kestrel-perps/kestrel/internal/store/prefetch
             - github.com/kestrel-perps/kestrel/internal/store/schedule
             - github.com/kestrel-perps/kestrel/internal/executor/check
             - github.com/kestrel-perps/kestrel/internal/executor/slot

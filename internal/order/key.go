@@ -4,6 +4,8 @@ import (
 	"hash/crc32"
 	"strconv"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Buckets is how many parts the key space has. A bucket belongs to one shard.
@@ -17,6 +19,12 @@ func Tag(key string) string {
 	}
 	return ""
 }
+
+// TagHash stands for a tag in memory, where only shares and hints rest on it. Zero is none.
+type TagHash uint64
+
+// HashTag returns a tag's hash.
+func HashTag(tag string) TagHash { return TagHash(xxhash.Sum64String(tag)) }
 
 // FirstKey returns the key that a client submitted: a successor's key is that, "/" and its number from 1.
 // No client's key has a "/".

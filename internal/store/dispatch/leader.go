@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -209,7 +210,10 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 	for i := range applied {
 		l.confirmEarly(applied[i].early, outcomes[i].Results)
 	}
-	for _, change := range changes {
+	for i, change := range changes {
+		if i%prefetch.Run == 0 {
+			fetchChanged(changes[i:])
+		}
 		l.history.count(change)
 		l.census.changed(change)
 		if c := l.chain(change.New.Spec.ChainID); c != nil {
@@ -224,6 +228,17 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 	}
 	l.flushStreams()
 	l.retryWaiting()
+}
+
+// fetchChanged brings a run of changes into the processor's cache, which a large entry has overflowed.
+func fetchChanged(changes []ledger.Change) {
+	orders, sum := make([]*order.Order, 0, prefetch.Run), 0
+	for _, change := range changes[:min(len(changes), prefetch.Run)] {
+		if orders = append(orders, change.New); change.Old != nil {
+			sum += int(change.Old.State) + len(change.Old.Attempts)
+		}
+	}
+	prefetch.Keep(sum + prefetch.Orders(orders))
 }
 
 // Step does whatever has become possible. Call it after any other method, and again by the time

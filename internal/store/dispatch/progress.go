@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -13,7 +11,7 @@ type progress struct {
 	served [order.Priorities]uint64
 	// earliest holds, for each tag with a call that blocks have left out, the block of the first such call's
 	// first check. It is as of the block earliestAt.
-	earliest   map[tagHash]uint64
+	earliest   map[order.TagHash]uint64
 	earliestAt order.BlockRef
 }
 
@@ -35,13 +33,10 @@ func (l *Leader) unmined(ln *laneState) func(yield func(*order.Order) bool) {
 	}
 }
 
-// tagHash stands for a tag. Zero is none.
-type tagHash uint64
-
 // outline is what progress needs of an unmined slot. Every block has all of those looked at, and visiting
 // their orders took a fifth of a busy leader's time under its lock. See journal/leader-lock.md.
 type outline struct {
-	tag                tagHash
+	tag                order.TagHash
 	checked            uint64
 	triggered, stopped bool
 	// follows means that it was signed before its prerequisite was final.
@@ -53,7 +48,7 @@ func outlineOf(o *order.Order) (slot outline) {
 		return slot
 	}
 	if tag := order.Tag(o.Spec.Key); tag != "" {
-		slot.tag = tagHash(xxhash.Sum64String(tag))
+		slot.tag = order.HashTag(tag)
 	}
 	slot.checked, slot.triggered, slot.stopped = o.Attempts[0].Checked.Number, o.Spec.Trigger != nil, o.Failure != nil
 	slot.follows = o.Dependency != order.Met
@@ -83,12 +78,12 @@ func (l *Leader) outline(ln *laneState, o *order.Order) {
 }
 
 // earliestCalls returns progress.earliest for the chain's newest block.
-func (l *Leader) earliestCalls(c *chainState) map[tagHash]uint64 {
+func (l *Leader) earliestCalls(c *chainState) map[order.TagHash]uint64 {
 	p, cursor := &c.progress, c.state.Cursor
 	if p.earliest != nil && p.earliestAt == cursor {
 		return p.earliest
 	}
-	p.earliest, p.earliestAt = make(map[tagHash]uint64, len(p.earliest)), cursor
+	p.earliest, p.earliestAt = make(map[order.TagHash]uint64, len(p.earliest)), cursor
 	for _, ln := range c.lanes {
 		for _, slot := range l.outlinesUntil(ln, ln.state.Next) {
 			if slot.checked >= cursor.Number {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -73,8 +74,10 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 	for i, submission := range in {
 		out[i].Spec = submission.Spec
 	}
-	l.ledger.Fetch(out)
 	for i, submission := range in {
+		if i%prefetch.Run == 0 {
+			l.ledger.Fetch(out[i:])
+		}
 		if submission.Refused || submission.Spec == nil || submission.Spec.Priority >= order.Priorities {
 			out[i].Refusal = wire.Forbidden
 		} else if out[i].Refusal = l.room(submission.Spec); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {

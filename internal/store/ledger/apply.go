@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	build "github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -40,6 +41,7 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 		return nil, nil
 	}
 	clear(l.changes)
+	l.sums.changes, l.sums.ends = l.sums.changes[:0], l.sums.ends[:0]
 	l.version, l.now, l.changes = max(cmp.Or(command.format, command.oldestReader()), l.lineage.Raised), command.Time, l.changes[:0]
 	l.time = command.Margin.Around(command.Time)
 	if l.version >= 4 && l.lineage.Raised < 4 {
@@ -72,9 +74,11 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 	}
 	switch {
 	case op.Submit != nil:
-		l.Fetch(op.Submit)
 		out.Results = make([]wire.Result, len(op.Submit))
 		for i, submission := range op.Submit {
+			if i%prefetch.Run == 0 {
+				l.Fetch(op.Submit[i:])
+			}
 			out.Results[i] = l.submit(submission)
 		}
 	case op.Cancel != nil:

@@ -150,7 +150,7 @@ func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 			l.end(o)
 		} else if o != nil {
 			// A reorg of a final block had reopened its slot, and its oco set has waited again.
-			l.changes = append(l.changes, Change{Old: o, New: o})
+			l.report(o, o)
 		}
 		ln.Final++
 	}

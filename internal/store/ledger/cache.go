@@ -22,8 +22,6 @@ type orderCache struct {
 	saved []order.ID
 	// specBytes is the size of every entry's spec. keptBytes counts against MaxIncludedBytes.
 	specBytes, keptBytes int
-	// touched keeps the compiler from dropping reads that only fill the processor's cache.
-	touched int
 }
 
 // entry has all that evicting an order needs, since the order itself has left the processor's cache by then.
@@ -108,9 +106,7 @@ func (l *Ledger) evict(created int) {
 			c.byID.remove(id)
 		}
 	}
-	for _, cell := range leaving {
-		c.touched += int(c.byKey.first(cell.hash).id)
-	}
+	c.byKey.fetch(leaving)
 	for _, cell := range leaving {
 		c.byKey.remove(cell.hash, cell.id)
 	}

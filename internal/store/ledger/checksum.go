@@ -31,15 +31,27 @@ func (l *Ledger) ChecksumAt(index uint64) (sum uint64, known bool) {
 	return c.Sum, index != 0 && c.Index == index
 }
 
+// report lists a change for Apply to return. What it adds to the checksum is written down now, while the order is in the processor's cache,
+// after room for the sum of all before it.
+func (l *Ledger) report(old, fresh *order.Order) {
+	s := &l.sums
+	if s.changes = s.changes.numbers(0).order(fresh); l.version >= 4 {
+		s.changes = s.changes.orderSince4(fresh)
+	}
+	l.changes, s.ends = append(l.changes, Change{Old: old, New: fresh}), append(s.ends, len(s.changes))
+}
+
 func (l *Ledger) sumChanges() {
 	s, m := &l.sums, &l.meta
 	b := summand(s.buf[:0]).numbers(l.lineage.Checksum, m.Applied, m.LastEvent)
-	for _, change := range l.changes {
-		b = b[:0].numbers(xxhash.Sum64(b)).order(change.New)
-		if l.version >= 4 {
-			b = b.orderSince4(change.New)
-		}
+	start := 0
+	for _, end := range s.ends {
+		before := xxhash.Sum64(b)
+		b = s.changes[start:end:end]
+		binary.LittleEndian.PutUint64(b, before)
+		start = end
 	}
+	b = append(s.buf[:0], b...)
 	if m.Applied%entriesPerLaneSum == 0 {
 		for _, c := range l.sortedChains() {
 			if b = b.chain(&c.Chain); l.version >= 4 {

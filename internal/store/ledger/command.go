@@ -58,8 +58,8 @@ type Op struct {
 	// Stall counts from version 4.
 	Stall *Stall
 
-	// proven may hold, for each transaction of Journal, a spec that it is known to sign. It is not in the log.
-	proven []*order.Spec
+	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
+	proven []*order.Order
 }
 
 // Submission is an order to save.

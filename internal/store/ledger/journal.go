@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -39,13 +40,13 @@ func (l *Ledger) NextNonceFree(id order.LaneID) bool {
 func (ln *lane) nextFree() bool { return ln.unused() == ln.Next }
 
 // journal commits a write's longest valid prefix.
-func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error) {
+func (l *Ledger) journal(write *wire.Journal, proven []*order.Order) (int, error) {
 	if l.WrongEpoch(write) {
 		return 0, ErrWrongEpoch
 	}
 	c, ln := l.lane(write.Lane)
 	for i := range write.Txs {
-		if i%fetchedAtOnce == 0 {
+		if i%prefetch.Run == 0 {
 			l.fetchSigned(write.Txs[i:])
 		}
 		signed := &write.Txs[i]
@@ -59,7 +60,7 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Spec) (int, error)
 		if err := l.admit(c, ln, o, signed, write.Checked); err != nil {
 			return i, err
 		}
-		if known := proven != nil && proven[i] == o.Spec; !known && !signs(ln.ID, signed, o.Call().Extended(signed.Tx.Appended)) {
+		if known := proven != nil && proven[i] == o; !known && !signs(ln.ID, signed, o.Call().Extended(signed.Tx.Appended)) {
 			return i, ErrCall
 		}
 		l.record(ln, o, signed, write.Checked)

@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 )
 
 // The first keyTableBits of a hash choose one of the index's tables, so that no growth takes long.
@@ -34,12 +35,15 @@ func (x *keyIndex) table(hash uint64) *keyTable { return &x[hash>>(64-keyTableBi
 
 func (t *keyTable) wrap(i uint64) uint64 { return i & uint64(len(t.cells)-1) }
 
-// first returns the cell at which a search for a hash begins.
-func (x *keyIndex) first(hash uint64) (cell keyCell) {
-	if t := x.table(hash); t.cells != nil {
-		cell = t.cells[t.wrap(hash)]
+// fetch brings the cells at which searches for some hashes begin into the processor's cache.
+func (x *keyIndex) fetch(wanted []keyCell) {
+	sum := 0
+	for _, cell := range wanted {
+		if t := x.table(cell.hash); t.used > 0 {
+			sum += int(t.cells[t.wrap(cell.hash)].id)
+		}
 	}
-	return cell
+	prefetch.Keep(sum)
 }
 
 // find visits the orders whose keys have a hash.

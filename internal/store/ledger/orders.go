@@ -42,7 +42,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 		l.emit(fresh)
 	}
 	l.reindex(old, fresh)
-	l.changes = append(l.changes, Change{Old: old, New: fresh})
+	l.report(old, fresh)
 	return fresh
 }
 
@@ -78,7 +78,7 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 			l.timers.Delete(was)
 		}
 		if is.at != 0 {
-			l.timers.Set(is)
+			l.timers.Load(is) // It is quick for the latest, as most are.
 		}
 	}
 	l.rewatch(old, fresh)

@@ -11,10 +11,10 @@ import (
 func (l *Ledger) Prove(command *Command) func() {
 	for i := range command.Ops {
 		if op := &command.Ops[i]; op.Journal != nil {
-			op.proven = make([]*order.Spec, len(op.Journal.Txs))
+			op.proven = make([]*order.Order, len(op.Journal.Txs))
 			for j := range op.proven {
-				if e := l.orders.byID.get(op.Journal.Txs[j].Tx.Order); e != nil && e.order.Spec.Append == nil {
-					op.proven[j] = e.order.Spec
+				if e := l.orders.byID.get(op.Journal.Txs[j].Tx.Order); e != nil {
+					op.proven[j] = e.order
 				}
 			}
 		}
@@ -22,8 +22,8 @@ func (l *Ledger) Prove(command *Command) func() {
 	return func() {
 		for i := range command.Ops {
 			op := &command.Ops[i]
-			for j, spec := range op.proven {
-				if spec != nil && !signs(op.Journal.Lane, &op.Journal.Txs[j], spec.Call) {
+			for j, o := range op.proven {
+				if o != nil && (o.Spec.Append != nil || !signs(op.Journal.Lane, &op.Journal.Txs[j], o.Spec.Call)) {
 					op.proven[j] = nil
 				}
 			}

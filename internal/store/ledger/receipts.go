@@ -167,7 +167,7 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 		// must learn that the slot needs filling again.
 		l.reopenTurn(o)
 		l.stopSuccessors(o)
-		l.changes = append(l.changes, Change{Old: o, New: o})
+		l.report(o, o)
 		return
 	}
 	state := order.Sent

@@ -35,7 +35,7 @@ func (s *Scheduler) HasRoom(spec *order.Spec) bool {
 
 // Ration shares out the end of a bound on orders that are too many to count by tag. The zero Ration is ready for use.
 type Ration struct {
-	added map[string]int
+	added map[order.TagHash]int
 	until time.Duration
 }
 
@@ -45,7 +45,7 @@ func (r *Ration) Take(spec *order.Spec, used float64, now time.Duration) bool {
 		return true
 	}
 	if now >= r.until {
-		r.added, r.until = map[string]int{}, now+rationPeriod
+		r.added, r.until = map[order.TagHash]int{}, now+rationPeriod
 	}
 	if used >= 1 || spec.Priority == order.Low || r.added[tagOf(spec)] >= fewTickets {
 		return false

@@ -23,9 +23,10 @@ type Chain struct {
 
 	lines [order.Priorities]line
 	// deadlines holds the ready tickets that have one. forBlock and forPrice hold sleepers.
-	deadlines, forBlock, forPrice *btree.BTreeG[*Ticket]
-	sleeping                      map[wire.Obstacle]int
-	quarantine                    quarantine
+	deadlines          *btree.BTreeG[deadline]
+	forBlock, forPrice *btree.BTreeG[*Ticket]
+	sleeping           map[wire.Obstacle]int
+	quarantine         quarantine
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt  time.Duration
 	unfed     unfed
@@ -48,7 +49,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 	if c == nil {
 		c = &Chain{
 			id: id, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, pacing: pacing{window: firstWindow},
-			deadlines: ledger.NewTree(by(func(t *Ticket) order.Time { return t.deadline })),
+			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
 			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.price })),
 		}

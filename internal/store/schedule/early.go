@@ -45,6 +45,9 @@ func (s *Scheduler) ConfirmEarly(t *Ticket, result wire.Result) {
 // Named returns a write with IDs for its aliases, ending before the first order that was not saved.
 // It returns nil while that is not yet known of one.
 func (ln *Lane) Named(write *wire.Journal) *wire.Journal {
+	if !slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Order >= firstAlias }) {
+		return write
+	}
 	named, b := *write, ln.batch
 	named.Txs = slices.Clone(write.Txs)
 	at := 0

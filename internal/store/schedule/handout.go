@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -37,6 +39,8 @@ type batch struct {
 	gas float64
 	// slow means that not all of them are urgent, and suspect that one may be to blame for an earlier batch's lateness.
 	slow, suspect bool
+	// grouped means that some take turns in a group.
+	grouped bool
 }
 
 // HandOut gives a chain's due orders to lanes that have room, and returns when it could next.
@@ -162,6 +166,9 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	f := &filling{lane: ln, usage: u, limit: limit, gasLimit: c.batchGas(*u)}
 	for _, p := range serviceOrder {
 		for f.hasRoom() && c.serves(p, *u) {
+			if f.tried%prefetch.Run == 0 {
+				c.lines[p].fetchFront(f.limit - len(f.items))
+			}
 			t := ln.next(p)
 			if t == nil || !s.offer(f, t, true) {
 				break
@@ -250,6 +257,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	}
 	s.enter(t, inHand)
 	s.markOut(spec, true)
+	f.grouped = f.grouped || ledger.Groups(spec) != nil
 	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+t.size
 	if spec.Append != nil {
 		f.size += order.MaxAppended / 2

@@ -14,8 +14,8 @@ import (
 // line serves one priority of one chain. Tags take turns, one order each, and a tag's oldest order goes first.
 type line struct {
 	// tags holds each tag that has a ticket, whatever its state. turns holds those that have a ready one.
-	tags  map[string]*tag
-	turns *btree.BTreeG[*tag]
+	tags  map[order.TagHash]*tag
+	turns *btree.BTreeG[place]
 	// tickets counts them all, ready those that are, and few those among the first fewTickets of their tag.
 	tickets, ready, few int
 	// several counts the tags that have more than one ready ticket.
@@ -27,7 +27,7 @@ type line struct {
 const maxFloods = 16
 
 type tag struct {
-	name    string
+	hash    order.TagHash
 	tickets int
 	// first is its oldest ready ticket, and rest has the others. Most tags never have two, and so never need a tree.
 	first *Ticket
@@ -71,22 +71,32 @@ type turn struct {
 }
 
 func (a turn) before(b turn) bool {
-	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.served, b.served), cmp.Compare(a.rank, b.rank)) < 0
+	return a.at < b.at || a.at == b.at && (a.served < b.served || a.served == b.served && a.rank < b.rank)
 }
+
+// place is a tag with its turn, so that a search of the line visits no tag.
+type place struct {
+	turn turn
+	tag  *tag
+}
+
+func (g *tag) place() place { return place{g.turn, g} }
 
 func newLine() line {
-	return line{tags: map[string]*tag{}, turns: ledger.NewTree(func(a, b *tag) bool { return a.turn.before(b.turn) })}
+	return line{tags: map[order.TagHash]*tag{}, turns: ledger.NewTree(func(a, b place) bool { return a.turn.before(b.turn) })}
 }
 
-// tagOf returns the name under which an order shares the chain. As for shards, a key without a tag is its own.
-func tagOf(spec *order.Spec) string { return cmp.Or(order.Tag(spec.Key), spec.Key) }
+// tagOf returns that under which an order shares the chain. As for shards, a key without a tag is its own.
+func tagOf(spec *order.Spec) order.TagHash {
+	return order.HashTag(cmp.Or(order.Tag(spec.Key), spec.Key))
+}
 
 // join counts a new ticket.
 func (l *line) join(t *Ticket) {
-	name := tagOf(t.order.Spec)
-	if t.tag = l.tags[name]; t.tag == nil {
-		t.tag = &tag{name: name}
-		l.tags[name] = t.tag
+	hash := tagOf(t.order.Spec)
+	if t.tag = l.tags[hash]; t.tag == nil {
+		t.tag = &tag{hash: hash}
+		l.tags[hash] = t.tag
 	}
 	l.tickets++
 	if t.tag.tickets++; t.tag.tickets <= fewTickets {
@@ -100,7 +110,7 @@ func (l *line) leave(t *Ticket) {
 		l.few--
 	}
 	if t.tag.tickets == 0 {
-		delete(l.tags, t.tag.name)
+		delete(l.tags, t.tag.hash)
 	}
 }
 
@@ -109,10 +119,10 @@ func (l *line) push(t *Ticket) {
 	g := t.tag
 	if idle := g.ready == 0; idle || t.turn.before(g.turn) {
 		if !idle {
-			l.turns.Delete(g)
+			l.turns.Delete(g.place())
 		}
 		g.turn = t.turn
-		l.turns.Set(g)
+		l.turns.Load(g.place())
 	}
 	l.ready++
 	if g.add(t); g.ready == 2 {
@@ -126,7 +136,7 @@ func (l *line) remove(t *Ticket) {
 	g.remove(t)
 	switch g.ready {
 	case 0:
-		l.turns.Delete(g)
+		l.turns.Delete(g.place())
 	case 1:
 		l.several--
 	}
@@ -134,20 +144,20 @@ func (l *line) remove(t *Ticket) {
 
 // front returns the ticket whose turn it is, or nil.
 func (l *line) front() *Ticket {
-	g, ok := l.turns.Min()
+	next, ok := l.turns.Min()
 	if !ok {
 		return nil
 	}
-	return g.first
+	return next.tag.first
 }
 
 // newcomer returns the first ticket of a tag that has only floods ahead of it, or nil. A flood has had a turn already.
 func (l *line) newcomer() (t *Ticket) {
 	floods := 0
-	l.turns.Scan(func(g *tag) bool {
-		if g.turn.served == 0 {
+	l.turns.Scan(func(next place) bool {
+		if next.turn.served == 0 {
 			if floods > 0 {
-				t = g.first
+				t = next.tag.first
 			}
 			return false
 		}
@@ -161,10 +171,10 @@ func (l *line) newcomer() (t *Ticket) {
 func (l *line) serve(t *Ticket, now time.Duration) {
 	g := t.tag
 	if t.turn = g.turn; g.ready > 1 {
-		l.turns.Delete(g)
+		l.turns.Delete(g.place())
 		l.served++
 		g.turn = turn{at: now, served: l.served}
-		l.turns.Set(g)
+		l.turns.Load(g.place())
 	}
 }
 
@@ -172,7 +182,7 @@ func (l *line) serve(t *Ticket, now time.Duration) {
 // otherwise assumes that the other tags with several orders have as many as this one needs turns.
 func (l *line) ahead(t *Ticket) int {
 	if t == t.tag.first {
-		return rankIn(l.turns, t.tag)
+		return rankIn(l.turns, t.tag.place())
 	}
 	own := 1 + rankIn(t.tag.rest, t)
 	others := l.turns.Len() - 1 + own*(l.several-1)

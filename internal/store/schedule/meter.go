@@ -118,8 +118,8 @@ func (c *Chain) exception(u usage) (t *Ticket, charged bool) {
 	if t := c.lines[order.Normal].newcomer(); t != nil && c.admits(order.Normal, u, loan) {
 		return t, true
 	}
-	if t, ok := c.deadlines.Min(); ok && t.deadline <= c.meter.pressedUntil && u.gas < c.depth(c.market.Limit) {
-		return t, false
+	if first, ok := c.deadlines.Min(); ok && first.at <= c.meter.pressedUntil && u.gas < c.depth(c.market.Limit) {
+		return first.ticket, false
 	}
 	return nil, false
 }
@@ -135,9 +135,9 @@ func (c *Chain) reviewDeadlines(now order.Time) {
 	slack := deadlineBlocks*c.profile.BlockTime + deadlineSlack
 	metered := c.timeFor(c.ready(), slowest)
 	for count := 1; c.market.known() && count < 2*c.deadlines.Len(); count *= 2 {
-		t, _ := c.deadlines.GetAt(min(count, c.deadlines.Len()) - 1)
-		if t.deadline.Sub(now) < slack+min(metered, c.timeFor(2*count, order.Urgent)) {
-			c.meter.pressedUntil = t.deadline
+		d, _ := c.deadlines.GetAt(min(count, c.deadlines.Len()) - 1)
+		if d.at.Sub(now) < slack+min(metered, c.timeFor(2*count, order.Urgent)) {
+			c.meter.pressedUntil = d.at
 		}
 	}
 }

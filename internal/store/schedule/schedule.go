@@ -133,6 +133,9 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 
 func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	c := t.chain
+	if b := t.batch; b != nil && t == b.tickets[0] {
+		fetchTickets(b.tickets) // The others follow.
+	}
 	t.tag.gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
 	if t.batch != nil {
 		t.batch.gas -= t.expected

@@ -82,6 +82,15 @@ type nap struct {
 	lane *Lane
 }
 
+// deadline is a ticket with its key, so that a search of a chain's deadlines visits no ticket.
+type deadline struct {
+	at     order.Time
+	rank   order.ID
+	ticket *Ticket
+}
+
+func (a deadline) before(b deadline) bool { return a.at < b.at || a.at == b.at && a.rank < b.rank }
+
 func (t *Ticket) priority() order.Priority { return t.order.Spec.Priority }
 
 func (t *Ticket) line() *line { return &t.chain.lines[t.priority()] }
@@ -103,7 +112,7 @@ func (s *Scheduler) enter(t *Ticket, next state) {
 		return
 	case ready:
 		t.line().remove(t)
-		c.deadlines.Delete(t)
+		c.deadlines.Delete(deadline{at: t.deadline, rank: t.rank})
 	case asleep:
 		s.asleep.Delete(t)
 		c.forBlock.Delete(t)
@@ -121,7 +130,7 @@ func (s *Scheduler) enter(t *Ticket, next state) {
 	case ready:
 		t.line().push(t)
 		if t.deadline = t.order.Deadline; t.deadline != 0 {
-			c.deadlines.Set(t)
+			c.deadlines.Load(deadline{t.deadline, t.rank, t})
 		}
 	case gone:
 		t.line().leave(t)

@@ -58,6 +58,7 @@ func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
 		verdictOf[verdicts[i].Order] = &verdicts[i]
 	}
 	var r rulings
+	fetchTickets(b.tickets)
 	for i, t := range b.tickets {
 		verdict := verdictOf[b.items[i].Order]
 		if t.batch = nil; t.slow > 0 && !late && (t.state == gone || verdict != nil) {
@@ -82,8 +83,10 @@ func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
 		default:
 			s.enter(t, ready)
 		}
-		s.markOut(t.order.Spec, false)
-		s.passTurn(t.order.Spec, "")
+		if b.grouped {
+			s.markOut(t.order.Spec, false)
+			s.passTurn(t.order.Spec, "")
+		}
 	}
 	s.propose(ln, r)
 }
