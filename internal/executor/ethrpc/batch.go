@@ -40,7 +40,9 @@ type batch struct {
 	sends bool
 	// sure means that its calls cannot fail on their own account, so a refusal shows how the endpoint words a limit.
 	sure bool
-	size int
+	// header means that it asks for a block, and reads none of its transactions.
+	header bool
+	size   int
 	// write appends the method and parameters of call i.
 	write func(r *request, i int)
 	// read is given each call's result, which it must not keep, or its refusal. It may be given
@@ -198,6 +200,9 @@ func (r *request) encode(b batch, calls []int, bare bool) (count int) {
 // deliver matches replies to calls by id, since they may come in any order or not at all.
 func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 	text := s.reply.Bytes()
+	if b.header {
+		text = dropHashes(text)
+	}
 	var lists map[int][][]byte
 	if b.items != nil {
 		if text, lists, err = liftLists(text); err != nil {

@@ -48,3 +48,14 @@ func liftLists(text []byte) (rest []byte, lists map[int][][]byte, err error) {
 	}
 	return append(rest, text[copied:]...), lists, nil
 }
+
+// dropHashes empties a block's list of transaction hashes, in place. Every executor polls every chain's head, and nearly all of
+// a full block's text is that list. It leaves alone a list that is spaced otherwise or has more than hashes.
+func dropHashes(text []byte) []byte {
+	_, list, _ := bytes.Cut(text, []byte(`"transactions":[`))
+	end := bytes.IndexByte(list, ']')
+	if end < 0 || bytes.IndexByte(list[:end], '{') >= 0 {
+		return text
+	}
+	return append(text[:len(text)-len(list)], list[end:]...)
+}

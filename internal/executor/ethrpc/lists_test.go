@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 )
@@ -22,6 +23,21 @@ func TestLiftLists(t *testing.T) {
 		}
 		if got := fmt.Sprint(string(rest), " ", shown); err == nil && got != want || (err != nil) != (want == "") {
 			t.Errorf("%s gave %s, %v", text, got, err)
+		}
+	}
+}
+
+func TestDropHashes(t *testing.T) {
+	for text, want := range map[string]string{
+		`{"result":{"a":[1],"transactions":["0x1", "0x2"],"uncles":["0x3"]}}`: `{"result":{"a":[1],"transactions":[],"uncles":["0x3"]}}`,
+		`{"transactions":[]}`:                  "",
+		`{"transactions":[{"accessList":[]}]}`: "",
+		`{"error":"\"transactions\":[1]"}`:     "",
+		`{"transactions":["0x1"`:               "",
+		`{"result":[1]}`:                       "",
+	} {
+		if got := string(dropHashes([]byte(text))); got != cmp.Or(want, text) {
+			t.Errorf("%s gave %s", text, got)
 		}
 	}
 }

@@ -66,8 +66,9 @@ func (c *Client) askHead(ctx context.Context, e *remote, identify bool) (header 
 		calls++
 	}
 	err = c.exchange(ctx, e, batch{
-		size: calls,
-		sure: true,
+		size:   calls,
+		sure:   true,
+		header: true,
 		write: func(r *request, i int) {
 			if i < calls-1 {
 				r.method("eth_chainId")
