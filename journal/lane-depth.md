@@ -43,3 +43,14 @@ Each ran in `internal/lab/sweep`, on the same 96 markets for each chain, in C2: 
 
 On Arbitrum, when others fill the sequencer's queue, our own queue drains at our share of each block, and urgent orders wait for it. That is the 5% that miss. A shorter queue only
 lowers our share. The ideal sender is allowed to put an urgent order first, which no real one can.
+
+That last claim was half wrong, so a shorter queue was built (dd5161f). It signs 0.7 of a block ahead while others take four tenths of full blocks, for a minute after an urgent order.
+
+| C2 on Arbitrum | The 200 markets that it was tuned on | New markets |
+|---|---|---|
+| 1.75 blocks | 93.5% | 94.2% of 400 |
+| 0.3; 0.55; **0.7** of a block when crowded | 95.0; 97.0; 98.0% | 95.7% of 600, at 0.7 |
+| Crowded from 15% of a block; shrinking in proportion | | 94.8; 94.8% of 400 |
+
+Without the test for urgent orders it also took C3's median time from 1.01 to 1.11 times the ideal's. The markets that still miss do so as a surge begins, when 1.75 blocks are already signed.
+One or two markets in a hundred were not worth three more constants, so it was removed.

@@ -9,6 +9,7 @@ so did one whose next bump a limit forbade. On a full chain that is nearly every
 - An open slot on Base reserved 2,000 times its cost.
 
 Package `slot` (ea315cc) replaces those rules, and with them [the tip's margin](fee-cap.md) and [the count of raises](counting-raises.md).
+[The count, the last attempt and the rule for a line](giving-up.md) were changed later.
 Timings below are single runs on 32 shared cores, at a load average of 30 to 110, so they are rough.
 
 ## The question is why a nonce was not mined
