@@ -2,7 +2,6 @@ package chain
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -41,7 +40,7 @@ func Complete(queries []Query, fetched map[order.Feed]Fetched) (asked []Query, m
 		}
 		switch {
 		case got.Err != nil:
-			answers[i] = Answer{FromSource: true, Detail: fmt.Sprintf("source %q, asked for %q: %v", query.Append.Source, query.Append.ID, got.Err)}
+			answers[i] = Answer{FromSource: true, Detail: got.Err.Error()}
 		case query.Kind == Fetch:
 			answers[i] = Answer{FromSource: true, Status: Answered, Data: got.Data}
 		case query.Append != nil:

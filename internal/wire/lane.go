@@ -29,7 +29,7 @@ type LaneState struct {
 type Ready struct {
 	Lane  order.LaneID
 	Epoch order.Epoch
-	// Batch is the last Work that the holder is done with. Its orders that got neither a slot nor
+	// Batch is a Work that the holder is done with. Its orders that got neither a slot nor
 	// a verdict return to the queue.
 	Batch    uint64
 	Verdicts []Verdict
@@ -93,6 +93,8 @@ type Work struct {
 	// CrossCheck means that this is no batch: its items' checks have failed, and are to be confirmed.
 	CrossCheck bool
 	Prices     Prices
+	// Aside means that its items append a source's bytes. The holder takes other batches until it has those.
+	Aside bool
 }
 
 // Item is one due order.

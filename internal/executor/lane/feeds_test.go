@@ -13,7 +13,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// fedRig is a rig with sources. The source "down" fails, and any other gives the number of the fetch.
+const slowFetch = 20 * tick
+
+// fedRig is a rig with sources. The source "down" fails, "slow" takes slowFetch, and any other gives the number of the fetch.
 type fedRig struct {
 	*rig
 	specs   []*order.Spec
@@ -22,22 +24,31 @@ type fedRig struct {
 	asked    []string
 	writes   [][]wire.Unsigned
 	verdicts []wire.Verdict
+	batches  uint64
 }
 
 func newFedRig(specs ...*order.Spec) *fedRig {
 	r := &fedRig{rig: newRig(simulatedID), specs: specs}
 	r.world = r
-	work := &wire.Work{Batch: 1}
-	for i, spec := range specs {
-		spec.ChainID, spec.GasLimit, spec.Call.Data = simulatedID, callGas, []byte(spec.Key)
-		work.Items = append(work.Items, wire.Item{Order: order.ID(i + 1), Spec: spec})
-	}
-	r.Work(work, r.clock)
-	r.run(10 * tick)
+	r.hand(specs...)
 	return r
 }
 
-func (r *fedRig) Ready(ready *wire.Ready) { r.verdicts = append(r.verdicts, ready.Verdicts...) }
+// hand gives the lane a batch of orders that all fetch, or of which none does.
+func (r *fedRig) hand(specs ...*order.Spec) {
+	r.batches++
+	work := &wire.Work{Batch: r.batches, Aside: specs[0].Fetches()}
+	for i, spec := range specs {
+		spec.ChainID, spec.GasLimit, spec.Call.Data = simulatedID, callGas, []byte(spec.Key)
+		work.Items = append(work.Items, wire.Item{Order: order.ID(10*int(r.batches-1) + i + 1), Spec: spec})
+	}
+	r.Work(work, r.clock)
+	r.run(6 * tick)
+}
+
+func (r *fedRig) Ready(ready *wire.Ready) {
+	r.ready, r.verdicts = *ready, append(r.verdicts, ready.Verdicts...)
+}
 
 func (r *fedRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	fetched := map[order.Feed]chain.Fetched{}
@@ -52,7 +63,19 @@ func (r *fedRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	for i, query := range whole {
 		answers[i], r.asked = chain.Answer{Status: chain.Answered, Data: make([]byte, 32)}, append(r.asked, string(query.Call.Data))
 	}
-	r.replies = append(r.replies, func() { r.Answered(id, merge(answers), r.clock) })
+	due := r.clock
+	if _, slow := fetched[order.Feed{Source: "slow"}]; slow {
+		due += slowFetch
+	}
+	var reply func()
+	reply = func() {
+		if r.clock < due {
+			r.replies = append(r.replies, reply)
+			return
+		}
+		r.Answered(id, merge(answers), r.clock)
+	}
+	r.replies = append(r.replies, reply)
 }
 
 func (r *fedRig) Sign(request *wire.Sign, again bool, except []string) bool {
@@ -77,12 +100,18 @@ func TestOrdersWaitOnlyForTheSourcesThatTheyName(t *testing.T) {
 	guard := func(feed *order.Feed) []order.Condition {
 		return []order.Condition{{Probe: order.Probe{Append: feed}, Op: order.Eq}}
 	}
-	r := newFedRig(
-		&order.Spec{Key: "a", Append: eth}, &order.Spec{Key: "b"}, &order.Spec{Key: "c", Append: down, SkipSimulate: true},
+	slow := &order.Feed{Source: "slow"}
+	r := newFedRig(&order.Spec{Key: "late", Append: slow})
+	if want := min(r.window()-1, maxBatch); r.ready.Room == 0 || r.ready.Room > want || r.ready.Batch != 0 {
+		t.Errorf("while it waits, it says %+v", r.ready)
+	}
+	r.hand(&order.Spec{Key: "b"})
+	r.hand(
+		&order.Spec{Key: "a", Append: eth}, &order.Spec{Key: "c", Append: down, SkipSimulate: true},
 		&order.Spec{Key: "d", Preconditions: guard(down)}, &order.Spec{Key: "e", Append: new(*eth), Preconditions: guard(eth)},
-		&order.Spec{Key: "low", Priority: order.Low},
 	)
-	if want := []string{"b", "a+1 e+1 low"}; !slices.Equal(r.calls(), want) || !slices.Equal(r.fetches, []order.Feed{*eth, *down}) {
+	r.run(6 * tick)
+	if want := []string{"b", "a+2 e+2", "late+1"}; !slices.Equal(r.calls(), want) || !slices.Equal(r.fetches, []order.Feed{*slow, *eth, *down}) {
 		t.Errorf("it signed %q after fetching %v", r.calls(), r.fetches)
 	}
 	if len(r.verdicts) != 2 || slices.ContainsFunc(r.verdicts, func(v wire.Verdict) bool { return !v.Unfed || v.Failure.Reason != order.Undecided }) {

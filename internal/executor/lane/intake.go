@@ -1,7 +1,9 @@
 package lane
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"time"
@@ -25,24 +27,39 @@ const (
 )
 
 type intake struct {
-	// work is the batch in hand, since arrived. job is the check and write of some of its items, and later are the rest.
-	work         *wire.Work
-	arrived      time.Duration
-	job          *job
-	items, later []wire.Item
-	checks       []check.Check
+	// batches are those in hand, oldest first. job is the check and write of items, which are of the active one.
+	batches []*batch
+	active  *batch
+	job     *job
+	items   []wire.Item
+	checks  []check.Check
+	// merge turns the job's answers into those of its plan, if its batch has fetched anything.
+	merge func([]chain.Answer) []chain.Answer
 	// sizing chooses gas limits. places holds each item's place in it, or -1.
 	sizing check.Sizing
 	places []int
 	// slotPrice is the index of that answer, or -1.
 	slotPrice int
-	// done is the last batch finished, with its verdicts. told is the last that the leader heard.
-	done     uint64
-	verdicts []wire.Verdict
-	told     wire.Ready
+	// done are finished, and the leader has yet to hear so. told is what it last heard.
+	done []*batch
+	told wire.Ready
 	// usualCost is what the last order reserved for its fees.
 	usualCost uint64
 }
+
+// batch is some due orders. A lane has one at most, besides those that are put aside for their sources.
+type batch struct {
+	*wire.Work
+	// since is when it could first be checked.
+	since time.Duration
+	// fetch is the ID of the read of feeds, until that is answered.
+	fetch    uint64
+	feeds    []order.Feed
+	fetched  map[order.Feed]chain.Fetched
+	verdicts []wire.Verdict
+}
+
+func notAside(b *batch) bool { return !b.Aside }
 
 // Work takes a batch of due orders, or some whose failed checks are to be confirmed.
 func (l *Lane) Work(work *wire.Work, now time.Duration) {
@@ -52,74 +69,112 @@ func (l *Lane) Work(work *wire.Work, now time.Duration) {
 		}
 		return
 	}
-	l.floor = work.MinBlock
+	in, b := &l.intake, &batch{Work: work, since: now}
+	l.now, l.floor = now, work.MinBlock
 	l.notePrices(work.Prices)
-	l.intake = intake{work: work, arrived: now, told: l.intake.told, usualCost: l.intake.usualCost}
+	if work.Aside {
+		in.told.Room = -1 // The leader waits to hear of it again.
+		l.fetchFor(b)
+	} else if i := slices.IndexFunc(in.batches, notAside); i >= 0 { // The leader has taken it back.
+		in.drop(in.batches[i])
+	}
+	in.batches = append(in.batches, b)
+}
+
+func (l *Lane) fetchFor(b *batch) {
+	var queries []chain.Query
+	for _, item := range b.Items {
+		for feed := range item.Spec.Feeds() {
+			if !slices.Contains(b.feeds, feed) {
+				b.feeds, queries = append(b.feeds, feed), append(queries, chain.Query{Kind: chain.Fetch, Append: &feed})
+			}
+		}
+	}
+	b.fetch = l.nextID()
+	l.world.Read(b.fetch, l.head.BlockRef, queries)
+}
+
+// fetched takes the answers to fetchFor, and reports whether a read's are those.
+func (in *intake) fetched(id uint64, answers []chain.Answer, now time.Duration) bool {
+	i := slices.IndexFunc(in.batches, func(b *batch) bool { return b.fetch == id })
+	if i < 0 {
+		return false
+	}
+	b := in.batches[i]
+	b.fetch, b.since, b.fetched = 0, now, map[order.Feed]chain.Fetched{}
+	for i, feed := range b.feeds {
+		if b.fetched[feed] = (chain.Fetched{Data: answers[i].Data}); answers[i].Status != chain.Answered {
+			b.fetched[feed] = chain.Fetched{Err: errors.New(answers[i].Detail)}
+		}
+	}
+	return true
 }
 
 func (l *Lane) stepIntake() {
 	in := &l.intake
-	if in.work != nil && in.job == nil {
-		switch room, health, _ := l.room(); {
-		case room > 0 && in.later != nil:
-			in.items, in.later = in.later[:min(room, len(in.later))], nil
-			l.check(in.work, l.newestStamp(in.work))
-		case room > 0:
-			in.items, in.later = plainFirst(in.work.Items[:min(room, len(in.work.Items))])
-			l.check(in.work, in.work.Stamp)
-		case health != wire.ChainUnreachable || l.now-in.arrived > headPatience:
-			in.finish(in.work)
+	for in.job == nil {
+		i := slices.IndexFunc(in.batches, func(b *batch) bool { return b.fetch == 0 })
+		if i < 0 {
+			break
+		}
+		b := in.batches[i]
+		if room, health, _ := l.room(in.promised(b)); room > 0 {
+			l.check(b, b.Items[:min(room, len(b.Items))])
+		} else if health != wire.ChainUnreachable || l.now-b.since > headPatience {
+			in.finish(b)
+		} else {
+			break
 		}
 	}
-	if in.work != nil {
+	if len(in.done) == 0 && slices.ContainsFunc(in.batches, notAside) {
 		return
 	}
-	room, health, detail := l.room()
-	if told, stall := &in.told, l.line.Stall(&l.view); told.Batch != in.done || told.Room != room || told.Health != health || stall != nil {
-		*told = wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Batch: in.done, Room: room, Health: health, Detail: detail}
-		ready := *told
-		ready.Stall, ready.Verdicts, in.verdicts = stall, in.verdicts, nil
-		l.world.Ready(&ready)
+	room, health, detail := l.room(in.promised(nil))
+	ready := wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Batch: in.told.Batch, Room: room, Health: health, Detail: detail, Stall: l.line.Stall(&l.view)}
+	if len(in.done) == 0 && (in.told.Room != room || in.told.Health != health || ready.Stall != nil) {
+		l.tell(ready)
 	}
+	for _, b := range in.done {
+		ready.Batch, ready.Verdicts = b.Batch, b.verdicts
+		l.tell(ready)
+		ready.Stall = nil
+	}
+	in.done = nil
+}
+
+func (l *Lane) tell(ready wire.Ready) {
+	l.intake.told = ready
+	l.world.Ready(&ready)
+}
+
+// promised returns the room that is kept for the batches that are put aside and came before one, or for all if that is nil.
+func (in *intake) promised(before *batch) (count int) {
+	for _, b := range in.batches {
+		if b == before {
+			break
+		}
+		if b.Aside {
+			count += len(b.Items)
+		}
+	}
+	return count
 }
 
 // finish ends a batch. Whatever has neither a slot nor a verdict returns to the queue.
-func (in *intake) finish(work *wire.Work) {
-	in.done, in.work, in.job, in.items, in.later, in.checks = work.Batch, nil, nil, nil, nil, nil
+func (in *intake) finish(b *batch) {
+	in.drop(b)
+	in.done = append(in.done, b)
 }
 
-// plainFirst keeps orders from waiting for a source that they do not name. Those of a lower priority do
-// wait, since an earlier nonce would put them ahead. later is nil if the items are to be checked together.
-func plainFirst(items []wire.Item) (first, later []wire.Item) {
-	at := slices.IndexFunc(items, func(i wire.Item) bool { return i.Spec.Fetches() })
-	if at < 0 {
-		return items, nil
+func (in *intake) drop(b *batch) {
+	if in.batches = slices.DeleteFunc(in.batches, func(other *batch) bool { return other == b }); in.active == b {
+		in.active, in.job, in.items, in.checks, in.merge = nil, nil, nil, nil, nil
 	}
-	first = slices.Clone(items[:at])
-	for _, item := range items[at:] {
-		if item.Spec.Fetches() || item.Spec.Priority != items[at].Spec.Priority {
-			later = append(later, item)
-		} else {
-			first = append(first, item)
-		}
-	}
-	if len(first) == 0 {
-		return items, nil
-	}
-	return first, later
 }
 
-// newestStamp leaves a batch's second check the time that its first has taken.
-func (l *Lane) newestStamp(work *wire.Work) wire.Stamp {
-	if l.stamp.Term == work.Stamp.Term && l.stamp.Monotonic > work.Stamp.Monotonic {
-		return l.stamp
-	}
-	return work.Stamp
-}
-
-// room returns how many new orders the lane can take, with its health. A lane that is in trouble
+// room returns how many new orders the lane can take besides those promised, with its health. A lane that is in trouble
 // asks for none, so that a stuck nonce strands only what is already signed.
-func (l *Lane) room() (int, wire.Health, string) {
+func (l *Lane) room(promised int) (int, wire.Health, string) {
 	v := &l.view
 	least := plainGas*min(v.Price(), v.Ceilings.Call) + l.cfg.Profile.L1FeeReserve
 	switch b := &l.broadcast; {
@@ -159,7 +214,7 @@ func (l *Lane) room() (int, wire.Health, string) {
 	if len(l.slots) == 0 {
 		affordable = max(affordable, 1)
 	}
-	room := max(min(int(min(affordable, maxBatch)), l.window()-len(l.slots), l.world.SendRoom()), 0)
+	room := max(min(min(int(min(affordable, math.MaxInt32)), l.window()-len(l.slots), l.world.SendRoom())-promised, maxBatch), 0)
 	if l.signing.staleWrites >= missesShown {
 		return room, wire.SlowChecks, "checks and signatures keep taking longer than max_check_age"
 	}
@@ -176,19 +231,17 @@ func (l *Lane) trouble(nonce order.Nonce) string {
 	return ""
 }
 
-// check begins on intake.items.
-func (l *Lane) check(work *wire.Work, stamp wire.Stamp) {
-	in, items := &l.intake, l.intake.items
-	j := l.newJob(stamp, func() {
-		if in.work != work {
-			return
-		}
-		if in.job = nil; in.later == nil {
-			in.finish(work)
+// check begins on some of a batch's items. Its stamp is from before any fetch, and so bounds the age of those bytes too.
+func (l *Lane) check(b *batch, items []wire.Item) {
+	in := &l.intake
+	in.active, in.items = b, items
+	j := l.newJob(b.Stamp, func() {
+		if in.active == b {
+			in.finish(b)
 		}
 	})
 	j.refused = func(refusal *wire.Refusal) {
-		if in.work == work {
+		if in.active == b {
 			l.intakeRefused(j, refusal)
 		}
 	}
@@ -205,7 +258,14 @@ func (l *Lane) check(work *wire.Work, stamp wire.Stamp) {
 			in.places[i] = in.sizing.Add(&j.plan, l.state.ID.Signer, &item, l.cfg.Profile.NextTime(j.head.Time))
 		}
 	}
-	l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
+	queries := j.plan.Queries
+	if b.fetched != nil {
+		if queries, in.merge = chain.Complete(queries, b.fetched); queries == nil {
+			l.checked(j, nil)
+			return
+		}
+	}
+	l.world.Read(j.id, j.head.BlockRef, queries)
 }
 
 // intakeRefused gives a verdict on the first order of a write, which the signers forbid. If all do, and this executor's
@@ -222,7 +282,7 @@ func (l *Lane) intakeRefused(j *job, refusal *wire.Refusal) {
 	forCall := failure.Reason == order.Policy && own != nil && own.Error() == refusal.Detail
 	for _, tx := range j.request.Txs {
 		if tx.Order == refusal.Order || forCall && alike(tx.Call, refused) {
-			l.intake.verdicts = append(l.intake.verdicts, wire.Verdict{Order: tx.Order, Failure: failure, Block: j.head.Number})
+			l.intake.active.verdicts = append(l.intake.active.verdicts, wire.Verdict{Order: tx.Order, Failure: failure, Block: j.head.Number})
 		}
 	}
 }
@@ -238,6 +298,9 @@ func alike(a, b order.Call) bool {
 // exists once the journal has committed it.
 func (l *Lane) checked(j *job, answers []chain.Answer) {
 	in := &l.intake
+	if in.merge != nil {
+		answers = in.merge(answers)
+	}
 	if in.slotPrice >= 0 {
 		l.noteSlotPrice(&answers[in.slotPrice], l.now)
 		in.sizing.SlotPrice = l.slotPrice
@@ -254,12 +317,12 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		if result.Passed && item.Spec.GasLimit == 0 {
 			var sized bool
 			if result.Gas, sized = in.gasLimit(i, in.sizing.Estimate(&result), answers); !sized {
-				in.verdicts = append(in.verdicts, wire.Verdict{Order: item.Order, Block: j.head.Number, Gas: result.Gas})
+				in.active.verdicts = append(in.active.verdicts, wire.Verdict{Order: item.Order, Block: j.head.Number, Gas: result.Gas})
 				continue
 			}
 		}
 		if !result.Passed {
-			in.verdicts = append(in.verdicts, l.verdictOn(item, &result, &j.head))
+			in.active.verdicts = append(in.active.verdicts, l.verdictOn(item, &result, &j.head))
 			continue
 		}
 		funds := budget
@@ -272,7 +335,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			result.Failure = order.Failure{Reason: order.Undecided, Detail: delay.Detail}
 			verdict := l.verdictOn(item, &result, &j.head)
 			verdict.Needs = delay.Needs
-			in.verdicts = append(in.verdicts, verdict)
+			in.active.verdicts = append(in.active.verdicts, verdict)
 			continue
 		}
 		budget = less(budget, l.cost(order.Tx{Call: item.Spec.Call, Fees: fees}))

@@ -163,7 +163,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.stepIntake()
 	l.stepCrossChecks()
 	switch {
-	case l.intake.work != nil || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
+	case len(l.intake.batches) > 0 || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
 		return busyPeriod
 	case len(l.slots) > 0:
 		return min(max(l.repair.nextAt-now, busyPeriod), waitingPeriod)
@@ -298,7 +298,9 @@ func (l *Lane) unmined(from order.Nonce) func(yield func(*openSlot) bool) {
 
 // Answered takes the answers to a Read or a Confirm.
 func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
-	l.now = now
+	if l.now = now; l.intake.fetched(id, answers, now) {
+		return
+	}
 	if id != l.crossChecks.id {
 		l.reads.heard(answers, now)
 	}

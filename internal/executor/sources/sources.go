@@ -1,6 +1,6 @@
 // Package sources fetches the bytes that orders append to their calls, from the sources in the configuration.
 //
-// A lane is held while its check waits for a source. So once one has gone silent,
+// Orders keep their room in a lane while they wait for a source. So once one has gone silent,
 // its fetches fail at once, until a trial in the background is answered.
 package sources
 
@@ -71,6 +71,9 @@ func complete(queries []chain.Query, fetch func(order.Feed) chain.Fetched, read 
 	for _, feed := range feeds {
 		fetches.Go(func() {
 			got := fetch(feed)
+			if got.Err != nil {
+				got.Err = fmt.Errorf("source %q, asked for %q: %w", feed.Source, feed.ID, got.Err)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			fetched[feed] = got

@@ -17,9 +17,17 @@ const fetchMark = "+fetch"
 type source struct {
 	down    bool
 	fetches int
+	// delay is added to each fetch.
+	delay time.Duration
 }
 
-var sourceFault = fault{"source is down", 2, onChain(func(w *world, c *modelChain) { change(w, &c.source.down, true, false) })}
+var sourceFault = fault{"source is down or slow", 3, onChain(func(w *world, c *modelChain) {
+	if w.chance(0.6) {
+		change(w, &c.source.down, true, false)
+	} else {
+		change(w, &c.source.delay, w.upTo(w.tuning.MaxCheckAge/2), 0)
+	}
+})}
 
 // sometimesAppend gives feeds to an order's call and conditions.
 func (w *world) sometimesAppend(spec *order.Spec) {
@@ -61,9 +69,9 @@ func (h *heldLane) afterFetch(id uint64, queries []chain.Query, read func(whole 
 	case chain.Feeds(queries) == nil:
 		read(queries, answer)
 	case whole == nil:
-		h.after(h.w.upTo(20*time.Millisecond), func() { answer(nil) })
+		h.after(h.chain.source.delay+h.w.upTo(20*time.Millisecond), func() { answer(nil) })
 	default:
-		h.after(h.w.upTo(20*time.Millisecond), func() { read(whole, answer) })
+		h.after(h.chain.source.delay+h.w.upTo(20*time.Millisecond), func() { read(whole, answer) })
 	}
 }
 

@@ -48,7 +48,7 @@ func (ln *Lane) Named(write *wire.Journal) *wire.Journal {
 	if !slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Order >= firstAlias }) {
 		return write
 	}
-	named, b := *write, ln.batch
+	named, b := *write, ln.batchOf(write)
 	named.Txs = slices.Clone(write.Txs)
 	at := 0
 	for i := range named.Txs {

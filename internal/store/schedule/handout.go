@@ -41,6 +41,8 @@ type batch struct {
 	slow, suspect bool
 	// grouped means that some take turns in a group.
 	grouped bool
+	// aside means that its orders wait for a source first.
+	aside bool
 }
 
 // HandOut gives a chain's due orders to lanes that have room, and returns when it could next.
@@ -174,7 +176,9 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 				break
 			}
 		}
-		s.putBack(f)
+		if s.putBack(f); c.backlog && slices.ContainsFunc(f.items, urgentlyFetches) {
+			f.limit = len(f.items)
+		}
 	}
 	for f.hasRoom() {
 		if t, charged := c.exception(*u); t == nil || !s.offer(f, t, charged) {
@@ -184,11 +188,22 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	if s.putBack(f); len(f.items) == 0 {
 		return false
 	}
-	s.batches++
-	f.id, f.handedAt, f.reclaimAt = s.batches, s.now.Monotonic, s.now.Monotonic+s.tuning.MaxCheckAge
-	c.out, ln.batch, ln.room = c.out+len(f.items), &f.batch, 0
-	s.host.Hand(&wire.Work{Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: f.id, MinBlock: c.state.Cursor.Number, Items: f.items, Prices: c.offered})
+	if aside := f.splitOff(); aside != nil {
+		ln.aside = append(ln.aside, s.hand(ln, aside))
+	}
+	if len(f.items) > 0 {
+		ln.batch = s.hand(ln, &f.batch)
+	}
 	return true
+}
+
+func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
+	c := ln.chain
+	s.batches++
+	b.id, b.handedAt, b.reclaimAt = s.batches, s.now.Monotonic, s.now.Monotonic+s.tuning.MaxCheckAge
+	c.out, ln.room = c.out+len(b.items), 0
+	s.host.Hand(&wire.Work{Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Aside: b.aside})
+	return b
 }
 
 // offer puts a ticket in the batch, or sets it aside. It reports false if the ticket stays where it is, for another lane.
@@ -278,6 +293,7 @@ func (s *Scheduler) Ready(ln *Lane, r *wire.Ready, now Clock) {
 		return
 	}
 	ln.Health, ln.Detail = r.Health, r.Detail
+	s.releaseAside(ln, r.Verdicts, func(b *batch) bool { return b.id == r.Batch })
 	if ln.batch != nil && ln.batch.id != r.Batch {
 		return // It crossed a batch on its way, and another will follow that.
 	}
@@ -289,13 +305,14 @@ func (s *Scheduler) Ready(ln *Lane, r *wire.Ready, now Clock) {
 func (s *Scheduler) Reset(ln *Lane, health wire.Health, now Clock) {
 	s.now = now
 	s.release(ln, nil)
+	s.releaseAside(ln, nil, func(*batch) bool { return true })
 	ln.room, ln.Health, ln.Detail = 0, health, ""
 }
 
 // Writing notes that a write of the lane is going into the log, and returns what to call once it is
 // applied. If it is its batch's, the time in between is not held against the batch's checks.
 func (s *Scheduler) Writing(ln *Lane, write *wire.Journal, now Clock) (applied func(Clock)) {
-	b := ln.batch
+	b := ln.batchOf(write)
 	if b == nil || len(write.Txs) == 0 || write.Txs[0].Tx.Kind != order.Original || write.Stamp.Monotonic != b.handedAt {
 		return func(Clock) {}
 	}
@@ -311,6 +328,7 @@ func (s *Scheduler) Tick(c *Chain, now Clock) (repriced bool) {
 		if ln.batch != nil && now.Monotonic > ln.batch.reclaimAt {
 			s.release(ln, nil)
 		}
+		s.releaseAside(ln, nil, func(b *batch) bool { return now.Monotonic > b.reclaimAt })
 	}
 	c.reviewDeadlines(now.Wall)
 	return s.noteIdling(c)

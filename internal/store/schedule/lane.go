@@ -31,6 +31,8 @@ type Lane struct {
 	open  func() bool
 	room  int
 	batch *batch
+	// aside are the batches that wait in it for a source.
+	aside []*batch
 	// tied are the sleepers that only this lane may send.
 	tied *btree.BTreeG[*Ticket]
 	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.
@@ -57,7 +59,7 @@ func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() b
 }
 
 // Busy reports whether the lane has a batch in hand.
-func (ln *Lane) Busy() bool { return ln.batch != nil }
+func (ln *Lane) Busy() bool { return ln.batch != nil || len(ln.aside) > 0 }
 
 func (ln *Lane) signed(o *order.Order, gas float64) {
 	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas})
@@ -86,6 +88,9 @@ func (ln *Lane) working() bool {
 
 // clear reports whether an urgent order would soon be taken, and have only its like ahead of it.
 func (ln *Lane) clear() bool {
+	if slices.ContainsFunc(ln.aside, func(b *batch) bool { return b.slow }) {
+		return false
+	}
 	if ln.batch != nil {
 		return ln.slowUntil <= ln.state.Mined && !ln.batch.slow
 	}
@@ -107,7 +112,7 @@ func (c *Chain) clearRoom() (room int) {
 }
 
 func (s *Scheduler) free(ln *Lane) bool {
-	return ln.batch == nil && ln.room > 0 && ln.open() && s.ledger.NextNonceFree(ln.state.ID)
+	return ln.batch == nil && ln.room > 0 && !ln.keptForAside() && ln.open() && s.ledger.NextNonceFree(ln.state.ID)
 }
 
 // next returns the order of a priority that the lane is offered next, or nil. Those that are tied to a lane have left their

@@ -76,6 +76,9 @@ func (c *Chain) survey() usage {
 		if ln.batch != nil {
 			u.add(ln.batch.gas, !ln.batch.slow)
 		}
+		for _, b := range ln.aside {
+			u.add(b.gas, !b.slow)
+		}
 		if ln.batch != nil || ln.working() {
 			u.working++
 		}

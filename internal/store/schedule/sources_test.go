@@ -104,3 +104,28 @@ func (r *rig) signForAbout(span time.Duration) time.Duration {
 	}
 	return r.clock.Monotonic - began
 }
+
+func TestALaneTakesOtherOrdersWhileSomeWaitInItForASource(t *testing.T) {
+	r := newRig(1)
+	handOut := func() (handed []*wire.Work) {
+		r.pass(r.limits.BatchInterval)
+		r.HandOut(r.queue, r.clock)
+		handed, r.handed = r.handed, nil
+		return handed
+	}
+	first := r.submit(pulled)
+	r.submit(order.Spec{Key: "with it"})
+	handed := handOut()
+	if len(handed) != 2 || !handed[0].Aside || len(handed[0].Items) != 1 || handed[1].Aside || len(r.play(handed[1])) != 1 {
+		t.Fatalf("it handed out %d batches", len(handed))
+	}
+	r.submit(order.Spec{Key: "later"})
+	if got := r.sign(); len(got) != 1 || got[0].Spec.Key != "later" {
+		t.Fatalf("%d were signed while the source was silent", len(got))
+	}
+	r.pass(r.limits.MaxCheckAge + time.Millisecond)
+	r.Tick(r.queue, r.clock)
+	if got := r.sign(); len(got) != 1 || got[0].ID != first || r.queue.out != 0 {
+		t.Errorf("%d were signed once the batch was taken back, and %d are out", len(got), r.queue.out)
+	}
+}

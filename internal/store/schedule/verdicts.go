@@ -38,17 +38,21 @@ func (r *rulings) add(t *Ticket, block uint64, failure order.Failure) *ledger.Ru
 	return &r.list[len(r.list)-1]
 }
 
-// release ends a lane's batch, if it has one. Orders that got no slot keep their place in line, and give their gas back.
+// release ends a lane's batch, if it has one.
 func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
-	b, c := ln.batch, ln.chain
-	if b == nil {
-		return
+	if b := ln.batch; b != nil {
+		ln.batch = nil
+		s.end(ln, b, verdicts)
 	}
-	ln.batch = nil
+}
+
+// end takes a batch back. Orders that got no slot keep their place in line, and give their gas back.
+func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
+	c := ln.chain
 	span := s.now.Monotonic - b.handedAt
 	took := cmp.Or(b.took, span)
 	late := took > s.tuning.MaxCheckAge*9/10
-	if !late { // One slow order must not space out everyone's batches.
+	if !late && !b.aside { // One slow order or source must not space out everyone's batches.
 		c.cycle += (span - c.cycle) / cycleSmoothing
 	}
 	c.finished(b, len(c.lanes), took, s.tuning.MaxCheckAge)

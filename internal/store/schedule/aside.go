@@ -1,0 +1,60 @@
+package schedule
+
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Orders that append a source's bytes go to a lane as a batch of their own, which it puts aside until those have come.
+// Meanwhile it takes other batches, so nobody waits for a source that they do not name.
+
+// splitOff moves the orders that fetch into a new batch. It returns nil if there are none.
+func (b *batch) splitOff() (aside *batch) {
+	kept := 0
+	for i, t := range b.tickets {
+		if !b.items[i].Spec.Fetches() {
+			b.tickets[kept], b.items[kept], kept = t, b.items[i], kept+1
+			continue
+		}
+		if aside == nil {
+			aside = &batch{aside: true, suspect: b.suspect, grouped: b.grouped}
+		}
+		aside.tickets, aside.items = append(aside.tickets, t), append(aside.items, b.items[i])
+		aside.gas, b.gas, t.batch = aside.gas+t.expected, b.gas-t.expected, aside
+		aside.slow = aside.slow || t.priority() != order.Urgent
+	}
+	b.tickets, b.items = b.tickets[:kept], b.items[:kept]
+	return aside
+}
+
+func urgentlyFetches(item wire.Item) bool {
+	return item.Spec.Priority == order.Urgent && item.Spec.Fetches()
+}
+
+// keptForAside reports whether an urgent order waits in the lane for its source while the chain is full.
+// A slower order that took a nonce meanwhile would hold it up for blocks.
+func (ln *Lane) keptForAside() bool {
+	return ln.chain.backlog && slices.ContainsFunc(ln.aside, func(b *batch) bool { return slices.ContainsFunc(b.items, urgentlyFetches) })
+}
+
+// batchOf returns the batch that a write of new orders is for, or nil.
+func (ln *Lane) batchOf(write *wire.Journal) *batch {
+	for _, b := range ln.aside {
+		if len(write.Txs) > 0 && slices.ContainsFunc(b.items, func(item wire.Item) bool { return item.Order == write.Txs[0].Tx.Order }) {
+			return b
+		}
+	}
+	return ln.batch
+}
+
+// releaseAside ends the chosen ones of the batches that a lane has put aside.
+func (s *Scheduler) releaseAside(ln *Lane, verdicts []wire.Verdict, chosen func(*batch) bool) {
+	for i, b := range slices.Backward(ln.aside) {
+		if chosen(b) {
+			ln.aside = slices.Delete(ln.aside, i, i+1)
+			s.end(ln, b, verdicts)
+		}
+	}
+}
