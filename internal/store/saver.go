@@ -25,8 +25,6 @@ const (
 	saverPoll  = 250 * time.Millisecond
 	// maxScans bounds the range reads that wait for a checkpoint.
 	maxScans = 1024
-	// scanPatience is how long one may wait. Its executor has given up by then, and answering it would only make the next late too.
-	scanPatience = 2 * time.Second
 )
 
 var errClosed = errors.New("the store's state could not be reopened")
@@ -118,7 +116,8 @@ func (s *store) scan(first scan) error {
 		return err
 	}
 	for _, next := range scans {
-		if time.Since(next.since) > scanPatience {
+		// Answering one whose sender has given up would only make the next late too.
+		if patience := next.request.Patience; patience != 0 && time.Since(next.since) > patience {
 			next.refuse()
 		} else {
 			next.peer.Send(&wire.Message{Reply: ledger.Scan(s.disk, next.request)})

@@ -36,6 +36,8 @@ type Request struct {
 	By string
 	// Find is answered with the Orders that has an attempt with this hash, unless that is its only one and was mined. It needs version 4.
 	Find *common.Hash
+	// Patience, unless zero, is for how long the sender waits for the reply.
+	Patience time.Duration
 }
 
 // Submission is an order to save.

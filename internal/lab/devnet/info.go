@@ -143,6 +143,9 @@ func (c *Cluster) refresh() error {
 		info.Nodes = append(info.Nodes, node)
 	}
 	for _, executor := range cluster.Executors {
+		if executor.Pool { // Its members are started by StartMember.
+			continue
+		}
 		node := c.node(RoleExecutor, executor.Name, len(cluster.Executors), executor.Listen)
 		node.Ops = "http://" + executor.Address
 		info.Nodes, info.API = append(info.Nodes, node), append(info.API, node.Ops)

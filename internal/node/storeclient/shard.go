@@ -126,6 +126,9 @@ func await(ctx context.Context, changed <-chan struct{}, limit time.Duration) bo
 
 func (s *Shard) ask(ctx context.Context, leader *link.Conn, changed <-chan struct{}, request *wire.Request) *wire.Reply {
 	threads.Expect(len(request.Submit))
+	if deadline, limited := ctx.Deadline(); limited {
+		request.Patience = max(time.Until(deadline), 1)
+	}
 	submits := len(request.Submit) > 0
 	s.mu.Lock()
 	if submits && time.Since(s.busyAt) < busyFor {

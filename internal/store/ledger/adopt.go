@@ -80,6 +80,8 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	}
 	if tx.Inclusion.Outcome == order.CallReverted {
 		adopted.State, adopted.Failure = order.Failed, tx.Inclusion.Failure()
+	} else if l.ranFirst(adopted.Spec, tx) {
+		adopted.Dependency = order.OutOfTurn
 	}
 	switch {
 	case saved == nil:

@@ -148,6 +148,25 @@ func (l *Ledger) noteTurn(o *order.Order) {
 	}
 }
 
+// ranFirst reports whether an outside transaction made a spec's call without its prerequisite, which may still be adopted too.
+func (l *Ledger) ranFirst(spec *order.Spec, tx *Outside) bool {
+	p, _ := l.prerequisite(spec)
+	if spec.After == "" || p != nil && succeeded(p) {
+		return false
+	}
+	for _, c := range l.chains {
+		for _, other := range c.outside {
+			if other == tx || other.Inclusion.Outcome != order.CallSucceeded || c.ID == spec.ChainID && other.Inclusion.Block.Number > tx.Inclusion.Block.Number {
+				continue
+			}
+			if specs, known := l.specsWithCall(spec.After, p, other); specs != nil || !known {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // slotToFollow returns the slot of a spec's prerequisite for as long as a reorg could undo it. That is so again once one has undone a final block.
 func (l *Ledger) slotToFollow(spec *order.Spec) []order.Slot {
 	if p, _ := l.prerequisite(spec); p != nil && p.HasSlot() && p.Adoption == nil && p.Spec.ChainID == spec.ChainID {

@@ -192,6 +192,24 @@ func TestAnAdoptedEntryReleasesWhatFollowsAfterARecovery(t *testing.T) {
 	})
 }
 
+func TestAnAdoptedOrderSaysWhetherItRanWithoutItsEntry(t *testing.T) {
+	for entryRan, want := range map[bool]order.Dependency{true: order.Met, false: order.OutOfTurn} {
+		run(t, func(r *rig) {
+			r.restore()
+			r.submit(spec(exit, after(entry)), wire.Recovering)
+			r.submit(spec(entry), wire.Recovering)
+			if r.ranOutside(spec("another")); entryRan {
+				r.ranOutside(spec(entry))
+			}
+			hash := r.ranOutside(spec(exit))
+			r.finalize()
+			if r.adopt(exit, hash, ""); r.Order(exit).Dependency != want {
+				r.Errorf("when its entry ran=%t, its dependency is %d", entryRan, r.Order(exit).Dependency)
+			}
+		})
+	}
+}
+
 func TestTokensAreRecordedFromVersion4(t *testing.T) {
 	for version, want := range map[uint8]string{3: "/", 4: "desk/risk"} {
 		runAt(t, version, func(r *rig) {
