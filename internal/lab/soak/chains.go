@@ -26,7 +26,7 @@ type slot struct {
 	nonce uint64
 }
 
-// tx is a transaction that a chain received.
+// tx is a transaction that a chain received, or a journaled call that it never did.
 type tx struct {
 	slot
 	hash    uint64
@@ -36,6 +36,8 @@ type tx struct {
 	call uint64
 	// altered means that it names an order, and is not that order's call.
 	altered bool
+	// unsent means that only the journal has it. It counts as having arrived when it was signed.
+	unsent bool
 	// price is the one that was appended.
 	price uint64
 }
@@ -79,6 +81,7 @@ func readChains(record *Record) (logs []*chainLog, err error) {
 			if err := history.ReadWitness(c.Dir, log.addArrival); err != nil {
 				return err
 			}
+			log.addUnsent(record)
 			return history.ReadBlocks(c.Dir, log.addBlock)
 		})
 	}
@@ -115,6 +118,15 @@ func (c *chainLog) addArrival(a *history.Arrival) error {
 	}
 	c.txs[hash] = t
 	return nil
+}
+
+func (c *chainLog) addUnsent(record *Record) {
+	for _, t := range record.Unmined[c.ID] {
+		if hash := shortHash(t.Hash); c.txs[hash] == nil {
+			_ = c.addArrival(&history.Arrival{Tx: t, At: record.Journal[hash].At}) // It never fails.
+			c.txs[hash].unsent = true
+		}
+	}
 }
 
 func (c *chainLog) addBlock(h *history.Block) error {

@@ -5,11 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
@@ -155,90 +154,6 @@ func (r *run) followEvents(cursor string) {
 	})
 }
 
-// readJournals reads the slots that have become final. After an error, the next call goes on from the same place.
-func (r *run) readJournals() {
-	r.call(func(ctx context.Context) {
-		lanes, _ := r.api.Lanes(ctx)
-		var reads sync.WaitGroup
-		for _, lane := range lanes {
-			reads.Go(func() {
-				next, _ := r.nextInLanes.LoadOrStore(fmt.Sprint(lane.ChainID, lane.Signer), new(uint64))
-				r.readJournal(ctx, lane, next.(*uint64))
-			})
-		}
-		reads.Wait()
-	})
-}
-
-func (r *run) readJournal(ctx context.Context, lane client.Lane, next *uint64) {
-	if *next >= lane.FinalNonce {
-		return
-	}
-	for slot, err := range r.api.Journal(ctx, lane.ChainID, lane.Signer, *next) {
-		if err != nil || *slot.Nonce >= lane.FinalNonce {
-			return
-		}
-		*next = *slot.Nonce + 1
-		r.noteOrder(slot)
-		r.locked(func() {
-			for _, a := range slot.Attempts {
-				r.record.Journal[shortHash(a.TxHash)] = Attempt{a.Kind, shortHash(a.CheckedBlockHash), a.At.UnixNano()}
-			}
-		})
-	}
-}
-
-// awaitEnds waits until the cluster has nothing more to do. It then reads each order whose end it has not heard,
-// each that was refused, and one in a hundred of the others.
-func (r *run) awaitEnds() {
-	for _, o := range r.record.Orders {
-		// It would wait for an hour, if its prerequisite was never saved.
-		if o.follows() && !o.Refused && r.record.Orders[o.N^1].Accepted == 0 {
-			r.cancel(r.audited, o)
-		}
-	}
-	for deadline, quiet := time.Now().Add(endLimit), 0; time.Now().Before(deadline) && quiet < 3 && r.ctx.Err() == nil; r.sleep(time.Second) {
-		r.call(func(ctx context.Context) {
-			if quiet++; r.mayHaveOpen(ctx, "{soak-") || r.mayHaveOpen(ctx, "{whale}") {
-				quiet = 0
-			}
-		})
-	}
-	var reads errgroup.Group
-	reads.SetLimit(readers)
-	for _, o := range r.record.Orders {
-		var heard bool
-		if r.locked(func() { heard = lastEnd(o.Ends) != nil }); !heard || o.N%100 == 0 {
-			reads.Go(func() error { return r.read(o) })
-		}
-	}
-	r.check(reads.Wait())
-}
-
-func (r *run) mayHaveOpen(ctx context.Context, prefix string) bool {
-	for order, err := range r.api.Orders(ctx, prefix) {
-		return order != nil || err != nil
-	}
-	return false
-}
-
-func (r *run) read(o *Order) error {
-	ctx, cancel := context.WithTimeout(r.ctx, time.Minute)
-	defer cancel()
-	for key := o.key(); key != ""; {
-		shown, err := r.api.Order(ctx, key)
-		if client.IsNotFound(err) {
-			r.locked(func() { o.Missing = true })
-			return nil
-		} else if err != nil {
-			return err
-		}
-		r.noteOrder(shown)
-		key = shown.Successor
-	}
-	return nil
-}
-
 // movePrices lets the guard lapse now and then, and fires the stops: for a block, or for a cascade. Once going has
 // ended, every stop must run. It repeats itself, since a reorg may forget a move.
 func (r *run) movePrices(ctx, going context.Context, chainID uint64) {
@@ -272,7 +187,7 @@ func (r *run) movePrices(ctx, going context.Context, chainID uint64) {
 			hold(random.span(10*time.Second), low, high)
 		}
 	}
-	hold(r.Duration+endLimit, low, high)
+	hold(math.MaxInt64, low, high)
 }
 
 // tradeEverything adds a little of the lab's usual load, whose other kinds of order only the audit judges.

@@ -244,12 +244,12 @@ func (r *run) shun(id uint64) card {
 	return func(d dice, _ func()) {
 		sender := pick(d, r.cluster.Info().Addresses...)
 		f := onChain(id, false, "shun two calls of %s", sender)
-		f.Shunned = sender
+		nonce, err := r.chains[id].Hold(r.ctx, simchain.Hold{Sender: sender, Calls: shunnedCalls})
+		r.check(err)
+		f.Shunned, f.Nonce = sender, nonce
 		r.fault(f, func() {
-			nonce, err := r.chains[id].Hold(r.ctx, simchain.Hold{Sender: sender, Calls: 2})
-			r.check(err)
 			for end := time.Now().Add(min(2*gapLimit, r.Duration/6)); time.Now().Before(end) && r.ctx.Err() == nil; r.sleep(time.Second) {
-				if r.minedNonce(id, sender) > nonce+1 {
+				if r.minedNonce(id, sender) >= nonce+shunnedCalls {
 					break
 				}
 			}

@@ -141,10 +141,13 @@ func (c *court) judgeTransactions() {
 		// Signing is deterministic, so restored stores may journal a lost no-op again.
 		case c.Lost.overlaps(t.arrived, t.arrived) && (!journaled || t.call == 0 && attempt.Kind == "noop" && t.arrived < at):
 			c.counts["transactions of the lost history"]++
-		case !journaled && (t.order != notOurs || t.arrived < c.Trading.To): // The other load may outlast the last read.
+		case !journaled && t.arrived < c.Closed:
 			c.breaks("not_journaled", "nonce %d of %s on chain %d, which arrived at %s", t.nonce, t.from, c.ID, clock(t.arrived))
 		case journaled && ((attempt.Kind == "noop") != (t.call == 0) || t.arrived < at-int64(clockSlack)):
 			c.breaks("wrong_journal", "nonce %d of %s on chain %d arrived at %s, and is a %s of %s", t.nonce, t.from, c.ID, clock(t.arrived), attempt.Kind, clock(at))
+		}
+		if t.unsent {
+			c.counts["calls that were never sent"]++
 		}
 		if t.order != notOurs {
 			c.stories[t.order].calls = append(c.stories[t.order].calls, t)
@@ -183,9 +186,9 @@ func (c *court) judgeBlocks() {
 		if b.GasUsed+2*heavyGas > b.GasLimit {
 			c.counts[fmt.Sprint("full blocks on ", c.ID)]++
 		}
-		if c.ID != fullChain && b.Time < c.Trading.To && b.Time-lastOrder > int64(time.Second) {
+		if b.Time < c.Trading.To && b.Time-lastOrder > int64(time.Second) {
 			idle := c.owed(lastOrder, b)
-			if c.measure("longest standstill", 0, int64(idle)); idle > standstill {
+			if c.measure(fmt.Sprint("longest standstill on ", c.ID), 0, int64(idle)); idle > standstill {
 				c.breaks("standstill", "chain %d mined no order from %s to %s", c.ID, clock(lastOrder), clock(b.Time))
 				lastOrder = b.Time
 			}
@@ -264,7 +267,7 @@ func (c *court) judgeOrder(o *Order) {
 		c.fails(o, "end_changed", "%v", o.Ends)
 	case o.Missing && (o.Accepted != 0 || len(s.calls) > 0) && (!o.Replayed || end == nil || end.Reason != "expired"):
 		c.fails(o, "lost", "the cluster does not know it")
-	case !o.Missing && end == nil:
+	case o.Overdue || !o.Missing && end == nil:
 		c.fails(o, "never_ended", "it has %d transactions and the ends %v", len(s.calls), o.Ends)
 	case end != nil && len(slots) > end.Try+1 && !o.Replayed:
 		c.fails(o, "second_nonce", "it has %d nonces and the ends %v", len(slots), o.Ends)
@@ -365,7 +368,7 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "superseded":
 		return o.Kind == paired && c.ran(o.N^1)
 	case "simulation_reverted":
-		return o.Kind == unsound || o.Kind == pulled && slices.ContainsFunc(s.calls, func(t *tx) bool { return c.noops[t.slot]-c.served(t) > int64(oldPrice) })
+		return o.Kind == unsound || o.Kind == pulled && slices.ContainsFunc(s.calls, c.outlivedPrice)
 	case "reverted":
 		return o.Kind == pulled && len(s.mined) > 0 && s.mined[0].block.Time-c.served(s.mined[0].tx) > int64(oldPrice)
 	case "dependency_failed":
@@ -373,14 +376,27 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "precondition_failed":
 		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
 	case "unincludable":
-		return replaced(func(t *tx, f Fault) bool { return f.Shunned == t.from && c.noops[t.slot]-f.From >= int64(blockedFor) }) ||
+		return replaced(func(t *tx, f Fault) bool {
+			return f.Shunned == t.from && t.nonce-f.Nonce < shunnedCalls && c.noops[t.slot]-f.From >= int64(blockedFor)
+		}) ||
 			slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
 	case "policy":
-		return replaced(func(_ *tx, f Fault) bool { return f.Forbids })
+		return replaced(func(t *tx, f Fault) bool { return f.Forbids && c.blocked(t) })
 	case "fenced", "nonce_taken":
 		return o.Replayed
 	}
 	return false
+}
+
+// blocked reports whether a call kept its nonce for as long as one may, before it got a no-op.
+func (c *court) blocked(t *tx) bool { return c.noops[t.slot]-c.signed[t.slot] >= int64(blockedFor) }
+
+// outlivedPrice reports whether a call's price had grown old when it got a no-op. One that was never sent must have been
+// kept from the chain until then, by an earlier nonce or by a fault.
+func (c *court) outlivedPrice(t *tx) bool {
+	old := c.served(t) + int64(oldPrice)
+	kept := c.used[slot{t.from, t.nonce - 1}] > old || c.faulted(c.signed[t.slot], old, func(f Fault) bool { return f.Blocking })
+	return c.noops[t.slot] > old && (!t.unsent || kept)
 }
 
 func (c *court) lapsed(o *Order, from, to int64) bool {
@@ -391,7 +407,7 @@ func (c *court) lapsed(o *Order, from, to int64) bool {
 // a trigger that no longer counts as fired, or a false precondition that an unmined earlier call of its tag might mend.
 func (c *court) keptBack(o *Order, t *tx) bool {
 	signed, replaced := c.signed[t.slot], c.noops[t.slot]
-	if replaced-signed < int64(blockedFor) {
+	if !c.blocked(t) {
 		return false
 	}
 	checked := c.blocks[c.Journal[t.hash].CheckedBlock]

@@ -64,6 +64,20 @@ func (w *world) run(k kind) *Order {
 	return o
 }
 
+// keep takes the newest transaction away from the chain, so that only the journal has it.
+func (w *world) keep() {
+	last := &w.arrivals[len(w.arrivals)-1]
+	w.Unmined, last.Verdict = map[uint64][]history.Tx{w.chain.ID: {last.Tx}}, history.Outside
+}
+
+// outlive has a call with a price wait unsent, and get a no-op. The nonce before it is mined in some block.
+func (w *world) outlive(block int) {
+	w.sign(w.order(plain, ended("", 30)), 0, 5, block)
+	w.sign(w.order(pulled, ended("simulation_reverted", 30)), 1, 5, 0)
+	w.keep()
+	w.sign(nil, 1, 12, 13)
+}
+
 func (w *world) move(block int, wavePrice, guardPrice uint64) {
 	data := perps.SetPrices(wave, []uint64{wavePrice, guardPrice})
 	w.mined[block] = append(w.mined[block], history.Receipt{Tx: history.Tx{Raw: data, DataLen: len(data)}, Succeeded: true})
@@ -76,6 +90,7 @@ func (w *world) judge() []string {
 	for i := range w.arrivals {
 		_ = log.addArrival(&w.arrivals[i])
 	}
+	log.addUnsent(&w.Record)
 	for n := range worldBlocks {
 		header := history.Header{Number: uint64(n), Hash: hashOf(n), Parent: hashOf(n - 1), Time: at(n), GasLimit: 1e7}
 		if w.full {
@@ -200,6 +215,19 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a fresh price that reverted", "untrue_reason", func(w *world) { w.revert(6) }},
 		{"a price that grew old", "", func(w *world) { w.replaced(pulled, "simulation_reverted", 12) }},
 		{"a fresh price that is given up", "untrue_reason", func(w *world) { w.replaced(pulled, "simulation_reverted", 6) }},
+		{"a price that grew old behind a gap", "", func(w *world) { w.outlive(11) }},
+		{"a price that grew old because its call was not sent", "untrue_reason", func(w *world) { w.outlive(6) }},
+		{"a false check of a call that was never sent", "false_check", func(w *world) {
+			w.move(2, high, low)
+			w.sign(w.order(guarded, ended("precondition_failed", 12)), 0, 5, 0)
+			w.keep()
+		}},
+		{"a second nonce that was never sent", "second_nonce", func(w *world) { w.sign(w.run(plain), 1, 5, 0); w.keep() }},
+		{"a sound call behind shunned ones", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 30); w.Faults[0].Nonce = 7 }},
+		{"given up early under a policy", "untrue_reason", func(w *world) { w.replaced(plain, "policy", 10); w.Faults[0].Forbids = true }},
+		{"ended after its time was up", "never_ended", func(w *world) { w.run(plain).Overdue = true }},
+		{"a no-op that is not journaled", "not_journaled", func(w *world) { w.sign(nil, 0, 109, 0); clear(w.Journal) }},
+		{"a no-op after the journals were read", "", func(w *world) { w.sign(nil, 0, 111, 0); clear(w.Journal) }},
 		{"no webhook", "no_webhook", func(w *world) { w.run(plain).Hooked = false }},
 		{"a webhook that a restore lost", "", func(w *world) { w.run(plain).Hooked, w.Lost, w.HooksLost = false, Span{at(9), at(15)}, []int64{at(14)} }},
 		{"a loss that is not told", "no_webhook", func(w *world) { w.run(plain).Hooked, w.Lost = false, Span{at(9), at(15)} }},
@@ -207,7 +235,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a crash", "finding", func(w *world) { w.Findings = []string{"store-1 ended"} }},
 	} {
 		w := &world{chain: Chain{ID: roomyChains[0], FinalityDepth: 2, Ceiling: 1, MaxHeadAge: 3 * time.Second}, mined: map[int][]history.Receipt{}}
-		w.Journal, w.Trading = map[uint64]Attempt{}, Span{at(0), at(20)}
+		w.Journal, w.Trading, w.Closed = map[uint64]Attempt{}, Span{at(0), at(20)}, at(110)
 		c.plant(w)
 		if got := w.judge(); c.rule == "" && len(got) > 0 || c.rule != "" && !slices.Equal(got, []string{c.rule}) {
 			t.Errorf("%s: the judge finds %v, want %q", c.name, got, c.rule)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
 )
 
 const (
@@ -23,6 +24,8 @@ const (
 	traders    = 40_000
 	heavyGas   = 300_000
 	fullChain  = 8453
+	// shunnedCalls is how many calls in a row miners ignore.
+	shunnedCalls = 2
 )
 
 var roomyChains = []uint64{9001, 9002}
@@ -59,6 +62,10 @@ type Record struct {
 	Orders []*Order
 	// Journal holds each transaction that the lanes' journals showed, by shortHash.
 	Journal map[uint64]Attempt
+	// Closed is when the last reading of the journals began.
+	Closed int64
+	// Unmined holds each chain's journaled calls that were not mined, since the chain may never have had them.
+	Unmined map[uint64][]history.Tx
 	Faults  []Fault
 	// Trading is when the load ran, and Lost is the history that the restore lost, up to the end of the recovery.
 	Trading, Lost Span
@@ -88,8 +95,9 @@ type Fault struct {
 	// Blocking means that the documents let orders wait meanwhile. ChainID narrows that, and the fields below, to one chain.
 	Blocking bool
 	ChainID  uint64
-	// Shunned is a sender whose calls miners ignored.
+	// Shunned is a sender whose calls miners ignored, at shunnedCalls nonces from Nonce on.
 	Shunned common.Address
+	Nonce   uint64
 	// Forbids means that every node's policy forbade the chain's orders.
 	Forbids bool
 }
@@ -103,6 +111,8 @@ type Order struct {
 	Modern bool
 	// Refused means that no try was saved, and Missing that the last read found no such order.
 	Refused, Missing, Replayed bool
+	// Overdue means that it was still open when its time to end was up.
+	Overdue bool
 	// Hooked means that a webhook brought its last end.
 	Hooked bool
 	// Never is when a cancellation was answered "it will never execute".

@@ -26,6 +26,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/partition"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
@@ -35,8 +36,6 @@ const (
 	window = 512
 	// fullChainGas leaves room for 200 orders a second, where a tenth of the load asks for 300.
 	fullChainGas = 120_000_000
-	// endLimit is how long orders have to end after the last fault.
-	endLimit = 3 * time.Minute
 )
 
 // Options describe one run.
@@ -81,7 +80,7 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("%s is not empty", options.Dir)
 	}
 	r := &run{Options: options, ctx: ctx, network: partition.New(), chains: map[uint64]*simchain.Control{}}
-	r.record.Journal, r.hookIDs = map[uint64]Attempt{}, map[uint64]bool{}
+	r.record.Journal, r.record.Unmined, r.hookIDs = map[uint64]Attempt{}, map[uint64][]history.Tx{}, map[uint64]bool{}
 	r.source, r.receiver = newService(r.servePrice), newService(r.receive)
 	defer r.network.Close()
 	if err := r.start(); err != nil {
@@ -234,7 +233,7 @@ func (r *run) play() {
 	var watchers, players sync.WaitGroup
 	r.record.Trading.From = now()
 	r.followEvents(client.FromOldest)
-	watchers.Go(func() { r.every(watching, time.Second, r.readJournals) })
+	watchers.Go(func() { r.every(watching, time.Second, r.followJournals) })
 	players.Go(func() { r.trade(going) })
 	for id := range r.chains {
 		watchers.Go(func() { r.movePrices(watching, going, id) })
@@ -256,9 +255,9 @@ func (r *run) play() {
 	r.deal(going, parts, r.wrongParts())
 	r.locked(func() { r.record.Trading.To = now() })
 	r.logf("waiting for orders to end")
+	r.clearMarket()
 	players.Wait()
-
-	r.check(second(r.chains[fullChain].SetMarket(r.ctx, market.Spec{Shape: market.Empty})))
+	r.clearMarket() // One may have been dealt just as the load ended.
 	r.awaitEnds()
 	r.awaitWebhooks()
 	r.source.Close()
@@ -266,7 +265,7 @@ func (r *run) play() {
 	stopWatching()
 	watchers.Wait()
 	r.stopEvents()
-	r.readJournals()
+	r.closeJournals()
 }
 
 func (r *run) logf(format string, args ...any) {
