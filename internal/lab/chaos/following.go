@@ -19,5 +19,5 @@ func outsideTxAtRestart(t *trial) {
 			t.setChain(chainID, client.Active)
 		}
 	})
-	t.awaitRecovery()
+	t.finalizing(t.awaitRecovery)
 }

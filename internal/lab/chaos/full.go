@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
-	"github.com/kestrel-perps/kestrel/internal/lab/market"
 	"github.com/kestrel-perps/kestrel/internal/lab/partition"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
@@ -23,31 +21,8 @@ import (
 // Liquidation names the scenario that `kestrel demo` ends with.
 const Liquidation = "liquidation"
 
-const (
-	// otherTags is the part of a model chain's fee target that the steady load uses.
-	otherTags = 0.1
-	// A flood fills at least floodBlocks blocks, and those of floodTime.
-	floodBlocks, floodTime = 6, 8 * time.Second
-	// shortRoom is the most orders a second that a short run's chain has room for.
-	shortRoom = 150
-)
-
-// modelFor returns the model chain that the options name, and fills in the rate. Its finality is that of the default
-// chains, so that a run can see its orders end.
-func modelFor(options *Options) ([]simchain.Config, error) {
-	c, err := simchain.Model(options.Model)
-	if err != nil {
-		return nil, err
-	}
-	c.Seed, c.FinalityDepth = c.Seed+options.Seed, finality(c.ChainID)
-	c.Market = market.Spec{Seed: options.Seed, Shape: market.Shapes[options.Seed%uint64(len(market.Shapes))]}
-	rules := c.Rules()
-	if options.Short && !rules.FirstCome() { // A sequencer's headers do not show its room.
-		c.GasLimit = min(c.GasLimit, uint64(shortRoom*rules.BlockTime.Seconds())*rules.OrderGas)
-	}
-	options.Rate = cmp.Or(options.Rate, max(1, int(otherTags*float64(c.Rules().Target)/perps.OrderGas/rules.BlockTime.Seconds())))
-	return []simchain.Config{c}, nil
-}
+// A flood fills at least floodBlocks blocks, and those of floodTime.
+const floodBlocks, floodTime = 6, 8 * time.Second
 
 // heavy returns an account's next order, which uses the gas of a real one.
 func (t *trial) heavy(account string, priority client.Priority) client.Request {
@@ -196,21 +171,4 @@ func (t *trial) tellQueue(ctx context.Context) {
 		head, most = status.Chains[0].HeadBlock, max(most, waiting, 1)
 		t.logf("  block %-3d base fee %.4f gwei %6d wait %s", head, float64(chain.BaseFee)/params.GWei, waiting, strings.Repeat("#", int(barWidth*waiting/most)))
 	}
-}
-
-// awaitDrained waits until a count is zero, for as long as it keeps falling.
-func (t *trial) awaitDrained(count func(*client.Status) uint64) {
-	for least := ^uint64(0); least > 0 && !t.failed(); {
-		t.awaitStatus("the queue shrinks", func(s *client.Status) error {
-			err := unless(count(s) < least, "%+v", s.Counts)
-			least = min(least, count(s))
-			return err
-		})
-	}
-}
-
-// drain waits until a model chain has mined every order, however long its queue, and makes them final.
-func (t *trial) drain() {
-	t.awaitDrained(func(s *client.Status) uint64 { return s.Counts.Queued + s.Counts.Sent })
-	t.mineFinality(t.chainIDs[0], false)
 }

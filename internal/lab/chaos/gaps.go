@@ -75,7 +75,7 @@ func keepGapPromise(t *trial) {
 		})
 		// One block reveals a further call and the next clears it, and a slot may be missed.
 		took := time.Since(began)
-		t.expect(cleared <= max(t.clearedInTime(), 1) || took < 3*t.configs[0].Rules().BlockTime, "call %d of the line took %s more", cleared, took)
+		t.expect(cleared <= max(t.clearedInTime(), 1) || took < 3*t.blockTime(), "call %d of the line took %s more", cleared, took)
 	}
 	stop()
 	takeovers.Wait()
@@ -90,7 +90,7 @@ func keepGapPromise(t *trial) {
 // as in the audit, and the rest a block each.
 func (t *trial) clearedInTime() uint64 {
 	const firstTrial = 3
-	if t.Model != "" && (firstTrial+shunnedLine)*t.configs[0].Rules().BlockTime > audit.GapLimit {
+	if (firstTrial+shunnedLine)*t.blockTime() > audit.GapLimit {
 		return 0
 	}
 	return shunnedLine

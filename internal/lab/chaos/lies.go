@@ -40,12 +40,15 @@ func tellEachLie(t *trial) {
 	short := []simchain.Lie{simchain.LieZero, simchain.LieHugeNonce, simchain.LieStatus, simchain.LieFork}
 	for _, lie := range size(t, simchain.Lies, short) {
 		t.tellLie(chainID, lie, func() {
-			// These two give no wrong answer about sound orders that have a gas limit.
-			if lie != simchain.LieUnindexed && lie != simchain.LieSucceeds {
+			switch lie {
+			case simchain.LieUnindexed, simchain.LieSucceeds: // These give no wrong answer about sound orders that have a gas limit.
+			case simchain.LieEstimate: // Nor does this, but an order without one would run out of gas if it were believed.
+				t.awaitConfirmation(t.probe(chainID, func(o *client.Request) { o.GasLimit = 0 }))
+			default:
 				t.awaitEndpointWarning(true)
 			}
 			if lie == simchain.LieSucceeds || !slices.Contains(unprovable, lie) {
-				t.awaitOrder(t.probe(chainID), "is confirmed", func(o *client.Order) bool { return o.State == client.Confirmed })
+				t.awaitConfirmation(t.probe(chainID))
 			}
 		})
 		t.awaitEndpointWarning(false)

@@ -89,7 +89,7 @@ func playMixed(t *trial) {
 		}
 		if t.awaitRecovery(); d.IntN(4) == 0 && !t.failed() {
 			t.stealNonce(pick(d, t.chainIDs...), pick(d, t.info.Addresses...), d.coin())
-			t.awaitRecovery()
+			t.finalizing(t.awaitRecovery)
 		}
 	}
 }

@@ -149,8 +149,11 @@ func (t *trial) nextNumber() (n uint64) {
 }
 
 // probe submits a sound order, and returns its key.
-func (t *trial) probe(chainID uint64) string {
+func (t *trial) probe(chainID uint64, edits ...func(*client.Request)) string {
 	order := t.probes.Order(t.nextNumber()*uint64(len(t.chainIDs)) + uint64(slices.Index(t.chainIDs, chainID)))
+	for _, edit := range edits {
+		edit(order)
+	}
 	t.await("a new order is accepted", func(ctx context.Context) error {
 		_, err := t.api.Submit(ctx, order)
 		return err
@@ -166,6 +169,18 @@ func (t *trial) awaitOrder(key, what string, condition func(*client.Order) bool)
 		return unless(condition(order), "it is %s, at nonce %v of %s with %d attempts", order.State, nonceOf(order), order.Signer, len(order.Attempts))
 	})
 	return order, ok
+}
+
+// awaitEnd waits until an order has ended.
+func (t *trial) awaitEnd(key string) (order *client.Order, ok bool) {
+	t.finalizing(func() { order, ok = t.awaitOrder(key, "ends", func(o *client.Order) bool { return o.State.Ended() }) })
+	return order, ok
+}
+
+// awaitConfirmation waits until an order has confirmed.
+func (t *trial) awaitConfirmation(key string) (*client.Order, bool) {
+	order, ok := t.awaitEnd(key)
+	return order, ok && t.expect(order.State == client.Confirmed, "%s failed: %+v", key, order.Failure)
 }
 
 func nonceOf(o *client.Order) any {

@@ -95,7 +95,7 @@ func haltOneLane(t *trial) {
 	t.tolerated = []string{"nonce_taken"}
 	for i, byDelegation := range []bool{false, true} {
 		t.stealNonce(t.chainIDs[0], t.info.Addresses[i%len(t.info.Addresses)], byDelegation)
-		t.awaitRecovery()
+		t.finalizing(t.awaitRecovery)
 	}
 }
 
@@ -112,7 +112,7 @@ func haltTwoLanes(t *trial) {
 		}
 		t.setChain(chainID, client.Active)
 	})
-	t.awaitRecovery()
+	t.finalizing(t.awaitRecovery)
 }
 
 // orphanFinalBlock drains the chain first. Orphaning a confirmed order is outside the fault model,
@@ -122,7 +122,9 @@ func orphanFinalBlock(t *trial) {
 	depth := 2 * finality(chainID)
 	t.fault(onChain(chainID, true, "reorg of %d, past finality", depth), func() {
 		t.setChain(chainID, client.Draining)
-		t.awaitStatus("every signed order ends", func(s *client.Status) error { return unless(s.Counts.Sent+s.Counts.Included == 0, "%+v", s.Counts) })
+		t.finalizing(func() {
+			t.awaitStatus("every signed order ends", func(s *client.Status) error { return unless(s.Counts.Sent+s.Counts.Included == 0, "%+v", s.Counts) })
+		})
 		head, err := t.chains[chainID].Mine(t.ctx, int(depth))
 		t.check(err)
 		t.awaitStatus("the empty blocks are followed", func(s *client.Status) error {

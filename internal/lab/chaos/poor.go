@@ -5,7 +5,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
-	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 )
 
@@ -38,7 +37,10 @@ func serveEachPoorly(t *trial) {
 			t.check(t.chains[chainID].SetEndpointFaults(t.ctx, way.endpoint, way.faults))
 			t.awaitFlow()
 			t.awaitRecovery()
-			if order, ok := t.awaitOrder(t.probe(chainID), "is confirmed", func(o *client.Order) bool { return o.State == client.Confirmed }); ok {
+			if way.faults.FinalStuck && t.Model != "" { // A public chain's preset waits 15 minutes for such an endpoint.
+				t.check(t.chains[chainID].Heal(t.ctx))
+			}
+			if order, ok := t.awaitConfirmation(t.probe(chainID)); ok {
 				tip := order.Attempts[len(order.Attempts)-1].MaxPriorityFeePerGas.Big().Uint64()
 				t.expect(tip < wildTip/2, "%s offered a tip of %d wei", order.Key, tip)
 			}

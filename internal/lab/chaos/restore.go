@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// drillLimit leaves time for fences of the simulated chains' full length.
-	drillLimit = 10 * time.Minute
+	// drillLimit leaves time for fences of the simulated chains' full length, and drillBlocks for a model chain's finality.
+	drillLimit, drillBlocks = 10 * time.Minute, 40
 	// shortWindow is max_in_flight_per_signer on a small machine, which then sends few no-ops.
 	shortWindow = 128
 )
@@ -37,7 +37,7 @@ func shortenFences(f *config.File) {
 
 // drill trades while lose takes the stores back in time, and then recovers.
 func (t *trial) drill(lose func()) {
-	ctx, cancel := context.WithTimeout(t.ctx, drillLimit)
+	ctx, cancel := context.WithTimeout(t.ctx, drillLimit+drillBlocks*t.blockTime())
 	defer cancel()
 	t.awaitLanes("every lane has started", func(lane client.Lane) error { return unless(lane.Health == client.Healthy, "it should be healthy") })
 	done := make(chan *drill.Result)
@@ -62,11 +62,13 @@ func (t *trial) drill(lose func()) {
 // awaitConfirmed waits until so many more orders have confirmed.
 func (t *trial) awaitConfirmed(more int) {
 	var goal uint64
-	t.awaitStatus("orders confirm", func(s *client.Status) error {
-		if goal == 0 {
-			goal = s.Counts.Confirmed + uint64(more)
-		}
-		return unless(s.Counts.Confirmed >= goal, "%d of %d have", s.Counts.Confirmed, goal)
+	t.finalizing(func() {
+		t.awaitStatus("orders confirm", func(s *client.Status) error {
+			if goal == 0 {
+				goal = s.Counts.Confirmed + uint64(more)
+			}
+			return unless(s.Counts.Confirmed >= goal, "%d of %d have", s.Counts.Confirmed, goal)
+		})
 	})
 }
 

@@ -21,8 +21,9 @@ const (
 	shortRate    = 100
 	// laneRate is the stated load on one signer.
 	laneRate = 200
-	// noopLimit is how soon a slot that no bump clears must have its no-op out.
-	noopLimit = 30 * time.Second
+	// A slot that no bump clears must have its no-op out within noopLimit. On a slow chain it has noopBlocks: one that
+	// was being made, three that skip it, and a missed slot.
+	noopLimit, noopBlocks = 30 * time.Second, 5
 )
 
 // Scenario is one script.
@@ -35,6 +36,8 @@ type Scenario struct {
 	failpoints bool
 	// sources gives the cluster price sources, and allows the pull-oracle contract.
 	sources bool
+	// replaces means that it needs a pool, in which one transaction can replace another.
+	replaces bool
 	// excused marks a scenario that goes beyond the fault model, and lists the only rules of the audit
 	// that may break there.
 	excused []string
@@ -50,8 +53,8 @@ var Scenarios = []Scenario{
 	{Name: "paused-holder", About: "a lane's holder freezes for 30 s at each step of a send", play: pauseHolder, failpoints: true},
 	{Name: "paused-signer", About: "a signer freezes for 30 s before and after it signs", play: pauseSigner, failpoints: true},
 	{Name: "paused-leader", About: "the store's leader freezes for 30 s before and after it journals", play: pauseLeader, failpoints: true},
-	{Name: "stuck-bump", About: "2,400 orders wait behind one nonce until a fee bump clears it", play: clearByBump, keys: 1, rate: laneRate, chainID: 9001},
-	{Name: "stuck-noop", About: "2,400 orders wait behind one nonce until a no-op clears it", play: clearByNoop, keys: 1, rate: laneRate, chainID: 9001},
+	{Name: "stuck-bump", About: "2,400 orders wait behind one nonce until a fee bump clears it", play: clearByBump, replaces: true, keys: 1, rate: laneRate, chainID: 9001},
+	{Name: "stuck-noop", About: "2,400 orders wait behind one nonce until a no-op clears it", play: clearByNoop, replaces: true, keys: 1, rate: laneRate, chainID: 9001},
 	{Name: "gap-promise", About: "no-ops clear a line of shunned calls, and one at its ceiling, within 60 s of takeovers and elections", play: keepGapPromise, keys: 2, rate: 30},
 	{Name: "full-chain", About: "nodes fail and blocks are replaced while a flood drains, and urgent orders pass it", play: failWhileFull, keys: 16, model: "base"},
 	{Name: Liquidation, About: "one account floods a full chain, and a liquidation passes its orders", play: passBacklog, keys: 16, model: "base"},
@@ -84,10 +87,10 @@ var Scenarios = []Scenario{
 
 // chainConfigs returns the scenario's chains, and fills in the rate.
 func (s Scenario) chainConfigs(options *Options) ([]simchain.Config, error) {
-	options.Rate = cmp.Or(options.Rate, s.rate)
 	if options.Model != "" {
-		return modelFor(options)
+		return s.modelFor(options)
 	}
+	options.Rate = cmp.Or(options.Rate, s.rate)
 	if options.Short {
 		options.Rate = cmp.Or(options.Rate, shortRate)
 	}
@@ -184,7 +187,7 @@ func clearByNoop(t *trial) { t.stickNonce("noop", client.Failed) }
 // is of a kind, and expects that attempt to clear it.
 func (t *trial) stickNonce(kind string, end client.State) {
 	chainID, signer := t.chainIDs[0], t.info.Addresses[0]
-	backlog := size[uint64](t, 2400, 600)
+	backlog := uint64(size(t, 12, 3) * t.Rate)
 	var key string
 	t.fault(onChain(chainID, true, "hold a nonce until %d orders wait and a %s is out", backlog, kind), func() {
 		nonce, err := t.chains[chainID].Hold(t.ctx, simchain.Hold{Sender: signer})
@@ -203,16 +206,19 @@ func (t *trial) stickNonce(kind string, end client.State) {
 		})
 		if i := slices.IndexFunc(attemptsOf(order), func(a client.Attempt) bool { return a.Kind == "noop" }); ok && i >= 0 {
 			took := order.Attempts[i].At.Sub(order.Attempts[0].At)
-			t.expect(took <= noopLimit, "the no-op came %s after the original", took)
+			t.expect(took <= max(noopLimit, noopBlocks*t.blockTime()), "the no-op came %s after the original", took)
 			t.sleep(time.Second) // It is journaled before it is sent.
 		}
 		t.check(t.chains[chainID].Release(t.ctx, signer))
 	})
 	t.doomed = append(t.doomed, key)
-	if order, ok := t.awaitOrder(key, "ends", func(o *client.Order) bool { return o.State.Ended() }); ok {
+	if order, ok := t.awaitEnd(key); ok {
 		i := slices.IndexFunc(order.Attempts, func(a client.Attempt) bool { return a.TxHash == order.TxHash })
 		t.expect(order.State == end && i >= 0 && order.Attempts[i].Kind == kind,
 			"a %s should clear %s, which is %s by attempt %d of %+v", kind, key, order.State, i+1, order.Attempts)
+	}
+	if t.Model != "" { // One lane there may need minutes for the backlog.
+		t.awaitDrained(func(s *client.Status) uint64 { return s.Counts.Queued / uint64(t.configs[0].Rules().PerSender) })
 	}
 	t.awaitRecovery()
 }
@@ -226,6 +232,9 @@ func attemptsOf(o *client.Order) []client.Attempt {
 
 func restartWithPending(t *trial) {
 	pending := size(t, 5000, 1000)
+	if t.Model != "" { // Its pool keeps only so many of each address, and one lane may be kept for urgent orders.
+		pending = min(pending, (len(t.info.Addresses)-1)*t.configs[0].Rules().PerSender)
+	}
 	setFaults := func(faults simchain.Faults) {
 		for _, chain := range t.chains {
 			t.check(chain.SetFaults(t.ctx, faults))

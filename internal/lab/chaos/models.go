@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/audit"
+	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/market"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+)
+
+const (
+	// otherTags is the part of a model chain's fee target that the steady load uses, and laneShare the most of a lane's places in a block.
+	otherTags, laneShare = 0.1, 0.25
+	// shortRoom is the most orders a second that a short run's chain has room for.
+	shortRoom = 150
+	// leastDrillRate keeps some stops resting at any moment, so that the stores have cancellations to lose.
+	leastDrillRate = 10
+)
+
+// modelFor returns the model chain that the options name, and fills in a rate that it can carry. Its finality is that of the
+// default chains, so that a run can see its orders end.
+func (s Scenario) modelFor(options *Options) ([]simchain.Config, error) {
+	c, err := simchain.Model(options.Model)
+	if err != nil {
+		return nil, err
+	}
+	c.Seed, c.FinalityDepth = c.Seed+options.Seed, finality(c.ChainID)
+	c.Market = market.Spec{Seed: options.Seed, Shape: market.Shapes[options.Seed%uint64(len(market.Shapes))]}
+	rules := c.Rules()
+	switch {
+	case s.replaces && c.Pool.Sequencer:
+		return nil, fmt.Errorf("%s cannot be played on %s: nothing replaces a transaction that a sequencer keeps", s.Name, options.Model)
+	case s.sources && rules.BlockTime >= perps.MaxPriceAge:
+		return nil, fmt.Errorf("%s cannot be played on %s: a price of %s does not last until the next block", s.Name, options.Model, perps.MaxPriceAge)
+	}
+	if options.Short && !rules.FirstCome() { // A sequencer's headers do not show its room.
+		c.GasLimit = min(c.GasLimit, uint64(shortRoom*rules.BlockTime.Seconds())*rules.OrderGas)
+	}
+	perBlock, least := otherTags*float64(c.Rules().Target)/perps.OrderGas, 1
+	if s.rate != 0 {
+		perBlock = min(perBlock, float64(s.rate)*rules.BlockTime.Seconds())
+	}
+	if s.keys != 0 {
+		perBlock = min(perBlock, laneShare*float64(s.keys*rules.PerSender))
+	}
+	if s.excused != nil {
+		least = leastDrillRate
+	}
+	options.Rate = cmp.Or(options.Rate, max(least, int(perBlock/rules.BlockTime.Seconds())))
+	return []simchain.Config{c}, nil
+}
+
+// blockTime is that of a model chain, and zero for the default chains.
+func (t *trial) blockTime() time.Duration {
+	if t.Model == "" {
+		return 0
+	}
+	return t.configs[0].Rules().BlockTime
+}
+
+// finalizing runs waits that need a final block. Where finality takes longer than a wait may, it is mined ahead once in each block time.
+func (t *trial) finalizing(waits func()) {
+	going, stop := context.WithCancel(t.ctx)
+	var miner sync.WaitGroup
+	if time.Duration(finality(t.chainIDs[0]))*t.blockTime() > audit.GapLimit/2 {
+		miner.Go(func() {
+			for load.Sleep(going, t.blockTime()) == nil {
+				t.mineFinality(t.chainIDs[0], false)
+			}
+		})
+	}
+	waits()
+	stop()
+	miner.Wait()
+}
+
+// awaitDrained waits until a count is zero, for as long as it keeps falling.
+func (t *trial) awaitDrained(count func(*client.Status) uint64) {
+	for least := ^uint64(0); least > 0 && !t.failed(); {
+		t.awaitStatus("the queue shrinks", func(s *client.Status) error {
+			err := unless(count(s) < least, "%+v", s.Counts)
+			least = min(least, count(s))
+			return err
+		})
+	}
+}
+
+// drain waits until a model chain has mined every order, however long its queue, and makes them final. In a load of
+// everything, some stay queued until another order of their tag is final.
+func (t *trial) drain(everything bool) {
+	wait := func() { t.awaitDrained(func(s *client.Status) uint64 { return s.Counts.Queued + s.Counts.Sent }) }
+	if everything {
+		t.finalizing(wait)
+	} else {
+		wait()
+	}
+	t.mineFinality(t.chainIDs[0], false)
+}
