@@ -27,8 +27,15 @@ type heldSlots struct {
 	first, count uint64
 }
 
+// shunned reports whether a hold may cost an order. Where there is no time to try each call, so may one that was signed beside
+// the line, and the audit checks that it had waited behind it.
 func (t *trial) shunned(o audit.Order) bool {
-	return slices.ContainsFunc(t.holds, func(h heldSlots) bool { return h.Lane == o.Lane && o.Nonce >= h.first && o.Nonce-h.first < h.count })
+	return slices.ContainsFunc(t.holds, func(h heldSlots) bool {
+		if t.slowBlocks() && o.Reason == "unincludable" {
+			h.count = uint64(t.configs[0].Rules().PerSender)
+		}
+		return h.Lane == o.Lane && o.Nonce >= h.first && o.Nonce-h.first < h.count
+	})
 }
 
 // keepGapPromise blocks a lane of each chain in a way that only no-ops clear, and meanwhile takes its holder and the
@@ -65,17 +72,23 @@ func keepGapPromise(t *trial) {
 	})
 	// The line is what was signed while the first nonce blocked. A call that is signed later has 60 s of its own.
 	lineEnds := map[audit.Lane]uint64{}
-	for cleared := t.clearedInTime(); cleared <= shunnedLine; cleared++ {
-		began := time.Now()
+	awaitCleared := func(calls uint64) {
 		t.awaitHeld("the held nonces are cleared", func(lane client.Lane, h heldSlots) bool {
 			if lane.MinedNonce <= h.first || lineEnds[h.Lane] == 0 {
 				lineEnds[h.Lane] = min(lane.NextNonce, h.first+h.count)
 			}
-			return lane.MinedNonce >= min(lineEnds[h.Lane], h.first+cleared)
+			return lane.MinedNonce >= min(lineEnds[h.Lane], h.first+calls)
 		})
-		// One block reveals a further call and the next clears it, and a slot may be missed.
-		took := time.Since(began)
-		t.expect(cleared <= max(t.clearedInTime(), 1) || took < 3*t.blockTime(), "call %d of the line took %s more", cleared, took)
+	}
+	if h := t.holds[0]; t.slowBlocks() {
+		// The 60 s begin when sound nonces have gone ahead, and stand still for a missed slot. So they are counted in blocks.
+		awaitCleared(0)
+		awaitCleared(1)
+		awaitCleared(shunnedLine)
+		took := t.blocksToClear(h, lineEnds[h.Lane])
+		t.expect(time.Duration(took)*t.blockTime() <= audit.GapLimit, "the line took %d blocks", took)
+	} else {
+		awaitCleared(shunnedLine)
 	}
 	stop()
 	takeovers.Wait()
@@ -85,15 +98,30 @@ func keepGapPromise(t *trial) {
 	t.awaitRecovery()
 }
 
-// clearedInTime returns how many calls of the line must be cleared within one limit of their signing. A block shows only one
-// to be shunned, and the first takes three. Where that leaves too few, the first has its limit from its turn,
-// as in the audit, and the rest a block each.
-func (t *trial) clearedInTime() uint64 {
+// slowBlocks reports whether the 60 s have too few blocks to try each call of the line. The first takes three.
+func (t *trial) slowBlocks() bool {
 	const firstTrial = 3
-	if (firstTrial+shunnedLine)*t.blockTime() > audit.GapLimit {
-		return 0
-	}
-	return shunnedLine
+	return (firstTrial+shunnedLine)*t.blockTime() > audit.GapLimit
+}
+
+// blocksToClear returns how many blocks were made from the turn of the first held nonce until those below end were used.
+func (t *trial) blocksToClear(h heldSlots, end uint64) uint64 {
+	var turn, last uint64
+	t.await("the line is read", func(ctx context.Context) error {
+		for slot, err := range t.api.Journal(ctx, h.ChainID, h.Signer, max(h.first, 1)-1) {
+			switch {
+			case err != nil || *slot.Nonce >= end:
+				return err
+			case *slot.Nonce < h.first:
+				turn = slot.BlockNumber
+			case *slot.Nonce == h.first:
+				turn = max(turn, slot.Attempts[0].CheckedBlock)
+			}
+			last = slot.BlockNumber
+		}
+		return nil
+	})
+	return max(last, turn) - turn
 }
 
 // awaitHeld waits until every lane that has held slots meets a condition.

@@ -22,6 +22,8 @@ const (
 	fetchLimit  = maxCheckAge / 2
 	// blockedFor is how long a call must block its lane before a no-op may replace it, less a block.
 	blockedFor = 23 * time.Second
+	// untriedAfter is how long a line of ignored calls has lasted when the rest are given up untried, less a block.
+	untriedAfter = 48 * time.Second
 
 	// clockSlack is how far the stores' agreed time may be from the true one.
 	clockSlack = 20 * time.Millisecond
@@ -376,10 +378,7 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "precondition_failed":
 		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
 	case "unincludable":
-		return replaced(func(t *tx, f Fault) bool {
-			return f.Shunned == t.from && t.nonce-f.Nonce < shunnedCalls && c.noops[t.slot]-f.From >= int64(blockedFor)
-		}) ||
-			slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
+		return replaced(c.shunned) || slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
 	case "policy":
 		return replaced(func(t *tx, f Fault) bool { return f.Forbids && c.blocked(t) })
 	case "fenced", "nonce_taken":
@@ -390,6 +389,16 @@ func (c *court) isTrue(o *Order, e End) bool {
 
 // blocked reports whether a call kept its nonce for as long as one may, before it got a no-op.
 func (c *court) blocked(t *tx) bool { return c.noops[t.slot]-c.signed[t.slot] >= int64(blockedFor) }
+
+// shunned reports whether a fault had miners ignore a call for as long as it may block its lane. One behind those that they
+// ignored may be given up too, but only when the 60 s have no time left to try it.
+func (c *court) shunned(t *tx, f Fault) bool {
+	if f.Shunned != t.from || t.nonce < f.Nonce {
+		return false
+	}
+	waited := time.Duration(c.noops[t.slot] - max(f.From, c.signed[slot{t.from, f.Nonce}]))
+	return t.nonce < f.Nonce+shunnedCalls && waited >= blockedFor || c.blocked(t) && waited >= untriedAfter
+}
 
 // outlivedPrice reports whether a call's price had grown old when it got a no-op. One that was never sent must have been
 // kept from the chain until then, by an earlier nonce or by a fault.

@@ -110,6 +110,13 @@ func (w *world) replaced(k kind, reason string, second int) *Order {
 	return o
 }
 
+// behindShunned has the call behind those that miners ignore get a no-op in some second.
+func (w *world) behindShunned(second int) {
+	w.replaced(plain, "unincludable", 30)
+	w.sign(w.order(plain, ended("unincludable", 70)), shunnedCalls, 5, 0)
+	w.sign(nil, shunnedCalls, second, second+1)
+}
+
 func (w *world) rearmed() *Order {
 	w.move(2, low, high)
 	o := w.replaced(stop, "unincludable", 30)
@@ -223,7 +230,9 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			w.keep()
 		}},
 		{"a second nonce that was never sent", "second_nonce", func(w *world) { w.sign(w.run(plain), 1, 5, 0); w.keep() }},
-		{"a sound call behind shunned ones", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 30); w.Faults[0].Nonce = 7 }},
+		{"a call ahead of shunned ones", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 30); w.Faults[0].Nonce = 7 }},
+		{"a call behind shunned ones, with time to try it", "untrue_reason", func(w *world) { w.behindShunned(30) }},
+		{"a call behind shunned ones, with no time left", "", func(w *world) { w.behindShunned(55) }},
 		{"given up early under a policy", "untrue_reason", func(w *world) { w.replaced(plain, "policy", 10); w.Faults[0].Forbids = true }},
 		{"ended after its time was up", "never_ended", func(w *world) { w.run(plain).Overdue = true }},
 		{"a no-op that is not journaled", "not_journaled", func(w *world) { w.sign(nil, 0, 109, 0); clear(w.Journal) }},
