@@ -2,19 +2,25 @@ package chaos
 
 import (
 	"context"
+	"math/big"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/ethclient"
+
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
+	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 )
 
 const (
 	// shunnedLine is how many calls in a row a chain shuns.
 	shunnedLine = 4
+	// hidingBlocks is how many full blocks may hide that a call is shunned.
+	hidingBlocks = 3
 	// takeoverPeriod is shorter than any wait for a no-op, so a clock that a takeover restarts never runs out.
 	takeoverPeriod = 20 * time.Second
 	// nearCeiling lifts dearChain's base fee to 40 gwei. Calls may pay 50, and no-ops 100.
@@ -81,8 +87,9 @@ func keepGapPromise(t *trial) {
 		})
 	}
 	if h := t.holds[0]; t.slowBlocks() {
-		// The 60 s begin when sound nonces have gone ahead, and stand still for a missed slot. So they are counted in blocks.
+		// The 60 s begin when sound nonces have gone ahead, and stand still for a missed slot or a full block. So they are counted in blocks.
 		awaitCleared(0)
+		t.sleep(hidingBlocks * t.blockTime())
 		awaitCleared(1)
 		awaitCleared(shunnedLine)
 		took := t.blocksToClear(h, lineEnds[h.Lane])
@@ -104,7 +111,8 @@ func (t *trial) slowBlocks() bool {
 	return (firstTrial+shunnedLine)*t.blockTime() > audit.GapLimit
 }
 
-// blocksToClear returns how many blocks were made from the turn of the first held nonce until those below end were used.
+// blocksToClear returns how many blocks were made from the turn of the first held nonce until those below end were used,
+// less the full ones that may have hidden them.
 func (t *trial) blocksToClear(h heldSlots, end uint64) uint64 {
 	var turn, last uint64
 	t.await("the line is read", func(ctx context.Context) error {
@@ -121,7 +129,18 @@ func (t *trial) blocksToClear(h heldSlots, end uint64) uint64 {
 		}
 		return nil
 	})
-	return max(last, turn) - turn
+	eth, err := ethclient.Dial(t.info.Chains[0].Control)
+	if !t.check(err) {
+		return 0
+	}
+	defer eth.Close()
+	var full uint64
+	for number := turn + 1; number < last; number++ {
+		if header, err := eth.HeaderByNumber(t.ctx, new(big.Int).SetUint64(number)); t.check(err) && header.GasUsed+perps.OrderGas > header.GasLimit {
+			full++
+		}
+	}
+	return max(last, turn) - turn - min(full, hidingBlocks)
 }
 
 // awaitHeld waits until every lane that has held slots meets a condition.
