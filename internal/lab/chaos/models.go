@@ -53,7 +53,7 @@ func (s Scenario) modelFor(options *Options) ([]simchain.Config, error) {
 	if s.excused != nil {
 		least = leastDrillRate
 	}
-	options.Rate = cmp.Or(options.Rate, max(least, int(perBlock/rules.BlockTime.Seconds())))
+	options.Rate = max(least, cmp.Or(options.Rate, int(perBlock/rules.BlockTime.Seconds())))
 	return []simchain.Config{c}, nil
 }
 
