@@ -99,3 +99,19 @@ small change gives an executor a signature.
   184 were. `restart-pending` now sends them in one burst.
 - SIGSTOP is not at once. On busy cores a process took up to 30 ms to stop, so a pause now waits until it has.
 - A halted lane's next nonce does move, past the nonces that a stranger used. The scenarios read its journal instead.
+
+## On the model chains
+
+Most scenarios were written for chains with room, 250 ms blocks and 2 s finality. At their defaults, 15 of 33 failed on the Ethereum model, 4 on Base and 6 on Arbitrum. All but one were the scenario's own fault.
+
+| The scenario | Why that was wrong | Now |
+|---|---|---|
+| Kept its own rate, such as 200 a second on one key | A key lands 1.3 a second on Ethereum. | The rate is at most a tenth of the fee target, and a quarter of the keys' places. A drill has at least 10 a second, or it loses no cancellation. |
+| Waited 60 s for something that needs a final block | Finality takes 96 s on Ethereum. In `mixed` with seed 3053456770, four members of `oco` sets stayed queued until their winners were final. | During those waits, finality is mined ahead. |
+| Wanted 5,000 pending | Four keys have 64 places on Ethereum. | It fills all lanes but one. |
+| Wanted a no-op within 30 s | With 12 s blocks it follows the third that skips the call. | It allows five blocks there. |
+| Wanted a confirmation beside an endpoint whose final block stands still | Public chains' presets wait 15 minutes for it. | Orders must be mined meanwhile, and confirm once it mends. |
+| Wanted a warning of the lies `estimate`, `final` and `omit` | Orders with a gas limit ask for no estimate. Honest nodes of public chains differ on finality, and a model's blocks end with others' transactions. | An order must confirm under each, and for `estimate` one without a gas limit. On the default chains, `final` and `omit` must still be named. |
+| Replaced a transaction on a sequencer, or used a price of 5 s with 12 s blocks | Neither can work. | `stuck-bump` and `stuck-noop` refuse to run on Arbitrum, and `price-source` on Ethereum. |
+
+On Ethereum, `gap-promise` counts its line's 60 s as five blocks, and leaves out up to three full ones, as the guarantees do.

@@ -14,7 +14,7 @@ model of Base that is cut to 200 a second, and that other users bid for. Most of
    webhook's receiver refuses or hangs; or every policy forbids the full chain's call. One fault in eight lasts up to a twentieth of the run. Meanwhile each chain has its own reorgs, halts, lost sends, fee spikes,
    shunned calls and markets, and prices fire the stops in wicks and cascades.
 3. A third of the way through, the backup dies, and 8 s later every store. The restore and the recovery follow the documents, and take no risky flag. The load rests during the recovery.
-4. The faults go on. At the end every stop is fired, and every order must end.
+4. The faults go on. When the load ends, Base's other users leave and every stop is fired. Every order must then [end in time](#when-a-run-ends).
 
 ## Promises and rules
 
@@ -36,7 +36,7 @@ model of Base that is cut to 200 a second, and that other users bid for. Most of
 | One wrong part costs time, and no answer | All of the above, with no excuse for any fault. `standstill`: a chain with room may not wait 30 s. |
 | A recovery doubles no key, and runs no cancelled order | The same rules, which also hold the ends that were heard before the restore |
 
-The judge's test plants 48 violations, and each must break its own rule alone. A build without the turns of `oco` sets broke `oco_broken` 194 times in one minute at 300 orders a second.
+The judge's test plants 56 violations, and each must break its own rule alone. A build without the turns of `oco` sets broke `oco_broken` 194 times in one minute at 300 orders a second.
 
 The audit runs too, on the orders made after the recovery, since it knows of no lost history. Only it judges revisions, `exclusive`, `max_fee`, missed triggers and
 the order of replies. Neither covers several shards, wiped or rolled-back single disks, or 12 s blocks; the fault scenarios do. Nor do they cover executor pools, a trigger with `append`,
@@ -83,7 +83,7 @@ queue never drains, since two keys land under 3 a second there. At `--rate 1`, i
 
 ## The full check of version 4
 
-**All three runs failed the judge.** Nothing below is mended, and the judge is left as strict as it was. In none did a key have two effects, was an order lost, or did a nonce
+**All three runs failed the judge.** The sections after this one say what became of each finding. In none did a key have two effects, was an order lost, or did a nonce
 carry two calls, and every end agreed with the chain about whether the order ran. The two long runs overlapped on one machine.
 
 | Commit | Seed | Minutes | Orders/s | Orders | Faults | Longest gap | Judge | Audit |
@@ -107,8 +107,51 @@ Those came 34 s after signing, but only 20 s after the last block that was over 
 reads the count from the journal, which does not know of such blocks. Without that they would have been given up about 10 s later. Signing nothing until the cap leaves room for one bump would avoid the loss.
 
 **In the last run, 14 orders with `append` failed as `simulation_reverted`, which the judge wrongly took for untrue.** All eight examples were signed just after a reorg of 9001, and got a
-no-op 6 to 13 s later, when their price was too old, as documented. The judge knows only calls that reached the chain, and these never did. Why they were not sent was not traced.
+no-op 6 to 13 s later, when their price was too old, as documented. The judge knows only calls that reached the chain, and these never did. [Why they were not sent](#calls-that-were-never-sent) is below.
 
 **The last run also ended before Base had drained.** Its base fee was over the ceiling for most of the last minutes, and two more after the load. Kestrel then filled every block for
 three and a half minutes, and the soak waits only three. So it took orders that were still open for `never_ended`, and transactions whose journal it had not yet read for `not_journaled`.
 Every example is of that chain, and each such transaction arrived in the last half minute. The one order that was read again had confirmed. The rest were not checked.
+
+## When a run ends
+
+Stops pile up on Base while its fee is high, and all fire at the end. That backlog can take longer than any fixed wait.
+
+| Option | Why not |
+|---|---|
+| A longer fixed wait | It would also let a standstill last that long. |
+| Wait while the count of open orders falls | One order a minute would pass, and the count is Kestrel's own word. |
+| Give Base more room at the end | It would drop the run's largest cascade. |
+| **Three minutes, plus what Base's blocks excuse** | Chosen |
+
+A block excuses its whole time if its base fee is past the ceiling. Otherwise it excuses the part of its gas target that was used, since Kestrel may always use the target once the other users have left.
+The other two chains get three minutes and no excuse. An order that is open at its last reading breaks `never_ended`, even if it ends a moment later. The other users now leave as the load ends.
+Before, a shunned sender's fault waited for up to two minutes first, on a chain that a spike had closed.
+
+The journals' last reading now takes open slots too, and an error in it is a finding. Every transaction that a chain had received when it began must be among them. That is stricter than before, when no-ops after the load were left out.
+
+A run of 835,000 orders on 8 cores took 26 s from its end to the audit, nearly all to read every journal again, and 5 s to audit. Three quarters of its 4.2 GB were the five stores' own.
+Neither is cheap to cut. The audit's own wait of a minute now runs beside the soak's.
+
+## Calls that were never sent
+
+The judge knew only calls that reached a chain. It now takes the others from the journals, and holds them to every rule about signatures and nonces.
+
+An `append` call that was never sent was reproduced with more stops, and a reorg every few seconds: 2 in a run of four minutes at 1,500 orders a second.
+
+| Time | The lane |
+|---|---|
+| 0 s | A reorg removes the block that fired a cascade of stops. Their calls are open again. |
+| 0.9 s | The `append` call is signed behind them, before the holder knows of the reorg. |
+| 3 s | The price is back over the trigger. The first stop that is left may not be sent, and has 25 s for its trigger to hold again. A lane sends nothing behind such a call. |
+| 6.4 s | The `append` call's price is too old, and it gets a no-op. |
+| 23.6 s | The trigger holds, and the lane goes on. |
+
+So no send was missed: the call could not have been mined, and would have reverted if it had been sent. It is what the 25 s cost, and `rearm` covers it. The first 14 were not traced themselves, since their record was not kept.
+The judge excuses such a call only if the nonce before it was still unused when its price grew old, or a fault blocked the chain.
+
+Three other excuses were wider than the documents, and are narrowed:
+
+- A shunned sender excused any call of its lane. It now excuses the two that miners ignore, and those behind them only after 48 s.
+- A policy excused a no-op at once, and now only after the call has blocked its lane.
+- `standstill` left Base out.
