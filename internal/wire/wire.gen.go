@@ -2719,12 +2719,10 @@ func (z *LaneState) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Write)
 	o = msgp.AppendBool(o, z.Stale)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Prices.Block)
-	o = msgp.AppendArrayHeader(o, uint32(3))
-	for za0002 := range z.Prices.Tip {
-		o = msgp.AppendUint64(o, z.Prices.Tip[za0002])
+	o, err = z.Prices.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Prices")
+		return
 	}
 	if z.Progress == nil {
 		o = msgp.AppendNil(o)
@@ -2815,48 +2813,10 @@ func (z *LaneState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Prices.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Prices")
 			return
-		}
-		for zb0003 > 0 {
-			z.Prices.Block, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Prices", "Block")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Prices", "Tip")
-				return
-			}
-			if zb0004 != uint32(3) {
-				err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
-				return
-			}
-			for za0002 := range z.Prices.Tip {
-				z.Prices.Tip[za0002], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Prices", "Tip", za0002)
-					return
-				}
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -2902,7 +2862,7 @@ func (z *LaneState) Msgsize() (s int) {
 			s += z.Orders[za0001].Msgsize()
 		}
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size))
+	s += msgp.Uint64Size + msgp.BoolSize + z.Prices.Msgsize()
 	if z.Progress == nil {
 		s += msgp.NilSize
 	} else {
@@ -6368,13 +6328,14 @@ func (z *Placement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0001 := range z.Tip {
 		o = msgp.AppendUint64(o, z.Tip[za0001])
 	}
+	o = msgp.AppendBool(o, z.Precaution)
 	return
 }
 
@@ -6415,6 +6376,14 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Precaution, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Precaution")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6429,7 +6398,7 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prices) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.BoolSize
 	return
 }
 
@@ -11798,12 +11767,10 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.CrossCheck)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint64(o, z.Prices.Block)
-	o = msgp.AppendArrayHeader(o, uint32(3))
-	for za0002 := range z.Prices.Tip {
-		o = msgp.AppendUint64(o, z.Prices.Tip[za0002])
+	o, err = z.Prices.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Prices")
+		return
 	}
 	o = msgp.AppendBool(o, z.Aside)
 	return
@@ -11891,48 +11858,10 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Prices.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Prices")
 			return
-		}
-		for zb0003 > 0 {
-			z.Prices.Block, bts, err = msgp.ReadUint64Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Prices", "Block")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Prices", "Tip")
-				return
-			}
-			if zb0004 != uint32(3) {
-				err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
-				return
-			}
-			for za0002 := range z.Prices.Tip {
-				z.Prices.Tip[za0002], bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Prices", "Tip", za0002)
-					return
-				}
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -11963,7 +11892,7 @@ func (z *Work) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.BoolSize
+	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize
 	return
 }
 

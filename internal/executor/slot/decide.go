@@ -139,8 +139,10 @@ func (s *Slot) behind(tip uint64, v *View) bool {
 	if len(s.Order.Attempts) >= closeFollows {
 		enough = add(times(last.Tip, 2), 1)
 	}
-	leftOut := s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
-	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
+	waited, refused := above(v.Cursor, s.Attempt.Checked.Number), !s.Sent && s.Complaint > chain.Acknowledged
+	// A precaution is no reason to cut the usual wait short, which a replacement may begin anew.
+	cheap := tip >= enough && (refused || !v.Prices.Precaution || waited >= uint64(v.round()))
+	return last.Cap < add(base, min(last.Tip, tip)) || (refused || waited > 0) && (cheap || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
 }
 
 // slow reports whether a slot's tip is to be raised past the market's.

@@ -203,6 +203,8 @@ func TestWhatOneBlockLeadsTo(t *testing.T) {
 		"a node wants more":   {func(_ *rig, s *Slot) { s.Sent, s.Complaint = false, chain.Cheap }, Skipped, Replace, Wait},
 		"the tip rose":        {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal] = gwei * 105 / 100_000 }, Skipped, Wait, Wait},
 		"by a tenth":          {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal] = gwei / 800 }, Skipped, Replace, Replace},
+		"as a precaution":     {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal], r.Prices.Precaution = gwei/800, true }, Skipped, Wait, Wait},
+		"after a usual wait":  {func(r *rig, _ *Slot) { r.Prices.Tip[order.Normal], r.Prices.Precaution, r.Cursor = gwei/800, true, 1 }, Skipped, Replace, Replace},
 		"an urgent one waits": {func(r *rig, _ *Slot) { r.Prices.Tip[order.Urgent], r.Ends[order.Urgent] = gwei, 2 }, Skipped, Replace, Replace},
 		"the base fee nears":  {func(r *rig, _ *Slot) { r.Head.BaseFee = gwei * 3 / 4 }, Skipped, Replace, Replace},
 		"past the ceiling":    {func(r *rig, _ *Slot) { r.Head.BaseFee = 60 * gwei }, PricedOut, Wait, Wait},

@@ -156,6 +156,7 @@ func (c *Chain) reprice(u usage) {
 	}
 	// Twice what is in sight, since a later order with a higher tip would be held up by the earlier ones of its lane.
 	prices := c.market.prices(2 * (u.gas + float64(c.ready())*c.functions.typical() + c.meter.otherShardsGas))
+	prices.Precaution = prices.Precaution && prices.Tip[order.Normal] >= c.offered.Tip[order.Normal]
 	for p, tip := range c.offered.Tip {
 		prices.Tip[p] = max(prices.Tip[p], tip)
 	}
