@@ -14,6 +14,8 @@ const (
 	promptRaises = 3
 	// closeFollows is how many attempts may follow the market by a tenth. Later ones wait until it doubles, so that they last.
 	closeFollows = 8
+	// precautionStep is how far a tip that is only a precaution must have risen for waiting slots to follow it.
+	precautionStep = 4
 	// reissueAfter is how long an attempt that cannot be outbid may block before it is signed anew. That
 	// leaves spareAttempts for when an operator raises the ceiling.
 	reissueAfter, spareAttempts = 10 * time.Second, 6
@@ -139,10 +141,11 @@ func (s *Slot) behind(tip uint64, v *View) bool {
 	if len(s.Order.Attempts) >= closeFollows {
 		enough = add(times(last.Tip, 2), 1)
 	}
-	waited, refused := above(v.Cursor, s.Attempt.Checked.Number), !s.Sent && s.Complaint > chain.Acknowledged
-	// A precaution is no reason to cut the usual wait short, which a replacement may begin anew.
-	cheap := tip >= enough && (refused || !v.Prices.Precaution || waited >= uint64(v.round()))
-	return last.Cap < add(base, min(last.Tip, tip)) || (refused || waited > 0) && (cheap || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
+	if v.Prices.Precaution {
+		enough = max(enough, times(last.Tip, precautionStep))
+	}
+	leftOut := s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
+	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
 }
 
 // slow reports whether a slot's tip is to be raised past the market's.
