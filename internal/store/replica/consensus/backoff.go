@@ -1,5 +1,7 @@
 package consensus
 
+import "go.etcd.io/raft/v3"
+
 // A node cannot tell a dead leader from a slow one until afterwards. When a leader that was given up on turns out to be
 // alive, the election was needless, and the whole shard doubles its timeouts. A leader that was killed, or stays away
 // for longer than any timeout, lengthens nothing. Only timing depends on this, never a vote or the gate.
@@ -14,7 +16,7 @@ type Backoff struct{ Doublings int }
 
 type backoff struct {
 	doublings  int
-	strainedAt int // when the plain timeouts would last have run out
+	strainedAt int // when the plain timeouts would last have run out, or without doublings when a leader was last late
 	deposed    deposed
 }
 
@@ -29,6 +31,24 @@ type deposed struct {
 // timeout is the election timeout in force.
 func (c *Core) timeout() int { return c.cfg.ElectionTicks << c.backoff.doublings }
 
+// patience is the silence after which a follower gives up on its leader. A starved machine makes heartbeats late long
+// before it stops them for a whole timeout, so a leader that has been punctual is missed sooner.
+func (c *Core) patience() int {
+	if c.backoff.doublings == 0 && c.calm() {
+		return c.cfg.ElectionTicks * 3 / 5
+	}
+	return c.timeout()
+}
+
+func (c *Core) calm() bool { return c.now-c.backoff.strainedAt >= calmTimeouts*c.cfg.ElectionTicks }
+
+// noteSilence takes the time between two messages of one leader.
+func (c *Core) noteSilence(ticks int) {
+	if c.backoff.doublings == 0 && ticks >= 2*c.cfg.HeartbeatTicks {
+		c.backoff.strainedAt = c.now
+	}
+}
+
 func (c *Core) longestTimeout() int { return c.cfg.ElectionTicks << maxDoublings }
 
 // stretch doubles a wait for each failed try, and is never shorter than the back-off makes it.
@@ -38,6 +58,9 @@ func (c *Core) stretch(ticks, tries int) int {
 
 func (c *Core) noteDeposed() {
 	c.backoff.deposed = deposed{leader: c.leader, term: c.log.State.Term, until: c.now + c.longestTimeout(), doublings: c.backoff.doublings}
+	if c.role == raft.StateFollower && c.patience() < c.timeout() {
+		c.backoff.deposed.doublings-- // The plain timeout is the next to try.
+	}
 }
 
 // hearDeposed follows a message. A leader that gave up on itself is cleared by hearing anyone.
@@ -71,7 +94,7 @@ func (c *Core) tickBackoff() {
 	}
 	if silent || c.writeTook(c.cfg.StallTicks) || c.taskTook(c.cfg.StallTicks) {
 		b.strainedAt = c.now
-	} else if c.now-b.strainedAt >= calmTimeouts*c.cfg.ElectionTicks {
-		b.doublings = 0
+	} else if c.calm() {
+		b.doublings, b.strainedAt = 0, c.now
 	}
 }

@@ -110,3 +110,26 @@ func TestAVoterBelowItsFloorStillVotesAfterALongTimeout(t *testing.T) {
 		t.Error("no leader")
 	}
 }
+
+func TestALeaderIsMissedSoonerWhileItHasBeenPunctual(t *testing.T) {
+	const sooner, plain, election, gone = 15, 25, 8, 250 // ticks
+	for name, c := range map[string]struct {
+		earlierPause, timeout int
+	}{
+		"it was never late":         {0, sooner},
+		"it was late":               {10, plain},
+		"one was replaced too soon": {sooner + election + 1, plain},
+	} {
+		for seed := range uint64(5) {
+			w, _ := calm(t, seed)
+			if w.idle(calmTimeouts * plain); c.earlierPause > 0 {
+				if replaced := w.pauseLeader(c.earlierPause) >= 0; replaced != (c.earlierPause > sooner) {
+					t.Fatalf("%s, seed %d: the leader was replaced: %t", name, seed, replaced)
+				}
+			}
+			if took := w.pauseLeader(gone); took < c.timeout-4 || took > c.timeout+election {
+				t.Errorf("%s, seed %d: a failover took %d ticks", name, seed, took)
+			}
+		}
+	}
+}

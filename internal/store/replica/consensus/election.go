@@ -29,6 +29,9 @@ type election struct {
 }
 
 func (c *Core) heardLeader(id ID) {
+	if id == c.election.lastLeader && id != c.id {
+		c.noteSilence(c.now - c.election.heardAt)
+	}
 	c.election = election{heardAt: c.now, lastLeader: id, retired: c.election.retired}
 	c.election.standAt = c.now + c.cfg.ElectionTicks
 }
@@ -49,7 +52,7 @@ func (c *Core) tickFollower() {
 	silence := c.now - e.heardAt
 	switch {
 	case c.leader != raft.None:
-		if silence >= c.timeout() {
+		if silence >= c.patience() {
 			c.noteDeposed()
 			c.loseLeader()
 		}
