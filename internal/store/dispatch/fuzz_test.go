@@ -36,6 +36,8 @@ type shard struct {
 	// window, unless zero, is the configured one.
 	window int
 	rules  *policy.Rules
+	// otherLanes are configured too.
+	otherLanes []order.LaneID
 }
 
 type peer struct{ heard []*wire.Message }
@@ -69,7 +71,7 @@ func (s *shard) restart(t testing.TB) {
 	}
 	profile, _, _ := chain.DefaultProfile(lane.ChainID)
 	profile.Window = cmp.Or(s.window, profile.Window)
-	cfg := dispatch.Config{Shards: 1, Lanes: []order.LaneID{lane}, Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
+	cfg := dispatch.Config{Shards: 1, Lanes: append([]order.LaneID{lane}, s.otherLanes...), Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
 	cfg.Witnesses, cfg.Policy = s.witnesses, func(uint64) *policy.Rules { return s.rules }
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}

@@ -124,8 +124,10 @@ type session struct {
 	pulse, beat *wire.Heartbeat
 	// behindSince is since when its head of each chain has been behind the ledger's.
 	behindSince map[uint64]time.Duration
-	leases      int
-	closed      bool
+	// unread adds up, for each chain, that of its leases.
+	unread map[uint64]int
+	leases int
+	closed bool
 	// commit is the newest that it may be shown, which it has not been if unshown.
 	commit  *wire.Commit
 	unshown bool
@@ -154,7 +156,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 
 // Connect adds a peer, whose certificate says who it is.
 func (l *Leader) Connect(peer Peer, who pki.Identity) {
-	s := &session{Peer: peer, Identity: who, behindSince: map[uint64]time.Duration{}}
+	s := &session{Peer: peer, Identity: who, behindSince: map[uint64]time.Duration{}, unread: map[uint64]int{}}
 	l.sessions, l.byPeer[peer] = append(l.sessions, s), s
 }
 

@@ -16,6 +16,10 @@ import (
 // lease. When a chain is in trouble everyone's health flickers, and moving leases only adds to it.
 const settleIn = 300 * time.Millisecond
 
+// maxUnread is how many open slots of a chain an executor may have yet to read, and still be given another lane. Otherwise
+// the first to start would get every lane, and new orders would wait until it had read them all.
+const maxUnread = 512
+
 // lease is the right to write for a lane, or to follow a chain.
 type lease struct {
 	// id has no signer for a chain's lease.
@@ -30,7 +34,9 @@ type lease struct {
 	inherited bool
 	// unfitSince is when the holder was first unable to serve, or zero.
 	unfitSince time.Duration
-	user       leaseUser
+	// unread is how many slots were open at the grant, until the holder has answered.
+	unread int
+	user   leaseUser
 	rotation
 }
 
@@ -144,11 +150,24 @@ func (l *Leader) fit(s *session, ls *lease) bool {
 // candidate returns the executor with the fewest leases of those that have been fit for a time, or nil.
 func (l *Leader) candidate(ls *lease, fitFor time.Duration) (best *session) {
 	for _, s := range l.sessions {
-		if (best == nil || s.leases < best.leases) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) && (fitFor == 0 || !l.lags(s, ls.id.ChainID)) {
+		if (best == nil || s.leases < best.leases) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) && !l.swamped(s, ls) && (fitFor == 0 || !l.lags(s, ls.id.ChainID)) {
 			best = s
 		}
 	}
 	return best
+}
+
+func (l *Leader) swamped(s *session, ls *lease) bool {
+	_, isLane := ls.user.(*laneState)
+	return isLane && s.unread[ls.id.ChainID] >= maxUnread
+}
+
+// settleUnread follows a holder's answer, or the end of its lease.
+func (ls *lease) settleUnread() {
+	if ls.unread > 0 {
+		ls.holder.unread[ls.id.ChainID] -= ls.unread
+		ls.unread = 0
+	}
 }
 
 func (l *Leader) reviewLeases() {
@@ -195,12 +214,16 @@ func (l *Leader) review(ls *lease, fewest int) {
 // grant proposes to move a lease to next, which may be nil.
 func (l *Leader) grant(ls *lease, next *session) {
 	grant := &ledger.Grant{Lane: ls.id}
-	if ls.holder != nil {
+	if ls.settleUnread(); ls.holder != nil {
 		ls.holder.leases--
 	}
 	if next != nil {
 		next.leases++
 		grant.Holder = next.Name
+		if ln, isLane := ls.user.(*laneState); isLane {
+			ls.unread = ln.state.Unmined()
+			next.unread[ls.id.ChainID] += ls.unread
+		}
 	}
 	ls.granting, ls.next, ls.inherited, ls.unfitSince = true, next, false, 0
 	l.propose(ledger.Op{Grant: grant}, func(ledger.Outcome) {

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -70,6 +73,36 @@ func TestAHolderThatFallsSilentWithABatchIsAskedAndThenReplaced(t *testing.T) {
 		if got := s.ledger.Lanes()[0].Holder; got != c.want {
 			t.Errorf("%s: the holder is %q, want %q", c.name, got, c.want)
 		}
+	}
+}
+
+func TestAnExecutorGetsNoLaneWhileItHasManySlotsToRead(t *testing.T) {
+	const slots = 512
+	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, window: slots, otherLanes: []order.LaneID{{ChainID: 1, Signer: common.Address{2}}}}
+	s.restart(t)
+	s.receive(t, story()[0])
+	deep, other := s.ledger.Lanes()[0], s.ledger.Lanes()[1]
+	work := &wire.Work{Epoch: deep.Epoch, Batch: 1, Stamp: wire.Stamp{Term: 1}}
+	for i := range slots {
+		work.Items = append(work.Items, wire.Item{Order: order.ID(i + 1)})
+	}
+	s.submit("a", slots)
+	s.pass(t, time.Second)
+	s.sign(work)
+	if s.pass(t, time.Second); deep.Unmined() != slots {
+		t.Fatalf("%d slots are open", deep.Unmined())
+	}
+	s.Disconnect(s.executor, s.now)
+	s.pass(t, time.Second)
+	first := &peer{}
+	s.Connect(first, pki.Identity{Name: "first", Role: pki.Executor})
+	s.Receive(first, &wire.Message{Heartbeat: &wire.Heartbeat{Chains: []uint64{lane.ChainID}, CanSign: true}}, s.now)
+	if s.pass(t, time.Second); deep.Holder != "first" || other.Holder != "" {
+		t.Fatalf("before it has answered, the holders are %q and %q", deep.Holder, other.Holder)
+	}
+	s.Receive(first, &wire.Message{Ready: &wire.Ready{Lane: deep.ID, Epoch: deep.Epoch}}, s.now)
+	if s.pass(t, time.Millisecond); other.Holder != "first" {
+		t.Errorf("once it has, the other lane's is %q", other.Holder)
 	}
 }
 
