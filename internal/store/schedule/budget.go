@@ -30,6 +30,8 @@ type market struct {
 	last wire.Load
 	// idle means that no block has followed it for long, so nobody is bidding.
 	idle bool
+	// climb is the factor by which the base fee rose in that block, less one.
+	climb float64
 	chain.Capacity
 }
 
@@ -48,6 +50,9 @@ func (m *market) see(load *wire.Load) {
 	floored := !m.firstCome() && m.last.Block+1 == load.Block && float64(m.last.GasUsed) < m.Target && load.BaseFee >= m.last.BaseFee
 	if floored || m.Anchor == 0 {
 		m.forgive(load.BaseFee, load.Time)
+	}
+	if m.climb = 0; m.last.BaseFee != 0 && load.BaseFee > m.last.BaseFee && m.last.Block+1 == load.Block {
+		m.climb = min(float64(load.BaseFee)/float64(m.last.BaseFee)-1, maxClimb)
 	}
 	m.last, m.idle, m.GasLimit, m.BaseFee = *load, false, load.GasLimit, load.BaseFee
 	m.Capacity = m.profile.FeeRule().Capacity(load.GasLimit)

@@ -23,6 +23,8 @@ const (
 	urgentMargin = 2
 	// baseFeeOverTip is the most times that the base fee may exceed a tip.
 	baseFeeOverTip = 64
+	// maxClimb bounds what one wild block is taken to say of the next.
+	maxClimb = 2
 	// fullAt is the use of a block past which it counts as full.
 	fullAt = 0.95
 
@@ -39,11 +41,11 @@ func firstFloorLife(p *chain.Profile) time.Duration { return max(15*time.Second,
 func (m *market) full() bool { return float64(m.last.GasUsed) > fullAt*m.Limit }
 
 // leastTip is what gets a transaction into a block that has room.
-// Miners want more as fees rise, and finding that out costs blocks. So it keeps up with a small part of the base fee,
-// in doublings, since every rise has waiting transactions signed again.
+// Miners want more as fees rise, and finding that out costs blocks. So it keeps up with a small part of the base fee that two more
+// blocks like the last would bring, in doublings, since every rise has waiting transactions signed again.
 func (m *market) leastTip() uint64 {
 	least := max(m.profile.MinTip, m.TipFloor)
-	if part := m.BaseFee / baseFeeOverTip; part > least && !m.firstCome() {
+	if part := times(m.BaseFee, (1+m.climb)*(1+m.climb)/baseFeeOverTip); part > least && !m.firstCome() {
 		return 1 << bits.Len64(part)
 	}
 	return least
