@@ -23,6 +23,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -170,8 +171,9 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 	case m.LaneState != nil:
 		e.laneState(shard, m.LaneState)
 	case m.Work != nil:
+		threads.Expect(len(m.Work.Items))
 		if held := e.lane(m.Work.Lane, m.Work.Epoch); held != nil {
-			held.tell(len(m.Work.Items), func(now time.Duration) { held.core.Work(m.Work, now) })
+			held.do(func(now time.Duration) { held.core.Work(m.Work, now) })
 		}
 	case m.ChainState != nil:
 		e.chainState(shard, m.ChainState)

@@ -2,7 +2,6 @@ package executor
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -11,19 +10,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/lane"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
-	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // sendTimeout ends a send that hangs. The lane has repeated it long before.
 const sendTimeout = 3 * time.Second
-
-// longMessage is the count of orders from which a message of the leader's takes a lane a millisecond or so.
-const longMessage = 64
-
-// queriesPerOrder is about what a check reads.
-const queriesPerOrder = 3
 
 // heldLane runs one lane's core, and is its world. Whoever has news takes the lock and steps it.
 type heldLane struct {
@@ -37,10 +29,6 @@ type heldLane struct {
 	core    *lane.Lane
 	timer   *time.Timer
 	stopped bool
-
-	// inbox holds the leader's messages that the lane has yet to finish with.
-	inboxMu sync.Mutex
-	inbox   []func(now time.Duration)
 }
 
 func (e *executor) lane(id order.LaneID, epoch order.Epoch) *heldLane {
@@ -62,7 +50,7 @@ func (e *executor) laneState(shard int, m *wire.LaneState) {
 	if len(m.Orders) > 0 {
 		failpoint.Reach(failpoint.AfterCommit)
 	}
-	held.tell(len(m.Orders), func(now time.Duration) { held.core.State(m, now) })
+	held.do(func(now time.Duration) { held.core.State(m, now) })
 }
 
 // takeLane ends any earlier lease on a lane, and begins the new one if it is ours.
@@ -82,43 +70,13 @@ func (e *executor) takeLane(shard int, m *wire.LaneState) {
 	held := &heldLane{executor: e, id: id, epoch: m.Lane.Epoch, shard: shard, chain: link}
 	held.core = lane.New(lane.Config{Profile: link.config.Profile, Policy: &e.node.Current().Chain(id.ChainID).Policy, MaxCheckAge: e.node.Cluster.Tuning.MaxCheckAge}, held)
 	held.timer = time.AfterFunc(time.Hour, func() { held.do(func(time.Duration) {}) })
-	held.core.State(&wire.LaneState{Lane: m.Lane, Chain: m.Chain}, e.now()) // It may be stepped before it has read its slots.
 	e.lanes[id] = held
-	held.tell(len(m.Orders), func(now time.Duration) { held.core.State(m, now) })
-}
-
-// tell gives the lane a message of the leader's, in order. The connection's reader steps the lane itself only if that will be
-// quick, since other lanes' batches and the leader's questions wait behind it.
-func (h *heldLane) tell(orders int, event func(now time.Duration)) {
-	threads.Expect(orders)
-	h.inboxMu.Lock()
-	defer h.inboxMu.Unlock()
-	if len(h.inbox) == 0 && orders < longMessage && h.mu.TryLock() {
-		defer h.mu.Unlock()
-		h.step(event)
-	} else if h.inbox = append(h.inbox, event); len(h.inbox) == 1 {
-		h.executor.tasks.Go(func() { h.readInbox(event) })
-	}
-}
-
-func (h *heldLane) readInbox(event func(now time.Duration)) {
-	for event != nil {
-		h.do(event)
-		h.inboxMu.Lock()
-		if event, h.inbox = nil, slices.Delete(h.inbox, 0, 1); len(h.inbox) > 0 {
-			event = h.inbox[0]
-		}
-		h.inboxMu.Unlock()
-	}
+	held.do(func(now time.Duration) { held.core.State(m, now) })
 }
 
 func (h *heldLane) do(event func(now time.Duration)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.step(event)
-}
-
-func (h *heldLane) step(event func(now time.Duration)) {
 	if !h.stopped {
 		now := h.executor.now()
 		event(now)
@@ -171,7 +129,6 @@ func (h *heldLane) Confirm(id uint64, at order.BlockRef, queries []chain.Query) 
 
 func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	h.call(h.executor.node.Cluster.Tuning.MaxCheckAge, func(ctx context.Context) {
-		threads.Expect(len(queries) / queriesPerOrder)
 		answers := h.executor.sources.Read(queries, func(whole []chain.Query) []chain.Answer {
 			return h.chain.Check(ctx, at, whole, h.executor.node.Cluster.Tuning.MaxCheckAge)
 		})
