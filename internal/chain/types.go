@@ -71,6 +71,9 @@ type Profile struct {
 	NodeFeeCap uint64 `json:",omitempty"`
 }
 
+// SlowBlocks reports whether a block leaves time to see the last, and to check, sign and send for it.
+func (p *Profile) SlowBlocks() bool { return p.BlockTime >= 2*time.Second }
+
 // Idling tells an idle chain from a stalled node, both of which show an old head.
 type Idling uint8
 

@@ -90,6 +90,9 @@ func newBroadcast(profile *chain.Profile) broadcast {
 		// A sequencer may answer only once the transaction is in a block.
 		limits.Least = min(time.Duration(profile.InclusionBlocks)*profile.BlockTime, time.Second)
 		limits.Most += limits.Least
+	} else if profile.SlowBlocks() {
+		// A repeat costs a call for each transaction, and so short a wait seldom costs a block.
+		limits.Least = 200 * time.Millisecond
 	}
 	return broadcast{window: maxWindow, showsPool: profile.PendingNonce, hedge: hedge.Policy{Limits: limits}}
 }

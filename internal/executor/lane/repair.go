@@ -27,6 +27,8 @@ type repair struct {
 	cases []repairCase
 	// cancelling means that the last cases were no-ops.
 	cancelling bool
+	// wary means that some call did not pass the last recheck, so the next reads the chain's nonce too.
+	wary bool
 	// nonce, noopGas and hint are the indexes of those answers, or -1.
 	nonce, noopGas, hint int
 	// most is how many calls to check at once. It halves when the first gets no result, since any of the others, or their number, may be the cause.
@@ -46,6 +48,8 @@ type repairCase struct {
 	check *check.Check
 	// resizing means that check estimates the call's gas, and does not use the limit that was signed.
 	resizing bool
+	// routine means that the call is only to be bumped, and that a node took its last attempt.
+	routine bool
 }
 
 func (r *repair) hurry(now time.Duration) { r.nextAt = min(r.nextAt, max(now, r.lastAt+minReviewGap)) }
@@ -73,7 +77,11 @@ func (l *Lane) stepRepair() {
 		r.hurry(l.now)
 	}
 	signer := l.state.ID.Signer
-	r.job, r.nonce, r.noopGas, r.hint = j, j.plan.Nonce(signer), -1, -1
+	r.job, r.nonce, r.noopGas, r.hint = j, -1, -1, -1
+	// The store has said which slots this block has used. Only a call that fails there needs the chain's own word.
+	if r.wary || l.head.Number != l.view.Cursor || slices.ContainsFunc(r.cases, func(c repairCase) bool { return !c.routine }) {
+		r.nonce = j.plan.Nonce(signer)
+	}
 	if raise {
 		r.hint = j.plan.Add(chain.Query{Kind: chain.Tip})
 	}
@@ -107,6 +115,7 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		case action.Verb == slot.Cancel:
 			noops = append(noops, c)
 		case len(calls) < r.most && l.needsCheck(s, action.Verb, sendsEnd):
+			c.routine = action.Verb == slot.Replace && s.Complaint == chain.Acknowledged
 			calls = append(calls, c)
 		}
 		raise = raise || action.Raise && action.Verb != slot.Wait
@@ -179,14 +188,23 @@ func withoutTrigger(spec *order.Spec) *order.Spec {
 
 func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 	r := &l.repair
-	if !r.cancelling {
-		l.fitRechecks(answers, l.now-j.began > l.cfg.MaxCheckAge*9/10)
-	}
-	if answers[r.nonce].Status != chain.Answered {
+	r.wary = slices.ContainsFunc(r.cases, func(c repairCase) bool { return c.check != nil && !c.check.Result(answers).Passed })
+	if r.wary && r.nonce < 0 {
+		r.hurry(l.now)
 		j.finish()
 		return
 	}
-	r.consumed, r.consumedAt = order.Nonce(answers[r.nonce].Number.Uint64()), j.head.Number
+	served := r.nonce < 0 || answers[r.nonce].Status == chain.Answered
+	if !r.cancelling {
+		l.fitRechecks(answers, served, l.now-j.began > l.cfg.MaxCheckAge*9/10)
+	}
+	if !served {
+		j.finish()
+		return
+	}
+	if r.consumed, r.consumedAt = l.state.Mined, j.head.Number; r.nonce >= 0 {
+		r.consumed = order.Nonce(answers[r.nonce].Number.Uint64())
+	}
 	if r.cancelling {
 		l.noteNoopGas(&answers[r.noopGas])
 	}
@@ -209,9 +227,9 @@ func (l *Lane) rechecked(j *job, answers []chain.Answer) {
 }
 
 // fitRechecks sets the size of the next recheck by what came of this one's first call.
-func (l *Lane) fitRechecks(answers []chain.Answer, late bool) {
+func (l *Lane) fitRechecks(answers []chain.Answer, served, late bool) {
 	r := &l.repair
-	first, served := r.cases[0], answers[r.nonce].Status == chain.Answered
+	first := r.cases[0]
 	switch result := first.check.Result(answers); {
 	case late || !served || !result.Passed && result.Failure.Reason == order.Undecided:
 		if r.most == 1 && (late || served) { // The trouble is its own, so those behind it get their turn.

@@ -11,9 +11,9 @@ const (
 	// lead is how much is signed beyond the next block, to cover the time from seeing one block to
 	// having new transactions in the pool. With blocks of 250 ms, a second's worth is signed in all.
 	lead = 750 * time.Millisecond
-	// A slowBlock leaves time for that. Only a spareBlock is then signed beyond it, in place of what a builder passes
+	// A slow block leaves time for that. Only a spareBlock is then signed beyond it, in place of what a builder passes
 	// over, since what a block leaves out must be signed again if tips rise.
-	slowBlock, spareBlock = 2 * time.Second, 1.0 / 16
+	spareBlock = 1.0 / 16
 	// On a first-come chain an urgent order waits for all that is signed, so the lead there is under a block,
 	// or leadCycles times what a batch takes, if endpoints are far away.
 	leadCycles = 4
@@ -91,7 +91,7 @@ func (c *Chain) depth(perBlock float64) float64 {
 	beyond := lead
 	if c.market.firstCome() {
 		beyond = min(max(c.profile.BlockTime*3/4, leadCycles*c.cycle), lead)
-	} else if c.profile.BlockTime >= slowBlock {
+	} else if c.profile.SlowBlocks() {
 		return c.meter.share * perBlock * (1 + spareBlock)
 	}
 	return c.meter.share * perBlock * (1 + float64(beyond)/float64(max(c.profile.BlockTime, time.Millisecond)))
