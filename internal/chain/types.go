@@ -226,6 +226,8 @@ type Sent struct {
 	// Pending is the signer's pending nonce on that endpoint after the sends, if HasPending.
 	Pending    order.Nonce
 	HasPending bool
+	// Known means that the node had the first transaction already, or has seen its nonce used.
+	Known bool
 }
 
 // Log is one event in a receipt. Index is its place in the block.

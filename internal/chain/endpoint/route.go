@@ -149,6 +149,13 @@ func (s *Set) Sent(signer common.Address, e *Endpoint, nonces Span, result Resul
 	}
 }
 
+// Known comes before Sent if the node already had the first transaction. If that send moved the signer, its former home lost nothing.
+func (s *Set) Known(signer common.Address) {
+	if r := s.routes[signer]; r.given.empty() {
+		r.left = nil
+	}
+}
+
 // Mined notes that a signer's nonces below next are in blocks.
 func (s *Set) Mined(signer common.Address, next order.Nonce, now time.Time) {
 	r := s.routes[signer]

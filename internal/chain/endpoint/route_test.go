@@ -42,6 +42,28 @@ func TestSendsLeaveAnEndpointThatGetsNoneMined(t *testing.T) {
 	expect(r.send(0, 10, 11, false), 1)
 }
 
+func TestAnEndpointIsNotBlamedForARepeatThatTheOtherHadAlready(t *testing.T) {
+	for _, fromUs := range []bool{false, true} {
+		r := newRig(t, &node{trip: ms}, &node{trip: 200 * ms})
+		for signer := range byte(2) {
+			r.send(signer, 0, 5, false)
+		}
+		for signer := range byte(2) {
+			if fromUs {
+				r.send(signer, 0, 5, false)
+			}
+			address := common.Address{signer}
+			e := r.Route(address, Span{0, 5}, false, nil, r.now)
+			r.Known(address)
+			r.Sent(address, e, Span{0, 5}, Answered, r.now)
+			r.Mined(address, 5, r.now)
+		}
+		if r.warns("endpoint 0 loses") != fromUs {
+			t.Errorf("the other had it from us: %t, and the warnings are %v", fromUs, r.Warnings(r.now))
+		}
+	}
+}
+
 func TestASendThatHangsNowAndThenDoesNotMoveItsSigner(t *testing.T) {
 	r := newRig(t, &node{trip: ms}, &node{trip: 2 * ms})
 	for nonce := order.Nonce(0); nonce < 20; nonce += 2 {

@@ -47,7 +47,12 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 		if count < len(raws) {
 			nonces = endpoint.SpanOf(raws[:count])
 		}
-		c.locked(func(now time.Time) { c.set.Sent(signer, e.Endpoint, nonces, resultOf(ctx, err), now) })
+		c.locked(func(now time.Time) {
+			if part.Known {
+				c.set.Known(signer)
+			}
+			c.set.Sent(signer, e.Endpoint, nonces, resultOf(ctx, err), now)
+		})
 		if raws, rest = raws[count:], rest[count:]; responded(err) && len(raws) == 0 {
 			break
 		}
@@ -91,9 +96,11 @@ func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, r
 		out[i].Store(true)
 	}
 	for i := range raws {
-		sends.Go(func() error {
-			return c.sendHeld(ctx, e, sendBatch(signer, raws[i:i+1], &chain.Sent{Classes: sent.Classes[i:]}, false), out[i:])
-		})
+		one := sent
+		if i > 0 {
+			one = &chain.Sent{Classes: sent.Classes[i:]}
+		}
+		sends.Go(func() error { return c.sendHeld(ctx, e, sendBatch(signer, raws[i:i+1], one, false), out[i:]) })
 	}
 	return sends.Wait()
 }
@@ -139,6 +146,7 @@ func sendBatch(signer common.Address, raws [][]byte, sent *chain.Sent, readPendi
 			switch {
 			case i < len(raws) && refused != nil:
 				sent.Classes[i] = refused.class()
+				sent.Known = sent.Known || i == 0 && (sent.Classes[0] == chain.Acknowledged || sent.Classes[0] == chain.NonceLow)
 			case i < len(raws):
 				if d.hash(result); d.err == nil {
 					sent.Classes[i] = chain.Acknowledged
