@@ -20,6 +20,8 @@ The first two were weighed by argument, and not built.
 An attempt's `Checked` is still the holder's head, and `Agreed` is the earlier block, if there is one. The API's `checked_block` gives the one that the verdict rests on, so the audit recomputes the check there.
 A shard at version 3 keeps only the head, since an older store would drop the field.
 
+Judging the agreed block showed one more: it could be older than the final block, and so lack an order that this one must follow. A pass there now counts as unknown.
+
 A simulation goes back to the earlier block only if its order has conditions, or if it decides something itself. So plain orders cost no more calls, and do not wait for a lagging endpoint.
 
 The simulation's checker now asks more. The check must be true at the agreed block, which must meet `min_block`. It must also be true at the head, unless an endpoint lied during that check.

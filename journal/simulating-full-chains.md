@@ -155,6 +155,20 @@ In it (3101081 at 7ad43aa) an honest endpoint stumbled now and then on a chain w
 That sweep of 4,000 seeds had two more failures. In 3102962 the honest endpoint was truly hidden for over 10 s beside a liar, which nothing is promised against. In 3102866 a lapsed call waited for an earlier one of its tag, whose nonce had been
 used without a transaction. The leader worked out which calls are behind only for each new block, and the chain made none. It now does so whenever a nonce is taken.
 
+Further seeds of that kind, at b5554f0, found these. Each of the first three passes with its change, and all but the last have a unit test.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 3144064 | **An order that ran ended as `nonce_taken`.** An executor that followed again took the honest endpoint for silent on blocks, although it answered 3 ms later. This was the third such case, so the rule changed, and not the count. | A silence on blocks lets another endpoint decide alone only within a second of a newly missed request. |
+| 3120531 | **An order that ran ended as `reverted`.** The follower was cut off from both endpoints. The honest one reached 10 s of silence first, and the other's vote from before the cut then stood alone. | An endpoint that cannot be reached is never alone, and time in which none answered is nobody's silence. |
+| 3112061 | After a rollback, stores served their old state for 80 ms, and refused a revision that had run. They had heard only executors that had been cut off. | [Only a signer's word starts the short wait.](witnesses.md) |
+| 3145019 | A check rested on a hidden endpoint's last block, which was older than the final block that held its prerequisite. | [No check rests on a block before the final one.](agreed-block.md) |
+| 3121341 | The simulated operator opened the gate with two voters, after a rollback had brought back a damaged disk on one. | The simulation: that is outside the fault model. |
+
+In 3140304, 3141391 and 3141778 an order was signed at the head of a lying endpoint's own fork, which lacked its final prerequisite. A plain simulation is one endpoint's word, so that was left.
+
+An ordinary seed, 3007014 at 7ad43aa, had **a gap that nothing filled.** Its holder saw each head 5 ms after the store had told it of that block. So it judged every block while it was behind, and counted none. A head that is one block behind now counts.
+
 ## What still waits
 
 - On a chain that may be idle and has two endpoints, one whose head is stuck holds up triggers and finality until it mends or is removed. The other's blocks may be false, so that is by design. The

@@ -31,7 +31,8 @@ before an earlier recovery with no way out.
 Asking at the start of each term would make every failover wait for a paused signer. But stores go back only by starting again, which breaks their
 connections. So a witness testifies once, in the first frame of each connection, and followers keep that too. A failover waits for nothing. Only a store that
 has just started waits for the others. One second after the first witness was too short: in one seed of 3,000 that was a restarted executor, and those that
-remembered were still on connections that a power cut had left open. The second now runs from the first witness that names a commit.
+remembered were still on connections that a power cut had left open. The second then ran from the first witness that names a commit. In a later seed that was an executor
+which had been cut off for 40 entries, and the stores served their old state for 80 ms. It now runs from the first signer that names one, and an executor's word starts the 6 s.
 
 The first version showed commits only on the tick, and held back only signatures. Two runs that restarted the stores, cancelled, and rolled back
 within milliseconds went unnoticed. Now requests wait for the witnesses too, and a cancellation is shown before its reply. Waiting for a signer's disk

@@ -95,6 +95,8 @@ type Work struct {
 	Prices     Prices
 	// Aside means that its items append a source's bytes. The holder takes other batches until it has those.
 	Aside bool
+	// Final is the chain's final block. No check may rest on an older one.
+	Final uint64
 }
 
 // Item is one due order.

@@ -11739,8 +11739,8 @@ func (z WarningKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -11773,6 +11773,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Aside)
+	o = msgp.AppendUint64(o, z.Final)
 	return
 }
 
@@ -11874,6 +11875,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Final, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Final")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11892,7 +11901,7 @@ func (z *Work) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize
+	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 

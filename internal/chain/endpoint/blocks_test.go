@@ -89,3 +89,32 @@ func TestStumblesOnAQuietChainDoNotAddUpToSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEndpointThatWasSilentOnBlocksIsAskedBeforeAnotherDecidesAlone(t *testing.T) {
+	for name, mended := range map[string]bool{"it has mended": true, "it still hangs": false} {
+		r := newRig(t, &node{}, &node{})
+		for range 12 {
+			r.all[1].records[Blocks].missed(r.now, r.now)
+			r.pass(time.Second)
+		}
+		ballot := r.Blocks(1, 1, true, r.now)
+		answer := func(try *Try) {
+			receipts := []wire.Receipt{{Reverted: try.Place == 0}}
+			ballot.Enter(try, []Block{{Block: wire.Block{Ref: block(1).BlockRef, Receipts: receipts}}})
+			ballot.End(try, Answered, r.now)
+		}
+		tries, _, _ := ballot.Step(r.now)
+		answer(tries[0])
+		if _, _, done := ballot.Step(r.now); done || r.all[1].State(Blocks, r.now) != Silent {
+			t.Fatalf("%s: the silent one is not waited for", name)
+		}
+		if mended {
+			answer(tries[1])
+		}
+		r.pass(2 * grace)
+		ballot.Step(r.now)
+		if _, believed := ballot.Result(r.now); believed == mended {
+			t.Errorf("%s: whether the first is believed is %t", name, believed)
+		}
+	}
+}

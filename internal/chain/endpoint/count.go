@@ -106,7 +106,7 @@ func backers[T any](v *vote[T], votes []vote[T], compare func(a, b T) relation) 
 // allHaveVoted reports whether no vote is still expected that could make a majority.
 func allHaveVoted[T any](p panel, subject Subject, votes []vote[T], now time.Time) bool {
 	return !slices.ContainsFunc(p, func(e *Endpoint) bool {
-		return e.State(subject, now) < Silent && !slices.ContainsFunc(votes, func(v vote[T]) bool { return v.by == e })
+		return !e.absent(subject, now) && !slices.ContainsFunc(votes, func(v vote[T]) bool { return v.by == e })
 	})
 }
 

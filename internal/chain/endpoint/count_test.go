@@ -260,3 +260,18 @@ func TestQuestionsThatWereLostBeforeAnAnswerAreNoSilence(t *testing.T) {
 		t.Errorf("it counts %s of silence", s.length)
 	}
 }
+
+func TestAProcessThatIsCutOffTakesNoEndpointForAlone(t *testing.T) {
+	s := newSet(2)
+	s.all[0].reachable, s.all[1].reachable = false, false
+	s.all[0].missEachSecond(Heads, 1, 10)
+	s.all[1].missEachSecond(Heads, 0, 10)
+	if _, outcome := s.all.vote(at(10), 7, 0); outcome.agreed() {
+		t.Error("a vote from before the cut stands alone")
+	}
+	s.all[0].reachable, s.all[0].pollEnd = true, Answered
+	s.Review(at(10))
+	if _, outcome := s.all.vote(at(10), 7, 0); outcome.agreed() {
+		t.Error("the first to answer again stands alone")
+	}
+}

@@ -27,6 +27,8 @@ const (
 	probation = 5 * time.Second
 	// disputeLasts is how long a contradiction that nothing settled is remembered.
 	disputeLasts = 10 * time.Second
+	// proofLasts is how long a missed question shows that an endpoint is still silent.
+	proofLasts = time.Second
 )
 
 // State is what an endpoint's word is worth, and who waits for it.
@@ -91,8 +93,9 @@ type record struct {
 	times times
 	late  bool
 	silence
-	// missedBlock is the block of the last question that counted as silence.
+	// missedBlock is the block of the last question that counted as silence. provedAt is when a new question last did.
 	missedBlock uint64
+	provedAt    time.Time
 	// sampling is set while it has a request that nobody waits for. The last began at sampled.
 	sampling bool
 	sampled  time.Time
@@ -109,6 +112,14 @@ func (e *Endpoint) State(subject Subject, now time.Time) State {
 		return Late
 	}
 	return Sound
+}
+
+// absent reports whether what cannot be undone may go on without the endpoint. Exams keep testing a silence on
+// other subjects. Nothing tests one on Blocks but a request for them, so there it must have just missed a new one.
+func (e *Endpoint) absent(subject Subject, now time.Time) bool {
+	state := e.State(subject, now)
+	untested := subject == Blocks && !e.records[Heads].long() && now.Sub(e.records[Blocks].provedAt) > proofLasts
+	return state == Wrong || state == Silent && !untested
 }
 
 // usual returns how long the endpoint may be expected to take. Polls show a change first if it has few requests.
@@ -187,6 +198,13 @@ func (s *silence) missed(asked, now time.Time) {
 		asked = s.until
 	}
 	s.owing, s.length, s.until = true, s.length+min(now.Sub(asked), chain.SilenceLimit/2), now
+}
+
+// excuse takes off a time in which no endpoint was heard. After a long one, the silence starts afresh.
+func (s *silence) excuse(outage silence, now time.Time) {
+	if s.length -= outage.length; s.length <= 0 || outage.long() {
+		s.heard(now)
+	}
 }
 
 // lapse forgets a silence that no question has tested for long.

@@ -180,11 +180,20 @@ func (r *Request) noteOverdue(need need, now time.Time) (found bool) {
 			r.set.poll(t.Endpoint)
 		}
 		if record.late, found = true, true; need == needAgreed {
-			t.timed, record.missedBlock = true, r.block.Number
-			record.missed(t.began, now)
+			r.miss(t, !t.timed, now)
+			t.timed = true
 		}
 	}
 	return found
+}
+
+// miss counts a try as silence. fresh means that it was asked only just now.
+func (r *Request) miss(t *Try, fresh bool, now time.Time) {
+	record := &t.records[r.subject]
+	if record.missedBlock = r.block.Number; fresh {
+		record.provedAt = now
+	}
+	record.missed(t.began, now)
 }
 
 // lead starts a try that leads if none is running, or if the last is slow and a hedge can be afforded.
@@ -329,7 +338,7 @@ func (r *Request) awaitsLead(e *Endpoint, now time.Time) bool {
 func (r *Request) waitsFor(e *Endpoint, need need, now time.Time) bool {
 	switch state := e.State(r.subject, now); {
 	case need == needAgreed:
-		return state < Silent
+		return !e.absent(r.subject, now)
 	case need == needOne || state != Sound:
 		return false
 	case need == needSound:
@@ -384,8 +393,7 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 		s.examine(e) // A test at its own head will show whose fault it is.
 	default:
 		if record.late = true; counts && (!t.timed || record.long()) {
-			record.missedBlock = r.block.Number
-			record.missed(t.began, now)
+			r.miss(t, !t.timed && now.Sub(t.began) < repeatGap, now)
 		}
 		if result != Limited {
 			s.poll(e)

@@ -58,13 +58,15 @@ func (s *Set) Review(now time.Time) {
 		switch heads.late = e.polled && (!e.reachable || e.pollEnd != Answered && e.pollEnd != Limited) || old; {
 		case !e.polled || heads.late || e.Budget.refusing:
 			heads.missed(now, now)
-		case allSilent && heads.long():
-			// It may be this process that was cut off, so the others' silence starts afresh.
+		case allSilent:
+			// It may be this process that was cut off, so that time is nobody's silence.
+			outage := heads.silence
 			for _, other := range s.all {
 				for i := range other.records {
-					other.records[i].heard(now)
+					other.records[i].excuse(outage, now)
 				}
 			}
+			allSilent = false
 		default:
 			heads.heard(now)
 		}
@@ -117,7 +119,8 @@ func (p panel) inDispute(now time.Time) bool {
 
 // alone reports whether no endpoint but e is expected to answer on a subject.
 func (p panel) alone(e *Endpoint, subject Subject, now time.Time) bool {
-	return !slices.ContainsFunc(p, func(other *Endpoint) bool { return other != e && other.State(subject, now) < Silent })
+	// If e cannot be reached either, it may be this process that is cut off.
+	return (e.reachable || len(p) == 1) && !slices.ContainsFunc(p, func(other *Endpoint) bool { return other != e && !other.absent(subject, now) })
 }
 
 // falseFirst orders false before true.

@@ -18,7 +18,9 @@ import (
 type Plan struct {
 	Queries []chain.Query
 	// Price, if set, gives the price at which to simulate a call. A contract may look at it.
-	Price  func(spec *order.Spec, gas uint64) uint64
+	Price func(spec *order.Spec, gas uint64) uint64
+	// Final is the oldest block on which a pass may rest. An older one may lack an order that has ended, and that this one must follow.
+	Final  uint64
 	shared map[sharedRead]int
 }
 
@@ -82,12 +84,13 @@ type Check struct {
 	// run is the index of the simulation or estimate, and fetch that of the call's appended bytes. Either may be -1.
 	run, fetch int
 	gas        uint64
+	minBlock   uint64
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
 // block must have consumed every slot in after.
 func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after []order.Slot) Check {
-	c := Check{spec: spec, after: after, gas: gas, run: -1, fetch: -1, reads: make([]int, 0, len(after)+len(spec.Preconditions)+2)}
+	c := Check{spec: spec, after: after, gas: gas, minBlock: max(spec.MinBlock, p.Final), run: -1, fetch: -1, reads: make([]int, 0, len(after)+len(spec.Preconditions)+2)}
 	for _, slot := range after {
 		c.reads = append(c.reads, p.Nonce(slot.Lane.Signer))
 	}
@@ -171,7 +174,7 @@ func (c *Check) Result(answers []chain.Answer) Result {
 	case !result.Passed:
 	case mixed: // A large plan is read in parts, and the endpoint got a block between them.
 		return unknown("the endpoints agreed on its reads at different blocks")
-	case result.Agreed != order.BlockRef{} && (result.Agreed.Number < c.spec.MinBlock || !c.result(earlier(answers)).Passed):
+	case result.Agreed != order.BlockRef{} && (result.Agreed.Number < c.minBlock || !c.result(earlier(answers)).Passed):
 		return unknown("it passes on the newest block, which no second endpoint has yet")
 	}
 	return result

@@ -68,3 +68,26 @@ func TestOnlyAFailedTriggerIsMarkedFalse(t *testing.T) {
 		t.Fatal("the trigger and the precondition are not told apart")
 	}
 }
+
+func TestAPassRestsOnOneBlockThatIsNotBeforeTheFinalOne(t *testing.T) {
+	at := func(number uint64) chain.Answer {
+		answer := word(5)
+		answer.Earlier = &chain.Earlier{Block: order.BlockRef{Number: number}, Answer: word(5)}
+		return answer
+	}
+	for name, c := range map[string]struct {
+		answers []chain.Answer
+		agreed  uint64
+	}{
+		"at the final block":     {[]chain.Answer{at(7), at(7)}, 7},
+		"before it":              {[]chain.Answer{at(6), at(6)}, 0},
+		"at two earlier blocks":  {[]chain.Answer{at(7), at(8)}, 0},
+		"at one and at the head": {[]chain.Answer{at(7), word(5)}, 0},
+	} {
+		plan := Plan{Final: 7}
+		check := plan.Order(&order.Spec{Preconditions: []order.Condition{atMost(1, 5)}}, common.Address{}, 1, nil)
+		if got := check.Result(c.answers); got.Passed != (c.agreed != 0) || got.Agreed.Number != c.agreed {
+			t.Errorf("%s: got %+v", name, got)
+		}
+	}
+}

@@ -70,7 +70,7 @@ func (l *Lane) Work(work *wire.Work, now time.Duration) {
 		return
 	}
 	in, b := &l.intake, &batch{Work: work, since: now}
-	l.now, l.floor = now, work.MinBlock
+	l.now, l.floor, l.final = now, work.MinBlock, work.Final
 	l.notePrices(work.Prices)
 	if work.Aside {
 		in.told.Room = -1 // The leader waits to hear of it again.

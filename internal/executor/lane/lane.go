@@ -80,6 +80,10 @@ type Lane struct {
 	// current means that head is current, and not behind a block that the store has seen.
 	current bool
 	floor   uint64
+	// abreast means that head is at most one block below floor. The store's news of each block may always come first.
+	abreast bool
+	// final is the newest block that the store is known to hold final.
+	final uint64
 	// stamp is the leader's latest, and stamped means that it is recent.
 	stamp   wire.Stamp
 	stamped bool
@@ -153,6 +157,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 		l.repair.hurry(now)
 	}
 	l.head, l.current = head, known && head.Number >= l.floor
+	l.abreast = known && head.Number+1 >= l.floor
 	l.stamp, l.stamped = l.world.Stamp()
 	l.look()
 	l.followLine()
@@ -178,7 +183,7 @@ func (l *Lane) look() {
 	v, b, rules := &l.view, &l.broadcast, l.cfg.Policy
 	v.Now, v.Wall, v.Head, v.Mined, v.Next = l.now, l.stamp.Wall, l.head, l.state.Mined, l.state.Next
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
-	v.Answering, v.Pending, v.ShowsPool = b.answering && l.current, b.pending, b.showsPool
+	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
 	v.Share = l.share()
 	if v.Paused, v.Reached, v.Awaited = l.state.ModeOn(&l.chain) == order.Paused, b.reached, 0; v.Paused {
@@ -230,6 +235,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 		l.broadcast.probeAt = 0
 	}
 	l.now, l.state, l.chain, l.floor = now, m.Lane, m.Chain, m.Chain.Cursor.Number
+	l.final = m.Chain.Final
 	l.broadcast.mined(m.Lane.Mined)
 	if l.view.Cursor != l.floor {
 		l.repair.hurry(now)

@@ -274,6 +274,19 @@ func TestACallThatNoNodeHasHadIsNotGivenUp(t *testing.T) {
 	}
 }
 
+func TestAHolderThatHearsOfEachBlockFromTheStoreFirstStillClearsAGap(t *testing.T) {
+	r := newRig(simulatedID)
+	r.offer(2)
+	for end := r.clock + 30*time.Second; r.clock < end; r.run(r.cfg.Profile.BlockTime) {
+		r.state.Chain.Cursor.Number = r.head.Number + 1
+		r.tell()
+		r.Step(r.clock)
+	}
+	if !r.hasNoop(0) {
+		t.Errorf("its attempts are %+v", r.orders[0].Attempts)
+	}
+}
+
 func TestACallThatWaitsForItsRecheck(t *testing.T) {
 	for name, c := range map[string]struct {
 		mostQueries       int

@@ -123,10 +123,11 @@ func (w *world) leaveOut() {
 	if w.counts[leftOut] > 0 {
 		return
 	}
-	back := w.now + span
+	back, rollbacks := w.now+span, w.checker.rollbacks
 	w.countAsDamaged(away.host, func() bool { return w.now < back })
 	w.after(time.Second, func() {
-		if s := pick(w, w.stores...); s.awake() && slices.Equal(s.running.core.Status().Awaited, []string{away.Name}) {
+		// A rollback meanwhile may bring back a damaged disk, which would be one too many.
+		if s := pick(w, w.stores...); w.checker.rollbacks == rollbacks && s.awake() && slices.Equal(s.running.core.Status().Awaited, []string{away.Name}) {
 			s.running.with(func(c *consensus.Core) { _, _ = c.OpenWithMajority() }) // It may be refused.
 		}
 	})

@@ -15,11 +15,11 @@ import (
 )
 
 const (
-	// patience is how long a store waits for the other witnesses, once one has named a commit. One that
+	// patience is how long a store waits for the other witnesses, once a signer has named a commit. One that
 	// knows its connection has ended dials at least four times in it.
 	patience = time.Second
-	// blindPatience is how long it waits after a signer that remembers none. After a power cut, a witness first has to give
-	// up its silent connection, which takes five seconds.
+	// blindPatience is how long it waits after a signer that remembers none, or after an executor, which may have been cut off for long.
+	// After a power cut, a witness first has to give up its silent connection, which takes five seconds.
 	blindPatience = 6 * time.Second
 )
 
@@ -51,9 +51,9 @@ type Panel struct {
 // Hear takes a commit whose signature has been checked, or an empty one.
 func (p *Panel) Hear(who pki.Identity, commit wire.Commit, now time.Duration) {
 	switch p.changes++; {
-	case commit.Index != 0:
+	case commit.Index != 0 && who.Role == pki.Signer:
 		p.deadline = min(cmp.Or(p.deadline, now+patience), now+patience)
-	case who.Role == pki.Signer:
+	case commit.Index != 0 || who.Role == pki.Signer:
 		p.deadline = cmp.Or(p.deadline, now+blindPatience)
 	}
 	p.keep(who.Name, commit)

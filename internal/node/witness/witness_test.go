@@ -51,10 +51,15 @@ func TestOnlyAStoreOfTheShardCanMakeACommit(t *testing.T) {
 
 var executor, signer = pki.Identity{Name: "executor-1", Role: pki.Executor}, pki.Identity{Name: "signer-1", Role: pki.Signer}
 
-func TestAPanelWaitsOnlyBrieflyOnceAWitnessCouldRemember(t *testing.T) {
-	for wait, heard := range map[time.Duration]map[pki.Identity]uint64{
-		0: {executor: 0, signer: 0}, patience: {executor: 7}, blindPatience: {signer: 0},
+func TestAPanelWaitsOnlyBrieflyOnceASignerRemembers(t *testing.T) {
+	for _, c := range []struct {
+		wait  time.Duration
+		heard map[pki.Identity]uint64
+	}{
+		{0, map[pki.Identity]uint64{executor: 0, signer: 0}}, {patience, map[pki.Identity]uint64{signer: 7}},
+		{blindPatience, map[pki.Identity]uint64{signer: 0}}, {blindPatience, map[pki.Identity]uint64{executor: 7}},
 	} {
+		wait, heard := c.wait, c.heard
 		p := Panel{Expected: []string{executor.Name, signer.Name}}
 		if p.Complete(time.Hour) {
 			t.Error("it is complete without any witness")
@@ -127,7 +132,7 @@ func TestAPanelKeepsOnlyTheNewestCommitOfMembersThatHaveLeft(t *testing.T) {
 	if all, _ := p.Attestations(); len(all) != 2 || all[0].Name != executor.Name || all[1].Commit.Index != 9 {
 		t.Errorf("it keeps %+v", all)
 	}
-	if p.Complete(patience-1) || !p.Complete(patience) {
+	if p.Complete(blindPatience-1) || !p.Complete(blindPatience) {
 		t.Error("other members are not given their time")
 	}
 }
