@@ -3,7 +3,7 @@ package ledger
 import "github.com/kestrel-perps/kestrel/internal/order"
 
 const (
-	entriesPerPage = 32
+	entriesPerPage, pagesPerShelf = 32, 64
 	// MaxIncludedBytes bounds the orders that stay in memory until they are final, although the disk has them. The others wait there.
 	MaxIncludedBytes = 256 << 20
 	// keptOverhead is counted for each of those, besides its spec.
@@ -113,49 +113,84 @@ func (l *Ledger) evict(created int) {
 	c.saved = c.saved[n:]
 }
 
-// entries maps IDs to cached orders. Orders that are worked on together have neighbouring IDs, so
-// pages keep a lookup in the processor's cache where one large map would miss it every time.
-type entries map[order.ID]*entryPage
+// entries maps IDs to cached orders. Orders that are worked on together have neighbouring IDs, so pages on
+// a few shelves keep a lookup in the processor's cache where one large map would miss it every time.
+type entries map[order.ID]*shelf
+
+type shelf struct {
+	pages [pagesPerShelf]*entryPage
+	used  int
+}
 
 type entryPage struct {
 	entries [entriesPerPage]entry
 	used    int
 }
 
+const entriesPerShelf = entriesPerPage * pagesPerShelf
+
+// page returns the place of an ID's page.
+func (s *shelf) page(id order.ID) **entryPage { return &s.pages[id/entriesPerPage%pagesPerShelf] }
+
 func (m entries) get(id order.ID) *entry {
-	if page := m[id/entriesPerPage]; page != nil && page.entries[id%entriesPerPage].order != nil {
-		return &page.entries[id%entriesPerPage]
+	if s := m[id/entriesPerShelf]; s != nil {
+		if page := *s.page(id); page != nil && page.entries[id%entriesPerPage].order != nil {
+			return &page.entries[id%entriesPerPage]
+		}
 	}
 	return nil
 }
 
+// vacantTo returns the last ID of a stretch from one on that has no entries, or zero if it knows of none.
+func (m entries) vacantTo(id order.ID) order.ID {
+	switch s := m[id/entriesPerShelf]; {
+	case s == nil:
+		return id | (entriesPerShelf - 1)
+	case *s.page(id) == nil:
+		return id | (entriesPerPage - 1)
+	}
+	return 0
+}
+
 // add takes an order that is not there, and remove an ID that is.
 func (m entries) add(o *order.Order) *entry {
-	page := m[o.ID/entriesPerPage]
-	if page == nil {
-		page = new(entryPage)
-		m[o.ID/entriesPerPage] = page
+	s := m[o.ID/entriesPerShelf]
+	if s == nil {
+		s = new(shelf)
+		m[o.ID/entriesPerShelf] = s
 	}
-	page.used++
-	e := &page.entries[o.ID%entriesPerPage]
+	page := s.page(o.ID)
+	if *page == nil {
+		*page = new(entryPage)
+		s.used++
+	}
+	(*page).used++
+	e := &(*page).entries[o.ID%entriesPerPage]
 	e.order = o
 	return e
 }
 
 func (m entries) remove(id order.ID) {
-	page := m[id/entriesPerPage]
+	s := m[id/entriesPerShelf]
+	page := *s.page(id)
 	page.entries[id%entriesPerPage] = entry{}
-	if page.used--; page.used == 0 {
-		delete(m, id/entriesPerPage)
+	if page.used--; page.used > 0 {
+		return
+	}
+	*s.page(id) = nil
+	if s.used--; s.used == 0 {
+		delete(m, id/entriesPerShelf)
 	}
 }
 
 // all visits the cached orders, in no particular order.
 func (m entries) all(yield func(*order.Order) bool) {
-	for _, page := range m {
-		for i := range page.entries {
-			if o := page.entries[i].order; o != nil && !yield(o) {
-				return
+	for _, s := range m {
+		for _, page := range &s.pages {
+			for i := 0; page != nil && i < entriesPerPage; i++ {
+				if o := page.entries[i].order; o != nil && !yield(o) {
+					return
+				}
 			}
 		}
 	}

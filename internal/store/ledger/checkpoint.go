@@ -1,13 +1,15 @@
 package ledger
 
 import (
-	"bytes"
 	"cmp"
+	"encoding/binary"
+	"iter"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 )
 
 // Checkpoint is everything that changed since the one before. Taking it is quick; writing it may
@@ -32,7 +34,11 @@ type version struct {
 }
 
 // write deletes its key if it has no value.
-type write struct{ key, value []byte }
+type write struct {
+	key, value []byte
+	// piece is the part of the key by which it is being sorted.
+	piece uint64
+}
 
 // Unsaved returns how many orders have changed since the last checkpoint was taken.
 func (l *Ledger) Unsaved() int { return len(l.orders.versions) }
@@ -60,7 +66,7 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 }
 
 func (cp *Checkpoint) set(key, value []byte) {
-	cp.tables[key[0]] = append(cp.tables[key[0]], write{key, value})
+	cp.tables[key[0]] = append(cp.tables[key[0]], write{key: key, value: value})
 }
 
 func (cp *Checkpoint) takeChain(c *chain) {
@@ -87,9 +93,12 @@ func (cp *Checkpoint) takeChain(c *chain) {
 // Write adds the checkpoint to a batch, in the order of its keys.
 func (cp *Checkpoint) Write(batch Batch) {
 	slices.SortFunc(cp.orders, func(a, b version) int { return cmp.Compare(a.id, b.id) })
-	cp.ids = make([]order.ID, len(cp.orders))
-	for i, v := range cp.orders {
-		cp.ids[i] = v.id
+	cp.ids = make([]order.ID, 0, len(cp.orders))
+	for _, table := range []byte{tableKey, tableOpen, tableSlot} {
+		cp.tables[table] = slices.Grow(cp.tables[table], len(cp.orders))
+	}
+	for v := range fetched(cp.orders) {
+		cp.ids = append(cp.ids, v.id)
 		cp.index(v.written, v.order)
 	}
 	for table, writes := range &cp.tables {
@@ -98,21 +107,72 @@ func (cp *Checkpoint) Write(batch Batch) {
 			continue
 		}
 		var buf []byte
-		for _, v := range cp.orders {
+		for v := range fetched(cp.orders) {
 			buf = encode(buf[:0], v.order)
 			batch.Set(orderKey(v.id), buf)
 		}
 	}
 }
 
-func writeSorted(to Batch, writes []write) {
-	slices.SortFunc(writes, func(a, b write) int { return bytes.Compare(a.key, b.key) })
-	for _, w := range writes {
-		if w.value == nil {
-			to.Delete(w.key)
-		} else {
-			to.Set(w.key, w.value)
+// fetched visits versions, which it brings into the processor's cache in runs.
+func fetched(versions []version) iter.Seq[version] {
+	return func(yield func(version) bool) {
+		orders := make([]*order.Order, 0, prefetch.Run)
+		for i, v := range versions {
+			if i%prefetch.Run == 0 {
+				orders = orders[:0]
+				for _, next := range versions[i:min(i+prefetch.Run, len(versions))] {
+					orders = append(orders, next.order)
+				}
+				prefetch.Orders(orders)
+			}
+			if !yield(v) {
+				return
+			}
 		}
+	}
+}
+
+func writeSorted(to Batch, writes []write) {
+	sortFrom(writes, 0)
+	for run := range slices.Chunk(writes, prefetch.Run) {
+		sum := 0
+		for _, w := range run {
+			if sum += int(w.key[0]) + int(w.key[len(w.key)-1]); len(w.value) > 0 {
+				sum += int(w.value[0])
+			}
+		}
+		prefetch.Keep(sum)
+		for _, w := range run {
+			if w.value == nil {
+				to.Delete(w.key)
+			} else {
+				to.Set(w.key, w.value)
+			}
+		}
+	}
+}
+
+// sortFrom sorts writes whose keys agree up to a depth. It compares seven bytes at a time, which it keeps beside each write, since
+// a comparison that visited the keys would miss the processor's cache twice. The eighth says how many are left, or that more are.
+func sortFrom(writes []write, depth int) {
+	for i := range writes {
+		var piece [8]byte
+		rest := writes[i].key[depth:]
+		copy(piece[:7], rest)
+		piece[7] = byte(min(len(rest), 8))
+		writes[i].piece = binary.BigEndian.Uint64(piece[:])
+	}
+	slices.SortFunc(writes, func(a, b write) int { return cmp.Compare(a.piece, b.piece) })
+	for len(writes) > 0 {
+		tied := 1
+		for tied < len(writes) && writes[tied].piece == writes[0].piece {
+			tied++
+		}
+		if tied > 1 && byte(writes[0].piece) == 8 {
+			sortFrom(writes[:tied], depth+7)
+		}
+		writes = writes[tied:]
 	}
 }
 

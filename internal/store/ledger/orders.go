@@ -99,8 +99,8 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 // steps, and returns the ID to go on from. That is past Keys once it has reached the end.
 func (l *Ledger) WalkUnsigned(from order.ID, steps int, visit func(*order.Order)) (next order.ID) {
 	for next = from; next <= l.meta.LastOrder && steps > 0; steps-- {
-		if l.orders.byID[next/entriesPerPage] == nil {
-			next = min((next/entriesPerPage+1)*entriesPerPage, l.meta.LastOrder+1)
+		if last := l.orders.byID.vacantTo(next); last != 0 {
+			next = min(last, l.meta.LastOrder) + 1
 			continue
 		}
 		if e := l.orders.byID.get(next); e != nil && e.state <= order.Queued {

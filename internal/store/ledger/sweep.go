@@ -49,8 +49,8 @@ func (l *Ledger) runSweeps() {
 		step := l.stepOf(s)
 		for ; s.Next <= s.Last; s.Next++ {
 			// Which ended orders are in memory differs between replicas, so only unsigned ones count.
-			if l.orders.byID[s.Next/entriesPerPage] == nil {
-				s.Next = min(s.Last, s.Next-s.Next%entriesPerPage+entriesPerPage-1)
+			if last := l.orders.byID.vacantTo(s.Next); last != 0 {
+				s.Next = min(s.Last, last)
 			} else if e := l.orders.byID.get(s.Next); e != nil && e.order.State <= order.Queued {
 				if left--; left < 0 {
 					return
