@@ -29,8 +29,10 @@ func startProposer(log *replica.Node, term uint64) *proposer {
 	}
 	go func() {
 		defer close(p.stopped)
+		var entry []byte // The log takes a copy.
 		for next := range p.queue {
-			_ = log.Propose(term, ledger.Encode(next.command)) // After an error, Follow ends the term.
+			entry = ledger.AppendEntry(entry[:0], next.command)
+			_ = log.Propose(term, entry) // After an error, Follow ends the term.
 			next.prove()
 			p.proposed <- next.command
 		}

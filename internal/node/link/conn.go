@@ -8,6 +8,7 @@ package link
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -16,6 +17,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,7 +31,7 @@ const (
 	// maxQueued is how many bytes may wait for a slow peer, and maxDeferred how many frames unencoded.
 	maxQueued   = 128 << 20
 	maxDeferred = 1 << 17
-	// maxSpare is the largest write buffer kept for reuse.
+	// maxSpare is the largest buffer kept for reuse.
 	maxSpare   = 4 << 20
 	readBuffer = 64 << 10
 	headerSize = 5
@@ -64,13 +66,14 @@ type Conn struct {
 	// Version is the newest that both ends speak.
 	Version uint8
 
-	stream io.Writer
-	socket io.Closer
-	reader *bufio.Reader
-	header [headerSize]byte
-	silent atomic.Int32
-	wake   chan struct{}
-	closed chan struct{}
+	stream  io.Writer
+	socket  io.Closer
+	reader  *bufio.Reader
+	header  [headerSize]byte
+	payload []byte
+	silent  atomic.Int32
+	wake    chan struct{}
+	closed  chan struct{}
 	// verifier, if set, says whether the peer's certificate still counts.
 	verifier atomic.Pointer[func() error]
 	packing
@@ -184,6 +187,12 @@ func (c *Conn) Drain(ctx context.Context) error {
 
 // Receive returns the next frame, whose payload the caller may keep. An error closes the connection.
 func (c *Conn) Receive() (kind byte, payload []byte, err error) {
+	kind, payload, err = c.next()
+	return kind, bytes.Clone(payload), err
+}
+
+// next is Receive with a payload that is valid only until the next call.
+func (c *Conn) next() (kind byte, payload []byte, err error) {
 	for kind == kindPing && err == nil {
 		if kind, payload, err = c.readFrame(); kind == kindPacked && err == nil {
 			kind, err = kindPing, c.unpack(payload)
@@ -219,7 +228,10 @@ func (c *Conn) readFrame() (byte, []byte, error) {
 	if size > MaxFrame {
 		return 0, nil, fmt.Errorf("%w to receive: kind %d, %d bytes", errTooLarge, kind, size)
 	}
-	payload := make([]byte, size)
+	payload := slices.Grow(c.payload[:0], int(size))[:size]
+	if cap(payload) <= maxSpare {
+		c.payload = payload
+	}
 	_, err := io.ReadFull(from, payload)
 	return kind, payload, err
 }

@@ -13,9 +13,11 @@ import (
 const Format = build.Newest
 
 // Encode returns a command as a log entry.
-func Encode(command *Command) []byte {
-	data, _ := command.MarshalMsg(append(make([]byte, 0, command.Msgsize()+1), command.oldestReader())) // Encoding to memory cannot fail.
-	return data
+func Encode(command *Command) []byte { return AppendEntry(nil, command) }
+
+// AppendEntry is Encode into a buffer.
+func AppendEntry(buf []byte, command *Command) []byte {
+	return encode(append(buf, command.oldestReader()), command)
 }
 
 // Decode reads a log entry. A node that cannot must stop, since skipping it would fork the state.

@@ -166,6 +166,8 @@ func (f *filling) hasRoom() bool {
 func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	c := ln.chain
 	f := &filling{lane: ln, usage: u, limit: limit, gasLimit: c.batchGas(*u)}
+	most := min(limit, c.ready())
+	f.tickets, f.items = make([]*Ticket, 0, most), make([]wire.Item, 0, most)
 	for _, p := range serviceOrder {
 		for f.hasRoom() && c.serves(p, *u) {
 			if f.tried%prefetch.Run == 0 {
