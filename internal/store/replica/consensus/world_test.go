@@ -361,7 +361,11 @@ func (w *world) leader() (leader *node) {
 // propose numbers its entries, even refused ones, so that Apply can see a gap.
 func (n *node) propose() {
 	n.proposed++
-	n.do(func(c *Core) { _ = c.Propose(n.term, binary.BigEndian.AppendUint64(nil, n.proposed)) })
+	data := binary.BigEndian.AppendUint64(nil, n.proposed)
+	n.do(func(c *Core) {
+		_ = c.Propose(n.term, data)
+		clear(data) // The store reuses its buffer.
+	})
 }
 
 func (n *node) Apply(entries []Entry) error {
