@@ -92,7 +92,7 @@ func (c *Chain) depth(perBlock float64) float64 {
 	if c.market.firstCome() {
 		beyond = min(max(c.profile.BlockTime*3/4, leadCycles*c.cycle), lead)
 	} else if c.profile.SlowBlocks() {
-		return c.meter.share * min(perBlock*(1+spareBlock), c.market.Limit-min(c.market.othersGas(), leftToOthers*c.market.Limit))
+		return c.meter.share * perBlock * (1 + spareBlock)
 	}
 	return c.meter.share * perBlock * (1 + float64(beyond)/float64(max(c.profile.BlockTime, time.Millisecond)))
 }
