@@ -3,7 +3,7 @@
 **Problem.** A signed nonce cannot be overtaken. Behind one account's 4,500 orders on Base's preset, all 480 other stops expired, and liquidations took 36 s. But lanes that
 hold too little leave blocks half empty.
 
-**Choice.** Shallow lanes. They hold one block between them, plus 750 ms of the chain's capacity to cover the way from a block to the next send. While there is a backlog, one
+**Choice.** Shallow lanes. They hold one block between them, plus 750 ms of the chain's capacity to cover the way from a block to the next send, or [less where blocks are slow](spending-calls.md#bumps-and-batches). While there is a backlog, one
 lane is kept for urgent orders. An order of another tag may borrow from the next block's budget.
 
 ## The rivals
