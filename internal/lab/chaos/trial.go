@@ -149,8 +149,9 @@ func (t *trial) burst(orders int) {
 	t.send(t.ctx, load.Config{Seed: (t.Seed+1)*seedsPerRun - 1, Stages: stages, Bursts: []load.Burst{{Orders: orders}}}, time.Now())
 }
 
+// mine moves a price. On a model chain it waits for the next block, since blocks of its own would outnumber the chain's.
 func (t *trial) mine(ctx context.Context, chainID uint64, data []byte) error {
-	_, err := t.chains[chainID].MineOutside(ctx, simchain.Outside{To: perps.Address, Data: data})
+	_, err := t.chains[chainID].MineOutside(ctx, simchain.Outside{To: perps.Address, Data: data, InSlot: t.Model != ""})
 	return err
 }
 
