@@ -46,7 +46,7 @@ func (r *run) clearMarket() {
 }
 
 // awaitEnds gives each chain's orders their time to end, and then reads them for the last time.
-func (r *run) awaitEnds(calm time.Time) {
+func (r *run) awaitEnds() {
 	for _, o := range r.record.Orders {
 		// It would wait for an hour, if its prerequisite was never saved.
 		if o.follows() && !o.Refused && r.record.Orders[o.N^1].Accepted == 0 {
@@ -58,7 +58,7 @@ func (r *run) awaitEnds(calm time.Time) {
 		return
 	}
 	defer eth.Close()
-	excused := r.excuses(r.ctx, eth)
+	calm, excused := time.Now(), r.excuses(r.ctx, eth)
 	r.awaitRest(func() bool { return time.Since(calm) > endLimit })
 	r.readLast(func(o *Order) bool { return o.ChainID != fullChain })
 	// No backlog takes longer to drain than it took to build.

@@ -90,12 +90,11 @@ func Run(ctx context.Context, options Options) error {
 	if err := r.connect(); err != nil {
 		return err
 	}
-	calm := r.play()
+	r.play()
 	r.logf("judging")
 	verdicts := make(chan error)
 	go func() { verdicts <- cmp.Or(r.save(), judgeAndTell(&r.record, r.Log)) }()
-	// The other load has had the same time to end in, and needs a minute.
-	err := errors.Join(r.audit.Collect(ctx, r.apiConfig, time.Until(calm.Add(time.Minute))), r.cluster.Stop())
+	err := errors.Join(r.audit.Collect(ctx, r.apiConfig, time.Minute), r.cluster.Stop())
 	r.logf("auditing")
 	return errors.Join(err, r.runAudit(), <-verdicts)
 }
@@ -226,8 +225,8 @@ func (r *run) startAudit() (err error) {
 	return err
 }
 
-// play upgrades first, and restores a third of the way through. It returns when the last fault ended.
-func (r *run) play() (calm time.Time) {
+// play upgrades first, and restores a third of the way through.
+func (r *run) play() {
 	watching, stopWatching := context.WithCancel(r.ctx)
 	going, end := context.WithTimeout(r.ctx, r.Duration)
 	defer end()
@@ -259,8 +258,7 @@ func (r *run) play() (calm time.Time) {
 	r.clearMarket()
 	players.Wait()
 	r.clearMarket() // One may have been dealt just as the load ended.
-	calm = time.Now()
-	r.awaitEnds(calm)
+	r.awaitEnds()
 	r.awaitWebhooks()
 	r.source.Close()
 	r.receiver.Close()
@@ -268,7 +266,6 @@ func (r *run) play() (calm time.Time) {
 	watchers.Wait()
 	r.stopEvents()
 	r.closeJournals()
-	return calm
 }
 
 func (r *run) logf(format string, args ...any) {
