@@ -108,7 +108,7 @@ Most scenarios were written for chains with room, 250 ms blocks and 2 s finality
 |---|---|---|
 | Kept its own rate, such as 200 a second on one key | A key lands 1.3 a second on Ethereum. | The rate is at most a tenth of the fee target, and a quarter of the keys' places. A drill has at least 10 a second, or it loses no cancellation. |
 | Waited 60 s for something that needs a final block | Finality takes 96 s on Ethereum. In `mixed` with seed 3053456770, four members of `oco` sets stayed queued until their winners were final. | During those waits, finality is mined ahead. |
-| Moved prices in blocks of their own | `mixed` made 2.5 blocks a second on Ethereum, which all skipped every call. In two runs of five, a sound call was given up 1.3 s after its turn had come. | Prices move in the chain's own blocks. |
+| Moved prices in blocks of their own | `mixed` made 2.5 blocks a second on Ethereum, which all skipped every call. In three runs of five, sound calls were given up, one of them 1.3 s after its turn had come. | Prices move in the chain's own blocks. |
 | Wanted 5,000 pending | Four keys have 64 places on Ethereum. | It fills all lanes but one. |
 | Wanted a no-op within 30 s | With 12 s blocks it follows the third that skips the call. | It allows five blocks there. |
 | Wanted a confirmation beside an endpoint whose final block stands still | Public chains' presets wait 15 minutes for it. | Orders must be mined meanwhile, and confirm once it mends. |

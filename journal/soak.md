@@ -131,7 +131,7 @@ Before, a shunned sender's fault waited for up to two minutes first, on a chain 
 The journals' last reading now takes open slots too, and an error in it is a finding. Every transaction that a chain had received when it began must be among them. That is stricter than before, when no-ops after the load were left out.
 
 A run of 835,000 orders on 8 cores took 26 s from its end to the audit, nearly all to read every journal again, and 5 s to audit. Three quarters of its 4.2 GB were the five stores' own.
-Neither is cheap to cut. The audit's own wait of a minute now runs beside the soak's.
+Neither is cheap to cut. The audit no longer waits a minute for orders whose prerequisite was never saved.
 
 ## Calls that were never sent
 

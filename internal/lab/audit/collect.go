@@ -115,7 +115,7 @@ func awaitRest(ctx context.Context, c *client.Client, deadline time.Time) (ended
 	}
 }
 
-// onlyResting reports whether every open order waits for a trigger, or for a time after the deadline.
+// onlyResting reports whether every open order waits for a trigger, a prerequisite, or a time after the deadline.
 func onlyResting(ctx context.Context, c *client.Client, deadline time.Time) (bool, error) {
 	for o, err := range c.Orders(ctx, "") {
 		if err != nil {
@@ -124,7 +124,9 @@ func onlyResting(ctx context.Context, c *client.Client, deadline time.Time) (boo
 		triggered := o.Trigger != nil && time.Since(o.NotBefore) > restingQuiet
 		// An order whose trigger is true and whose check fails goes back and forth.
 		unsigned := o.State == client.Waiting || o.State == client.Queued && o.LastCheck != nil
-		if !unsigned || !triggered && o.NotBefore.Before(deadline) {
+		// Nothing else moves, so its prerequisite rests too, or was never saved.
+		follows := o.After != "" && o.State == client.Waiting
+		if !unsigned || !triggered && !follows && o.NotBefore.Before(deadline) {
 			return false, nil
 		}
 	}
