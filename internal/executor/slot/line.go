@@ -34,8 +34,9 @@ type Line struct {
 // front is what is known of the first open slot.
 type front struct {
 	first *Slot
-	// since is the block from which it has been the first.
-	since uint64
+	// since is the block from which it has been the first, and sinceAt that block's time.
+	since   uint64
+	sinceAt time.Duration
 	// skips are the blocks for which it has been Skipped since then. seenPasses counts only what this holder has seen.
 	skips, seenPasses int
 	// resumed means that this holder has yet to judge it, and that nobody judged the last unseen blocks.
@@ -93,31 +94,31 @@ func (l *Line) Stall(v *View) *wire.Stall {
 // Resume takes the slots that a new holder finds open, and goes on from the counts that the stores have kept.
 func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	l.lost, l.clearing, l.saved = saved.Lost, saved.Clearing, saved
-	for _, s := range slots {
-		age := saved.Lost
-		if v.Wall != 0 {
-			age = max(v.Wall.Std().Sub(s.Order.Attempts[0].At.Std()), 0)
-		}
-		if s.signedAt, s.lost = v.Now-age, l.lost; s.Order.Nonce < saved.Next {
-			s.lost -= min(age, saved.Lost)
-		}
-	}
 	if len(slots) == 0 {
 		return
 	}
 	first := slots[0].Order
+	for _, s := range slots {
+		signed := s.Order.Attempts[0].At
+		if s.lost, s.signedAt = l.lost, v.Now-saved.Lost; v.Wall != 0 {
+			s.signedAt = v.Now - max(v.Wall.Sub(signed), 0)
+		}
+		if s.Order.Nonce < saved.Next { // All the time from the first's signing to its own may have been lost, and is not held against it.
+			s.lost -= max(saved.Lost-max(signed.Sub(first.Attempts[0].At), 0), 0)
+		}
+	}
 	l.begin(slots[0], v)
 	if l.since = first.Attempts[0].Checked.Number; l.previous != nil && l.previous.Inclusion != nil {
 		l.since = max(l.since, l.previous.Inclusion.Block.Number)
 	}
 	if first.Nonce == saved.Nonce {
-		l.skips, slots[0].Ignored = saved.Skips, saved.Ignored
+		l.skips, l.sinceAt, slots[0].Ignored = saved.Skips, v.Now-v.blockTimes(uint64(saved.Skips)), saved.Ignored
 	}
 	l.resumed, l.unseen = true, min(above(v.Cursor, max(l.since, saved.Block)), uint64(max(takeover/v.Profile.BlockTime, 1)))
 }
 
 func (l *Line) begin(first *Slot, v *View) {
-	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, cursor: v.Cursor, at: v.Now, interval: l.interval}
+	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, sinceAt: v.Now, cursor: v.Cursor, at: v.Now, interval: l.interval}
 }
 
 // Follow takes the lane's first open slot, or nil, at any time. It reports whether another block has left that slot out,

@@ -44,7 +44,7 @@ func (l *Line) failedTrial(v *View) bool {
 		return l.skips > v.round() || l.behindShunned || s.obstacle(v) != nil || l.outOfTime(s, v) && (l.behindIgnored() || !s.canRaise(v))
 	}
 	raised := l.raises(s) >= trialRaises || !s.canRaise(v) || s.Ignored || l.blocked(s, v) >= lastResort
-	return l.skips >= max(trialRounds*v.round(), v.trialBlocks()) && raised
+	return l.skips >= trialRounds*v.round() && v.Now-l.sinceAt >= trial && raised
 }
 
 // outOfTime reports whether a no-op that waited for another block might come too late.

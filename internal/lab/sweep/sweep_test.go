@@ -142,6 +142,9 @@ func (r run) try(seed uint64) trial {
 	t.ideal = score{wait: max(a.wait, b.wait), urgent: max(a.urgent, b.urgent), price: max(a.price, b.price), landed: min(a.landed, b.landed)}
 	block := r.rules.BlockTime.Seconds()
 	t.time, t.cost = max(t.ours.wait-2*block, 0)/t.ideal.wait, (t.ours.price+s.waste/float64(t.ours.landed)/float64(r.rules.OrderGas))/t.ideal.price
+	if t.ideal.price == 0 { // The fee never came back under the ceiling, so there is no bill to compare with.
+		t.cost = 1
+	}
 	t.late = t.ours.urgent - t.ideal.urgent - max(block, 0.5)
 	t.bumps, t.batches = float64(s.bumps)/float64(len(orders)), float64(s.batches)/float64(len(orders))
 	return t
