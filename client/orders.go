@@ -304,6 +304,8 @@ type Event struct {
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
 	// Successor is the key of the order that takes over from a Failed one.
 	Successor string `json:"successor,omitzero"`
+	// OutOfTurn is as in Order.
+	OutOfTurn bool `json:"out_of_turn,omitzero"`
 	// These describe the order's mined transaction, as in Order. They are provisional while the state is Included.
 	ChainID      uint64        `json:"chain_id,omitzero"`
 	TxHash       common.Hash   `json:"tx_hash,omitzero"`

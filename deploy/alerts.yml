@@ -57,7 +57,7 @@ groups:
         keep_firing_for: 30s
         labels: {severity: page}
         annotations:
-          summary: Over 5% of the calls mined on chain {{ $labels.chain }} in the last 2 minutes paid for gas and reverted.
+          summary: Many calls on chain {{ $labels.chain }} have reverted in the last 2 minutes, in a block or in their simulation.
           runbook: docs/operations.md#kestrelrunofreverts
 
       - alert: KestrelOrdersLost

@@ -103,7 +103,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, chain: "1"}
             exp_annotations:
-              summary: Over 5% of the calls mined on chain 1 in the last 2 minutes paid for gas and reverted.
+              summary: Many calls on chain 1 have reverted in the last 2 minutes, in a block or in their simulation.
               runbook: docs/operations.md#kestrelrunofreverts
 
   - name: one due order that is lost pages, any expiry warns, and cancellations are silent

@@ -1137,8 +1137,8 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
@@ -1156,6 +1156,7 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendBool(o, z.OutOfTurn)
 	return
 }
 
@@ -1267,6 +1268,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OutOfTurn, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OutOfTurn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1287,7 +1296,7 @@ func (z *Event) Msgsize() (s int) {
 	} else {
 		s += z.Mined.Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -450,4 +450,6 @@ type Event struct {
 	// Mined is set from version 4 on, with ChainID, if one of the order's transactions is in a block.
 	Mined   *Inclusion
 	ChainID uint64
+	// OutOfTurn means that the order's Dependency is that.
+	OutOfTurn bool
 }

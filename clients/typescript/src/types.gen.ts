@@ -442,6 +442,10 @@ export interface OrderEvent {
    */
   successor?: string;
   /**
+   * `outOfTurn` is as in Order.
+   */
+  outOfTurn?: boolean;
+  /**
    * These describe the order's mined transaction, as in Order. They are provisional while the state is `included`.
    */
   chainId?: number;

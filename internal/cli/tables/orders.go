@@ -152,7 +152,11 @@ func Orders(w io.Writer, orders []*client.Order) error {
 	return write(w, func(t table) {
 		t.header("KEY CHAIN STATE REVISION ACCEPTED NOTE")
 		for _, o := range orders {
-			t.row(o.Key, o.ChainID, o.State, o.Revision, o.AcceptedAt, note(o))
+			var chain any = o.ChainID
+			if o.ChainID == 0 { // It was cancelled before it was submitted.
+				chain = ""
+			}
+			t.row(o.Key, chain, o.State, o.Revision, o.AcceptedAt, note(o))
 		}
 	})
 }
@@ -215,6 +219,9 @@ func CancelSummary(w io.Writer, s *client.CancelSummary) error {
 // Event prints one event as a line.
 func Event(w io.Writer, e *client.Event) error {
 	note := cmp.Or(e.Reason, e.Outcome)
+	if e.OutOfTurn {
+		note += ", out of turn"
+	}
 	if e.Successor != "" {
 		note += ", rearmed as " + e.Successor
 	}

@@ -226,6 +226,9 @@ func appendEvent(b []byte, e *order.Event, cursor string) []byte {
 	} else if e.Outcome != 0 && e.Outcome != order.TakenByOutsideTx {
 		o.text("outcome", e.Outcome.String())
 	}
+	if e.OutOfTurn {
+		o.raw("out_of_turn", "true")
+	}
 	if e.Successor != "" {
 		o.text("successor", e.Successor)
 	}

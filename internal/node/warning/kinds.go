@@ -108,7 +108,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	},
 	wire.OrdersReverting: {
 		Urgent: true,
-		Why:    "More than 10 calls, and more than 5% of those mined, have reverted. Each paid for gas, and none is tried again.",
+		Why:    "More than 10 calls, and more than 5% of those mined, have reverted and paid for gas. Or more than 100 orders, and more than were mined, have failed their simulation.",
 		Advice: "Read some revert reasons with `kestrel order KEY`. If the contract is paused or someone is burning your gas, pause the chain.",
 	},
 	wire.TriggersUnreadable: {

@@ -22,7 +22,9 @@ const (
 	tallySpan, tallies = 30 * time.Second, 4
 	// A run of reverts is more than fewReverts calls, and more than one in revertShare of those mined.
 	fewReverts, revertShare = 10, 20
-	unreadablePatience      = 5 * time.Second
+	// A run of failed simulations is more than fewRefused, and more than were mined. Traders cause some, and they cost no gas.
+	fewRefused         = 100
+	unreadablePatience = 5 * time.Second
 	// Due orders have stalled once none has been signed for stallPatience and for stallBlocks.
 	stallPatience, stallBlocks = 15 * time.Second, 5
 	finalityPatience           = 30 * time.Second
@@ -34,6 +36,8 @@ var lossReasons = [...]order.Reason{order.Expired, order.FeeLimit, order.Policy,
 type tally struct {
 	lost            [len(lossReasons)]int
 	mined, reverted int
+	// refused counts the orders that failed their simulation.
+	refused int
 }
 
 type symptoms struct {
@@ -66,6 +70,8 @@ func (s *symptoms) count(change ledger.Change, now time.Duration) {
 	if o.State == order.Failed && old.State != order.Waiting && o.Successor == "" {
 		if i := slices.Index(lossReasons[:], o.Failure.Reason); i >= 0 {
 			t.lost[i]++
+		} else if o.Failure.Reason == order.SimulationReverted {
+			t.refused++
 		}
 	}
 }
@@ -135,14 +141,17 @@ func (s *symptoms) losses() string {
 }
 
 func (s *symptoms) reverts() string {
-	var mined, reverted int
+	var mined, reverted, refused int
 	for _, t := range s.tallies {
-		mined, reverted = mined+t.mined, reverted+t.reverted
+		mined, reverted, refused = mined+t.mined, reverted+t.reverted, refused+t.refused
 	}
-	if reverted <= max(fewReverts, mined/revertShare) {
-		return ""
+	switch {
+	case reverted > max(fewReverts, mined/revertShare):
+		return fmt.Sprintf("%d of the %d transactions mined in the last two minutes reverted", reverted, mined)
+	case refused > max(fewRefused, mined):
+		return fmt.Sprintf("%d orders failed their simulation in the last two minutes, and %d were mined", refused, mined)
 	}
-	return fmt.Sprintf("%d of the %d transactions mined in the last two minutes reverted", reverted, mined)
+	return ""
 }
 
 func (c *chainState) unreadableCalls(now time.Duration) string {

@@ -39,7 +39,7 @@ func (p eventPage) decode() (events []order.Event) {
 }
 
 func (l *Ledger) emit(o *order.Order) {
-	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now}
+	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now, OutOfTurn: o.Dependency == order.OutOfTurn}
 	if o.State == order.Failed {
 		event.Reason, event.Successor = o.Failure.Reason, o.Successor
 	}
