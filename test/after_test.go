@@ -95,3 +95,30 @@ func TestAnOrderShowsItsTokensAndLogsAndIsFoundByAnyHash(t *testing.T) {
 		t.Errorf("the command said %s", said)
 	}
 }
+
+func TestAnOrderThatMinersRunWithoutItsPrerequisiteSaysSo(t *testing.T) {
+	t.Parallel()
+	chain := simchain.Default(simulatedID)
+	chain.FinalityDepth, chain.StateBlocks = 1000, 2000
+	c := startCluster(t, devnet.Options{Chains: []simchain.Config{chain}})
+	entry, exit := c.trade("{t}entry"), following("{t}entry", c.trade("{t}exit"))
+	limit := perps.InitialPrice(0)
+	entry.Data = perps.Execute(perps.KeyHash(entry.Key), common.Address{1}, 0, 1, limit)
+	c.submit(entry, exit)
+	if c.reach(client.Included, exit.Key).OutOfTurn {
+		t.Fatal("it says so before any reorg")
+	}
+	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{Halt: true}))
+	head := must.Get(c.control().Mine(c.ctx(), 1))
+	move := simchain.Outside{To: perps.Address, Data: perps.SetPrice(0, 2*limit)}
+	must.Get(c.control().Reorg(c.ctx(), simchain.Reorg{Depth: head - c.order(entry.Key).BlockNumber + 1, First: []simchain.Outside{move}}))
+	must.Do(t, c.control().SetFaults(c.ctx(), simchain.Faults{}))
+	for event, err := range c.api.EventsOf(c.ctx(), exit.Key, client.FromOldest) {
+		if must.Get(event, err).OutOfTurn {
+			break
+		}
+	}
+	if o := c.order(exit.Key); !o.OutOfTurn || o.Outcome != "succeeded" || c.order(entry.Key).Outcome != "reverted" {
+		t.Errorf("the exit is %+v", o)
+	}
+}

@@ -95,4 +95,7 @@ func TestAKeyWhosePriceWasLostWithItsJournalDoesNotRunAgain(t *testing.T) {
 	if repeat := must.Get(c.api.Submit(c.ctx(), &lost[0])).Order; repeat.State != client.Confirmed || repeat.TxHash != ranAs {
 		t.Errorf("a repeat gets %+v", repeat)
 	}
+	if found := must.Get(c.api.Transaction(c.ctx(), ranAs)); found.Key != lost[0].Key {
+		t.Errorf("its hash finds %+v", found)
+	}
 }

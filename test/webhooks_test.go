@@ -223,3 +223,21 @@ func TestAWebhookGoesOnWhereItStoppedOrIsToldOfTheLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestAFencesNoopsAreNotPosted(t *testing.T) {
+	t.Parallel()
+	books := newReceiver(t, "books", nil)
+	c := startCluster(t, devnet.Options{Configure: func(f *config.File) {
+		f.Chains[0].MaxInFlightPerSigner, f.Webhooks = new(16), []config.WebhookFile{books.WebhookFile}
+	}})
+	c.step(true, "", "begin", "--yes")
+	c.step(true, "", "fence", "--wait")
+	c.step(true, "", "resume")
+	c.confirm(c.trade("after"))
+	books.await(t, "after")
+	books.locked(func() {
+		if len(books.events) != 1 {
+			t.Errorf("the receiver heard of %d keys", len(books.events))
+		}
+	})
+}

@@ -1,11 +1,14 @@
 package order
 
 import (
+	"fmt"
 	"hash/crc32"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
 )
 
 // Buckets is how many parts the key space has. A bucket belongs to one shard.
@@ -59,3 +62,13 @@ func Bucket(key string) uint16 {
 
 // ShardOf returns the shard, from 0, that owns a key.
 func ShardOf(key string, shards int) int { return int(Bucket(key)) % shards }
+
+// FenceKey returns a key for the order that holds a no-op of a recovery's fence.
+func FenceKey(noop common.Hash, try int) string { return fmt.Sprintf("fence-%x-%d", noop[:8], try) }
+
+var fenceKey = regexp.MustCompile(`^fence-[0-9a-f]{16}-[0-9]+$`)
+
+// IsFenceKey reports whether a key has that form.
+func IsFenceKey(key string) bool {
+	return strings.HasPrefix(key, "fence-") && fenceKey.MatchString(key)
+}

@@ -257,6 +257,8 @@ type Adoption struct {
 	Bare bool
 	// Start is the start of that call. It is nil before version 4.
 	Start *Call
+	// Indexed means that the disk finds the order by the transaction's hash.
+	Indexed bool
 }
 
 // LastCheck is a failed check that did not end its order.

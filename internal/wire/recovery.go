@@ -58,6 +58,8 @@ type Adopt struct {
 	Hash common.Hash
 	// OtherCall allows it although the key is only known with other calls.
 	OtherCall bool
+	// Indexed has the order found by Hash, from version 4. Earlier entries lack it, and leave the disk as they did.
+	Indexed bool
 }
 
 // ListOutside reads the outside transactions that are neither adopted nor dismissed, by lane and nonce.

@@ -112,8 +112,8 @@ func (z *Account) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Key)
 	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
 	if err != nil {
@@ -121,6 +121,7 @@ func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.OtherCall)
+	o = msgp.AppendBool(o, z.Indexed)
 	return
 }
 
@@ -157,6 +158,14 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Indexed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Indexed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -171,7 +180,7 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Adopt) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + (*packedHash)(&z.Hash).Msgsize() + msgp.BoolSize
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + (*packedHash)(&z.Hash).Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -7311,15 +7320,11 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Fence)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Adopt)))
 	for za0001 := range z.Adopt {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Adopt[za0001].Key)
-		o, err = (*packedHash)(&z.Adopt[za0001].Hash).MarshalMsg(o)
+		o, err = z.Adopt[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Adopt", za0001, "Hash")
+			err = msgp.WrapError(err, "Adopt", za0001)
 			return
 		}
-		o = msgp.AppendBool(o, z.Adopt[za0001].OtherCall)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Dismiss)))
 	for za0002 := range z.Dismiss {
@@ -7448,63 +7453,29 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Adopt = make([]Adopt, zb0003)
 		}
 		for za0001 := range z.Adopt {
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Adopt[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Adopt", za0001)
 				return
-			}
-			for zb0004 > 0 {
-				z.Adopt[za0001].Key, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Adopt", za0001, "Key")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = (*packedHash)(&z.Adopt[za0001].Hash).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Adopt", za0001, "Hash")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Adopt[za0001].OtherCall, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Adopt", za0001, "OtherCall")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Dismiss")
 			return
 		}
-		if zb0005 > z120873c7limitArrays {
+		if zb0004 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Dismiss) >= int(zb0005) {
-			z.Dismiss = (z.Dismiss)[:zb0005]
+		if cap(z.Dismiss) >= int(zb0004) {
+			z.Dismiss = (z.Dismiss)[:zb0004]
 		} else {
-			z.Dismiss = make([]common.Hash, zb0005)
+			z.Dismiss = make([]common.Hash, zb0004)
 		}
 		for za0002 := range z.Dismiss {
 			bts, err = (*packedHash)(&z.Dismiss[za0002]).UnmarshalMsg(bts)
@@ -7578,35 +7549,35 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lanes")
 			return
 		}
-		if zb0006 > z120873c7limitArrays {
+		if zb0005 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Lanes) >= int(zb0006) {
-			z.Lanes = (z.Lanes)[:zb0006]
+		if cap(z.Lanes) >= int(zb0005) {
+			z.Lanes = (z.Lanes)[:zb0005]
 		} else {
-			z.Lanes = make([]LaneWindow, zb0006)
+			z.Lanes = make([]LaneWindow, zb0005)
 		}
 		for za0003 := range z.Lanes {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lanes", za0003)
 				return
 			}
-			for zb0007 > 0 {
+			for zb0006 > 0 {
 				bts, err = z.Lanes[za0003].Lane.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lanes", za0003, "Lane")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				z.Lanes[za0003].Window, bts, err = msgp.ReadUint64Bytes(bts)
@@ -7614,10 +7585,10 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Lanes", za0003, "Window")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -7667,7 +7638,7 @@ func (z *Recover) Msgsize() (s int) {
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Adopt {
-		s += 1 + msgp.StringPrefixSize + len(z.Adopt[za0001].Key) + (*packedHash)(&z.Adopt[za0001].Hash).Msgsize() + msgp.BoolSize
+		s += z.Adopt[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Dismiss {

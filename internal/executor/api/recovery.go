@@ -165,7 +165,7 @@ func (s *server) adopt(x *exchange) *client.Problem {
 		return refusal
 	}
 	step := wire.Recover{Adopt: convertEach(input.Adoptions, func(a *client.Adoption) wire.Adopt {
-		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall}
+		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall, Indexed: true}
 	})}
 	return s.resolve(x, step, "the key's shard has no such outside transaction, or none that only this key's known call explains", func(i int) client.Unresolved {
 		return client.Unresolved{Key: step.Adopt[i].Key, TxHash: step.Adopt[i].Hash}

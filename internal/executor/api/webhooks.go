@@ -124,7 +124,7 @@ func (c *courier) deliver(ctx context.Context, after uint64, events []order.Even
 	var keys []string
 	byKey, owed := map[string][]int{}, make([]bool, len(events))
 	for i, e := range events {
-		if owed[i] = strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State); owed[i] {
+		if owed[i] = strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State) && !order.IsFenceKey(e.Key); owed[i] {
 			if byKey[e.Key] = append(byKey[e.Key], i); len(byKey[e.Key]) == 1 {
 				keys = append(keys, e.Key)
 			}

@@ -83,7 +83,8 @@ func (k *checker) auditRelease(c *modelChain, noop *transaction) {
 		// Nodes may have refused or lost its no-op for 10 s.
 		displaced := slices.ContainsFunc(c.seen[d.Slot()], (*transaction).noop) || k.w.now-stoppedAt >= 10*time.Second
 		if c.sequencer {
-			displaced = !slices.ContainsFunc(c.seen[d.Slot()], func(tx *transaction) bool { return !tx.noop() && k.w.now-tx.sent < sequencerHold })
+			// An endpoint may sit on a send for longer than its sender waits.
+			displaced = k.w.now-stoppedAt >= 4*sequencerHold || !slices.ContainsFunc(c.seen[d.Slot()], func(tx *transaction) bool { return !tx.noop() && k.w.now-tx.sent < sequencerHold })
 		}
 		require(displaced, "the no-op of %s goes out while the call of %s may wait behind it", r.key, later.key)
 	}

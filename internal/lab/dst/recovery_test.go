@@ -135,7 +135,7 @@ func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 	var step wire.Recover
 	for _, tx := range view.Suggestions {
 		if tx.Unique {
-			step.Adopt = append(step.Adopt, wire.Adopt{Key: tx.Keys[0], Hash: tx.Hash})
+			step.Adopt = append(step.Adopt, wire.Adopt{Key: tx.Keys[0], Hash: tx.Hash, Indexed: true})
 		} else {
 			require(!w.checker.madeAnOrdersCall(tx), "no single key is suggested for a lost transaction: %+v", tx)
 			step.Dismiss = append(step.Dismiss, tx.Hash)

@@ -73,7 +73,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	if specs == nil && known && !a.OtherCall {
 		return wire.Resolution{Refused: "the transaction does not make the key's call"}
 	}
-	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil, Start: tx.Start}
+	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil, Start: tx.Start, Indexed: a.Indexed && l.version >= 4}
 	adopted := order.Order{
 		Spec: cmp.Or(cmp.Or(specs...), &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID}), State: order.Confirmed,
 		Inclusion: new(tx.Inclusion), Adoption: adoption,

@@ -206,6 +206,10 @@ func TestAnAdoptedOrderSaysWhetherItRanWithoutItsEntry(t *testing.T) {
 			if r.adopt(exit, hash, ""); r.Order(exit).Dependency != want {
 				r.Errorf("when its entry ran=%t, its dependency is %d", entryRan, r.Order(exit).Dependency)
 			}
+			r.save()
+			if found := ledger.Scan(r.disk, &wire.Request{Find: &hash}).Page(); len(found) != 1 || found[0].Spec.Key != exit {
+				r.Errorf("its hash finds %v", found)
+			}
 		})
 	}
 }

@@ -111,7 +111,7 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 		return ErrCall
 	}
 	for try := 0; spec.Key == "" || !l.owns(spec.Key) || l.Order(spec.Key) != nil; try++ {
-		spec.Key = fmt.Sprintf("fence-%x-%d", signed.Hash[:8], try)
+		spec.Key = order.FenceKey(signed.Hash, try)
 	}
 	o := l.create(&order.Order{
 		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: fenceNoop,

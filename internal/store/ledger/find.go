@@ -15,6 +15,9 @@ func attemptKey(hash common.Hash) []byte { return append([]byte{tableAttempt}, h
 // indexedAttempts returns those that the disk finds by hash. They only ever grow. o may be nil. Only an order that
 // fell due from version 4 on has any, so that older entries leave the disk as older builds did.
 func indexedAttempts(o *order.Order) []order.Attempt {
+	if o != nil && o.Adoption != nil && o.Adoption.Indexed { // No slot leads from an outside transaction to its order.
+		return append(slices.Clip(o.Attempts), order.Attempt{Hash: o.Inclusion.Hash})
+	}
 	if o != nil && o.DueAt != 0 && (len(o.Attempts) > 1 || o.HasSlot() && o.Ended() && o.Inclusion.Hash != o.Attempts[0].Hash) {
 		return o.Attempts
 	}

@@ -33,28 +33,34 @@ func (l *Ledger) disarm(o *order.Order, why order.Reason) *order.Order {
 	return l.update(o, func(o *order.Order) { o.Disarmed = why })
 }
 
+// barToSuccessor returns why an order that wants a successor may have none, or nil.
+// An order in a block is not in memory for certain, so neither its timer nor its set's winner has reached it.
+func (l *Ledger) barToSuccessor(o *order.Order) *order.Failure {
+	switch spec := o.Spec; {
+	case o.Disarmed != "":
+		return &order.Failure{Reason: o.Disarmed, Detail: "it was " + string(o.Disarmed)}
+	case o.ExpiredAt(l.time.Earliest):
+		return &order.Failure{Reason: order.Expired, Detail: "it has expired"}
+	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
+		return superseded
+	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
+		return &order.Failure{Reason: o.Failure.Reason, Detail: "the chain has as many distinct trigger calls as it may"}
+	}
+	return nil
+}
+
 // nameSuccessor edits an order whose no-op has become final. If it wants a successor and gets none, its failure says why.
+// During a recovery it gets one all the same, since the lost history may have made and run that.
 func (l *Ledger) nameSuccessor(o *order.Order) {
 	if !wantsSuccessor(o) {
 		return
 	}
-	// An order in a block is not in memory for certain, so neither its timer nor its set's winner has reached it.
-	var why string
-	switch spec := o.Spec; {
-	case o.Disarmed != "":
-		why = "it was " + string(o.Disarmed)
-	case o.ExpiredAt(l.time.Earliest):
-		why = "it has expired"
-	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
-		why = superseded.Detail
-	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
-		why = "the chain has as many distinct trigger calls as it may"
-	default:
-		o.Successor = order.SuccessorKey(spec.Key)
-		return
+	if bar := l.barToSuccessor(o); bar == nil || l.Recovering() {
+		o.Successor = order.SuccessorKey(o.Spec.Key)
+	} else {
+		o.Failure = new(*o.Failure)
+		o.Failure.Detail = cmp.Or(o.Failure.Detail, "stopped") + "; it has no successor, because " + bar.Detail
 	}
-	o.Failure = new(*o.Failure)
-	o.Failure.Detail = cmp.Or(o.Failure.Detail, "stopped") + "; it has no successor, because " + why
 }
 
 func (l *Ledger) createSuccessor(ended *order.Order) {
@@ -65,6 +71,9 @@ func (l *Ledger) createSuccessor(ended *order.Order) {
 	o.Deadline, o.MinBlock = cmp.Or(ended.Deadline, o.Deadline), max(o.MinBlock, ended.Inclusion.Block.Number)
 	if l.Recovering() { // The lost history may have made it too, and run or cancelled it.
 		hold(o, order.InDoubt)
+		if bar := l.barToSuccessor(ended); bar != nil { // It only waits to be adopted, or else to fail.
+			o.Failure, o.CancelledBy = bar, ended.CancelledBy
+		}
 		if slices.ContainsFunc(l.recovery.claims[ended.Spec.Key], func(c claim) bool { return c.Equal(ended.Spec) }) {
 			o.Hold = order.Wanted
 		}

@@ -206,6 +206,35 @@ func TestAReplayVouchesForASuccessorThatIsMadeAfterIt(t *testing.T) {
 	})
 }
 
+func TestAStoppedLineDoesNotEndWhileItsLostSuccessorMayHaveRun(t *testing.T) {
+	for _, ran := range []bool{false, true} {
+		run(t, func(r *rig) {
+			stop := spec("stop", stopAtFive, rearms(1))
+			r.submit(stop, wire.Saved)
+			r.fall()
+			_, noop := r.giveUp("stop", order.FeeLimit)
+			r.restore()
+			r.cancel("stop", wire.MayExecute)
+			r.submit(stop, wire.AlreadySaved)
+			r.mine(noop)
+			r.finalize()
+			r.cancel("stop", wire.MayExecute)
+			if ran {
+				hash := r.ranOutside(stop)
+				r.finalize()
+				r.suggests(hash, true, "stop/1")
+				r.adopt("stop", hash, "")
+			}
+			r.fence()
+			if r.endRecovery(""); ran {
+				r.expect("stop/1", order.Confirmed, "")
+			} else {
+				r.expect("stop/1", order.Failed, order.Cancelled)
+			}
+		})
+	}
+}
+
 func TestASuccessorStaysInItsShard(t *testing.T) {
 	for i := range 100 {
 		for _, key := range []string{fmt.Sprint("plain-", i), fmt.Sprintf("{%d}tagged", i), strings.Repeat("{", i+1)} {

@@ -68,7 +68,7 @@ func (r *rig) endRecovery(refusal string) {
 
 func (r *rig) adopt(key string, hash common.Hash, refusal string) {
 	r.Helper()
-	result := r.step(wire.Recover{Adopt: []wire.Adopt{{Key: key, Hash: hash}}}).Resolutions[0]
+	result := r.step(wire.Recover{Adopt: []wire.Adopt{{Key: key, Hash: hash, Indexed: true}}}).Resolutions[0]
 	if result.Unknown {
 		result.Refused = "unknown"
 	}
