@@ -3,7 +3,6 @@ package order
 import (
 	"fmt"
 	"hash/crc32"
-	"regexp"
 	"strconv"
 	"strings"
 
@@ -66,9 +65,9 @@ func ShardOf(key string, shards int) int { return int(Bucket(key)) % shards }
 // FenceKey returns a key for the order that holds a no-op of a recovery's fence.
 func FenceKey(noop common.Hash, try int) string { return fmt.Sprintf("fence-%x-%d", noop[:8], try) }
 
-var fenceKey = regexp.MustCompile(`^fence-[0-9a-f]{16}-[0-9]+$`)
-
 // IsFenceKey reports whether a key has that form.
 func IsFenceKey(key string) bool {
-	return strings.HasPrefix(key, "fence-") && fenceKey.MatchString(key)
+	rest, prefixed := strings.CutPrefix(key, "fence-")
+	hash, try, _ := strings.Cut(rest, "-")
+	return prefixed && len(hash) == 16 && strings.Trim(hash, "0123456789abcdef") == "" && try != "" && strings.Trim(try, "0123456789") == ""
 }
