@@ -125,7 +125,7 @@ func (r *run) noteOrder(shown *client.Order) {
 	if shown == nil {
 		return
 	}
-	event := client.Event{Key: shown.Key, State: shown.State, Successor: shown.Successor}
+	event := client.Event{Key: shown.Key, State: shown.State, Successor: shown.Successor, OutOfTurn: shown.OutOfTurn}
 	if shown.Failure != nil {
 		event.Reason = shown.Failure.Reason
 	}
@@ -134,7 +134,7 @@ func (r *run) noteOrder(shown *client.Order) {
 
 func (r *run) noteEvent(e *client.Event) {
 	if n, try, ours := parseKey(e.Key); ours && e.State.Ended() {
-		r.locked(func() { r.record.Orders[n].noteEnd(End{try, e.Reason, e.Successor != "", now()}) })
+		r.locked(func() { r.record.Orders[n].noteEnd(End{try, e.Reason, e.Successor != "", now(), e.OutOfTurn}) })
 	}
 }
 

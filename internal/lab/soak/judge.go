@@ -254,13 +254,12 @@ func (c *court) judgeOrder(o *Order) {
 	for _, e := range slices.Concat(o.LostEnds, o.Ends) {
 		c.judgeEnd(o, e)
 	}
+	c.judgeTurn(o, end)
 	switch {
 	case len(s.mined) > 1:
 		c.fails(o, "double_effect", "it was mined in blocks %d and %d", s.mined[0].block.Number, s.mined[1].block.Number)
 	case o.Kind == paired && c.ran(o.N) && c.ran(o.N^1):
 		c.fails(o, "oco_broken", "both of the pair ran")
-	case o.follows() && c.ran(o.N) && !c.ranBefore(o.N^1, o.N):
-		c.fails(o, "out_of_turn", "it ran in block %d%s, and its prerequisite has the ends %v", s.mined[0].block.Number, c.where(s), c.Orders[o.N^1].Ends)
 	case o.Never != 0 && c.ran(o.N):
 		c.fails(o, "ran_after_cancel", "it was answered at %s", clock(o.Never))
 	case o.Refused && (len(s.calls) > 0 || !o.Missing && o.CancelSent == 0):

@@ -20,6 +20,8 @@ type world struct {
 	arrivals []history.Arrival
 	mined    map[int][]history.Receipt
 	full     bool
+	// orphaned are the transactions of blocks that a reorg replaced at once.
+	orphaned map[int][]history.Receipt
 }
 
 const worldBlocks = 120
@@ -96,6 +98,10 @@ func (w *world) judge() []string {
 		if w.full {
 			header.GasUsed = header.GasLimit
 		}
+		if orphan := header; w.orphaned[n] != nil {
+			orphan.Hash = hashOf(worldBlocks + n)
+			_ = log.addBlock(&history.Block{Header: orphan, Txs: w.orphaned[n]})
+		}
 		_ = log.addBlock(&history.Block{Header: header, Txs: w.mined[n]})
 	}
 	return slices.Sorted(maps.Keys(judge(&w.Record, []*chainLog{log}).broken))
@@ -129,6 +135,19 @@ func (w *world) rearmed() *Order {
 // pair makes an order, and then the one that it is after.
 func (w *world) pair(end, prerequisiteEnd string) (o, prerequisite *Order) {
 	return w.order(chained, ended(end, 20)), w.order(chained, ended(prerequisiteEnd, 20))
+}
+
+// strand has an order run behind the no-op of its prerequisite, which a reorg undid. That came in second 9, and its own in another.
+func (w *world) strand(ownNoop int, says bool) {
+	w.move(8, high, low)
+	o, prerequisite := w.pair("", "precondition_failed")
+	o.Ends[0].OutOfTurn = says
+	w.sign(prerequisite, 0, 5, 6)
+	w.orphaned, w.mined[6] = map[int][]history.Receipt{6: w.mined[6]}, nil
+	w.sign(nil, 0, 9, 11)
+	call := w.sign(o, 1, 6, 11)
+	w.Journal[call] = Attempt{"original", shortHash(hashOf(worldBlocks + 6)), at(6)}
+	w.sign(nil, 1, ownNoop, 0)
 }
 
 // follow has a prerequisite mined in block 6, and the order after it signed in some second.
@@ -211,6 +230,10 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			clear(w.Journal)
 			w.Lost = Span{at(0), at(9)}
 		}},
+		{"miners prefer its call to its no-op", "", func(w *world) { w.strand(8, true) }},
+		{"and it does not say so", "out_of_turn", func(w *world) { w.strand(8, false) }},
+		{"its no-op comes after its prerequisite's", "out_of_turn", func(w *world) { w.strand(10, true) }},
+		{"it says so wrongly", "out_of_turn", func(w *world) { w.follow(6); w.Orders[0].Ends[0].OutOfTurn = true }},
 		{"a prerequisite that failed", "", func(w *world) { w.move(2, high, low); w.pair("dependency_failed", "precondition_failed") }},
 		{"a prerequisite that did not fail", "untrue_reason", func(w *world) { _, first := w.pair("dependency_failed", ""); w.sign(first, 0, 5, 6) }},
 		{"a sound price", "", func(w *world) { w.run(pulled) }},

@@ -127,6 +127,8 @@ type End struct {
 	Reason  string
 	Rearmed bool
 	Seen    int64
+	// OutOfTurn means that it was said to have run without its prerequisite.
+	OutOfTurn bool
 }
 
 // Attempt is a journal's account of one transaction.
