@@ -167,6 +167,11 @@ Further seeds of that kind, at b5554f0, found these. Each of the first three pas
 
 In 3140304, 3141391 and 3141778 an order was signed at the head of a lying endpoint's own fork, which lacked its final prerequisite. A plain simulation is one endpoint's word, so that was left.
 
+Of 48,000 such seeds, 20 failed. Six of the rest had a liar beside an endpoint that was truly hidden, far behind or too slow, which nothing is promised against. Four broke a rule of `after`, and in the one that was read, the checker took a send that an endpoint had sat on for Kestrel's. In 3131495 the checker
+gave an adopted order the `oco` set of a revision that had been refused. 3138579 was a gap on 12 s blocks, and was not traced.
+
+In 3042342 at 7ad43aa, with `-full 1 -slow 0.4`, **a fence never ended.** A node had dropped a no-op at its ceiling, called it known, and kept an earlier attempt. The pending nonce counted the slot, so the no-op was never signed anew. Now it is.
+
 An ordinary seed, 3007014 at 7ad43aa, had **a gap that nothing filled.** Its holder saw each head 5 ms after the store had told it of that block. So it judged every block while it was behind, and counted none. A head that is one block behind now counts.
 
 ## What still waits

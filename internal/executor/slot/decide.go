@@ -166,7 +166,8 @@ func (l *Line) spacing(s *Slot, v *View) int {
 // mayBeDropped reports whether other bytes might get a slot in, at no higher price.
 func (l *Line) mayBeDropped(s *Slot, v *View) bool {
 	refused := s.Complaint == chain.Cheap && !v.Profile.Replacement && s.tip(v) < above(s.Attempt.Fees.Cap, v.Head.BaseFee)
-	held := s.Complaint == chain.SlotHeld || v.Profile.Replacement && s.State(v) == Pooled
+	// A pending nonce may be counting an earlier attempt. A call still has its no-op to come, and a no-op has nothing.
+	held := s.Complaint == chain.SlotHeld || v.Profile.Replacement && s.State(v) == Pooled && s.isCall()
 	return refused || !held && v.blockTimes(uint64(max(l.passes-s.passes, 0))) >= v.reissueAfter()
 }
 

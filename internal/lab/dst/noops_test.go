@@ -305,3 +305,23 @@ func TestAPolicyHoldsOrders(t *testing.T) {
 		w.fails(order.Policy, spec)
 	})
 }
+
+// The pool keeps an earlier attempt, so the pending nonce counts the slot.
+func TestANoopAtItsCeilingThatANodeHasDroppedIsSignedAnew(t *testing.T) {
+	for _, pace := range []time.Duration{blockTime, slowBlockTime} {
+		t.Run(pace.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+				ceiling := w.policy.Ceilings.Noop
+				c.shunned = func(tx *transaction) bool { return tx.fees.Tip < ceiling/10*9 }
+				spec := w.send(c)
+				w.cancel(spec.Key)
+				w.awaitAttempts(spec, 2)
+				w.rates.droppedSend, w.rates.ghost = 1, 1
+				w.await("a no-op at the ceiling", func() bool { return w.order(spec).Newest().Fees.Cap == ceiling })
+				w.awaitAttempts(spec, w.attempts(spec))
+				w.rates = calmRates
+				w.fails(order.Cancelled, spec)
+			})
+		})
+	}
+}
