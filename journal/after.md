@@ -28,10 +28,44 @@ and looking at one that needs no change does not count against the limit, so eve
 | A signed order whose prerequisite is undone and then stopped | A no-op at once | Waiting to see whether the prerequisite's call beats its no-op is too late: the next nonce is mined in the same block. So the order may fail although its prerequisite confirms. |
 | A failed check while the prerequisite is not final | Counts | An `exclusive` order waits, since a reorg could remove the effect that failed it. Here that effect is wanted. Copying the rule would have kept a stop queued, and polled, until finality. |
 
-A reorg can still mine both in one block with the first reverting. Only waiting for finality, or a contract of our own, closes that.
-
 The first version woke an order that was tied to its prerequisite's lane ten times a second, as an `exclusive` one is, to ask whether it still must. A cascade of
 brackets can tie tens of thousands. Now the prerequisite's finality wakes it, and a member of an `oco` set asks once a second whether to let another go first.
+
+## When a reorg undoes the prerequisite
+
+[The soak](soak.md#the-full-check-of-version-4) found 13 of 89,327 such orders running although their prerequisite failed. Each time, Kestrel's own no-op for the prerequisite had
+closed the gap in front of the order's call, which a pool or a sequencer still held. The two no-ops went out in nonce order, which is the wrong one.
+
+| Option | Verdict |
+|---|---|
+| Wait for the prerequisite's finality | Rules it all out, and leaves a position without its stop for 13 to 20 minutes. Not built. |
+| Never replace a prerequisite that has a signed dependent | It would trade on a false precondition, or after a cancellation, and could still revert. Not built. |
+| A no-op with EIP-7702 authorizations, which uses up both nonces at once | It would end every order in between, and a slot would no longer be one nonce. Not built. |
+| The ledger marks a signed order while its prerequisite is undone | Built first. The recorded logs of version 4 then replayed differently. |
+| **The leader names such slots, and the holder orders its sends** | Chosen. It needs no state, so a new holder does the same. |
+
+The holder has two rules. It does not send or bump a *stranded* call, so a prerequisite that it sends again may revert without harm. And it holds the prerequisite's no-op until a node
+has taken the dependent's, which goes ahead of its turn and again in it. A chain of orders unwinds from its end. A sequencer replaces nothing, so there the no-op waits 4 s: a send lasts
+at most 3 s, and a call behind a gap is kept for 1 s. The rule is on sending and not on signing, since the ledger stops the dependent only once the prerequisite has its no-op.
+
+The soak was changed to reach this often: half of its orders were in pairs, and every 7 s or so a reorg made a precondition false. It ran at 500 orders a second, on 8-core machines.
+
+| Seed | Minutes | Before, at 4bbda83: out of turn, of those that ran | With the two rules |
+|---|---|---|---|
+| 7114 | 5 | 1 of 26,289 | 0 of 26,915 |
+| 7115 | 5 | 21 of 25,366 | 4 of 25,737 |
+| 7214 | 10 | 16 of 53,459 | 0 of 51,606 |
+| 7215 | 10 | 175 of 55,046 | 1 of 53,207 |
+
+- The one had both no-ops mined, the dependent's sent first. A second reorg then put its call in place of its no-op.
+- The four were signed in the history that a restore lost, and the reorg came while the stores were down. The fence knew neither order. To outbid unknown calls from the far end of
+  a window, it would have to send thousands of no-ops behind a gap, which pools drop.
+
+No sender can prevent the first, so such an order now says `out_of_turn`, and so do its events. The soak's judge allows these two kinds only if the order says so and the chain's log bears it out.
+In 4,000 seeds of the simulation, 140 no-ops were held for a dependent. None went out early. 41 orders still ran out of turn, and each said so. They were not traced; its miners
+often prefer an old attempt, and its calls can revert.
+
+The price is that the lane stands still for a round trip, or 4 s on a sequencer, and for a block before each stranded call. A dependent still fails if its prerequisite's call beats its no-op.
 
 ## Figures
 

@@ -19,21 +19,23 @@ The policy reads only the address, the value and the selector. `data` must hold 
 |---|---|
 | A cache in each executor. The lane gives the order back while the fetch runs, and is never held. | Not built. The order comes back on another executor, whose cache is cold. On a full chain it also gives up its share of the block, and its price is old by the next. |
 | Batches of one kind, made by the scheduler | Not built. Orders of both kinds in turn would make batches of one. |
-| **The fetch is part of the check. A batch's other orders are checked first, and a source's silence is remembered.** | Chosen. The stamp that bounds a check's age bounds the price's too. |
+| The fetch is part of the check. A batch's other orders are checked first, and a source's silence is remembered. | Built first, and last in 4bbda83. A slow source held every lane. |
+| Some lanes are kept from such batches | Not built. On a full chain it would cap those orders' share, and one lane has none to spare. |
+| **Such orders go to the lane as a second batch, which it puts aside until the bytes have come** | Chosen. They keep their gas and their room, and the batch's stamp still bounds the price's age. |
 
 The time from acceptance to signature, for orders *without* `append`, as median and 99th percentile in ms. The load was 500 orders a second for 6 s, a tenth of them with `append`, on
 four lanes and three executors. One run each, at a load of 10 to 17 on 32 cores. With no `append` at all it was 4.4 and 8.
 
-| The source answers | One check for the whole batch | Other orders first | **And silence is remembered** |
-|---|---|---|---|
-| At once | 4.5, 8 | 4.4, 8 | 4.5, 23 |
-| In 50 ms | 4.9, 59 | 4.9, 13 | 4.6, 8 |
-| In 200 ms | 235, 346 | 34, 146 | 34, 149 |
-| Never | 4.7, 288 (with silence remembered) | 40, 97 | 4.9, 56 |
+| The source answers | One check for the whole batch | Other orders first | And silence is remembered | **Put aside** |
+|---|---|---|---|---|
+| At once | 4.5, 8 | 4.4, 8 | 4.3, 8 | 4.8, 9 |
+| In 50 ms | 4.9, 59 | 4.9, 13 | 4.3, 9 | 5.1, 15 |
+| In 200 ms | 235, 346 | 34, 146 | 34, 147 | 4.8, 12 |
+| Never | 4.7, 288 (with silence remembered) | 40, 97 | 4.6, 56 | 4.9, 14 |
 
-- The 23 is taken for noise, since the last two columns run the same code there.
-- Checking others first costs the orders with `append` about 3 ms: their median went from 4.9 to 7.6 ms.
-- A source that takes 200 ms still holds every lane. Keeping half the lanes from such batches would cure that, but on a full chain it would cap those orders' share. It was left, since a source belongs beside the executor.
+- The last two columns were timed in turn, at loads of 14 and 25.
+- At 200 ms the orders with `append` gained too: from 245 and 501 to 207 and 218. With a prompt source they take 8 to 9 ms.
+- On a full chain, a lane that has put an urgent order aside takes nothing else, since a slower order at an earlier nonce would cost it blocks.
 - Silence was at first remembered until a fetch was answered. After an outage, an order could then be turned away by each executor in turn. It now lapses after 3 s.
 - Waiting orders were at first tried once a second each, and counted against no bound. A long outage would have filled the lanes with their tries. Now about 2,000 are tried a second, and one success wakes the rest.
 

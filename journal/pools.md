@@ -14,7 +14,8 @@ And after one leaked certificate, the only remedy was a new authority, with thre
 | Several processes under one name | Reports, leases and witnesses go by name, so they would overwrite each other. |
 | **One certificate for the pool, and a suffix that each process picks** | Chosen. The suffix travels in the TLS handshake, as one more offered protocol, so it costs no round trip and no message changes. |
 
-The price is that a pool's members are revoked together. Two pools, or fixed executors beside one, keep serving meanwhile.
+The price is that members with one certificate are revoked together. Any scheme with nothing to prepare has such a shared secret, and that is what leaks. Members with a newer
+certificate of the same pool go on, so replacing it needs no outage.
 
 ## What had assumed a fixed list
 
@@ -37,6 +38,8 @@ A check in the handshake alone would leave the thief's open connections. Each co
 The list is compared only once it has an entry, so builds of versions 3 and 4 agree on a file without one.
 
 ## What was run
+
+The fault scenario `autoscaling` stops, kills, pauses and cuts off members that hold lanes, and then revokes their certificate beside members with a new one.
 
 One run of 90 s at 1,000 orders/s, with the audit. A cluster of 61c641e was upgraded node by node, with `status` healthy at each of three readings in between. It then got a pool and a webhook by a reload.
 57 members were started, and all but the last three were ended within seconds, by SIGTERM and SIGKILL in turn. `status` was healthy a second later. The pool's certificate was then revoked, and its

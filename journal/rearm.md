@@ -50,3 +50,9 @@ ended, most likely since a page outlasted the executor's 2 s and the store went 
 
 They reuse the scheduler's wait for one lane, which was made for a few exclusive orders and went before the tags' lines. With four floods that each named a lane,
 a fifth tag got 1 of 100 places. Taking turns with the lines gives it 12, of a fair 20. A line for each lane would give all 20, and was not built.
+
+## A line that is stopped during a recovery
+
+A soak with many reorgs found ten stops that failed and later confirmed. Each had its no-op in the backup. In the lost history that became final, and the successor ran. After the restore, the
+client's cancellation was replayed before the store saw the no-op final, so it made no successor and ended the line. During a recovery a line now always gets its successor, held in doubt and
+already stopped. It is adopted, or fails when the recovery ends.

@@ -39,7 +39,7 @@ model of Base that is cut to 200 a second, and that other users bid for. Most of
 The judge's test plants 56 violations, and each must break its own rule alone. A build without the turns of `oco` sets broke `oco_broken` 194 times in one minute at 300 orders a second.
 
 The audit runs too, on the orders made after the recovery, since it knows of no lost history. Only it judges revisions, `exclusive`, `max_fee`, missed triggers and
-the order of replies. Neither covers several shards, wiped or rolled-back single disks, or 12 s blocks; the fault scenarios do. Nor do they cover executor pools, a trigger with `append`,
+the order of replies. Neither covers several shards, wiped or rolled-back single disks, 12 s blocks or executor pools; the fault scenarios do. Nor do they cover a trigger with `append`,
 or the order of one key's webhooks, which have tests on running clusters. The judge takes the time and the block of each check
 from the journal, and holds them against the chain's blocks and the transaction's arrival.
 
@@ -98,8 +98,7 @@ its prerequisite. A reorg removed that block and made the prerequisite's precond
 - On 9002, a sequencer, the order's call was waiting behind the gap. The prerequisite's no-op released it, and nothing can replace a transaction there.
 - On 9001, one no-op arrived 64 ms after the prerequisite's, and 16 ms before the block. Another was mined, and a second reorg put the call in its place.
 
-The manual promised the no-op, and now [says that it may lose](../docs/orders.md#one-order-after-another). Sending the later no-op first, or on a sequencer waiting until it has
-dropped the call, would make this rarer. Only waiting for the prerequisite's finality rules it out.
+The later no-op [now goes first](after.md#when-a-reorg-undoes-the-prerequisite). Only waiting for the prerequisite's finality rules out the second reorg.
 
 **In the first run, 13 sound orders on Base failed as `unincludable`, for price.** The eight examples were signed and ended together, and two were traced. The base fee was 19.3 gwei, so their cap was the ceiling of 20, with no room for a bump.
 It then fell to 8 gwei while blocks filled and Kestrel's tip rose from 0.5 to 10. Nodes refused the reissue as underpriced, later calls passed them, and they got no-ops.
