@@ -117,6 +117,9 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 		// Faults only shorten a span, so one that is this short can neither set the record nor break the limit.
 		if time.Duration(until-from) > min(gap.AfterFault, GapLimit) {
 			unexcused := chain.unblocked(from, until)
+			if unexcused > GapLimit {
+				unexcused = min(unexcused, time.Duration(until-from)-chain.hidden(c.attempts[0].SignedAt, from, until))
+			}
 			if gap.AfterFault = max(gap.AfterFault, unexcused); unexcused > GapLimit {
 				j.violate(longGap, slotName(lane, c.nonce), "%s held it from %s to %s, for %s of which nothing blocked it",
 					c.key, clock(from), clock(until), unexcused.Round(time.Millisecond))
@@ -125,6 +128,24 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 		free = until
 	}
 	j.Gaps = append(j.Gaps, gap)
+}
+
+// hidden returns for how much of a span a nonce may have seemed to wait for room: the time of up to three blocks that were nine
+// tenths full, and mined no call of ours that arrived a block after it was signed.
+func (f *chainFacts) hidden(signed, from, until int64) (hidden time.Duration) {
+	const most = 3
+	later, overtaking := f.blocks[f.headAt(signed)].outdated, map[place]bool{}
+	for _, lane := range f.lanes {
+		for nonce, r := range lane.mined {
+			overtaking[r.at] = overtaking[r.at] || !slices.ContainsFunc(lane.sent[nonce], func(seen sighting) bool { return seen.arrived < later })
+		}
+	}
+	for at, count := f.headAt(from)+1, 0; count < most && at < f.headAt(until); at++ {
+		if b := &f.blocks[at]; b.gasUsed >= b.gasLimit-b.gasLimit/10 && !overtaking[at] {
+			hidden, count = hidden+time.Duration(b.made-max(from, f.blocks[at-1].made)), count+1
+		}
+	}
+	return hidden
 }
 
 // pricedOut returns the spans in which blocks asked more than any call may pay. Each ends with the first that asked less.

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
 const (
@@ -28,12 +30,13 @@ func (j *judge) objectToGivingUp(s *story) string {
 	}
 	gaveUp, slack := s.last.Attempts[i].SignedAt, j.slack(s.last.Attempts[i].SignedAt)+j.slack(signed)
 	objection := fmt.Sprintf("its lane had never stood still for %s when it was given up", leastStuck)
-	for nonce := s.chain.nonceAt(s.last.Signer, s.chain.headAt(signed-slack)); nonce <= s.last.Nonce; nonce++ {
+	first, reopened := s.chain.openBetween(s.last.Signer, signed-slack, gaveUp)
+	for nonce := first; nonce <= s.last.Nonce; nonce++ {
 		from, until := signed, gaveUp
 		for _, seen := range lane.sent[nonce] {
 			from = min(from, seen.arrived)
 		}
-		if nonce > 0 {
+		if from = max(from, reopened[nonce]); nonce > 0 {
 			if b, used := s.chain.usedIn(s.last.Signer, nonce-1); used {
 				from = max(from, b.made)
 			}
@@ -54,6 +57,17 @@ func (j *judge) objectToGivingUp(s *story) string {
 		objection = fmt.Sprintf("nonce %d was not sent, or was only outbid and could have paid more", nonce)
 	}
 	return objection
+}
+
+// openBetween returns a signer's lowest nonce that was unused at some time in a span, and when a reorg undid each that had been used at its start.
+func (f *chainFacts) openBetween(signer common.Address, from, until int64) (lowest uint64, reopened map[uint64]int64) {
+	lowest, reopened = f.nonceAt(signer, f.headAt(from)), map[uint64]int64{}
+	for at := f.headAt(from) + 1; at <= f.headAt(until); at++ {
+		for ; lowest > f.nonceAt(signer, at); lowest-- {
+			reopened[lowest-1] = f.blocks[at].made
+		}
+	}
+	return lowest, reopened
 }
 
 // hopeless reports whether no price within a limit would have got a nonce mined during a span: nodes would not keep it,

@@ -2,6 +2,9 @@ package audit
 
 import (
 	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
@@ -66,5 +69,59 @@ func TestALineBehindAStuckNonceMayGoWithIt(t *testing.T) {
 	}
 	if report := must.Get(Check(w.record(t))); !report.OK() {
 		t.Error(report)
+	}
+}
+
+func TestALineMayGoWithANonceThatAReorgReopened(t *testing.T) {
+	for name, c := range map[string]struct {
+		reorg   uint64
+		excused bool
+	}{"long ago": {11, true}, "a moment ago": {90, false}} {
+		w := new(world)
+		first, second := w.accept("first", 2), w.accept("second", c.reorg-1)
+		w.sign(first, original, 2)
+		w.sign(second, original, c.reorg-1)
+		for _, o := range []*fakeOrder{first, second} {
+			w.sign(o, noop, 100)
+			o.mine(101, client.Failed, "unincludable")
+		}
+		// Its nonce counts as used for a while, which is all that the audit reads of a reorg.
+		w.change = func(b *history.Block) {
+			if next, changes := map[uint64]uint64{3: 1, c.reorg: 0}[b.Number]; changes {
+				b.Writes = append(b.Writes, history.Write{Address: testSigner, Field: history.Nonce, Value: numbered(0, next)})
+			}
+		}
+		if report := must.Get(Check(w.record(t))); (report.Verdicts[RightlyFailed] == 2) != c.excused {
+			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
+		}
+	}
+}
+
+func TestThreeFullBlocksMayHideAGap(t *testing.T) {
+	for _, c := range []struct {
+		blocks  func(*history.Block)
+		minedIn uint64
+		long    int
+	}{{full(150), 245, 0}, {full(150), 246, 1}, {nil, 245, 1}} {
+		w := &world{change: c.blocks}
+		o := w.accept("k", 2, unguarded)
+		w.sign(o, original, 2)
+		o.mine(c.minedIn, client.Confirmed, "")
+		if report := must.Get(Check(w.record(t))); report.ByRule[longGap.name] != c.long {
+			t.Errorf("mined in block %d, it should break the limit %d times:\n%s", c.minedIn, c.long, report)
+		}
+	}
+}
+
+func TestAFullBlockThatMinesALaterCallHidesNothing(t *testing.T) {
+	other := &laneFacts{sent: map[uint64][]sighting{7: {{arrived: 5}}}, mined: map[uint64]receipt{7: {at: 2}}}
+	f := &chainFacts{lanes: map[common.Address]*laneFacts{{1}: other}}
+	for n := range int64(4) {
+		f.blocks = append(f.blocks, block{made: 10 * n, outdated: 10 * (n + 1), gasUsed: 9, gasLimit: 10})
+	}
+	for arrived, want := range map[int64]time.Duration{5: 20, 15: 10} {
+		if other.sent[7][0].arrived = arrived; f.hidden(0, 0, 30) != want {
+			t.Errorf("beside a call that arrived at %d, %d is hidden, want %d", arrived, f.hidden(0, 0, 30), want)
+		}
 	}
 }

@@ -12,14 +12,13 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
-	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 )
 
 const (
 	// shunnedLine is how many calls in a row a chain shuns.
 	shunnedLine = 4
-	// hidingBlocks is how many full blocks may hide that a call is shunned.
+	// hidingBlocks is how many blocks that are nine tenths full may hide that a call is shunned.
 	hidingBlocks = 3
 	// takeoverPeriod is shorter than any wait for a no-op, so a clock that a takeover restarts never runs out.
 	takeoverPeriod = 20 * time.Second
@@ -136,7 +135,7 @@ func (t *trial) blocksToClear(h heldSlots, end uint64) uint64 {
 	defer eth.Close()
 	var full uint64
 	for number := turn + 1; number < last; number++ {
-		if header, err := eth.HeaderByNumber(t.ctx, new(big.Int).SetUint64(number)); t.check(err) && header.GasUsed+perps.OrderGas > header.GasLimit {
+		if header, err := eth.HeaderByNumber(t.ctx, new(big.Int).SetUint64(number)); t.check(err) && header.GasUsed >= header.GasLimit-header.GasLimit/10 {
 			full++
 		}
 	}

@@ -81,15 +81,28 @@ func (t *trial) finalizing(waits func()) {
 	miner.Wait()
 }
 
-// awaitDrained waits until a count is zero, for as long as it keeps falling.
-func (t *trial) awaitDrained(count func(*client.Status) uint64) {
+// awaitFalling waits until a count is zero, for as long as it keeps falling.
+func (t *trial) awaitFalling(what string, count func(context.Context) (uint64, error)) {
 	for least := ^uint64(0); least > 0 && !t.failed(); {
-		t.awaitStatus("the queue shrinks", func(s *client.Status) error {
-			err := unless(count(s) < least, "%+v", s.Counts)
-			least = min(least, count(s))
+		t.await(what, func(ctx context.Context) error {
+			left, err := count(ctx)
+			if err = cmp.Or(err, unless(left < least, "%d are left", left)); err == nil {
+				least = left
+			}
 			return err
 		})
 	}
+}
+
+// awaitDrained is awaitFalling for a count in the cluster's status.
+func (t *trial) awaitDrained(count func(*client.Status) uint64) {
+	t.awaitFalling("the queue shrinks", func(ctx context.Context) (uint64, error) {
+		status, err := t.status(ctx)
+		if err != nil {
+			return 0, err
+		}
+		return count(status), nil
+	})
 }
 
 // drain waits until a model chain has mined every order, however long its queue, and makes them final. In a load of

@@ -49,16 +49,25 @@ func (t *trial) awaitReady(names ...string) {
 	}
 }
 
+// status returns an error unless every shard has a leader.
+func (t *trial) status(ctx context.Context) (*client.Status, error) {
+	status, err := t.api.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, shard := range status.Shards {
+		if shard.Leader == "" {
+			return nil, fmt.Errorf("shard %d has no leader: %s", shard.Shard, shard.Problem)
+		}
+	}
+	return status, nil
+}
+
 func (t *trial) awaitStatus(what string, condition func(*client.Status) error) {
 	t.await(what, func(ctx context.Context) error {
-		status, err := t.api.Status(ctx)
+		status, err := t.status(ctx)
 		if err != nil {
 			return err
-		}
-		for _, shard := range status.Shards {
-			if shard.Leader == "" {
-				return fmt.Errorf("shard %d has no leader: %s", shard.Shard, shard.Problem)
-			}
 		}
 		return condition(status)
 	})
@@ -211,6 +220,15 @@ func (t *trial) awaitRecovery() {
 	}
 	for _, lane := range lanes {
 		signed[idOf(lane)] = lane.NextNonce
+	}
+	if t.slowBlocks() { // A reorg can leave a lane more than a gap's time can mine, so each nonce has that time to itself.
+		t.awaitFalling("the lanes mine what they had signed", func(ctx context.Context) (open uint64, err error) {
+			lanes, err := t.api.Lanes(ctx)
+			for _, lane := range lanes {
+				open += signed[idOf(lane)] - min(lane.MinedNonce, signed[idOf(lane)])
+			}
+			return open, err
+		})
 	}
 	_, ok = t.awaitLanes("every lane recovers", func(lane client.Lane) error {
 		return unless(lane.Health == client.Healthy && lane.MinedNonce >= signed[idOf(lane)], "it should be healthy and mined to %d", signed[idOf(lane)])

@@ -136,6 +136,11 @@ func (t *trial) freeze(name string, step failpoint.Step, awaitTakeover func()) {
 	span := size(t, 30*time.Second, 2*time.Second)
 	t.fault(survivable("freeze %s at %s for %s", name, step, span), func() {
 		t.tell(name, arm(step))
+		if t.Model != "" && t.Layout.Shards <= 1 { // So light a load may leave some lanes idle, and their holders and signers too.
+			for _, address := range t.info.Addresses {
+				t.probe(t.chainIDs[0], func(o *client.Request) { o.Signer = address })
+			}
+		}
 		t.await(name+" reaches "+string(step), func(ctx context.Context) error {
 			return unless(t.frozen(ctx, name), "it still answers")
 		})
