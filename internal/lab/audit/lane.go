@@ -118,7 +118,7 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 		if time.Duration(until-from) > min(gap.AfterFault, GapLimit) {
 			unexcused := chain.unblocked(from, until)
 			if unexcused > GapLimit {
-				unexcused = min(unexcused, time.Duration(until-from)-chain.hidden(c.attempts[0].SignedAt, from, until))
+				unexcused = min(unexcused, time.Duration(until-from)-chain.hidden(chain.lanes[lane.Signer].sent[c.nonce], from, until))
 			}
 			if gap.AfterFault = max(gap.AfterFault, unexcused); unexcused > GapLimit {
 				j.violate(longGap, slotName(lane, c.nonce), "%s held it from %s to %s, for %s of which nothing blocked it",
@@ -130,18 +130,24 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 	j.Gaps = append(j.Gaps, gap)
 }
 
-// hidden returns for how much of a span a nonce may have seemed to wait for room: the time of up to three blocks that were nine
-// tenths full, and mined no call of ours that arrived a block after it was signed.
-func (f *chainFacts) hidden(signed, from, until int64) (hidden time.Duration) {
+// hidden returns for how much of a span a nonce's attempts may have seemed to wait for room: the time of up to three blocks that
+// were nine tenths full, and mined no call of ours that first arrived a block after the newest attempt.
+func (f *chainFacts) hidden(attempts []sighting, from, until int64) (hidden time.Duration) {
 	const most = 3
-	later, overtaking := f.blocks[f.headAt(signed)].outdated, map[place]bool{}
+	latest := map[place]int64{}
 	for _, lane := range f.lanes {
 		for nonce, r := range lane.mined {
-			overtaking[r.at] = overtaking[r.at] || !slices.ContainsFunc(lane.sent[nonce], func(seen sighting) bool { return seen.arrived < later })
+			if sent := lane.sent[nonce]; len(sent) > 0 {
+				latest[r.at] = max(latest[r.at], slices.MinFunc(sent, func(a, b sighting) int { return cmp.Compare(a.arrived, b.arrived) }).arrived)
+			}
 		}
 	}
 	for at, count := f.headAt(from)+1, 0; count < most && at < f.headAt(until); at++ {
-		if b := &f.blocks[at]; b.gasUsed >= b.gasLimit-b.gasLimit/10 && !overtaking[at] {
+		b := &f.blocks[at]
+		inTurn := slices.ContainsFunc(attempts, func(seen sighting) bool {
+			return seen.arrived < b.made && latest[at] < f.blocks[f.headAt(seen.arrived)].outdated
+		})
+		if inTurn && b.gasUsed >= b.gasLimit-b.gasLimit/10 {
 			hidden, count = hidden+time.Duration(b.made-max(from, f.blocks[at-1].made)), count+1
 		}
 	}

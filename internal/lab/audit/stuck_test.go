@@ -119,9 +119,14 @@ func TestAFullBlockThatMinesALaterCallHidesNothing(t *testing.T) {
 	for n := range int64(4) {
 		f.blocks = append(f.blocks, block{made: 10 * n, outdated: 10 * (n + 1), gasUsed: 9, gasLimit: 10})
 	}
-	for arrived, want := range map[int64]time.Duration{5: 20, 15: 10} {
-		if other.sent[7][0].arrived = arrived; f.hidden(0, 0, 30) != want {
-			t.Errorf("beside a call that arrived at %d, %d is hidden, want %d", arrived, f.hidden(0, 0, 30), want)
+	for _, c := range []struct {
+		attempts []sighting
+		arrived  int64
+		want     time.Duration
+	}{{[]sighting{{arrived: 1}}, 5, 20}, {[]sighting{{arrived: 1}}, 15, 10}, {[]sighting{{arrived: 1}, {arrived: 11}}, 15, 20}, {nil, 5, 0}} {
+		other.sent[7][0].arrived = c.arrived
+		if got := f.hidden(c.attempts, 0, 30); got != c.want {
+			t.Errorf("%+v: %d is hidden", c, got)
 		}
 	}
 }
