@@ -36,7 +36,7 @@ model of Base that is cut to 200 a second, and that other users bid for. Most of
 | One wrong part costs time, and no answer | All of the above, with no excuse for any fault. `standstill`: a chain with room may not wait 30 s. |
 | A recovery doubles no key, and runs no cancelled order | The same rules, which also hold the ends that were heard before the restore |
 
-The judge's test plants 56 violations, and each must break its own rule alone. A build without the turns of `oco` sets broke `oco_broken` 194 times in one minute at 300 orders a second.
+The judge's test plants 60 violations, and each must break its own rule alone. A build without the turns of `oco` sets broke `oco_broken` 194 times in one minute at 300 orders a second.
 
 The audit runs too, on the orders made after the recovery, since it knows of no lost history. Only it judges revisions, `exclusive`, `max_fee`, missed triggers and
 the order of replies. Neither covers several shards, wiped or rolled-back single disks, 12 s blocks or executor pools; the fault scenarios do. Nor do they cover a trigger with `append`,

@@ -2,6 +2,7 @@ package soak
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/maphash"
 
@@ -36,6 +37,8 @@ type tx struct {
 	call uint64
 	// altered means that it names an order, and is not that order's call.
 	altered bool
+	// kept is when a node first took it into its pool, or zero.
+	kept int64
 	// unsent means that only the journal has it. It counts as having arrived when it was signed.
 	unsent bool
 	// price is the one that was appended.
@@ -100,11 +103,15 @@ func (c *chainLog) addArrival(a *history.Arrival) error {
 		return nil
 	}
 	hash := shortHash(a.Hash)
+	var kept int64
+	if a.Verdict == history.Pooled {
+		kept = a.At
+	}
 	if known := c.txs[hash]; known != nil {
-		known.arrived = min(known.arrived, a.At)
+		known.arrived, known.kept = min(known.arrived, a.At), cmp.Or(known.kept, kept)
 		return nil
 	}
-	t, data := &tx{slot: slot{a.From, a.Nonce}, hash: hash, arrived: a.At, order: notOurs}, a.Data()
+	t, data := &tx{slot: slot{a.From, a.Nonce}, hash: hash, arrived: a.At, kept: kept, order: notOurs}, a.Data()
 	if len(data) > 0 || a.Value != (common.Hash{}) {
 		t.call = maphash.Bytes(callSeed, bytes.Join([][]byte{a.To[:], a.Value[:], data}, nil))
 	}
@@ -123,7 +130,7 @@ func (c *chainLog) addArrival(a *history.Arrival) error {
 func (c *chainLog) addUnsent(record *Record) {
 	for _, t := range record.Unmined[c.ID] {
 		if hash := shortHash(t.Hash); c.txs[hash] == nil {
-			_ = c.addArrival(&history.Arrival{Tx: t, At: record.Journal[hash].At}) // It never fails.
+			_ = c.addArrival(&history.Arrival{Tx: t, At: record.Journal[hash].At, Verdict: history.Lost}) // It never fails.
 			c.txs[hash].unsent = true
 		}
 	}

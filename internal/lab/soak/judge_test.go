@@ -233,6 +233,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"miners prefer its call to its no-op", "", func(w *world) { w.strand(8, true) }},
 		{"and it does not say so", "out_of_turn", func(w *world) { w.strand(8, false) }},
 		{"its no-op comes after its prerequisite's", "out_of_turn", func(w *world) { w.strand(10, true) }},
+		{"its no-op was refused", "out_of_turn", func(w *world) { w.strand(8, true); w.arrivals[len(w.arrivals)-1].Verdict = history.Refused }},
 		{"it says so wrongly", "out_of_turn", func(w *world) { w.follow(6); w.Orders[0].Ends[0].OutOfTurn = true }},
 		{"a prerequisite that failed", "", func(w *world) { w.move(2, high, low); w.pair("dependency_failed", "precondition_failed") }},
 		{"a prerequisite that did not fail", "untrue_reason", func(w *world) { _, first := w.pair("dependency_failed", ""); w.sign(first, 0, 5, 6) }},

@@ -24,8 +24,8 @@ func (c *court) judgeTurn(o *Order, end *End) {
 	}
 }
 
-// minersChose reports whether the chain had an order's no-op before the one that replaced its prerequisite, or had mined it
-// when a further reorg put the call in its place.
+// minersChose reports whether a node had taken an order's no-op before it took the one that replaced its prerequisite, or the
+// chain had mined it when a further reorg put the call in its place.
 func (c *court) minersChose(o *Order) bool {
 	calls := c.stories[o.N^1].calls
 	if len(calls) == 0 || !c.ranInOrphan(o.N^1) {
@@ -40,11 +40,12 @@ func (c *court) minersChose(o *Order) bool {
 	return released != math.MaxInt64 && c.firstNoop(own) < released
 }
 
+// firstNoop returns when a node first took a no-op for a slot. One that was refused or lost has displaced nothing.
 func (c *court) firstNoop(at slot) int64 {
 	first := int64(math.MaxInt64)
 	for _, t := range c.txs {
-		if t.slot == at && t.call == 0 && !t.unsent {
-			first = min(first, t.arrived)
+		if t.slot == at && t.call == 0 && t.kept != 0 {
+			first = min(first, t.kept)
 		}
 	}
 	return first
