@@ -149,7 +149,7 @@ of any priority, and they return to their places before the next priority is ser
 In seed 4100223, of a branch near 4bbda83, **an order that ran was reported as reverted.** A follower lost two requests for a block to the honest endpoint, and the third was answered after 6 s. That block had no receipts, so the answer did not end
 the silence. The two lost requests timed out at 15 and 18 s, and added 8 s more. At 25 s the same executor followed again, took the honest endpoint for silent, and believed the other's false receipts.
 
-A request that was timed while somebody waited for it now adds nothing when it times out. We also let a repeated request's answer end the silence, which was too narrow. The next sweep drew mostly endpoints' faults, on runs of up to 35 s.
+A request that was timed while somebody waited for it now adds nothing when it times out. We also let a repeated request's answer end the silence, which was too narrow. The next sweep drew mostly endpoints' faults, on runs of up to 35 s, as `-endpoints` now does.
 In it (3101081 at 7ad43aa) an honest endpoint stumbled now and then on a chain with no receipts of ours. All the time between counted, it became silent, and **a false fork became final.** So a silence now ends when the endpoint gives the block that it had missed.
 
 That sweep of 4,000 seeds had two more failures. In 3102962 the honest endpoint was truly hidden for over 10 s beside a liar, which nothing is promised against. In 3102866 a lapsed call waited for an earlier one of its tag, whose nonce had been

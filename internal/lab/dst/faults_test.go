@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -223,7 +224,11 @@ func (w *world) drawWorld() {
 		if w.chance(*fullShare) {
 			blockTime, reshape = w.drawBlockTime(*slowShare), w.drawCrowd
 		}
-		w.addChain(w.drawFlavour(blockTime), blockTime, pick(w, 1, 2, 3), w.chance(0.5), reshape)
+		nodes := []int{1, 2, 3}
+		if *ofEndpoints {
+			nodes = []int{2, 2, 2, 3}
+		}
+		w.addChain(w.drawFlavour(blockTime), blockTime, pick(w, nodes...), w.chance(0.5), reshape)
 		if blockTime == slowBlockTime {
 			w.pace = 6
 		}
@@ -263,9 +268,13 @@ func (w *world) drawCrowd(c *modelChain) {
 
 // drawFaults leaves out about half the kinds of fault, so that the others come more thickly.
 func (w *world) drawFaults() (deck []fault) {
+	share, always := 0.5, map[string]int{}
+	if *ofEndpoints {
+		share, always = 0.15, map[string]int{"wrong endpoint": 8, "lagging node": 4, "slow endpoints": 2, "hidden node": 1, "reorg": 2, "partition": 1}
+	}
 	for _, f := range faults {
-		if w.chance(0.5) {
-			deck = append(deck, slices.Repeat([]fault{f}, f.weight)...)
+		if always[f.name] > 0 || w.chance(share) {
+			deck = append(deck, slices.Repeat([]fault{f}, cmp.Or(always[f.name], f.weight))...)
 		}
 	}
 	return deck
@@ -275,7 +284,11 @@ func (w *world) drawFaults() (deck []fault) {
 func (w *world) storm() {
 	w.drawWorld()
 	w.found()
-	deck, end := w.drawFaults(), w.paced(4*time.Second, 8*time.Second, 8*time.Second, 16*time.Second)
+	spans := []time.Duration{4 * time.Second, 8 * time.Second, 8 * time.Second, 16 * time.Second}
+	if *ofEndpoints {
+		spans = []time.Duration{8 * time.Second, 16 * time.Second, 35 * time.Second}
+	}
+	deck, end := w.drawFaults(), w.paced(spans...)
 	if w.chance(0.02) {
 		end, w.pace = 80*time.Second, pick(w, 1, 12) // Long enough to give up on a slot, and to forget old blocks.
 	}

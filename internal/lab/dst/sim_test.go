@@ -21,6 +21,7 @@ var (
 	maxFailures = flag.Int("failures", 5, "how many seeds may fail before the rest are skipped")
 	fullShare   = flag.Float64("full", 0.3, "the share of TestSeeds' chains that fill")
 	slowShare   = flag.Float64("slow", 0.02, "the share of those that have 12 s blocks")
+	ofEndpoints = flag.Bool("endpoints", false, "let TestSeeds draw mostly endpoints' faults, in longer runs")
 	tracing     = flag.Bool("story", false, "print what happens")
 )
 
