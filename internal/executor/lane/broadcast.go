@@ -263,7 +263,8 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	if refused || !answered {
 		b.nextAt = now + b.backOff()
 		b.setbacks++
-	} else if len(sent.txs) > 0 || b.firstDue >= l.state.Next && b.pending >= l.state.Next {
+	} else if len(sent.txs) > 0 && b.misses == 0 || b.firstDue >= l.state.Next && b.pending >= l.state.Next {
+		// After a miss, only a pending nonce that moves shows that a send has got through.
 		b.setbacks, b.window = 0, min(2*b.window, maxWindow)
 	}
 }

@@ -332,6 +332,17 @@ func TestAPendingNonceThatOmitsOurSendsIsNoticed(t *testing.T) {
 	}
 }
 
+func TestASendThatANodeKeepsDroppingIsRepeatedLessAndLessOften(t *testing.T) {
+	r := newRig(ethereumID)
+	r.node = func(nonces []order.Nonce) (chain.Sent, bool) {
+		return chain.Sent{Classes: slices.Repeat([]chain.Class{chain.Acknowledged}, len(nonces)), HasPending: true}, false
+	}
+	r.offer(1)
+	if r.run(10 * time.Second); r.sends < 10 || r.sends > 20 {
+		t.Fatalf("it was sent %d times in 10 s", r.sends)
+	}
+}
+
 func TestASendThatASequencerHoldsDoesNotHideTheGapBeforeIt(t *testing.T) {
 	r := newRig(simulatedID)
 	r.offer(2)
