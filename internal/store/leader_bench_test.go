@@ -59,12 +59,16 @@ func BenchmarkLeader(b *testing.B) {
 		b.ReportMetric(float64(took)/float64(w.orders-warmUpOrders), part+"-ns/op")
 	}
 	b.ReportMetric(float64(locked)/float64(w.orders-warmUpOrders), "locked-ns/op")
-	for end := w.now.Monotonic + finalAfter + 3*time.Second; w.now.Monotonic < end; {
-		w.beat(0)
+	w.finish()
+}
+
+// Its entries are large enough for the dispatcher to run beside the ledger, so the race detector shows if they share anything.
+func TestABusyLeaderConfirmsEveryOrder(t *testing.T) {
+	w := newWorld(t)
+	for range 50 {
+		w.beat(5 * requestsPerBeat)
 	}
-	if counts := w.ledger.Counts(); counts[order.Confirmed] != uint64(w.orders) {
-		b.Fatalf("of %d orders, these are in each state: %v", w.orders, counts)
-	}
+	w.finish()
 }
 
 // world plays a leader's host, one executor, one signer and the chains.
@@ -152,12 +156,17 @@ func (w *world) beat(requests int) {
 		defer done.Store(true)
 		w.others(requests)
 	}()
-	for !done.Load() { //nolint:revive // A busy leader keeps its core.
+	for !done.Load() { // A busy leader keeps its core.
+		if _, timed := w.TB.(*testing.B); !timed {
+			runtime.Gosched()
+		}
 	}
 	for _, p := range w.proposed {
 		var outcomes []ledger.Outcome
 		var changes []ledger.Change
-		w.locked("ledger", func() { outcomes, changes = w.ledger.Apply(w.ledger.Applied()+1, p.command) })
+		w.locked("ledger", func() {
+			outcomes, changes = applyBeside(w.ledger, w.leader, w.ledger.Applied()+1, p.command, func() dispatch.Clock { return w.now })
+		})
 		w.locked("applied", func() { w.leader.Applied(outcomes, changes, w.now) })
 	}
 	w.proposed = nil
@@ -267,4 +276,13 @@ func (w *world) mine(c *benchChain) {
 		seen.Blocks = append(seen.Blocks, mined)
 	}
 	w.post(wire.Message{Observation: seen})
+}
+
+func (w *world) finish() {
+	for end := w.now.Monotonic + finalAfter + 3*time.Second; w.now.Monotonic < end; {
+		w.beat(0)
+	}
+	if counts, queued := w.ledger.Counts(), w.leader.Overview().Chains[0].Queued; counts[order.Confirmed] != uint64(w.orders) || queued != 0 {
+		w.Fatalf("of %d orders, %d are in line, and these are in each state: %v", w.orders, queued, counts)
+	}
 }

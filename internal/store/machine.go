@@ -77,14 +77,16 @@ func (s *store) Apply(entries []replica.Entry) error {
 func (s *store) apply(index uint64, command *ledger.Command) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	outcomes, changes := s.ledger.Apply(index, command)
-	if command != nil {
-		s.leadLocked(func(now dispatch.Clock) {
-			s.metrics.count(changes)
-			s.leader.Applied(outcomes, changes, now)
-			s.readInbox() // What came meanwhile joins the next entry.
-		})
+	if s.leader == nil || command == nil {
+		s.ledger.Apply(index, command)
+		return
 	}
+	outcomes, changes := applyBeside(s.ledger, s.leader, index, command, s.clock)
+	s.leadLocked(func(now dispatch.Clock) {
+		s.metrics.count(changes)
+		s.leader.Applied(outcomes, changes, now)
+		s.readInbox() // What came meanwhile joins the next entry.
+	})
 }
 
 func (s *store) Lead(term uint64) {

@@ -127,7 +127,7 @@ func (k *checker) lane(id order.LaneID) *laneRecord {
 
 // apply applies an entry to one replica. The first replica to reach an index is audited, and every
 // other must do exactly as that one did, whatever it has cached, evicted or reloaded.
-func (k *checker) apply(name string, state *ledger.Ledger, entry consensus.Entry) (*ledger.Command, []ledger.Outcome, []ledger.Change) {
+func (k *checker) apply(name string, state *ledger.Ledger, entry consensus.Entry, soFar func([]ledger.Outcome, []ledger.Change)) (*ledger.Command, []ledger.Outcome, []ledger.Change) {
 	first := entry.Index == uint64(len(k.log))
 	if !first {
 		known := k.log[entry.Index]
@@ -135,7 +135,7 @@ func (k *checker) apply(name string, state *ledger.Ledger, entry consensus.Entry
 	}
 	command, err := ledger.Decode(entry.Data)
 	must.Succeed(err)
-	outcomes, changes := state.Apply(entry.Index, command)
+	outcomes, changes := state.ApplyInSteps(entry.Index, command, soFar)
 	digest := k.digest(state, outcomes, changes)
 	if first {
 		k.log = append(k.log, logged{entry, digest})

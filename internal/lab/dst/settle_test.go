@@ -281,7 +281,7 @@ func (k *checker) auditReplicas() {
 			s.load()
 		}
 		for _, entry := range k.log[s.ledger.Applied()+1:] {
-			k.apply(s.Name, s.ledger, entry.Entry)
+			k.apply(s.Name, s.ledger, entry.Entry, func([]ledger.Outcome, []ledger.Change) {})
 		}
 		s.ledger.Checkpoint().Write(s.disk)
 		var saved [][]byte

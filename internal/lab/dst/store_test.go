@@ -296,14 +296,24 @@ func (s *store) lead(event func(dispatch.Clock)) bool {
 
 func (s *store) Apply(entries []consensus.Entry) error {
 	for _, entry := range entries {
-		command, outcomes, changes := s.w.checker.apply(s.Name, s.ledger, entry)
+		var steps []func(dispatch.Clock)
+		command, outcomes, changes := s.w.checker.apply(s.Name, s.ledger, entry, func(outcomes []ledger.Outcome, changes []ledger.Change) {
+			if entry.Index%2 == 0 { // A store has a large entry absorbed in steps, and a small one at once.
+				steps = append(steps, func(now dispatch.Clock) { s.leader.Absorb(outcomes, changes, now) })
+			}
+		})
 		if command != nil {
 			if s.warmTo = entry.Term; s.warmFrom == 0 {
 				if status := s.core.Status(); status.Leader != "" && status.Term == entry.Term {
 					s.warmFrom = entry.Term
 				}
 			}
-			s.lead(func(now dispatch.Clock) { s.leader.Applied(outcomes, changes, now) })
+			s.lead(func(now dispatch.Clock) {
+				for _, step := range steps {
+					step(now)
+				}
+				s.leader.Applied(outcomes, changes, now)
+			})
 		}
 	}
 	return nil

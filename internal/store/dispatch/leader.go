@@ -7,7 +7,7 @@
 // Two rules do rest on it: a signature is sent only to its lane's holder, after the commit, and a
 // journal write is proposed only while its check is fresh.
 //
-// A Leader has no goroutines, sockets or clocks, and is not safe for concurrent use.
+// A Leader has no goroutines, sockets or clocks, and is not safe for concurrent use. Only Absorb may run while the ledger does.
 package dispatch
 
 import (
@@ -23,7 +23,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
-	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -96,6 +95,7 @@ type Leader struct {
 	touched []*laneState
 
 	proposals  proposals
+	absorbed   absorbed
 	schedule   *schedule.Scheduler
 	ration     schedule.Ration
 	early      early
@@ -202,45 +202,6 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 	case m.Observation != nil && executor:
 		l.observation(s, m.Observation)
 	}
-}
-
-// Applied takes what the ledger returned for this term's oldest outstanding proposal.
-func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now Clock) {
-	l.now = now
-	applied := l.proposals.finish(now.Monotonic)
-	l.showBeforeReplies(applied)
-	for i := range applied {
-		l.confirmEarly(applied[i].early, outcomes[i].Results)
-	}
-	for i, change := range changes {
-		if i%prefetch.Run == 0 {
-			fetchChanged(changes[i:])
-		}
-		l.history.count(change)
-		l.census.changed(change)
-		if c := l.chain(change.New.Spec.ChainID); c != nil {
-			c.symptoms.count(change, now.Monotonic)
-		}
-		l.schedule.Changed(change, now)
-		l.streamChange(change.New)
-		l.answerReached(change.New)
-	}
-	for i := range applied {
-		applied[i].then(outcomes[i])
-	}
-	l.flushStreams()
-	l.retryWaiting()
-}
-
-// fetchChanged brings a run of changes into the processor's cache, which a large entry has overflowed.
-func fetchChanged(changes []ledger.Change) {
-	orders, sum := make([]*order.Order, 0, prefetch.Run), 0
-	for _, change := range changes[:min(len(changes), prefetch.Run)] {
-		if orders = append(orders, change.New); change.Old != nil {
-			sum += int(change.Old.State) + len(change.Old.Attempts)
-		}
-	}
-	prefetch.Keep(sum + prefetch.Orders(orders))
 }
 
 // Step does whatever has become possible. Call it after any other method, and again by the time

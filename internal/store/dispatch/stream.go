@@ -112,9 +112,6 @@ func (l *Leader) touch(ln *laneState) {
 }
 
 func (l *Leader) streamChange(o *order.Order) {
-	if !o.HasSlot() {
-		return
-	}
 	ln := l.lanes[o.Slot().Lane]
 	if o.Inclusion != nil && o.Inclusion.Outcome == order.TakenByOutsideTx { // That may be found without a new block.
 		ln.chain.progress.earliest = nil
@@ -123,7 +120,7 @@ func (l *Leader) streamChange(o *order.Order) {
 			l.touch(other)
 		}
 	}
-	if ln.chain.progress.note(o); o.Nonce >= ln.state.Mined {
+	if o.Nonce >= ln.state.Mined {
 		ln.orders = append(ln.orders, o)
 		l.outline(ln, o)
 		l.touch(ln)

@@ -58,9 +58,10 @@ func (l *Leader) replyOrder(s *session, r *wire.Request, o *order.Order) {
 	s.reply(r, &wire.Reply{Orders: []order.Redacted{l.shower()(l.withSibling(o))}, Place: l.schedule.Place(o.ID)})
 }
 
-// answerReached answers those who waited for an order to come this far.
-func (l *Leader) answerReached(o *order.Order) {
-	if len(l.waits.byKey) > 0 {
+// answerReached answers those who waited for orders to come this far.
+func (l *Leader) answerReached(changes []ledger.Change) {
+	for i := 0; i < len(changes) && len(l.waits.byKey) > 0; i++ {
+		o := changes[i].New
 		l.answer(o, func(held *wait) bool { return o.Reached(held.request.Get.Wait) })
 	}
 }

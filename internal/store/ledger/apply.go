@@ -38,6 +38,11 @@ func Decode(data []byte) (*Command, error) {
 // Apply applies the log entry at index, which is nil if it is not a command. It returns one
 // outcome for each operation, and the changed orders in order; those are valid until the next call.
 func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
+	return l.ApplyInSteps(index, command, func([]Outcome, []Change) {})
+}
+
+// ApplyInSteps is Apply that also gives soFar, after each operation, the start of what it will return. Any goroutine may read that.
+func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outcome, []Change)) ([]Outcome, []Change) {
 	l.meta.Applied = index
 	if command == nil {
 		return nil, nil
@@ -53,6 +58,7 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
+		soFar(outcomes[:i+1], l.changes)
 	}
 	if l.version < 3 {
 		l.clearSettingsVersions()

@@ -101,6 +101,7 @@ func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Tic
 }
 
 // Changed takes one change of an order. It keeps the queue equal to the ledger's queued orders.
+// Like ConfirmEarly, it runs while the ledger does, and so must read neither that nor a lane's or a chain's state.
 func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	s.now = now
 	old, o := change.Old, change.New

@@ -1,0 +1,77 @@
+package dispatch
+
+import (
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
+)
+
+// absorbed is how far the leader has come with the entry that is being applied.
+type absorbed struct {
+	outcomes, changes int
+	// slots are the changed orders that their holders may have to hear of.
+	slots []*order.Order
+}
+
+// Absorb takes the start of what Applied will be given, and so leaves that less to do. It reads nothing of the ledger, not
+// even a lane's or a chain's state, and sends nothing. So it may run while the ledger applies the rest of the entry.
+func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now Clock) {
+	l.now = now
+	a := &l.absorbed
+	for ; a.outcomes < len(outcomes); a.outcomes++ {
+		l.confirmEarly(l.proposals.inFlight[0].proposals[a.outcomes].early, outcomes[a.outcomes].Results)
+	}
+	fresh := changes[a.changes:]
+	for i, change := range fresh {
+		if i%prefetch.Run == 0 {
+			fetchChanged(fresh[i:])
+		}
+		l.history.count(change)
+		l.census.changed(change)
+		if c := l.chain(change.New.Spec.ChainID); c != nil {
+			if c.symptoms.count(change, now.Monotonic); change.New.HasSlot() {
+				c.progress.note(change.New)
+			}
+		}
+		l.schedule.Changed(change, now)
+		if change.New.HasSlot() && !mined(change) {
+			a.slots = append(a.slots, change.New)
+		}
+	}
+	a.changes = len(changes)
+}
+
+// mined reports whether a change only follows its slot into a block, or to finality. A reorg makes another change.
+func mined(change ledger.Change) bool {
+	old, o := change.Old, change.New
+	return old != nil && (old.State == order.Sent && o.State == order.Included || old.State == order.Included && o.Ended())
+}
+
+// Applied takes what the ledger returned for this term's oldest outstanding proposal.
+func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now Clock) {
+	l.Absorb(outcomes, changes, now)
+	applied, slots := l.proposals.finish(now.Monotonic), l.absorbed.slots
+	l.showBeforeReplies(applied)
+	for _, o := range slots {
+		l.streamChange(o)
+	}
+	clear(slots)
+	l.absorbed = absorbed{slots: slots[:0]}
+	l.answerReached(changes)
+	for i := range applied {
+		applied[i].then(outcomes[i])
+	}
+	l.flushStreams()
+	l.retryWaiting()
+}
+
+// fetchChanged brings a run of changes into the processor's cache.
+func fetchChanged(changes []ledger.Change) {
+	orders, sum := make([]*order.Order, 0, prefetch.Run), 0
+	for _, change := range changes[:min(len(changes), prefetch.Run)] {
+		if orders = append(orders, change.New); change.Old != nil {
+			sum += int(change.Old.State) + len(change.Old.Attempts)
+		}
+	}
+	prefetch.Keep(sum + prefetch.Orders(orders))
+}
