@@ -12,7 +12,7 @@ import (
 // journal/silent-holders.md has the measurements.
 
 const (
-	// askAfter is the silence after which a holder with a batch is asked.
+	// askAfter is the silence after which a holder whose batch is late is asked.
 	askAfter = 25 * time.Millisecond
 	// An answer is awaited for echoMargin times the slowest recent one, and at least leastEchoWait.
 	leastEchoWait, echoMargin = 40 * time.Millisecond, 3
@@ -57,7 +57,7 @@ func (l *Leader) reviewSilences() {
 		for _, ln := range c.lanes {
 			switch s := ln.holder; {
 			case s == nil || s.mute:
-			case s.askedAt == 0 && ln.queue.Busy() && now-s.heard >= askAfter:
+			case s.askedAt == 0 && ln.queue.Late(now) && now-s.heard >= askAfter:
 				l.ask(s)
 			case s.askedAt != 0 && now-s.askedAt >= patience+time.Duration(s.leases)*moveCost:
 				// Unless others are heard, it may be this leader that is not listening.

@@ -61,6 +61,11 @@ func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() b
 // Busy reports whether the lane has a batch in hand.
 func (ln *Lane) Busy() bool { return ln.batch != nil || len(ln.aside) > 0 }
 
+// Late reports whether it has had its batch for longer than is usual, or has orders set aside.
+func (ln *Lane) Late(now time.Duration) bool {
+	return ln.batch != nil && now-ln.batch.handedAt >= ln.chain.cycle || len(ln.aside) > 0
+}
+
 func (ln *Lane) signed(o *order.Order, gas float64) {
 	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas})
 	ln.gas[o.Spec.Priority] += gas
