@@ -32,8 +32,8 @@ type Prices struct {
 	Block uint64
 	// Tip is in wei per gas, indexed by order.Priority.
 	Tip [3]uint64
-	// Precaution means that they have risen with the base fee alone, and no block has shown a need for them.
-	Precaution bool
+	// Enough, unless zero, is a lower tip with which a signed order may go on waiting. The rest is only a precaution.
+	Enough uint64
 }
 
 // Place is where a queued order stands.

@@ -6344,7 +6344,7 @@ func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Tip {
 		o = msgp.AppendUint64(o, z.Tip[za0001])
 	}
-	o = msgp.AppendBool(o, z.Precaution)
+	o = msgp.AppendUint64(o, z.Enough)
 	return
 }
 
@@ -6385,9 +6385,9 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Precaution, bts, err = msgp.ReadBoolBytes(bts)
+		z.Enough, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Precaution")
+			err = msgp.WrapError(err, "Enough")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -6407,7 +6407,7 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prices) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

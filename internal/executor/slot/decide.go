@@ -14,8 +14,6 @@ const (
 	promptRaises = 3
 	// closeFollows is how many attempts may follow the market by a tenth. Later ones wait until it doubles, so that they last.
 	closeFollows = 8
-	// precautionStep is how far a tip that is only a precaution must have risen for waiting slots to follow it.
-	precautionStep = 4
 	// reissueAfter is how long an attempt that cannot be outbid may block before it is signed anew. That
 	// leaves spareAttempts for when an operator raises the ceiling.
 	reissueAfter, spareAttempts = 10 * time.Second, 6
@@ -141,8 +139,8 @@ func (s *Slot) behind(tip uint64, v *View) bool {
 	if len(s.Order.Attempts) >= closeFollows {
 		enough = add(times(last.Tip, 2), 1)
 	}
-	if v.Prices.Precaution {
-		enough = max(enough, times(last.Tip, precautionStep))
+	if v.Prices.Enough != 0 && last.Tip >= v.Prices.Enough && s.Complaint != chain.Cheap && tip == v.Tip(s.Order.Spec.Priority) {
+		tip = min(tip, last.Tip) // Unless it holds up a more urgent order.
 	}
 	leftOut := s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
 	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))

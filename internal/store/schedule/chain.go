@@ -156,7 +156,9 @@ func (c *Chain) reprice(u usage) {
 	}
 	// Twice what is in sight, since a later order with a higher tip would be held up by the earlier ones of its lane.
 	prices := c.market.prices(2 * (u.gas + float64(c.ready())*c.functions.typical() + c.meter.otherShardsGas))
-	prices.Precaution = prices.Precaution && prices.Tip[order.Normal] >= c.offered.Tip[order.Normal]
+	if prices.Tip[order.Normal] < c.offered.Tip[order.Normal] { // It has had to beat a bid.
+		prices.Enough = 0
+	}
 	for p, tip := range c.offered.Tip {
 		prices.Tip[p] = max(prices.Tip[p], tip)
 	}

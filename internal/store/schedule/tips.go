@@ -78,10 +78,11 @@ func (m *market) prices(wanted float64) wire.Prices {
 		tip = m.tipFor(min(wanted, m.budget(order.Normal)), m.Tip)
 		urgent = max(times(tip, urgentMargin), m.tipFor(m.Limit, m.UrgentTip))
 	}
-	return wire.Prices{
-		Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip},
-		Precaution: !m.full() && tip == m.leastTip() && tip > max(m.profile.MinTip, m.TipFloor),
+	prices := wire.Prices{Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip}}
+	if floor := max(m.profile.MinTip, m.TipFloor); !m.full() && tip == m.leastTip() && tip > floor {
+		prices.Enough = max(floor, m.BaseFee/baseFeeOverTip)
 	}
+	return prices
 }
 
 // under lowers tips to what a ceiling leaves above the base fee, if it is known. Winning part of a dear block is
