@@ -156,7 +156,7 @@ func (s *store) saveAtLeisure(ctx context.Context, poll <-chan time.Time) error 
 	defer v.mu.Unlock()
 	defer func() { v.rest = nil }()
 	v.rest = func() {
-		if len(v.scans) > 0 || v.wanted.Load() > 0 || s.disk.keys.filling != nil || time.Since(began) > maxLeisure {
+		if s.saveAwaited() || time.Since(began) > maxLeisure {
 			return
 		}
 		select {
@@ -167,6 +167,11 @@ func (s *store) saveAtLeisure(ctx context.Context, poll <-chan time.Time) error 
 		}
 	}
 	return s.save(true)
+}
+
+// saveAwaited reports whether a range read, a snapshot or the key filter waits for the saver's lock, which the caller holds.
+func (s *store) saveAwaited() bool {
+	return len(s.saver.scans) > 0 || s.saver.wanted.Load() > 0 || s.disk.keys.filling != nil
 }
 
 // save writes a checkpoint. The caller holds the saver's lock.
