@@ -47,7 +47,7 @@ func TestFailoverTime(t *testing.T) {
 		{"power failed", 33, func(_ *world, n *node) { n.crash(false) }},
 		{"cut off", 33, func(_ *world, n *node) { n.side = 1 }},
 		{"killed with a follower", 10, func(w *world, n *node) { n.crash(true); w.otherThan(n).crash(true) }},
-		{"deaf", 85, func(w *world, n *node) { n.side, w.oneWay = 1, true }},
+		{"deaf", 48, func(w *world, n *node) { n.side, w.oneWay = 1, true }},
 		{"retired", 4, func(_ *world, n *node) { n.do((*Core).Retire) }},
 	} {
 		for seed := range uint64(50) {

@@ -144,6 +144,7 @@ func (c *Core) tickLeader() {
 	switch {
 	case !c.answeredWithin(c.timeout() * 3 / 2): // An answer travels twice as far as a heartbeat.
 		c.noteDeposed()
+		c.urgeElection()
 		c.stepDown()
 	case c.reign.resigning != "":
 		c.handOver()
@@ -160,6 +161,20 @@ func (c *Core) tickLeader() {
 			c.noteDeposed()
 			c.resign("its disk has stalled")
 		}
+	}
+}
+
+// urgeElection has the follower with the longest known log stand at once. They may all still hear a leader that cannot hear them.
+func (c *Core) urgeElection() {
+	var heir ID
+	var match uint64
+	c.raft.WithProgress(func(id ID, _ raft.ProgressType, p tracker.Progress) {
+		if id != c.id && !p.IsLearner && p.Match > match {
+			heir, match = id, p.Match
+		}
+	})
+	if heir != raft.None {
+		c.deliver(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(c.id), To: new(heir), Term: new(c.reign.term)})
 	}
 }
 
