@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -51,27 +50,6 @@ func withKeys(t *testing.T, keys ...string) *store {
 func snapshot(t *testing.T, keys ...string) (dir string, index uint64) {
 	dir = filepath.Join(t.TempDir(), "snapshot")
 	return dir, must.Get(withKeys(t, keys...).Checkpoint(dir))
-}
-
-func TestWhoeverWaitsForACheckpointHurriesIt(t *testing.T) {
-	s := withKeys(t, "a")
-	s.saver.mu.Lock()
-	if s.saveAwaited() {
-		t.Error("it is hurried with nothing waiting")
-	}
-	if s.Scan(nil, nil); !s.saveAwaited() {
-		t.Error("a range read does not hurry it")
-	}
-	<-s.saver.scans
-	done, dir := make(chan error), filepath.Join(t.TempDir(), "snapshot")
-	go func() { _, err := s.Checkpoint(dir); done <- err }()
-	for !s.saveAwaited() { // A snapshot that did not would hang here.
-		runtime.Gosched()
-	}
-	s.saver.mu.Unlock()
-	if must.Do(t, <-done); s.saveAwaited() {
-		t.Error("it is still hurried")
-	}
 }
 
 func expectSnapshot(t *testing.T, s *store) {

@@ -115,7 +115,7 @@ func (s *store) Follow() {
 func (s *store) Durable() uint64 { return s.saver.durable.Load() }
 
 func (s *store) Checkpoint(dir string) (uint64, error) {
-	s.saver.claim()
+	s.saver.mu.Lock()
 	err := s.save(true)
 	if err == nil {
 		err = s.disk.db.Checkpoint(dir)
@@ -129,7 +129,7 @@ func (s *store) Checkpoint(dir string) (uint64, error) {
 }
 
 func (s *store) Restore(dir string, index uint64) error {
-	s.saver.claim()
+	s.saver.mu.Lock()
 	defer s.saver.mu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()

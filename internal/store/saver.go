@@ -25,10 +25,6 @@ const (
 	saverPoll  = 250 * time.Millisecond
 	// maxScans bounds the range reads that wait for a checkpoint.
 	maxScans = 1024
-	// A periodic checkpoint of up to maxLeisurely orders rests for restStretch after each workStretch, for up to maxLeisure.
-	// At full speed it would take half of a small machine from the orders, for a tenth of the time.
-	maxLeisurely, maxLeisure = 50_000, 3 * time.Second
-	workStretch, restStretch = 500 * time.Microsecond, 3 * time.Millisecond
 )
 
 var errClosed = errors.New("the store's state could not be reopened")
@@ -37,10 +33,6 @@ var errClosed = errors.New("the store's state could not be reopened")
 type saver struct {
 	// mu is held while the disk is written or scanned, and is taken before the store's.
 	mu sync.Mutex
-	// wanted counts those who wait for it, other than the saver's own goroutine.
-	wanted atomic.Int32
-	// rest, if set, is called between stretches of a checkpoint's work.
-	rest func()
 	// written is the log index of the last checkpoint, and durable of the last that a crash would leave.
 	written uint64
 	durable atomic.Uint64
@@ -48,13 +40,6 @@ type saver struct {
 	scans   chan scan
 	backup  backup.Source
 	origin  atomic.Pointer[backup.Point]
-}
-
-// claim takes the lock, and hurries a checkpoint that holds it.
-func (s *saver) claim() {
-	s.wanted.Add(1)
-	s.mu.Lock()
-	s.wanted.Add(-1)
 }
 
 type scan struct {
@@ -89,9 +74,7 @@ func (s *store) keepSaving(ctx context.Context) error {
 			s.mu.Lock()
 			unsaved := s.ledger.Unsaved()
 			s.mu.Unlock()
-			if due := time.Since(savedAt) >= savePeriod; due && unsaved <= maxLeisurely {
-				savedAt, err = time.Now(), s.saveAtLeisure(ctx, poll.C)
-			} else if due || unsaved >= maxUnsaved {
+			if unsaved >= maxUnsaved || time.Since(savedAt) >= savePeriod {
 				savedAt, err = time.Now(), s.saveDurably()
 			}
 			err = errors.Join(err, s.measureDisk(), s.fillFilter())
@@ -149,31 +132,6 @@ func (s *store) saveDurably() error {
 	return s.save(true)
 }
 
-// saveAtLeisure spreads a checkpoint's work out, for as long as nothing waits for it.
-func (s *store) saveAtLeisure(ctx context.Context, poll <-chan time.Time) error {
-	v, began := &s.saver, time.Now()
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	defer func() { v.rest = nil }()
-	v.rest = func() {
-		if s.saveAwaited() || time.Since(began) > maxLeisure {
-			return
-		}
-		select {
-		case <-time.After(restStretch):
-		case <-poll:
-			s.watchBackup()
-		case <-ctx.Done():
-		}
-	}
-	return s.save(true)
-}
-
-// saveAwaited reports whether a range read, a snapshot or the key filter waits for the saver's lock, which the caller holds.
-func (s *store) saveAwaited() bool {
-	return len(s.saver.scans) > 0 || s.saver.wanted.Load() > 0 || s.disk.keys.filling != nil
-}
-
 // save writes a checkpoint. The caller holds the saver's lock.
 func (s *store) save(durably bool) error {
 	if s.disk.closed {
@@ -208,7 +166,7 @@ func (s *store) write(checkpoint *ledger.Checkpoint, durably bool) error {
 	if !durably {
 		return s.disk.commit(checkpoint.Write)
 	}
-	if err := s.disk.ingest(checkpoint, s.saver.rest); err != nil || s.replica == nil {
+	if err := s.disk.ingest(checkpoint); err != nil || s.replica == nil {
 		return err
 	}
 	retention, known := s.eventRetention()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -78,19 +77,12 @@ type tables struct {
 	last byte
 	end  []byte
 	err  error
-	// rest, if set, is called after each workStretch. The last ended at restedAt.
-	rest     func()
-	restedAt time.Time
 }
 
 func (t *tables) Set(key, value []byte) { t.next(key).Set(key, value) }
 func (t *tables) Delete(key []byte)     { t.next(key).Delete(key) }
 
 func (t *tables) next(key []byte) *table {
-	if t.rest != nil && time.Since(t.restedAt) >= workStretch {
-		t.rest()
-		t.restedAt = time.Now()
-	}
 	if c := t.current; c == nil || c.bytes >= maxTableBytes || key[0] != t.last && (c.bytes >= minTableBytes || bytes.Compare(key, t.end) >= 0) {
 		if c != nil {
 			t.err = errors.Join(t.err, c.close())
@@ -103,8 +95,8 @@ func (t *tables) next(key []byte) *table {
 }
 
 // ingest writes a checkpoint straight to table files, and adds them all at once. Pebble may only queue them until the next flush.
-func (d *disk) ingest(checkpoint *ledger.Checkpoint, rest func()) error {
-	files := &tables{dir: filepath.Join(d.dataDir, incomingDir), rest: rest, restedAt: time.Now()}
+func (d *disk) ingest(checkpoint *ledger.Checkpoint) error {
+	files := &tables{dir: filepath.Join(d.dataDir, incomingDir)}
 	// A file that a crash left here may be linked into the state, so it must not be written over.
 	if err := errors.Join(os.RemoveAll(files.dir), os.Mkdir(files.dir, 0o700)); err != nil {
 		return err
