@@ -147,9 +147,13 @@ func (l *Leader) fit(s *session, ls *lease) bool {
 	return l.alive(s) && !s.beat.Leaving && !s.beat.Deaf && (follows || s.beat.CanSign) && slices.Contains(s.beat.Chains, ls.id.ChainID)
 }
 
-// candidate returns the executor with the fewest leases of those that have been fit for a time, or nil.
+// candidate returns the executor with the fewest leases of those that have been fit for a time, or nil. It passes over one that has
+// missed a heartbeat: when all fall silent together, the leases would follow the last to be heard.
 func (l *Leader) candidate(ls *lease, fitFor time.Duration) (best *session) {
 	for _, s := range l.sessions {
+		if l.now.Monotonic-s.heard > l.cfg.Tuning.Lease/2 {
+			continue
+		}
 		if (best == nil || s.leases < best.leases) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) && !l.swamped(s, ls) && (fitFor == 0 || !l.lags(s, ls.id.ChainID)) {
 			best = s
 		}

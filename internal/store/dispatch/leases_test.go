@@ -34,6 +34,23 @@ func TestASilentHolderKeepsItsLeaseUntilAnotherCanServe(t *testing.T) {
 	expectHolder("")
 }
 
+func TestLeasesStayWhenEveryExecutorFallsSilent(t *testing.T) {
+	const step = 20 * time.Millisecond
+	s, other := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, lease: 20 * step}, &peer{}
+	s.restart(t)
+	beat := &wire.Message{Heartbeat: &wire.Heartbeat{Chains: []uint64{lane.ChainID}, CanSign: true}}
+	s.Receive(s.executor, beat, s.now)
+	s.Connect(other, pki.Identity{Name: "other", Role: pki.Executor})
+	for i := range 50 {
+		if s.pass(t, step); i == 4 { // Their last heartbeats are a period apart.
+			s.Receive(other, beat, s.now)
+		}
+	}
+	if got := s.ledger.Lanes()[0].Holder; got != "executor" {
+		t.Errorf("the holder is %q", got)
+	}
+}
+
 func TestAHolderThatFallsSilentWithABatchIsAskedAndThenReplaced(t *testing.T) {
 	const step = 20 * time.Millisecond
 	for _, c := range []struct {
