@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -55,8 +56,12 @@ func troubleOf(chainID uint64, d client.Diagnosis, halt, version string, changed
 
 func shardTroubles(shard *client.Shard) []client.Warning {
 	if shard.Leader == "" {
+		detail := shard.Problem
+		if name := fmt.Sprint("shard ", shard.Shard); !strings.HasPrefix(detail, name) {
+			detail = name + ": " + detail
+		}
 		return []client.Warning{{
-			Kind: "no_leader", Urgent: true, Detail: shard.Problem,
+			Kind: "no_leader", Urgent: true, Detail: detail,
 			Why: "A shard with no leader accepts and signs nothing. What it accepted is on its stores' disks.",
 			Advice: "Start all of its stores, and check the network between them and from this executor. The log of a restarted one says whom it waits for. " +
 				"If most of its disks are gone for good, see `kestrel store force-recover`, or `kestrel restore` if all are.",
