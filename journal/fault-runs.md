@@ -118,9 +118,10 @@ Most scenarios were written for chains with room, 250 ms blocks and 2 s finality
 On Ethereum, `gap-promise` counts its line's 60 s as five blocks, and leaves out up to three full ones, as the guarantees do. A lane's recovery there gives each nonce 60 s, since a reorg can
 reopen more than five blocks' worth. A frozen node is first sent an order for each lane: under so light a load, one signer was never asked.
 
-The audit was wrong twice there:
+The audit was wrong three times there:
 
 - It excused no full block. One run's gap was 84 s, of which 36 s were three full blocks whose rising tips hid the call. The guarantees allow that, and now the audit does, for three blocks at most.
+- It counted as a gap the 35 s in which a block had used the nonce, because a reorg then removed that block.
 - It looked for the cause of a no-op only from the nonce that was first when the call was signed. A later reorg had reopened an earlier one, which blocked the lane for 48 s.
 
 The runs found two faults of the product:

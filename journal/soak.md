@@ -129,8 +129,8 @@ Before, a shunned sender's fault waited for up to two minutes first, on a chain 
 
 The journals' last reading now takes open slots too, and an error in it is a finding. Every transaction that a chain had received when it began must be among them. That is stricter than before, when no-ops after the load were left out.
 
-A run of 835,000 orders on 8 cores took 26 s from its end to the audit, nearly all to read every journal again, and 5 s to audit. Three quarters of its 4.2 GB were the five stores' own.
-Neither is cheap to cut. The audit no longer waits a minute for orders whose prerequisite was never saved.
+On 8 cores, runs of 0.8 to 1.2 million orders took 26 to 108 s to read every journal again for the audit, which then took 5 to 8 s. The judge's verdict comes meanwhile. Three quarters of the disk
+is the five stores' own: 3.1 of 4.2 GB. Neither is cheap to cut.
 
 ## Calls that were never sent
 

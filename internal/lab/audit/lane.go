@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 )
 
 // claim is one slot of a lane's journal.
@@ -116,10 +118,7 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 		}
 		// Faults only shorten a span, so one that is this short can neither set the record nor break the limit.
 		if time.Duration(until-from) > min(gap.AfterFault, GapLimit) {
-			unexcused := chain.unblocked(from, until)
-			if unexcused > GapLimit {
-				unexcused = min(unexcused, time.Duration(until-from)-chain.hidden(chain.lanes[lane.Signer].sent[c.nonce], from, until))
-			}
+			unexcused := chain.unexcused(lane.Signer, c.nonce, from, until)
 			if gap.AfterFault = max(gap.AfterFault, unexcused); unexcused > GapLimit {
 				j.violate(longGap, slotName(lane, c.nonce), "%s held it from %s to %s, for %s of which nothing blocked it",
 					c.key, clock(from), clock(until), unexcused.Round(time.Millisecond))
@@ -128,6 +127,25 @@ func (j *judge) measureGaps(lane Lane, claims []claim) {
 		free = until
 	}
 	j.Gaps = append(j.Gaps, gap)
+}
+
+// unexcused returns the longest that a nonce was a gap within a span. It was none while a block had used it, even if a reorg then removed that.
+func (f *chainFacts) unexcused(signer common.Address, nonce uint64, from, until int64) (longest time.Duration) {
+	measure := func(until int64) {
+		length := f.unblocked(from, until)
+		if length > GapLimit {
+			length = min(length, time.Duration(until-from)-f.hidden(f.lanes[signer].sent[nonce], from, until))
+		}
+		longest = max(longest, length)
+	}
+	for at := f.headAt(from); at < f.headAt(until); at++ {
+		if f.nonceAt(signer, at) > nonce {
+			measure(f.blocks[at].made)
+			from = f.blocks[at].outdated
+		}
+	}
+	measure(until)
+	return longest
 }
 
 // hidden returns for how much of a span a nonce's attempts may have seemed to wait for room: the time of up to three blocks that

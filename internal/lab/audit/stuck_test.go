@@ -130,3 +130,22 @@ func TestAFullBlockThatMinesALaterCallHidesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestANonceIsNoGapWhileAnOrphanHasUsedIt(t *testing.T) {
+	for _, c := range []struct {
+		usedIn uint64
+		long   int
+	}{{150, 0}, {20, 1}, {280, 1}} {
+		w := &world{change: func(b *history.Block) {
+			if next, changes := map[uint64]uint64{c.usedIn: 1, c.usedIn + 4: 0}[b.Number]; changes {
+				b.Writes = append(b.Writes, history.Write{Address: testSigner, Field: history.Nonce, Value: numbered(0, next)})
+			}
+		}}
+		o := w.accept("k", 2, unguarded)
+		w.sign(o, original, 2)
+		o.mine(300, client.Confirmed, "")
+		if report := must.Get(Check(w.record(t))); report.ByRule[longGap.name] != c.long {
+			t.Errorf("used in block %d, it should break the limit %d times:\n%s", c.usedIn, c.long, report)
+		}
+	}
+}
