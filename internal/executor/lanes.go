@@ -140,6 +140,8 @@ func (h *heldLane) SendRoom() int { return h.chain.Room(h.id.Signer) }
 
 func (h *heldLane) ReserveSends(count int) { h.chain.Reserve(h.id.Signer, count) }
 
+func (h *heldLane) Missed() { h.chain.Missed(h.id.Signer) }
+
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
 	h.call(sendTimeout, func(ctx context.Context) {
 		sent := h.chain.Send(ctx, h.id.Signer, raws, again)

@@ -40,7 +40,9 @@ type route struct {
 	// given are the nonces that home has replied about. Those below mined are in a block.
 	given Span
 	mined order.Nonce
-	// left is the former home, if the nonce leftAt had to be repeated and is not yet mined.
+	// missed means that the lane has found one of them missing or refused, since the last was mined.
+	missed bool
+	// left is the former home, if the nonce leftAt was missed there and is not yet mined.
 	left   *Endpoint
 	leftAt order.Nonce
 	// movedAt, unless zero, is when home's trial with leftAt began.
@@ -87,7 +89,8 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		*r = route{home: e, last: r.last, mined: r.mined}
 	case other == nil || nonces.empty() || nonces.From < max(r.given.From, r.mined) || nonces.From >= r.given.To: // It repeats nothing.
 	case now.Sub(r.movedAt) < s.trial() && r.leftAt >= r.mined: // A bump may follow a resend at once.
-	case r.leftAt >= r.mined && !r.movedAt.IsZero(): // Both have had it, so whichever gets it mined shows nothing of the other.
+	case r.leftAt >= r.mined && !r.movedAt.IsZero(), // Both have had it, so whichever gets it mined shows nothing of the other.
+		!r.missed && !bad(other): // Nor does a better price, or a block with room.
 		*r = route{home: other, last: r.last, mined: r.mined, leftAt: nonces.From, movedAt: now}
 	case !other.losesSends(now) || bad(r.home):
 		*r = route{home: other, last: r.last, mined: r.mined, left: r.home, leftAt: nonces.From, movedAt: now}
@@ -168,7 +171,14 @@ func (s *Set) Mined(signer common.Address, next order.Nonce, now time.Time) {
 	if r.left != nil && next > r.leftAt {
 		r.left.sends, r.left = sends{r.left.lost + 1, now}, nil
 	}
-	r.mined = next
+	r.mined, r.missed = next, r.missed && next == r.mined
+}
+
+// Missed notes that a signer's next repeat may be its endpoint's fault, and not the market's.
+func (s *Set) Missed(signer common.Address) {
+	if r := s.routes[signer]; r != nil {
+		r.missed = true
+	}
 }
 
 // SpanOf returns the nonces of signed transactions that are in order. It is empty if they cannot be read.

@@ -30,6 +30,7 @@ func TestSendsLeaveAnEndpointThatGetsNoneMined(t *testing.T) {
 	}
 	for signer := range byte(2) {
 		expect(r.send(signer, 5, 9, false), 0)
+		r.Missed(common.Address{signer})
 		expect(r.send(signer, 0, 4, false), 1)
 		expect(r.send(signer, 4, 9, false), 1)
 		r.Mined(common.Address{signer}, 9, r.now)
@@ -49,7 +50,7 @@ func TestAnEndpointIsNotBlamedForARepeatThatTheOtherHadAlready(t *testing.T) {
 			r.send(signer, 0, 5, false)
 		}
 		for signer := range byte(2) {
-			if fromUs {
+			if r.Missed(common.Address{signer}); fromUs {
 				r.send(signer, 0, 5, false)
 			}
 			address := common.Address{signer}
@@ -61,6 +62,20 @@ func TestAnEndpointIsNotBlamedForARepeatThatTheOtherHadAlready(t *testing.T) {
 		if r.warns("endpoint 0 loses") != fromUs {
 			t.Errorf("the other had it from us: %t, and the warnings are %v", fromUs, r.Warnings(r.now))
 		}
+	}
+}
+
+func TestRepeatsThatTheMarketCausesBlameNoEndpoint(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: 200 * ms})
+	for signer := range byte(2 * maxLost) {
+		r.send(signer, 0, 5, false)
+		r.send(signer, 3, 5, false)
+	}
+	for signer := range byte(2 * maxLost) {
+		r.Mined(common.Address{signer}, 5, r.now)
+	}
+	if r.warns("loses or refuses") {
+		t.Error(r.Warnings(r.now))
 	}
 }
 
@@ -181,6 +196,7 @@ func TestABatchLimitIsBelievedForLongerEachTime(t *testing.T) {
 func TestABumpRightAfterAResendBlamesNoSoundEndpoint(t *testing.T) {
 	r := newRig(t, &node{trip: ms}, &node{trip: ms})
 	home := r.send(0, 0, 1, false)
+	r.Missed(common.Address{})
 	if resend, bump := r.send(0, 0, 1, false), r.send(0, 0, 1, false); resend == home || bump != resend {
 		t.Fatalf("the sends went to endpoints %d, %d and %d", home, resend, bump)
 	}

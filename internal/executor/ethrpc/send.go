@@ -81,6 +81,11 @@ func (c *Client) Mined(signer common.Address, next order.Nonce) {
 	c.locked(func(now time.Time) { c.set.Mined(signer, next, now) })
 }
 
+// Missed notes that a signer's next repeat may be its endpoint's fault.
+func (c *Client) Missed(signer common.Address) {
+	c.locked(func(time.Time) { c.set.Missed(signer) })
+}
+
 func (c *Client) sendTo(ctx context.Context, e *remote, signer common.Address, raws [][]byte, sent *chain.Sent) error {
 	if len(raws) > 0 {
 		failpoint.Reach(failpoint.InBroadcast)

@@ -291,6 +291,9 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 		default:
 			refused = refused || !s.Sent
 		}
+		if i == 0 && !s.Sent && s.Complaint != chain.Cheap {
+			l.world.Missed()
+		}
 	}
 	if len(sent.txs) > 0 && !sent.txs[0].Sent && b.setbacks > 1 {
 		b.window = gapWindow
@@ -330,6 +333,7 @@ func (l *Lane) notePending(pending order.Nonce, askedAt time.Duration) (gap bool
 		b.probeAt = first.takenAt + poolDelay
 		return false
 	}
+	l.world.Missed()
 	l.resendFrom(pending)
 	b.window, b.misses = gapWindow, b.misses+1
 	return true
@@ -350,6 +354,9 @@ func (l *Lane) suspectDrop(slow bool) {
 	}
 	if !slow {
 		return
+	}
+	if !b.showsPool && l.line.Unexplained(&l.view) {
+		l.world.Missed()
 	}
 	// A pending nonce cannot show that a node has dropped a replacement and kept the attempt before.
 	for s := range l.unmined(l.state.Mined) {

@@ -64,6 +64,8 @@ type World interface {
 	ReserveSends(count int)
 	// Send is answered through Lane.Sent, unless it hangs. again means that an earlier one does.
 	Send(id uint64, raws [][]byte, again bool)
+	// Missed says that a transaction is to be repeated because a node may have lost it, or has refused it for another cause than its price.
+	Missed()
 }
 
 // Lane is one lease on one lane.

@@ -43,6 +43,7 @@ type rig struct {
 
 	ready                      wire.Ready
 	sends, probes, simulations int
+	missed                     bool
 }
 
 func newRig(chainID uint64) *rig {
@@ -122,6 +123,7 @@ func (r *rig) Ready(ready *wire.Ready)                     { r.ready = *ready }
 func (*rig) Addresses() []common.Address                   { return nil }
 func (*rig) SendRoom() int                                 { return maxWindow }
 func (*rig) ReserveSends(int)                              {}
+func (r *rig) Missed()                                     { r.missed = true }
 func (*rig) Signers() int                                  { return 1 }
 func (*rig) Confirm(uint64, order.BlockRef, []chain.Query) {}
 
@@ -395,5 +397,27 @@ func TestANoopThatWaitsForASignerDoesNotKeepACallFromBeingResent(t *testing.T) {
 	r.node, r.sends = r.answering(chain.Acknowledged), 0
 	if r.run(2 * time.Second); r.sends == 0 {
 		t.Fatal("the dropped call was not sent again")
+	}
+}
+
+func TestWhichRepeatsAreHeldAgainstAnEndpoint(t *testing.T) {
+	for name, c := range map[string]struct {
+		chainID uint64
+		class   chain.Class
+		gasUsed uint64
+		want    bool
+	}{
+		"its pool holds it":              {simulatedID, chain.Acknowledged, 0, false},
+		"it is too cheap":                {simulatedID, chain.Cheap, 0, false},
+		"it is refused":                  {simulatedID, chain.NodeLimit, 0, true},
+		"a private pool and full blocks": {baseID, chain.Acknowledged, 30_000_000, false},
+		"a private pool and room":        {baseID, chain.Acknowledged, 0, true},
+	} {
+		r := newRig(c.chainID)
+		r.node, r.head.GasUsed = r.answering(c.class), c.gasUsed
+		r.offer(2)
+		if r.run(4 * r.cfg.Profile.BlockTime); r.missed != c.want || r.sends <= 2 {
+			t.Errorf("%s: after %d sends, missed is %t", name, r.sends, r.missed)
+		}
 	}
 }

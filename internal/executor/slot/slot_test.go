@@ -215,6 +215,8 @@ func TestWhatOneBlockLeadsTo(t *testing.T) {
 		"others filled it":    {func(r *rig, _ *Slot) { full(r) }, Outbid, Wait, Wait},
 		"we filled it":        {func(r *rig, _ *Slot) { full(r); r.Progress.Mined = 1 }, Queued, Wait, Wait},
 		"with later orders":   {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Normal] = 1, 2 }, Skipped, Wait, Wait},
+		"with later low ones": {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Low] = 1, 2 }, Skipped, Wait, Wait},
+		"or urgent ones":      {func(r *rig, _ *Slot) { full(r); r.Progress.Mined, r.Progress.Served[order.Urgent] = 1, 2 }, Queued, Wait, Wait},
 		"but not this block":  {func(r *rig, _ *Slot) { full(r); r.Progress.Served[order.Normal] = 2 }, Outbid, Wait, Wait},
 		"first come":          {func(r *rig, _ *Slot) { r.Profile.Replacement, r.Progress.Mined = false, 1 }, Queued, Wait, Wait},
 		"no node answers":     {func(r *rig, _ *Slot) { r.Answering = false }, Unreachable, Wait, Wait},
@@ -531,5 +533,19 @@ func TestASignedStopHasFiredForAMinute(t *testing.T) {
 		if got := r.open(order.Spec{}).HasFired(&r.View, order.Margin{}.Around(origin.Add(c.after))); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+// Urgent orders share one lane in a backlog, so no other urgent one can show that this is passed.
+func TestAnUrgentCallThatNormalOnesPassShowsItsLaneStuck(t *testing.T) {
+	r := newRig(fast)
+	r.Profile.Replacement = false
+	r.open(order.Spec{Priority: order.Urgent})
+	for range 5 {
+		r.Progress.Mined, r.Progress.Served[order.Normal] = r.Cursor+1, r.Cursor
+		r.block()
+	}
+	if !r.line.Stuck(&r.View) {
+		t.Errorf("it stands at %d", r.line.Standing)
 	}
 }

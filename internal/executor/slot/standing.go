@@ -60,6 +60,11 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 	return Skipped
 }
 
+// Unexplained reports whether neither its price nor a full block says why the first slot was left out.
+func (l *Line) Unexplained(v *View) bool {
+	return (l.Standing == Skipped || l.Standing == Idle) && !l.first.underpriced(v)
+}
+
 // mayAwaitAHalt reports whether a call is given the benefit of the doubt when no block comes. One that nodes refuse is not. Nor is one
 // that cannot be bumped past a silent drop: that of an ended order, or one that is capped while others wait behind it.
 func (s *Slot) mayAwaitAHalt(v *View) bool {
@@ -70,8 +75,10 @@ func (s *Slot) mayAwaitAHalt(v *View) bool {
 
 // overtaken reports whether the newest block mined others of ours, although the slot's turn had come: an order that was signed later
 // has been mined. Blocks take equal tips in their order of arrival, give or take what lanes see of the head.
+// Only urgent orders have a tip of their own, so only they may pass others.
 func (s *Slot) overtaken(v *View) bool {
-	served, checked := v.Progress.Served[s.Order.Spec.Priority], s.Attempt.Checked.Number
+	by, checked := v.Progress.Served, s.Attempt.Checked.Number
+	served := max(by[s.Order.Spec.Priority], by[order.Normal], by[order.Low])
 	return v.minedOurs() && (served > checked+1 || served > checked && v.slowBlocks())
 }
 

@@ -267,6 +267,8 @@ func (h *heldLane) ReserveSends(count int) {
 	h.set.Reserve(h.w.lanes[h.index].Signer, count, h.clock())
 }
 
+func (h *heldLane) Missed() { h.set.Missed(h.w.lanes[h.index].Signer) }
+
 func (h *heldLane) Send(id uint64, raws [][]byte, again bool) {
 	answered := func(sent chain.Sent) {
 		if slices.Contains(sent.Classes, chain.NonceLow) {
