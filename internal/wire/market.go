@@ -34,6 +34,8 @@ type Prices struct {
 	Tip [3]uint64
 	// Enough, unless zero, is a lower tip with which a signed order may go on waiting. The rest is only a precaution.
 	Enough uint64
+	// Foreseen is the price of a gas to which a backlog may lead while an order that is signed now waits, or zero.
+	Foreseen uint64
 }
 
 // Place is where a queued order stands.

@@ -6337,14 +6337,15 @@ func (z *Placement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0001 := range z.Tip {
 		o = msgp.AppendUint64(o, z.Tip[za0001])
 	}
 	o = msgp.AppendUint64(o, z.Enough)
+	o = msgp.AppendUint64(o, z.Foreseen)
 	return
 }
 
@@ -6393,6 +6394,14 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Foreseen, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Foreseen")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6407,7 +6416,7 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prices) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

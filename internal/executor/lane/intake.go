@@ -43,8 +43,8 @@ type intake struct {
 	// done are finished, and the leader has yet to hear so. told is what it last heard.
 	done []*batch
 	told wire.Ready
-	// usualCost is what the last order reserved for its fees.
-	usualCost uint64
+	// usualCost is what the last order reserved for its fees, and usualGas was its limit.
+	usualCost, usualGas uint64
 }
 
 // batch is some due orders. A lane has one at most, besides those that are put aside for their sources.
@@ -215,6 +215,10 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 		affordable = max(affordable, 1)
 	}
 	room := max(min(min(int(min(affordable, math.MaxInt32)), l.window()-len(l.slots), l.world.SendRoom())-promised, maxBatch), 0)
+	if usual := l.intake.usualGas*(v.Price()+v.Head.BaseFee/4) + l.cfg.Profile.L1FeeReserve; v.Spare < usual && len(l.slots) == 0 {
+		// It keeps its room, for a smaller order.
+		return room, wire.Unfunded, fmt.Sprintf("an order like its last needs %s coins", order.Coins(new(big.Int).SetUint64(v.Reserve()+usual)))
+	}
 	if l.signing.staleWrites >= missesShown {
 		return room, wire.SlowChecks, "checks and signatures keep taking longer than max_check_age"
 	}
@@ -339,7 +343,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			continue
 		}
 		budget = less(budget, l.cost(order.Tx{Call: item.Spec.Call, Fees: fees}))
-		in.usualCost = fees.Gas*fees.Cap + l.cfg.Profile.L1FeeReserve
+		in.usualCost, in.usualGas = fees.Gas*fees.Cap+l.cfg.Profile.L1FeeReserve, fees.Gas
 		txs = append(txs, wire.Unsigned{
 			Order: item.Order, Revision: item.Spec.Revision, Turn: item.Turn, Kind: order.Original, Agreed: result.Agreed,
 			Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees, Call: item.Spec.Call.Extended(result.Appended), Appended: result.Appended,

@@ -421,3 +421,13 @@ func TestWhichRepeatsAreHeldAgainstAnEndpoint(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneThatHasSpentItsBalanceSaysSo(t *testing.T) {
+	r := newRig(simulatedID)
+	r.mines = everything
+	r.offer(1)
+	r.state.Lane.Balance.SetUint64(r.view.Reserve() + r.view.Price()*callGas/2)
+	if r.run(time.Second); r.ready.Health != wire.Unfunded || r.ready.Room != 1 {
+		t.Errorf("with enough for half an order, it says %+v", r.ready)
+	}
+}

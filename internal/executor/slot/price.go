@@ -114,15 +114,19 @@ func (v *View) First(spec *order.Spec, gas, funds uint64) (order.Fees, *Delay) {
 	tip := v.Tip(spec.Priority)
 	least := min(tip, v.Tip(order.Normal))
 	price, limit := add(base, least), min(own, v.Ceilings.Call)
+	mayMeet := add(price, base/8)
+	if spec.Priority != order.Urgent {
+		mayMeet = max(mayMeet, v.Prices.Foreseen)
+	}
 	switch {
 	case gas > v.Head.GasLimit:
 		return order.Fees{}, &Delay{Detail: fmt.Sprintf("it needs %d gas, and a block holds %d", gas, v.Head.GasLimit)}
 	case price > v.Ceilings.Call:
 		return order.Fees{}, &Delay{Detail: v.describe(least, limit)}
-	case own < v.Ceilings.Call && add(price, base/8) > own:
-		// One full block would leave it in the way of orders that can pay.
+	case own < v.Ceilings.Call && mayMeet > own:
+		// One full block, or the backlog's next few, would leave it in the way of orders that can pay.
 		needs := min(own-(own-min(least, own))/9, price-1)
-		return order.Fees{}, &Delay{Detail: v.describe(least, limit), Needs: max(needs, 1)}
+		return order.Fees{}, &Delay{Detail: v.describe(least, limit) + ", where it may meet " + order.Gwei(mayMeet), Needs: max(needs, 1)}
 	}
 	fees, funded := v.first(gas, tip, limit, funds)
 	if !funded {

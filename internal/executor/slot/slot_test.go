@@ -549,3 +549,19 @@ func TestAnUrgentCallThatNormalOnesPassShowsItsLaneStuck(t *testing.T) {
 		t.Errorf("it stands at %d", r.line.Standing)
 	}
 }
+
+func TestAMaxFeeMustCoverWhatABacklogMayLeadTo(t *testing.T) {
+	r := newRig(slow)
+	r.Prices.Foreseen = 3 * r.Head.BaseFee / 2
+	for _, c := range []struct {
+		tenths   uint64
+		priority order.Priority
+		signed   bool
+	}{{13, order.Normal, false}, {13, order.Urgent, true}, {16, order.Normal, true}} {
+		spec := withMaxFee(r.Head.BaseFee * c.tenths / 10)
+		spec.Priority = c.priority
+		if _, delay := r.First(&spec, callGas, r.Spare); (delay == nil) != c.signed || delay != nil && delay.Needs >= r.Price() {
+			t.Errorf("%+v: the delay is %+v", c, delay)
+		}
+	}
+}

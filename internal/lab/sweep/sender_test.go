@@ -46,6 +46,9 @@ type sender struct {
 	shards []*shard
 	lanes  []*lane
 
+	// limits are the orders' max_fee for each gas, in turn. Zero is none.
+	limits []uint64
+
 	landings    []ideal.Landing
 	left, noops int
 	// bumps counts fee bumps, and batches the checks of one lane's orders together.
@@ -103,6 +106,12 @@ func send(r run, spec market.Spec, orders []ideal.Order) *sender {
 	s := &sender{world: market.New(r.rules, spec), random: rand.New(rand.NewPCG(spec.Seed, 2)), landings: make([]ideal.Landing, len(orders)), left: len(orders)}
 	s.profile, s.ceilings, _ = chain.DefaultProfile(chainIDs[r.rules.Name])
 	s.profile.MaxFeeLift, s.now = r.lift, s.sealing()-r.rules.BlockTime
+	for _, factor := range r.limits {
+		s.limits = append(s.limits, uint64(factor*float64(s.world.BaseFee+s.profile.MinTip)))
+	}
+	if r.ceiling != 0 {
+		s.ceilings.Call = uint64(r.ceiling * float64(s.world.BaseFee+s.profile.MinTip))
+	}
 	for range r.shards {
 		s.addShard(r.shards)
 	}
@@ -162,6 +171,9 @@ func (s *sender) addShard(shards int) {
 func (s *sender) submit(index int, due *ideal.Order) {
 	// A limit is set a quarter above what the call uses.
 	spec := &order.Spec{Key: "{" + due.Tag + "}" + strconv.Itoa(index), ChainID: s.profile.ID, GasLimit: due.Gas * 5 / 4}
+	if len(s.limits) > 0 {
+		spec.MaxFee.SetUint64(s.limits[index%len(s.limits)] * spec.GasLimit)
+	}
 	if due.Urgent {
 		spec.Priority = order.Urgent
 	}
@@ -201,7 +213,7 @@ func (h *shard) Hand(work *wire.Work) {
 		for _, item := range work.Items {
 			fees, delay := v.First(item.Spec, item.Spec.GasLimit, math.MaxUint64)
 			if delay != nil {
-				ready.Verdicts = append(ready.Verdicts, wire.Verdict{Order: item.Order})
+				ready.Verdicts = append(ready.Verdicts, wire.Verdict{Order: item.Order, Needs: delay.Needs})
 				continue
 			}
 			old := h.queued[item.Order]

@@ -37,6 +37,9 @@ type contest struct {
 	// flood gives the stops one tag, and times the orders of the others.
 	flood, spike bool
 	slack        float64
+	// limits are the orders' max_fee in turn, and ceiling is the operator's, in times the first price. Zero is none, or the preset's.
+	limits  []float64
+	ceiling float64
 }
 
 var contests = []contest{

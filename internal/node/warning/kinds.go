@@ -80,7 +80,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Advice: "Compare them with a block explorer. Then remove the wrong one from the chain's rpc list, or add a third. No restart is needed.",
 	},
 	wire.Degraded: {
-		Why:    "For 10 s an RPC endpoint has been silent, so another is believed alone; or it has been rate-limited, so finality waits.",
+		Why:    "An RPC endpoint is silent, rate-limited or too slow, or loses transactions. Another may be believed alone, or finality may wait.",
 		Advice: "Restore or replace that endpoint.",
 	},
 	wire.BackupLate: {

@@ -18,6 +18,10 @@ const (
 	ownShare = 0.25
 	// debtLifetime lets a lasting load through.
 	debtLifetime = time.Hour
+	// liftsTo is the part of the ceiling to which the budget lifts the base fee. The rest is for urgent orders, which it would otherwise lock out.
+	liftsTo = 0.875
+	// A signed order may wait so many blocks, or so long if that is more, through no fault of its own.
+	foresightBlocks, foresight = 3, 2 * time.Second
 )
 
 // market is what a chain's blocks have shown of its room and prices. It is a value, so that a copy can
@@ -30,6 +34,9 @@ type market struct {
 	last wire.Load
 	// idle means that no block has followed it for long, so nobody is bidding.
 	idle bool
+	// ceiling is the one for calls, or zero if that is not known. spared means that room is kept under it for urgent orders.
+	ceiling uint64
+	spared  bool
 	// climb is the factor by which the base fee rose in that block, less one.
 	climb float64
 	chain.Capacity
@@ -77,7 +84,26 @@ func (m *market) headroom(p order.Priority) float64 {
 	case p == order.Low:
 		return -float64(m.Gas)
 	}
-	return m.Fold*math.Log(m.profile.MaxFeeLift) - float64(m.Gas)
+	headroom := m.Fold*math.Log(m.profile.MaxFeeLift) - float64(m.Gas)
+	if m.spared && m.ceiling != 0 {
+		headroom = min(headroom, m.gasUntil(liftsTo*float64(m.ceiling)))
+	}
+	return headroom
+}
+
+// gasUntil is the gas above the target that lifts the base fee to a price.
+func (m *market) gasUntil(price float64) float64 { return m.Fold * math.Log(price/float64(m.BaseFee)) }
+
+// foreseen is the price that a signed order may meet while this much gas is waiting, or zero if one block takes it all.
+// Those whom full blocks leave out raise their tips, so ours may double.
+func (m *market) foreseen(gas float64, tip uint64) uint64 {
+	budget := m.budget(order.Normal)
+	if gas <= budget {
+		return 0
+	}
+	blocks := min(math.Ceil(gas/budget), max(foresightBlocks, float64(foresight)/float64(m.profile.BlockTime)))
+	used := min(budget+m.othersGas(), m.Limit)
+	return times(m.BaseFee, math.Pow(1+(used-m.Target)/m.Fold, blocks-1)) + 2*tip
 }
 
 // budget is the gas that a priority may put in the next block, over all shards. It spends half of the

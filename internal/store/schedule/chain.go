@@ -34,9 +34,11 @@ type Chain struct {
 
 	// Ceiling is the configured one for calls, or zero if that is not known.
 	Ceiling uint64
-	market  market
-	floor   floorLesson
-	meter   meter
+	// hadUrgent means that an urgent order has been due in this term.
+	hadUrgent bool
+	market    market
+	floor     floorLesson
+	meter     meter
 	// offered are the prices for the next block. They have only risen since pricedAt.
 	offered  wire.Prices
 	pricedAt time.Duration
@@ -51,7 +53,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 			id: id, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, pacing: pacing{window: firstWindow},
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
-			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.price })),
+			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return ^t.nap.price })),
 		}
 		for i := range c.lines {
 			c.lines[i] = newLine()
@@ -154,15 +156,20 @@ func (c *Chain) reprice(u usage) {
 	if !c.market.known() {
 		return
 	}
-	// Twice what is in sight, since a later order with a higher tip would be held up by the earlier ones of its lane.
-	prices := c.market.prices(2 * (u.gas + float64(c.ready())*c.functions.typical() + c.meter.otherShardsGas))
+	c.market.ceiling, c.market.spared = c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call, c.hadUrgent
+	prices := c.market.prices(c.inSight(u))
 	if prices.Tip[order.Normal] < c.offered.Tip[order.Normal] { // It has had to beat a bid.
 		prices.Enough = 0
 	}
 	for p, tip := range c.offered.Tip {
 		prices.Tip[p] = max(prices.Tip[p], tip)
 	}
-	c.offered = c.market.under(c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call, prices)
+	c.offered = c.market.under(prices)
+}
+
+// inSight is the gas that all shards want mined.
+func (c *Chain) inSight(u usage) float64 {
+	return u.gas + float64(c.ready())*c.functions.typical() + c.meter.otherShardsGas
 }
 
 // Prices returns what the chain's lanes are to offer.

@@ -46,13 +46,14 @@ type slotGas struct {
 	nonce    order.Nonce
 	priority order.Priority
 	gas      float64
+	signedAt time.Duration
 }
 
 // AddLane tracks a lane of the chain. unmined lists the orders in its unmined slots.
 func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() bool) *Lane {
 	ln := &Lane{state: state, chain: c, open: open, tied: ledger.NewTree((*Ticket).servedSooner)}
 	for _, o := range unmined {
-		ln.signed(o, float64(o.Attempts[0].Fees.Gas))
+		ln.signed(o, float64(o.Attempts[0].Fees.Gas), c.pricedAt)
 	}
 	c.lanes, c.byKey[state.ID.Signer] = append(c.lanes, ln), ln
 	return ln
@@ -66,8 +67,8 @@ func (ln *Lane) Late(now time.Duration) bool {
 	return ln.batch != nil && now-ln.batch.handedAt >= ln.chain.cycle || len(ln.aside) > 0
 }
 
-func (ln *Lane) signed(o *order.Order, gas float64) {
-	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas})
+func (ln *Lane) signed(o *order.Order, gas float64, now time.Duration) {
+	ln.expected = append(ln.expected, slotGas{o.Nonce, o.Spec.Priority, gas, now})
 	ln.gas[o.Spec.Priority] += gas
 	if o.Spec.Priority != order.Urgent {
 		ln.slowUntil = o.Nonce + 1
@@ -93,6 +94,9 @@ func (ln *Lane) working() bool {
 
 // clear reports whether an urgent order would soon be taken, and have only its like ahead of it.
 func (ln *Lane) clear() bool {
+	if !ln.prompt() {
+		return false
+	}
 	if slices.ContainsFunc(ln.aside, func(b *batch) bool { return b.slow }) {
 		return false
 	}
@@ -102,11 +106,20 @@ func (ln *Lane) clear() bool {
 	return ln.slowUntil <= ln.state.Mined && ln.room > 0
 }
 
-// clearRoom returns how many more orders the clear lanes can hold. Urgent orders beyond that cannot wait for
-// those lanes, or the room in the others would go to lower priorities.
-func (c *Chain) clearRoom() (room int) {
+// prompt is false once a block has left out an urgent order that is the lane's first. Miners may be shunning it.
+func (ln *Lane) prompt() bool {
+	return len(ln.expected) == 0 || ln.expected[0].priority != order.Urgent || ln.chain.pricedAt-ln.expected[0].signedAt <= lead
+}
+
+// urgentCanAvoid reports whether a lane lacks a quality, and those that have it can hold all the urgent orders. If they
+// cannot, none waits for them, or the room in the others would go to lower priorities.
+func (ln *Lane) urgentCanAvoid(has func(*Lane) bool) bool {
+	return !has(ln) && ln.chain.lines[order.Urgent].ready <= ln.chain.roomWhere(has)
+}
+
+func (c *Chain) roomWhere(has func(*Lane) bool) (room int) {
 	for _, ln := range c.lanes {
-		if !ln.working() || !ln.clear() {
+		if !ln.working() || !has(ln) {
 			continue
 		}
 		if room += c.laneWindow() - ln.state.Unmined(); ln.batch != nil {
@@ -154,7 +167,7 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return reverted
 	case c.functions.shuns(t.order.Spec, signer, s.now.Monotonic):
 		return shunned
-	case urgent && c.backlog && !ln.clear() && c.lines[order.Urgent].ready <= c.clearRoom(), !urgent && ln == c.reserved:
+	case urgent && c.backlog && (ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved:
 		return misplaced
 	}
 	return suited
@@ -176,10 +189,10 @@ func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
 	return better
 }
 
-// reserve keeps the last working lane for urgent orders while more is wanted than the next block will take.
+// reserve keeps the last working lane for urgent orders while more is wanted than the next block, or the other lanes, will take.
 func (c *Chain) reserve(u usage) {
 	c.reserved = nil
-	c.backlog = c.market.known() && (u.gas+float64(c.ready())*c.functions.typical() > c.market.budget(order.Normal) || c.ready() > len(c.lanes)*c.laneWindow())
+	c.backlog = c.inSight(u) > c.market.budget(order.Normal) || u.orders+c.ready() > max(u.working-1, 1)*c.laneWindow()
 	if !c.market.known() { // Nothing is held back yet, so a flood would fill every lane.
 		c.backlog = u.orders+c.ready() > c.laneWindow()
 	}

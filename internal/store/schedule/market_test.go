@@ -87,7 +87,7 @@ func TestTheTips(t *testing.T) {
 		}
 		m.see(&load)
 		m.Tip = former
-		if got := m.prices(c.wanted).Tip; got != [...]uint64{order.Normal: c.normal, order.Urgent: c.urgent, order.Low: c.normal} {
+		if got := m.prices(c.wanted / 2).Tip; got != [...]uint64{order.Normal: c.normal, order.Urgent: c.urgent, order.Low: c.normal} {
 			t.Errorf("%s: the tips are %v, want %d and %d", c.name, got, c.normal, c.urgent)
 		}
 	}

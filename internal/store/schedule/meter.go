@@ -144,3 +144,13 @@ func (c *Chain) reviewDeadlines(now order.Time) {
 		}
 	}
 }
+
+// leastWait is how soon a block can take an order that is signed now. A block is seen some time after it was made, so
+// the last one's timestamp counts if it is earlier.
+func (c *Chain) leastWait(now Clock) time.Duration {
+	if !c.profile.EmptyBlocks {
+		return c.cycle
+	}
+	age := max(now.Monotonic-c.pricedAt, now.Wall.Std().Sub(time.Unix(int64(c.market.last.Time), 0)))
+	return max(c.profile.BlockTime-age, c.cycle)
+}

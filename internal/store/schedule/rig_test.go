@@ -36,6 +36,8 @@ type rig struct {
 	// verdict, if set, says why an order is not signed.
 	verdict func(*order.Spec) *wire.Verdict
 	version uint8
+	// shunned, unless zero, is an address that blocks leave out.
+	shunned common.Address
 	// estimates, if set, gives the gas of orders, which then have no limit of their own.
 	estimates func(*order.Spec) uint64
 }
@@ -163,7 +165,9 @@ func (r *rig) block(load wire.Load) {
 	r.state.Debt, r.state.Cursor.Number = *r.queue.DebtAfter([]wire.Load{load}), load.Block
 	r.Followed(r.queue, []wire.Load{load}, from, r.clock)
 	for _, ln := range r.queue.lanes {
-		ln.state.Mined = ln.state.Next
+		if r.shunned == (common.Address{}) || ln.state.ID.Signer != r.shunned {
+			ln.state.Mined = ln.state.Next
+		}
 		r.tell(ln, wire.Ready{})
 	}
 }

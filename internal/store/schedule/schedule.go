@@ -95,6 +95,7 @@ func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*or
 func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Ticket {
 	t := &Ticket{order: o, chain: s.Chain(o.Spec.ChainID), size: o.Spec.Msgsize(), due: due, rank: rank, turn: turn{at: due, rank: rank}, checkableSince: s.now.Monotonic}
 	t.chain.functions.mean = cmp.Or(t.chain.functions.mean, float64(o.Spec.GasLimit))
+	t.chain.hadUrgent = t.chain.hadUrgent || t.priority() == order.Urgent
 	t.line().join(t)
 	s.enter(t, ready)
 	return t
@@ -145,7 +146,7 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 		}
 	}
 	if ln := c.lane(o.Signer); ln != nil {
-		ln.signed(o, t.tag.gas)
+		ln.signed(o, t.tag.gas, s.now.Monotonic)
 	}
 	s.host.Waited(s.now.Monotonic - t.due)
 }

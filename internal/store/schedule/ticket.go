@@ -176,7 +176,17 @@ func (s *Scheduler) wakeForBlock(c *Chain) {
 	for t, ok := c.forBlock.Min(); ok && t.nap.block <= c.state.Cursor.Number; t, ok = c.forBlock.Min() {
 		s.enter(t, ready)
 	}
-	for t, ok := c.forPrice.Max(); ok && t.nap.price >= c.price(); t, ok = c.forPrice.Max() {
+	if c.forPrice.Len() == 0 {
+		return
+	}
+	// Any more than these would price themselves out again, by the tip that they need or the base fee that they cause.
+	m, u := &c.market, c.survey()
+	for woken := 0.0; c.forPrice.Len() > 0; woken += c.functions.typical() {
+		t, _ := c.forPrice.Min()
+		tip := max(c.offered.Tip[order.Normal], m.under(m.prices(c.inSight(u) + c.functions.typical())).Tip[order.Normal])
+		if t.nap.price < m.BaseFee+tip || woken > m.level()+m.gasUntil(float64(t.nap.price-tip)) {
+			return
+		}
 		s.enter(t, ready)
 	}
 }

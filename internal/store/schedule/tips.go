@@ -71,30 +71,32 @@ func (m *market) tipFor(gas float64, former uint64) uint64 {
 	return m.leastTip()
 }
 
-// prices returns the tips when we want this much gas in the next block.
-func (m *market) prices(wanted float64) wire.Prices {
+// prices returns the tips when this much gas is waiting. They are for twice as much, since a later order with
+// a higher tip would be held up by the earlier ones of its lane.
+func (m *market) prices(gas float64) wire.Prices {
 	tip, urgent := m.leastTip(), m.leastTip()
 	if !m.firstCome() {
-		tip = m.tipFor(min(wanted, m.budget(order.Normal)), m.Tip)
+		tip = m.tipFor(min(2*gas, m.budget(order.Normal)), m.Tip)
 		urgent = max(times(tip, urgentMargin), m.tipFor(m.Limit, m.UrgentTip))
 	}
 	prices := wire.Prices{Block: m.last.Block, Tip: [order.Priorities]uint64{order.Urgent: urgent, order.Normal: tip, order.Low: tip}}
+	prices.Foreseen = m.foreseen(gas, tip)
 	if floor := max(m.profile.MinTip, m.TipFloor); !m.full() && tip == m.leastTip() && tip > floor {
 		prices.Enough = max(floor, m.BaseFee/baseFeeOverTip)
 	}
 	return prices
 }
 
-// under lowers tips to what a ceiling leaves above the base fee, if it is known. Winning part of a dear block is
+// under lowers tips to what the ceiling leaves above the base fee, if it is known. Winning part of a dear block is
 // better than signing nothing. Urgent orders keep a margin over the rest.
-func (m *market) under(ceiling uint64, prices wire.Prices) wire.Prices {
-	room := ceiling - min(max(m.BaseFee, m.last.BaseFee), ceiling)
+func (m *market) under(prices wire.Prices) wire.Prices {
+	room := m.ceiling - min(max(m.BaseFee, m.last.BaseFee), m.ceiling)
 	for p, tip := range prices.Tip {
 		most := room - room/10
 		if order.Priority(p) == order.Urgent {
 			most = room
 		}
-		if ceiling != 0 {
+		if m.ceiling != 0 {
 			prices.Tip[p] = min(tip, max(most, m.leastTip()))
 		}
 	}
