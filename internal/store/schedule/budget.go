@@ -21,7 +21,7 @@ const (
 	// liftsTo is the part of the ceiling to which the budget lifts the base fee. The rest is for urgent orders, which it would otherwise lock out.
 	liftsTo = 0.875
 	// A signed order may wait so many blocks, or so long if that is more, through no fault of its own.
-	foresightBlocks, foresight = 3, 2 * time.Second
+	foresightBlocks, foresight = 3, 3 * time.Second
 )
 
 // market is what a chain's blocks have shown of its room and prices. It is a value, so that a copy can
