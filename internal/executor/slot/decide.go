@@ -132,7 +132,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 }
 
 // behind reports whether the market has left a slot's price behind: the next block's base fee may pass its cap,
-// or a block or a node has left it out at too low a tip.
+// or a block or a node has left it out at too low a tip. In a backlog, one that is ahead of an urgent order does not wait for that.
 func (s *Slot) behind(tip uint64, v *View) bool {
 	last, base := s.Attempt.Fees, v.Head.BaseFee
 	enough := outbid(last.Tip)
@@ -142,7 +142,8 @@ func (s *Slot) behind(tip uint64, v *View) bool {
 	if v.Prices.Enough != 0 && last.Tip >= v.Prices.Enough && s.Complaint != chain.Cheap && tip == v.Tip(s.Order.Spec.Priority) {
 		tip = min(tip, last.Tip) // Unless it holds up a more urgent order.
 	}
-	leftOut := s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
+	holdsUrgent := v.Prices.Foreseen != 0 && s.Order.Spec.Priority != order.Urgent && s.Order.Nonce < v.Ends[order.Urgent]
+	leftOut := holdsUrgent || s.Attempt.Checked.Number < v.Cursor || !s.Sent && s.Complaint > chain.Acknowledged
 	return last.Cap < add(base, min(last.Tip, tip)) || leftOut && (tip >= enough || last.Cap < add(v.nextBaseFee(), min(last.Tip, tip)))
 }
 

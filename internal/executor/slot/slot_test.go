@@ -565,3 +565,17 @@ func TestAMaxFeeMustCoverWhatABacklogMayLeadTo(t *testing.T) {
 		}
 	}
 }
+
+func TestInABacklogTheSlotsAheadOfAnUrgentOneMatchItsTipAtOnce(t *testing.T) {
+	for foreseen, want := range map[uint64]Verb{0: Wait, gwei: Replace} {
+		r := newRig(slow)
+		r.Prices.Tip, r.Prices.Foreseen = [3]uint64{order.Normal: gwei, order.Urgent: 2 * gwei}, foreseen
+		ahead, urgent, after := r.open(order.Spec{}), r.open(order.Spec{Priority: order.Urgent}), r.open(order.Spec{})
+		if got := Decide(ahead, &r.line, &r.View); got.Verb != want || want == Replace && got.Fees.Tip != 2*gwei {
+			t.Errorf("with %d foreseen, the one ahead gets %+v", foreseen, got)
+		}
+		if Decide(urgent, &r.line, &r.View).Verb != Wait || Decide(after, &r.line, &r.View).Verb != Wait {
+			t.Errorf("with %d foreseen, the others do not wait", foreseen)
+		}
+	}
+}

@@ -222,7 +222,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	case !t.order.InTime(s.now.Interval()): // The ledger would refuse it, and the rest of its batch.
 		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + timeRetry})
 		s.passTurn(spec, "")
-	case c.backlog && t.deadline != 0 && t.deadline < s.now.Wall.Add(c.leastWait(s.now)): // It would only take another's place, and need a no-op.
+	case (c.backlog || c.market.full()) && t.deadline != 0 && t.deadline < s.now.Wall.Add(c.leastWait(s.now)): // It would only take another's place, and need a no-op.
 		s.sleep(t, nap{reason: wire.ForRoom, until: s.now.Monotonic + c.profile.BlockTime, block: c.state.Cursor.Number + 1})
 		s.passTurn(spec, "")
 	case blockedBy != "":
