@@ -34,7 +34,7 @@ func BenchmarkVoter(b *testing.B) {
 		checkpointEvery, finalAfter uint64
 	}{{"3000 a second", 15, 12}, {"30000 a second", 150, 120}, {"slow finality", 15, 1000}} {
 		b.Run(c.name, func(b *testing.B) {
-			v := newVoter(b)
+			v := blankVoter(b).start()
 			var applying, saving time.Duration
 			for block := range uint64(b.N/ordersPerBlock + 1) {
 				applying += v.block(c.finalAfter)
@@ -62,6 +62,8 @@ type voter struct {
 	traders *rand.Zipf
 	blocks  []order.BlockRef
 	orders  order.ID
+	// applied, if set, is given each entry.
+	applied func(replica.Entry)
 }
 
 func blankVoter(tb testing.TB) *voter {
@@ -70,8 +72,8 @@ func blankVoter(tb testing.TB) *voter {
 	return v
 }
 
-func newVoter(tb testing.TB) *voter {
-	v := blankVoter(tb)
+// start gives it a chain with lanes.
+func (v *voter) start() *voter {
 	start := &wire.Observation{ChainID: 1, Epoch: 1, Blocks: []wire.Block{{}}, Final: &order.BlockRef{}}
 	var ops []ledger.Op
 	for i := range byte(benchLanes) {
@@ -84,9 +86,12 @@ func newVoter(tb testing.TB) *voter {
 }
 
 func (v *voter) do(ops ...ledger.Op) time.Duration {
-	entry := ledger.Encode(&ledger.Command{Time: order.TimeOf(time.Now()), Ops: ops})
+	entry := replica.Entry{Index: v.ledger.Applied() + 1, Data: ledger.Encode(&ledger.Command{Time: order.TimeOf(time.Now()), Ops: ops})}
+	if v.applied != nil {
+		v.applied(entry)
+	}
 	began := time.Now()
-	must.Do(v, v.Apply([]replica.Entry{{Index: v.ledger.Applied() + 1, Data: entry}}))
+	must.Do(v, v.Apply([]replica.Entry{entry}))
 	return time.Since(began)
 }
 

@@ -5,10 +5,43 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
-// changesPerHandover are worth waking a second thread.
-const changesPerHandover = 128
+// The ledger's one thread limits a shard's rate, so a busy store does what it can beside it. So many changes, or bytes of
+// an entry, are worth waking another.
+const (
+	changesPerHandover = 128
+	bytesPerHandover   = 32 << 10
+)
+
+// applyDecoded applies entries that this node did not propose. It decodes the large ones all at once, and proves each
+// while the one before is applied.
+func (s *store) applyDecoded(entries []replica.Entry) error {
+	large := func(i int) bool { return i < len(entries) && len(entries[i].Data) >= bytesPerHandover }
+	commands, errs := make([]*ledger.Command, len(entries)), make([]error, len(entries))
+	var beside sync.WaitGroup
+	for i, entry := range entries {
+		if decode := func() { commands[i], errs[i] = ledger.Decode(entry.Data) }; len(entries) > 1 && large(i) {
+			beside.Go(decode)
+		} else {
+			decode()
+		}
+	}
+	for i, entry := range entries {
+		if beside.Wait(); errs[i] != nil {
+			return errs[i]
+		}
+		if large(i+1) && errs[i+1] == nil {
+			s.mu.Lock()
+			prove := s.ledger.Prove(commands[i+1])
+			s.mu.Unlock()
+			beside.Go(prove)
+		}
+		s.apply(entry, commands[i])
+	}
+	return nil
+}
 
 // applyBeside applies a leader's command. If that is large, the dispatcher absorbs its changes on another goroutine
 // while the ledger goes on. The result is the same as in turn, since neither touches what the other changes.

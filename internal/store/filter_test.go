@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
 // Keys are written on both sides of a fill's position, while the first filter and a larger one fill.
@@ -45,7 +46,7 @@ func TestSavedKeysAreFoundThroughTheFilter(t *testing.T) {
 	s := withKeys(t, "before")
 	must.Do(t, s.fillFilter())
 	for key, durably := range map[string]bool{"ingested": true, "committed": false} {
-		s.apply(s.ledger.Applied()+1, &ledger.Command{Time: 1, Ops: []ledger.Op{{Cancel: []string{key}}}})
+		s.apply(replica.Entry{Index: s.ledger.Applied() + 1}, &ledger.Command{Time: 1, Ops: []ledger.Op{{Cancel: []string{key}}}})
 		must.Do(t, s.save(durably))
 	}
 	// This one has nothing in memory, and reads through the same filter.

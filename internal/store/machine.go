@@ -54,34 +54,33 @@ func (s *store) warmUp(term uint64) {
 }
 
 func (s *store) Apply(entries []replica.Entry) error {
+	if s.proposer == nil {
+		return s.applyDecoded(entries)
+	}
 	for _, entry := range entries {
+		var command *ledger.Command
 		if len(entry.Data) > 0 {
-			s.warmUp(entry.Term)
-		}
-		if s.proposer != nil && len(entry.Data) > 0 {
 			if entry.Term != s.term {
 				return errors.New("a leader was given another term's command")
 			}
-			s.apply(entry.Index, <-s.proposer.proposed)
-			continue
+			command = <-s.proposer.proposed
 		}
-		command, err := ledger.Decode(entry.Data)
-		if err != nil {
-			return err
-		}
-		s.apply(entry.Index, command)
+		s.apply(entry, command)
 	}
 	return nil
 }
 
-func (s *store) apply(index uint64, command *ledger.Command) {
+func (s *store) apply(entry replica.Entry, command *ledger.Command) {
+	if command != nil {
+		s.warmUp(entry.Term)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.leader == nil || command == nil {
-		s.ledger.Apply(index, command)
+		s.ledger.Apply(entry.Index, command)
 		return
 	}
-	outcomes, changes := applyBeside(s.ledger, s.leader, index, command, s.clock)
+	outcomes, changes := applyBeside(s.ledger, s.leader, entry.Index, command, s.clock)
 	s.leadLocked(func(now dispatch.Clock) {
 		s.metrics.count(changes)
 		s.leader.Applied(outcomes, changes, now)
