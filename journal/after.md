@@ -61,6 +61,8 @@ The soak was changed to reach this often: half of its orders were in pairs, and 
 - The four were signed in the history that a restore lost, and the reorg came while the stores were down. The fence knew neither order. To outbid unknown calls from the far end of
   a window, it would have to send thousands of no-ops behind a gap, which pools drop.
 
+At bb8cd1d, two more such runs of 10 minutes (seeds 7215 and 7301) had none of 110,655. The unchanged soak, for 12 minutes at 1,500 a second (seed 7302), had none of 17,434.
+
 No sender can prevent the first, so such an order now says `out_of_turn`, and so do its events. The soak's judge allows these two kinds only if the order says so and the chain's log bears it out.
 In 4,000 seeds of the simulation, 140 no-ops were held for a dependent. None went out early. 41 orders still ran out of turn, and each said so. They were not traced; its miners
 often prefer an old attempt, and its calls can revert.
