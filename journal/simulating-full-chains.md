@@ -165,12 +165,23 @@ Further seeds of that kind, at b5554f0, found these. Each of the first three pas
 | 3145019 | A check rested on a hidden endpoint's last block, which was older than the final block that held its prerequisite. | [No check rests on a block before the final one.](agreed-block.md) |
 | 3121341 | The simulated operator opened the gate with two voters, after a rollback had brought back a damaged disk on one. | The simulation: that is outside the fault model. |
 
-In 3140304, 3141391 and 3141778 an order was signed at the head of a lying endpoint's own fork, which lacked its final prerequisite. A plain simulation is one endpoint's word, so that was left.
+In 3140304, 3141391 and 3141778 an order was signed at the head of a lying endpoint's own fork, which lacked its final prerequisite. The simulation of an order with `after` or `exclusive` now needs two
+endpoints, and at one height the head is the block that more endpoints have. Beside one liar and one honest endpoint, an order that reads nothing can still name the liar's block.
 
 Of 48,000 such seeds, 20 failed. Six of the rest had a liar beside an endpoint that was truly hidden, far behind or too slow, which nothing is promised against. Four broke a rule of `after`, and in the one that was read, the checker took a send that an endpoint had sat on for Kestrel's. In 3131495 the checker
 gave an adopted order the `oco` set of a revision that had been refused. 3138579 was a gap on 12 s blocks, and was not traced.
 
 In 3042342 at 7ad43aa, with `-full 1 -slow 0.4`, **a fence never ended.** A node had dropped a no-op at its ceiling, called it known, and kept an earlier attempt. The pending nonce counted the slot, so the no-op was never signed anew. Now it is.
+
+At 3cf4f35, 11 of 40,000 more failed. Three were new faults, and pass with their changes.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 3231430 | **A block became final that was not.** Two honest endpoints' final block stood still, and a third called its head final. Both counted as silent, so the third stood alone. | Two that stand at one block are not silent. |
+| 3233149, 3244159 | **A sound call got a no-op 4 to 8 s after it was first sent.** A paused leader had committed it late, and its new holder counted every block of the follower's catching up against it. | A new holder counts only the blocks that its own time could hold. |
+
+Four more, and the ordinary seed 3297339, had a liar while the only other endpoint was hidden from the follower for over 10 s. Orders then end wrongly, as [the guarantees](../docs/guarantees.md) say, and the checker does not excuse it.
+In 3246413 and 3249211 a stop whose trigger was false was the last slot on a chain without empty blocks, as in 1072784.
 
 An ordinary seed, 3007014 at 7ad43aa, had **a gap that nothing filled.** Its holder saw each head 5 ms after the store had told it of that block. So it judged every block while it was behind, and counted none. A head that is one block behind now counts.
 

@@ -275,3 +275,22 @@ func TestAProcessThatIsCutOffTakesNoEndpointForAlone(t *testing.T) {
 		t.Error("the first to answer again stands alone")
 	}
 }
+
+func TestTwoWhoseFinalBlocksStandStillTogetherAreNotOverruled(t *testing.T) {
+	s := newSet(3)
+	s.profile, _, _ = chain.DefaultProfile(9001)
+	for second := range 60 {
+		b := s.Final(at(second))
+		tries, _, _ := b.Step(at(second))
+		for _, try := range tries {
+			for _, number := range s.Finalizes(try.Endpoint, block(uint64(1+second*(try.Place/2))).BlockRef, at(second)) {
+				try.HoldsFinal(block(number).BlockRef)
+			}
+			b.Enter(try, struct{}{})
+			b.End(try, Answered, at(second))
+		}
+		if final, _ := b.Result(at(second)); final.Number != 1 {
+			t.Fatalf("block %d is final after %d s", final.Number, second)
+		}
+	}
+}

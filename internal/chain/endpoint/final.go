@@ -26,7 +26,8 @@ type finals struct {
 // others' final blocks that it should be asked for: they lie below its own, so it holds them final too if they are on its chain.
 func (s *Set) Finalizes(e *Endpoint, block order.BlockRef, now time.Time) (numbers []uint64) {
 	outrun := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w.final.Number > block.Number && (!s.mayIdle(e) || e.Has(w.final)) })
-	if block.Number > e.final.Number || !outrun {
+	seconded := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && w.counts() && w.showsFinal(block) })
+	if block.Number > e.final.Number || !outrun || seconded { // If two stand still together, so may the chain's finality.
 		e.stuckSince = time.Time{}
 	} else if e.stuckSince.IsZero() {
 		e.stuckSince = now
@@ -41,6 +42,8 @@ func (s *Set) Finalizes(e *Endpoint, block order.BlockRef, now time.Time) (numbe
 	}
 	return numbers
 }
+
+func (f *finals) showsFinal(block order.BlockRef) bool { return len(f.known) > 0 && f.final == block }
 
 // HoldsFinal notes a block that the endpoint has at or below its newest final one.
 func (f *finals) HoldsFinal(block order.BlockRef) {

@@ -1,6 +1,7 @@
 package endpoint
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -178,7 +179,7 @@ func (s *Set) chooseHead(now time.Time) {
 			continue
 		}
 		highest = max(highest, e.highest.Number)
-		if e.reachable && (best == nil || e.supersedes(&best.view)) {
+		if e.reachable && (best == nil || cmp.Or(s.outnumbers(e, best), falseFirst(e.supersedes(&best.view), false)) > 0) {
 			best = e
 		}
 	}
@@ -253,6 +254,16 @@ func (s *Set) noteLag(e *Endpoint, now time.Time) {
 // leftBehind reports whether e's head is too old to be current, while another endpoint has a higher one.
 func (s *Set) leftBehind(e *Endpoint, now time.Time) bool {
 	return !e.behindSince.IsZero() && !s.mayIdle(e) && now.Sub(e.highest.born) > s.profile.MaxHeadAge
+}
+
+// outnumbers compares how many endpoints have each of two heads of one height. It is zero if their heights differ.
+func (s *Set) outnumbers(e, w *Endpoint) (lead int) {
+	for _, other := range s.all {
+		if other.counts() && e.highest.Number == w.highest.Number {
+			lead += falseFirst(other.highest.BlockRef == e.highest.BlockRef, other.highest.BlockRef == w.highest.BlockRef)
+		}
+	}
+	return lead
 }
 
 // supersedes prefers, at one height, the block that appeared later: it is the one that reorged

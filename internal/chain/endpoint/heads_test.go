@@ -219,3 +219,13 @@ func TestCutOffNeedsEveryEndpointsPollToHang(t *testing.T) {
 		t.Error("still cut off after an answer")
 	}
 }
+
+func TestAtOneHeightTwoEndpointsOutrankALaterBlock(t *testing.T) {
+	s := newScene(t, true)
+	s.all = append(s.all, newSet(1).all...)
+	shared := s.show(s.a, s.block(100, 0))
+	s.show(s.b, shared)
+	s.pass(1)
+	s.show(s.all[2], s.block(100, 0))
+	s.expect(shared)
+}

@@ -109,7 +109,7 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	case !spec.SkipSimulate:
 		c.run = p.Add(chain.Query{
 			Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas,
-			Decisive: spec.Trigger != nil || spec.GasLimit == 0, Joint: len(c.reads) > 0,
+			Decisive: spec.Trigger != nil || spec.GasLimit == 0 || spec.Exclusive || spec.After != "", Joint: len(c.reads) > 0,
 		})
 	}
 	if c.run >= 0 && p.Price != nil {

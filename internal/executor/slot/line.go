@@ -197,7 +197,9 @@ func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
 	case l.Standing == Skipped && moved:
 		l.skips, l.clearing = 1, l.clearing+open
 	case l.Standing == Skipped && l.resumed:
-		l.skips, l.lost = l.skips+int(blocks+l.unseen), l.lost+max(open, v.blockTimes(blocks+l.unseen))
+		// A follower that is catching up brings blocks from before this holder's time, in which the slot may never have been sent.
+		blocks = min(blocks, uint64(open/v.Profile.BlockTime)+1) + l.unseen
+		l.skips, l.lost = l.skips+int(blocks), l.lost+max(open, v.blockTimes(blocks))
 	case l.Standing == Skipped:
 		l.skips, l.lost = l.skips+int(blocks), l.lost+open
 	case l.Standing >= PricedOut:

@@ -436,6 +436,19 @@ func TestANewHolderCountsNoTimeThatHadAnExcuse(t *testing.T) {
 	})
 }
 
+func TestANewHolderCountsNoBlocksThatAFollowerOnlyCatchesUpWith(t *testing.T) {
+	onEachPace(t, "after an outage", func(t *testing.T, r *rig) {
+		r.open(order.Spec{})
+		r.Now, r.Wall = r.Now+promise, r.Wall.Add(promise)
+		r.takeOver()
+		r.Head.Number += uint64(promise / r.Profile.BlockTime)
+		r.Cursor = r.Head.Number
+		if r.line.Follow(r.slots[0], &r.View); r.line.blocked(r.slots[0], &r.View) >= patience {
+			t.Fatalf("it has blocked its lane for %s", r.line.blocked(r.slots[0], &r.View))
+		}
+	})
+}
+
 func TestALaneFindsTheTipThatAChainWants(t *testing.T) {
 	for name, c := range map[string]struct {
 		floor, hint uint64

@@ -41,7 +41,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 		whole := k.lane(order.LaneID{ChainID: chain.ID})
 		k.lane(lane.ID).Lane, whole.Halt, whole.firstFollowed = *lane, chain.Halt, cmp.Or(whole.firstFollowed, chain.Cursor.Number)
 		model, alarm := k.w.chain(chain.ID), strings.HasPrefix(chain.Halt, "final block")
-		whole.SettingsVersion = chain.SettingsVersion
+		whole.SettingsVersion, whole.Mode = chain.SettingsVersion, chain.Mode
 		whole.alarmed, whole.added = whole.alarmed || alarm, cmp.Or(whole.added, k.w.now)
 		if n := len(whole.cursors); n == 0 || whole.cursors[n-1].BlockRef != chain.Cursor {
 			whole.cursors = append(whole.cursors, followed{chain.Cursor, k.w.now})

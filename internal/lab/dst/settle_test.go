@@ -106,7 +106,7 @@ func (l lazy) String() string { return l() }
 func (w *world) operate() {
 	for _, c := range w.chains {
 		for _, id := range append(slices.Clone(w.lanes[c.index*w.keys:][:w.keys]), order.LaneID{ChainID: c.ID}) {
-			if lane := w.checker.lane(id); lane.Halt != "" && !w.haltsAreFalse() || lane.mode != order.Active || lane.Ceilings != (order.Ceilings{}) {
+			if lane := w.checker.lane(id); lane.Halt != "" && !w.haltsAreFalse() || max(lane.mode, lane.Mode) != order.Active || lane.Ceilings != (order.Ceilings{}) {
 				w.configure(wire.Configure{Lane: id, Mode: order.Active, CallCeiling: new(uint64), NoopCeiling: new(uint64), Version: new(lane.SettingsVersion)})
 			}
 		}
