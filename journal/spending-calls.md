@@ -3,7 +3,7 @@
 **Problem.** A cascade through rate-limited providers reached 0.79 of the allowed rate on Base and 0.56 on Arbitrum, an idle endpoint served up to 12 calls a second,
 and an hour's outage on Arbitrum was read block by block. We counted the calls by method first, and removed the largest waste first.
 
-All figures are from `kestrel bench --case C6` and `C7`, with seed 1, the `small` shape and 16 keys. Each is one run on a shared machine.
+All figures are from `kestrel bench --case C6` and `C7`, with seed 1, the `small` shape and 16 keys. Each is one run on a shared machine, unless it says otherwise.
 
 ## Behind a rate limit
 
@@ -31,8 +31,21 @@ Lanes signed up to their window, and a call that waited for the quota was checke
 
 \* With 5,000 orders, where the start weighs more. Base passes 1 because the ideal pays for two calls an order, and bundles need fewer. Ethereum is at 0.90 throughout: it takes one block more than the ideal's nine.
 
-**Arbitrum still misses 0.9,** at 0.896 and 0.895 in two runs. Receipts take a fifth of the quota, which the ideal does not pay, so about 0.93 is the most that this design allows. The rest goes on
-small checks, and on sends that the sequencer drops behind a refused one. Waiting for three quarters of a second's room, or a whole second's, gave 0.89 and 0.88, and 0.87 with seed 2, on a much busier machine.
+That left Arbitrum at 0.88 in new markets, with the whole quota in use. A trace of every call showed 470 units a second going on sends that the sequencer dropped behind a refused one.
+These ran side by side with seed 12:
+
+| A refused send is repeated | Share | |
+|---|---|---|
+| For 0.4 s, much as before | 0.883 | Repeats of the last nonces took the quota that the first needed, and made new gaps. |
+| **Only while the sequencer holds a later nonce** | 0.917 | |
+| Always, but each refusal takes the executor's credit | 0.917 | Both together gave 0.918, so only the first was kept. |
+| As kept, with rates that grow a third as fast | 0.914 | |
+| Both, and a lane waits for 0.8 s of room | 0.928 | It now waits for 0.75 s. A whole second gave no more. |
+| Both, and the follower always tries to skip a block | 0.911 | Too few blocks are without a call of ours. |
+
+Receipts take a fifth of the quota, which the ideal does not pay, so about 0.94 is the most that this design allows.
+On Ethereum the share goes by whole blocks, and no limit binds. Builders pass over one call in a hundred, which the ideal does not suffer, so one more block than its nine gives exactly 0.9.
+If they pass over the same lane again, as at seed 11, it is 0.83.
 The first burst is signed before any limit is known, so lanes still show as `stuck` while it drains. The longest that one stood at a nonce was 24 s.
 
 | Not built | Why |
@@ -56,7 +69,7 @@ three tests showed that an idle cluster then never notices an endpoint that lies
 
 **Skipping.** If two endpoints give the ledger's nonces at the head, no block up to it has a receipt of ours. The blocks are then reported from pushed headers, whose hashes prove the links. The sum is held against
 the ledger and not against the parent block, because anvil may answer for a parent [from its child](following.md#with-several-shards). On one endpoint's word the blocks are tentative, and are read in full. A wrong guess costs a round trip, so it is tried only after
-four blocks with nothing of ours. Blocks whose tips the scheduler needs are never skipped, which leaves Base and Ethereum as they were. With no trigger and no open order, three of Arbitrum's blocks share one call.
+four blocks with nothing of ours. Blocks whose tips the scheduler needs are never skipped, which leaves Base and Ethereum as they were. With no trigger and no open slot, three of Arbitrum's blocks share one call.
 A resting trigger still costs a call on each endpoint for each block, so a cluster in real use is not idle in this sense. The 24 idle seconds of the case hold one spot check.
 
 **Headers.** A block was asked for only to list its transactions, as proof that no receipt is missing. The gas of the receipts proves the same, on an endpoint whose receipts have been adding up. That saves a round trip too.
@@ -79,15 +92,48 @@ No seed of the simulation is out for 1,024 blocks, so scenarios cover it. With t
 | | Ethereum | Base | Arbitrum | Target |
 |---|---|---|---|---|
 | In C1, before | 2.14 | 1.21 | 1.39 | 1.5 |
-| In C1, now | 1.77 | 1.22 | 1.36 | 1.5 |
+| In C1, after the above | 1.77 | 1.22 | 1.36 | 1.5 |
 | More than idle at 5 orders/s, before | 3.40 | 2.50 | 2.19 | 4 |
-| The same, now | 3.42 | 2.90 | 4.29 | 4 |
+| The same, after the above | 3.42 | 2.90 | 4.29 | 4 |
 
-**Ethereum misses in C1.** A pool takes 16 from one sender, so a block's 200 orders are 15 batches. Each takes conditions and a simulation on both endpoints, and a pending nonce. With the follower, that makes 1.44 if nothing is ever repeated.
-In this market 108 of 1,500 were bumped, and each bump is checked and sent again. One bundle for conditions and simulations would save 0.15, and was [rejected](bundled-checks.md) because views would see the wrong `tx.origin`.
+Seed 1 was a kind market. The worst of three new ones took 2.04, 1.70 and 1.37 in C1, and 4.06, 3.05 and 4.40 at 5 orders/s.
 
-**Arbitrum now misses at 5 orders/s,** because idling is subtracted, and that fell further. All calls together fell from 34 a second to 24. Seven blocks in ten then hold an order, so skipping does not pay.
-A send, its checks and the receipts make about 4.0 by themselves. Reading finality 16 times while a block becomes final, and not 32, saved 0.9 calls a second on this young chain. The figure was 4.22 before that and the spot check, and 4.29 after.
+### Bumps and batches
+
+A check and a send take five calls on Ethereum whatever they carry: conditions and simulations on two endpoints, and a pending nonce. A pool takes 16 from one sender.
+
+| Calls an order in C1 on Ethereum, seed 11 | Now | The least, if nothing is repeated |
+|---|---|---|
+| Sends | 1.16 | 1 |
+| Checks and pending nonces | 0.49 | 0.31 |
+| The follower and polls | 0.10 | 0.07 |
+
+I expected to find bumps that only outbid our own calls. They are what a block left out while others' tips rose, which in a cascade is by about a third each block. So their number follows what is signed beyond what a block takes.
+
+| Change | Gain | Cost |
+|---|---|---|
+| Where blocks take 2 s or more, sign a sixteenth of a block beyond the next, and not 750 ms | On Base, bumps fell from 0.23 an order to 0.09 in the median market, and from 0.43 to 0.18 in the worst of 200. Fees fell 2%. | The mean wait rose 1%. With no spare at all, more markets took another block. |
+| Spread orders over lanes only in batches of 16 or more, and to empty lanes first | Batches an order fell from 0.10 to 0.08 on Ethereum. Where the budget binds on Arbitrum they fell from 0.24 to 0.08, which no three runs had met. | None found. C2 on Ethereum was met in 97.7% of 1,000 markets against 97.8%, and on real processes in 24 of 28 both ways. |
+| Repeat a slow send after 200 ms where blocks are slow, and not 25 | A busy simulator made Base repeat a third of its sends. | A send that hangs is 175 ms later. |
+| Read no nonce for a bump that passes at the block that the store has followed | Three calls for each lane's bumps; with the last change, 4.07 to 3.80 at 5 orders/s in a surge on Ethereum | A recheck that fails is made again with the nonce. |
+| Back off while the pending nonce misses a send | 202 sends in 10 s became under 20. | |
+
+**Ethereum still misses in C1, at about 1.75.** Each way to close that costs more than the calls do.
+
+| Not kept | Calls | Why |
+|---|---|---|
+| Sign only the nine tenths of a block that the tip is meant to win (f9e8dc8) | 1.63 to 1.66 | In 1,000 markets the median p99 took one more block, and fees were 1.10 times the ideal's instead of 1.04. |
+| Outbid by a half, and not a quarter | About 0.04 fewer | Fees rose 2%. |
+| One bundle for conditions and simulations; not built | About 0.2 fewer | One or the other would [see the wrong `tx.origin`](bundled-checks.md). |
+| No pending nonce after a send; not built | 0.1 fewer | A dropped send would cost a block. |
+
+### Between orders
+
+At 5 orders/s on Arbitrum, the follower read the receipts of nearly every block, though fewer than half held an order. Guessing which to skip wastes two calls when it is wrong. The leader knows, since no call of ours
+can be in a block that was made while no slot was open. So the follower asks it first, and skips up to three such blocks with one fingerprint, which is still the proof. That took the figure from 4.23 to 3.43.
+A sixth of a call of that was needless polls: when two endpoints were asked together and the second answered first, the other was suspected of being slow. With resting triggers the follower cannot wait, and guesses as before.
+
+A scenario then showed that an idle follower never notices endpoints that cannot serve blocks. It now reads one in full every 30 s.
 
 ## What did not change
 
