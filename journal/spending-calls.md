@@ -135,10 +135,24 @@ A sixth of a call of that was needless polls: when two endpoints were asked toge
 
 A scenario then showed that an idle follower never notices endpoints that cannot serve blocks. It now reads one in full every 30 s.
 
+## The result
+
+The worst of three runs at 057940e, each on its own 8-core machine. The seeds were 3970536849, 3533121378 and 3698978497 for C6, and 4232582922, 1931706258 and 1533149148 for C7.
+
+| | Ethereum | Base | Arbitrum | Target |
+|---|---|---|---|---|
+| C6 | 0.90 | 1.10 | 0.91 | 0.9 |
+| Calls an order in C1 | **1.78** | 1.33 | 1.30 | 1.5 |
+| More at 5 orders/s | 3.37 | 3.10 | 3.41 | 4 |
+| Idle, a second | 0.43 | 1.22 | 1.69 | 2 |
+
+Three runs a little earlier, at d910004, met the same targets. One took 1.46 in C1 on Arbitrum, where a surge made the cascade last four times as long. C6 on Ethereum was met at all 30 new seeds of the two commits, 12 of them at exactly 0.9.
+
 ## What did not change
 
-T1 at 1,000 orders/s on the `small` shape, twice in turn, had a p99 of 22.8 and 24.2 ms before, and 23.2 and 24.4 ms after. C1 and C4 met their targets again. So did C2 at the presets' lifts, C3 on Base and Arbitrum, and C5 with killed nodes.
+These are of the first changes. T1 at 1,000 orders/s on the `small` shape, twice in turn, had a p99 of 22.8 and 24.2 ms before, and 23.2 and 24.4 ms after. C1 and C4 met their targets again. So did C2 at the presets' lifts, C3 on Base and Arbitrum, and C5 with killed nodes.
 
 ## Filling a chain
 
 `kestrel bench --case fill` fires urgent stops on an empty market. Over ten blocks, or 20 s, 16 keys used 99.1% of the gas on Ethereum, 100% on Base, and 99.4% on both forms of Arbitrum's sequencer. No preset had to change.
+After the changes to batches it was 99.3%, 100% and 99.4%.
