@@ -146,7 +146,7 @@ The worst of three runs at 057940e, each on its own 8-core machine. The seeds we
 | More at 5 orders/s | 3.37 | 3.10 | 3.41 | 4 |
 | Idle, a second | 0.43 | 1.22 | 1.69 | 2 |
 
-Three runs a little earlier, at d910004, met the same targets. One took 1.46 in C1 on Arbitrum, where a surge made the cascade last four times as long. C6 on Ethereum was met at all 30 new seeds of the two commits, 12 of them at exactly 0.9.
+Three runs a little earlier, at d910004, met the same targets. One took 1.46 in C1 on Arbitrum, where a surge made the cascade last four times as long. C6 on Ethereum was met at all 30 new seeds of the two commits, 11 of them at exactly 0.9.
 
 ## What did not change
 
