@@ -201,9 +201,9 @@ func (s *Slot) hasRoom(v *View) bool {
 	return s.callLimit(v) >= max(outbid(s.highest().Cap), v.Head.BaseFee) && len(s.Order.Attempts) < order.MaxCallAttempts
 }
 
-// capped reports whether something of the order's own keeps its call from another bump.
+// capped reports whether the order's max_fee keeps its call from another bump.
 func (s *Slot) capped(v *View) bool {
-	return s.Barred != nil || v.ownLimit(s.Order.Spec, s.Gas) < min(outbid(s.Attempt.Fees.Cap), v.Ceilings.Call)
+	return v.ownLimit(s.Order.Spec, s.Gas) < min(outbid(s.Attempt.Fees.Cap), v.Ceilings.Call)
 }
 
 func (s *Slot) affordsBump(v *View) bool {

@@ -387,6 +387,21 @@ func TestACallThatNodesIgnoreIsGivenUpOnTimeThroughTakeovers(t *testing.T) {
 	}
 }
 
+func TestABarredCallDoesNotHoldALaneForGoodOnAChainThatIdles(t *testing.T) {
+	for barred, want := range map[*order.Failure]Verb{nil: Replace, {Reason: order.Unincludable}: Cancel} {
+		r := newRig(fast)
+		r.Profile.EmptyBlocks = false
+		s := r.open(order.Spec{})
+		for s.Barred = barred; r.Now < promise/2; {
+			r.wait(fast)
+			r.line.Follow(s, &r.View)
+		}
+		if got := Decide(s, &r.line, &r.View).Verb; got != want {
+			t.Errorf("barred by %v, it gets %d", barred, got)
+		}
+	}
+}
+
 func TestALineTakesNoCallThatStillHasTime(t *testing.T) {
 	r := newRig(slow)
 	r.takes = func(o *order.Order) bool { return o.Nonce >= 4 || isNoop(o) }

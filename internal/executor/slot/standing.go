@@ -66,11 +66,11 @@ func (l *Line) Unexplained(v *View) bool {
 }
 
 // mayAwaitAHalt reports whether a call is given the benefit of the doubt when no block comes. One that nodes refuse is not. Nor is one
-// that cannot be bumped past a silent drop: that of an ended order, or one that is capped while others wait behind it.
+// that cannot be bumped past a silent drop: that of an ended order, a barred one, or one at its own max_fee while others wait behind it.
 func (s *Slot) mayAwaitAHalt(v *View) bool {
 	state := s.State(v)
 	refused := state == Unsent && s.Complaint > chain.Acknowledged || v.ShowsPool && state != Pooled
-	return !refused && s.isCall() && !s.Order.Ended() && (s.Order.Nonce+1 == v.Next || !s.capped(v))
+	return !refused && s.isCall() && !s.Order.Ended() && s.Barred == nil && (s.Order.Nonce+1 == v.Next || !s.capped(v))
 }
 
 // overtaken reports whether the newest block mined others of ours, although the slot's turn had come: an order that was signed later
