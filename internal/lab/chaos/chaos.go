@@ -186,7 +186,7 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 
 	ctx, cancel := context.WithTimeout(t.ctx, collectLimit)
 	defer cancel()
-	err = t.record.Collect(ctx, t.apiConfig, patience)
+	t.finalizing(func() { err = t.record.Collect(ctx, t.apiConfig, patience) }) // A stop may fire at the last moment.
 	t.collected = err == nil
 	t.check(errors.Join(err, stopFollowing()))
 	return errors.Join(t.record.Save(filepath.Join(t.Dir, recordDir)), t.ctx.Err())
