@@ -181,7 +181,7 @@ func (t *trial) play(scenario Scenario, info devnet.Info, setup audit.Setup) (er
 	t.logf("waiting for orders to end")
 	stopLoad()
 	if t.Model != "" && scenario.excused == nil {
-		t.drain(scenario.everything)
+		t.drain(scenario.everything || slices.Contains(t.tolerated, "nonce_taken"))
 	}
 
 	ctx, cancel := context.WithTimeout(t.ctx, collectLimit)

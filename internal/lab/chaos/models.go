@@ -105,11 +105,11 @@ func (t *trial) awaitDrained(count func(*client.Status) uint64) {
 	})
 }
 
-// drain waits until a model chain has mined every order, however long its queue, and makes them final. In a load of
-// everything, some stay queued until another order of their tag is final.
-func (t *trial) drain(everything bool) {
+// drain waits until a model chain has mined every order, however long its queue, and makes them final. With needsFinality,
+// some wait for a final block: one whose nonce was taken, or one behind another order of its tag.
+func (t *trial) drain(needsFinality bool) {
 	wait := func() { t.awaitDrained(func(s *client.Status) uint64 { return s.Counts.Queued + s.Counts.Sent }) }
-	if everything {
+	if needsFinality {
 		t.finalizing(wait)
 	} else {
 		wait()
