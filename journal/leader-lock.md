@@ -93,5 +93,4 @@ That leaves the lock held 12% longer than at the release: 5.5 s against 4.9 at 2
 | Huge pages for the store's heap, as [once before](write-behind.md) | 5.5 and 5.7 s against 5.7, so the first was probably noise |
 | Reading a block's or a settlement's orders in a tight loop first, so that cache misses overlap | A follower applied in 2.5 and 2.3 s against 2.2 |
 
-**What limits a shard** is this one thread, at 20 to 35 µs an order on those machines. No line of it takes 5%: an order is copied four times, and each time has left the cache. 75,000/s needs 13 µs.
-That would take a ledger and a dispatcher for each chain, or a dispatcher that runs beside the ledger on a copy of what it reads. Neither was built. More shards do the same today.
+That left the thread at 20 to 35 µs an order on those machines, where 75,000/s needs 13. [The cost of an order](order-cost.md) goes on from there.

@@ -99,5 +99,5 @@ I left the safeguards' timers alone. The pause watcher must pulse faster than th
 | T1's cores | The stores' 2.3, of which 47% is system calls and the wake-ups in them, and 9% applying entries. Executors spend 27% in `net/http`'s server and 19% in the scheduler. No function is large. | Fewer entries and messages, which T1's p99 pulls against: [entries 4 ms apart](batching.md) saved 1 core. Then two prompt followers instead of three, and commits shown only in messages that go anyway. |
 | T1's p99 | An order may wait for a batch's 4 ms and twice for an entry's 2, and Go's timers fire up to 1 ms late. | It trades against the cores. |
 | T12's p99 | A trace of the leader showed 1.5 ms for a commit, of which the sync is 0.8. A bunch needs three or four in a row, since each voter syncs one entry at a time. The generator is 2 ms late at p99. Pacing held back 4% of entries. | A quicker disk. [Reading a whole bunch first](leader-traffic.md) took 1 ms off the median. |
-| T10, T11, overload | [The leader's one thread](leader-lock.md#version-4-at-one-shards-highest-rate). A backlog drains at the rate that is spare, so the same limits recovery from a freeze. | |
+| T10, T11, overload | [The leader's one thread](order-cost.md#what-limits-a-shard-now). A backlog drains at the rate that is spare, so the same limits recovery from a freeze. | |
 | Separate machines | [The leader's packets](leader-traffic.md), and which machine leads | |

@@ -34,3 +34,8 @@ The first version of the scan took 4.2 ms. The difference was growing the slice 
 **One receipt at a time, after all.** That benchmark reused its tree. In an executor at 36,000 orders/s the collector emptied the pool between blocks, so the reply's buffer, the parser's copy of it and the tree
 all grew again for each. Now `jsontext` finds where each receipt ends, one small tree serves them all, and the buffer is sized from `Content-Length`. That is the extra pass of the table above, and it still
 won: receipts took 3.8 s of the executors' profiles against 7.4, and their cores fell from 7.8 to 5.4 (one run each, on separate machines).
+
+## A head's list of hashes
+
+Every executor polls every chain's head, and a node sends the hashes of all its transactions with it. In a profile of T10 at 7a70371, parsing those was a tenth of the 24 executors' CPU: 9.2 s of 98.
+Nothing reads them, so the list is now cut out of the text first (`621d35f`). The gain was not timed by itself.

@@ -4,7 +4,7 @@ One machine cannot show whether fsync is honoured, what a network costs, or whet
 
 ## Version 4
 
-**T1, T3 and T11 are all still missed here.** T1 is no worse than at the release, 61c641e, and so is most of T3. One shard's highest rate is lower. Every audit was clean.
+**T1, T3 and T11 are all still missed here.** T1 is no worse than at the release, 61c641e, and so is most of T3. One shard's highest rate was lower, and [has since been mended](order-cost.md#on-separate-machines). Every audit was clean.
 
 The machines were of [the same kind](#the-machines), and were not sorted by speed. Each run had a new cluster, whose load began 2 to 4 s after every signer was ready. The builds took turns, each with its own
 client, chains and benchmark. These are simulator figures.

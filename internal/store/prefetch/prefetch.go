@@ -2,7 +2,7 @@
 //
 // Between two steps of an order so many others pass that it leaves the cache. Following its pointers then costs a dozen
 // waits in a row, and those waits are most of what limits a shard's rate. A run of orders that is read a level at a time
-// waits for each level once. See journal/leader-lock.md.
+// waits for each level once. See journal/order-cost.md.
 //
 // Nothing here has any effect but on speed. Each function returns a sum of what it read, and is not inlined, so that the reads stay.
 package prefetch
