@@ -68,7 +68,7 @@ The earlier figure of 34,000 had neither, so only the rows of this table compare
 
 No step above the first had a p99 under 100 ms. In both runs of the new build, one machine's two chains made their blocks seconds late in the last steps. Seed 7117 also had ten lease moves.
 
-Earlier builds were led by whichever machine won. On three chains, 351be39 peaked at 44,816 and 25b7d3a at 40,306. On six, aa02cc9 peaked at 47,618, the release at 45,834 and 439f221 at 52,003, with the slowest machine leading.
+Earlier builds were led by whichever machine won. On three chains and untouched memory, 351be39 peaked at 44,816 and 25b7d3a at 40,306. On six, aa02cc9 peaked at 47,618, the release at 45,834 and 439f221 at 52,003, with the slowest machine leading.
 One more run of the release, and two of T2, were ended before their audits.
 
 These had abe4f72, with a counter of the lock's time, and one run each:
