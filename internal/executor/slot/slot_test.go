@@ -607,3 +607,15 @@ func TestInABacklogTheSlotsAheadOfAnUrgentOneMatchItsTipAtOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestRisingTipsDoNotHideAShunnedUrgentCall(t *testing.T) {
+	r := newRig(slow)
+	r.takes, r.Head.GasUsed, r.Prices.Tip = isNoop, blockGas, [3]uint64{order.Normal: gwei / 10, order.Urgent: gwei / 5}
+	for s := r.open(order.Spec{Priority: order.Urgent}); len(r.slots) > 0; r.block() {
+		r.Prices.Tip[order.Normal] += r.Prices.Tip[order.Normal] / 3
+		r.Prices.Tip[order.Urgent] = 2 * r.Prices.Tip[order.Normal]
+		if r.Progress.Mined, r.Progress.Served[order.Normal] = r.Cursor+1, r.Cursor; r.Now >= promise {
+			t.Fatalf("it is open with %+v", s.Order.Attempts)
+		}
+	}
+}

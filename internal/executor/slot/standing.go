@@ -75,11 +75,16 @@ func (s *Slot) mayAwaitAHalt(v *View) bool {
 
 // overtaken reports whether the newest block mined others of ours, although the slot's turn had come: an order that was signed later
 // has been mined. Blocks take equal tips in their order of arrival, give or take what lanes see of the head.
-// Only urgent orders have a tip of their own, so only they may pass others.
+// Only urgent orders may pass others. Their tip is the higher whenever it arrives, so a bump gives them no new turn.
 func (s *Slot) overtaken(v *View) bool {
-	by, checked := v.Progress.Served, s.Attempt.Checked.Number
-	served := max(by[s.Order.Spec.Priority], by[order.Normal], by[order.Low])
-	return v.minedOurs() && (served > checked+1 || served > checked && v.slowBlocks())
+	after := func(served uint64, attempt *order.Attempt) bool {
+		return served > attempt.Checked.Number+1 || served > attempt.Checked.Number && v.slowBlocks()
+	}
+	by, priority, turn := v.Progress.Served, s.Order.Spec.Priority, s.Attempt
+	if priority == order.Urgent && v.Profile.Replacement && s.tip(v) >= outbid(v.Tip(order.Normal)) {
+		turn = &s.Order.Attempts[0]
+	}
+	return v.minedOurs() && (after(by[priority], s.Attempt) || after(max(by[order.Normal], by[order.Low]), turn))
 }
 
 // outbidsMarket reports whether the slot has been raised so far that a full block is no excuse: to four times the market's tip, or, once
