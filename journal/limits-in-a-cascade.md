@@ -61,3 +61,8 @@ If other users do not leave, the quarter that is always ours still carries the f
 
 - Most cascades ended `degraded`, with an endpoint accused of losing transactions. Every bump went to the other endpoint, and was mined. Now the lane says when it has cause for suspicion.
 - A key that could pay for a plain transfer, but for no order, was `healthy`. It is now `unfunded`, and still takes an order that it can afford.
+
+## A no-op ahead of a stranded call
+
+A sweep of the simulation after these changes found an older fault. The 10 s for which nodes may ignore a stranded call's no-op were counted from the last time that the lane had looked at that call,
+which could be long before it had a no-op. Its prerequisite's no-op then went out first. They now count from the no-op.

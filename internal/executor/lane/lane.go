@@ -279,6 +279,9 @@ func (l *Lane) learn(o *order.Order) {
 		l.view.Ends[o.Spec.Priority] = max(l.view.Ends[o.Spec.Priority], o.Nonce+1)
 	}
 	refused := s.Complaint == chain.Cheap
+	if l.cfg.Profile.Replacement && s.Order != nil && s.Attempt.Kind != order.Noop {
+		s.displacement = displacement{} // Nodes cannot have ignored a no-op that it did not have.
+	}
 	if !l.line.Take(&s.Slot, o, &l.view) {
 		return
 	}

@@ -431,3 +431,24 @@ func TestALaneThatHasSpentItsBalanceSaysSo(t *testing.T) {
 		t.Errorf("with enough for half an order, it says %+v", r.ready)
 	}
 }
+
+func TestAStrandedCallIsDisplacedFirstHoweverLongItHasWaited(t *testing.T) {
+	r := newRig(ethereumID)
+	r.offer(3)
+	r.orders[1].Spec.Key, r.orders[2].Spec.After = "entry", "entry"
+	r.state.Progress = &wire.Progress{Stranded: []order.Nonce{2}}
+	r.mines = func(o *order.Order) bool { return o.Nonce == 0 }
+	r.cancel(0) // Its no-op has the lane look at the stranded call.
+	r.run(displacePatience + time.Second)
+	var sent []order.Nonce
+	node := r.node
+	r.node = func(nonces []order.Nonce) (chain.Sent, bool) {
+		sent = append(sent, nonces...)
+		return node(nonces)
+	}
+	r.cancel(1)
+	r.cancel(2)
+	if r.run(time.Second / 2); len(sent) < 2 || sent[0] != 2 || sent[1] != 1 {
+		t.Errorf("it sent the nonces %v", sent)
+	}
+}
