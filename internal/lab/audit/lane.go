@@ -134,7 +134,7 @@ func (f *chainFacts) unexcused(signer common.Address, nonce uint64, from, until 
 	measure := func(until int64) {
 		length := f.unblocked(from, until)
 		if length > GapLimit {
-			length = min(length, time.Duration(until-from)-f.hidden(f.lanes[signer].sent[nonce], from, until))
+			length = min(length, time.Duration(until-from)-f.hidden(f.lanes[signer].sent[nonce], from, until)-f.missed(from, until))
 		}
 		longest = max(longest, length)
 	}
@@ -146,6 +146,14 @@ func (f *chainFacts) unexcused(signer common.Address, nonce uint64, from, until 
 	}
 	measure(until)
 	return longest
+}
+
+// missed returns the time of the slots within a span that had no block.
+func (f *chainFacts) missed(from, until int64) (missed time.Duration) {
+	for at := f.headAt(from); f.Slot > 0 && at < f.headAt(until); at++ {
+		missed += max(time.Duration(f.blocks[at].outdated-max(from, f.blocks[at].made)).Round(f.Slot)-f.Slot, 0)
+	}
+	return missed
 }
 
 // hidden returns for how much of a span a nonce's attempts may have seemed to wait for room: the time of up to three blocks that
@@ -166,7 +174,7 @@ func (f *chainFacts) hidden(attempts []sighting, from, until int64) (hidden time
 			return seen.arrived < b.made && latest[at] < f.blocks[f.headAt(seen.arrived)].outdated
 		})
 		if inTurn && b.gasUsed >= b.gasLimit-b.gasLimit/10 {
-			hidden, count = hidden+time.Duration(b.made-max(from, f.blocks[at-1].made)), count+1
+			hidden, count = hidden+time.Duration(b.made-max(from, f.blocks[at-1].made))-f.missed(max(from, f.blocks[at-1].made), b.made), count+1
 		}
 	}
 	return hidden

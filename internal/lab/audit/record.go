@@ -45,6 +45,8 @@ type Chain struct {
 	MaxHeadAge time.Duration `json:"max_head_age"`
 	// Ceiling is the most wei that Kestrel may pay for a call's gas.
 	Ceiling uint64 `json:"ceiling"`
+	// Slot is the time between blocks of a chain that sometimes misses one, and otherwise zero.
+	Slot time.Duration `json:"slot,omitempty"`
 }
 
 // realHeadAges holds the documented max_head_age of the chains that have models.
@@ -52,8 +54,12 @@ var realHeadAges = map[uint64]time.Duration{1: 40 * time.Second, 8453: 10 * time
 
 // ChainOf describes a simulated chain that Kestrel knows by its default profile.
 func ChainOf(c simchain.Config, dir string) Chain {
+	var slot time.Duration
+	if c.Rules().Missed > 0 {
+		slot = time.Duration(c.BlockTime)
+	}
 	return Chain{
-		ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth, Ceiling: cmp.Or(c.Rules().Ceiling, defaultCeiling),
+		ID: c.ChainID, Dir: dir, FinalityDepth: c.FinalityDepth, Ceiling: cmp.Or(c.Rules().Ceiling, defaultCeiling), Slot: slot,
 		MaxHeadAge: cmp.Or(realHeadAges[c.ChainID], 2*time.Second+3*time.Duration(c.BlockTime)),
 	}
 }

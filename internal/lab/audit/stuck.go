@@ -18,7 +18,7 @@ const (
 )
 
 // objectToGivingUp returns why the chain gave no cause to replace a signed call by a no-op, or "". There was cause if
-// its nonce, or one ahead of it, held up the lane for long, and paying more was no remedy.
+// its nonce and those ahead of it held up the lane for long in all, and paying more was no remedy.
 func (j *judge) objectToGivingUp(s *story) string {
 	if !s.signed() {
 		return "it was never signed"
@@ -31,6 +31,7 @@ func (j *judge) objectToGivingUp(s *story) string {
 	gaveUp, slack := s.last.Attempts[i].SignedAt, j.slack(s.last.Attempts[i].SignedAt)+j.slack(signed)
 	objection := fmt.Sprintf("its lane had never stood still for %s when it was given up", leastStuck)
 	first, reopened := s.chain.openBetween(s.last.Signer, signed-slack, gaveUp)
+	stood := time.Duration(slack)
 	for nonce := first; nonce <= s.last.Nonce; nonce++ {
 		from, until := signed, gaveUp
 		for _, seen := range lane.sent[nonce] {
@@ -44,17 +45,20 @@ func (j *judge) objectToGivingUp(s *story) string {
 		if b, used := s.chain.usedIn(s.last.Signer, nonce); used {
 			until = min(until, b.made)
 		}
-		if time.Duration(until-from+slack) < leastStuck {
+		if until <= from {
 			continue
 		}
 		limit := s.chain.Ceiling
 		if maxFee := s.spec.MaxFee.Big(); nonce == s.last.Nonce && maxFee.Sign() > 0 && maxFee.IsUint64() {
 			limit = min(limit, maxFee.Uint64()/max(1, s.gas()))
 		}
-		if s.chain.hopeless(lane.sent[nonce], limit, from, until) {
-			return ""
+		if waited := time.Duration(until - from); s.chain.hopeless(lane.sent[nonce], limit, from, until) {
+			if stood += waited; stood >= leastStuck {
+				return ""
+			}
+		} else if waited >= leastStuck {
+			objection = fmt.Sprintf("nonce %d was not sent, or was only outbid and could have paid more", nonce)
 		}
-		objection = fmt.Sprintf("nonce %d was not sent, or was only outbid and could have paid more", nonce)
 	}
 	return objection
 }

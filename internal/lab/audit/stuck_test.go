@@ -149,3 +149,25 @@ func TestANonceIsNoGapWhileAnOrphanHasUsedIt(t *testing.T) {
 		}
 	}
 }
+
+func TestNoncesThatBlockInTurnAddUp(t *testing.T) {
+	for noopIn, excused := range map[uint64]bool{100: true, 70: false} {
+		w := new(world)
+		first, second := w.accept("first", 2, unguarded), w.accept("second", 2)
+		w.sign(first, original, 2)
+		w.sign(second, original, 2)
+		first.mine(50, client.Confirmed, "")
+		w.sign(second, noop, noopIn)
+		second.mine(noopIn+1, client.Failed, "unincludable")
+		if report := must.Get(Check(w.record(t))); report.OK() != excused {
+			t.Errorf("with a no-op in block %d, excused should be %t:\n%s", noopIn, excused, report)
+		}
+	}
+}
+
+func TestOnlyASlotWithoutABlockIsMissed(t *testing.T) {
+	f := &chainFacts{Chain: Chain{Slot: 12}, blocks: []block{{made: 0, outdated: 13}, {made: 13, outdated: 36}, {made: 36, outdated: never}}}
+	if all, first := f.missed(0, 36), f.missed(0, 13); all != 12 || first != 0 {
+		t.Errorf("%d is missed, and %d by the first block", all, first)
+	}
+}

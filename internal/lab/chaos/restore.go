@@ -1,11 +1,13 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -77,6 +79,11 @@ func (t *trial) awaitConfirmed(more int) {
 func (t *trial) loseStores(stores []string) {
 	t.awaitConfirmed(3 * t.Rate)
 	chain, signer := t.chains[t.chainIDs[0]], t.info.Addresses[0]
+	if t.Model != "" { // A backlog keeps one lane free for urgent orders, so it must be a busy one.
+		if lanes, ok := t.awaitLanes("the lanes are listed", anyLane); ok {
+			signer = slices.MaxFunc(lanes, func(a, b client.Lane) int { return cmp.Compare(a.NextNonce, b.NextNonce) }).Signer
+		}
+	}
 	nonce, err := chain.Drop(t.ctx, simchain.Drop{Sender: signer, Times: math.MaxInt32})
 	t.check(err)
 	t.awaitLanes("a nonce blocks its lane", func(lane client.Lane) error {
