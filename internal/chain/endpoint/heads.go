@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -179,7 +178,7 @@ func (s *Set) chooseHead(now time.Time) {
 			continue
 		}
 		highest = max(highest, e.highest.Number)
-		if e.reachable && (best == nil || cmp.Or(s.outnumbers(e, best), falseFirst(e.supersedes(&best.view), false)) > 0) {
+		if e.reachable && (best == nil || s.outranks(e, best)) {
 			best = e
 		}
 	}
@@ -256,14 +255,15 @@ func (s *Set) leftBehind(e *Endpoint, now time.Time) bool {
 	return !e.behindSince.IsZero() && !s.mayIdle(e) && now.Sub(e.highest.born) > s.profile.MaxHeadAge
 }
 
-// outnumbers compares how many endpoints have each of two heads of one height. It is zero if their heights differ.
-func (s *Set) outnumbers(e, w *Endpoint) (lead int) {
+// outranks prefers, at one height, the block that more endpoints have.
+func (s *Set) outranks(e, w *Endpoint) bool {
+	lead := 0
 	for _, other := range s.all {
 		if other.counts() && e.highest.Number == w.highest.Number {
 			lead += falseFirst(other.highest.BlockRef == e.highest.BlockRef, other.highest.BlockRef == w.highest.BlockRef)
 		}
 	}
-	return lead
+	return lead > 0 || lead == 0 && e.supersedes(&w.view)
 }
 
 // supersedes prefers, at one height, the block that appeared later: it is the one that reorged
