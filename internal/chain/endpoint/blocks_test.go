@@ -118,3 +118,18 @@ func TestAnEndpointThatWasSilentOnBlocksIsAskedBeforeAnotherDecidesAlone(t *test
 		}
 	}
 }
+
+func TestTimeInWhichNobodyWantedBlocksIsNoSilence(t *testing.T) {
+	r := newRig(t, &node{}, &node{})
+	for number := range uint64(5) {
+		ballot := r.Blocks(number+1, number+1, true, r.now)
+		tries, _, _ := ballot.Step(r.now)
+		for _, try := range tries {
+			ballot.End(try, Failed, r.now)
+		}
+		r.pass(5 * time.Second)
+	}
+	if state := r.all[1].State(Blocks, r.now); state >= Silent {
+		t.Errorf("after five failures its state is %d", state)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // scene is two reachable endpoints of a chain with one block a second, on a clock of its own.
@@ -228,4 +229,19 @@ func TestAtOneHeightTwoEndpointsOutrankALaterBlock(t *testing.T) {
 	s.pass(1)
 	s.show(s.all[2], s.block(100, 0))
 	s.expect(shared)
+}
+
+func TestAnEndpointIsNotWrongToLackAHeadThatItHasTakenBack(t *testing.T) {
+	s := newScene(t, true)
+	s.show(s.a, s.block(100, 0))
+	shorter := s.show(s.b, s.block(98, 0))
+	s.show(s.a, shorter)
+	for range 4 {
+		exam := s.BeginExam(s.a, s.now)
+		s.noteAncestry(s.a, exam, make([]order.BlockRef, len(exam.Numbers)), s.now)
+		s.pass(1)
+	}
+	if s.expect(shorter); s.a.wrong() {
+		t.Errorf("it is wrong, since %s", s.a.evidence)
+	}
 }

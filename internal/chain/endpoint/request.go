@@ -193,6 +193,8 @@ func (r *Request) miss(t *Try, fresh bool, now time.Time) {
 	if record.missedBlock = r.block.Number; fresh {
 		record.provedAt = now
 	}
+	// Blocks that are wanted are asked for again at once, so in a longer gap nobody wanted any.
+	record.owing = record.owing && (r.subject != Blocks || t.began.Sub(record.until) <= repeatGap)
 	record.missed(t.began, now)
 }
 

@@ -308,7 +308,10 @@ func (s *Set) noteAncestry(e *Endpoint, x *Exam, blocks []order.BlockRef, now ti
 		e.served, e.deniedSince = e.lone, time.Time{}
 	case e.deniedSince.IsZero():
 		e.deniedSince = now
-	case now.Sub(e.deniedSince) >= max(minDenial, 2*s.profile.BlockTime):
+	case now.Sub(e.deniedSince) < max(minDenial, 2*s.profile.BlockTime):
+	case e.last.Number < e.lone: // It reports that head no longer, as after a reorg to a shorter chain.
+		e.highest, e.deniedSince = e.last, time.Time{}
+	default:
 		e.Refute("it reports a head that it does not have", now)
 	}
 	return e.deniedSince.IsZero()
