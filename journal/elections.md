@@ -91,3 +91,27 @@ does not make up for missing CPU, and leases went on moving.
 `BenchmarkFailover`, 20 runs each on six shared cores, is as before: killed, p50 15 ms and worst 67 ms; paused, 251 and
 283 ms; no extra terms. It now leaves the leader paused for 2.5 s. The price is that a leader which pauses for under 2 s and
 wakes, time after time, is replaced after 250 ms, then 500 ms, 1 s and 2 s.
+
+## A punctual leader is missed sooner
+
+A paused leader cost 358 to 407 ms in T3, against a target of 350. Traces showed 245 ms until the election was over, and 10 to 30 for comparing the lanes. The rest was the backlog, which clients' hedges
+double. So the timeout is most of the wait, and the backlog grows with it.
+
+A fixed 100 ms had needless elections, as above. But a starved machine makes heartbeats late long before it stops them. So a follower that has missed none for 10 s now waits three fifths of the timeout.
+If that deposes a live leader, the shard goes back to the plain timeout, and doubles it only after another mistake.
+
+With 5 stores and 1,000 orders/s on machines of 8 cores, a paused leader then cost 187 to 242 ms and one that was cut off 206 to 296, in four runs.
+
+The same stores ran on 2 cores at 100 orders/s for 75 s, in turn with version 3. Neither build had a needless election in five runs.
+
+| Beside | p99, ms: version 3 | Version 4 | Its needless lease moves |
+|---|---|---|---|
+| 12 busy loops | 388, 262 | 435, 300 | 0, 0 |
+| 60 busy loops, for 3 s in every 15 | 2,002, 1,029, 1,105 | **2,734, 2,673, 2,678** | 0, **12, 9** |
+
+Version 3 moved no lease. So version 4 does worse when a machine is suddenly oversubscribed thirtyfold. It keeps working, and no wait at the p99 outlasts the 3 s. In a trace, batches took close to `max_check_age`.
+Why that costs more than in version 3 was not found.
+
+## A leader that hears nobody
+
+Its followers may still hear it. It stepped down after 375 ms, and they then waited out a timeout of their own. It now tells one of them to stand as it steps down. In the core's simulation that failover is allowed 48 ticks, where it had 85.

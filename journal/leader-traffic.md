@@ -55,3 +55,30 @@ Waits of 0.5 to 1.3 s at the very start were my script's. It began the load when
 
 The leader's machine decides the tail. The slowest of five had a p99 of 75 to 92 ms when it led, and another 48. Handing over to a quicker voter was not built: every voter applies the same entries,
 which would time them, but a leader always looks slower than it would as a follower, so leadership would go round.
+
+## Where an order's time goes
+
+A later build, db448c3, was made to log every message. It ran on five other stores of 2 cores, with no cap on the disks, and 3,000 orders/s. Times are in ms, from one run of 25 s.
+
+| Step | p50 | p99 | Round trips that it needs |
+|---|---|---|---|
+| A request reaches the leader, until it is handed out | 2.7 | 14 | None: pacing |
+| Until its signature reaches the leader | 7.5 | 38 | 2.5 |
+| Until that is committed and sent to the holder | 6.6 | 37 | 1, and a sync |
+| The whole wait | 29 | 92 | 5.5 |
+
+**Two things limit it, and neither is mended.** The leader's machine is 76% busy and a follower's 30%. About half of the leader's CPU goes to the network's tunnel. And a bare TCP connection to that machine, which only its kernel answers, took
+1.8 ms at the median but 13 to 53 ms once in 500 times, in six runs. An order crosses to or from the leader about seven times. So one in a hundred meets such a stall, which by itself is 7 to 29 median round trips.
+
+| Tried, 20 to 25 s a run | p99, ms |
+|---|---|
+| Version 3 | 99 |
+| Version 4 | 76, 86, 75 |
+| Checkpoints spread over 3 s (db448c3) | 90, 164, 94, 103 |
+| No checkpoints, two prompt followers, entries 4 ms apart and batches 8 | 120, 102 |
+
+I was sure of the checkpoints, since the first trace had a slow 650 ms in every 5 s. Spreading them took that pattern out, and the tail stayed. Bare acknowledgements were a twentieth of the segments that the leader received, so delaying them was not built.
+
+**The best-placed voter.** One store led in nearly every new cluster, because voters stand in a fixed order. Its machine looked the slowest, but a small job took the same time on all five, within 12%. Among such voters there is nothing to gain, so this was still not built.
+
+A holder is now asked to speak only when its batch is later than usual. That cut the questions from 150 a second to 26, of three messages each.

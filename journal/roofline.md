@@ -101,3 +101,11 @@ I left the safeguards' timers alone. The pause watcher must pulse faster than th
 | T12's p99 | A trace of the leader showed 1.5 ms for a commit, of which the sync is 0.8. A bunch needs three or four in a row, since each voter syncs one entry at a time. The generator is 2 ms late at p99. Pacing held back 4% of entries. | A quicker disk. [Reading a whole bunch first](leader-traffic.md) took 1 ms off the median. |
 | T10, T11, overload | [The leader's one thread](order-cost.md#what-limits-a-shard-now). A backlog drains at the rate that is spare, so the same limits recovery from a freeze. | |
 | Separate machines | [The leader's packets](leader-traffic.md), and which machine leads | |
+
+## Tried since
+
+**T12.** A trace of every message, on a machine with other work, had a median of 6.5 ms and a p99 of 11. An order waits for two commits in a row, since its signature names an order that the first creates. Each took 1.2 ms at the median and 4.6 at p99, of which
+the sync was 0.7 and 4.0. The generator was 2.0 ms late at p99. One slow sync and the generator already use the target's 6 ms. Proposing the signature right behind its order would save 0.5 ms at the median, and was not built.
+
+**T1.** Two prompt followers instead of three gave 2.24 to 3.28 cores against 2.28 to 3.31, in four pairs at 1,500/s on machines of 8 cores, and no shorter p99. Longer pacing on top of that saved a tenth of the cores
+[on separate machines](leader-traffic.md#where-an-orders-time-goes), and raised the median by 3 ms or more. Neither was kept. The cores and the p99 still pull against each other, and both are missed.

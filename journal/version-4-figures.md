@@ -40,4 +40,4 @@ Runs lasted 60 s, and T5's 30 s. T1 and T10 ran alone, and the rest three at a t
 | T12: p99 | | 26, 39, 19 |
 
 The figures follow the withheld CPU more than the build, so they show only large differences: fewer cores, fewer RPC calls, and a paused holder. They do not show that T4 to T8 are no worse than before.
-T6 took twice as long as on the quiet host even in the least starved run, and T10 missed by far there too. Neither was traced.
+T6 took twice as long as on the quiet host even in the least starved run, and T10 missed by far there too. [Later runs](no-worse-than-before.md) settled T4 to T8.
