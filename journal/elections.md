@@ -114,4 +114,4 @@ Why that costs more than in version 3 was not found.
 
 ## A leader that hears nobody
 
-Its followers may still hear it. It stepped down after 375 ms, and they then waited out a timeout of their own. It now tells one of them to stand as it steps down. In the core's simulation that failover is allowed 48 ticks, where it had 85.
+Its followers may still hear it. It stepped down after 375 ms, and they then waited out a timeout of their own. It now tells one of them to stand as it steps down. The longest wait in T3 fell from 653 and 921 ms to 490 and 510.

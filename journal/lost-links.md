@@ -19,6 +19,9 @@ Longest waits in ms, from one run each of T3's `links` at 1,000/s with 8 executo
 | Holder and stores | 101, 86 | 107, 61 | 551, 550 |
 | Holder and chains | 529, 508 | **1,834**, 521 | **1,614**, 481 |
 
+Later runs showed 47 and 91 needless lease moves when the leader lost its executors. They all fell silent together, and the leases followed the last to be heard. No lease now goes to an executor that
+has missed a heartbeat. Two runs of all 36 of T3's faults at 73ce562, with 6 executors, then had no needless move or election. The longest waits were 733 ms for these cuts, 318 for a leader that failed, 254 for an endpoint and 138 for any other node.
+
 ## What was not built
 
 - **Quicker pings on every link.** The standard cluster has over 200 links, and [wake-ups](roofline.md) are most of its idle cost.

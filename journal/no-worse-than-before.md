@@ -41,12 +41,12 @@ Real chains' fees rise by an eighth a block at most, so tipping ahead costs them
 
 A trace showed all 48 lanes going to the executor that started first, in both versions. New orders then waited 130 ms in its connection, behind 14,000 open slots.
 
-| 8 executors, 1,000/s; 7 or 8 runs | Median | Worst |
+| 8 executors, 1,000/s; 8 runs | Median | Worst |
 |---|---|---|
 | Version 3 | 479 | 3,619 |
-| Every lane at once | 638 | 3,074 |
-| **No lane for an executor that has 512 slots of its chain to read** | 309 | 1,617 |
+| Every lane at once | 664 | 3,561 |
+| **No lane for an executor that has 512 slots of its chain to read** | 385 | 1,617 |
 
-All the worst runs were on one slow machine. The limit won four pairs of seven, and lost the others by under 40 ms, so the gain is likely but not sure.
+All the worst runs were on one slow machine. The limit won five pairs of eight, and lost the others by under 40 ms, so the gain is likely but not sure.
 
 Giving each lane an inbox, so that the connection's reader never waits for one (f2f8115), lost: with 10,000 slots open it was slower in all of eight pairs. Reading 48 lanes at once only takes the CPU from the first new orders.
