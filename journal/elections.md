@@ -102,15 +102,21 @@ If that deposes a live leader, the shard goes back to the plain timeout, and dou
 
 With 5 stores and 1,000 orders/s on machines of 8 cores, a paused leader then cost 187 to 242 ms and one that was cut off 206 to 296, in four runs.
 
-The same stores ran on 2 cores at 100 orders/s for 75 s, in turn with version 3. Neither build had a needless election in five runs.
+On [separate machines](leader-traffic.md#where-an-orders-time-goes) at 3,000/s, three pauses cost 470, 402 and 480 ms, against a target of 500. Most of that is the backlog, on a leader that has little CPU to spare.
+The old leader's return 3 s later cost 167 to 356 ms, which was not traced.
+
+Five stores also ran on 2 cores at 100 orders/s for 75 s, in turn with version 3. Neither build had a needless election in five runs.
 
 | Beside | p99, ms: version 3 | Version 4 | Its needless lease moves |
 |---|---|---|---|
 | 12 busy loops | 388, 262 | 435, 300 | 0, 0 |
 | 60 busy loops, for 3 s in every 15 | 2,002, 1,029, 1,105 | **2,734, 2,673, 2,678** | 0, **12, 9** |
 
-Version 3 moved no lease. So version 4 does worse when a machine is suddenly oversubscribed thirtyfold. It keeps working, and no wait at the p99 outlasts the 3 s. In a trace, batches took close to `max_check_age`.
-Why that costs more than in version 3 was not found.
+Version 3 moved no lease. So version 4 did worse when a machine was suddenly oversubscribed thirtyfold. Much of that was [the executor's one thread](roofline.md), since a crowded machine shares its CPU out by threads.
+In five runs of 32 s each, the median p99 was 1,863 ms, 1,265 with every thread, and 1,581 for version 3. Waiting seconds for a silent holder did not help, and one of its runs had the only needless election in 50.
+
+An executor now takes its threads back when it looks at its load 10 ms late, where it waited for 50. That won nine pairs of ten: the median p99 fell from 2,705 to 1,862 ms, and needless lease moves from 84 to 25 in all. It costs no CPU on a calm machine.
+Version 3 still moves no lease there.
 
 ## A leader that hears nobody
 

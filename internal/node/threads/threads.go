@@ -15,6 +15,8 @@ const (
 	// calmPeriods in a row below calmCores.
 	busyCores, calmCores = 0.5, 0.3
 	calmPeriods          = 10
+	// starvedAfter is how late a period may end. A crowded machine shares its CPU out by threads.
+	starvedAfter = 10 * time.Millisecond
 )
 
 // burstOrders is how many orders at once are worth every thread.
@@ -46,10 +48,10 @@ func Fit(ctx context.Context) {
 		select {
 		case <-bursts:
 			load = threadLoad{}
-		case <-ticker.C:
+		case due := <-ticker.C:
 			lastAt, lastUsed := at, used
 			at, used = time.Now(), cpuTime()
-			load.note(used-lastUsed, at.Sub(lastAt))
+			load.note(used-lastUsed, at.Sub(lastAt), at.Sub(due))
 		}
 		if load.light {
 			runtime.GOMAXPROCS(1)
@@ -66,9 +68,9 @@ type threadLoad struct {
 }
 
 // note takes the CPU time used in one period. A period that ends late counts as busy, since a starved process uses little.
-func (l *threadLoad) note(used, period time.Duration) {
+func (l *threadLoad) note(used, period, late time.Duration) {
 	switch cores := used.Seconds() / period.Seconds(); {
-	case cores > busyCores || period > loadPeriod*3/2:
+	case cores > busyCores || late > starvedAfter:
 		l.light, l.calm = false, 0
 	case cores > calmCores:
 		l.calm = 0
