@@ -183,6 +183,16 @@ At 3cf4f35, 11 of 40,000 more failed. Three were new faults, and pass with their
 Four more, and the ordinary seed 3297339, had a liar while the only other endpoint was hidden from the follower for over 10 s. Orders then end wrongly, as [the guarantees](../docs/guarantees.md) say, and the checker does not excuse it.
 In 3246413 and 3249211 a stop whose trigger was false was the last slot on a chain without empty blocks, as in 1072784.
 
+At 6214c4a, 4 of 14,000 failed. One had a hidden endpoint beside a liar, and the others pass with these changes.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 3445568 | **A false precondition passed beside a sound endpoint.** The liar left one query unanswered. The honest one was asked for that alone, and its reply overtook its reply to the rest. It then counted as having had its say. | A later try also asks for all that its endpoint has yet to second. |
+| 3444005 | **An order ended wrongly.** After a reorg to a shorter chain, the honest endpoint was refuted for lacking its former head, which left the liar alone. | A head that an endpoint has taken back is forgotten. |
+| 3443109 | **An order ended wrongly.** The time between two failures counted as silence, although that executor had wanted no blocks. | On blocks, a gap of over 3 s between questions does not count. |
+
+Every sweep of this kind has found something, so more of it is worth running.
+
 An ordinary seed, 3007014 at 7ad43aa, had **a gap that nothing filled.** Its holder saw each head 5 ms after the store had told it of that block. So it judged every block while it was behind, and counted none. A head that is one block behind now counts.
 
 ## What still waits

@@ -186,7 +186,8 @@ func (p *Part) Block() order.BlockRef { return p.block }
 // Canaries must go in the same request if the try leads.
 func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int) {
 	if indexes = p.compared; t.Leads && !p.whole {
-		indexes = slices.DeleteFunc(slices.Clone(p.wanted), p.isAnswered)
+		// An endpoint's last try is taken for its say, so that must hold all that it has yet to second.
+		indexes = slices.DeleteFunc(slices.Clone(p.wanted), func(i int) bool { return p.isAnswered(i) && !p.awaits(t.Endpoint, i) })
 	}
 	queries = make([]*chain.Query, len(indexes))
 	for k, i := range indexes {
@@ -198,6 +199,12 @@ func (p *Part) Asks(t *Try) (queries []*chain.Query, indexes []int) {
 // isAnswered reports whether there is a tested answer to a query.
 func (p *Part) isAnswered(i int) bool {
 	return slices.ContainsFunc(p.responses, func(o response) bool { return o.tested[i] && o.answers[i].Status != chain.Unknown && !o.by.wrong() })
+}
+
+// awaits reports whether a query is compared, and lacks an endpoint's answer.
+func (p *Part) awaits(e *Endpoint, i int) bool {
+	_, compared := slices.BinarySearch(p.compared, i)
+	return compared && !slices.ContainsFunc(p.responses, func(o response) bool { return o.by == e && o.answers[i].Status != chain.Unknown })
 }
 
 // Enter takes a try's answers. End must follow.

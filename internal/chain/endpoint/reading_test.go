@@ -279,3 +279,29 @@ func TestAnIdleEndpointThatPushesHeadsIsPolledOnceAMinute(t *testing.T) {
 		t.Errorf("%d polls, and the last exam was %s later", polls, r.all[1].examined.Sub(examined))
 	}
 }
+
+// The first endpoint leaves one query out, and the second's answer to that overtakes its answer to the rest.
+func TestAnEndpointThatFillsInOneAnswerHasNotSecondedTheOthers(t *testing.T) {
+	r := newRig(t, &node{}, &node{})
+	reading := r.Read(Check, r.head.BlockRef, []chain.Query{probe, probe}, maxAge, r.now)
+	part := reading.Parts[0]
+	answer := func(try *Try, price byte, omits int) {
+		_, indexes := part.Asks(try)
+		answers := make([]chain.Answer, len(indexes))
+		for k, i := range indexes {
+			if i != omits {
+				answers[k] = chain.Answer{Status: chain.Answered, Data: []byte{price}}
+			}
+		}
+		part.Enter(try, indexes, answers, r.now)
+		part.End(try, Answered, r.now)
+	}
+	tries, _, _ := part.Step(r.now)
+	answer(tries[0], 2, 1)
+	tries, _, _ = part.Step(r.now)
+	answer(tries[0], 1, -1)
+	answers := make([]chain.Answer, 2)
+	if reading.Answers(answers, r.now); believes(answers[0], 2) {
+		t.Error("one endpoint's word passed")
+	}
+}
