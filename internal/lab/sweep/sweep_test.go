@@ -37,6 +37,8 @@ type contest struct {
 	// flood gives the stops one tag, and times the orders of the others.
 	flood, spike bool
 	slack        float64
+	// brief stops the other tags after 180 s, as the benchmark does. Their p99 is then of the time when blocks are fullest.
+	brief bool
 	// limits are the orders' max_fee in turn, and ceiling is the operator's, in times the first price. Zero is none, or the preset's.
 	limits  []float64
 	ceiling float64
@@ -46,6 +48,7 @@ var contests = []contest{
 	{name: "C1", cascades: 1, slack: 1.1},
 	{name: "C1x5", cascades: 5, slack: 1.1},
 	{name: "C2", cascades: 4, flood: true, slack: 1.25},
+	{name: "C2brief", cascades: 4, flood: true, slack: 1.25, brief: true},
 	{name: "C3", cascades: 1, spike: true, slack: 1.25},
 }
 
@@ -72,6 +75,9 @@ func (r run) orders(seed uint64) (orders []ideal.Order) {
 	random := rand.New(rand.NewPCG(seed, 3))
 	perSecond := float64(r.rules.Target/r.rules.OrderGas) / r.rules.BlockTime.Seconds()
 	rate, end := perSecond*(0.05+0.15*random.Float64()), float64(len(orders))/perSecond
+	if r.brief {
+		end = min(end, 180)
+	}
 	for t := 0.0; r.flood && t < end; t += random.ExpFloat64() / rate {
 		due := begin + time.Duration(t*float64(time.Second))
 		orders = append(orders, ideal.Order{Due: due, Gas: r.rules.OrderGas, Tag: strconv.Itoa(len(orders)), Urgent: random.Float64() < 0.02})
