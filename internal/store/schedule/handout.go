@@ -134,7 +134,7 @@ func (s *Scheduler) nextLane(c *Chain, u usage, first bool) (free *Lane, passed 
 		}
 	}
 	for i := 1; first && c.backlog && c.ready() > 0 && i <= len(c.lanes); i++ {
-		if at := (c.lastLane + i) % len(c.lanes); c.lanes[at].state.Unmined() == 0 && c.lanes[at] != c.reserved && s.free(c.lanes[at]) {
+		if at := (c.lastLane + i) % len(c.lanes); c.lanes[at].state.Unmined() == 0 && c.lanes[at] != c.reserved && c.lanes[at] != c.express && s.free(c.lanes[at]) {
 			c.lastLane = at
 			return c.lanes[at], 1
 		}

@@ -117,6 +117,11 @@ func (ln *Lane) urgentCanAvoid(has func(*Lane) bool) bool {
 	return !has(ln) && ln.chain.lines[order.Urgent].ready <= ln.chain.roomWhere(has)
 }
 
+// hasPlace reports whether the lane's window would take one more order.
+func (ln *Lane) hasPlace() bool {
+	return ln.chain.roomWhere(func(other *Lane) bool { return other == ln }) > 0
+}
+
 func (c *Chain) roomWhere(has func(*Lane) bool) (room int) {
 	for _, ln := range c.lanes {
 		if !ln.working() || !has(ln) {
@@ -169,6 +174,8 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 		return shunned
 	case urgent && c.backlog && (ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved:
 		return misplaced
+	case !urgent && c.express != nil && (ln == c.express) != (t.sparse() && c.express.hasPlace()):
+		return misplaced
 	}
 	return suited
 }
@@ -191,7 +198,7 @@ func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
 
 // reserve keeps the last working lane for urgent orders while more is wanted than the next block, or the other lanes, will take.
 func (c *Chain) reserve(u usage) {
-	c.reserved = nil
+	c.reserved, c.express = nil, nil
 	c.backlog = c.inSight(u) > c.market.budget(order.Normal) || u.orders+c.ready() > max(u.working-1, 1)*c.laneWindow()
 	if !c.market.known() { // Nothing is held back yet, so a flood would fill every lane.
 		c.backlog = u.orders+c.ready() > c.laneWindow()
@@ -199,9 +206,12 @@ func (c *Chain) reserve(u usage) {
 	if c.backlog && u.working >= leastLanesToReserve {
 		for _, ln := range c.lanes {
 			if ln.working() {
-				c.reserved = ln
+				c.reserved, c.express = ln, c.reserved
 			}
 		}
+	}
+	if u.working < 2*leastLanesToReserve || !c.lines[order.Normal].flooded() || c.market.firstCome() {
+		c.express = nil
 	}
 }
 

@@ -167,6 +167,12 @@ func (l *line) newcomer() (t *Ticket) {
 	return t
 }
 
+// flooded reports whether most of the line belongs to tags that have very many orders in it.
+func (l *line) flooded() bool { return l.tickets > 2*l.few }
+
+// sparse reports whether a ticket is a normal one whose tag has few.
+func (t *Ticket) sparse() bool { return t.priority() == order.Normal && t.tag.tickets <= cheapBatch }
+
 // serve uses up the turn of a ready ticket's tag. The caller then takes the ticket out.
 func (l *line) serve(t *Ticket, now time.Duration) {
 	g := t.tag

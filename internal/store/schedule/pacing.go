@@ -38,9 +38,10 @@ type pacing struct {
 	// out is how many orders lanes have in hand, and window how many they may. Without it, a
 	// backlog slows every check past max_check_age, and all the work is thrown away again and again.
 	out, window int
-	// backlog means that more is wanted than the next block will take. reserved is then kept for urgent orders.
-	backlog  bool
-	reserved *Lane
+	// backlog means that more is wanted than the next block will take. reserved is then kept for urgent orders,
+	// and express for the tags that have no part in a flood.
+	backlog           bool
+	reserved, express *Lane
 }
 
 // Cycle returns how long a lane usually takes over a batch.
