@@ -114,6 +114,8 @@ type Item struct {
 	OwnGas bool
 	// OtherSender, in a cross-check, is another address that can call the order's function. If it is zero, every other is tried.
 	OtherSender common.Address
+	// Ahead means that the order has no part in the flood that fills the blocks, and is to pass it.
+	Ahead bool
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

@@ -334,7 +334,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			funds = less(budget, l.forBumps())
 		}
 		// Whether policy allows its gas is for the signers to say, since this executor's file may be the odd one.
-		fees, delay := l.view.First(item.Spec, result.Gas, l.forGas(funds, item.Spec.Call))
+		fees, delay := l.view.First(item, result.Gas, l.forGas(funds, item.Spec.Call))
 		if delay != nil {
 			result.Failure = order.Failure{Reason: order.Undecided, Detail: delay.Detail}
 			verdict := l.verdictOn(item, &result, &j.head)

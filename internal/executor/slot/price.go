@@ -8,6 +8,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
@@ -109,7 +110,8 @@ type Delay struct {
 }
 
 // First prices an order's first attempt, which may offer funds wei for its gas.
-func (v *View) First(spec *order.Spec, gas, funds uint64) (order.Fees, *Delay) {
+func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
+	spec := item.Spec
 	base, own := v.Head.BaseFee, v.ownLimit(spec, gas)
 	tip := v.Tip(spec.Priority)
 	least := min(tip, v.Tip(order.Normal))
@@ -127,6 +129,9 @@ func (v *View) First(spec *order.Spec, gas, funds uint64) (order.Fees, *Delay) {
 		// One full block, or the backlog's next few, would leave it in the way of orders that can pay.
 		needs := min(own-(own-min(least, own))/9, price-1)
 		return order.Fees{}, &Delay{Detail: v.describe(least, limit) + ", where it may meet " + order.Gwei(mayMeet), Needs: max(needs, 1)}
+	}
+	if item.Ahead { // Blocks take equal tips as they came, so it would be left out before any of the flood.
+		tip++
 	}
 	fees, funded := v.first(gas, tip, limit, funds)
 	if !funded {

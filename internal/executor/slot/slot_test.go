@@ -53,7 +53,7 @@ func newRig(blockTime time.Duration) *rig {
 }
 
 func (r *rig) open(spec order.Spec) *Slot {
-	fees, delay := r.First(&spec, callGas, r.Spare)
+	fees, delay := r.First(&wire.Item{Spec: &spec}, callGas, r.Spare)
 	if delay != nil {
 		panic(delay.Detail)
 	}
@@ -159,7 +159,7 @@ func TestFirstAttempts(t *testing.T) {
 		if c.funds != 0 {
 			r.Spare = c.funds
 		}
-		fees, delay := r.First(&c.spec, callGas, r.Spare)
+		fees, delay := r.First(&wire.Item{Spec: &c.spec}, callGas, r.Spare)
 		if delay != nil && (c.cap != 0 || delay.Needs != c.needs) || delay == nil && (fees.Tip != c.tip || fees.Cap != c.cap) {
 			t.Errorf("%s: got %+v, %+v", name, fees, delay)
 		}
@@ -588,7 +588,7 @@ func TestAMaxFeeMustCoverWhatABacklogMayLeadTo(t *testing.T) {
 	}{{13, order.Normal, false}, {13, order.Urgent, true}, {16, order.Normal, true}} {
 		spec := withMaxFee(r.Head.BaseFee * c.tenths / 10)
 		spec.Priority = c.priority
-		if _, delay := r.First(&spec, callGas, r.Spare); (delay == nil) != c.signed || delay != nil && delay.Needs >= r.Price() {
+		if _, delay := r.First(&wire.Item{Spec: &spec}, callGas, r.Spare); (delay == nil) != c.signed || delay != nil && delay.Needs >= r.Price() {
 			t.Errorf("%+v: the delay is %+v", c, delay)
 		}
 	}

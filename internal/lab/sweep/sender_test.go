@@ -211,7 +211,7 @@ func (h *shard) Hand(work *wire.Work) {
 	h.after(signDelay, func() {
 		v, ready := ln.view(), wire.Ready{Batch: work.Batch}
 		for _, item := range work.Items {
-			fees, delay := v.First(item.Spec, item.Spec.GasLimit, math.MaxUint64)
+			fees, delay := v.First(&item, item.Spec.GasLimit, math.MaxUint64)
 			if delay != nil {
 				ready.Verdicts = append(ready.Verdicts, wire.Verdict{Order: item.Order, Needs: delay.Needs})
 				continue

@@ -268,6 +268,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	if item.OwnGas = t.gasLimit != 0; spec.GasLimit == 0 {
 		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(spec))
 	}
+	item.Ahead = c.backlog && t.sparse() && c.lines[order.Normal].flooded()
 	t.batch, t.expected, t.charged = &f.batch, c.functions.expected(t), charged
 	if charged {
 		c.meter.spend(t.expected)
