@@ -39,6 +39,24 @@ Each ran in `internal/lab/sweep`, on the same 96 markets for each chain, in C2: 
 - **The window shrinks for late checks only.** The time that a write spends in the log used to count, so slow disks marked orders as slow.
 - **Orders near their deadline skip the budget, but not the line.** Serving them first would let a flood with short expiries pass everyone.
 
+## Other tags in a flood
+
+C2 on Ethereum passed 98% of the sweep's markets, and I had taken its misses on real processes for bad luck. They were 4 in 28 seeds, and then 6 in 14.
+The sweep's other tags traded for the whole flood, which diluted the first minutes, when blocks are full. `C2brief` stops them after 180 s, as the benchmark does.
+
+A flood is signed as soon as a block is seen, and a little more of it than will fit. Whoever comes later offers the same tip, so theirs are always the orders that are left out.
+They then sit behind a dozen calls, any of which a builder may pass over. Both changes below were built, and each was run alone.
+
+| Other tags get | `C2brief` met, in 1,200 markets | Their p99 on real processes, 14 seeds: median; worst | Missed |
+|---|---|---|---|
+| Nothing | 96.5% | 39 s; 49 s | 6 |
+| A lane of their own | 94.8%, of 600 | Not run | |
+| One wei more | 98.0% | 38 s; 94 s | 6 of 13 |
+| **Both** | 98.8% | 21 s; 74 s | 1 |
+
+The ideal's p99 is 12 s, or 20 s when a slot is missed. Each alone gains nothing. A lane without the tip is left out whole, and the tip is no use behind a flood's calls.
+At one seed an urgent order was passed over, and missed its bound by 5 ms in all three. The cost was the same in all. The runs shared a machine at a load of 40.
+
 ## What is left
 
 On Arbitrum, when others fill the sequencer's queue, our own queue drains at our share of each block, and urgent orders wait for it. That is the 5% that miss. A shorter queue only

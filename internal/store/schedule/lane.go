@@ -117,9 +117,12 @@ func (ln *Lane) urgentCanAvoid(has func(*Lane) bool) bool {
 	return !has(ln) && ln.chain.lines[order.Urgent].ready <= ln.chain.roomWhere(has)
 }
 
-// hasPlace reports whether the lane's window would take one more order.
+// hasPlace reports whether the lane would take one more order, now or after the batch that it has.
 func (ln *Lane) hasPlace() bool {
-	return ln.chain.roomWhere(func(other *Lane) bool { return other == ln }) > 0
+	if ln.batch != nil {
+		return ln.state.Unmined()+len(ln.batch.items) < ln.chain.laneWindow()
+	}
+	return ln.room > 0 && !ln.keptForAside()
 }
 
 func (c *Chain) roomWhere(has func(*Lane) bool) (room int) {
@@ -158,7 +161,7 @@ type prospect uint8
 
 const (
 	suited prospect = iota
-	// misplaced would put an urgent order behind slower ones, or another in the lane that is kept for urgent ones.
+	// misplaced would put an urgent order behind slower ones, another tag's behind a flood, or any order in a lane that is kept for others.
 	misplaced
 	// shunned lacks rights on the order's function, and reverted has failed this very order.
 	shunned
@@ -197,6 +200,7 @@ func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
 }
 
 // reserve keeps the last working lane for urgent orders while more is wanted than the next block, or the other lanes, will take.
+// In a flood it keeps the one before for other tags, unless nothing overtakes on the chain. See journal/lane-depth.md.
 func (c *Chain) reserve(u usage) {
 	c.reserved, c.express = nil, nil
 	c.backlog = c.inSight(u) > c.market.budget(order.Normal) || u.orders+c.ready() > max(u.working-1, 1)*c.laneWindow()

@@ -83,6 +83,29 @@ func TestALaneIsKeptWhenPlacesRunOutBeforeGas(t *testing.T) {
 	}
 }
 
+func TestOtherTagsPassAFloodInALaneOfTheirOwn(t *testing.T) {
+	r := newRig(16)
+	r.flood("f", 1000, order.Spec{})
+	r.sign()
+	r.submit(order.Spec{Key: "{a}stop"})
+	r.pass(r.limits.BatchInterval)
+	r.HandOut(r.queue, r.clock)
+	if len(r.handed) != 1 || r.queue.lane(r.handed[0].Lane.Signer).state.Unmined() != 0 || !r.handed[0].Items[0].Ahead {
+		t.Fatalf("the lanes were handed %+v", r.handed)
+	}
+}
+
+func TestNoOrderWaitsForThatLaneWhileItHasNoRoom(t *testing.T) {
+	r := newRig(16)
+	r.flood("f", 1000, order.Spec{})
+	r.sign()
+	r.Ready(r.queue.express, &wire.Ready{Health: wire.Healthy}, r.clock)
+	stop := r.submit(order.Spec{Key: "{a}stop"})
+	if r.sign(); !r.orders[stop].HasSlot() {
+		t.Errorf("it is %s", r.orders[stop].State)
+	}
+}
+
 func TestAnUrgentOrderDoesNotJoinOneThatABlockLeftOut(t *testing.T) {
 	r := newRig(8)
 	r.flood("f", 1000, order.Spec{})
