@@ -111,7 +111,8 @@ func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 	case c.meter.pressedUntil != 0: // Orders that skip the budget must not use up the depth of those that keep to it.
 		budget = limit
 	}
-	return u.gas < c.depth(budget)+loan
+	// Urgent orders that wait for a better lane have the first claim on the depth.
+	return u.gas+float64(c.lines[order.Urgent].ready)*c.functions.typical() < c.depth(budget)+loan
 }
 
 // exception returns an order that goes although the budget is spent, or nil, and whether it is charged to the next block's.
