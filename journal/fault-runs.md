@@ -115,16 +115,20 @@ Most scenarios were written for chains with room, 250 ms blocks and 2 s finality
 | Wanted a warning of the lies `estimate`, `final` and `omit` | Orders with a gas limit ask for no estimate. Honest nodes of public chains differ on finality, and a model's blocks end with others' transactions. | An order must confirm under each, and for `estimate` one without a gas limit. On the default chains, `final` and `omit` must still be named. |
 | Replaced a transaction on a sequencer, or used a price of 5 s with 12 s blocks | Neither can work. | `stuck-bump` and `stuck-noop` refuse to run on Arbitrum, and `price-source` on Ethereum. |
 
-On Ethereum, `gap-promise` counts its line's 60 s as five blocks, and leaves out up to three full ones, as the guarantees do. A lane's recovery there gives each nonce 60 s, since a reorg can
+On Ethereum, `gap-promise` counts its line's 60 s as five blocks, and leaves out up to three full ones and any that pass over the first no-op, as the guarantees do. A lane's recovery there gives each nonce 60 s, since a reorg can
 reopen more than five blocks' worth. A frozen node is first sent an order for each lane: under so light a load, one signer was never asked.
 
-The audit was wrong three times there:
+The audit was wrong four times there:
 
 - It excused no full block. One run's gap was 84 s, of which 36 s were three full blocks whose rising tips hid the call. The guarantees allow that, and now the audit does, for three blocks at most.
 - It counted as a gap the 35 s in which a block had used the nonce, because a reorg then removed that block.
+- It counted a missed slot as part of a gap.
 - It looked for the cause of a no-op only from the nonce that was first when the call was signed. A later reorg had reopened an earlier one, which blocked the lane for 48 s.
 
 The runs found two faults of the product:
 
 - **On Arbitrum, four shunned calls cost the whole lane:** 42 to 60 sound orders in every run, and once a gap of 60 s. That sequencer answers a send only when it is mined, so the lane took itself for unreachable, and counted nothing for 20 s.
 - **A lane sent one transaction 290 times in 12 s.** A node acknowledged it, and its pending nonce did not count it. Each acknowledgement ended the back-off. That run made 52,419 sends of 1,378 transactions.
+
+At 439f221, with new seeds, all 33 scenarios passed on Base and all 31 on Arbitrum. On Ethereum 34 of 37 runs passed. Two of the others waited too briefly for finality, and in the third builders passed over a no-op twice.
+Later runs there failed twice more: by the missed slot, and because a drill waited for a lane that was being kept for urgent orders. Each of those is mended in the lab, and its scenario has passed since. `gap-promise` passed 23 of 24 runs, all but the one with the missed slot.

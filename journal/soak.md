@@ -129,8 +129,8 @@ Before, a shunned sender's fault waited for up to two minutes first, on a chain 
 
 The journals' last reading now takes open slots too, and an error in it is a finding. Every transaction that a chain had received when it began must be among them. That is stricter than before, when no-ops after the load were left out.
 
-On 8 cores, runs of 0.8 to 1.2 million orders took 26 to 108 s to read every journal again for the audit, which then took 5 to 8 s. The judge's verdict comes meanwhile. Three quarters of the disk
-is the five stores' own: 3.1 of 4.2 GB. Neither is cheap to cut.
+A run of 3.2 million orders on 8 cores had the judge's verdict within 4 minutes of the load's end, and the audit's within 8. Over 5 of those went on reading every journal and every unsigned order again.
+A listing of failed orders might be quicker than reading each, and was not tried. Three quarters of the disk is the five stores' own.
 
 ## Calls that were never sent
 
@@ -154,3 +154,18 @@ Three other excuses were wider than the documents, and are narrowed:
 - A shunned sender excused any call of its lane. It now excuses the two that miners ignore, and those behind them only after 48 s.
 - A policy excused a no-op at once, and now only after the call has blocked its lane.
 - `standstill` left Base out.
+
+## Runs with the mended judge
+
+Each had 8 cores, the upgrade and the restore.
+
+| Product at | Seed | Minutes | Orders/s | Orders | Faults | Longest gap | Judge | Audit |
+|---|---|---|---|---|---|---|---|---|
+| d00ecea | 897236881 | 30 | 1,800 | 3,182,198 | 410 | 25.6 s | Passed | Passed |
+| d00ecea | 3430779498 | 12 | 1,800 | 1,245,984 | 208 | 25.7 s | Passed | Passed |
+| b5c6dd6 | 4287748713 | 12 | 1,800 | 1,243,206 | 198 | 38.1 s | Passed | **`untrue_reason` 1** |
+| 8ced185 | 4237681306 | 7 | 1,500 | 587,066 | 154 | 25.6 s | Passed | Passed |
+| 6f11782 | 108222005 | 5 | 1,500 | 399,608 | 100 | 25.6 s | Passed | Passed |
+
+The finding was the audit's. Two shunned calls blocked a lane for 12 s and 14 s in turn, and it wanted 20 s of one nonce. It now adds them up, as the 25 s do, and that record passes.
+No run needed more than 63 s to end, so the excuse for a long drain has been tested only in a table.

@@ -111,9 +111,9 @@ func (t *trial) slowBlocks() bool {
 }
 
 // blocksToClear returns how many blocks were made from the turn of the first held nonce until those below end were used,
-// less the full ones that may have hidden them.
+// less those that passed over the first no-op, and the full ones that may have hidden the calls.
 func (t *trial) blocksToClear(h heldSlots, end uint64) uint64 {
-	var turn, last uint64
+	var turn, last, noopAfter, noopIn uint64
 	t.await("the line is read", func(ctx context.Context) error {
 		for slot, err := range t.api.Journal(ctx, h.ChainID, h.Signer, max(h.first, 1)-1) {
 			switch {
@@ -123,6 +123,9 @@ func (t *trial) blocksToClear(h heldSlots, end uint64) uint64 {
 				turn = slot.BlockNumber
 			case *slot.Nonce == h.first:
 				turn = max(turn, slot.Attempts[0].CheckedBlock)
+				if i := slices.IndexFunc(slot.Attempts, func(a client.Attempt) bool { return a.Kind == "noop" }); i >= 0 {
+					noopAfter, noopIn = slot.Attempts[i].CheckedBlock, slot.BlockNumber
+				}
 			}
 			last = slot.BlockNumber
 		}
@@ -133,13 +136,15 @@ func (t *trial) blocksToClear(h heldSlots, end uint64) uint64 {
 		return 0
 	}
 	defer eth.Close()
-	var full uint64
+	var passed, full uint64
 	for number := turn + 1; number < last; number++ {
-		if header, err := eth.HeaderByNumber(t.ctx, new(big.Int).SetUint64(number)); t.check(err) && header.GasUsed >= header.GasLimit-header.GasLimit/10 {
+		if noopAfter < number && number < noopIn {
+			passed++
+		} else if header, err := eth.HeaderByNumber(t.ctx, new(big.Int).SetUint64(number)); t.check(err) && header.GasUsed >= header.GasLimit-header.GasLimit/10 {
 			full++
 		}
 	}
-	return max(last, turn) - turn - min(full, hidingBlocks)
+	return max(last, turn) - turn - passed - min(full, hidingBlocks)
 }
 
 // awaitHeld waits until every lane that has held slots meets a condition.
