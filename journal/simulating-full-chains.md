@@ -195,6 +195,24 @@ Every sweep of this kind has found something, so more of it is worth running.
 
 An ordinary seed, 3007014 at 7ad43aa, had **a gap that nothing filled.** Its holder saw each head 5 ms after the store had told it of that block. So it judged every block while it was behind, and counted none. A head that is one block behind now counts.
 
+### The sweeps after those changes
+
+Each ran on machines of 8 cores, with seeds that no earlier one had used.
+
+| Commit | Kind | Seeds | Failed |
+|---|---|---|---|
+| 6214c4a | Ordinary, from 3,420,000 | 20,000 | 4 were slow, by up to 13 s. Three had a rollback and nonces that were used without a transaction. |
+| 6214c4a | Markets, from 3,460,000 | 8,000 | 2 had a pool smaller than the window. In 3465435 and 3465903 a normal order was signed before an urgent one. |
+| 26f1ee4 | Ordinary, from 3,520,000 and 3,540,000 | 32,000 | 3555172 was slow, for the same cause. |
+| 26f1ee4 | Markets, from 3,560,000 | 6,000 | 2 had a pool smaller than the window. |
+| 26f1ee4 | Lasting faults | 4,000 | None |
+| 3d4d282 | Ordinary, from 3,620,000 | 14,000 | None |
+| 3d4d282 | `-endpoints`, from 3,640,000 and 3,660,000 | 20,000 | 2 had a liar beside a hidden endpoint. In 3641729 an orphan became final on 12 s blocks, while one endpoint was wrong and the other 36 s behind. It was not traced further. |
+
+In 3465903 the end of an urgent wave seems to have waited for the one clear lane, while normal orders took another. No market had shown that in 41,000 before, and the change that brought it was not found.
+
+With `-full 1 -slow 0.4`, 7 of 6,000 failed at 3cf4f35: two gaps, two early no-ops, two inversions and one rule of `after`. That kind was not run again.
+
 ## What still waits
 
 - On a chain that may be idle and has two endpoints, one whose head is stuck holds up triggers and finality until it mends or is removed. The other's blocks may be false, so that is by design. The
