@@ -112,7 +112,7 @@ Most scenarios were written for chains with room, 250 ms blocks and 2 s finality
 | Wanted 5,000 pending | Four keys have 64 places on Ethereum. | It fills all lanes but one. |
 | Wanted a no-op within 30 s | With 12 s blocks it follows the third that skips the call. | It allows five blocks there. |
 | Wanted a confirmation beside an endpoint whose final block stands still | Public chains' presets wait 15 minutes for it. | Orders must be mined meanwhile, and confirm once it mends. |
-| Wanted a warning of the lies `estimate`, `final` and `omit` | Orders with a gas limit ask for no estimate. Honest nodes of public chains differ on finality, and a model's blocks end with others' transactions. | An order must confirm under each, and for `estimate` one without a gas limit. On the default chains, `final` and `omit` must still be named. |
+| Wanted a warning of the lies `estimate`, `final` and `omit` | Orders with a gas limit ask for no estimate. Honest nodes of public chains differ on finality, and a model's blocks end with others' transactions. | An order must confirm under each, and for `estimate` one without a gas limit. On the default chains, all three must still be named. |
 | Replaced a transaction on a sequencer, or used a price of 5 s with 12 s blocks | Neither can work. | `stuck-bump` and `stuck-noop` refuse to run on Arbitrum, and `price-source` on Ethereum. |
 
 On Ethereum, `gap-promise` counts its line's 60 s as five blocks, and leaves out up to three full ones and any that pass over the first no-op, as the guarantees do. A lane's recovery there gives each nonce 60 s, since a reorg can

@@ -44,6 +44,7 @@ func tellEachLie(t *trial) {
 			case simchain.LieUnindexed, simchain.LieSucceeds: // These give no wrong answer about sound orders that have a gas limit.
 			case simchain.LieEstimate: // Nor does this, but an order without one would run out of gas if it were believed.
 				t.awaitConfirmation(t.probe(chainID, func(o *client.Request) { o.GasLimit = 0 }))
+				fallthrough
 			case simchain.LieFinal, simchain.LieOmit:
 				// A public chain's honest nodes differ on the final block by minutes, and its blocks end with others' transactions.
 				if t.Model == "" {

@@ -88,6 +88,8 @@ func TestALineOnSlowBlocksIsClearedInTimeThroughTakeovers(t *testing.T) {
 					})
 					w.run(3 * slowBlockTime)
 					late := w.submitPlain(c, 1)[0]
+					w.fills(c, shunned-1, since)
+					require(!w.order(late).HasSlot(), "a new order joined the line")
 					w.fills(c, window, since)
 					w.runsWithoutNoop(late)
 					for _, spec := range specs {
