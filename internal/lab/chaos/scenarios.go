@@ -60,7 +60,7 @@ var Scenarios = []Scenario{
 	{Name: Liquidation, About: "one account floods a full chain, and a liquidation passes its orders", play: passBacklog, keys: 16, model: "base"},
 	{Name: "restart-pending", About: "every executor is killed with 5,000 pending and 2% of sends hanging", play: restartWithPending},
 	{Name: "rolling-restart", About: "each node is stopped and started in turn, and no order fails", play: restartInTurn},
-	{Name: "autoscaling", About: "a pool's executors come and go in each way, and their certificate is replaced and revoked", play: scaleExecutors},
+	{Name: "autoscaling", About: "a pool's executors come and go in each way, and their certificate is replaced and revoked", play: scaleExecutors, keys: 12},
 	{Name: "full-restart", About: "the whole cluster is stopped and started, then killed and started", play: restartEverything},
 	{Name: "cut-off", About: "the leader, a holder and a signer are each cut off, both ways and one way", play: cutOffEach},
 	{Name: "wrong-clock", About: "the leader's clock, then an executor's, is wrong by hours and by days", play: skewEachClock, everything: true, failpoints: true},
