@@ -58,7 +58,8 @@ At b32a6b6 C1 to C3 also met their targets at a lift of 4, and C5 met its own un
 
 ## At 7a76867
 
-[The manual](../docs/performance.md) has the worst of three runs. The seeds were 2985599894, 325004558 and 1971717527 for C1; 4248035059, 222895131 and 1392991708 for C2; 375393827, 1907585905 and the unfinished 3600600034 for C3;
+The worst of three runs were, for Ethereum, Base and Arbitrum: C1 120, 20 and 27.5 s; other tags in C2 37, 5.7 and 0.73 s; C6 0.82, 1.07 and 0.88; and 2.04, 1.70 and 1.37 calls an order in C7.
+The seeds were 2985599894, 325004558 and 1971717527 for C1; 4248035059, 222895131 and 1392991708 for C2; 375393827, 1907585905 and the unfinished 3600600034 for C3;
 3332703479, 3984909812 and 2190954788 for C4; and 1833965377, 210286741 and 276309088 for C5. One more run of C2 did not start, since its machine gave the cluster's ports to outgoing connections.
 Of three earlier runs at 1c82684, one missed C2 on Ethereum at a lift of 4, with a `time_ratio` of 2.03, and one was cut off after 11 minutes with no output, probably in a long C3.
 
@@ -69,6 +70,34 @@ C7 had been tuned at seed 1, where Base takes 1.2 calls an order. That market ne
 
 The markets in simulated time began at seeds 5,000,000, 5,001,000 and 5,002,000 (700 each), 5,003,000 (500, lift 4), and 5,004,000 and 5,005,000 (400 each, two shards). The sweep's test fails on each range, since it
 allows no order to be given up: 28 were, all on Ethereum, and 20 of those in C3. [One earlier case](own-lift.md#not-solved) was traced. The dear markets on Arbitrum were not. They cost up to 20 times the ideal at a lift of 4, and 2.7 times at the preset.
+
+## At bbe1ebb
+
+[The manual](../docs/performance.md) has the worst of three runs. Each of three machines ran C3 beside the other cases.
+
+| Case | Seeds |
+|---|---|
+| C1 | 2895235872, 3230074623, 1175744574 |
+| C2 | 2505278522, 1982617639, 178750034; and 201 to 224 on Ethereum alone, at 462c4f0 on a shared machine |
+| C3 | 3834084841, 3792636604, 4152382684 |
+| C4 | 239131752, 3490800543, 1432988049 |
+| C5 | 2907464287, 2847049748, 2799504251 |
+| C6 | 1802115217, 601065871, 1817537558 |
+| C7 | 3234851031, 3030514458, 1090704409 |
+
+C5 missed on Arbitrum at 2847049748, a surge at an elasticity of 0.034, by 3, 993 and 503 ms under its three kinds of fault. Other tags waited 3 to 4 s there, so it is [the sequencer's queue](lane-depth.md#what-is-left) again.
+
+The markets in simulated time began at 9,000,000, 9,100,000 (lift 4) and 9,200,000 (two shards). C3's share rose partly by a change of the count: a market in which the ideal lands nothing within the hour
+used to be a miss, and was up to 2% of them.
+
+Every fault scenario ran once on each model, with new seeds. Three refuse a model on which they cannot be played. All five promises held in each of the other 99, and four did not pass:
+
+| Run | Why |
+|---|---|
+| `autoscaling` on Base | One chain had fewer lanes than executors, so the member that was to be stopped held none. It now has 12 keys, and passes on all three models with that seed. |
+| `paused-signer` on Ethereum, seed 1168817051 | The signer that was to freeze was asked for no signature within a minute. Not mended. |
+| `poor-endpoint` on Ethereum, seed 437662517 | With both endpoints a whole block behind their sockets, an order waited 112 s. Every inclusion is then seen a block late, so four keys carry 2.7 orders a second, and the load was 3. That is inferred, and not traced. |
+| `wrong-endpoint` on Base | I cut it off at seven minutes, as it waited for its last orders. |
 
 ## What was still missed at b32a6b6
 

@@ -59,6 +59,7 @@ The 60 s are a promise, so the line is now cleared, on the narrowest evidence th
 - The call's own 60 s are at stake. One that was signed later gets its trial.
 
 The price is plain: behind two shunned calls on Ethereum, up to 14 sound ones that were signed with them fail as `unincludable`. With `rearm` they get successors.
+One run with ten shunned calls lost 39 sound ones. The second rule has a price too: when a builder passes over a no-op by chance, that is raised to its ceiling, and in one run the shunned call behind it then offered 500 gwei.
 Giving up a growing part of the line as the end nears went too. It saved a few calls only when a line was barely longer than could be tried.
 
 ## A sequencer that never answers

@@ -213,6 +213,13 @@ In 3465903 the end of an urgent wave seems to have waited for the one clear lane
 
 With `-full 1 -slow 0.4`, 7 of 6,000 failed at 3cf4f35: two gaps, two early no-ops, two inversions and one rule of `after`. That kind was not run again.
 
+### 100,000 seeds at bbe1ebb
+
+Four ranges of 25,000 began at 9,300,000, 9,400,000, 9,500,000 and 9,600,000. **None gave a wrong answer or stalled for good.** Seven recoveries after a rollback passed their 60 s, and took 61 to 128 s:
+9305905, 9400855, 9416072, 9424164, 9600640, 9602679 and 9604247. They were not traced.
+
+All 10,000 lasting faults passed. In 2 of 5,000 markets (9350362 and 9351234) an order was signed at once, and then waited 22 and 29 blocks in a lane with a window of 256. That looks like market 100186.
+
 ## What still waits
 
 - On a chain that may be idle and has two endpoints, one whose head is stuck holds up triggers and finality until it mends or is removed. The other's blocks may be false, so that is by design. The
