@@ -88,6 +88,8 @@ type court struct {
 	stories []story
 	// signed holds when each slot's first transaction was journaled, or else arrived, and noops the same for its first no-op.
 	signed, noops map[slot]int64
+	// unfired holds the slots whose first no-op was signed on a block in which the stops' trigger was false.
+	unfired map[slot]bool
 	// used holds when a canonical block used each slot.
 	used map[slot]int64
 	// guardLows holds the times at which a head had a low guard.
@@ -104,7 +106,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 	}
 	for _, log := range logs {
 		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders))}
-		c.signed, c.noops, c.used = map[slot]int64{}, map[slot]int64{}, map[slot]int64{}
+		c.signed, c.noops, c.used, c.unfired = map[slot]int64{}, map[slot]int64{}, map[slot]int64{}, map[slot]bool{}
 		c.judgeTransactions()
 		c.judgeBlocks()
 		for _, o := range record.Orders {
@@ -135,6 +137,9 @@ func (c *court) judgeTransactions() {
 		c.signed[t.slot] = min(cmp.Or(c.signed[t.slot], math.MaxInt64), at)
 		if t.call == 0 {
 			c.noops[t.slot] = min(cmp.Or(c.noops[t.slot], math.MaxInt64), at)
+			if b := c.blocks[c.Journal[t.hash].CheckedBlock]; at == c.noops[t.slot] {
+				c.unfired[t.slot] = b != nil && !b.fired
+			}
 		} else if calls[t.slot] = cmp.Or(calls[t.slot], t.call); calls[t.slot] != t.call {
 			c.breaks("two_calls", "nonce %d of %s on chain %d", t.nonce, t.from, c.ID)
 		}
@@ -375,7 +380,7 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "dependency_failed":
 		return o.follows() && !c.ran(o.N^1) && lastEnd(c.Orders[o.N^1].Ends) != nil
 	case "precondition_failed":
-		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
+		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen) || o.isStop() && slices.ContainsFunc(s.calls, c.cancelledByRelease)
 	case "unincludable":
 		return replaced(c.shunned) || slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
 	case "policy":
@@ -384,6 +389,11 @@ func (c *court) isTrue(o *Order, e End) bool {
 		return o.Replayed
 	}
 	return false
+}
+
+// cancelledByRelease reports whether a stop's trigger was false again before the upgrade had ended. The last release then signs a no-op.
+func (c *court) cancelledByRelease(t *tx) bool {
+	return c.unfired[t.slot] && slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Name == upgrading && c.noops[t.slot] < f.To })
 }
 
 // blocked reports whether a call kept its nonce for as long as one may, before it got a no-op.

@@ -116,6 +116,14 @@ func (w *world) replaced(k kind, reason string, second int) *Order {
 	return o
 }
 
+// wick has a stop get a no-op in second 10. Its trigger turns false in one second, and the upgrade ends in another.
+func (w *world) wick(falseAt, upgraded int) {
+	w.move(2, low, high)
+	w.move(falseAt, high, high)
+	w.replaced(stop, "precondition_failed", 10)
+	w.Faults = []Fault{{Span: Span{at(1), at(upgraded)}, Name: upgrading}}
+}
+
 // behindShunned has the call behind those that miners ignore get a no-op in some second.
 func (w *world) behindShunned(second int) {
 	w.replaced(plain, "unincludable", 30)
@@ -173,6 +181,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 	}{
 		{"a sound order", "", func(w *world) { w.run(plain) }},
 		{"a sound stop", "", func(w *world) { w.move(2, low, high); w.run(stop) }},
+		{"a wick that cancels a stop under the release", "", func(w *world) { w.wick(8, 20) }},
 		{"a sound successor", "", func(w *world) { w.rearmed() }},
 		{"a long wait on a full chain", "", func(w *world) { w.full = true; late(w, plain, 5, 90) }},
 		{"a long wait under a halt", "", func(w *world) { w.Faults = []Fault{{Span: Span{at(5), at(50)}, Blocking: true}}; late(w, plain, 5, 90) }},
@@ -203,6 +212,8 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			w.replaced(stop, "unincludable", 30)
 			w.Faults = nil
 		}},
+		{"a wick that cancels a stop after the upgrade", "untrue_reason", func(w *world) { w.wick(8, 9) }},
+		{"a stop that the release cancels while its trigger holds", "untrue_reason", func(w *world) { w.wick(15, 20) }},
 		{"given up early", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 10) }},
 		{"ended unsigned by a policy", "untrue_reason", func(w *world) {
 			w.Faults = []Fault{{Span: Span{at(0), at(9)}, Forbids: true}}

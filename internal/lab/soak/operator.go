@@ -80,7 +80,7 @@ func (r *run) upgrade() {
 		return
 	}
 	r.sleep(10 * time.Second)
-	r.fault(Fault{Name: "upgrade, one node at a time"}, func() {
+	r.fault(Fault{Name: upgrading}, func() {
 		r.check(cmp.Or(os.Remove(r.link()), os.Symlink(r.binary, r.link())))
 		nodes := r.nodes()
 		for _, i := range r.dice(2).Perm(len(nodes)) {

@@ -102,6 +102,9 @@ type Fault struct {
 	Forbids bool
 }
 
+// upgrading names the fault that lasts while some nodes run the last release.
+const upgrading = "upgrade, one node at a time"
+
 // Order is one key and its successors. The times are zero for what never happened.
 type Order struct {
 	N       int
