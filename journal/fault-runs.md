@@ -132,3 +132,10 @@ The runs found two faults of the product:
 
 At 439f221, with new seeds, all 33 scenarios passed on Base and all 31 on Arbitrum. On Ethereum 34 of 37 runs passed. Two of the others waited too briefly for finality, and in the third builders passed over a no-op twice.
 Later runs there failed twice more: by the missed slot, and because a drill waited for a lane that was being kept for urgent orders. Each of those is mended in the lab, and its scenario has passed since. `gap-promise` passed 23 of 24 runs, all but the one with the missed slot.
+
+## A second reading of the loosened checks
+
+Two checks had become looser than the promises, and were restored: the warning for a false estimate, and that no new order joins a shunned line. Two more still are, and need long runs on the Ethereum model to mend:
+
+- The audit lets any three full blocks hide a gap. The manual ends that excuse once a block takes a later transaction of ours or refuses a very high tip.
+- `gap-promise` blames builders for every block between a no-op's signing and its mining, so it would miss one that is underpriced. Its 60 s waits and the audit still bound that.

@@ -97,7 +97,7 @@ Every fault scenario ran once on each model, with new seeds. Three refuse a mode
 | `autoscaling` on Base | One chain had fewer lanes than executors, so the member that was to be stopped held none. It now has 12 keys, and passes on all three models with that seed. |
 | `paused-signer` on Ethereum, seed 1168817051 | The signer that was to freeze was asked for no signature within a minute. Not mended. |
 | `poor-endpoint` on Ethereum, seed 437662517 | With both endpoints a whole block behind their sockets, an order waited 112 s. Every inclusion is then seen a block late, so four keys carry 2.7 orders a second, and the load was 3. That is inferred, and not traced. |
-| `wrong-endpoint` on Base | I cut it off at seven minutes, as it waited for its last orders. |
+| `wrong-endpoint` on Base | I cut it off at seven minutes, as it waited for its last orders. Given its time, the same seed passes. |
 
 ## What was still missed at b32a6b6
 

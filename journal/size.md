@@ -4,6 +4,7 @@ Version 3 had grown by 54%. The aim for version 4 was to replace three piles of 
 **That aim was missed.** From 61c641e (version 3) to de0fdf8, the product grew by 24%, and its named numbers by 30%.
 
 At b8050af it has 53,897 lines, which is 32% more than version 3. The 3,269 since de0fdf8 are mostly `append`, `after`, webhooks, pools of executors and skipping blocks. Named numbers were not counted again.
+At bbe1ebb it has 55,712, or 36% more. Of the last 1,815, about 660 make the leader quicker and 300 keep `after` in turn and sources apart. `slot`'s rule for giving up [shrank to three cases](giving-up.md), but the package did not shrink.
 
 ## The count
 
@@ -55,7 +56,7 @@ The three rewrites were expected to remove about 1,100 lines. They added 5,126.
 
 The rewrites did put the decisions in cores with named states and table tests, and the simulation now runs the real endpoint logic, where it ran a copy.
 They did not make the rules fewer. Nor was it later patches that made them large: `schedule`, `slot` and `endpoint` had 5,577 lines between them as first committed.
-`slot`'s `overdue` and `judge`, and `endpoint`'s `Request`, are again hard to check by reading.
+`endpoint`'s `Request` is again hard to check by reading.
 
 The rest is mostly features. `ledger` gained successors, sweeps, listings and better suggestions. Keys in a KMS or an HSM, a backup's histories and the clients' `replay` are new.
 Typed halts were meant to save 100 lines. They cost more, because entries of version 3 must keep their effect, and so `halts_format3.go` keeps the old rules beside the new.
