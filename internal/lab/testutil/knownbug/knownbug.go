@@ -1,0 +1,45 @@
+// Package knownbug marks the test of a bug that is still open as expected to fail.
+package knownbug
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+const (
+	// plainly is the environment variable that, set to "fail", makes these tests fail like any other.
+	plainly = "KNOWN_BUGS"
+	// patience ends a test whose bug is a hang.
+	patience = "3m"
+)
+
+// Expect begins a top-level test, named TestOpenBugNN…, that asserts the right outcome of an open bug.
+// The test runs in a process of its own, so that no failure, panic or hang of it fails this one. It is
+// then reported as skipped, with what happened. A pass is no error either, since a bug may show only at times.
+func Expect(t *testing.T, bug int) {
+	t.Helper()
+	if prefix := fmt.Sprintf("TestOpenBug%02d", bug); !strings.HasPrefix(t.Name(), prefix) || strings.Contains(t.Name(), "/") {
+		t.Fatalf("the test of an open bug is a top-level one whose name begins with %s", prefix)
+	}
+	if os.Getenv(plainly) == "fail" {
+		return
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$", "-test.timeout="+patience)
+	child.Env = append(os.Environ(), plainly+"=fail")
+	output, err := child.CombinedOutput()
+	_, failed := errors.AsType[*exec.ExitError](err)
+	switch {
+	case failed:
+		t.Skipf("bug %d is open, and its test failed as expected:\n%s", bug, output)
+	case err != nil:
+		t.Fatal(err)
+	case bytes.Contains(output, []byte("--- SKIP: "+t.Name()+" ")):
+		t.Skipf("bug %d is open, and its test cannot run here:\n%s", bug, output)
+	}
+	t.Skipf("bug %d did not show this time. If it is fixed, remove this mark and the README's line.", bug)
+}

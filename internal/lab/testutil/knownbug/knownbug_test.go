@@ -1,0 +1,44 @@
+package knownbug_test
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+)
+
+const outcome = "SAMPLE_OUTCOME"
+
+// TestOpenBug00Sample is the subject of the test below.
+func TestOpenBug00Sample(t *testing.T) {
+	if os.Getenv(outcome) == "" {
+		t.Skip("it runs only as a sample")
+	}
+	knownbug.Expect(t, 0)
+	switch os.Getenv(outcome) {
+	case "fail":
+		t.Error("the wrong outcome")
+	case "panic":
+		panic("the wrong outcome")
+	}
+}
+
+func TestAnOpenBugsTestRunsAndFailsOnlyWhenAskedTo(t *testing.T) {
+	for _, c := range []struct {
+		outcome, asked, says string
+		fails                bool
+	}{
+		{"fail", "", "the wrong outcome", false},
+		{"panic", "", "failed as expected", false},
+		{"pass", "", "did not show", false},
+		{"fail", "fail", "the wrong outcome", true},
+	} {
+		sample := exec.Command(os.Args[0], "-test.v", "-test.run=TestOpenBug00Sample")
+		sample.Env = append(os.Environ(), outcome+"="+c.outcome, "KNOWN_BUGS="+c.asked)
+		if output, err := sample.CombinedOutput(); (err != nil) != c.fails || !strings.Contains(string(output), c.says) {
+			t.Errorf("%+v: %v\n%s", c, err, output)
+		}
+	}
+}
