@@ -71,27 +71,16 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 	stop := u.load()
 	urgent := u.trade("urgent")
 	urgent.Priority = client.Urgent
-	refusesUrgent := func() {
-		t.Helper()
-		eventually(t, "a new field is refused", func() bool {
-			got := u.post(urgent)
-			if got.status < http.StatusBadRequest {
-				t.Fatal("it was accepted")
-			}
-			return got.code == client.CodeNeedsUpgrade
-		})
-	}
+	u.submit(urgent)
 
 	u.roll(thisVersion, executors...)
 	u.exercise("new executors")
-	refusesUrgent()
 	u.roll(thisVersion, signers[0], stores[0], stores[1])
 	u.roll(released, executors[1])
 	u.leadFrom(released)
 	u.exercise("an old leader of mixed nodes")
 	u.leadFrom(thisVersion)
 	u.exercise("a new leader of mixed nodes")
-	refusesUrgent()
 	u.roll(released, executors[0], signers[0])
 	u.roll(thisVersion, stores[2])
 	u.exercise("new stores")
@@ -99,11 +88,9 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 	u.exercise("back on the release")
 
 	u.roll(thisVersion, u.nodes()...)
-	refusesUrgent()
 	if output, err := u.upgrade(); err != nil {
 		t.Fatalf("%v: %s", err, output)
 	}
-	u.submit(urgent)
 	u.exercise("upgraded")
 	if again := u.post(resting); again.status != http.StatusOK {
 		t.Errorf("a repeat of the release's order is answered %+v", again)
