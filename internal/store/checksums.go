@@ -1,9 +1,11 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -136,8 +138,9 @@ func (s *store) compare(others comparison) ([]wire.Warning, error) {
 
 // checkNotDiverged keeps a store that has stopped for its checksum from leading until that is noticed again.
 func checkNotDiverged(dataDir string) error {
-	if why, err := os.ReadFile(filepath.Join(dataDir, divergedFile)); err == nil {
-		return errors.New(string(why))
+	why, err := os.ReadFile(filepath.Join(dataDir, divergedFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return nil
+	return cmp.Or(err, errors.New(string(why)))
 }

@@ -100,7 +100,9 @@ func openDisk(dataDir string, log *slog.Logger) (*disk, error) {
 		return nil, err
 	}
 	state, staged := filepath.Join(dataDir, stateDir), filepath.Join(dataDir, stagedDir)
-	if _, err := os.Stat(staged); !errors.Is(err, fs.ErrNotExist) {
+	if _, err := os.Stat(staged); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	} else if err == nil {
 		if err := os.RemoveAll(state); err != nil {
 			return nil, err
 		}
@@ -199,7 +201,9 @@ func (d *disk) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
 		it, err := d.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
 		d.must(err)
 		for more := it.First(); more; {
-			more = yield(it.Key(), it.Value()) && it.Next()
+			value, err := it.ValueAndErr()
+			d.must(err)
+			more = yield(it.Key(), value) && it.Next()
 		}
 		d.must(it.Close())
 	}

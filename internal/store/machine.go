@@ -113,16 +113,17 @@ func (s *store) Follow() {
 
 func (s *store) Durable() uint64 { return s.saver.durable.Load() }
 
-func (s *store) Checkpoint(dir string) (uint64, error) {
-	s.saver.mu.Lock()
-	err := s.save(true)
+func (s *store) Checkpoint(dir string) (index uint64, err error) {
+	var from *disk
+	err = s.useDisk(func() error {
+		if err := s.save(true); err != nil {
+			return err
+		}
+		from, index = s.disk, s.Durable()
+		return from.db.Checkpoint(dir)
+	})
 	if err == nil {
-		err = s.disk.db.Checkpoint(dir)
-	}
-	index := s.Durable()
-	s.saver.mu.Unlock()
-	if err == nil {
-		s.disk.verify(dir)
+		from.verify(dir)
 	}
 	return index, err
 }

@@ -1,10 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -40,6 +40,25 @@ type saver struct {
 	scans   chan scan
 	backup  backup.Source
 	origin  atomic.Pointer[backup.Point]
+	// sound ends, by fail, with the first error of the state's disk. A checkpoint is taken only once, so
+	// any that followed a lost one would leave a hole. The log still has everything for the next start.
+	sound context.Context
+	fail  context.CancelCauseFunc
+}
+
+// useDisk runs work under the saver's lock. Its error stops the store, whoever asked for the work.
+func (s *store) useDisk(work func() error) error {
+	s.saver.mu.Lock()
+	defer s.saver.mu.Unlock()
+	if s.disk.closed {
+		s.saver.fail(errClosed)
+	}
+	if s.saver.sound.Err() == nil {
+		if err := work(); err != nil {
+			s.saver.fail(withRemedy(err))
+		}
+	}
+	return context.Cause(s.saver.sound)
 }
 
 type scan struct {
@@ -65,11 +84,11 @@ func (s *store) keepSaving(ctx context.Context) error {
 	poll := time.NewTicker(saverPoll)
 	defer poll.Stop()
 	// Voters save at different moments, so that a quorum of them is never busy with it at once.
-	savedAt, err := time.Now().Add(-rand.N(savePeriod)), errors.Join(os.RemoveAll(s.outgoing()), s.measureDisk())
+	savedAt, err := time.Now().Add(-rand.N(savePeriod)), s.measureDisk()
 	for err == nil {
 		select {
 		case first := <-s.saver.scans:
-			err = s.scan(first)
+			err = s.useDisk(func() error { return s.scan(first) })
 		case <-poll.C:
 			s.mu.Lock()
 			unsaved := s.ledger.Unsaved()
@@ -77,8 +96,10 @@ func (s *store) keepSaving(ctx context.Context) error {
 			if unsaved >= maxUnsaved || time.Since(savedAt) >= savePeriod {
 				savedAt, err = time.Now(), s.saveDurably()
 			}
-			err = errors.Join(err, s.measureDisk(), s.fillFilter())
+			err = cmp.Or(err, s.measureDisk(), s.useDisk(s.fillFilter))
 			s.watchBackup()
+		case <-s.saver.sound.Done():
+			return context.Cause(s.saver.sound)
 		case <-ctx.Done():
 			return s.saveDurably()
 		}
@@ -87,11 +108,6 @@ func (s *store) keepSaving(ctx context.Context) error {
 }
 
 func (s *store) fillFilter() error {
-	s.saver.mu.Lock()
-	defer s.saver.mu.Unlock()
-	if s.disk.closed {
-		return errClosed
-	}
 	s.mu.Lock()
 	keys := s.ledger.Keys()
 	s.mu.Unlock()
@@ -110,8 +126,6 @@ func (s *store) scan(first scan) error {
 	for range len(s.saver.scans) {
 		scans = append(scans, <-s.saver.scans)
 	}
-	s.saver.mu.Lock()
-	defer s.saver.mu.Unlock()
 	if err := s.save(false); err != nil {
 		return err
 	}
@@ -127,16 +141,11 @@ func (s *store) scan(first scan) error {
 }
 
 func (s *store) saveDurably() error {
-	s.saver.mu.Lock()
-	defer s.saver.mu.Unlock()
-	return s.save(true)
+	return s.useDisk(func() error { return s.save(true) })
 }
 
-// save writes a checkpoint. The caller holds the saver's lock.
+// save writes a checkpoint. Like scan and fillFilter, it runs inside useDisk.
 func (s *store) save(durably bool) error {
-	if s.disk.closed {
-		return errClosed
-	}
 	s.mu.Lock()
 	var checkpoint *ledger.Checkpoint
 	if s.ledger.Applied() != s.saver.written {

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -96,6 +97,9 @@ func run(ctx context.Context, node *config.Node) error {
 	if err != nil {
 		return err
 	}
+	if err := os.RemoveAll(s.outgoing()); err != nil {
+		return errors.Join(err, s.disk.close())
+	}
 	registry := ops.NewRegistry()
 	s.metrics, cfg.Metrics, cfg.OnNote = newMetrics(s, registry), registry, s.receiveNote
 	if s.replica, err = replica.Open(cfg, s); err != nil {
@@ -124,6 +128,7 @@ func open(node *config.Node, shard int) (s *store, err error) {
 	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox(), notes: newNotes(node.Name)}
 	s.witnesses = newPanel(node, shard)
 	s.saver.scans = make(chan scan, maxScans)
+	s.saver.sound, s.saver.fail = context.WithCancelCause(context.Background())
 	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })
 	return s, s.load()
 }
