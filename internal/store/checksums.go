@@ -9,9 +9,11 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -39,16 +41,29 @@ type comparedStore struct {
 	differs bool
 	index   uint64
 	at      time.Duration
+	// since is the first index at which it was seen to differ.
+	since uint64
+	// names are the stores that its latest report warns of.
+	names []string
 }
 
-// hear compares what it can, given a store's latest checksum.
-func (c comparison) hear(name string, theirs wire.Checksum, own history, now time.Duration) {
+// hear compares what it can, given a store's latest report.
+func (c comparison) hear(name string, report *wire.Report, own history, now time.Duration) {
 	if c[name] == nil {
 		c[name] = new(comparedStore)
 	}
-	s := c[name]
+	s, theirs := c[name], report.Checksum
+	s.names = nil
+	for _, w := range report.Warnings {
+		if w.Kind == wire.StateDiffers {
+			s.names = append(s.names, w.Node)
+		}
+	}
 	compare := func(theirs wire.Checksum) {
 		if sum, known := own.ChecksumAt(theirs.Index); known {
+			if !s.differs {
+				s.since = theirs.Index
+			}
 			s.differs, s.index, s.at = sum != theirs.Sum, theirs.Index, now
 		}
 	}
@@ -65,33 +80,58 @@ func (c comparison) hear(name string, theirs wire.Checksum, own history, now tim
 	s.reported = theirs
 }
 
-// judge returns an error if a majority of the voters differs from this store. Otherwise it names
-// those that differ, until they agree again.
-func (c comparison) judge(self string, voters []string, now time.Duration) ([]wire.Warning, error) {
-	var differing, against []string
-	agreeing := 0
+// standing is what a store knows of its own state.
+type standing uint8
+
+const (
+	// undisputed means that no voter differs from it, or that a majority is known to agree with it.
+	undisputed standing = iota
+	// disputed means that a voter differs, and that no majority is known on either side.
+	disputed
+	// outvoted means that a majority agrees on another state.
+	outvoted
+)
+
+// verdict is a store's standing, its warnings, and why it must stop if it is outvoted.
+type verdict struct {
+	standing standing
+	warnings []wire.Warning
+	cause    error
+}
+
+// judge names the voters that differ, until they agree again. That most differ from this store does not show that they
+// agree with each other. Only one of them can know that, and it then names this store.
+func (c comparison) judge(self string, voters []string, now time.Duration) (v verdict) {
+	var against []string
+	named := false
 	for _, name := range voters {
-		switch s := c[name]; {
-		case name == self || s != nil && s.index != 0 && !s.differs:
-			agreeing++
-		case s != nil && s.differs:
-			if differing = append(differing, name); now-s.at <= verdictLifetime {
-				against = append(against, name)
-			}
+		s := c[name]
+		if name == self || s == nil || !s.differs {
+			continue
 		}
-	}
-	if len(against) > len(voters)/2 {
-		return nil, fmt.Errorf("by log index %d, this store's state differs from that of %s", c[against[0]].index, strings.Join(against, " and "))
-	}
-	var warnings []wire.Warning
-	for _, name := range differing {
+		if now-s.at <= verdictLifetime {
+			against, named = append(against, name), named || slices.Contains(s.names, self)
+		}
 		warning := wire.Warning{Kind: wire.StateDiffers, Node: name, Detail: "its state differs from the majority's"}
-		if agreeing <= len(voters)/2 {
-			warning.Node, warning.Detail = self, "its state differs from that of "+name+", and too few stores are up to tell which is right"
+		if c.agreeingAt(s.since, self, voters) <= len(voters)/2 {
+			v.standing, warning.Node, warning.Detail = disputed, self, "its state differs from that of "+name+", and no majority shows which is right"
 		}
-		warnings = append(warnings, warning)
+		v.warnings = append(v.warnings, warning)
 	}
-	return warnings, nil
+	if named && len(against) > len(voters)/2 {
+		v.standing, v.cause = outvoted, fmt.Errorf("by log index %d, this store's state differs from that of %s", c[against[0]].index, strings.Join(against, " and "))
+	}
+	return v
+}
+
+// agreeingAt counts the voters that are known to have had this store's state at an index. Agreement before it shows nothing.
+func (c comparison) agreeingAt(index uint64, self string, voters []string) (count int) {
+	for _, name := range voters {
+		if s := c[name]; name == self || s != nil && !s.differs && s.index >= index {
+			count++
+		}
+	}
+	return count
 }
 
 // keepComparing returns an error, which stops the store, once its state is known to be the odd one.
@@ -104,11 +144,11 @@ func (s *store) keepComparing(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		warnings, err := s.compare(others)
-		if err != nil {
-			return s.withdraw(err)
+		v := s.compare(others)
+		if v.standing == outvoted {
+			return s.withdraw(v.cause)
 		}
-		s.node.Warnings.Set("checksums", warnings...)
+		s.node.Warnings.Set("checksums", v.warnings...)
 	}
 }
 
@@ -121,7 +161,7 @@ func (s *store) withdraw(cause error) error {
 	return errors.Join(why, os.WriteFile(filepath.Join(s.node.DataDir, divergedFile), []byte(why.Error()), 0o600))
 }
 
-func (s *store) compare(others comparison) ([]wire.Warning, error) {
+func (s *store) compare(others comparison) verdict {
 	voters := s.voters()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -131,9 +171,12 @@ func (s *store) compare(others comparison) ([]wire.Warning, error) {
 	s.notes.mu.Unlock()
 	now := time.Since(s.began)
 	for name, report := range reports {
-		others.hear(name, report.Checksum, s.ledger, now)
+		others.hear(name, report, s.ledger, now)
 	}
-	return others.judge(s.node.Name, voters, now)
+	v := others.judge(s.node.Name, voters, now)
+	s.disputed = v.standing != undisputed
+	s.leadLocked(func(dispatch.Clock) { s.leader.Dispute(s.disputed) })
+	return v
 }
 
 // checkNotDiverged keeps a store that has stopped for its checksum from leading until that is noticed again.

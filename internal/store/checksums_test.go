@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,49 +17,92 @@ func (a appliedTo) ChecksumAt(index uint64) (uint64, bool) {
 	return index, index != 0 && index <= uint64(a)
 }
 
-func TestOnlyAStoreThatAMajorityDiffersFromStops(t *testing.T) {
-	const agrees, differs, silent = "agrees", "differs", "silent"
+// forked is a history that has had sums of its own since index 5.
+type forked struct {
+	appliedTo
+	by uint64
+}
+
+func (f forked) ChecksumAt(index uint64) (uint64, bool) {
+	sum, known := f.appliedTo.ChecksumAt(index)
+	if index >= 5 {
+		sum += f.by
+	}
+	return sum, known
+}
+
+// exchange lets stores report to each other, one at a time, from before their states part. Each letter is a
+// voter's state, and a dash is one that is down. It returns each one's last standing, and the stores that it names.
+func exchange(states string, period time.Duration) (standings string, named []string) {
+	voters := strings.Split("12345"[:len(states)], "")
+	views, verdicts := map[string]comparison{}, make([]verdict, len(voters))
+	for _, name := range voters {
+		views[name] = comparison{}
+		views[name].hear("learner", &wire.Report{Checksum: wire.Checksum{Index: 1}}, appliedTo(1), 0)
+	}
+	for index := appliedTo(3); index < 9; index++ {
+		now := time.Duration(index) * time.Second
+		for from, sender := range voters {
+			sum, _ := forked{index, uint64(states[from])}.ChecksumAt(uint64(index))
+			report := &wire.Report{Checksum: wire.Checksum{Index: uint64(index), Sum: sum}, Warnings: verdicts[from].warnings}
+			for to, self := range voters {
+				if states[from] != '-' && states[to] != '-' && verdicts[to].standing != outvoted {
+					views[self].hear(sender, report, forked{index, uint64(states[to])}, now)
+					verdicts[to] = views[self].judge(self, voters, now+period)
+				}
+			}
+		}
+	}
+	for _, w := range verdicts[0].warnings {
+		named = append(named, w.Node)
+	}
+	for _, v := range verdicts {
+		standings += map[standing]string{undisputed: ".", disputed: "?", outvoted: "x"}[v.standing]
+	}
+	return standings, named
+}
+
+func TestAStoreStopsOnlyIfAMajorityAgreesOnAnotherState(t *testing.T) {
 	for _, c := range []struct {
-		others []string
+		states string
 		age    time.Duration
 		want   string
 	}{
-		{[]string{agrees, agrees}, 0, "[]"},
-		{[]string{silent, silent}, 0, "[]"},
-		{[]string{agrees, differs}, 0, "[2]"},
-		{[]string{agrees, differs}, time.Hour, "[2]"},
-		{[]string{silent, differs}, 0, "[self]"},
-		{[]string{differs}, 0, "[self]"},
-		{[]string{differs, differs}, 0, "stop"},
-		{[]string{differs, differs}, time.Hour, "[self self]"},
-		{[]string{differs, differs, agrees, agrees}, 0, "[1 2]"},
-		{[]string{differs, differs, differs, silent}, 0, "stop"},
+		{"aaa", 0, "... []"},
+		{"a--", 0, "... []"},
+		{"aab", 0, "..x [3]"},
+		{"aab", time.Hour, "..? [3]"},
+		{"a-b", 0, "?.? [1]"},
+		{"ab", 0, "?? [1]"},
+		{"abc", 0, "??? [1 1]"},
+		{"abbaa", 0, ".xx.. [2 3]"},
+		{"abbb-", 0, "x.... [1 1 1]"},
+		{"aabbc", 0, "????? [1 1 1]"},
 	} {
-		others, voters := comparison{}, []string{"self"}
-		others.hear("learner", wire.Checksum{Index: 5}, appliedTo(5), 0)
-		for i, says := range c.others {
-			voters = append(voters, fmt.Sprint(i+1))
-			others.hear(voters[i+1], map[string]wire.Checksum{agrees: {Index: 5, Sum: 5}, differs: {Index: 5}}[says], appliedTo(5), 0)
-		}
-		warnings, err := others.judge("self", voters, c.age)
-		var named []string
-		for _, w := range warnings {
-			named = append(named, w.Node)
-		}
-		if got := map[bool]string{false: fmt.Sprint(named), true: "stop"}[err != nil]; got != c.want {
-			t.Errorf("%v, %s ago: got %s, want %s", c.others, c.age, got, c.want)
+		if standings, named := exchange(c.states, c.age); fmt.Sprint(standings, " ", named) != c.want {
+			t.Errorf("%s, %s ago: got %s %v, want %s", c.states, c.age, standings, named, c.want)
 		}
 	}
 }
 
 func TestAStoreThatIsAlwaysBehindStillCompares(t *testing.T) {
-	others := comparison{}
+	others, naming := comparison{}, []wire.Warning{{Kind: wire.StateDiffers, Node: "self"}}
 	for own := range uint64(10) {
 		for _, name := range []string{"a", "b"} {
-			others.hear(name, wire.Checksum{Index: own + 5}, appliedTo(own), 0)
+			others.hear(name, &wire.Report{Checksum: wire.Checksum{Index: own + 5}, Warnings: naming}, appliedTo(own), 0)
 		}
 	}
-	if _, err := others.judge("self", []string{"self", "a", "b"}, 0); err == nil {
+	if others.judge("self", []string{"self", "a", "b"}, 0).standing != outvoted {
 		t.Error("it never noticed that it differs")
+	}
+}
+
+func TestAStoreThatHasStartedAfreshIsNotStoppedByAnOldWarning(t *testing.T) {
+	others, naming := comparison{}, []wire.Warning{{Kind: wire.StateDiffers, Node: "self"}}
+	for _, name := range []string{"a", "b"} {
+		others.hear(name, &wire.Report{Checksum: wire.Checksum{Index: 5, Sum: 5}, Warnings: naming}, appliedTo(5), 0)
+	}
+	if got := others.judge("self", []string{"self", "a", "b"}, 0); got.standing != undisputed {
+		t.Errorf("got %+v", got)
 	}
 }

@@ -76,11 +76,20 @@ func (s *store) apply(entry replica.Entry, command *ledger.Command) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.leader == nil || command == nil {
+	var outcomes []ledger.Outcome
+	var changes []ledger.Change
+	before, leading := s.ledger.Version(), s.leader != nil && command != nil
+	if leading {
+		outcomes, changes = applyBeside(s.ledger, s.leader, entry.Index, command, s.clock)
+	} else {
 		s.ledger.Apply(entry.Index, command)
+	}
+	if s.ledger.Version() > before {
+		s.dropOutdated()
+	}
+	if !leading {
 		return
 	}
-	outcomes, changes := applyBeside(s.ledger, s.leader, entry.Index, command, s.clock)
 	s.leadLocked(func(now dispatch.Clock) {
 		s.metrics.count(changes)
 		s.leader.Applied(outcomes, changes, now)
@@ -94,6 +103,7 @@ func (s *store) Lead(term uint64) {
 	s.node.Log.Info("leading", "shard", s.shard, "term", term)
 	s.proposer = startProposer(s.replica, term)
 	s.leader, s.term, s.wakeAt = dispatch.New(s.dispatchConfig(), s.ledger, s, term, s.clock()), term, 0
+	s.leader.Dispute(s.disputed)
 	s.readReports(true)
 	for p := range s.peers {
 		s.leader.Connect(p, p.Peer)
@@ -139,6 +149,7 @@ func (s *store) Restore(dir string, index uint64) error {
 	if err := s.load(); err != nil {
 		return err
 	}
+	s.dropOutdated()
 	if s.ledger.Applied() != index {
 		return errors.New("the snapshot holds the state of another log index")
 	}

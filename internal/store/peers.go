@@ -60,6 +60,7 @@ func (s *store) join(p *peer) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.peers[p] = struct{}{}
+	s.dropOutdated()
 	s.leadLocked(func(dispatch.Clock) {
 		s.leader.Connect(p, p.Peer)
 		p.Send(s.announcement())

@@ -56,6 +56,8 @@ type store struct {
 	ledger    *ledger.Ledger
 	peers     map[*peer]struct{}
 	witnesses *witness.Panel
+	// disputed means that the checksums do not show this store's state to be the right one.
+	disputed bool
 	// leader is set while this node leads, in term. timer steps it at wakeAt.
 	leader   *dispatch.Leader
 	term     uint64

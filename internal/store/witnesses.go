@@ -42,6 +42,16 @@ func (s *store) hear(from *peer, commit wire.Commit) {
 	s.leadLocked(func(dispatch.Clock) {})
 }
 
+// dropOutdated closes the connections of builds that are older than the shard, which a store that was behind may have
+// let in. They are told why when they dial again. It needs the lock.
+func (s *store) dropOutdated() {
+	for p := range s.peers {
+		if p.Version < s.ledger.Version() {
+			p.Close()
+		}
+	}
+}
+
 // refuseOutdated drops a peer whose build is older than the shard, and reports whether it did.
 func (s *store) refuseOutdated(ctx context.Context, conn *link.Conn) bool {
 	s.mu.Lock()

@@ -39,8 +39,8 @@ var Meanings = map[wire.WarningKind]Meaning{
 	},
 	wire.StateDiffers: {
 		Urgent: true,
-		Why:    "The same log has given a store another state than the others. A store that differs from the majority stops itself.",
-		Advice: "Move its data directory aside, start it on an empty one, and report the bug. In an upgrade, go back to the old build.",
+		Why:    "The same log has given a store another state than the others. One that a majority outvotes stops itself. While no majority agrees, the shard serves nothing.",
+		Advice: "If a store has stopped itself, move its data directory aside and start it on an empty one. Otherwise follow Checksums in docs/upgrade.md. Report the bug.",
 	},
 	wire.WitnessUnsaved: {
 		Why:    "A signer cannot write its file, so after a restart it would not notice stores that have gone back in time.",

@@ -105,6 +105,7 @@ type Leader struct {
 	census     census
 	// windowsProposed counts the changes of window that are on their way.
 	windowsProposed int
+	disputed        bool
 
 	// reports is sorted by name.
 	reports  []*report
@@ -214,7 +215,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 	}
 	next := min(l.lastTick+tickPeriod, l.schedule.Wake(now))
 	for _, c := range l.chains {
-		if !l.witnessesAgree() {
+		if !l.trusted() {
 			break
 		}
 		if c.deferred && c.holder != nil {

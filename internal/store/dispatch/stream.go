@@ -89,12 +89,12 @@ func (l *Leader) journal(write *wire.Journal) {
 }
 
 // refuseLate refuses a write whose check is too old, or that comes before its chain is compared and
-// the witnesses are heard.
+// the ledger is trusted.
 // It is asked again as the write enters the log, since it may have waited for the entry before.
 func (l *Leader) refuseLate(ln *laneState, write *wire.Journal) bool {
 	movesMoney := slices.ContainsFunc(write.Txs, func(s wire.Signed) bool { return s.Tx.Kind != order.Noop })
 	stale := write.Stamp.Term != l.term || l.now.Monotonic-write.Stamp.Monotonic > l.cfg.Tuning.MaxCheckAge
-	if stale = stale && movesMoney; !stale && l.witnessesAgree() && ln.chain.compared {
+	if stale = stale && movesMoney; !stale && l.trusted() && ln.chain.compared {
 		return false
 	}
 	if ln.holder != nil && ln.state.Epoch == write.Epoch {

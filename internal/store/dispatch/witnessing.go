@@ -72,8 +72,7 @@ func (l *Leader) lacks(c *wire.Commit) bool {
 	return c.Index != 0 && (c.Generation > generation || c.Generation == generation && l.ledger.Lacks(c.TermID, c.Index))
 }
 
-// witnessesAgree reports whether the ledger is known not to have gone back in time. Until then no
-// order is answered for, checked, signed or ended, since it may have run in a history that is lost.
+// witnessesAgree reports whether the ledger is known not to have gone back in time.
 func (l *Leader) witnessesAgree() bool {
 	panel := l.cfg.Witnesses
 	return panel == nil || !l.witnessing.accused && panel.Complete(l.now.Monotonic)
@@ -82,7 +81,7 @@ func (l *Leader) witnessesAgree() bool {
 // requestOnceHeard holds a request back until the witnesses have been heard. Before that, its answer
 // might be from a state that has gone back, and what it wrote would have no witness.
 func (l *Leader) requestOnceHeard(s *session, r *wire.Request) {
-	if w := &l.witnessing; !r.Overview && (len(w.waiting) > 0 || !l.witnessesAgree()) {
+	if w := &l.witnessing; !r.Overview && (len(w.waiting) > 0 || !l.trusted()) {
 		w.waiting = append(w.waiting, waitingRequest{s, r, l.now.Monotonic})
 	} else {
 		l.request(s, r)
@@ -94,7 +93,7 @@ func (l *Leader) stepWitnessing() {
 	l.hearWitnesses()
 	for w := &l.witnessing; len(w.waiting) > 0; w.waiting = w.waiting[1:] {
 		switch first := w.waiting[0]; {
-		case l.witnessesAgree():
+		case l.trusted():
 			l.request(first.from, first.Request)
 		case l.now.Monotonic-first.at >= requestPatience:
 			first.from.reply(first.Request, &wire.Reply{Problem: wire.NotLeader})
@@ -105,9 +104,9 @@ func (l *Leader) stepWitnessing() {
 	}
 }
 
-// timerMargin is the margin of an entry's time. It keeps the ledger's timers still until the witnesses agree.
+// timerMargin is the margin of an entry's time. It keeps the ledger's timers still until it is trusted.
 func (l *Leader) timerMargin() order.Margin {
-	if !l.witnessesAgree() {
+	if !l.trusted() {
 		return order.Margin{Disputed: true}
 	}
 	return l.now.Margin
