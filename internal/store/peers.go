@@ -6,6 +6,9 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
@@ -15,11 +18,26 @@ import (
 )
 
 // peer is a connected executor, signer or operator.
-type peer struct{ *link.Conn }
+type peer struct {
+	*link.Conn
+	pace *rate.Limiter
+}
 
 // Send encodes nothing, since the store's lock is what limits a shard's rate. It loses a message
 // only by closing the connection, which its reader reports.
-func (p *peer) Send(m *wire.Message) { _ = p.DeferMessage(m) }
+func (p *peer) Send(m *wire.Message) {
+	if m.Reply != nil {
+		reply, delay := paced(p.pace, m.Reply, time.Now())
+		if delay > 0 {
+			time.AfterFunc(delay, func() { _ = p.DeferMessage(m) })
+			return
+		}
+		if reply != m.Reply {
+			m = &wire.Message{Reply: reply}
+		}
+	}
+	_ = p.DeferMessage(m)
+}
 
 func (p *peer) refuse(request *wire.Request, problem wire.Problem, detail string) {
 	p.Send(&wire.Message{Reply: &wire.Reply{ID: request.ID, Problem: problem, Detail: detail}})
@@ -37,7 +55,7 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		s.serveBackup(ctx, conn)
 		return
 	}
-	p := &peer{conn}
+	p := &peer{conn, s.pace}
 	s.join(p)
 	defer s.part(p)
 	var replacing sync.WaitGroup

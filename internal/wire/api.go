@@ -177,6 +177,9 @@ const (
 	Recovering
 )
 
+// Accepted reports whether a submission is saved as it was sent.
+func (s Status) Accepted() bool { return s == Saved || s == AlreadySaved }
+
 // Overview is a shard as its leader sees it.
 type Overview struct {
 	Shard     int

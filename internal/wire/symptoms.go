@@ -10,6 +10,7 @@ const (
 	OrdersReverting    WarningKind = "orders_reverting"
 	TriggersUnreadable WarningKind = "triggers_unreadable"
 	FinalityStalled    WarningKind = "finality_stalled"
+	ShardFull          WarningKind = "shard_full"
 )
 
 // NeedsMending reports whether a lane's health is worth an operator's attention. Under load, some lane misses a block most of the time.

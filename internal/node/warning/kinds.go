@@ -124,6 +124,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Blocks come but none becomes final, so included orders do not end.",
 		Advice: "Compare the endpoints' finalized block with a block explorer's, and replace one that is stuck. If the chain itself has stopped finalizing, wait.",
 	},
+	wire.ShardFull: {
+		Urgent: true,
+		Why:    "A shard has used nine tenths of max_waiting or of its memory for orders. New orders are rationed, and those of the token that the detail names are refused first.",
+		Advice: "Cancel orders that are no longer wanted, or raise max_waiting. If that token misbehaves, revoke it and cancel its prefix.",
+	},
 	wire.ClocksDisagree: {
 		Urgent: true,
 		Why:    "No majority of the stores agrees on the time, so orders with not_before or expires_at wait.",

@@ -38,6 +38,8 @@ type shard struct {
 	rules  *policy.Rules
 	// otherLanes are configured too.
 	otherLanes []order.LaneID
+	// These bounds, unless zero, replace the usual ones.
+	maxQueued, maxWaiting, maxBytes int
 }
 
 type peer struct{ heard []*wire.Message }
@@ -74,6 +76,8 @@ func (s *shard) restart(t testing.TB) {
 	cfg := dispatch.Config{Shards: 1, Lanes: append([]order.LaneID{lane}, s.otherLanes...), Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
 	cfg.Witnesses, cfg.Policy = s.witnesses, func(uint64) *policy.Rules { return s.rules }
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
+	cfg.Tuning.MaxQueued, cfg.Tuning.MaxWaiting = cmp.Or(s.maxQueued, cfg.Tuning.MaxQueued), cmp.Or(s.maxWaiting, cfg.Tuning.MaxWaiting)
+	cfg.MaxBytes = s.maxBytes
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})
 	s.Connect(s.signer, pki.Identity{Name: "signer", Role: pki.Signer})

@@ -38,6 +38,8 @@ type Config struct {
 	Lanes  []order.LaneID
 	Chains map[uint64]chain.Profile
 	Tuning config.Tuning
+	// MaxBytes, unless zero, replaces the bound on the memory that orders take.
+	MaxBytes int
 	// Cold means that this process has applied no live leader's command, so every store may have restarted.
 	Cold bool
 	// Log, if set, is told when a warning begins and ends.

@@ -9,11 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// maxSpecBytes bounds the orders in memory, however large each is.
-	maxSpecBytes = 2 << 30
-	maxHashes    = ledger.MaxReplyBytes / common.HashLength
-)
+const maxHashes = ledger.MaxReplyBytes / common.HashLength
 
 func (s *session) reply(request *wire.Request, reply *wire.Reply) {
 	reply.ID = request.ID
@@ -29,7 +25,7 @@ func (l *Leader) request(s *session, r *wire.Request) {
 	case l.tooBusyFor(r):
 		s.reply(r, &wire.Reply{Problem: wire.Busy})
 	case len(r.Submit) > 0:
-		if submissions, refused := l.admit(r.Submit); refused != nil {
+		if submissions, refused := l.admit(r.Submit, r.By); refused != nil {
 			s.reply(r, &wire.Reply{Results: refused})
 		} else {
 			l.submit(s, r, submissions)
@@ -69,7 +65,7 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 
 // admit marks the orders that may not be saved now. If that is all of them, for want of room, and
 // none is saved already, it returns their results too: "try later" needs no place in the log.
-func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused []wire.Result) {
+func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submission, refused []wire.Result) {
 	out = make([]ledger.Submission, len(in))
 	for i, submission := range in {
 		out[i].Spec = submission.Spec
@@ -80,7 +76,7 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 		}
 		if submission.Refused || submission.Spec == nil || submission.Spec.Priority >= order.Priorities {
 			out[i].Refusal = wire.Forbidden
-		} else if out[i].Refusal = l.room(submission.Spec); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
+		} else if out[i].Refusal = l.room(submission.Spec, token); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
 			refused = append(refused, wire.Result{Status: out[i].Refusal})
 		}
 	}
@@ -90,30 +86,11 @@ func (l *Leader) admit(in []wire.Submission) (out []ledger.Submission, refused [
 	return nil, refused
 }
 
-// room returns why there is no room for a new order, or zero.
-func (l *Leader) room(spec *order.Spec) wire.Status {
-	var full bool
-	used := float64(l.ledger.SpecBytes()) / maxSpecBytes
-	if spec.Trigger != nil || spec.After != "" || spec.NotBefore > l.now.Interval().Earliest {
-		used = max(used, float64(int(l.ledger.Counts()[order.Waiting])+l.schedule.SetAside())/float64(l.cfg.Tuning.MaxWaiting))
-		full = spec.Trigger != nil && !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe)
-	} else {
-		full = !l.schedule.HasRoom(spec)
-	}
-	switch {
-	case l.host.DiskFull():
-		return wire.DiskFull
-	case full || !l.ration.Take(spec, used, l.now.Monotonic):
-		return wire.Overloaded
-	}
-	return 0
-}
-
 func resultsReply(results []wire.Result) *wire.Reply {
 	size := 0
 	for i := range results {
 		// A small request can name large saved orders. An accepted one is no larger than its request.
-		if status := results[i].Status; status == wire.Saved || status == wire.AlreadySaved {
+		if results[i].Status.Accepted() {
 			continue
 		}
 		if size += results[i].Order.Msgsize(); size > ledger.MaxReplyBytes {

@@ -106,6 +106,7 @@ func (l *Leader) reviewSymptoms() {
 		}
 	}
 	l.warnings.Set("symptoms", warnings...)
+	l.reviewRoom()
 }
 
 func (l *Leader) heldOrders(c *chainState) string {

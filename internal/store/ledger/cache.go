@@ -22,6 +22,7 @@ type orderCache struct {
 	saved []order.ID
 	// specBytes is the size of every entry's spec. keptBytes counts against MaxIncludedBytes.
 	specBytes, keptBytes int
+	shares               map[string]*Share
 }
 
 // entry has all that evicting an order needs, since the order itself has left the processor's cache by then.
@@ -35,6 +36,7 @@ type entry struct {
 	// specBytes is what the order adds to the cache's, and keptBytes likewise.
 	specBytes, keptBytes int32
 	state                order.State
+	share                *Share
 }
 
 // Order returns the order saved under a key, or nil.
@@ -77,15 +79,13 @@ func (c *orderCache) replace(old, fresh *order.Order, checkpoint uint64) {
 		c.versions[e.version].order = fresh
 	}
 	c.keptBytes -= int(e.keptBytes)
+	c.count(e, -1)
 	e.order, e.state, e.keptBytes = fresh, fresh.State, 0
-	if e.specBytes == 0 || old.Spec != fresh.Spec || len(old.Appended) != len(fresh.Appended) {
+	if e.share == nil || old.Spec != fresh.Spec || len(old.Appended) != len(fresh.Appended) {
 		c.measure(e)
+	} else {
+		c.count(e, 1)
 	}
-}
-
-func (c *orderCache) measure(e *entry) {
-	size := e.order.Spec.Msgsize() + len(e.order.Appended)
-	c.specBytes, e.specBytes = c.specBytes+size-int(e.specBytes), int32(size)
 }
 
 // evict drops some orders that the disk holds as they are. It keeps up with those that are created,
@@ -101,7 +101,7 @@ func (l *Ledger) evict(created int) {
 			e.keptBytes = e.specBytes + keptOverhead
 			c.keptBytes += int(e.keptBytes)
 		default:
-			c.specBytes -= int(e.specBytes)
+			c.count(e, -1)
 			leaving = append(leaving, keyCell{e.keyHash, id})
 			c.byID.remove(id)
 		}

@@ -1,0 +1,56 @@
+package store
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A small request can name a large order, and replies share their link with leases and work. So large
+// orders leave a store at a bounded rate, and nothing else waits for them.
+const (
+	largeOrder = 16 << 10
+	// largeRate, in bytes a second, is a quarter of a link of 1 Gbit/s.
+	largeRate = 32 << 20
+	// largeDelay is the longest that a reply waits for its turn. An executor waits for 2 s.
+	largeDelay = time.Second
+)
+
+func newPace() *rate.Limiter { return rate.NewLimiter(largeRate, ledger.MaxReplyBytes) }
+
+func largeBytes(o order.Redacted) int {
+	if size := o.Msgsize(); size > largeOrder {
+		return size
+	}
+	return 0
+}
+
+// paced returns what to send for a reply, and how much later. Without room, a read is refused. So is the answer
+// to a write that would show large orders which its request did not bring, and its sender must ask again.
+func paced(pace *rate.Limiter, reply *wire.Reply, now time.Time) (*wire.Reply, time.Duration) {
+	size := 0
+	for _, o := range reply.Orders {
+		size += largeBytes(o)
+	}
+	for i := range reply.Results {
+		if result := &reply.Results[i]; !result.Status.Accepted() {
+			size += largeBytes(result.Order)
+		}
+	}
+	if size == 0 {
+		return reply, 0
+	}
+	turn := pace.ReserveN(now, min(size, pace.Burst()))
+	if delay := turn.DelayFrom(now); delay <= largeDelay {
+		return reply, delay
+	}
+	turn.CancelAt(now)
+	if reply.Results != nil {
+		return &wire.Reply{ID: reply.ID, Problem: wire.Indeterminate}, 0
+	}
+	return &wire.Reply{ID: reply.ID, Problem: wire.Busy, Detail: "too many orders of over 16 KiB are being read; ask less often"}, 0
+}
