@@ -14,6 +14,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 func following(key string, order client.Request) client.Request {
@@ -100,7 +101,7 @@ func TestAnOrderThatMinersRunWithoutItsPrerequisiteSaysSo(t *testing.T) {
 	t.Parallel()
 	chain := simchain.Default(simulatedID)
 	chain.FinalityDepth, chain.StateBlocks = 1000, 2000
-	c := startCluster(t, devnet.Options{Chains: []simchain.Config{chain}})
+	c := startCluster(t, devnet.Options{Chains: []simchain.Config{chain}, Configure: func(f *config.File) { f.Chains[0].AfterIncluded = new(true) }})
 	entry, exit := c.trade("{t}entry"), following("{t}entry", c.trade("{t}exit"))
 	limit := perps.InitialPrice(0)
 	entry.Data = perps.Execute(perps.KeyHash(entry.Key), common.Address{1}, 0, 1, limit)

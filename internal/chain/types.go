@@ -69,6 +69,8 @@ type Profile struct {
 	MinEndpoints int `json:",omitempty"`
 	// NodeFeeCap, unless zero, is the most wei that the endpoints let one transaction offer for gas.
 	NodeFeeCap uint64 `json:",omitempty"`
+	// AfterIncluded lets an order go on once its prerequisite is included, and not only once that is final.
+	AfterIncluded bool `json:",omitempty"`
 }
 
 // SlowBlocks reports whether a block leaves time to see the last, and to check, sign and send for it.

@@ -233,7 +233,13 @@ const (
 	Provisional
 	// OutOfTurn means that the order's call has run although a reorg had undone that success.
 	OutOfTurn
+	// Settling is Unmet while the prerequisite has succeeded, and only its block's finality is awaited. The order has
+	// no default deadline meanwhile. It is used from version 5.
+	Settling
 )
+
+// Waits reports whether the order may not go on yet.
+func (d Dependency) Waits() bool { return d == Unmet || d == Settling }
 
 // Hold is why an order that was open when its store went back in time does not go on.
 type Hold uint8
@@ -427,6 +433,8 @@ type Chain struct {
 	Debt Debt
 	// Spent is the wei that the shard's mined transactions have paid in fees.
 	Spent uint256.Int
+	// AfterIncluded lets an order go on before its prerequisite is final, as all did before version 5.
+	AfterIncluded bool
 }
 
 // Debt is the gas that Kestrel has added to a chain, as far as the base fee still shows it.

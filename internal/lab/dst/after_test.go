@@ -40,6 +40,7 @@ func (k *checker) auditAfter(r *record, checked *block) {
 		return
 	}
 	c := k.w.chain(p.Spec.ChainID)
+	require(p.State == order.Confirmed || c.AfterIncluded, "%s is signed before %s is final", r.key, p.Spec.Key)
 	require(p.Spec.ChainID != o.Spec.ChainID || consumed(checked, p) || c.undid(p), "%s is checked at a block without %s", r.key, p.Spec.Key)
 	require(p.State == order.Confirmed || p.Slot().Lane == o.Slot().Lane, "a reorg could put %s before %s", r.key, p.Spec.Key)
 	mined := c.blocks[p.Inclusion.Block.Hash].receipt(p.Signer, p.Nonce)
@@ -106,6 +107,8 @@ func (k *checker) auditTurn(c *modelChain, o *order.Order) {
 	require(inTurn, "%s says wrongly whether it ran out of turn: %d", o.Spec.Key, o.Dependency)
 }
 
+func goingEarly(w *world) { w.afterIncluded = true }
+
 // sequencerHold is how long a sequencer keeps a call whose nonce is ahead.
 const sequencerHold = time.Second
 
@@ -156,7 +159,7 @@ func TestAnOrderDoesNotRunWhenAReorgUndoesItsPrerequisite(t *testing.T) {
 				w.fails(order.PreconditionFailed, entry)
 				w.fails(order.DependencyFailed, exit)
 				w.confirms(w.send(c))
-			})
+			}, goingEarly)
 		})
 		t.Run(f.name+", two orders back and with a new holder", func(t *testing.T) {
 			scenario(t, f, func(w *world, c *modelChain) {
@@ -168,7 +171,7 @@ func TestAnOrderDoesNotRunWhenAReorgUndoesItsPrerequisite(t *testing.T) {
 				w.restartExecutors()
 				w.fails(order.DependencyFailed, exit)
 				w.fails(order.DependencyFailed, last)
-			})
+			}, goingEarly)
 		})
 		t.Run(f.name+", which is sent again and reverts", func(t *testing.T) {
 			scenario(t, f, func(w *world, c *modelChain) {
@@ -181,10 +184,28 @@ func TestAnOrderDoesNotRunWhenAReorgUndoesItsPrerequisite(t *testing.T) {
 				c.reorg(finalityBlocks, false)
 				w.fails(order.Reverted, entry)
 				w.fails(order.DependencyFailed, exit)
-			})
+			}, goingEarly)
 		})
 	}
-	variant(t, "unless miners take both calls again, and then it says so", func(w *world, c *modelChain) {
+}
+
+func TestMinersCannotRunAnOrderWithoutItsPrerequisiteByDefault(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		entry, exit := w.guardedPair(c)
+		entry.Call = w.call(trade, 0, int8(c.price))
+		w.submit(entry, exit)
+		w.awaitState(order.Included, entry)
+		w.run(blockTime)
+		c.price--
+		c.reorg(finalityBlocks, true)
+		w.fails(order.Reverted, entry)
+		w.fails(order.DependencyFailed, exit)
+		require(!w.order(exit).HasSlot(), "it was signed")
+	}, func(w *world) { w.afterIncluded = false })
+}
+
+func TestAnOrderThatGoesEarlySaysSoIfMinersTakeBothCallsAgain(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
 		entry, exit := w.guardedPair(c)
 		entry.Call = w.call(trade, 0, int8(c.price))
 		w.submit(entry, exit)
@@ -195,7 +216,7 @@ func TestAnOrderDoesNotRunWhenAReorgUndoesItsPrerequisite(t *testing.T) {
 		w.fails(order.Reverted, entry)
 		w.confirms(exit)
 		require(w.order(exit).Dependency == order.OutOfTurn, "it does not say so")
-	})
+	}, goingEarly)
 }
 
 func TestAfter(t *testing.T) {
@@ -205,7 +226,7 @@ func TestAfter(t *testing.T) {
 		return entry, exit
 	}
 	threeLanes := func(name string, story func(*world, *modelChain)) {
-		t.Run(name, func(t *testing.T) { scenario(t, publicPool, story, threeKeys) })
+		t.Run(name, func(t *testing.T) { scenario(t, publicPool, story, threeKeys, goingEarly) })
 	}
 	threeLanes("sees the effect of the order behind it in its batch", func(w *world, c *modelChain) {
 		entry, exit := pair(w, c)

@@ -52,6 +52,9 @@ type shape struct {
 // world is one run. All its randomness comes from rand.
 type world struct {
 	shape
+	// afterIncluded is every chain's setting of that name. Odd seeds have it, unless a scenario chooses.
+	afterIncluded bool
+
 	rand    *rand.Rand
 	rates   rates
 	now     time.Duration
@@ -100,7 +103,7 @@ type world struct {
 func newWorld(seed uint64) *world {
 	w := &world{
 		shape: shape{storeCount: 3, signerCount: 2, executorCount: 2, keys: 1, inFlight: 5000, savePeriod: time.Second},
-		rand:  rand.New(rand.NewPCG(seed, 0)), rates: calmRates, pace: 1, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
+		rand:  rand.New(rand.NewPCG(seed, 0)), afterIncluded: seed%2 == 1, rates: calmRates, pace: 1, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
 		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, counts: map[string]int{},
 	}
 	allow := policy.Allow{To: exchange, MaxValue: uint256.Int{params.Ether}}

@@ -72,6 +72,7 @@ func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
 	}
 	set(&p.Replacement, f.Replacement)
 	set(&p.PendingNonce, f.PendingNonce)
+	set(&p.AfterIncluded, f.AfterIncluded)
 	set(&p.Confirmations, f.Confirmations)
 	p.FinalByDepth = p.FinalByDepth || f.Confirmations != nil
 	positive(c, place, "inclusion_blocks", &p.InclusionBlocks, f.InclusionBlocks)

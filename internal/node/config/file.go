@@ -87,6 +87,7 @@ type ChainFile struct {
 	EmptyBlocks          *bool     `toml:"empty_blocks,omitempty"`
 	Replacement          *bool     `toml:"replacement,omitempty"`
 	PendingNonce         *bool     `toml:"pending_nonce,omitempty"`
+	AfterIncluded        *bool     `toml:"after_included,omitempty"`
 	InclusionBlocks      *uint64   `toml:"inclusion_blocks,omitempty"`
 	MaxInFlight          *int      `toml:"max_in_flight,omitempty"`
 	MaxInFlightPerSigner *int      `toml:"max_in_flight_per_signer,omitempty"`

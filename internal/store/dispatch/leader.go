@@ -105,9 +105,9 @@ type Leader struct {
 	history    history
 	witnessing witnessing
 	census     census
-	// windowsProposed counts the changes of window that are on their way.
-	windowsProposed int
-	disputed        bool
+	// rulesProposed counts the changes of a chain's rules that are on their way.
+	rulesProposed int
+	disputed      bool
 
 	// reports is sorted by name.
 	reports  []*report
@@ -251,7 +251,7 @@ func (l *Leader) tick() {
 	l.forgetSilentNodes()
 	l.reviewUpgrades()
 	l.compareFiles()
-	l.reviewWindows()
+	l.reviewRules()
 	l.reviewPolicy()
 	l.reviewSymptoms()
 	l.reviewWebhooks()

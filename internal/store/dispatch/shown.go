@@ -43,7 +43,7 @@ func (l *Leader) prerequisiteNote(o *order.Order) string {
 
 // withSibling names the order of its tag that an unsigned one waits for.
 func (l *Leader) withSibling(o *order.Order) *order.Order {
-	if o.State == order.Waiting && o.Dependency == order.Unmet && o.Hold == 0 {
+	if o.State == order.Waiting && o.Dependency.Waits() && o.Hold == 0 {
 		return delayed(o, l.now.Wall, l.prerequisiteNote(o))
 	}
 	if o.State != order.Queued {

@@ -15,18 +15,24 @@ func (c *chainState) configuredWindow() uint64 {
 	return uint64(cmp.Or(c.profile.Window, c.profile.MaxInFlightPerSigner))
 }
 
-// reviewWindows brings the ledger's windows into line with the configuration.
-func (l *Leader) reviewWindows() {
-	if l.ledger.Version() < 4 || l.windowsProposed > 0 {
+// reviewRules brings the ledger's windows, and its rules for after, into line with the configuration.
+func (l *Leader) reviewRules() {
+	if l.ledger.Version() < 4 || l.rulesProposed > 0 {
 		return
 	}
 	for _, c := range l.chains {
-		if window := c.configuredWindow(); window != 0 && window != c.state.Window {
-			l.windowsProposed++
-			l.propose(ledger.Op{Window: &wire.ChainWindow{ChainID: c.state.ID, Window: window}}, func(ledger.Outcome) {
-				l.windowsProposed--
+		change := func(op ledger.Op) {
+			l.rulesProposed++
+			l.propose(op, func(ledger.Outcome) {
+				l.rulesProposed--
 				l.streamChain(c)
 			})
+		}
+		if window := c.configuredWindow(); window != 0 && window != c.state.Window {
+			change(ledger.Op{Window: &wire.ChainWindow{ChainID: c.state.ID, Window: window}})
+		}
+		if included := c.profile.AfterIncluded; included != c.state.AfterIncluded && l.ledger.Version() >= 5 {
+			change(ledger.Op{AfterRule: &ledger.AfterRule{ChainID: c.state.ID, Included: included}})
 		}
 	}
 }

@@ -8,8 +8,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// An order with After depends on the newest order of that key's line, its prerequisite. It waits until that has succeeded in
-// an agreed block. Until the block is final it may only take a later nonce of the same lane, so that no reorg can swap the two.
+// An order with After depends on the newest order of that key's line, its prerequisite. It waits until that has confirmed.
+// On a chain with AfterIncluded it waits only for a success in an agreed block. Until that block is final it may then only take
+// a later nonce of the same lane, so that no reorg can swap the two.
 
 // reviewsPerApply bounds a command's time when one order has very many dependents.
 const reviewsPerApply = 4096
@@ -55,6 +56,20 @@ func (d *dependents) spoil(ids map[order.ID]struct{}) {
 	}
 }
 
+// spoilAll follows a change of the rule.
+func (d *dependents) spoilAll() {
+	for _, ids := range d.byPrerequisite {
+		d.spoil(ids)
+	}
+}
+
+func (l *Ledger) setAfterRule(rule *AfterRule) {
+	if c := l.chains[rule.ChainID]; c != nil && l.version >= 5 {
+		c.AfterIncluded = rule.Included
+		l.dependents.spoilAll()
+	}
+}
+
 func (d *dependents) observed() {
 	d.spoil(d.unagreed)
 	clear(d.unagreed)
@@ -70,10 +85,12 @@ func (l *Ledger) prerequisite(spec *order.Spec) (*order.Order, order.Dependency)
 		return p, order.Unmet
 	case p.State == order.Confirmed:
 		return p, order.Met
-	case p.Spec.ChainID != spec.ChainID || !spec.Allows(p.Signer):
+	case p.Spec.ChainID == spec.ChainID && spec.Allows(p.Signer) && (l.version < 5 || l.chains[spec.ChainID].AfterIncluded):
+		return p, order.Provisional
+	case l.version < 5:
 		return p, order.Unmet
 	default:
-		return p, order.Provisional
+		return p, order.Settling
 	}
 }
 
@@ -126,7 +143,7 @@ func (l *Ledger) review(o *order.Order) *order.Order {
 	case failure != nil:
 		return l.stop(o, failure)
 	case dependency == o.Dependency:
-	case dependency == order.Unmet || o.Dependency == order.Unmet:
+	case dependency.Waits() || o.Dependency.Waits():
 		return l.update(o, l.start)
 	default:
 		return l.update(o, func(o *order.Order) { o.Dependency = dependency })

@@ -26,7 +26,7 @@ func (r *rig) follows(edits ...func(*order.Spec)) wire.Receipt {
 }
 
 func TestAnOrderFollowsAnotherInItsLaneUntilThatIsFinal(t *testing.T) {
-	run(t, func(r *rig) {
+	runEarly(t, func(r *rig) {
 		r.mine(r.follows())
 		r.expect(exit, order.Queued, "")
 		if item, _ := r.Item(r.Order(exit)); len(item.After) != 1 || item.After[0] != r.Order(entry).Slot() {
@@ -47,7 +47,7 @@ func TestAnOrderFollowsAnotherInItsLaneUntilThatIsFinal(t *testing.T) {
 
 func TestAnOrderThatCannotShareTheLaneWaitsForFinality(t *testing.T) {
 	for _, elsewhere := range []func(*order.Spec){func(s *order.Spec) { s.Signer = &laneB.Signer }, func(s *order.Spec) { s.ChainID = 2 }} {
-		run(t, func(r *rig) {
+		runEarly(t, func(r *rig) {
 			r.mine(r.follows(elsewhere))
 			r.expect(exit, order.Waiting, "")
 			r.finalize()
@@ -57,7 +57,7 @@ func TestAnOrderThatCannotShareTheLaneWaitsForFinality(t *testing.T) {
 }
 
 func TestOneEndpointsWordReleasesNoOrder(t *testing.T) {
-	run(t, func(r *rig) {
+	runEarly(t, func(r *rig) {
 		b := r.block(firstBlock+1, r.follows())
 		r.showAlone(b, b.Digest)
 		r.expect(exit, order.Waiting, "")
@@ -67,7 +67,7 @@ func TestOneEndpointsWordReleasesNoOrder(t *testing.T) {
 }
 
 func TestATriggerIsArmedOnlyWhileItsEntryStands(t *testing.T) {
-	run(t, func(r *rig) {
+	runEarly(t, func(r *rig) {
 		receipt := r.follows(stopAtFive)
 		r.fall()
 		r.expect(exit, order.Waiting, "")
@@ -90,7 +90,7 @@ func TestASignedOrderIsStoppedOnceItsUndoneEntryIsLost(t *testing.T) {
 		"reverted":  func(r *rig, receipt wire.Receipt) { receipt.Reverted = true; r.mine(receipt) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			run(t, func(r *rig) {
+			runEarly(t, func(r *rig) {
 				receipt := r.follows()
 				r.mine(receipt)
 				r.sign(laneA, exit, order.Original)
@@ -137,7 +137,7 @@ func TestARevertFailsWhatFollowsOnlyOnceItIsFinal(t *testing.T) {
 }
 
 func TestAnOrderWaitsForItsEntrysSuccessor(t *testing.T) {
-	run(t, func(r *rig) {
+	runEarly(t, func(r *rig) {
 		r.submit(spec(entry, rearms(1)), wire.Saved)
 		r.submit(spec(exit, after(entry)), wire.Saved)
 		r.endByNoop(entry, order.FeeLimit)
@@ -148,7 +148,7 @@ func TestAnOrderWaitsForItsEntrysSuccessor(t *testing.T) {
 }
 
 func TestAWaitingOrderKeepsItsTimesAndCanBeRevised(t *testing.T) {
-	run(t, func(r *rig) {
+	runEarly(t, func(r *rig) {
 		at := func(d time.Duration) func(*order.Spec) { return func(s *order.Spec) { s.NotBefore = r.now.Add(d) } }
 		r.submit(spec("{t}forgotten", after("{t}unknown"), at(time.Second)), wire.Saved)
 		r.submit(spec("{t}revised", after("{t}unknown")), wire.Saved)
@@ -166,7 +166,7 @@ func TestAWaitingOrderKeepsItsTimesAndCanBeRevised(t *testing.T) {
 }
 
 func TestAnExclusiveOrderCannotFollowTwoLanes(t *testing.T) {
-	run(t, func(r *rig) {
+	runEarly(t, func(r *rig) {
 		exclusive := func(s *order.Spec) { s.Exclusive = true }
 		r.submit(spec("{t}earlier", exclusive), wire.Saved)
 		r.mine(r.sign(laneB, "{t}earlier", order.Original), r.follows(exclusive))

@@ -117,6 +117,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.noteStall(op.Stall)
 	case op.Window != nil:
 		l.setWindow(op.Window)
+	case op.AfterRule != nil:
+		l.setAfterRule(op.AfterRule)
 	case op.Delivered != nil:
 		l.noteDelivered(op.Delivered)
 	case op.Restarted:

@@ -9,6 +9,67 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z AfterRule) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 2
+	// string "ChainID"
+	o = append(o, 0x82, 0xa7, 0x43, 0x68, 0x61, 0x69, 0x6e, 0x49, 0x44)
+	o = msgp.AppendUint64(o, z.ChainID)
+	// string "Included"
+	o = append(o, 0xa8, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Included)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *AfterRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "ChainID":
+			z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ChainID")
+				return
+			}
+		case "Included":
+			z.Included, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Included")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z AfterRule) Msgsize() (s int) {
+	s = 1 + 8 + msgp.Uint64Size + 9 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -162,8 +223,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		// array header, size 2
@@ -304,6 +365,17 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Stall", "Count")
 			return
 		}
+	}
+	if z.AfterRule == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// map header, size 2
+		// string "ChainID"
+		o = append(o, 0x82, 0xa7, 0x43, 0x68, 0x61, 0x69, 0x6e, 0x49, 0x44)
+		o = msgp.AppendUint64(o, z.AfterRule.ChainID)
+		// string "Included"
+		o = append(o, 0xa8, 0x49, 0x6e, 0x63, 0x6c, 0x75, 0x64, 0x65, 0x64)
+		o = msgp.AppendBool(o, z.AfterRule.Included)
 	}
 	return
 }
@@ -727,6 +799,56 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.AfterRule = nil
+		} else {
+			if z.AfterRule == nil {
+				z.AfterRule = new(AfterRule)
+			}
+			var field []byte
+			_ = field
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AfterRule")
+				return
+			}
+			for zb0010 > 0 {
+				zb0010--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "AfterRule")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "ChainID":
+					z.AfterRule.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AfterRule", "ChainID")
+						return
+					}
+				case "Included":
+					z.AfterRule.Included, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AfterRule", "Included")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "AfterRule")
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -810,6 +932,11 @@ func (z *Op) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += 1 + z.Stall.Lane.Msgsize() + z.Stall.Count.Msgsize()
+	}
+	if z.AfterRule == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + 8 + msgp.Uint64Size + 9 + msgp.BoolSize
 	}
 	return
 }

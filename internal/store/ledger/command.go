@@ -57,9 +57,17 @@ type Op struct {
 	By string
 	// Stall counts from version 4.
 	Stall *Stall
+	// AfterRule counts from version 5.
+	AfterRule *AfterRule
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order
+}
+
+// AfterRule sets a chain's AfterIncluded.
+type AfterRule struct {
+	ChainID  uint64
+	Included bool
 }
 
 // Submission is an order to save.

@@ -27,7 +27,10 @@ func (c *Command) oldestReader() uint8 {
 	return format
 }
 
-func (l *Ledger) raise(to uint8) { l.lineage.Raised = max(l.lineage.Raised, to) }
+func (l *Ledger) raise(to uint8) {
+	l.lineage.Raised = max(l.lineage.Raised, to)
+	l.dependents.spoilAll()
+}
 
 func (l *Ledger) beginTerm(id uint64) {
 	if l.lineage.Terms = append(l.lineage.Terms, term{ID: id}); len(l.lineage.Terms) > termsKept {

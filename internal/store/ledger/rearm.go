@@ -68,7 +68,9 @@ func (l *Ledger) createSuccessor(ended *order.Order) {
 	spec.Key, spec.Rearm = ended.Successor, spec.Rearm-1
 	o := l.accept(&spec)
 	o.SubmittedBy = ended.SubmittedBy
-	o.Deadline, o.MinBlock = cmp.Or(ended.Deadline, o.Deadline), max(o.MinBlock, ended.Inclusion.Block.Number)
+	if o.MinBlock = max(o.MinBlock, ended.Inclusion.Block.Number); o.Dependency != order.Settling {
+		o.Deadline = cmp.Or(ended.Deadline, o.Deadline)
+	}
 	if l.Recovering() { // The lost history may have made it too, and run or cancelled it.
 		hold(o, order.InDoubt)
 		if bar := l.barToSuccessor(ended); bar != nil { // It only waits to be adopted, or else to fail.

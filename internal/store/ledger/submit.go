@@ -120,8 +120,11 @@ func (l *Ledger) accept(spec *order.Spec) *order.Order {
 // start edits an unsigned order that nothing holds, so that it waits for no more than it must.
 func (l *Ledger) start(o *order.Order) {
 	o.State, o.Scheduled, o.Hold = startState(o.Spec), false, 0
-	if _, o.Dependency = l.prerequisite(o.Spec); o.Dependency == order.Unmet || o.Spec.NotBefore > l.time.Earliest {
+	if _, o.Dependency = l.prerequisite(o.Spec); o.Dependency.Waits() || o.Spec.NotBefore > l.time.Earliest {
 		o.State, o.Scheduled = order.Waiting, true
+	}
+	if o.Dependency == order.Settling {
+		o.Deadline = o.Spec.ExpiresAt
 	}
 }
 

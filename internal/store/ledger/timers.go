@@ -23,7 +23,7 @@ func timerOf(o *order.Order) timer {
 		return timer{}
 	case lacksDeadline(o):
 		return timer{1, o.ID} // As soon as the time is agreed.
-	case o.Scheduled && o.Hold == 0 && o.Dependency != order.Unmet:
+	case o.Scheduled && o.Hold == 0 && !o.Dependency.Waits():
 		return timer{o.Spec.NotBefore, o.ID}
 	case o.Deadline != 0 && o.Deadline < math.MaxInt64:
 		return timer{o.Deadline + 1, o.ID}
@@ -32,7 +32,9 @@ func timerOf(o *order.Order) timer {
 }
 
 // lacksDeadline reports whether an order is owed the default deadline.
-func lacksDeadline(o *order.Order) bool { return o.Deadline == 0 && o.Spec.Trigger == nil }
+func lacksDeadline(o *order.Order) bool {
+	return o.Deadline == 0 && o.Spec.Trigger == nil && o.Dependency != order.Settling
+}
 
 // defaultDeadline returns zero while the time is disputed.
 func (l *Ledger) defaultDeadline() order.Time {
