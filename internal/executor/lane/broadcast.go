@@ -204,6 +204,9 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			break
 		}
 		if s.State(&l.view) == slot.Withheld {
+			if l.cfg.Profile.Replacement { // A pool may still hold a later call, which its no-op must displace.
+				continue
+			}
 			break
 		}
 		if !l.sendable(s) {
@@ -281,7 +284,10 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			refused = refused || !s.displacement.done
 			continue
 		}
-		switch s.Complaint, s.tried = result.Classes[i], true; s.Complaint {
+		if s.Complaint, s.tried = result.Classes[i], true; s.Complaint != chain.Unanswered {
+			s.AnsweredAt = l.now
+		}
+		switch s.Complaint {
 		case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
 			s.Sent, s.takenAt, b.reached = true, l.now, max(b.reached, s.Order.Nonce+1)
 			b.showsPool = b.showsPool || l.cfg.Profile.PendingNonce && s.Complaint == chain.Acknowledged && s.Order.Nonce < result.Pending

@@ -131,7 +131,7 @@ func (l *Lane) stepIntake() {
 	}
 	room, health, detail := l.room(in.promised(nil))
 	ready := wire.Ready{Lane: l.state.ID, Epoch: l.state.Epoch, Batch: in.told.Batch, Room: room, Health: health, Detail: detail, Stall: l.line.Stall(&l.view)}
-	if len(in.done) == 0 && (in.told.Room != room || in.told.Health != health || ready.Stall != nil) {
+	if len(in.done) == 0 && (in.told.Room != room || in.told.Health != health || health == wire.Stuck && in.told.Detail != detail || ready.Stall != nil) {
 		l.tell(ready)
 	}
 	for _, b := range in.done {
@@ -229,7 +229,9 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 }
 
 func (l *Lane) trouble(nonce order.Nonce) string {
-	if s := l.slots[nonce]; s != nil {
+	if s := l.slots[nonce]; s != nil && s.Sent && nonce == l.state.Mined && l.line.Hindered() {
+		return fmt.Sprintf("nonce %d: it waits for a check or a signature", nonce)
+	} else if s != nil {
 		return fmt.Sprintf("nonce %d: %s", nonce, s.Trouble())
 	}
 	return ""

@@ -107,6 +107,7 @@ type Lane struct {
 	broadcast   broadcast
 	crossChecks crossChecks
 	fence       fence
+	control     control
 }
 
 // openSlot is an unmined slot. Only State makes one, from the journal's stream.
@@ -117,8 +118,10 @@ type openSlot struct {
 	takenAt time.Duration
 	// singledOut counts the times in a row that nodes answered for another transaction, and not for this.
 	singledOut int
-	// tried means that since its last test it has been sent, or kept back by a check that went wrong for it alone.
+	// tried means that it has been sent since its last test.
 	tried bool
+	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
+	unreadAt time.Duration
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
 	checkedAt time.Duration
 	checkedOn order.BlockRef
@@ -185,16 +188,10 @@ func (l *Lane) look() {
 	v, b, rules := &l.view, &l.broadcast, l.cfg.Policy
 	v.Now, v.Wall, v.Head, v.Mined, v.Next = l.now, l.stamp.Wall, l.head, l.state.Mined, l.state.Next
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
-	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast, b.pending, b.showsPool
+	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast && l.stamped, b.pending, b.showsPool
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
 	v.Share = l.share()
-	if v.Paused, v.Reached, v.Awaited = l.state.ModeOn(&l.chain) == order.Paused, b.reached, 0; v.Paused {
-		for s := range l.unmined(l.state.Mined) {
-			if s.State(v) != slot.Withheld {
-				v.Awaited = s.Order.Nonce
-			}
-		}
-	}
+	v.Paused = l.state.ModeOn(&l.chain) == order.Paused
 }
 
 // window returns the most slots that may be unmined.
@@ -278,6 +275,9 @@ func (l *Lane) learn(o *order.Order) {
 		l.slots[o.Nonce] = s
 		l.view.Ends[o.Spec.Priority] = max(l.view.Ends[o.Spec.Priority], o.Nonce+1)
 	}
+	if o.Failure != nil && s.Order != nil && s.Order.Failure == nil { // Its no-op needs no check.
+		s.restUntil = 0
+	}
 	refused := s.Complaint == chain.Cheap
 	if l.cfg.Profile.Replacement && s.Order != nil && s.Attempt.Kind != order.Noop {
 		s.displacement = displacement{} // Nodes cannot have ignored a no-op that it did not have.
@@ -323,6 +323,8 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 		l.fence.priced(l, answers)
 	} else if l.crossChecks.id == id {
 		l.heard(answers)
+	} else if l.control.id == id {
+		l.control.answered(l, answers)
 	}
 }
 

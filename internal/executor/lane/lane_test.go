@@ -38,8 +38,13 @@ type rig struct {
 	mines func(o *order.Order) bool
 	// slowChecks has every read with a simulation run out of time, and noSigner leaves every write unanswered.
 	slowChecks, noSigner bool
+	// slowTo, unless nil, limits slowChecks to the simulations of one contract.
+	slowTo *common.Address
 	// mostQueries, unless zero, is the largest read that a rate limit lets through.
 	mostQueries int
+	// noHead leaves the lane with no current head, and alter, unless nil, changes each answer.
+	noHead bool
+	alter  func(*chain.Query, *chain.Answer)
 
 	ready                      wire.Ready
 	sends, probes, simulations int
@@ -117,7 +122,7 @@ func (r *rig) cancel(nonce order.Nonce) {
 
 func (r *rig) hasNoop(nonce order.Nonce) bool { return r.orders[nonce].Newest().Kind == order.Noop }
 
-func (r *rig) Head() (chain.Head, bool)                    { return r.head, true }
+func (r *rig) Head() (chain.Head, bool)                    { return r.head, !r.noHead }
 func (*rig) Stamp() (wire.Stamp, bool)                     { return wire.Stamp{}, true }
 func (r *rig) Ready(ready *wire.Ready)                     { r.ready = *ready }
 func (*rig) Addresses() []common.Address                   { return nil }
@@ -132,12 +137,15 @@ func (r *rig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	for i, q := range queries {
 		switch answers[i].Status = chain.Answered; q.Kind {
 		case chain.Call:
-			r.simulations, slow = r.simulations+1, r.slowChecks
+			r.simulations, slow = r.simulations+1, slow || r.slowChecks && (r.slowTo == nil || q.Call.To == *r.slowTo)
 		case chain.Nonce:
 			answers[i].Number.SetUint64(uint64(r.state.Lane.Mined))
 		case chain.Estimate:
 			answers[i].Number.SetUint64(plainGas)
 		default:
+		}
+		if r.alter != nil {
+			r.alter(&q, &answers[i])
 		}
 	}
 	r.replies = append(r.replies, func() {
@@ -291,12 +299,13 @@ func TestAHolderThatHearsOfEachBlockFromTheStoreFirstStillClearsAGap(t *testing.
 
 func TestACallThatWaitsForItsRecheck(t *testing.T) {
 	for name, c := range map[string]struct {
-		mostQueries       int
-		slow, sent, noops bool
+		mostQueries            int
+		slow, own, sent, noops bool
 	}{
 		"goes out if small reads are served": {mostQueries: 3, sent: true},
 		"waits if none is":                   {mostQueries: 1},
-		"is given up if its own is too slow": {slow: true, noops: true},
+		"is given up if its own is too slow": {slow: true, own: true, noops: true},
+		"waits if all are too slow":          {slow: true},
 	} {
 		r := newRig(baseID)
 		r.mines = everything
@@ -310,6 +319,9 @@ func TestACallThatWaitsForItsRecheck(t *testing.T) {
 		r.state.Progress = &wire.Progress{Previous: r.orders[0]}
 		r.tell(r.orders[1:]...)
 		r.mostQueries, r.slowChecks, r.node = c.mostQueries, c.slow, r.answering(chain.Acknowledged)
+		if r.slowTo = nil; c.own {
+			r.orders[1].Spec.Call.To, r.slowTo = common.Address{1}, &common.Address{1}
+		}
 		r.run(10 * time.Second)
 		if r.slots[1].Sent != c.sent {
 			t.Errorf("%s: sent is %v", name, !c.sent)

@@ -233,8 +233,9 @@ func (l *Lane) fitRechecks(answers []chain.Answer, served, late bool) {
 	switch result := first.check.Result(answers); {
 	case late || !served || !result.Passed && result.Failure.Reason == order.Undecided:
 		if r.most == 1 && (late || served) { // The trouble is its own, so those behind it get their turn.
-			first.tried, first.restUntil = true, l.now+restPeriod
+			first.restUntil = l.now + restPeriod
 		}
+		l.noteUnread(first.openSlot, answers, len(r.cases) == 1)
 		r.most = max(len(r.cases)/2, 1)
 	case len(r.cases) >= r.most:
 		r.most = min(2*r.most, maxBatch)
@@ -289,6 +290,9 @@ func (l *Lane) before(s *openSlot) *slot.Slot {
 func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed bool) {
 	s, spec := c.openSlot, c.Order.Spec
 	gas, need := s.Attempt.Fees.Gas, l.gas(&j.head).Estimate(&result)
+	if result.Passed || result.Failure.Reason != order.Undecided {
+		s.unreadAt = 0
+	}
 	switch {
 	case result.TriggerFalse:
 		s.failures = evidence.Failures{}
@@ -299,7 +303,6 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		l.repair.hurry(l.now)
 		return false
 	case result.Failure.Reason != order.Undecided:
-		s.tried = true
 		l.weigh(s, &result, &j.head, j.began)
 		return false
 	case !result.Passed:
@@ -313,6 +316,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		return true
 	}
 	if s.restUntil = l.now + restPeriod; need > min(j.head.GasLimit, l.cfg.Policy.MaxGas) {
+		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "it has come to need more gas than a transaction may have"}
 		return false
 	}
 	s.Gas = l.gas(&j.head).Unsimulated(need, spec.Call.Data, !spec.MaxFee.IsZero())

@@ -154,7 +154,7 @@ func (l *Line) slow(s *Slot, v *View) bool {
 	}
 	// A higher tip helps only a transaction that nodes have seen and could pay for.
 	seen := s.Sent || s.Complaint != chain.Unanswered && s.Complaint != chain.NoFunds
-	return s == l.first && seen && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v)
+	return seen && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.risesAhead(s, v))
 }
 
 // spacing returns how many blocks the first slot's attempt gets. It grows, so that the attempts last.

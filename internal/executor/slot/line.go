@@ -40,10 +40,9 @@ type front struct {
 	// skips are the blocks for which it has been Skipped since then. seenPasses counts only what this holder has seen.
 	skips, seenPasses int
 	// resumed means that this holder has yet to judge it, and that nobody judged the last unseen blocks.
-	resumed bool
-	unseen  uint64
-	// shunned means that it is the second call in a row to be given up, for no cause that shows. behindShunned is that of the slot before.
-	shunned, behindShunned bool
+	resumed   bool
+	unseen    uint64
+	hindrance hindrance
 	// cursor is the last block judged, at a time that was interval after the one before.
 	cursor       uint64
 	at, interval time.Duration
@@ -61,7 +60,10 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 		return false
 	}
 	passes := l.passes + int(int64(attempt.Checked.Number-v.Cursor))
-	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, signedAt: s.signedAt, lost: s.lost, passes: passes}
+	*s = Slot{Order: o, Attempt: attempt, Gas: attempt.Fees.Gas, signedAt: s.signedAt, lost: s.lost, passes: passes, raised: s.raised, raisedAt: s.raisedAt}
+	if !s.raised && len(o.Attempts) > 1 && attempt.Fees.Tip/2 >= v.tipAt(o) {
+		s.raised, s.raisedAt = true, v.Now
+	}
 	return true
 }
 
@@ -101,7 +103,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	for _, s := range slots {
 		signed := s.Order.Attempts[0].At
 		if s.lost, s.signedAt = l.lost, v.Now-saved.Lost; v.Wall != 0 {
-			s.signedAt = v.Now - max(v.Wall.Sub(signed), 0)
+			s.signedAt, s.raisedAt = v.Now-max(v.Wall.Sub(signed), 0), v.Now-max(v.Wall.Sub(s.Attempt.At), 0)
 		}
 		if s.Order.Nonce < saved.Next { // All the time from the first's signing to its own may have been lost, and is not held against it.
 			s.lost -= max(saved.Lost-max(signed.Sub(first.Attempts[0].At), 0), 0)
@@ -119,6 +121,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 
 func (l *Line) begin(first *Slot, v *View) {
 	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, sinceAt: v.Now, cursor: v.Cursor, at: v.Now, interval: l.interval}
+	l.hindrance = hindrance{ableAt: v.Now, seenAt: v.Now}
 }
 
 // Follow takes the lane's first open slot, or nil, at any time. It reports whether another block has left that slot out,
@@ -127,6 +130,9 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	moved := first != l.first
 	if moved && !l.move(first, v) {
 		return false, false
+	}
+	if first != nil {
+		l.watch(v)
 	}
 	l.cursor = min(l.cursor, v.Cursor)
 	blocks, elapsed := v.Cursor-l.cursor, v.Now-l.at
@@ -138,10 +144,10 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if blocks >= chain.LeastLeap/2 { // The follower has leapt an outage, in which nobody could have raised a fee.
 		blocks = 1
 	}
-	// What a block is late by, beyond a second, is time in which the chain took nothing.
+	// If news of a block is over a second late, either the chain took nothing meanwhile, or the lane could not know that it had to act.
 	blocks = max(blocks, 1)
-	open := min(elapsed, max(v.blockTimes(blocks), l.interval)+time.Second)
-	l.cursor, l.at, l.interval = v.Cursor, v.Now, elapsed
+	open := min(max(elapsed-l.hindrance.waived, 0), max(v.Profile.BlockTime, l.interval)+time.Second)
+	l.cursor, l.at, l.interval, l.hindrance.waived = v.Cursor, v.Now, elapsed, 0
 	if checked := first.Order.Attempts[0].Checked.Number; !idle {
 		if blocks = min(blocks, above(v.Cursor, checked)); blocks == 0 {
 			return false, false
@@ -149,12 +155,15 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	}
 	resends := l.resends(v)
 	l.Standing = l.judge(first, idle, v)
+	if l.Standing.passedOver() {
+		l.passes, l.seenPasses = l.passes+int(blocks), l.seenPasses+int(blocks)
+	}
+	if !idle {
+		blocks = min(blocks, above(v.Cursor, l.hindrance.until))
+	}
 	l.count(blocks, open, moved, v)
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
 		l.learnFloor(l.previous, first, v)
-	}
-	if first.isCall() {
-		l.shunned = l.behindIgnored() && l.overdue(first, v) && (first.obstacle(v) == nil || first.Ignored) && first.Barred == nil
 	}
 	return true, l.resends(v) > resends
 }
@@ -170,7 +179,7 @@ func (l *Line) move(first *Slot, v *View) bool {
 		l.clearing = 0
 		return false
 	}
-	l.cursor, l.at, l.behindShunned = before.cursor, before.at, before.shunned
+	l.cursor, l.at = before.cursor, before.at
 	return true
 }
 
@@ -188,11 +197,8 @@ func (l *Line) resends(v *View) int {
 }
 
 func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
-	if l.Standing.passedOver() {
-		l.passes, l.seenPasses = l.passes+int(blocks), l.seenPasses+int(blocks)
-	}
 	switch {
-	case l.Standing == Unreachable:
+	case l.Standing == Unreachable || l.Standing == Skipped && (l.hindrance.active || blocks == 0):
 		return
 	case l.Standing == Skipped && moved:
 		l.skips, l.clearing = 1, l.clearing+open
@@ -215,7 +221,7 @@ func (l *Line) Stuck(v *View) bool {
 	switch {
 	case l.first == nil || l.Standing != Moving && l.Standing != Idle && l.Standing != Skipped:
 		return false
-	case l.gapGoesOn(v): // No-ops move it, but new calls would only join the line.
+	case l.hindrance.active || l.gapGoesOn(v): // No-ops may move it, but new calls would only join the line.
 		return true
 	case l.Standing == Idle:
 		return l.seenPasses >= usual

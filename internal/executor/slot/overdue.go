@@ -12,17 +12,16 @@ const (
 	// promise is how long a gap may last.
 	promise = 60 * time.Second
 	// A call may block its lane for patience. A no-op offers all that it may at lastResort, and a line of ignored calls is
-	// given up whole at lastClearing.
+	// meant to be gone at lastClearing.
 	patience, lastResort, lastClearing = 25 * time.Second, 40 * time.Second, 50 * time.Second
 	// A call's trial lasts so long, so many rounds, and so many raises.
 	trial, trialRounds, trialRaises = 5 * time.Second, 3, 2
 )
 
 // overdue reports whether a call is to be given up for the promise's sake. Its lane must have been skipped for as long
-// as the promise allows, and something must show that the call is in the way:
+// as the promise allows, and something must show that this very call is in the way:
 //   - the first slot has failed its trial;
-//   - a later one has an obstacle, and so would block as soon as the no-op ahead is mined;
-//   - two calls in a row were shunned, and no time is left to try this one.
+//   - a later one has an obstacle, and so would block as soon as the no-op ahead is mined.
 func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
 	case l.first == nil || l.blocked(s, v) < v.inTime(patience):
@@ -30,26 +29,45 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	case s == l.first:
 		return l.Standing == Skipped && l.failedTrial(v)
 	}
-	return !l.first.isCall() && s.obstacle(v) != nil || l.shunned && l.outOfTime(s, v)
+	return !l.first.isCall() && s.obstacle(v) != nil
 }
 
-// failedTrial reports whether the first slot has been skipped often enough. Behind a no-op the gap goes on, so its trial is
-// one raise. It goes without if that cannot help, or if time is short and the call before it was ignored too.
+// failedTrial reports whether the first slot has been skipped often enough, after all that could be done for it.
 func (l *Line) failedTrial(v *View) bool {
 	s := l.first
-	if l.passes <= s.passes { // No block has seen its attempt.
+	mayRise := s.canRaise(v) && !s.Ignored
+	switch {
+	case l.hindrance.active || l.passes <= s.passes || v.Paused && !s.Order.Ended(): // No block has seen it with a fair chance.
 		return false
+	case mayRise && s.underpriced(v):
+		return false
+	case l.behindNoop() && (s.obstacle(v) != nil || l.failedShortTrial(mayRise, v)):
+		return true
 	}
-	if l.behindNoop() {
-		return l.skips > v.round() || l.behindShunned || s.obstacle(v) != nil || l.outOfTime(s, v) && (l.behindIgnored() || !s.canRaise(v))
-	}
-	raised := l.raises(s) >= trialRaises || !s.canRaise(v) || s.Ignored || l.blocked(s, v) >= lastResort
-	return l.skips >= trialRounds*v.round() && v.Now-l.sinceAt >= trial && raised
+	return l.skips >= trialRounds*v.round() && v.Now-l.sinceAt >= trial && (l.raises(s) >= trialRaises || !mayRise)
 }
 
-// outOfTime reports whether a no-op that waited for another block might come too late.
-func (l *Line) outOfTime(s *Slot, v *View) bool {
-	return min(l.blocked(s, v)+l.clearing, v.Now-s.signedAt) >= min(lastClearing, promise-2*v.Profile.BlockTime)
+// failedShortTrial is for a call behind a no-op, where the gap goes on. One raise must have stood for a round by the clock, since
+// a chain may make blocks faster than it takes transactions. Slow blocks are too few to tell so soon a shunned call from an unlucky one.
+func (l *Line) failedShortTrial(mayRise bool, v *View) bool {
+	s, round := l.first, v.round()
+	offeredAt := s.signedAt
+	if s.raised {
+		offeredAt = s.raisedAt
+	}
+	if v.slowBlocks() || mayRise && !s.raised || v.Now-offeredAt < v.blockTimes(uint64(round)) {
+		return false
+	}
+	// Each gets a single block if that is the only way to try them all in time.
+	gap := l.blocked(s, v) + l.clearing
+	pressed := gap < promise && gap+v.blockTimes(uint64(v.Next-s.Order.Nonce)*uint64(round+1)) > lastClearing
+	return l.skips > round || l.skips > 0 && pressed && l.behindIgnored()
+}
+
+// risesAhead reports whether a call is to have its raise before its turn, because two in a row ahead of it have been ignored.
+func (l *Line) risesAhead(s *Slot, v *View) bool {
+	return s.isCall() && !s.raised && !v.slowBlocks() && l.gapGoesOn(v) && l.behindIgnored() && !l.first.isCall() &&
+		l.first.Order.Failure != nil && l.first.Order.Failure.Reason == order.Unincludable && s.Attempt.Checked.Number < l.first.Attempt.Checked.Number
 }
 
 func (l *Line) behindNoop() bool {

@@ -40,9 +40,8 @@ type View struct {
 	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.
 	Pending   order.Nonce
 	ShowsPool bool
-	// Paused keeps back the calls from Reached on, which no node is known to have had. Those below Awaited are in another slot's way.
-	Paused           bool
-	Reached, Awaited order.Nonce
+	// Paused keeps back every call that no node is known to hold.
+	Paused bool
 	// Balance is the lane's, of which Spare is not reserved, and Share falls to each slot of a full window. Each is in wei, and saturates.
 	Balance, Spare, Share uint64
 }
@@ -60,6 +59,8 @@ type Slot struct {
 	// Sent means that a node took Attempt, and is not known to have dropped it. Complaint is what a node last said of it.
 	Sent      bool
 	Complaint chain.Class
+	// AnsweredAt is when a node said that.
+	AnsweredAt time.Duration
 	// Ignored means that nodes give no answer for Attempt, and do for others.
 	Ignored bool
 	// Gas is the limit that the call needs now.
@@ -71,6 +72,9 @@ type Slot struct {
 	signedAt, lost time.Duration
 	// passes is the line's count at the block on which Attempt was priced.
 	passes int
+	// raised means that it has offered twice the market's tip, which it first did at raisedAt.
+	raised   bool
+	raisedAt time.Duration
 }
 
 // State is how far a slot's attempt has come.
@@ -90,12 +94,12 @@ const (
 
 // State returns the slot's state.
 func (s *Slot) State(v *View) State {
-	switch nonce := s.Order.Nonce; {
-	case v.Paused && nonce >= v.Reached && s.isCall() && !s.Order.Ended() && !s.Stopping():
+	switch {
+	case !s.Sent && v.Paused && s.isLive() && !s.Order.Ended():
 		return Withheld
 	case !s.Sent:
 		return Unsent
-	case v.ShowsPool && nonce < v.Pending:
+	case v.ShowsPool && s.Order.Nonce < v.Pending:
 		return Pooled
 	}
 	return Taken
@@ -103,6 +107,9 @@ func (s *Slot) State(v *View) State {
 
 // Stopping reports whether the slot holds a call that must not go out again.
 func (s *Slot) Stopping() bool { return s.isCall() && (s.Lapsed != nil || s.Order.Failure != nil) }
+
+// isLive reports whether the slot holds a call that is still meant to run.
+func (s *Slot) isLive() bool { return s.isCall() && !s.Stopping() }
 
 func (s *Slot) isCall() bool { return s.Attempt.Kind != order.Noop }
 

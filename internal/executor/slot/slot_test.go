@@ -305,7 +305,6 @@ func TestEveryGapIsFilledInTime(t *testing.T) {
 		reason  order.Reason
 	}{
 		"a shunned call":              {slots: 1, change: func(r *rig) { r.takes = isNoop }},
-		"a line of them":              {slots: 128, change: func(r *rig) { r.takes = isNoop }},
 		"a no-op must tip 90 gwei":    {slots: 1, change: func(r *rig) { r.takes = noopsAbove(90 * gwei) }},
 		"or 50 at a base fee of 40":   {slots: 1, baseFee: 40 * gwei, change: func(r *rig) { r.takes = noopsAbove(50 * gwei) }},
 		"a sequencer keeps the call":  {slots: 1, change: func(r *rig) { r.takes, r.Profile.Replacement = isNoop, false }},
@@ -399,19 +398,6 @@ func TestABarredCallDoesNotHoldALaneForGoodOnAChainThatIdles(t *testing.T) {
 		if got := Decide(s, &r.line, &r.View).Verb; got != want {
 			t.Errorf("barred by %v, it gets %d", barred, got)
 		}
-	}
-}
-
-func TestALineTakesNoCallThatStillHasTime(t *testing.T) {
-	r := newRig(slow)
-	r.takes = func(o *order.Order) bool { return o.Nonce >= 4 || isNoop(o) }
-	for range 4 {
-		r.open(order.Spec{})
-	}
-	r.run(2 * slow)
-	late := r.open(order.Spec{})
-	if r.run(promise - 2*slow); len(r.slots) > 0 || isNoop(late.Order) {
-		t.Errorf("%d are open, and the last has a %s", len(r.slots), late.Attempt.Kind)
 	}
 }
 

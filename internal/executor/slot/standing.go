@@ -10,7 +10,7 @@ import (
 // Standing is why the last block did not mine a lane's first open slot.
 type Standing uint8
 
-// The standings. Only Skipped counts towards a no-op.
+// The standings. Only Skipped counts towards a no-op, and only while the lane can act.
 const (
 	// Moving means that no block has left the slot out yet.
 	Moving Standing = iota
@@ -36,7 +36,7 @@ func (s Standing) passedOver() bool { return s == Outbid || s == Idle || s == Sk
 // judge says why a block, or the lack of one, has left the first slot out.
 func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 	switch state := s.State(v); {
-	case state == Withheld && s.Order.Nonce >= v.Awaited:
+	case v.Paused && s.isLive() && !s.Order.Ended():
 		return Paused
 	case !v.Answering:
 		return Unreachable
@@ -125,11 +125,7 @@ func (s *Slot) unfunded(v *View) bool {
 func (s *Slot) obstacle(v *View) *order.Failure {
 	unincludable := func(detail string) *order.Failure { return &order.Failure{Reason: order.Unincludable, Detail: detail} }
 	switch state, fees := s.State(v), s.Attempt.Fees; {
-	case !s.isCall():
-	case state == Withheld:
-		if s.Order.Nonce < v.Awaited {
-			return unincludable("it was held by a pause, and later nonces were waiting")
-		}
+	case !s.isCall() || v.Paused && !s.Order.Ended():
 	case fees.Gas > v.Head.GasLimit:
 		return unincludable(fmt.Sprintf("its gas limit is %d, and a block holds %d", fees.Gas, v.Head.GasLimit))
 	case state == Unsent && (s.Complaint == chain.BadGas || s.Complaint == chain.NodeLimit || s.Complaint == chain.NoFunds || s.Ignored):

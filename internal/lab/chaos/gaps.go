@@ -32,13 +32,9 @@ type heldSlots struct {
 	first, count uint64
 }
 
-// shunned reports whether a hold may cost an order. Where there is no time to try each call, so may one that was signed beside
-// the line, and the audit checks that it had waited behind it.
+// shunned reports whether a hold may cost an order.
 func (t *trial) shunned(o audit.Order) bool {
 	return slices.ContainsFunc(t.holds, func(h heldSlots) bool {
-		if t.slowBlocks() && o.Reason == "unincludable" {
-			h.count = uint64(t.configs[0].Rules().PerSender)
-		}
 		return h.Lane == o.Lane && o.Nonce >= h.first && o.Nonce-h.first < h.count
 	})
 }
@@ -89,10 +85,12 @@ func keepGapPromise(t *trial) {
 		// The 60 s begin when sound nonces have gone ahead, and stand still for a missed slot or a full block. So they are counted in blocks.
 		awaitCleared(0)
 		t.sleep(hidingBlocks * t.blockTime())
-		awaitCleared(1)
-		awaitCleared(shunnedLine)
-		took := t.blocksToClear(h, lineEnds[h.Lane])
-		t.expect(time.Duration(took)*t.blockTime() <= audit.GapLimit, "the line took %d blocks", took)
+		for calls := uint64(1); calls <= shunnedLine; calls++ { // Each call needs a trial, and so has 60 s of its own.
+			if awaitCleared(calls); h.first+calls <= lineEnds[h.Lane] {
+				took := t.blocksToClear(heldSlots{h.Lane, h.first + calls - 1, 1}, h.first+calls)
+				t.expect(time.Duration(took)*t.blockTime() <= audit.GapLimit, "call %d of the line took %d blocks", calls, took)
+			}
+		}
 	} else {
 		awaitCleared(shunnedLine)
 	}

@@ -319,7 +319,10 @@ func TestField17AnotherWalletTakesTheNonce(t *testing.T) {
 	variant(t, "until a reorg", func(w *world, c *modelChain) {
 		spec := take(w, c)
 		c.reorg(finalityBlocks, false)
-		w.confirms(spec)
+		w.run(gapLimit)
+		require(c.head.nonces[0] == 0, "a halted lane sent its call")
+		w.resume(c)
+		w.runsWithoutNoop(spec)
 	})
 }
 

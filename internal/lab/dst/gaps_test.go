@@ -41,8 +41,10 @@ func (k *checker) callCeiling(id order.LaneID) uint64 {
 func (k *checker) timeGaps(c *modelChain, before *block) {
 	for key := range k.w.keys {
 		id, clock := c.laneOf(key), &c.standstills[key]
-		// Slots that are only cleared by no-ops are one gap, however many they are.
-		if c.head != before && slices.ContainsFunc(c.head.receipts, func(r *receipt) bool { return r.from == id.Signer && !r.noop() }) {
+		// Slots that are only cleared by no-ops are one gap, however many they are. But only a block can show that miners ignore a
+		// call, so where blocks are few each such call has 60 s of its own.
+		ownTime := c.shunned != nil && c.BlockTime > time.Second
+		if c.head != before && slices.ContainsFunc(c.head.receipts, func(r *receipt) bool { return r.from == id.Signer && (!r.noop() || ownTime) }) {
 			clock.healthyAt = clock.total
 		}
 		r := k.slots[order.Slot{Lane: id, Nonce: c.head.nonces[key]}]

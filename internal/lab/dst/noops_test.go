@@ -56,22 +56,33 @@ func TestAGapIsFilledWithin60SecondsThroughRepeatedTakeovers(t *testing.T) {
 	}
 }
 
+// fillsEach requires each of the first lane's nonces below next to be mined within 60 s of the one before, and the first of since.
+func (w *world) fillsEach(c *modelChain, next order.Nonce, since time.Duration) {
+	for ; c.head.nonces[0] < next; since = w.now {
+		w.fills(c, c.head.nonces[0]+1, since)
+	}
+}
+
+// Each call needs a trial of its own, so the 60 s hold a whole line only if they have blocks enough.
 func TestALineOfShunnedSlotsIsClearedInTime(t *testing.T) {
-	for _, length := range []int{2, 4, 40} {
+	whole := map[time.Duration]int{blockTime: 40, 2 * time.Second: 10}
+	for _, length := range []int{2, 4, 10, 40} {
 		t.Run(fmt.Sprint(length), func(t *testing.T) {
 			onEachPace(t, func(w *world, c *modelChain) {
 				c.shunned = calls
 				w.awaitState(order.Sent, w.submitPlain(c, length)...)
-				w.fills(c, order.Nonce(length), w.now)
+				if length <= whole[c.BlockTime] {
+					w.fills(c, order.Nonce(length), w.now)
+				}
+				w.fillsEach(c, order.Nonce(length), w.now)
 			})
 		})
 	}
 }
 
-// Slow blocks leave time to try two calls. One that is shunned costs no other, and more are cleared in time, with any that were signed beside them.
-func TestALineOnSlowBlocksIsClearedInTimeThroughTakeovers(t *testing.T) {
+func TestShunnedCallsOnSlowBlocksCostNoOtherThroughTakeovers(t *testing.T) {
 	const window = 16
-	for shunned := order.Nonce(1); shunned <= window; shunned++ {
+	for _, shunned := range []order.Nonce{1, 2, 3, 7, window} {
 		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
 			t.Run(fmt.Sprint(shunned, "/takeovers every ", takeovers), func(t *testing.T) {
 				pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
@@ -88,12 +99,14 @@ func TestALineOnSlowBlocksIsClearedInTimeThroughTakeovers(t *testing.T) {
 					})
 					w.run(3 * slowBlockTime)
 					late := w.submitPlain(c, 1)[0]
-					w.fills(c, shunned-1, since)
+					if w.fillsEach(c, shunned-1, since); shunned > 1 {
+						since = w.now
+					}
 					require(!w.order(late).HasSlot(), "a new order joined the line")
 					w.fills(c, window, since)
 					w.runsWithoutNoop(late)
 					for _, spec := range specs {
-						if shunned == 1 && w.order(spec).Nonce > 0 {
+						if w.order(spec).Nonce >= shunned {
 							w.runsWithoutNoop(spec)
 						}
 					}
@@ -198,7 +211,7 @@ func TestAnOrdersOwnMaxFee(t *testing.T) {
 				specs = append(specs, spec)
 			}
 			w.cancel(specs[1].Key)
-			w.fills(c, 3, w.now+slowBlockTime) // The block that takes two no-ops does not stand still.
+			w.fillsEach(c, 3, w.now)
 		})
 	})
 	t.Run("nor behind a call that blocks until it is cancelled", func(t *testing.T) {

@@ -71,7 +71,7 @@ without "agreed blocks for finality" store/ledger/observe.go 'agreed := c.agreed
 without "a witness that never goes back" node/witness/memory.go 'm.shown && precedes' 'false && precedes'
 without "waiting out a fee past the ceiling" executor/slot/standing.go 'return PricedOut' 'return Skipped'
 without "a gap's age across takeovers" executor/slot/line.go 'if s.Order.Nonce < saved.Next' 'if false'
-without "clearing a shunned line together" executor/slot/overdue.go 'l.shunned && l.outOfTime(s, v)' 'false'
+without "a short trial behind a no-op" executor/slot/overdue.go 'l.failedShortTrial(mayRise, v))' 'false)'
 without "the trigger after a reorg" executor/slot/slot.go 'return !unfired &&' 'return (unfired || true) &&'
 without "the trigger after a minute" executor/slot/slot.go 'first.At.Add(firedFor-margin)' 'first.At.Add(60*firedFor-margin)'
 without "the order of priorities" store/schedule/schedule.go '{order.Urgent, order.Normal, order.Low}' '{order.Normal, order.Urgent, order.Low}'

@@ -170,14 +170,16 @@ func TestAPauseHoldsACallThatNoNodeHasHad(t *testing.T) {
 		w.resume(c)
 		w.confirms(specs...)
 	})
-	variant(t, "or a later nonce has waited too long", func(w *world, c *modelChain) {
+	variant(t, "even if a later one is cancelled", func(w *world, c *modelChain) {
 		specs := w.unsent(c, 3)
 		w.cancel(specs[2].Key)
-		w.fails(order.Cancelled, specs[2])
-		w.fails(order.Unincludable, specs[0])
+		w.run(2 * gapLimit)
 		for _, seen := range c.seen {
 			require(!slices.ContainsFunc(seen, calls), "a call went out")
 		}
+		w.resume(c)
+		w.fails(order.Cancelled, specs[2])
+		w.runsWithoutNoop(specs[:2]...)
 	})
 }
 

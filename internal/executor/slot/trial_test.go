@@ -1,0 +1,79 @@
+package slot
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// shun opens a line of calls, of which blocks ignore the first few.
+func (r *rig) shun(ignored, calls int) {
+	r.takes = func(o *order.Order) bool { return int(o.Nonce) >= ignored || isNoop(o) }
+	for range calls {
+		r.open(order.Spec{})
+	}
+}
+
+func TestALineOfIgnoredCallsIsClearedInTimeWhereBlocksAreQuickEnough(t *testing.T) {
+	for blockTime, calls := range map[time.Duration]int{fast: 128, time.Second: 28, 2 * time.Second: 12} {
+		for _, takeovers := range []time.Duration{time.Hour, 20 * time.Second, 5 * time.Second} {
+			t.Run(fmt.Sprint(blockTime, "/takeovers every ", takeovers), func(t *testing.T) {
+				r := newRig(blockTime)
+				r.shun(calls, calls)
+				r.fills(t, takeovers, order.Unincludable)
+			})
+		}
+	}
+}
+
+func TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime(t *testing.T) {
+	knownbug.Expect(t, 33)
+	r := newRig(slow)
+	r.shun(4, 4)
+	r.fills(t, time.Hour, order.Unincludable)
+}
+
+func TestEachIgnoredCallHasItsOwnTimeAndCostsNoOther(t *testing.T) {
+	for _, ignored := range []int{1, 2, 3, 15, 100} {
+		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
+			onEachPace(t, fmt.Sprint(ignored, "/takeovers every ", takeovers), func(t *testing.T, r *rig) {
+				for r.shun(ignored, 128); len(r.slots) > 0; r.block() {
+					if r.Now-r.minedAt >= promise {
+						t.Fatalf("nonce %d has blocked for %s", r.Mined, promise)
+					}
+					if r.Now%takeovers < r.Profile.BlockTime {
+						r.takeOver()
+					}
+				}
+				for _, o := range r.mined {
+					raised := slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.FeeBump })
+					if isNoop(o) != (int(o.Nonce) < ignored) || isNoop(o) && !raised {
+						t.Fatalf("nonce %d ends with a %s, and raised is %v", o.Nonce, o.Newest().Kind, raised)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestARaiseGetsItsTimeOnAChainThatIsFasterThanItsPreset(t *testing.T) {
+	const preset, actual = 2 * time.Second, 200 * time.Millisecond
+	r := newRig(preset)
+	r.open(order.Spec{})
+	sound := r.open(order.Spec{})
+	// A transaction takes two seconds to reach a block, and the sound call needs one raise.
+	r.takes = func(o *order.Order) bool {
+		return isNoop(o) || o.Nonce == 1 && len(o.Attempts) > 1 && r.Wall.Sub(o.Attempts[1].At) >= preset
+	}
+	for len(r.slots) > 0 && r.Now < promise {
+		r.wait(actual - preset)
+		r.block()
+	}
+	if len(r.slots) > 0 || isNoop(sound.Order) {
+		t.Fatalf("%d are open, and the sound call has a %s", len(r.slots), sound.Attempt.Kind)
+	}
+}
