@@ -131,10 +131,11 @@ type openSlot struct {
 	// lapse is a failed check that counts, on the block lapsedAt, which the store has yet to follow.
 	lapse    *order.Failure
 	lapsedAt uint64
-	// restUntil puts off its repair, and waitsPast its next check until another block, or until wasBehind is out of date.
-	restUntil time.Duration
-	waitsPast order.BlockRef
-	wasBehind bool
+	// noopAt puts off a no-op that signers have refused, and restUntil the next check. waitsPast does that until
+	// another block, or until wasBehind is out of date.
+	noopAt, restUntil time.Duration
+	waitsPast         order.BlockRef
+	wasBehind         bool
 	// learntAt is when this holder learnt of its attempt.
 	learntAt     time.Duration
 	displacement displacement
@@ -274,9 +275,6 @@ func (l *Lane) learn(o *order.Order) {
 		s = &openSlot{}
 		l.slots[o.Nonce] = s
 		l.view.Ends[o.Spec.Priority] = max(l.view.Ends[o.Spec.Priority], o.Nonce+1)
-	}
-	if o.Failure != nil && s.Order != nil && s.Order.Failure == nil { // Its no-op needs no check.
-		s.restUntil = 0
 	}
 	refused := s.Complaint == chain.Cheap
 	if l.cfg.Profile.Replacement && s.Order != nil && s.Attempt.Kind != order.Noop {

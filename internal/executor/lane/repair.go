@@ -110,7 +110,7 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		l.settleLapse(s)
 		action := slot.Decide(&s.Slot, &l.line, &l.view)
 		switch c := (repairCase{openSlot: s, judged: s.Attempt}); {
-		case l.now < s.restUntil:
+		case action.Verb == slot.Cancel && l.now < s.noopAt, action.Verb != slot.Cancel && l.now < s.restUntil:
 			continue
 		case action.Verb == slot.Cancel:
 			noops = append(noops, c)
@@ -353,7 +353,9 @@ func (l *Lane) repairRefused(j *job, refusal *wire.Refusal) {
 		if c.Order.ID != refusal.Order {
 			continue
 		}
-		if c.restUntil = l.now + restPeriod; j.unanimous && c.check != nil {
+		if c.restUntil = l.now + restPeriod; c.check == nil {
+			c.noopAt = c.restUntil
+		} else if j.unanimous {
 			c.Barred = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
 			if j.price {
 				c.Barred.Reason = order.FeeLimit
