@@ -1,0 +1,25 @@
+# Bug 22: readers of one large order stopped a shard
+
+**Found by** an independent tester, a model.
+
+**How it showed.** A read token kept 5,000 long polls on each executor, all on one order of 1.15 MB. On four cores, other teams' urgent orders waited up to 43 s.
+
+**Cause.** Every poll fetches the whole order from the leader each 5 s. Replies share a link with leases, work and stamps, and its queue was bounded in frames and not in bytes.
+
+**Fix.** Orders of over 16 KiB leave a store at 32 MiB a second, over all its links. A reply with such orders waits for its turn, off the link, for up to 1 s. Past that a read gets 503.
+Everything else is sent at once. The rule sits where every reply passes, so it also covers listings, conflicts and cancellations.
+
+| Option | Verdict |
+|---|---|
+| Answer a poll that ran out with "no change" | Plain reads and conflicts would do the same harm. |
+| Bound the bytes that are queued | The link and the executor would still be kept full. |
+| Refuse past a rate | A cancellation by prefix pages through large orders, and would fail at its second page. |
+| Delay, and then refuse | Chosen |
+
+I first left the large order out of a write's reply when there was no room. But a single cancellation's 200 and a 409 promise that order. Such a reply is now 504, which is always true of a write.
+
+**Tests.** `TestReadersOfLargeOrdersHoldUpNothingElse` and `TestAListingOfLargeOrdersIsSlowedAndNotRefused`. They test the new function, so they could not be run before it.
+
+**On real processes.** None of 300 urgent orders waited over 235 ms on four shared cores, or over 46 ms on 20. The control passed.
+
+**Cost.** While someone reads large orders that fast, other readers of large orders get 503, and a cancellation of one takes effect but may be answered 504. The rate is not shared out by token.
