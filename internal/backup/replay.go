@@ -205,12 +205,3 @@ func (w *watched) Read(into []byte) (int, error) {
 	}
 	return n, err
 }
-
-// Discard is a Sink for checking a backup.
-type Discard struct{}
-
-// Base implements Sink.
-func (Discard) Base(io.Reader) error { return nil }
-
-// Apply implements Sink.
-func (Discard) Apply(uint64, []replica.Entry) error { return nil }

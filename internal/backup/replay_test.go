@@ -68,7 +68,7 @@ func TestANewerSeriesWithoutABaseIsNotPassedOverSilently(t *testing.T) {
 func TestAWrongKeyOrClusterIsSaidSo(t *testing.T) {
 	r, _ := inDirectory(t)
 	r.seconds(2)
-	_, err := Reading{Shelf: ShelfOf(r.target, "another", 0), Keys: []age.Identity{r.key}}.Replay(t.Context(), Discard{})
+	_, err := Reading{Shelf: ShelfOf(r.target, "another", 0), Keys: []age.Identity{r.key}}.Replay(t.Context(), new(textSink))
 	expectText(t, err, "cluster-another", "holds no base")
 	r.key = must.Get(age.GenerateX25519Identity())
 	_, _, err = r.read(0)

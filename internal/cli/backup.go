@@ -16,12 +16,13 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store"
 )
 
 type backupCmd struct {
 	Run    backupRunCmd    `cmd:"" default:"withargs" help:"Back up until stopped. This is the default."`
 	Init   backupInitCmd   `cmd:"" help:"Name the target in the configuration, and make the key. Run it once."`
-	Verify backupVerifyCmd `cmd:"" help:"Read all that a restore would, and say how far it reaches."`
+	Verify backupVerifyCmd `cmd:"" help:"Rehearse a restore of every shard, and say how far it reaches."`
 }
 
 type backupRunCmd struct {
@@ -112,6 +113,7 @@ func when(t order.Time) string {
 type backupVerifyCmd struct {
 	ConfigFlag
 	readingFlags
+	ScratchDir string `type:"existingdir" placeholder:"DIR" help:"Where each shard's state is rebuilt, unencrypted, and then deleted (default: the system's temporary directory)."`
 }
 
 func (c *backupVerifyCmd) Run(ctx context.Context) error {
@@ -125,26 +127,26 @@ func (c *backupVerifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := verify(ctx, shard, reading); err != nil {
+		if err := c.verify(ctx, cluster, shard, reading); err != nil {
 			failures = append(failures, fmt.Errorf("shard %d: %w", shard, err))
 		}
 	}
 	return errors.Join(failures...)
 }
 
-// verify reads every history, since a restore may be asked for any.
-func verify(ctx context.Context, shard int, reading backup.Reading) error {
-	reached, err := reading.Replay(ctx, backup.Discard{})
+// verify rebuilds every history, since a restore may be asked for any.
+func (c *backupVerifyCmd) verify(ctx context.Context, cluster *config.Cluster, shard int, reading backup.Reading) error {
+	restored, err := store.Rehearse(ctx, cluster, shard, reading, c.ScratchDir)
 	if fork, ok := errors.AsType[*backup.ForkError](err); ok {
 		fmt.Printf("A restore of shard %d will ask, because %v\n", shard, fork)
 		err = nil
 		for _, history := range fork.Histories {
 			reading.Series = history.Series
-			err = errors.Join(err, verify(ctx, shard, reading))
+			err = errors.Join(err, c.verify(ctx, cluster, shard, reading))
 		}
-	} else if reached != nil {
-		if printReached(shard, reached); len(reached.Damage) > 0 {
-			err = backup.ErrDamaged
+	} else if restored != nil && restored.Reached != nil {
+		if printReached(shard, restored.Reached); len(restored.Damage) > 0 {
+			err = cmp.Or(err, backup.ErrDamaged)
 		}
 	}
 	return err

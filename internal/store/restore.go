@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -50,6 +51,17 @@ func Preview(ctx context.Context, node *config.Node, from backup.Reading) (*Rest
 	r := newRebuilder(node)
 	defer r.clear()
 	return r.rebuild(ctx, from, true)
+}
+
+// Rehearse rebuilds a shard's state as Restore does, in a new directory under scratch, and keeps nothing. It needs none of a store's files.
+func Rehearse(ctx context.Context, cluster *config.Cluster, shard int, from backup.Reading, scratch string) (*Restored, error) {
+	dir, err := os.MkdirTemp(scratch, "kestrel-verify-")
+	if err != nil {
+		return nil, err
+	}
+	r := &rebuilder{node: &config.Node{Cluster: cluster, Log: slog.New(slog.DiscardHandler), DataDir: filepath.Join(dir, restoringDir)}, shard: shard}
+	restored, err := r.rebuild(ctx, from, false)
+	return restored, errors.Join(err, os.RemoveAll(dir))
 }
 
 // Restore rebuilds one store in its empty data directory. The store begins a new generation with a recovery,

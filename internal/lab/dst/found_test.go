@@ -19,7 +19,7 @@ func TestALeaderWhoseStateIsAheadOfItsCommitIndexSendsSnapshots(t *testing.T) {
 		s := leader.running
 		checkpoint := func() {
 			taken := s.ledger.Checkpoint()
-			taken.Write(s.disk)
+			taken.Write(s.disk.Table())
 			s.ledger.Saved(taken)
 			s.disk.applied = taken.Applied
 			s.flush()

@@ -59,11 +59,11 @@ func replay(entries [][]byte, reopenEvery int) (effects []effect, disk *memdisk.
 			e.Events = append(e.Events, encoded(&events[j]))
 		}
 		if effects = append(effects, e); reopenEvery != 0 && i%reopenEvery == 0 {
-			state.Checkpoint().Write(disk)
+			state.Checkpoint().Write(disk.Table())
 			state = must.Get(ledger.Open(disk, 0, 1))
 		}
 	}
-	state.Checkpoint().Write(disk)
+	state.Checkpoint().Write(disk.Table())
 	return effects, disk
 }
 
@@ -101,7 +101,7 @@ func diskDifference(released [][]byte, replayed *memdisk.Disk) []byte {
 		}
 		saved.Set(record[0], value)
 	}
-	must.Get(ledger.Open(saved, 0, 1)).Checkpoint().Write(saved)
+	must.Get(ledger.Open(saved, 0, 1)).Checkpoint().Write(saved.Table())
 	for record := range slices.Chunk(append(records(saved), records(replayed)...), 2) {
 		if key := record[0]; !rewritten(key) && (saved.Get(key) == nil) != (replayed.Get(key) == nil) || rewritten(key) && !bytes.Equal(saved.Get(key), replayed.Get(key)) {
 			return key

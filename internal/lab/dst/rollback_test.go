@@ -84,7 +84,7 @@ func (w *world) restored() (s storage) {
 	for _, entry := range log[1:] {
 		state.Apply(entry.Index, must.Get(ledger.Decode(entry.Data)))
 	}
-	state.Checkpoint().Write(saved)
+	state.Checkpoint().Write(saved.Table())
 	var members []consensus.Member
 	for _, h := range w.stores {
 		members = append(members, consensus.Member{Name: h.Name})

@@ -283,7 +283,7 @@ func (k *checker) auditReplicas() {
 		for _, entry := range k.log[s.ledger.Applied()+1:] {
 			k.apply(s.Name, s.ledger, entry.Entry, func([]ledger.Outcome, []ledger.Change) {})
 		}
-		s.ledger.Checkpoint().Write(s.disk)
+		s.ledger.Checkpoint().Write(s.disk.Table())
 		var saved [][]byte
 		for key, value := range s.disk.Scan(nil, []byte{0xff}) {
 			if key[0] != eventsTable {

@@ -214,7 +214,7 @@ func (s *store) save(then ...func()) {
 	s.waiters, s.saving = nil, true
 	s.after(s.diskDelay()+s.w.upTo(min(s.w.savePeriod/4, time.Second)), func() {
 		if state == s.ledger {
-			checkpoint.Write(s.disk)
+			checkpoint.Write(s.disk.Table())
 			s.disk.applied = checkpoint.Applied
 		}
 		s.after(s.w.upTo(10*time.Millisecond), func() {

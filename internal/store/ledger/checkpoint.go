@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"iter"
@@ -133,8 +134,10 @@ func fetched(versions []version) iter.Seq[version] {
 	}
 }
 
+// writeSorted writes each key once, as a table file needs. An order's attempts may share a hash.
 func writeSorted(to Batch, writes []write) {
 	sortFrom(writes, 0)
+	writes = slices.CompactFunc(writes, func(a, b write) bool { return a.piece == b.piece && bytes.Equal(a.key, b.key) })
 	for run := range slices.Chunk(writes, prefetch.Run) {
 		sum := 0
 		for _, w := range run {

@@ -244,7 +244,7 @@ func TestOtherFormatsAndShardsAreRefused(t *testing.T) {
 	if out, _ := l.Apply(1, &ledger.Command{Ops: []ledger.Op{{Submit: []ledger.Submission{{Spec: spec(key)}}}}}); out[0].Results[0].Status != wire.WrongShard {
 		t.Errorf("another shard's key: %+v", out)
 	}
-	l.Checkpoint().Write(disk)
+	l.Checkpoint().Write(disk.Table())
 	if _, err := ledger.Open(disk, 0, 3); err == nil || !strings.Contains(err.Error(), "2 shards") {
 		t.Errorf("another shard count: %v", err)
 	}

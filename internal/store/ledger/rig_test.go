@@ -69,7 +69,7 @@ func (r *rig) reopen() {
 
 func (r *rig) save() {
 	checkpoint := r.Checkpoint()
-	checkpoint.Write(r.disk)
+	checkpoint.Write(r.disk.Table())
 	r.Saved(checkpoint)
 }
 

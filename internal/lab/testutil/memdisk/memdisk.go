@@ -3,12 +3,13 @@ package memdisk
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 
 	"github.com/tidwall/btree"
 )
 
-// Disk is a ledger.Disk, and a ledger.Batch that writes to it at once.
+// Disk is a ledger.Disk, and a ledger.Batch that writes to it at once. A checkpoint goes through Table.
 type Disk struct{ tree btree.Map[string, []byte] }
 
 // Clone returns an independent copy, cheaply.
@@ -43,3 +44,26 @@ func (d *Disk) Set(key, value []byte) { d.tree.Set(string(key), bytes.Clone(valu
 
 // Delete implements ledger.Batch.
 func (d *Disk) Delete(key []byte) { d.tree.Delete(string(key)) }
+
+// Table is a ledger.Batch as strict as the table files to which a store writes a checkpoint: it panics unless the keys rise.
+type Table struct {
+	disk *Disk
+	last []byte
+}
+
+// Table returns a batch for one checkpoint.
+func (d *Disk) Table() *Table { return &Table{disk: d} }
+
+func (t *Table) next(key []byte) *Disk {
+	if bytes.Compare(key, t.last) <= 0 {
+		panic(fmt.Sprintf("a checkpoint writes key %q after %q", key, t.last))
+	}
+	t.last = append(t.last[:0], key...)
+	return t.disk
+}
+
+// Set implements ledger.Batch.
+func (t *Table) Set(key, value []byte) { t.next(key).Set(key, value) }
+
+// Delete implements ledger.Batch.
+func (t *Table) Delete(key []byte) { t.next(key).Delete(key) }

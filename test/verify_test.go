@@ -1,0 +1,42 @@
+package test_test
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"filippo.io/age"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/kestrel-perps/kestrel/internal/backup"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+// The base is sealed anew without its files, so that it decrypts well and only a store can tell.
+func TestVerifyPassesOnlyIfARestoreWould(t *testing.T) {
+	t.Parallel()
+	b := startBackedUp(t, devnet.Layout{Stores: 1})
+	b.awaitBackup()
+	b.killBackup()
+	must.Do(t, b.Kill("store-1"))
+	key := must.Get(backup.LoadKeys(b.keyFile))[0].(*age.X25519Identity)
+	for _, base := range must.Get(filepath.Glob(filepath.Join(b.target, "*", "*", "*", "base-*"))) {
+		opened := must.Get(zstd.NewReader(must.Get(age.Decrypt(bytes.NewReader(must.Get(os.ReadFile(base))), key))))
+		line, _, _ := bytes.Cut(must.Get(io.ReadAll(opened)), []byte("\n"))
+		opened.Close()
+		var sealed bytes.Buffer
+		sealer := must.Get(age.Encrypt(&sealed, key.Recipient()))
+		must.Get(sealer.Write(must.Get(zstd.NewWriter(nil)).EncodeAll(append(line, '\n'), nil)))
+		must.Do(t, sealer.Close())
+		must.Do(t, os.WriteFile(base, sealed.Bytes(), 0o600))
+	}
+	scratch := t.TempDir()
+	b.expect(false, "", "restore", "--name", "store-1", "--data-dir", t.TempDir(), "--key-file", b.keyFile)
+	b.expect(false, "shard 0: ", "backup", "verify", "--key-file", b.keyFile, "--scratch-dir", scratch)
+	if left := must.Get(os.ReadDir(scratch)); len(left) > 0 {
+		t.Errorf("it has left %v", left)
+	}
+}
