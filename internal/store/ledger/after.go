@@ -99,8 +99,33 @@ func (l *Ledger) inUnagreedBlock(o *order.Order) bool {
 	if o == nil || o.Inclusion == nil || o.Ended() {
 		return false
 	}
-	b := l.chains[o.Spec.ChainID].block(o.Inclusion.Block.Number)
-	return b == nil || b.Tentative
+	c, number := l.chains[o.Spec.ChainID], o.Inclusion.Block.Number
+	if b := c.block(number); b != nil {
+		return b.Tentative
+	}
+	return number > c.Final || l.version < 5 // A leap forgets final blocks before their orders have ended.
+}
+
+// skipIdleReviews is for a ledger that has just been opened. Before version 5 a review takes a block that a leap has forgotten
+// for unagreed. Replicas that ran on review no dependent because of a leap, so this one must not because of its restart.
+func (l *Ledger) skipIdleReviews() {
+	if l.Version() >= 5 {
+		return
+	}
+	for key, ids := range l.dependents.byPrerequisite {
+		p := l.newest(key)
+		if p == nil || p.Ended() || !succeeded(p) {
+			continue
+		}
+		if b := l.chains[p.Spec.ChainID].block(p.Inclusion.Block.Number); b != nil && b.Tentative {
+			continue
+		}
+		for id := range ids {
+			if l.order(id).Dependency == order.Provisional {
+				l.dependents.stale.Delete(id)
+			}
+		}
+	}
 }
 
 // dependencyFailure returns why an unsigned order can never run, or nil.
@@ -117,7 +142,11 @@ func (l *Ledger) reviewDependents() {
 	for left := reviewsPerApply; left > 0 && stale.Len() > 0; {
 		id, _ := stale.PopMin()
 		if e := l.orders.byID.get(id); e != nil {
-			if o := e.order; depends(o) && l.review(o) != o {
+			o, reviewed := e.order, e.order
+			if depends(o) && !l.legally(func() { reviewed = l.review(o) }) {
+				stale.Insert(id)
+				return
+			} else if reviewed != o {
 				left--
 			}
 		}

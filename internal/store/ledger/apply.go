@@ -64,10 +64,10 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.clearSettingsVersions()
 	}
 	if l.outsideResolved {
-		l.clearSuspects()
+		l.legally(l.clearSuspects)
 	}
-	l.keepRecovering()
-	l.runTimers()
+	l.legally(l.keepRecovering)
+	l.legally(l.runTimers)
 	created := int(l.meta.LastOrder - before)
 	l.settle(created)
 	l.reviewDependents()
@@ -87,13 +87,13 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 			if i%prefetch.Run == 0 {
 				l.Fetch(op.Submit[i:])
 			}
-			out.Results[i] = l.submit(submission)
+			out.Results[i] = l.answer(func() wire.Result { return l.submit(submission) })
 		}
 	case op.Cancel != nil:
 		out.Results = make([]wire.Result, len(op.Cancel))
 		for i, key := range op.Cancel {
 			if out.Results[i].Status = op.CancelRefusal; op.CancelRefusal == 0 || l.Order(key) != nil {
-				out.Results[i] = l.cancel(key)
+				out.Results[i] = l.answer(func() wire.Result { return l.cancel(key) })
 			}
 		}
 	case op.Configure != nil:
@@ -101,7 +101,9 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 	case op.Journal != nil:
 		out.Committed, out.Refusal = l.journal(op.Journal, op.proven)
 	case op.Observation != nil:
-		out.Followed = l.observe(op.Observation)
+		if !l.legally(func() { out.Followed = l.observe(op.Observation) }) {
+			out.Followed = stopAt(l.chains[op.Observation.ChainID].Cursor.Number + 1)
+		}
 		l.dependents.observed()
 	case op.AddLanes != nil:
 		l.addLanes(op.AddLanes)
@@ -111,7 +113,7 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.grant(op.Grant)
 	case op.Rulings != nil:
 		for i := range op.Rulings {
-			l.rule(&op.Rulings[i])
+			l.legally(func() { l.rule(&op.Rulings[i]) })
 		}
 	case op.Stall != nil:
 		l.noteStall(op.Stall)
@@ -131,14 +133,17 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.raise(op.Raise)
 	case op.Recover != nil:
 		out.Recovery = l.takeStep(op.Recover)
-	case op.HaltAll != "" && l.version >= 4:
-		l.haltAll(cause{Words: op.HaltAll})
 	case op.HaltAll != "":
-		for _, c := range l.chains {
-			c.Halted(op.HaltAll)
-		}
+		l.haltInWords(op.HaltAll)
 	}
 	return out
+}
+
+// answer has a client try again later if its request meets an illegal change.
+func (l *Ledger) answer(request func() wire.Result) wire.Result {
+	result := wire.Result{Status: wire.Overloaded}
+	l.legally(func() { result = request() })
+	return result
 }
 
 // clearSettingsVersions keeps an old entry's halts from being counted, as the build that wrote it counted none.

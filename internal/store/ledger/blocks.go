@@ -120,13 +120,13 @@ func (l *Ledger) finalize(c *chain, final uint64) {
 // settle ends some of the orders whose slots are final, and more than the command has created.
 func (l *Ledger) settle(created int) {
 	if l.unsettled {
-		budget := settlementsPerApply + 2*created
+		budget, stuck := settlementsPerApply+2*created, false
 		for _, c := range l.sortedChains() {
 			for _, ln := range c.lanes {
-				budget -= l.settleLane(ln, budget)
+				stuck = !l.legally(func() { budget -= l.settleLane(ln, budget) }) || stuck
 			}
 		}
-		l.unsettled = budget == 0
+		l.unsettled = budget == 0 || stuck
 	}
 	for _, c := range l.chains {
 		c.forgetOldBlocks()

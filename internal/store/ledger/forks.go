@@ -39,7 +39,7 @@ func (l *Ledger) forkAccepted(c *chain) bool {
 // a sole endpoint may replace them without a halt. It has shown two forks as final, so it may only
 // be back from one that lost, and no order's end depends on which.
 func (c *chain) settledSince(number uint64) bool {
-	for ; number <= c.Final; number++ {
+	for ; number <= min(c.Final, c.Cursor.Number); number++ {
 		if len(c.block(number).Moves) > 0 {
 			return true
 		}

@@ -91,6 +91,16 @@ func (l *Ledger) haltAll(why cause) {
 	l.showHalts()
 }
 
+func (l *Ledger) haltInWords(why string) {
+	if l.version >= 4 {
+		l.haltAll(cause{Words: why})
+		return
+	}
+	for _, c := range l.chains {
+		c.Halted(why)
+	}
+}
+
 // alarm adds to what the newest block did that the journal does not explain.
 func (l *Ledger) alarm(c *chain, raised alarm) {
 	if c.Restarted || c.Suspicion == l.kept(c.lostInRestart()) {
@@ -148,7 +158,7 @@ func (l *Ledger) journalLost(c *chain, ln *lane, a *alarm) cause {
 
 // proveInferred acts on the inferred alarms of the blocks from the last final one up to a number.
 func (l *Ledger) proveInferred(c *chain, final uint64) {
-	for number := max(c.Final, c.blocks[0].Ref.Number); number <= final; number++ {
+	for number := max(c.Final, c.blocks[0].Ref.Number); number <= min(final, c.Cursor.Number); number++ {
 		l.prove(c, c.block(number), true)
 	}
 }

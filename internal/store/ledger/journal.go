@@ -22,6 +22,7 @@ var (
 	ErrOldCheck   = errors.New("the checked block is older than the order's min_block")
 	ErrFees       = errors.New("the fees exceed a ceiling")
 	ErrCall       = errors.New("the signature is not for the order's call")
+	ErrIllegal    = errors.New("a bug in the ledger would change the order illegally")
 )
 
 // WrongEpoch reports whether a write lacks its lane's current epoch.
@@ -63,7 +64,9 @@ func (l *Ledger) journal(write *wire.Journal, proven []*order.Order) (int, error
 		if known := proven != nil && proven[i] == o; !known && !signs(ln.ID, signed, o.Call().Extended(signed.Tx.Appended)) {
 			return i, ErrCall
 		}
-		l.record(ln, o, signed, write.Checked)
+		if !l.legally(func() { l.record(ln, o, signed, write.Checked) }) {
+			return i, ErrIllegal
+		}
 	}
 	return len(write.Txs), nil
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -53,6 +54,9 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	if c == nil || c.Follower == "" || c.Epoch != seen.Epoch {
 		return nil
 	}
+	if overflows(seen) {
+		return stopAt(c.Cursor.Number + 1)
+	}
 	if len(c.blocks) == 0 && !c.begin(seen) {
 		return &Followed{}
 	}
@@ -65,6 +69,12 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 		c.Restarted, c.RestartWindowEnd = false, c.Cursor.Number+restartWindowBlocks
 	}
 	return followed
+}
+
+// overflows reports whether a report has a block's number from which the ledger could not count on.
+func overflows(seen *wire.Observation) bool {
+	return seen.Leap != nil && seen.Leap.To.Number > math.MaxInt64 || seen.Base != nil && seen.Base.At.Number > math.MaxInt64 ||
+		slices.ContainsFunc(seen.Blocks, func(b wire.Block) bool { return b.Ref.Number > math.MaxInt64 })
 }
 
 // begin starts following at the head. A reorg of that is followed from the final block instead.
@@ -246,7 +256,7 @@ func (l *Ledger) link(c *chain, b *wire.Block) *Followed {
 		l.rewind(c, number)
 	case !linked && number > oldest+1: // Step back twice as far.
 		return stopAt(number - min(max(c.Cursor.Number+1-number, 1), number-oldest-1))
-	case c.Final < oldest && number > c.Final:
+	case c.Final < oldest && (number > c.Final || number < c.Final && l.version >= 5):
 		return stopAt(c.Final)
 	case b.Tentative:
 		return c.confirm(number)

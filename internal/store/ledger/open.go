@@ -38,6 +38,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	l.recovery.load(disk)
 	l.loadChains()
 	l.loadResidentOrders(l.loadLanes())
+	l.skipIdleReviews()
 	return l, nil
 }
 

@@ -53,6 +53,21 @@ func (l *Ledger) NewestOrder() order.Time {
 // takeStep applies one step. The leader adds where the recovery stands.
 func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 	out := new(wire.Recovery)
+	if !l.legally(func() { l.moveRecovery(step, out) }) {
+		out.Refused = ErrIllegal.Error()
+	}
+	for _, a := range step.Adopt {
+		resolution := wire.Resolution{Refused: ErrIllegal.Error()}
+		l.legally(func() { resolution = l.adopt(a, step.By) })
+		out.Resolutions = append(out.Resolutions, resolution)
+	}
+	for _, hash := range step.Dismiss {
+		out.Resolutions = append(out.Resolutions, l.dismiss(hash))
+	}
+	return out
+}
+
+func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	switch {
 	case step.Begin != nil:
 		l.beginRecovery(*step.Begin)
@@ -66,13 +81,6 @@ func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 			l.startSweep(releasing, *step.Release)
 		}
 	}
-	for _, a := range step.Adopt {
-		out.Resolutions = append(out.Resolutions, l.adopt(a, step.By))
-	}
-	for _, hash := range step.Dismiss {
-		out.Resolutions = append(out.Resolutions, l.dismiss(hash))
-	}
-	return out
 }
 
 // beginRecovery starts afresh even during a recovery, which the lost history may have ended.

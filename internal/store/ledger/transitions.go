@@ -8,12 +8,31 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// mustBeLegal stops the node before it saves or shows a change that could give a key two effects. Every
+// illegalChange unwinds from mustBeLegal to legally, so that no rule goes on as if the change had been made.
+type illegalChange string
+
+// mustBeLegal abandons a step before it saves or shows a change that could give a key two effects. Every
 // rule refuses a bad command before it changes an order, so only a bug in this package comes here.
 func mustBeLegal(old, fresh *order.Order) {
 	if err := checkTransition(old, fresh); err != nil {
-		panic(fmt.Sprintf("ledger: illegal change of order %d, to state %s: %v", fresh.ID, fresh.State, err))
+		panic(illegalChange(fmt.Sprintf("a bug in Kestrel asked for an illegal change of order %q, to state %s (%v), which was refused: please report it", fresh.Spec.Key, fresh.State, err)))
 	}
+}
+
+// legally takes a step, and reports whether it came to its end. If it met an illegal change, every chain halts. Each replica
+// does the same, where stopping would stop them all at every replay. Any other panic, such as a disk's, still stops the node.
+func (l *Ledger) legally(step func()) (done bool) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case illegalChange:
+			l.haltInWords(string(p))
+		default:
+			panic(p)
+		}
+	}()
+	step()
+	return true
 }
 
 // checkTransition says why fresh may not replace old, which is nil for a new order.

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-func TestIllegalChangesOfAnOrderStopTheNode(t *testing.T) {
+func TestIllegalChangesOfAnOrderAreCaught(t *testing.T) {
 	spec := &order.Spec{Key: "a", ChainID: 1}
 	at := func(state order.State, outcome order.Outcome, kinds ...order.Kind) *order.Order {
 		o := &order.Order{ID: 1, Spec: spec, State: state}
@@ -66,7 +66,7 @@ func TestIllegalChangesOfAnOrderStopTheNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			l := &Ledger{orders: orderCache{byID: entries{}}, timers: NewTree(timer.before)}
 			defer func() {
-				stopped, _ := recover().(string)
+				stopped, _ := recover().(illegalChange)
 				if (stopped == "") != c.legal {
 					t.Errorf("legal is %t, and put said %q", c.legal, stopped)
 				}
