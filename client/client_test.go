@@ -45,10 +45,15 @@ func hangUp(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
 
 func refuse(code string) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
-		problem := client.NewProblem(code, "refused")
-		w.WriteHeader(problem.Status)
-		_ = json.MarshalWrite(w, problem)
+		w.Header().Set(client.ProblemHeader, code)
+		writeProblem(w, client.NewProblem(code, "refused"))
 	}
+}
+
+func writeProblem(w http.ResponseWriter, problem *client.Problem) {
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(problem.Status)
+	_ = json.MarshalWrite(w, problem)
 }
 
 func proxyPage(status int) http.HandlerFunc {

@@ -34,6 +34,7 @@ func byKey(status func(key string) int) http.HandlerFunc {
 		}
 		if body.Orders == nil {
 			code, _, reply := answer(body.Key)
+			w.Header().Set(client.ProblemHeader, "refused")
 			w.WriteHeader(code)
 			_ = json.MarshalWrite(w, reply)
 			return

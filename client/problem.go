@@ -19,6 +19,9 @@ var (
 	ErrConflict = errors.New("what is saved stands in the way")
 )
 
+// ProblemHeader repeats a problem's code. Only Kestrel sends it, which tells its refusals from a gateway's.
+const ProblemHeader = "Kestrel-Problem"
+
 // Problem is an RFC 9457 problem document.
 type Problem struct {
 	Type   string `json:"type"`

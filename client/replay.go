@@ -115,7 +115,8 @@ func (r Result) recovering() bool { return r.Problem.recovering() }
 // unanswered returns the error of a result that says nothing about its order.
 func unanswered(results []Result) error {
 	for _, r := range results {
-		judged := r.Status == http.StatusBadRequest || r.Status == http.StatusConflict || r.Status == http.StatusUnprocessableEntity
+		judged := r.Problem != nil && r.Problem.Code != "" &&
+			(r.Status == http.StatusBadRequest || r.Status == http.StatusConflict || r.Status == http.StatusUnprocessableEntity)
 		if r.Err != nil && !judged && !r.recovering() {
 			return fmt.Errorf("submitting %q: %w", r.Key, r.Err)
 		}

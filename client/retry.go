@@ -219,9 +219,9 @@ func (c *call) note(t *Try, end *outcome) {
 	if c.config.OnTry != nil {
 		c.config.OnTry(t)
 	}
+	end.unsure = end.unsure || t.Unknown()
 	switch {
 	case !settles(t.Status) && !t.problem.recovering():
-		end.unsure = end.unsure || t.Unknown()
 	case end.answer == nil:
 		end.answer = t
 		if t.executor.probeAt.Load() != 0 {

@@ -95,7 +95,7 @@ func (o *outcome) decode(reply any) error {
 // unanswered may have met a valid token or a different policy, and may still be on its way.
 func verdict(cause error, unsure bool) error {
 	kind := ErrNotSaved
-	if problem, ok := cause.(*Problem); ok && problem.Status == http.StatusConflict { //nolint:errorlint // A wrapped problem is an earlier try's.
+	if problem, ok := cause.(*Problem); ok && problem.Status == http.StatusConflict && problem.Code != "" { //nolint:errorlint // A wrapped problem is an earlier try's.
 		kind = ErrConflict
 	} else if unsure || ok && problem.recovering() {
 		kind = ErrUnknown

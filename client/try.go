@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -31,8 +32,10 @@ type Try struct {
 	Reply  []byte
 	Err    error
 
-	executor   *executor
-	problem    *Problem
+	executor *executor
+	problem  *Problem
+	// vouched means that the problem is surely Kestrel's. A gateway may refuse a request that it has passed on.
+	vouched    bool
 	retryAfter time.Duration
 }
 
@@ -42,13 +45,12 @@ func (t *Try) Unknown() bool {
 		failure, ok := errors.AsType[*net.OpError](t.Err)
 		return !ok || failure.Op != "dial"
 	}
-	return t.problem != nil && t.problem.unknown()
+	return t.problem != nil && (!t.vouched || t.problem.unknown())
 }
 
-// unknown does not believe a 503 without a code: a proxy sends one when it loses its backend
-// in the middle of a request.
+// unknown reports whether a problem of Kestrel's leaves the outcome open.
 func (p *Problem) unknown() bool {
-	return p.Status >= http.StatusInternalServerError && (p.Status != http.StatusServiceUnavailable || p.Code == "")
+	return p.Status >= http.StatusInternalServerError && p.Status != http.StatusServiceUnavailable
 }
 
 // settles reports whether asking again would be pointless.
@@ -97,8 +99,21 @@ func (t *Try) read(response *http.Response) {
 		t.retryAfter = time.Duration(seconds) * time.Second
 	}
 	if t.Status >= http.StatusMultipleChoices {
-		t.problem = &Problem{Title: http.StatusText(t.Status)}
-		_ = json.Unmarshal(t.Reply, t.problem) // A proxy's page leaves the code empty.
-		t.problem.Status = t.Status
+		t.readProblem(response.Header)
 	}
+}
+
+// readProblem leaves the code empty unless the reply has Kestrel's header, or else its very form. Builds of version 4 send
+// no such header. Their form vouches for a verdict, but not for the statuses that a gateway gives when it loses its backend.
+func (t *Try) readProblem(header http.Header) {
+	var said Problem
+	read := json.Unmarshal(t.Reply, &said) == nil && said.Code != ""
+	marked := read && header.Get(ProblemHeader) == said.Code
+	formed := read && strings.HasPrefix(header.Get("Content-Type"), "application/problem+json") &&
+		said.Type == "about:blank" && said.Status == t.Status && statusOf[said.Code] == t.Status
+	if !marked && !formed {
+		said = Problem{Title: http.StatusText(t.Status)}
+	}
+	said.Status = t.Status
+	t.problem, t.vouched = &said, marked || formed && settles(t.Status)
 }

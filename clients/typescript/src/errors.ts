@@ -38,7 +38,7 @@ export interface Fault {
 
 /** A refusal speaks only for its own try: an unanswered one may have met another policy, or still be on its way. */
 export function writeError(fault: Fault): KestrelError {
-  if (fault.problem?.status === 409) return new ConflictError(fault);
+  if (fault.problem?.status === 409 && fault.problem.code) return new ConflictError(fault);
   return fault.unsure ? new UnknownOutcomeError(fault) : new NotSavedError(fault);
 }
 
@@ -47,5 +47,5 @@ export const isFinal = (problem?: Problem): boolean =>
   problem !== undefined &&
   (problem.code === "recovering" || (problem.status < 500 && problem.status !== 408 && problem.status !== 429));
 
-/** A 503 without a code is not believed: a proxy sends one when it loses its backend in the middle of a request. */
-export const mayHaveApplied = ({ status, code }: Problem): boolean => status >= 500 && !(status === 503 && code);
+/** Whether a problem of Kestrel's leaves the outcome open. */
+export const mayHaveApplied = ({ status }: Problem): boolean => status >= 500 && status !== 503;

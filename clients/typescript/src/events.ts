@@ -1,7 +1,8 @@
 // Reads the server-sent event stream, and resumes it on another executor whenever it breaks.
 import { isFinal, KestrelError } from "./errors.ts";
-import { type Ending, type Executors, refusal } from "./executors.ts";
+import type { Ending, Executors } from "./executors.ts";
 import { decode } from "./json.ts";
+import { refusal } from "./refusal.ts";
 import { Deadline, pause } from "./time.ts";
 import type { OrderEvent } from "./types.ts";
 

@@ -1,8 +1,8 @@
 // Sends one request to a cluster: the same bytes to one executor after another, until one settles it.
-import { type Fault, isFinal, mayHaveApplied } from "./errors.ts";
+import { type Fault, isFinal } from "./errors.ts";
 import { decode } from "./json.ts";
+import { refusal } from "./refusal.ts";
 import { Deadline, pause } from "./time.ts";
-import type { Problem } from "./types.ts";
 
 /** Well above the time after which an executor gives up on its store. It also bounds how many tries are open. */
 const tryTimeoutMs = 5000;
@@ -150,15 +150,6 @@ export class Executors {
 
 const isSmallWrite = ({ method, patienceMs, body = "" }: Request) =>
   method === "POST" && !patienceMs && body.length <= smallBody;
-
-/** Reads a reply that is not a success. */
-export async function refusal(response: Response): Promise<Ending<never>> {
-  const isKestrel = response.headers.get("content-type")?.startsWith("application/problem+json");
-  const text = await response.text();
-  const problem = { ...(isKestrel ? decode<Problem>(text) : {}), status: response.status };
-  const retryAfterMs = 1000 * Number(response.headers.get("retry-after")) || 0;
-  return { problem, retryAfterMs, unsure: mayHaveApplied(problem) };
-}
 
 /** Only Node says why a fetch failed. Elsewhere every failure counts as unknown, which is safe. */
 function neverConnected(error: unknown): boolean {

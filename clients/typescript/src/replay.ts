@@ -83,10 +83,12 @@ async function cancelAll(calls: Calls, keys: Set<string>): Promise<Map<string, B
 
 const isRecovering = (error?: KestrelError) => error?.problem?.code === "recovering";
 
+const isJudged = ({ problem }: KestrelError) => problem?.code && [400, 409, 422].includes(problem.status);
+
 /** Throws if a result says nothing about its order. That order may have run, whatever became of this try. */
 function answered(results: BatchResult[]): BatchResult[] {
   for (const { error } of results) {
-    if (error && !isRecovering(error) && ![400, 409, 422].includes(error.problem?.status ?? 0)) {
+    if (error && !isRecovering(error) && !isJudged(error)) {
       throw new UnknownOutcomeError({ problem: error.problem, cause: error });
     }
   }

@@ -32,7 +32,11 @@ const reply =
     const type = status < 300 ? "application/json" : "application/problem+json";
     response.writeHead(status, { "content-type": type, ...headers }).end(JSON.stringify(body));
   };
-const refuse = (status: number, code: string, headers = {}) => reply(status, { code, detail: code }, headers);
+/** A refusal as a build of version 4 sends it, and as a gateway might. */
+const unmarked = (status: number, code: string, headers = {}) =>
+  reply(status, { type: "about:blank", status, code, detail: code }, headers);
+const refuse = (status: number, code: string, headers = {}) =>
+  unmarked(status, code, { "kestrel-problem": code, ...headers });
 const stream =
   (body: string, then: Step): Step =>
   (response, request) => {
@@ -116,7 +120,14 @@ const policy = refuse(422, "policy");
 for (const [name, steps, expected] of [
   ["a refusal", [policy], NotSavedError],
   ["Kestrel's 503, then a refusal", [refuse(503, "unavailable"), policy], NotSavedError],
-  ["a redirect", [reply(302, {}, { location: "/v1/orders" })], NotSavedError],
+  ["a redirect", [reply(302, {}, { location: "/v1/orders" })], UnknownOutcomeError],
+  ["a gateway's 503 with a code, then a refusal", [unmarked(503, "ServiceUnavailable"), policy], UnknownOutcomeError],
+  ["a 503 in Kestrel's very form, then a refusal", [unmarked(503, "unavailable"), policy], UnknownOutcomeError],
+  ["a gateway's 429, then a refusal", [reply(429, {}), policy], UnknownOutcomeError],
+  ["a gateway's 403", [unmarked(403, "blocked")], UnknownOutcomeError],
+  ["a gateway's 409", [reply(409, { code: "conflict" })], UnknownOutcomeError],
+  ["a verdict of version 4", [unmarked(422, "policy")], NotSavedError],
+  ["a later Kestrel's new code", [refuse(422, "new")], NotSavedError],
   ["a proxy's 503, then a refusal", [proxyError, policy], UnknownOutcomeError],
   ["a 504, then a refusal", [refuse(504, "outcome_unknown"), policy], UnknownOutcomeError],
   ["a cut connection, then a refusal", [cut, refuse(401, "unauthorized")], UnknownOutcomeError],

@@ -201,7 +201,7 @@ func sendList[T any](x *exchange, name string, items []T, render func([]byte, T)
 
 // refuse answers with a problem, and the saved order if there is one.
 func (x *exchange) refuse(refusal *client.Problem, saved *order.Order) {
-	if refusal.Code == client.CodeRecovering {
+	if x.writer.Header().Set(client.ProblemHeader, refusal.Code); refusal.Code == client.CodeRecovering {
 		x.askToRetry()
 	}
 	x.send(refusal.Status, problemType, func(b []byte) []byte {

@@ -201,7 +201,7 @@ func (r *rig) send(request *http.Request) reply {
 	defer func() { _ = response.Body.Close() }()
 	got := reply{status: response.StatusCode, header: response.Header, body: must.Get(io.ReadAll(response.Body))}
 	if response.Header.Get("Content-Type") == problemType[0] {
-		if got.problem = as[client.Problem](r.t, got); got.problem.Status != got.status {
+		if got.problem = as[client.Problem](r.t, got); got.problem.Status != got.status || got.header.Get(client.ProblemHeader) != got.problem.Code {
 			r.t.Errorf("HTTP status %d with %s", got.status, got.body)
 		}
 	}

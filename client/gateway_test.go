@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+func page(status int, contentType, body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", contentType)
+		w.WriteHeader(status)
+		_, _ = io.WriteString(w, body)
+	}
+}
+
+// unmarked is a refusal without the header, as a build of version 4 sends it and as a gateway might.
+func unmarked(code string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { writeProblem(w, client.NewProblem(code, "refused")) }
+}
+
+func TestOnlyKestrelSaysThatNothingWasSaved(t *testing.T) {
+	const plain, problem = "application/json", "application/problem+json"
+	for name, c := range map[string]struct {
+		reply http.HandlerFunc
+		want  error
+	}{
+		"a gateway's 503 with its own code": {page(503, plain, `{"code":"ServiceUnavailable"}`), client.ErrUnknown},
+		"one with Kestrel's code":           {page(503, plain, `{"code":"unavailable"}`), client.ErrUnknown},
+		"one in Kestrel's very form":        {unmarked(client.CodeUnavailable), client.ErrUnknown},
+		"a 408 in that form":                {unmarked(client.CodeRequestTimeout), client.ErrUnknown},
+		"a gateway's 429":                   {proxyPage(429), client.ErrUnknown},
+		"a gateway's 499":                   {proxyPage(499), client.ErrUnknown},
+		"a gateway's 409":                   {page(409, plain, `{"code":"conflict"}`), client.ErrUnknown},
+		"a gateway's 403, as a problem":     {page(403, problem, `{"type":"about:blank","status":403,"code":"blocked"}`), client.ErrUnknown},
+		"a redirect":                        {proxyPage(302), client.ErrUnknown},
+		"Kestrel's 503":                     {refuse(client.CodeDiskFull), client.ErrNotSaved},
+		"a later Kestrel's new code": {func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set(client.ProblemHeader, "new")
+			page(422, problem, `{"code":"new"}`)(w, r)
+		}, client.ErrNotSaved},
+		"version 4's verdict":  {unmarked(client.CodePolicy), client.ErrNotSaved},
+		"version 4's conflict": {unmarked(client.CodeConflict), client.ErrConflict},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for call, write := range map[string]func(*cluster) error{
+				"submit": func(c *cluster) error { _, err := c.Submit(c.ctx, &order); return err },
+				"batch":  func(c *cluster) error { _, err := c.SubmitBatch(c.ctx, []client.Request{order}); return err },
+				"cancel": func(c *cluster) error { _, err := c.Cancel(c.ctx, order.Key); return err },
+			} {
+				cl := newCluster(t, patience, c.reply)
+				cl.giveUpAfter = 1
+				if err := write(cl); !errors.Is(err, c.want) {
+					t.Errorf("%s: want %v, got %v", call, c.want, err)
+				}
+			}
+		})
+	}
+}
+
+func TestAGatewaysNotFoundIsNotKestrels(t *testing.T) {
+	c := newCluster(t, patience, page(404, "application/json", `{"code":"not_found"}`))
+	if _, err := c.Order(c.ctx, "k"); err == nil || client.IsNotFound(err) {
+		t.Errorf("got %v", err)
+	}
+}
