@@ -11,6 +11,8 @@ type BatchInput struct {
 type CancelInput struct {
 	// Prefix cannot be empty, so that an unset variable in a script does not cancel every order of every trader.
 	Prefix string `json:"prefix" jsonschema:"required,format=name"`
+	// Position, from GET /v1/position, spares the orders that were saved after it. A request without one cancels whatever is open when it arrives, however late.
+	Position string `json:"position,omitzero"`
 }
 
 // FenceInput is the body of POST /v1/recovery/fence.

@@ -283,6 +283,14 @@ type OrderPage struct {
 	Next *string `json:"next" jsonschema:"nullable"`
 }
 
+// Position answers GET /v1/position.
+type Position struct {
+	// Position stands for the orders that have been saved so far. It is opaque, and holds only for its prefix.
+	Position string `json:"position"`
+	// Partial means that some shard did not answer, so that the position stands for none of that shard's orders.
+	Partial bool `json:"partial"`
+}
+
 // CancelSummary answers POST /v1/orders/cancel. It counts the orders that the request found open.
 type CancelSummary struct {
 	// Cancelled orders will never execute.

@@ -205,17 +205,17 @@ func (it *item) settle(result Result) bool {
 	return settles(result.Status) || result.Problem.recovering()
 }
 
-// CancelPrefix cancels every open order whose key starts with prefix, which must not be empty.
-func (c *Client) CancelPrefix(ctx context.Context, prefix string) (*CancelSummary, error) {
-	return change[CancelSummary](ctx, c, http.MethodPost, "/v1/orders/cancel", CancelInput{Prefix: prefix})
+// ask sends a change that is about no single order.
+func (c *Client) ask(ctx context.Context, method, path string, content any) outcome {
+	body, err := json.Marshal(content)
+	if err != nil {
+		return outcome{err: err}
+	}
+	return (&call{Client: c}).do(ctx, request{method: method, path: path, body: body, patience: bulkPatience})
 }
 
 func change[T any](ctx context.Context, c *Client, method, path string, content any) (*T, error) {
-	body, err := json.Marshal(content)
-	if err != nil {
-		return nil, verdict(err, false)
-	}
-	end := (&call{Client: c}).do(ctx, request{method: method, path: path, body: body, patience: bulkPatience})
+	end := c.ask(ctx, method, path, content)
 	var reply T
 	if err := end.decode(&reply); err != nil {
 		return nil, verdict(err, end.unsure)

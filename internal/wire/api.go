@@ -58,6 +58,7 @@ type Get struct {
 
 // List reads open orders in key order, or those in a State that has ended, newest first. With More, the next page
 // begins after the reply's Last, or for ended orders before its Cursor. A page with a State may be short, or empty.
+// The Cursor of a page of open orders is the ID that the shard's next order will get. Builds of version 4 leave it zero.
 type List struct {
 	Prefix string
 	// After is the last key of the previous page.

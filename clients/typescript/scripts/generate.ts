@@ -15,6 +15,7 @@ const roots = [
   "Problem",
   "Event",
   "CancelSummary",
+  "Position",
   "SettingsInput",
   "Lane",
   "Status",

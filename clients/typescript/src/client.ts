@@ -4,6 +4,7 @@ import { follow } from "./events.ts";
 import { type Ending, Executors, type Request } from "./executors.ts";
 import { encode } from "./json.ts";
 import { type History, replay } from "./replay.ts";
+import { sweep } from "./sweep.ts";
 import { Deadline } from "./time.ts";
 import type {
   Address,
@@ -141,11 +142,15 @@ export class Kestrel {
     }
   }
 
-  /** Cancels every open order whose key starts with `prefix`. The counts leave out what a lost try cancelled. */
-  async cancelPrefix(prefix: string, options?: CallOptions): Promise<CancelSummary> {
-    const body = encode({ prefix });
-    const request: Request = { method: "POST", path: "/v1/orders/cancel", body, patienceMs: bulkPatienceMs };
-    return replyOf(await this.#send<CancelSummary>(request, options), writeError);
+  /**
+   * Cancels every open order whose key starts with `prefix`. No try of it, however late, reaches an order that is
+   * submitted after it has returned. The counts leave out what a lost try cancelled.
+   */
+  cancelPrefix(prefix: string, options?: CallOptions): Promise<CancelSummary> {
+    const { signal, end } = new Deadline(this.#timeoutMs, options?.signal);
+    const send = <T>(request: Request) => this.#executors.send<T>({ ...request, patienceMs: bulkPatienceMs }, signal);
+    const list = () => this.list(prefix, { signal });
+    return sweep({ send, list, cancel: (key) => this.cancel(key, { signal }) }, prefix, signal).finally(end);
   }
 
   /**

@@ -64,7 +64,7 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
   }
 }
 
-async function cancelAll(calls: Calls, keys: Set<string>): Promise<Map<string, BatchResult>> {
+export async function cancelAll(calls: Pick<Calls, "cancel">, keys: Set<string>): Promise<Map<string, BatchResult>> {
   const [results, left] = [new Map<string, BatchResult>(), keys.values()];
   const work = async () => {
     for (const key of left) {

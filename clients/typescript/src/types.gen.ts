@@ -481,6 +481,20 @@ export interface CancelSummary {
 }
 
 /**
+ * Answers GET /v1/position.
+ */
+export interface Position {
+  /**
+   * `position` stands for the orders that have been saved so far. It is opaque, and holds only for its prefix.
+   */
+  position: string;
+  /**
+   * `partial` means that some shard did not answer, so that the position stands for none of that shard's orders.
+   */
+  partial: boolean;
+}
+
+/**
  * An operator's setting for a lane or a chain.
  */
 export type Mode = "active" | "draining" | "paused";

@@ -283,3 +283,27 @@ test("a replay submits nothing unless its cancellations were taken", async (t) =
   await assert.rejects(kestrel.replay({ orders: [order], failed: [] } as never), TypeError);
   assert.equal(seen.length, 2);
 });
+
+const counts = (cancelled: number) => reply(200, { cancelled, may_execute: 0, confirmed: 0 });
+
+test("every try of a cancellation by prefix carries a position, until one covers every shard", async (t) => {
+  const at = (position: string, partial: boolean) => reply(200, { position, partial });
+  const { kestrel, seen } = await cluster(t, [at("p1", true), cut, counts(1), at("p2", false), counts(2)]);
+  assert.equal((await kestrel.cancelPrefix("{a}")).cancelled, 3);
+  assert.deepEqual(
+    seen.flatMap(({ body }) => (body ? JSON.parse(body).position : [])),
+    ["p1", "p1", "p2"],
+  );
+});
+
+for (const [name, first] of Object.entries({
+  "gives no position": [unmarked(404, "not_found")],
+  "takes no position": [reply(200, { position: "p" }), unmarked(400, "unknown_field")],
+})) {
+  test(`an executor that ${name} is sent each key, and never the bare prefix`, async (t) => {
+    const steps = [...first, reply(200, { orders: [saved] }), reply(200, { ...saved, state: "failed" })];
+    const { kestrel, seen } = await cluster(t, steps);
+    assert.deepEqual(await kestrel.cancelPrefix("{a}"), { cancelled: 1, mayExecute: 0, confirmed: 0 });
+    assert.deepEqual([seen.length, seen.at(-1)?.url], [steps.length, "/v1/orders/%7Ba%7Dk/cancel"]);
+  });
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -32,8 +33,10 @@ func (s *server) cancel(x *exchange) *client.Problem {
 // sweep is a cancellation by prefix in progress.
 type sweep struct {
 	prefix, by string
-	mu         sync.Mutex
-	summary    client.CancelSummary
+	// before holds an ID for each shard. Only the orders below it, and their successors, are cancelled.
+	before  cursor
+	mu      sync.Mutex
+	summary client.CancelSummary
 	// wrote means that a failure can no longer be reported as having changed nothing.
 	wrote bool
 }
@@ -49,34 +52,64 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 	if w.prefix, refusal = x.prefix(input.Prefix); refusal != nil {
 		return refusal
 	}
+	var valid bool // Without a position, every ID is below it.
+	if w.before, valid = parseCursor(input.Position, s.positionSalt(w.prefix), len(s.Store.Shards)); !valid {
+		return fieldProblem(client.CodeInvalidField, "position", "must be one that GET /v1/position gave for this prefix")
+	}
 	ctx, done := s.whileServing(x)
 	defer done()
-	refusals := onEach(s.shardsWith(w.prefix), func(shard *storeclient.Shard) *client.Problem { return w.run(ctx, shard) })
+	all, status := s.shardsWith(w.prefix), http.StatusOK
+	if slices.ContainsFunc(all, w.leavesOut) {
+		status = http.StatusAccepted
+	}
+	refusals := onEach(all, func(shard *storeclient.Shard) *client.Problem { return w.run(ctx, shard) })
 	switch refusal = cmp.Or(refusals...); {
 	case refusal == nil:
-		x.sendValue(w.summary)
+		x.send(status, jsonType, func(b []byte) []byte { return appendValue(b, w.summary) })
 	case w.wrote:
 		return problem(client.CodeOutcomeUnknown, "only some of the orders may have been cancelled; send the same request again, to any executor")
 	}
 	return refusal
 }
 
+func (w *sweep) leavesOut(shard *storeclient.Shard) bool { return w.before[shard.Number] == 0 }
+
 func (w *sweep) run(ctx context.Context, shard *storeclient.Shard) *client.Problem {
-	for after, more := "", true; more; {
+	for after, more := "", !w.leavesOut(shard); more; {
 		page, refusal := read(ctx, shard, wire.Request{List: &wire.List{Prefix: w.prefix, After: after, Limit: maxPage}})
 		if refusal != nil || len(page.Orders) == 0 {
 			return refusal
 		}
-		keys := make([]string, len(page.Orders))
-		for i, o := range page.Orders {
-			keys[i] = o.Order().Spec.Key
+		orders := page.Page()
+		keys, refusal := w.reached(ctx, shard, orders)
+		if len(keys) > 0 {
+			refusal = w.tally(write(shard, wire.Request{Cancel: keys, By: w.by}))
 		}
-		if refusal := w.tally(write(shard, wire.Request{Cancel: keys, By: w.by})); refusal != nil {
+		if refusal != nil {
 			return refusal
 		}
-		after, more = keys[len(keys)-1], page.More
+		after, more = orders[len(orders)-1].Spec.Key, page.More
 	}
 	return nil
+}
+
+// reached returns the keys of those orders that were submitted before the position. A successor was submitted with its first key.
+func (w *sweep) reached(ctx context.Context, shard *storeclient.Shard, orders []*order.Order) (keys []string, refusal *client.Problem) {
+	before := order.ID(w.before[shard.Number])
+	for _, o := range orders {
+		first := o
+		if o.ID >= before && order.IsSuccessor(o.Spec.Key) {
+			reply, refusal := read(ctx, shard, wire.Request{Get: &wire.Get{Key: order.FirstKey(o.Spec.Key)}})
+			if refusal != nil {
+				return nil, refusal
+			}
+			first = cmp.Or(cmp.Or(reply.Page()...), o)
+		}
+		if first.ID < before {
+			keys = append(keys, o.Spec.Key)
+		}
+	}
+	return keys, nil
 }
 
 func (w *sweep) tally(reply *wire.Reply, unsure bool, refusal *client.Problem) *client.Problem {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -120,6 +121,15 @@ func (x *exchange) pageSize() (int, *client.Problem) {
 		refusal = fieldProblem(client.CodeInvalidField, "limit", "must be at least 1")
 	}
 	return int(min(n, maxPage)), refusal
+}
+
+// partial reports whether the client would rather have some shards' answer than none.
+func (x *exchange) partial() (bool, *client.Problem) {
+	partial, err := strconv.ParseBool(cmp.Or(x.query.Get("partial"), "false"))
+	if err != nil {
+		return false, fieldProblem(client.CodeInvalidField, "partial", "must be true or false")
+	}
+	return partial, nil
 }
 
 func (x *exchange) key() (string, *client.Problem) {

@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"slices"
-	"strconv"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -14,9 +13,9 @@ import (
 // lanes fails as a whole if any shard does: a partial list would pass for a complete one.
 func (s *server) lanes(x *exchange) *client.Problem {
 	overviews, refusals := overviewsOf(x.request.Context(), s.Store.Shards)
-	partial, err := strconv.ParseBool(cmp.Or(x.query.Get("partial"), "false"))
-	if err != nil {
-		return fieldProblem(client.CodeInvalidField, "partial", "must be true or false")
+	partial, badPartial := x.partial()
+	if badPartial != nil {
+		return badPartial
 	}
 	if refusal := cmp.Or(refusals...); refusal != nil && (!partial || !slices.Contains(refusals, nil)) {
 		return refusal

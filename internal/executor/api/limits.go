@@ -44,8 +44,8 @@ const (
 type limits struct {
 	connections, bodyBytes quota
 	// pauses bounds how long a change of settings may have waited to be read.
-	pauses                                                         pauses
-	submits, batches, cancels, reads, pages, waits, streams, admin quota
+	pauses                                                                    pauses
+	submits, batches, cancels, positions, reads, pages, waits, streams, admin quota
 }
 
 func newLimits() *limits {
@@ -56,6 +56,7 @@ func newLimits() *limits {
 		submits:     quota{max: 8192, of: "submissions"},
 		batches:     quota{max: 512, of: "batches"},
 		cancels:     quota{max: 4096, of: "cancellations"},
+		positions:   quota{max: 4096, of: "positions"},
 		reads:       quota{max: 4096, of: "reads"},
 		pages:       quota{max: 128, of: "listings"},
 		waits:       quota{max: 10_000, of: "waits"},

@@ -182,12 +182,24 @@ type book struct {
 	mu     sync.Mutex
 	keys   []string
 	asked  map[int]bool
+	ids    map[string]order.ID
+	// released stands for stores of version 4, whose listings have no cursor.
+	released bool
 }
 
 func newBook(r *rig, keys []string) *book {
-	b := &book{shards: len(r.stopShard), keys: slices.Sorted(slices.Values(keys)), asked: map[int]bool{}}
+	b := &book{shards: len(r.stopShard), keys: slices.Sorted(slices.Values(keys)), asked: map[int]bool{}, ids: map[string]order.ID{}}
+	for i, key := range keys {
+		b.ids[key] = order.ID(i + 1)
+	}
 	r.play(b.answer)
 	return b
+}
+
+func (b *book) order(key string) order.Redacted {
+	o := openOrder(order.FirstKey(key))
+	o.ID, o.Spec.Key = b.ids[key], key
+	return order.Redact(o)
 }
 
 func (b *book) answer(shard int, request *wire.Request) *wire.Reply {
@@ -195,14 +207,19 @@ func (b *book) answer(shard int, request *wire.Request) *wire.Reply {
 	defer b.mu.Unlock()
 	b.asked[shard] = true
 	reply := &wire.Reply{}
+	if request.Get != nil {
+		reply.Orders = append(reply.Orders, b.order(request.Get.Key))
+	} else if request.List != nil && !b.released {
+		reply.Cursor = uint64(len(b.ids) + 1)
+	}
 	for _, key := range request.Cancel {
 		status := wire.NeverExecutes
 		if strings.HasSuffix(key, "7") {
 			status = wire.MayExecute
 		} else {
-			b.keys = slices.DeleteFunc(b.keys, func(k string) bool { return k == key })
+			b.keys = slices.DeleteFunc(b.keys, func(k string) bool { return order.FirstKey(k) == order.FirstKey(key) })
 		}
-		reply.Results = append(reply.Results, wire.Result{Status: status})
+		reply.Results = append(reply.Results, wire.Result{Status: status, Order: b.order(key)})
 	}
 	for _, key := range b.keys {
 		if list := request.List; list != nil && order.ShardOf(key, b.shards) == shard && strings.HasPrefix(key, list.Prefix) && key > list.After {
@@ -210,7 +227,7 @@ func (b *book) answer(shard int, request *wire.Request) *wire.Reply {
 			if reply.More = len(reply.Orders) == min(list.Limit, 2+5*shard); reply.More {
 				break
 			}
-			reply.Orders = append(reply.Orders, order.Redact(openOrder(key)))
+			reply.Orders = append(reply.Orders, b.order(key))
 		}
 	}
 	return reply

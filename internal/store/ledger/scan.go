@@ -29,6 +29,7 @@ func Scan(view Disk, request *wire.Request) *wire.Reply {
 	case request.List != nil && request.List.State >= order.Confirmed:
 		listEnded(view, request.List, reply)
 	case request.List != nil:
+		reply.Cursor = uint64(nextID(view))
 		listOpen(view, request.List, reply)
 	case request.Slots != nil:
 		from := request.Slots.From
@@ -49,6 +50,15 @@ func PageSize(limit int) int { return min(max(limit, 1), MaxPage) }
 
 // prefixEnd returns what follows every key with a prefix. Keys are printable ASCII.
 func prefixEnd(prefix []byte) []byte { return append(slices.Clip(prefix), math.MaxUint8) }
+
+// nextID returns the ID that the next order will get.
+func nextID(view Disk) order.ID {
+	var m meta
+	if value := view.Get([]byte{tableMeta}); value != nil {
+		mustDecode(value[1:], &m)
+	}
+	return m.LastOrder + 1
+}
 
 func listOpen(view Disk, list *wire.List, reply *wire.Reply) {
 	from, end := openKey(list.Prefix), prefixEnd(openKey(list.Prefix))
@@ -73,10 +83,8 @@ func listEnded(view Disk, list *wire.List, reply *wire.Reply) {
 			}
 		}
 		slices.SortFunc(ids, func(a, b order.ID) int { return cmp.Compare(b, a) })
-	} else if value := view.Get([]byte{tableMeta}); value != nil {
-		var m meta
-		mustDecode(value[1:], &m)
-		for id := min(list.Before, m.LastOrder+1); id > 1 && len(ids) <= readsPerPage; id-- {
+	} else {
+		for id := min(list.Before, nextID(view)); id > 1 && len(ids) <= readsPerPage; id-- {
 			ids = append(ids, id-1)
 		}
 	}

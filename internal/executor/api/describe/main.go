@@ -26,7 +26,7 @@ var (
 		client.FenceInput{}, client.AdoptInput{}, client.DismissInput{}, client.ResumeInput{}, client.ReleaseInput{},
 	}
 	replies = []any{
-		client.BatchReply{}, client.OrderPage{}, client.CancelSummary{}, client.Event{}, client.JournalPage{},
+		client.BatchReply{}, client.OrderPage{}, client.Position{}, client.CancelSummary{}, client.Event{}, client.JournalPage{},
 		client.LaneList{}, client.Status{}, client.Recovery{}, client.OutsidePage{}, client.Resolutions{},
 	}
 )

@@ -1,0 +1,63 @@
+// Cancels by prefix so that no try, however late, reaches an order that is submitted after the call has returned.
+import { type Fault, KestrelError, UnknownOutcomeError, writeError } from "./errors.ts";
+import type { Ending, Request } from "./executors.ts";
+import { encode } from "./json.ts";
+import { cancelAll } from "./replay.ts";
+import { pause } from "./time.ts";
+import type { CancelSummary, Order, Position } from "./types.ts";
+
+/** How often a shard that is down is asked again. */
+const retryMs = 250;
+
+/** The calls that a sweep makes. Each retries until the sweep's signal aborts. */
+export interface Calls {
+  send<T>(request: Request): Promise<Ending<T>>;
+  list(): AsyncIterable<Order>;
+  cancel(key: string): Promise<Order>;
+}
+
+export async function sweep(calls: Calls, prefix: string, signal: AbortSignal): Promise<CancelSummary> {
+  const total = { cancelled: 0, mayExecute: 0, confirmed: 0 };
+  const path = `/v1/position?${new URLSearchParams({ prefix, partial: "true" })}`;
+  for (let wrote = false; ; wrote = true) {
+    const at = await calls.send<Position>({ method: "GET", path });
+    const { position, partial } = at.reply ?? {};
+    const swept: Ending<CancelSummary> = position
+      ? await calls.send({ method: "POST", path: "/v1/orders/cancel", body: encode({ prefix, position }) })
+      : { problem: at.problem, cause: at.cause ?? "the reply holds no position" };
+    wrote ||= swept.unsure === true;
+    if (knowsNoPosition(swept)) return await cancelListed(calls, wrote);
+    if (!swept.reply) throw writeError({ ...swept, unsure: wrote });
+    total.cancelled += swept.reply.cancelled;
+    total.confirmed += swept.reply.confirmed;
+    total.mayExecute = swept.reply.mayExecute; // Signed orders stay open, so each round counts them again.
+    if (!partial) return total;
+    // The other shards' orders are cancelled, and one that is down gets its turn when it is back.
+    await pause(retryMs, signal);
+  }
+}
+
+/** Whether the answer came from an executor or a store of version 4, or from a gateway that does not pass that call on. */
+const knowsNoPosition = ({ problem }: Fault) =>
+  problem?.status === 404 || problem?.code === "needs_upgrade" || problem?.code === "unknown_field";
+
+/** Slower than a position, and as safe: a late try names only a key that was open during the call. */
+async function cancelListed(calls: Calls, wrote: boolean): Promise<CancelSummary> {
+  const faultOf = (cause: unknown) => ({ cause, problem: cause instanceof KestrelError ? cause.problem : undefined });
+  const keys = new Set<string>();
+  try {
+    for await (const { key } of calls.list()) keys.add(key);
+  } catch (cause) {
+    throw writeError({ ...faultOf(cause), unsure: wrote });
+  }
+  const results = await cancelAll(calls, keys).catch((cause) => {
+    throw new UnknownOutcomeError(faultOf(cause));
+  });
+  const summary = { cancelled: 0, mayExecute: 0, confirmed: 0 };
+  for (const { order } of results.values()) {
+    if (!order) summary.confirmed++;
+    else if (order.state === "failed") summary.cancelled++;
+    else summary.mayExecute++;
+  }
+  return summary;
+}

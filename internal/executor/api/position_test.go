@@ -1,0 +1,88 @@
+package api
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// add opens an order, and ends any that it is the successor of.
+func (b *book) add(key string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.ids[key] = order.ID(len(b.ids) + 1)
+	b.keys = append(slices.DeleteFunc(b.keys, func(k string) bool { return k == order.FirstKey(key) }), key)
+	slices.Sort(b.keys)
+}
+
+// watchedClient returns a client that shows each of its tries to see.
+func (r *rig) watchedClient(see func(*client.Try)) *client.Client {
+	c := must.Get(client.New(client.Config{URLs: []string{r.url}, Token: r.request("GET /", "").Header.Get("Authorization")[len("Bearer "):], HedgeAfter: patience, OnTry: see}))
+	r.t.Cleanup(c.Close)
+	return c
+}
+
+func TestALateTryOfACancellationByPrefixSparesLaterOrders(t *testing.T) {
+	for name, released := range map[string]bool{"stores that give a position": false, "stores of version 4": true} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 2)
+			b := newBook(r, []string{"a-old", "a-older", "b"})
+			b.released = released
+			var mu sync.Mutex
+			var tries []*client.Try
+			c := r.watchedClient(func(try *client.Try) { mu.Lock(); tries = append(tries, try); mu.Unlock() })
+			if got := must.Get(c.CancelPrefix(t.Context(), "a-")); got.Cancelled != 2 {
+				t.Errorf("got %+v", got)
+			}
+			b.add("a-new")
+			b.add("a-rearmed")
+			b.add("a-rearmed/1")
+			for _, try := range tries {
+				r.send(r.request(try.Method+" "+try.Path, string(try.Body)))
+			}
+			if !slices.Equal(b.keys, []string{"a-new", "a-rearmed/1", "b"}) {
+				t.Errorf("after each try had come again, the open orders were %q", b.keys)
+			}
+		})
+	}
+}
+
+func TestAPositionReachesTheSuccessorsOfItsOrders(t *testing.T) {
+	r := newRig(t, 1)
+	b := newBook(r, []string{"a"})
+	at := as[client.Position](t, r.expect("GET /v1/position?prefix=a", "", 200, "")).Position
+	b.add("a/1")
+	r.expect("POST /v1/orders/cancel", `{"prefix":"ab","position":"`+at+`"}`, 400, client.CodeInvalidField)
+	if r.expect("POST /v1/orders/cancel", `{"prefix":"a","position":"`+at+`"}`, 200, ""); len(b.keys) != 0 {
+		t.Errorf("%q are left", b.keys)
+	}
+}
+
+func TestAShardThatIsDownKeepsNoOtherShardsOrdersLive(t *testing.T) {
+	r := newRig(t, 2)
+	b := newBook(r, numbered("a", 6))
+	var back atomic.Bool
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if shard == 1 && !back.Load() {
+			return &wire.Reply{Problem: wire.Busy}
+		}
+		return b.answer(shard, request)
+	})
+	r.expect("GET /v1/position?prefix=a", "", 503, client.CodeUnavailable)
+	c := r.watchedClient(func(try *client.Try) {
+		if try.Method == http.MethodPost && !back.Swap(true) && bytes.Contains(try.Reply, []byte(`"cancelled":0`)) {
+			t.Error("the shard that was up kept its orders")
+		}
+	})
+	if got := must.Get(c.CancelPrefix(t.Context(), "a")); got.Cancelled != 6 || len(b.keys) != 0 {
+		t.Errorf("got %+v, leaving %q", got, b.keys)
+	}
+}
