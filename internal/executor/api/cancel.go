@@ -18,7 +18,7 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	reply, unsure, refusal := write(s.Store.Owner(key), wire.Request{Cancel: []string{order.FirstKey(key)}, By: x.token.Name})
+	reply, unsure, refusal := x.change(s.Store.Owner(key), wire.Request{Cancel: []string{order.FirstKey(key)}})
 	if refusal != nil {
 		return refusal
 	}
@@ -32,7 +32,8 @@ func (s *server) cancel(x *exchange) *client.Problem {
 
 // sweep is a cancellation by prefix in progress.
 type sweep struct {
-	prefix, by string
+	x      *exchange
+	prefix string
 	// before holds an ID for each shard. Only the orders below it, and their successors, are cancelled.
 	before  cursor
 	mu      sync.Mutex
@@ -48,7 +49,7 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	w := &sweep{by: x.token.Name}
+	w := &sweep{x: x}
 	if w.prefix, refusal = x.prefix(input.Prefix); refusal != nil {
 		return refusal
 	}
@@ -83,7 +84,7 @@ func (w *sweep) run(ctx context.Context, shard *storeclient.Shard) *client.Probl
 		orders := page.Page()
 		keys, refusal := w.reached(ctx, shard, orders)
 		if len(keys) > 0 {
-			refusal = w.tally(write(shard, wire.Request{Cancel: keys, By: w.by}))
+			refusal = w.tally(w.x.change(shard, wire.Request{Cancel: keys}))
 		}
 		if refusal != nil {
 			return refusal

@@ -24,17 +24,47 @@ func (x *exchange) confined(field string) *client.Problem {
 
 func (x *exchange) mayUse(key string) bool { return strings.HasPrefix(key, x.token.Prefix) }
 
-// mayOrder also keeps a token out of others' turns, which go by the tag and not by the whole key.
+// mayOrder also keeps a token out of others' oco sets and exclusive turns, which go by the tag and not by the whole key.
 func (x *exchange) mayOrder(spec *order.Spec) *client.Problem {
-	switch prefix := x.token.Prefix; {
+	switch {
 	case !x.mayUse(spec.Key):
 		return x.confined("key")
 	case spec.After != "" && !x.mayUse(spec.After):
 		return x.confined("after")
-	case prefix != "" && !strings.HasPrefix(prefix, "{") && (spec.Exclusive || spec.OCO != ""):
-		return problem(client.CodeForbidden, "exclusive and oco act on every order of a tag, so the token %q would need a prefix that starts with {", x.token.Name)
+	case (spec.Exclusive || spec.OCO != "") && !x.mayUse(braced(spec.Key)):
+		return problem(client.CodeForbidden, "exclusive and oco act on every order of a tag, and the token %q does not cover every key that starts with %s", x.token.Name, braced(spec.Key))
 	}
 	return nil
+}
+
+func braced(key string) string { return "{" + order.Tag(key) + "}" }
+
+// mayQueue refuses a tag that the token's holder chose freely. It could be another team's, and a tag's orders share a place in the queue.
+func (x *exchange) mayQueue(spec *order.Spec) *client.Problem {
+	before, begun, _ := strings.Cut(x.token.Prefix, "{")
+	if before == "" || begun != "" || order.Tag(spec.Key) == "" {
+		return nil
+	}
+	return fieldProblem(client.CodeForbidden, "key", "has a tag, which could be another team's; for tags, the token %q would need a prefix that starts with {", x.token.Name)
+}
+
+// withoutOthersKeys returns an order whose last check names no key of its tag that lies outside the token's prefix.
+func (x *exchange) withoutOthersKeys(o *order.Order) *order.Order {
+	if x.token.Prefix == "" || o.LastCheck == nil || order.Tag(o.Spec.Key) == "" {
+		return o
+	}
+	lead, _, _ := strings.Cut(o.Spec.Key, "{")
+	detail, tag := " "+o.LastCheck.Failure.Detail, braced(o.Spec.Key)
+	own := " " + lead + tag
+	if len(x.token.Prefix) >= len(own) {
+		own = " " + x.token.Prefix
+	}
+	if strings.Count(detail, tag) <= strings.Count(detail, own) {
+		return o
+	}
+	shown, check := *o, *o.LastCheck
+	shown.LastCheck, check.Failure.Detail = &check, "it waits for an order of its tag that this token may not read"
+	return &shown
 }
 
 // prefix checks one that was asked for, and narrows it to the token's.

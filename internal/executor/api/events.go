@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -131,7 +130,7 @@ func (s *server) stream(ctx context.Context, x *exchange, at cursor, prefix stri
 	defer ticks.Stop()
 	// An ID without data is no event, but lets a client that is cut off at once resume from here.
 	b, skipped := []byte("id: "+at.encode(cluster)+"\n\n"), false
-	for {
+	for x.lapsed() == nil { // A revoked token ends its streams.
 		x.extendDeadline()
 		x.write(b)
 		if http.NewResponseController(x.writer).Flush() != nil {
@@ -142,9 +141,6 @@ func (s *server) stream(ctx context.Context, x *exchange, at cursor, prefix stri
 		case <-ctx.Done():
 			return
 		case <-ticks.C:
-			if s.authorize(x, tokens.Read) != nil || !x.mayUse(prefix) { // A revoked token ends its streams.
-				return
-			}
 			if skipped { // Or a client whose own orders are quiet would be left with a cursor that grows too old.
 				b, skipped = append(b, "id: "+at.encode(cluster)+"\n\n"...), false
 			}

@@ -40,8 +40,10 @@ type exchange struct {
 	writer  http.ResponseWriter
 	request *http.Request
 	token   tokens.Token
-	query   url.Values
-	body    []byte
+	// lapsed, once the request is authorized, returns why its token no longer has the rights that it had then.
+	lapsed func() *client.Problem
+	query  url.Values
+	body   []byte
 	// charged is what the body has taken of limits.bodyBytes.
 	charged int
 	status  int

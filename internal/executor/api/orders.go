@@ -54,7 +54,7 @@ func (s *server) get(x *exchange) *client.Problem {
 	if len(reply.Orders) == 0 {
 		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
 	}
-	o := reply.Orders[0].Order()
+	o := x.withoutOthersKeys(reply.Orders[0].Order())
 	if include != "" && o.Inclusion != nil && o.Inclusion.Outcome != order.TakenByOutsideTx {
 		return s.sendWithLogs(x, o)
 	}
@@ -125,7 +125,7 @@ func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) (*wi
 			reply, refusal = look()
 		}
 		left = min(left, time.Until(deadline))
-		if refusal != nil || left <= 0 || ctx.Err() != nil || len(reply.Orders) == 0 || reply.Orders[0].Order().Reached(get.Wait) {
+		if refusal = cmp.Or(x.lapsed(), refusal); refusal != nil || left <= 0 || ctx.Err() != nil || len(reply.Orders) == 0 || reply.Orders[0].Order().Reached(get.Wait) {
 			return reply, refusal
 		}
 	}

@@ -101,6 +101,9 @@ func (s *server) run(route *route, x *exchange) *client.Problem {
 		if refusal := x.readBody(route.maxBody, &s.limits.bodyBytes); refusal != nil {
 			return refusal
 		}
+		if refusal := x.lapsed(); refusal != nil {
+			return refusal
+		}
 	}
 	if route.quota != nil {
 		if refusal := route.quota.take(1); refusal != nil {
@@ -117,8 +120,18 @@ func (s *server) authorize(x *exchange, needed tokens.Scope) *client.Problem {
 		return problem(client.CodeUnauthorized, "send the header Authorization: Bearer TOKEN")
 	}
 	var known bool
-	if x.token, known = s.tokens.Lookup(strings.TrimSpace(secret)); !known {
+	secret = strings.TrimSpace(secret)
+	if x.token, known = s.tokens.Lookup(secret); !known {
 		return problem(client.CodeUnauthorized, "the token is not known")
+	}
+	x.lapsed = func() *client.Problem {
+		switch now, known := s.tokens.Lookup(secret); {
+		case now == x.token:
+			return nil
+		case known || s.tokens.Denied():
+			return problem(client.CodeUnavailable, "the token file changed while this request was open")
+		}
+		return problem(client.CodeUnauthorized, "the token was removed while this request was open")
 	}
 	if !x.token.Scope.Allows(needed) {
 		return problem(client.CodeForbidden, "this needs a token with scope %s, and %q has scope %s", needed, x.token.Name, x.token.Scope)

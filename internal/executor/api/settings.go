@@ -194,7 +194,7 @@ func (s *server) changedWhilePaused(changed order.Change, leaderNow order.Time) 
 }
 
 func (s *server) writeSettings(x *exchange, shard *storeclient.Shard, change *wire.Configure) (*wire.Overview, *client.Problem) {
-	reply, _, refusal := write(shard, wire.Request{Configure: change})
+	reply, _, refusal := x.change(shard, wire.Request{Configure: change})
 	if refusal != nil {
 		return nil, refusal
 	}

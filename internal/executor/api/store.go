@@ -44,8 +44,12 @@ func read(ctx context.Context, shard *storeclient.Shard, request wire.Request) (
 	return reply, refusal
 }
 
-// write asks for a change. It goes on if the client leaves, since it may be applied either way.
-func write(shard *storeclient.Shard, request wire.Request) (reply *wire.Reply, unsure bool, refusal *client.Problem) {
+// change asks for a change in the token's name. It goes on if the client leaves, since it may be applied either way.
+func (x *exchange) change(shard *storeclient.Shard, request wire.Request) (reply *wire.Reply, unsure bool, refusal *client.Problem) {
+	if refusal := x.lapsed(); refusal != nil {
+		return nil, false, refusal
+	}
+	request.By = x.token.Name
 	reply, unsure, refusal = ask(context.Background(), shard, 0, request)
 	if refusal != nil && unsure || refusal == nil && len(reply.Results) != len(request.Submit)+len(request.Cancel) {
 		refusal = outcomeUnknown()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"net/http"
 	"slices"
@@ -52,7 +53,7 @@ func (s *server) submit(x *exchange) *client.Problem {
 		return refusal
 	}
 	e := entry{spec: spec}
-	s.save(s.Store.Owner(spec.Key), []*entry{&e}, x.token.Name)
+	s.save(x, s.Store.Owner(spec.Key), []*entry{&e})
 	x.sendAnswer(e.answer)
 	return nil
 }
@@ -75,7 +76,7 @@ func (s *server) submitBatch(x *exchange) *client.Problem {
 	onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
 		for rest := owned[shard.Number]; len(rest) > 0; {
 			n := fitting(rest)
-			s.save(shard, rest[:n], x.token.Name)
+			s.save(x, shard, rest[:n])
 			rest = rest[n:]
 		}
 		return nil
@@ -101,7 +102,7 @@ func fitting(entries []*entry) int {
 }
 
 // save answers entries, which all belong to shard.
-func (s *server) save(shard *storeclient.Shard, entries []*entry, by string) {
+func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 	cluster := s.Node.Current()
 	version, refusal := s.versionFor(shard, entries)
 	submissions := make([]wire.Submission, len(entries))
@@ -110,14 +111,14 @@ func (s *server) save(shard *storeclient.Shard, entries []*entry, by string) {
 		if e.refusal = tooNew(spec, version); e.refusal != nil {
 			spec = spec.Plain() // Its key is still looked up: it may have run in a later history, which was lost.
 		} else {
-			e.refusal = forbids(cluster, spec)
+			e.refusal = cmp.Or(x.mayQueue(spec), underFloor(spec), forbids(cluster, spec))
 		}
 		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil}
 	}
 	var reply *wire.Reply
 	var unsure bool
 	if refusal == nil {
-		reply, unsure, refusal = write(shard, wire.Request{Submit: submissions, By: by})
+		reply, unsure, refusal = x.change(shard, wire.Request{Submit: submissions})
 	}
 	for i, e := range entries {
 		switch {
@@ -135,6 +136,15 @@ func (s *server) save(shard *storeclient.Shard, entries []*entry, by string) {
 		}
 		s.metrics.submissions.WithLabelValues(strconv.Itoa(e.code())).Inc()
 	}
+}
+
+// underFloor refuses a gas limit that nodes would refuse, at the cost of a nonce that others wait behind.
+// It is not a rule of parsing, since orders that break it were once accepted.
+func underFloor(spec *order.Spec) *client.Problem {
+	if least := floorGas(spec.Call.Data); spec.GasLimit != 0 && spec.GasLimit < least {
+		return fieldProblem(client.CodeInvalidField, "gas_limit", "is below the %d gas that nodes ask of any transaction with this data", least)
+	}
+	return nil
 }
 
 // forbids returns the rule of a configuration that stands against an order.
