@@ -95,7 +95,8 @@ func TestABodyThatArrivesAfterItsTokenIsRemovedSavesNothing(t *testing.T) {
 	conn := r.stall("/v1/orders", len(body), 0)
 	r.revoke()
 	must.Get(io.WriteString(conn, body))
-	response := must.Get(http.ReadResponse(bufio.NewReader(conn), nil))
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	must.Do(t, err)
 	if _ = response.Body.Close(); response.StatusCode != http.StatusUnauthorized {
 		t.Errorf("got %d", response.StatusCode)
 	}

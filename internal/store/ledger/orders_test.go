@@ -213,9 +213,9 @@ func TestScans(t *testing.T) {
 			return fmt.Sprint(words, reply.More, reply.Cursor, reply.Problem == wire.Gone)
 		}
 		for want, request := range map[string]wire.Request{
-			"[t:1 t:2] true 0 false":            {List: &wire.List{Prefix: "t:", Limit: 2}},
-			"[t:4] false 0 false":               {List: &wire.List{Prefix: "t:", After: "t:2", Limit: 2}},
-			"[] false 0 false":                  {List: &wire.List{Prefix: "t:", After: "z", Limit: 2}},
+			"[t:1 t:2] true 6 false":            {List: &wire.List{Prefix: "t:", Limit: 2}},
+			"[t:4] false 6 false":               {List: &wire.List{Prefix: "t:", After: "t:2", Limit: 2}},
+			"[] false 6 false":                  {List: &wire.List{Prefix: "t:", After: "z", Limit: 2}},
 			"[u] false 0 false":                 {Slots: &wire.Slots{From: order.Slot{Lane: laneA}, Limit: 9}},
 			"[t:2=queued] false 1 false":        {Events: &wire.Events{After: wire.Oldest, Limit: 1}},
 			"[t:3=failed u=sent] false 7 false": {Events: &wire.Events{After: 5, Limit: 9}},
