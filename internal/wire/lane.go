@@ -97,6 +97,8 @@ type Work struct {
 	Aside bool
 	// Final is the chain's final block. No check may rest on an older one.
 	Final uint64
+	// Cursor is the block at MinBlock. Only on its branch is an item's prerequisite known to have succeeded.
+	Cursor order.BlockRef
 }
 
 // Item is one due order.

@@ -11728,8 +11728,8 @@ func (z WarningKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -11763,6 +11763,11 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Aside)
 	o = msgp.AppendUint64(o, z.Final)
+	o, err = z.Cursor.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cursor")
+		return
+	}
 	return
 }
 
@@ -11872,6 +11877,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Cursor.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cursor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11890,7 +11903,7 @@ func (z *Work) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize()
 	return
 }
 

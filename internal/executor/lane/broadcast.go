@@ -115,7 +115,7 @@ func (l *Lane) sendable(s *openSlot) bool {
 	}
 	recent := s.checkedAt != 0 && l.now-s.checkedAt < checkLifetime
 	unchanged := l.current && l.stamped && s.checkedOn == l.head.BlockRef && s.Order.InTime(l.stamp.Interval())
-	return !s.Stopping() && !l.stranded(s) && (recent || unchanged)
+	return !s.Stopping() && !l.stranded(s) && (recent || unchanged) && l.stillOnBranch(s)
 }
 
 // stepBroadcast keeps one send in flight, in nonce order, since nodes drop what arrives far ahead.
@@ -217,6 +217,7 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			break
 		}
 		raw := s.Order.Raw(s.Attempt)
+		s.offeredAt = l.now
 		txs, raws, size = append(txs, sentTx{openSlot: s, offered: s.Attempt}), append(raws, raw), size+len(raw)
 	}
 	return txs, raws

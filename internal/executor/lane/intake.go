@@ -320,6 +320,9 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		if result.Passed && !l.mayRestOn(&result) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "only one RPC endpoint answers, and min_endpoints asks for two"}}
 		}
+		if result.Passed && !l.followsPrerequisite(item, in.active.Work, j.head.BlockRef) {
+			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
+		}
 		if result.Passed && item.Spec.GasLimit == 0 {
 			var sized bool
 			if result.Gas, sized = in.gasLimit(i, in.sizing.Estimate(&result), answers); !sized {

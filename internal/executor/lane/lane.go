@@ -76,9 +76,10 @@ type Lane struct {
 	// lastID numbers reads, writes and sends.
 	lastID uint64
 
-	state order.Lane
-	chain order.Chain
-	head  chain.Head
+	state   order.Lane
+	chain   order.Chain
+	head    chain.Head
+	lineage lineage
 	// current means that head is current, and not behind a block that the store has seen.
 	current bool
 	floor   uint64
@@ -114,8 +115,8 @@ type Lane struct {
 type openSlot struct {
 	slot.Slot
 	cost uint256.Int
-	// takenAt is when a node last took its attempt.
-	takenAt time.Duration
+	// offeredAt is when its attempt last went out, and takenAt when a node last took it.
+	offeredAt, takenAt time.Duration
 	// singledOut counts the times in a row that nodes answered for another transaction, and not for this.
 	singledOut int
 	// tried means that it has been sent since its last test.
@@ -161,6 +162,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	head, known := l.world.Head()
 	if head.BlockRef != l.head.BlockRef {
 		l.repair.hurry(now)
+		l.lineage.note(&head)
 	}
 	l.head, l.current = head, known && head.Number >= l.floor
 	l.abreast = known && head.Number+1 >= l.floor

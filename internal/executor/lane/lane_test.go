@@ -44,7 +44,10 @@ type rig struct {
 	mostQueries int
 	// noHead leaves the lane with no current head, and alter, unless nil, changes each answer.
 	noHead bool
-	alter  func(*chain.Query, *chain.Answer)
+	// storeLags keeps the store's cursor where it is, and branch tells the hashes of a reorg's blocks from the others.
+	storeLags bool
+	branch    byte
+	alter     func(*chain.Query, *chain.Answer)
 
 	ready                      wire.Ready
 	sends, probes, simulations int
@@ -86,11 +89,18 @@ func (r *rig) tell(orders ...*order.Order) {
 	r.State(&m, r.clock)
 }
 
+func (r *rig) extend() {
+	r.head.Number, r.head.Parent = r.head.Number+1, r.head.Hash
+	r.head.Hash = common.Hash{byte(r.head.Number), byte(r.head.Number >> 8), r.branch}
+}
+
 func (r *rig) run(d time.Duration) {
 	for end := r.clock + d; r.clock < end; r.Step(r.clock) {
 		if r.clock += tick; r.clock >= r.blockAt+r.cfg.Profile.BlockTime {
-			r.head.Number, r.blockAt = r.head.Number+1, r.blockAt+r.cfg.Profile.BlockTime
-			r.state.Chain.Cursor = r.head.BlockRef
+			r.blockAt += r.cfg.Profile.BlockTime
+			if r.extend(); !r.storeLags {
+				r.state.Chain.Cursor = r.head.BlockRef
+			}
 			for lane := &r.state.Lane; lane.Mined < lane.Next && r.mines(r.orders[lane.Mined]); {
 				lane.Mined++
 			}

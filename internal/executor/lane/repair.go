@@ -50,6 +50,8 @@ type repairCase struct {
 	resizing bool
 	// routine means that the call is only to be bumped, and that a node took its last attempt.
 	routine bool
+	// fired means that check leaves out the trigger.
+	fired bool
 }
 
 func (r *repair) hurry(now time.Duration) { r.nextAt = min(r.nextAt, max(now, r.lastAt+minReviewGap)) }
@@ -148,7 +150,7 @@ func (l *Lane) missized(s *openSlot) bool {
 
 func (l *Lane) planRecheck(plan *check.Plan, c *repairCase) {
 	spec, gas := asSigned(c.Order), c.Attempt.Fees.Gas
-	if c.HasFired(&l.view, l.stamp.Interval()) {
+	if c.fired = spec.Trigger != nil && c.HasFired(&l.view, l.stamp.Interval()) && l.followed(c.openSlot, l.head.BlockRef); c.fired {
 		spec = withoutTrigger(spec)
 	}
 	if c.resizing = l.missized(c.openSlot); c.resizing {
@@ -293,7 +295,12 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	if result.Passed || result.Failure.Reason != order.Undecided {
 		s.unreadAt = 0
 	}
-	switch {
+	switch onWord := c.fired || c.Order.Dependency != order.Met; {
+	case onWord && !l.followed(s, j.head.BlockRef), result.Passed && l.stranded(s),
+		(c.fired || result.TriggerFalse) && c.fired != s.HasFired(&l.view, l.stamp.Interval()):
+		// Only the store can say what a reorg has left of its reason to run, and it soon will.
+		s.checkedAt, s.checkedOn = 0, order.BlockRef{}
+		return false
 	case result.TriggerFalse:
 		s.failures = evidence.Failures{}
 		l.putOff(s, &j.head, "it cannot be sent again while its "+result.Failure.Detail)

@@ -204,7 +204,7 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	s.batches++
 	b.id, b.handedAt, b.reclaimAt = s.batches, s.now.Monotonic, s.now.Monotonic+s.tuning.MaxCheckAge
 	c.out, ln.room = c.out+len(b.items), 0
-	s.host.Hand(&wire.Work{Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Aside: b.aside, Final: c.state.Final})
+	s.host.Hand(&wire.Work{Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor})
 	return b
 }
 
