@@ -88,7 +88,7 @@ func (l *Line) cancel(s *Slot, why *order.Failure, v *View) Action {
 	want := order.Fees{Gas: v.NoopGas, Tip: l.tipFor(s, v)}
 	fees, ok := v.replacement(last, want, limit)
 	if !ok && fees.Cap < outbid(last.Cap) {
-		fees, ok = v.reissue(s.Order.Newest().Fees, want, limit)
+		fees, ok = v.reissue(s.Order, want, limit)
 	}
 	if !ok {
 		return Action{}
@@ -122,7 +122,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 	}
 	fees, ok := v.replacement(last, want, limit)
 	if !ok && action.Raise && len(s.Order.Attempts) < most-spareAttempts && l.mayBeDropped(s, v) {
-		fees, ok = v.reissue(s.Order.Newest().Fees, want, limit)
+		fees, ok = v.reissue(s.Order, want, limit)
 	}
 	fees, funded := s.afford(kind, fees, v)
 	if action.Fees = fees; !ok || !funded {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/params"
 
@@ -171,10 +172,17 @@ func (v *View) replacement(last, want order.Fees, limit uint64) (order.Fees, boo
 	return fees, fees.Cap >= least.Cap && fees.Cap >= v.Head.BaseFee
 }
 
-// reissue prices an attempt with other bytes than last, which it does not outbid. That is enough for a node that does
-// not hold last: one that has refused it, or has dropped it and may call it "already known" for ever.
-func (v *View) reissue(last, want order.Fees, limit uint64) (order.Fees, bool) {
-	fees := order.Fees{Gas: want.Gas, Cap: min(above(last.Cap, 1), limit)}
+// reissue prices an attempt with other bytes than any that an order has had, which it does not outbid. That is enough for a
+// node that holds none of them: one that has refused the last, or has dropped it and may call it "already known" for ever.
+func (v *View) reissue(o *order.Order, want order.Fees, limit uint64) (order.Fees, bool) {
+	last := o.Newest().Fees
+	fees := order.Fees{Gas: want.Gas, Cap: min(last.Cap, limit)}
+	used := func(a order.Attempt) bool { return a.Fees.Cap == fees.Cap }
+	for ; slices.ContainsFunc(o.Attempts, used); fees.Cap-- {
+		if fees.Cap == 0 {
+			return fees, false
+		}
+	}
 	fees.Tip = min(max(want.Tip, last.Tip), fees.Cap)
 	return fees, fees.Cap >= add(v.Head.BaseFee, v.Profile.MinTip)
 }
