@@ -66,7 +66,7 @@ func (l *Line) failedShortTrial(mayRise bool, v *View) bool {
 
 // risesAhead reports whether a call is to have its raise before its turn, because two in a row ahead of it have been ignored.
 func (l *Line) risesAhead(s *Slot, v *View) bool {
-	return s.isCall() && !s.raised && !v.slowBlocks() && l.gapGoesOn(v) && l.behindIgnored() && !l.first.isCall() &&
+	return s.isCall() && !s.raised && !v.slowBlocks() && l.blocked(s, v) >= patience && l.gapGoesOn(v) && l.behindIgnored() && !l.first.isCall() &&
 		l.first.Order.Failure != nil && l.first.Order.Failure.Reason == order.Unincludable && s.Attempt.Checked.Number < l.first.Attempt.Checked.Number
 }
 

@@ -72,7 +72,7 @@ type Slot struct {
 	signedAt, lost time.Duration
 	// passes is the line's count at the block on which Attempt was priced.
 	passes int
-	// raised means that it has offered twice the market's tip, which it first did at raisedAt.
+	// raised means that it has had a bump to twice the market's tip since it could be overdue, the first at raisedAt.
 	raised   bool
 	raisedAt time.Duration
 }

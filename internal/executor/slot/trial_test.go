@@ -65,9 +65,12 @@ func TestARaiseGetsItsTimeOnAChainThatIsFasterThanItsPreset(t *testing.T) {
 	r := newRig(preset)
 	r.open(order.Spec{})
 	sound := r.open(order.Spec{})
-	// A transaction takes two seconds to reach a block, and the sound call needs one raise.
+	early := sound.Attempt.Fees
+	early.Tip, early.Cap = 4*early.Tip, 2*early.Cap
+	r.sign(sound, *sound.Order, order.FeeBump, early)
+	// A transaction takes two seconds to reach a block, and the sound call needs one more raise than it had at the start.
 	r.takes = func(o *order.Order) bool {
-		return isNoop(o) || o.Nonce == 1 && len(o.Attempts) > 1 && r.Wall.Sub(o.Attempts[1].At) >= preset
+		return isNoop(o) || o.Nonce == 1 && len(o.Attempts) > 2 && r.Wall.Sub(o.Attempts[2].At) >= preset
 	}
 	for len(r.slots) > 0 && r.Now < promise {
 		r.wait(actual - preset)
