@@ -4,6 +4,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rlp"
 	"github.com/holiman/uint256"
 )
@@ -28,6 +29,15 @@ func NewTx(slot Slot, kind Kind, call Call, fees Fees) Tx {
 // Raw returns the signed bytes of one of the order's attempts.
 func (o *Order) Raw(a *Attempt) []byte {
 	return NewTx(o.Slot(), a.Kind, o.Call(), a.Fees).encode(&a.Signature)
+}
+
+// Decoy returns a well-formed transaction with a made-up signature. That recovers to an address which is
+// nobody's and has no balance, so a node that takes sends at all refuses it in known words.
+func Decoy(chainID uint64, fees Fees) []byte {
+	var signature [65]byte
+	signature[31], signature[63] = 1, 1 // The curve has a point whose x is 1.
+	fees = Fees{Gas: params.TxGas, Tip: fees.Tip, Cap: max(fees.Cap, 1)}
+	return Tx{Slot: Slot{Lane: LaneID{ChainID: chainID}}, Fees: fees}.encode(&signature)
 }
 
 // Digest is the hash that the signer's key signs.

@@ -64,6 +64,8 @@ func (g *lineage) relate(a, b order.BlockRef) kinship {
 	return sameBranch
 }
 
+func restsOnStore(o *order.Order) bool { return o.Spec.Trigger != nil || o.Dependency != order.Met }
+
 // followed reports whether the store's word on a slot holds at a block. No reorg can remove what was final when the slot was opened or since.
 func (l *Lane) followed(s *openSlot, block order.BlockRef) bool {
 	kin := l.lineage.relate(block, l.chain.Cursor)
@@ -73,7 +75,7 @@ func (l *Lane) followed(s *openSlot, block order.BlockRef) bool {
 // stillOnBranch reports whether a call that rests on the store's word may go out on its last check. Where the lane
 // has missed a block, that check is good for one send, since a fast chain may never stand still for long enough.
 func (l *Lane) stillOnBranch(s *openSlot) bool {
-	if s.Order.Spec.Trigger == nil && s.Order.Dependency == order.Met {
+	if !restsOnStore(s.Order) {
 		return true
 	}
 	kin := l.lineage.relate(l.head.BlockRef, s.checkedOn)

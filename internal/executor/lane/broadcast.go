@@ -29,8 +29,6 @@ const (
 	checkLifetime = time.Second
 	// blindAfter is how often a pending nonce must have missed a transaction that is then mined, to show that it omits our sends.
 	blindAfter = 3
-	// A slot without an answer is tested every testPeriod, and counts as ignored after so many tests in a row.
-	testPeriod, ignoredAfter = time.Second, 2
 
 	never = time.Duration(math.MaxInt64)
 )
@@ -73,7 +71,7 @@ type send struct {
 	at       time.Duration
 	patience time.Duration
 	txs      []sentTx
-	// tested is the slot for which this repeats a mined transaction, or nil.
+	// tested is the slot for which this sends a transaction that cannot be mined, or nil.
 	tested *openSlot
 }
 
@@ -131,7 +129,7 @@ func (l *Lane) stepBroadcast() {
 		b.overdue, b.window, b.probeAt = true, max(len(last.txs)/2, gapWindow), 0
 		if b.setbacks++; len(last.txs) > 0 {
 			b.silence.missed(l.now)
-			last.txs[0].tried = true
+			last.txs[0].tried, last.txs[0].Hangs = true, true
 		}
 	}
 	if l.now < b.nextAt || !l.state.Started {
@@ -150,31 +148,6 @@ func (l *Lane) stepBroadcast() {
 	again := b.overdue || b.elsewhere
 	b.sends, b.overdue, b.elsewhere = append(b.sends[max(len(b.sends)+1-sendsRemembered, 0):], next), false, false
 	l.world.Send(next.id, raws, again)
-}
-
-// test returns the first slot and the transaction before it, if it is time to send that again. A slot without an answer may have
-// met an outage, a rate limit, or a refusal in words that we do not know. The answer for a mined one tells them apart.
-func (l *Lane) test() (*openSlot, [][]byte) {
-	b, first := &l.broadcast, l.slots[l.state.Mined]
-	if first == nil || first.Sent || first.Complaint != chain.Unanswered || first.Stopping() || l.view.Paused {
-		b.testAt = l.now + testPeriod
-		return nil, nil
-	}
-	// A reorg may have undone it unseen, so it must not be a call that was to be stopped.
-	o := l.line.Previous()
-	if !first.tried || l.now < max(b.testAt, first.learntAt+testPeriod) || o == nil || o.Nonce >= l.state.Mined || o.Failure != nil && o.Newest().Kind != order.Noop {
-		return nil, nil
-	}
-	b.testAt, first.tried = l.now+testPeriod, false
-	return first, [][]byte{o.Raw(o.Newest())}
-}
-
-// noteOthers takes whether nodes answered for another transaction, when they had not for this one.
-func (s *openSlot) noteOthers(answered bool) {
-	if s.singledOut++; !answered {
-		s.singledOut = 0
-	}
-	s.Ignored = answered && (s.Ignored || s.singledOut >= ignoredAfter)
 }
 
 // probesInstead makes the repeat of a send that hangs a bare read of the pending nonce: every other time, and when repeats
@@ -285,7 +258,7 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			refused = refused || !s.displacement.done
 			continue
 		}
-		if s.Complaint, s.tried = result.Classes[i], true; s.Complaint != chain.Unanswered {
+		if s.Complaint, s.tried, s.Hangs = result.Classes[i], true, l.now-sent.at >= testPeriod; s.Complaint != chain.Unanswered {
 			s.AnsweredAt = l.now
 		}
 		switch s.Complaint {

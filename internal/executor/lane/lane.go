@@ -109,6 +109,7 @@ type Lane struct {
 	crossChecks crossChecks
 	fence       fence
 	control     control
+	limitTest   limitTest
 }
 
 // openSlot is an unmined slot. Only State makes one, from the journal's stream.
@@ -175,6 +176,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.fence.step(l)
 	l.stepIntake()
 	l.stepCrossChecks()
+	l.limitTest.step(l)
 	switch {
 	case len(l.intake.batches) > 0 || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
 		return busyPeriod
@@ -312,7 +314,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	if l.now = now; l.intake.fetched(id, answers, now) {
 		return
 	}
-	if id != l.crossChecks.id {
+	if id != l.crossChecks.id && id != l.limitTest.id {
 		l.reads.heard(answers, now)
 	}
 	if j := l.intake.job; j != nil && j.id == id {
@@ -321,10 +323,14 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 		l.rechecked(j, answers)
 	} else if j := l.fence.job; j != nil && j.id == id {
 		l.fence.priced(l, answers)
-	} else if l.crossChecks.id == id {
+	}
+	switch id {
+	case l.crossChecks.id:
 		l.heard(answers)
-	} else if l.control.id == id {
+	case l.control.id:
 		l.control.answered(l, answers)
+	case l.limitTest.id:
+		l.limitTest.answered(l, answers)
 	}
 }
 

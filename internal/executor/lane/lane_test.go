@@ -20,8 +20,8 @@ import (
 const (
 	tick    = 10 * time.Millisecond
 	callGas = 400_000
-	// ethereumID has 12 s blocks, baseID a private pool, and simulatedID 250 ms blocks.
-	ethereumID, baseID, simulatedID = 1, 8453, 9001
+	// ethereumID has 12 s blocks, baseID a private pool, arbitrumID a sequencer, and simulatedID 250 ms blocks.
+	ethereumID, baseID, arbitrumID, simulatedID = 1, 8453, 42161, 9001
 )
 
 // rig is a lane's world. It makes a block at each block time, and answers each request at the next tick.
@@ -42,6 +42,9 @@ type rig struct {
 	slowTo *common.Address
 	// mostQueries, unless zero, is the largest read that a rate limit lets through.
 	mostQueries int
+	// confirmed, unless nil, is every answer of a Confirm. stranger, unless nil, answers a transaction that the lane did not sign.
+	confirmed *chain.Answer
+	stranger  func(*types.Transaction) chain.Class
 	// noHead leaves the lane with no current head, and alter, unless nil, changes each answer.
 	noHead bool
 	// storeLags keeps the store's cursor where it is, and branch tells the hashes of a reorg's blocks from the others.
@@ -132,15 +135,20 @@ func (r *rig) cancel(nonce order.Nonce) {
 
 func (r *rig) hasNoop(nonce order.Nonce) bool { return r.orders[nonce].Newest().Kind == order.Noop }
 
-func (r *rig) Head() (chain.Head, bool)                    { return r.head, !r.noHead }
-func (*rig) Stamp() (wire.Stamp, bool)                     { return wire.Stamp{}, true }
-func (r *rig) Ready(ready *wire.Ready)                     { r.ready = *ready }
-func (*rig) Addresses() []common.Address                   { return nil }
-func (*rig) SendRoom() int                                 { return maxWindow }
-func (*rig) ReserveSends(int)                              {}
-func (r *rig) Missed()                                     { r.missed = true }
-func (*rig) Signers() int                                  { return 1 }
-func (*rig) Confirm(uint64, order.BlockRef, []chain.Query) {}
+func (r *rig) Head() (chain.Head, bool)  { return r.head, !r.noHead }
+func (*rig) Stamp() (wire.Stamp, bool)   { return wire.Stamp{}, true }
+func (r *rig) Ready(ready *wire.Ready)   { r.ready = *ready }
+func (*rig) Addresses() []common.Address { return nil }
+func (*rig) SendRoom() int               { return maxWindow }
+func (*rig) ReserveSends(int)            {}
+func (r *rig) Missed()                   { r.missed = true }
+func (*rig) Signers() int                { return 1 }
+
+func (r *rig) Confirm(id uint64, _ order.BlockRef, queries []chain.Query) {
+	if r.confirmed != nil {
+		r.replies = append(r.replies, func() { r.Answered(id, slices.Repeat([]chain.Answer{*r.confirmed}, len(queries)), r.clock) })
+	}
+}
 
 func (r *rig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	answers, slow := make([]chain.Answer, len(queries)), false
@@ -195,6 +203,14 @@ func (r *rig) Send(id uint64, raws [][]byte, _ bool) {
 	for _, raw := range raws {
 		var tx types.Transaction
 		must.Succeed(tx.UnmarshalBinary(raw))
+		if _, signed, _ := tx.RawSignatureValues(); signed.Sign() != 0 { // The rig's own signatures are zero.
+			sent := chain.Sent{Classes: make([]chain.Class, 1)}
+			if r.stranger != nil {
+				sent.Classes[0] = r.stranger(&tx)
+			}
+			r.replies = append(r.replies, func() { r.Sent(id, sent, r.clock) })
+			return
+		}
 		nonces = append(nonces, order.Nonce(tx.Nonce()))
 	}
 	if r.sends += len(raws); len(raws) == 0 {

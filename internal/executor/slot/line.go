@@ -115,6 +115,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips, l.sinceAt, slots[0].Ignored = saved.Skips, v.Now-v.blockTimes(uint64(saved.Skips)), saved.Ignored
+		slots[0].Hangs = saved.Ignored
 	}
 	l.resumed, l.unseen = true, min(above(v.Cursor, max(l.since, saved.Block)), uint64(max(takeover/v.Profile.BlockTime, 1)))
 }

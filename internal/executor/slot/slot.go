@@ -61,8 +61,8 @@ type Slot struct {
 	Complaint chain.Class
 	// AnsweredAt is when a node said that.
 	AnsweredAt time.Duration
-	// Ignored means that nodes give no answer for Attempt, and do for others.
-	Ignored bool
+	// Ignored means that nodes give no answer for Attempt, and do for others. Hangs means that they do not even reply with an error.
+	Ignored, Hangs bool
 	// Gas is the limit that the call needs now.
 	Gas uint64
 	// Lapsed is a failed check that counts. Barred is why the call cannot be signed again for the present.

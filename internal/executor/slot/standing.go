@@ -44,6 +44,8 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return PricedOut
 	case s.unfunded(v):
 		return Unfunded
+	case idle && state == Unsent && s.Ignored && s.Hangs: // So does every call at a sequencer that has halted.
+		return Idle
 	case s.obstacle(v) != nil:
 		return Skipped
 	case state == Unsent && s.Complaint == chain.Unanswered && !s.Ignored && !s.Stopping():

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -119,6 +120,10 @@ func (n *node) send(signer common.Address, raws [][]byte) chain.Sent {
 			sent.Classes = append(sent.Classes, chain.Acknowledged)
 			continue
 		}
+		if n.chain.isDecoy(raw) {
+			sent.Classes = append(sent.Classes, chain.NoFunds)
+			continue
+		}
 		tx := n.chain.decode(raw)
 		class := n.accept(tx)
 		n.chain.w.logf("chain %d gets %x/%d %.4x: class %d", n.chain.ID, tx.from[0], tx.nonce, tx.hash[:], class)
@@ -129,6 +134,13 @@ func (n *node) send(signer common.Address, raws [][]byte) chain.Sent {
 	}
 	sent.Pending = n.reportedPending(keyOf(signer))
 	return sent
+}
+
+// isDecoy reports whether a transaction is exactly that of no key, with which a lane tests whether nodes take sends.
+func (c *modelChain) isDecoy(raw []byte) bool {
+	var decoded types.Transaction
+	must.Succeed(decoded.UnmarshalBinary(raw))
+	return bytes.Equal(raw, order.Decoy(c.ID, order.Fees{Tip: decoded.GasTipCap().Uint64(), Cap: decoded.GasFeeCap().Uint64()}))
 }
 
 // decode reads a transaction with go-ethereum, and holds it against the digest that was signed.
