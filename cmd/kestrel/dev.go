@@ -8,7 +8,10 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 type devCmd struct {
@@ -18,6 +21,7 @@ type devCmd struct {
 	Models []string `name:"chain-model" placeholder:"NAME" help:"Run this model of a real chain, with its room and its other users, in place of the default three: ethereum, base, arbitrum, arbitrum-async or 9001-cut. Repeatable."`
 	RPC    []string `name:"rpc" sep:"none" placeholder:"URL[,URL…]" help:"Use this chain in place of the simulated ones, and fund the keys yourself. Repeat it for each chain. Write env:NAME or file:PATH to keep a URL's secret out of the process list."`
 	KeyURI []string `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel init'. Give any file in it by its absolute path."`
+	Allow []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data and any value. Repeatable."`
 	policyFlags
 }
 
@@ -28,7 +32,10 @@ func (c *devCmd) Run(ctx context.Context) error {
 			fmt.Fprintf(os.Stderr, "%v\nTo start %s again, run its argv from cluster.json.\n", err, name)
 		},
 	}
-	options.Models, options.Confirmations, options.Allow, options.KeyURIs = c.Models, c.Confirmations, c.allowed(), c.KeyURI
+	options.Models, options.Confirmations, options.KeyURIs = c.Models, c.Confirmations, c.KeyURI
+	for _, address := range c.Allow {
+		options.Allow = append(options.Allow, common.Address(address))
+	}
 	cluster, err := devnet.Start(ctx, options)
 	if errors.Is(err, context.Canceled) {
 		return nil // Asked to stop, and did.

@@ -8,10 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
-	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 // countFlags size a cluster.
@@ -60,14 +57,6 @@ func countOr(flag *int, otherwise int) int {
 // policyFlags apply to every chain of a new cluster.
 type policyFlags struct {
 	Confirmations *uint64          `placeholder:"N" help:"Count a block as final once N blocks stand on it, in place of the chain's 'finalized' tag."`
-	Allow         []config.Address `placeholder:"ADDRESS" help:"Let orders call this address, with any data. In 'kestrel dev' they may also send it any value. Repeatable."`
-}
-
-func (f *policyFlags) allowed() (addresses []common.Address) {
-	for _, address := range f.Allow {
-		addresses = append(addresses, common.Address(address))
-	}
-	return addresses
 }
 
 // endpoints splits a list of URLs or hosts.

@@ -33,6 +33,7 @@ type initCmd struct {
 	BehindTLSProxy bool     `name:"behind-tls-proxy" help:"Serve the API over plain HTTP, for a proxy that adds TLS. Otherwise, off loopback, it gets a self-signed certificate."`
 	Chain          []string `sep:"none" placeholder:"ID=RPC[,RPC…]" help:"A real chain. An RPC endpoint is a URL, env:NAME or file:PATH. Repeat it for each chain."`
 	KeyURI         []string `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel key add --uri'. Repeat it for each. No other key is made, unless --keys asks for more."`
+	Allow []string `sep:"none" placeholder:"ADDRESS=FUNCTION" help:"Let orders call this function of this address, on every chain. A function is a selector, a signature, or * for any data. Repeat it for each."`
 	policyFlags
 }
 
@@ -63,12 +64,19 @@ func (c *initCmd) plan() (setup.Plan, error) {
 		StoreHosts: hostNames(c.StoreHosts), SignerHosts: hostNames(c.SignerHosts),
 		ExecutorHosts: hostNames(c.ExecutorHosts), ChainHosts: hostNames(c.ChainHosts),
 		Shards: countOr(c.Shards, 1), Port: func() (int, error) { port++; return port, nil },
-		BehindTLSProxy: c.BehindTLSProxy, Allow: c.allowed(), Confirmations: c.Confirmations, Strength: keys.Standard,
+		BehindTLSProxy: c.BehindTLSProxy, Confirmations: c.Confirmations, Strength: keys.Standard,
 	}
 	plan.Stores = countOr(c.Stores, cmp.Or(len(plan.StoreHosts)/plan.Shards, 3))
 	plan.Signers = countOr(c.Signers, cmp.Or(len(plan.SignerHosts), 2))
 	plan.Executors = countOr(c.Executors, cmp.Or(len(plan.ExecutorHosts), 3))
 	plan.Keys = countOr(c.Keys, cmp.Or(len(c.KeyURI), max(4, plan.Shards)))
+	for i, flag := range c.Allow {
+		allow, err := parseAllow(flag)
+		if err != nil {
+			return plan, fmt.Errorf("--allow number %d: %w", i+1, err)
+		}
+		plan.Allow = append(plan.Allow, allow)
+	}
 	for i, flag := range c.Chain {
 		id, list, _ := strings.Cut(flag, "=")
 		chainID, err := strconv.ParseUint(strings.TrimSpace(id), 10, 64)
@@ -92,6 +100,18 @@ func (c *initCmd) plan() (setup.Plan, error) {
 		return plan, errors.New("the executors need a chain: add --chain, or --chain-hosts for simulated ones")
 	}
 	return plan, nil
+}
+
+// parseAllow has no default function, since any data would let a token use all of the signers' rights at that address.
+func parseAllow(flag string) (allow config.AllowFile, err error) {
+	address, function, named := strings.Cut(flag, "=")
+	if !named {
+		return allow, errors.New("name the function too, as in 'ADDRESS=transfer(address,uint256)', or write 'ADDRESS=*' to allow any data")
+	}
+	var selector config.Selector
+	err = cmp.Or(allow.To.UnmarshalText([]byte(strings.TrimSpace(address))), selector.UnmarshalText([]byte(function)))
+	allow.Selectors = &[]config.Selector{selector}
+	return allow, err
 }
 
 func hostNames(flag []string) []string { return endpoints(strings.Join(flag, ",")) }

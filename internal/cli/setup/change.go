@@ -116,7 +116,11 @@ func appendTable(configFile, array string, compose func(*config.Cluster) (any, e
 	if err != nil {
 		return err
 	}
-	text = fmt.Appendf(text, "\n[[%s]]\n%s", array, lines)
+	if lines = fmt.Appendf(nil, "[[%s]]\n%s", array, lines); array == "revoked" {
+		text = config.WithFirstTable(text, lines)
+	} else {
+		text = fmt.Appendf(text, "\n%s", lines)
+	}
 	if _, err := config.Parse(configFile, text); err != nil {
 		return fmt.Errorf("with the new [[%s]] table: %w", array, err)
 	}

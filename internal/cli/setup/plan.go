@@ -37,8 +37,8 @@ type Plan struct {
 	// Chains are real ones.
 	Chains    []config.ChainFile
 	Simulated []Simulator
-	// Allow permits any data to these addresses, on every chain.
-	Allow []common.Address
+	// Allow is permitted on every chain.
+	Allow []config.AllowFile
 	// Development lets those calls send any value, and keeps the passphrase beside the keystore.
 	Development bool
 	// Confirmations sets every chain's finality to a depth.
@@ -100,8 +100,9 @@ func (p *Plan) layOut() (*config.File, error) {
 		if p.Confirmations != nil {
 			chain.Confirmations = p.Confirmations
 		}
-		for _, address := range p.Allow {
-			chain.Allow = append(chain.Allow, config.AllowFile{To: config.Address(address), MaxValue: maxValue})
+		for _, allow := range p.Allow {
+			allow.MaxValue = maxValue
+			chain.Allow = append(chain.Allow, allow)
 		}
 	}
 	return file, places.err

@@ -45,7 +45,8 @@ var (
 	// No error repeats a field, in case someone pasted a secret into it.
 	errScope  = errors.New("the scope must be read, submit or admin")
 	errName   = errors.New("a token's name is up to 64 letters, digits and . _ @ -")
-	errPrefix = errors.New("a key prefix is up to 256 printable ASCII characters other than /, and is only for the scopes read and submit")
+	errPrefix = errors.New("a key prefix is up to 256 printable ASCII characters other than /, with %23 for # in the file, and is only for the scopes read and submit")
+	errCut    = errors.New("the line may have been cut short, and lost its prefix; if it is whole, end it with a line break")
 	errHash   = errors.New(`the hash must be "sha256:" and 64 hex digits`)
 )
 
@@ -71,7 +72,7 @@ func Add(path string, token Token) (secret string, err error) {
 		if slices.ContainsFunc(lines, func(line string) bool { return field(line, nameField) == token.Name }) {
 			return nil, fmt.Errorf("there is already a token named %s: choose another name, or remove it first", token.Name)
 		}
-		return append(lines, added), nil
+		return slices.Insert(lines, len(lines)-1, added), nil
 	})
 }
 
@@ -89,9 +90,13 @@ func Remove(path, name string) error {
 			return nil, errors.New("no token has that name: `kestrel token list` shows them")
 		}
 		delete(hashes, "")
-		return slices.DeleteFunc(lines, func(line string) bool {
+		revoked := func(line string) bool {
 			return field(line, nameField) == name || hashes[strings.ToLower(field(line, hashField))]
-		}), nil
+		}
+		if last := &lines[len(lines)-1]; revoked(*last) {
+			*last = "" // The line before keeps its line break.
+		}
+		return slices.DeleteFunc(lines, revoked), nil
 	})
 }
 
@@ -130,17 +135,28 @@ func edit(path string, change func(lines []string) ([]string, error)) error {
 	if err != nil {
 		return err
 	}
-	return textfile.Replace(path, []byte(strings.Join(lines, "\n")+"\n"))
+	return textfile.Replace(path, []byte(cmp.Or(strings.Join(lines, "\n"), header)))
 }
 
 // split takes any line ending: the first comment would otherwise swallow every token.
+// The last element is what follows the last line break. It is empty unless it may have been cut short.
 func split(text []byte) []string {
-	return strings.Split(strings.TrimRight(lineEnd.Replace(string(textfile.Decode(text))), "\n"), "\n")
+	lines := strings.Split(lineEnd.Replace(string(textfile.Decode(text))), "\n")
+	last := lines[len(lines)-1]
+	if last != "" && (len(fields(last)) == 0 || strings.Contains(last, "#") || strings.EqualFold(field(last, scopeField), Admin.String())) {
+		return append(lines, "") // Nothing more on that line could narrow its token.
+	}
+	return lines
 }
 
+// fields leaves out a comment. A # within a prefix begins none, since that would shorten the prefix.
 func fields(line string) []string {
-	line, _, _ = strings.Cut(line, "#")
-	return strings.Fields(line)
+	code, _, commented := strings.Cut(line, "#")
+	all := strings.Fields(code)
+	if last := len(all) - 1; commented && last >= 0 && strings.HasPrefix(all[last], confinement) && strings.HasSuffix(code, all[last]) {
+		all[last] += "#"
+	}
+	return all
 }
 
 // field returns "" if the line is too short.
@@ -157,11 +173,15 @@ func parse(path string, text []byte) (entries []entry, damage error) {
 		return nil, fmt.Errorf("%s is empty", path)
 	}
 	names, hashes := map[string]bool{}, map[hash]bool{}
-	for number, line := range split(text) {
+	lines := split(text)
+	for number, line := range lines {
 		if len(fields(line)) == 0 {
 			continue
 		}
 		e, err := parseEntry(fields(line))
+		if err == nil && (number == len(lines)-1 || strings.HasPrefix(field(lines[number+1], nameField), confinement)) {
+			err = errCut
+		}
 		if err == nil && (names[e.Name] || hashes[e.hash]) {
 			err = errors.New("an earlier line has the same name or hash")
 		}
@@ -192,7 +212,7 @@ func parseEntry(fields []string) (e entry, err error) {
 	if err = e.Scope.UnmarshalText([]byte(fields[scopeField])); err != nil || !confined {
 		return e, err
 	}
-	if e.Prefix, err = url.PathUnescape(fields[prefixField][len(confinement):]); err != nil || !e.mayBeConfined() {
+	if e.Prefix, err = url.PathUnescape(fields[prefixField][len(confinement):]); err != nil || !e.mayBeConfined() || strings.Contains(fields[prefixField], "#") {
 		return e, errPrefix
 	}
 	return e, nil

@@ -81,8 +81,11 @@ func (c *Cluster) create(ctx context.Context) error {
 	}
 	plan := setup.Plan{
 		Stores: layout.Stores, Signers: layout.Signers, Executors: layout.Executors, Keys: layout.Keys, Shards: layout.Shards,
-		Port: c.ports.next, Allow: layout.Allow, Confirmations: layout.Confirmations,
+		Port: c.ports.next, Confirmations: layout.Confirmations,
 		Simulated: Simulators(chains), Development: true, Strength: keys.Light, Configure: c.options.Configure,
+	}
+	for _, address := range layout.Allow {
+		plan.Allow = append(plan.Allow, config.AllowFile{To: config.Address(address)})
 	}
 	if plan.RemoteKeys, err = setup.RemoteKeys(ctx, c.paths, layout.KeyURIs); err != nil {
 		return err

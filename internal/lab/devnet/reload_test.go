@@ -195,12 +195,12 @@ func TestADamagedTokenFileKeepsNoRevokedTokenAlive(t *testing.T) {
 func TestInitHasSafeDefaults(t *testing.T) {
 	t.Parallel()
 	binary, paths := devnettest.Binary(t), config.Paths(filepath.Join(t.TempDir(), "prod"))
-	said := kestrel(t, binary, "init", "--dir", string(paths), "--keys", "1", "--chain", "8453=env:BASE_RPC", "--allow", common.Address{9}.Hex())
+	said := kestrel(t, binary, "init", "--dir", string(paths), "--keys", "1", "--chain", "8453=env:BASE_RPC", "--allow", common.Address{9}.Hex()+"=transfer(address, uint256)")
 	backedUp := filepath.Dir(paths.Keystore())
 	if !strings.Contains(said, "Back up "+backedUp) || strings.HasPrefix(paths.Passphrase(), backedUp) || !strings.Contains(said, paths.Passphrase()) {
 		t.Errorf("the passphrase is %s, and init said:\n%s", paths.Passphrase(), said)
 	}
-	if allow := must.Get(config.Load(paths.Config())).Chains[0].Policy.Allow; len(allow) != 1 || !allow[0].MaxValue.IsZero() {
+	if allow := must.Get(config.Load(paths.Config())).Chains[0].Policy.Allow; len(allow) != 1 || !allow[0].MaxValue.IsZero() || len(allow[0].Selectors) != 1 {
 		t.Errorf("the allow list is %+v", allow)
 	}
 	// A directory that has its passphrase beside the keystore works too.

@@ -98,7 +98,11 @@ func Parse(path string, text []byte) (*Cluster, error) {
 	if err := decode(path, text, &file); err != nil {
 		return nil, err
 	}
-	return file.Check(path)
+	cluster, err := file.Check(path)
+	if err = cmp.Or(err, file.endsOpen(path, text)); err != nil {
+		return nil, err
+	}
+	return cluster, nil
 }
 
 // LoadNode reads a configuration and one identity's credentials.

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"log/slog"
 	"os"
@@ -149,7 +150,7 @@ func TestASignerVouchesForAKeyOnlyOnceOtherShardsHaveCededIt(t *testing.T) {
 func TestAReloadAllowsAnyDataOnlyInSoManyWords(t *testing.T) {
 	const selectors, table = `selectors = ["0xa9059cbb", "0x00000001"]`, "[[chain.allow]]\nto = '0x4444444444444444444444444444444444444444'\n"
 	r, write := reloading(t, pki.Identity{Name: "s", Role: pki.Signer})
-	absent := edited(selectors, "# "+selectors)
+	absent := append(edited(selectors, "# "+selectors), "[backup]\n"...)
 	for text, words := range map[string]string{
 		string(absent):                        `selectors = ["*"]`,
 		twoShards + table:                     "0x4444",
@@ -159,14 +160,14 @@ func TestAReloadAllowsAnyDataOnlyInSoManyWords(t *testing.T) {
 			t.Fatalf("%s: got %+v", words, w)
 		}
 	}
-	said := edited(selectors, `selectors = ["*"] # and not only `+selectors)
+	said := edited(selectors, `selectors = ["*"] # and not only `+selectors+"\n[backup]")
 	if w := write(said); w.Kind != "" || r.node.Current().Chain(1).Policy.Allow[0].Selectors != nil {
 		t.Fatalf("got %+v", w)
 	}
 	if !reflect.DeepEqual(must.Get(Parse("f", said)).Describe(), must.Get(Parse("f", absent)).Describe()) {
 		t.Error(`"*" has another digest than no line`)
 	}
-	if w := write(append(absent, "max_value = '1000000 wei'\n"...)); w.Kind != "" {
+	if w := write(bytes.Replace(absent, []byte("[backup]"), []byte("max_value = '1000000 wei'\n[backup]"), 1)); w.Kind != "" {
 		t.Errorf("what was allowed before gives %+v", w)
 	}
 }

@@ -1,0 +1,64 @@
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2/unstable"
+)
+
+// Most cuts of a TOML file are valid TOML, and a node that starts has no earlier text to compare with.
+// So what narrows a right must not be the last thing in the file.
+
+// heading is the first line of a table.
+type heading struct {
+	name   string
+	offset int
+}
+
+// headings returns those of a text that has been decoded already.
+func headings(text []byte) (all []heading) {
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		if node := parser.Expression(); node.Kind == unstable.Table || node.Kind == unstable.ArrayTable {
+			var names []string
+			var offset int
+			for key := node.Key(); key.Next(); {
+				names, offset = append(names, string(key.Node().Data)), int(key.Node().Raw.Offset)
+			}
+			all = append(all, heading{strings.ToLower(strings.Join(names, ".")), bytes.LastIndexByte(text[:offset], '\n') + 1})
+		}
+	}
+	return all
+}
+
+// endsOpen refuses a file whose last table allows any data only by lacking its selectors.
+func (f *File) endsOpen(path string, text []byte) error {
+	all := headings(text)
+	if len(all) == 0 || all[len(all)-1].name != "chain.allow" || len(f.Chains) == 0 {
+		return nil
+	}
+	allow := f.Chains[len(f.Chains)-1].Allow
+	if last := allow[len(allow)-1]; last.Selectors == nil {
+		return fmt.Errorf(`%s: it may have been cut short, since it ends in a table that would allow any data at %#x: list its selectors, or write selectors = ["*"]`, path, last.To[:])
+	}
+	return nil
+}
+
+// WithFirstTable returns a configuration with a table before all its others, where no cut can lose that one alone.
+func WithFirstTable(text, table []byte) []byte {
+	all := headings(text)
+	if len(all) == 0 {
+		return fmt.Appendf(nil, "%s\n%s", text, table)
+	}
+	at := all[0].offset
+	for at > 0 { // The comment above a table stays with it.
+		above := bytes.LastIndexByte(text[:at-1], '\n') + 1
+		if !bytes.HasPrefix(bytes.TrimSpace(text[above:at]), []byte("#")) {
+			break
+		}
+		at = above
+	}
+	return fmt.Appendf(nil, "%s%s\n%s", text[:at], table, text[at:])
+}
