@@ -24,6 +24,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	quietHTTP()
 	out, failed := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0), false
 	show := func(name string, findings []ethrpc.Finding) {
 		for _, f := range findings {

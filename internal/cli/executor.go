@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"io"
+	"log"
 
 	"github.com/kestrel-perps/kestrel/internal/executor"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
@@ -22,6 +24,7 @@ func (c *executorCmd) Run(ctx context.Context) error {
 		return err
 	}
 	node.Port = c.Port
+	quietHTTP()
 	for _, chain := range node.Cluster.Chains {
 		if !chain.Preset {
 			node.Log.Warn("this chain has no preset, so generic defaults apply: review its fee_ceiling, block_time and finality", "chain", chain.ID)
@@ -32,3 +35,6 @@ func (c *executorCmd) Run(ctx context.Context) error {
 		return executor.Run(ctx, node)
 	})
 }
+
+// quietHTTP silences the standard logger. net/http quotes there what a server sends out of turn, which may repeat a secret URL.
+func quietHTTP() { log.SetOutput(io.Discard) }

@@ -48,19 +48,19 @@ type refusal struct {
 	message string
 	// data is the error's data, if that is a string.
 	data string
-	// text is the message and any data that is not hex, in lower case, for matching.
+	// text is the message and any data that is not hex, in lower case, for matching. It is not redacted, so it is never shown.
 	text string
 }
 
-func newRefusal(v *fastjson.Value, redact *strings.Replacer) *refusal {
+func newRefusal(v *fastjson.Value, redact interface{ Replace(string) string }) *refusal {
 	r := &refusal{
 		code:    v.GetInt("code"),
 		message: redact.Replace(string(v.GetStringBytes("message"))),
 		data:    string(v.GetStringBytes("data")),
 	}
-	r.text = strings.ToLower(r.message)
+	r.text = strings.ToLower(string(v.GetStringBytes("message")))
 	if r.data != "" && !strings.HasPrefix(r.data, "0x") {
-		r.text += ": " + strings.ToLower(redact.Replace(r.data))
+		r.text += ": " + strings.ToLower(r.data)
 	}
 	return r
 }

@@ -2,9 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -28,8 +26,6 @@ const (
 	maxIdleConns = 1024
 	dialTimeout  = 5 * time.Second
 	idleTimeout  = 90 * time.Second
-	// minSecret is the length from which a part of a URL's path or query may be a key.
-	minSecret = 8
 )
 
 // transport carries requests to one URL. Each has a connection to itself, never an HTTP/2 stream,
@@ -42,7 +38,7 @@ type transport struct {
 	http               *http.Transport
 	sockets            chan *websocket.Conn
 	// redact removes the URL's parts from text, since dial errors and providers both quote them.
-	redact *strings.Replacer
+	redact *redactor
 }
 
 // retryAfter is a rate limit that says how long to stay away.
@@ -59,7 +55,7 @@ func newTransport(rawURL string) (*transport, error) {
 	t := &transport{
 		header:  http.Header{"Content-Type": {"application/json"}, "User-Agent": {"kestrel"}},
 		sockets: make(chan *websocket.Conn, maxIdleConns),
-		redact:  redactor(u),
+		redact:  newRedactor(u),
 		host:    strings.ToLower(u.Hostname()),
 		http: &http.Transport{
 			Proxy:               http.ProxyFromEnvironment,
@@ -73,8 +69,7 @@ func newTransport(rawURL string) (*transport, error) {
 		},
 	}
 	if u.User != nil {
-		password, _ := u.User.Password()
-		t.header.Set("Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(u.User.Username()+":"+password)))
+		t.header.Set("Authorization", "Basic "+basicCredentials(u.User))
 		u.User = nil
 	}
 	if secure, isHTTP := strings.CutPrefix(u.Scheme, "http"); isHTTP {
@@ -89,24 +84,6 @@ func dialTCP(ctx context.Context, _, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	return tcp.Dial(ctx, address)
-}
-
-func redactor(u *url.URL) *strings.Replacer {
-	parts := strings.FieldsFunc(strings.Join([]string{u.Path, u.EscapedPath(), u.RawQuery}, "/"),
-		func(r rune) bool { return strings.ContainsRune("/&=", r) })
-	for _, values := range u.Query() {
-		parts = append(parts, values...)
-	}
-	password, _ := u.User.Password()
-	parts = append(parts, u.User.Username(), password, u.Hostname())
-	// Redacting a short part, such as "eth" or "gas", would garble the texts that are translated.
-	parts = slices.DeleteFunc(parts, func(part string) bool { return len(part) < minSecret })
-	slices.SortFunc(parts, func(a, b string) int { return cmp.Compare(len(b), len(a)) })
-	var pairs []string
-	for _, part := range parts {
-		pairs = append(pairs, part, "[redacted]")
-	}
-	return strings.NewReplacer(pairs...)
 }
 
 // hide returns a network error without the URL's parts.

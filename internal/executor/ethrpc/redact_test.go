@@ -1,0 +1,42 @@
+package ethrpc
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/valyala/fastjson"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+func TestNoFormOfACredentialIsRepeated(t *testing.T) {
+	const key = "K9a8b7c6d5e4f3a2b1c0d9e8"
+	for url, echoes := range map[string][]string{
+		"https://rpc.example/v2/key_" + key:        {key, strings.ToLower(key), key[:12], key[len(key)-8:]},
+		"https://rpc.example/?apikey=a%2Fb" + key:  {"a/b" + key},
+		"https://rpc.example/?k=s3cr3t":            {"s3cr3t"},
+		"https://" + key + ".rpc.example/":         {key},
+		"https://kestrel:" + key + "@rpc.example/": {key, base64.StdEncoding.EncodeToString([]byte("kestrel:" + key))},
+		"https://me:hunter2@rpc.example/":          {"hunter2", base64.StdEncoding.EncodeToString([]byte("me:hunter2"))},
+	} {
+		transport := must.Get(newTransport(url))
+		for _, echo := range echoes {
+			said := "key " + echo + " is not valid"
+			for _, err := range []error{transport.hide(errors.New(said)), newRefusal(fastjson.MustParse(fmt.Sprintf(`{"message":%q}`, said)), transport.redact)} {
+				if err.Error() != "key [redacted] is not valid" {
+					t.Errorf("%s: %v", url, err)
+				}
+			}
+		}
+	}
+}
+
+func TestWordsInAURLDoNotChangeWhatARefusalMeans(t *testing.T) {
+	transport := must.Get(newTransport("https://reverted.example/execution/insufficient"))
+	if r := newRefusal(fastjson.MustParse(`{"code":-32000,"message":"execution reverted"}`), transport.redact); !r.reverted() {
+		t.Errorf("%v is not taken for a revert", r)
+	}
+}
