@@ -462,4 +462,16 @@ type Event struct {
 	ChainID uint64
 	// OutOfTurn means that the order's Dependency is that.
 	OutOfTurn bool
+	// Owner is set from version 5 on.
+	Owner Owner
 }
+
+// Owner says whose order an event is about. It is zero in events from before version 5.
+type Owner uint8
+
+// The owners.
+const (
+	OfClient Owner = iota + 1
+	// OfFence is for the order that holds a no-op of a recovery's fence.
+	OfFence
+)

@@ -3,11 +3,13 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
-	"net/url"
 	"reflect"
 	"slices"
 	"strconv"
@@ -124,7 +126,7 @@ func (c *courier) deliver(ctx context.Context, after uint64, events []order.Even
 	var keys []string
 	byKey, owed := map[string][]int{}, make([]bool, len(events))
 	for i, e := range events {
-		if owed[i] = strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State) && !order.IsFenceKey(e.Key); owed[i] {
+		if owed[i] = strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State) && !ofFence(&e); owed[i] {
 			if byKey[e.Key] = append(byKey[e.Key], i); len(byKey[e.Key]) == 1 {
 				keys = append(keys, e.Key)
 			}
@@ -137,7 +139,7 @@ func (c *courier) deliver(ctx context.Context, after uint64, events []order.Even
 		posts.Go(func() error {
 			for _, i := range byKey[key] {
 				e := &events[i]
-				if err := c.send(ctx, c.id("evt_", after+1+uint64(i)), message("order."+e.State.String(), e.At, appendEvent(nil, e, ""))); err != nil {
+				if err := c.send(ctx, c.eventID(e, after+1+uint64(i)), message("order."+e.State.String(), e.At, appendEvent(nil, e, ""))); err != nil {
 					return fmt.Errorf("the event of %q: %w", key, err)
 				}
 				owed[i] = false
@@ -164,6 +166,21 @@ func (c *courier) admitLoss(ctx context.Context, after uint64) (through uint64, 
 		return after, fmt.Errorf("the notice of lost events: %w", err)
 	}
 	return through, nil
+}
+
+// ofFence goes by the key only for an event from before version 5. No fence's order confirms, so that hides no fill.
+func ofFence(e *order.Event) bool {
+	return e.Owner == order.OfFence || e.Owner == 0 && order.IsFenceKey(e.Key) && e.State != order.Confirmed
+}
+
+// eventID names an order's end by what happened, since a restore makes it happen again under another number, and
+// perhaps under another key of the same line. An event from before version 5 may have been posted under its number already.
+func (c *courier) eventID(e *order.Event, number uint64) string {
+	if e.Owner == 0 || e.State < order.Confirmed {
+		return c.id("evt_", number)
+	}
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %q", c.cluster, order.FirstKey(e.Key), e.State, e.Successor))
+	return fmt.Sprintf("end_%x", sum[:16])
 }
 
 // id is the same whichever executor sends the message.
@@ -201,8 +218,8 @@ func (c *courier) post(ctx context.Context, id string, body []byte) error {
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
 	response, err := c.web.Do(request)
-	if failed, ok := errors.AsType[*url.Error](err); ok {
-		return failed.Err
+	if err != nil {
+		return unanswered(err)
 	}
 	_, _ = io.CopyN(io.Discard, response.Body, maxHeaderBytes) // Only so that the connection is kept.
 	_ = response.Body.Close()
@@ -213,4 +230,18 @@ func (c *courier) post(ctx context.Context, id string, body []byte) error {
 		sleep(ctx, min(time.Duration(seconds)*time.Second, maxRetryAfter))
 	}
 	return fmt.Errorf("the receiver answered %d", response.StatusCode)
+}
+
+// unanswered words a failed request afresh, since net/http quotes the receiver's bytes, which may repeat the URL.
+func unanswered(err error) error {
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
+		return errors.New("the receiver cannot be reached")
+	}
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return errors.New("the receiver's certificate is not trusted for its name")
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("the receiver did not answer within %s", postTimeout)
+	}
+	return errors.New("the receiver broke the connection, or did not answer in valid HTTP")
 }

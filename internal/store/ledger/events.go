@@ -40,6 +40,13 @@ func (p eventPage) decode() (events []order.Event) {
 
 func (l *Ledger) emit(o *order.Order) {
 	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now, OutOfTurn: o.Dependency == order.OutOfTurn}
+	switch {
+	case l.version < 5:
+	case o.FillsFence():
+		event.Owner = order.OfFence
+	default:
+		event.Owner = order.OfClient
+	}
 	if o.State == order.Failed {
 		event.Reason, event.Successor = o.Failure.Reason, o.Successor
 	}
