@@ -56,7 +56,7 @@ func countOr(flag *int, otherwise int) int {
 
 // policyFlags apply to every chain of a new cluster.
 type policyFlags struct {
-	Confirmations *uint64          `placeholder:"N" help:"Count a block as final once N blocks stand on it, in place of the chain's 'finalized' tag."`
+	Confirmations *uint64 `placeholder:"N" help:"Count a block as final once N blocks stand on it, in place of the chain's 'finalized' tag."`
 }
 
 // endpoints splits a list of URLs or hosts.
