@@ -59,7 +59,7 @@ type Slot struct {
 	// Sent means that a node took Attempt, and is not known to have dropped it. Complaint is what a node last said of it.
 	Sent      bool
 	Complaint chain.Class
-	// AnsweredAt is when a node said that.
+	// AnsweredAt is when a node last said anything of one of its attempts.
 	AnsweredAt time.Duration
 	// Ignored means that nodes give no answer for Attempt, and do for others. Hangs means that they do not even reply with an error.
 	Ignored, Hangs bool

@@ -48,7 +48,7 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return Idle
 	case s.obstacle(v) != nil:
 		return Skipped
-	case state == Unsent && s.Complaint == chain.Unanswered && !s.Ignored && !s.Stopping():
+	case state == Unsent && s.Complaint == chain.Unanswered && !s.Ignored && !s.Stopping() && (idle || !s.answersBlock(v)):
 		return Unreachable
 	case idle && s.mayAwaitAHalt(v):
 		return Idle
@@ -60,6 +60,11 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return Outbid
 	}
 	return Skipped
+}
+
+// answersBlock reports whether the slot's attempt was signed only after the newest block, which left out an earlier one that nodes had.
+func (s *Slot) answersBlock(v *View) bool {
+	return s.AnsweredAt != 0 && len(s.Order.Attempts) > 1 && s.Attempt.Checked.Number >= v.Cursor
 }
 
 // Unexplained reports whether neither its price nor a full block says why the first slot was left out.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -78,5 +79,21 @@ func TestARaiseGetsItsTimeOnAChainThatIsFasterThanItsPreset(t *testing.T) {
 	}
 	if len(r.slots) > 0 || isNoop(sound.Order) {
 		t.Fatalf("%d are open, and the sound call has a %s", len(r.slots), sound.Attempt.Kind)
+	}
+}
+
+// The lane may see a block, and bump on it, before the store's news of that block comes.
+func TestABlockCountsAlthoughTheBumpThatItCausedIsStillOnItsWay(t *testing.T) {
+	r := newRig(slow)
+	r.wait(time.Second)
+	s := r.open(order.Spec{})
+	s.AnsweredAt = r.Now
+	r.wait(slow)
+	r.Head.Number++
+	r.sign(s, *s.Order, order.FeeBump, s.Attempt.Fees)
+	s.Sent, s.Complaint = false, chain.Unanswered
+	r.Cursor++
+	if r.line.Follow(s, &r.View); r.line.blocked(s, &r.View) != slow {
+		t.Fatalf("it stands at %d, and has blocked for %s", r.line.Standing, r.line.blocked(s, &r.View))
 	}
 }
