@@ -3,7 +3,7 @@
 // field are generated from these types, their comments and their jsonschema tags.
 //
 // Every call retries across executors until it has an answer or its context ends, so give it a
-// context with a deadline. A retry always carries the same bytes, and an order's key makes that
+// context with a deadline. A retry always carries the same bytes for an order, and an order's key makes that
 // safe. A write never reports ErrNotSaved while any of its tries could have been saved.
 package client
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 )
@@ -13,7 +12,7 @@ const (
 	// cannot turn into a storm of connections.
 	gatherInterval = time.Millisecond
 	// maxGathered is the largest order, in bytes, that shares a request.
-	maxGathered = maxBatchBytes / MaxBatch
+	maxGathered = 4 << 10
 )
 
 // maxBunch bounds the requests that go to one executor together, and so the connections to it.
@@ -48,6 +47,7 @@ type gatherer struct {
 // gathering is one request's orders. It is sent for as long as one of their callers waits.
 type gathering struct {
 	items   []*item
+	bytes   int
 	waiting int
 	abandon context.CancelFunc
 }
@@ -70,7 +70,7 @@ func (g *gatherer) join(c *Client, it *item) *gathering {
 	joined := g.open
 	joined.items = append(joined.items, it)
 	joined.waiting++
-	if len(joined.items) == MaxBatch {
+	if joined.bytes += len(it.JSON); len(joined.items) == MaxBatch || joined.bytes > maxBatchBytes {
 		g.open = nil
 	}
 	return joined
@@ -97,11 +97,7 @@ func (g *gatherer) seal(next *gathering) []*item {
 
 func (g *gathering) send(ctx context.Context, c *Client, items []*item) {
 	defer g.abandon()
-	for batch := (&call{Client: c}); ; {
-		// An order whose caller has given up is not sent again.
-		if items = slices.DeleteFunc(items, func(it *item) bool { return it.caller.Err() != nil }); len(items) == 0 {
-			return
-		}
+	for batch := (&call{Client: c}); len(items) > 0; {
 		items = batch.submit(ctx, items)
 	}
 }

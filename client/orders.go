@@ -152,6 +152,8 @@ type Order struct {
 	Outcome string `json:"outcome,omitzero" jsonschema:"format=outcome"`
 	// Failure is set only on a Failed order.
 	Failure *Failure `json:"failure,omitzero"`
+	// UnknownKey means that the key was cancelled while it named no order. If it was mistyped, the order that was meant is still live.
+	UnknownKey bool `json:"unknown_key,omitzero"`
 	// Stopping is why an open order's call is being replaced by a no-op. The call may still win.
 	Stopping *Failure `json:"stopping,omitzero"`
 	// Held means that the order was open when its store went back in time, and waits to be submitted again or released.

@@ -27,6 +27,9 @@ const (
 	// and no sooner than soonestHedge. usualSpan is how many of them that estimate spans.
 	smallBody, hedgeMargin, usualSpan = 16 << 10, 6, 32
 	soonestHedge                      = 50 * time.Millisecond
+	// slowestLink is in bytes a second. It is half of 1 Mbit/s, since a try may share the link with its hedge.
+	slowestLink = 64 << 10
+	maxLead     = time.Second
 )
 
 // started is the origin of executor.probeAt, which must not follow the wall clock.
@@ -56,9 +59,29 @@ type request struct {
 	method, path string
 	keys         []string
 	body         []byte
+	// items are a batch's orders, of which keys and body are made.
+	items []*item
 	// patience is how long a healthy executor may hold the request.
 	patience time.Duration
 }
+
+// transfer returns how long so many bytes take on the slowest link that is provided for.
+func transfer(bytes int) time.Duration { return time.Duration(bytes) * time.Second / slowestLink }
+
+// upload returns how long the body may still be on its way after it was written, since a socket's buffer hides that.
+func (r *request) upload() time.Duration { return transfer(max(len(r.body)-smallBody, 0)) }
+
+// flow notes the replies that are arriving. A hedge would only take a share of their link.
+type flow struct {
+	// until, since started, is when the bytes so far would have arrived on the slowest link, but at most maxLead from when they did.
+	until atomic.Int64
+}
+
+func (f *flow) moved(bytes int) {
+	f.until.Store(int64(time.Since(started) + min(f.lead()+transfer(bytes), maxLead)))
+}
+
+func (f *flow) lead() time.Duration { return max(time.Duration(f.until.Load())-time.Since(started), 0) }
 
 // call decides where and when one call's next try goes.
 type call struct {
@@ -139,14 +162,20 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 	}
 	done := make(chan *Try)
 	var open int
+	var replies flow
 	var newest, lastFailed *Try
 	next, wait := c.pick(len(r.keys) == 1 && c.used == nil && c.bunch.joins(time.Now()))
 	timer := time.NewTimer(wait)
 	defer timer.Stop()
 	for end.answer == nil && ctx.Err() == nil {
 		if next != nil && wait == 0 {
-			t := &Try{Executor: next.url, Method: r.method, Path: r.path, Keys: r.keys, Body: r.body, Start: time.Now(), executor: next}
-			go func() { c.send(tries, t, r.patience+tryTimeout); done <- t }()
+			start := time.Now()
+			if !r.dropAbandoned() {
+				break
+			}
+			t := &Try{Executor: next.url, Method: r.method, Path: r.path, Keys: r.keys, Body: r.body, Start: start, executor: next, items: r.items}
+			timeout := r.patience + tryTimeout + r.upload()
+			go func() { c.send(tries, t, timeout, &replies); done <- t }()
 			open, newest, next = open+1, t, nil
 			wait = c.hedgeDelay(&r, open)
 		}
@@ -154,7 +183,9 @@ func (c *call) do(ctx context.Context, r request) (end outcome) {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
-			if wait = 0; next == nil && !c.mayHedge() {
+			if wait = 0; next == nil && replies.lead() > 0 {
+				wait = replies.lead() + time.Millisecond
+			} else if next == nil && !c.mayHedge() {
 				wait = c.config.HedgeAfter
 			} else if next == nil {
 				c.shun(newest.executor, 0)
@@ -192,7 +223,11 @@ func (c *Client) hedgeDelay(r *request, open int) time.Duration {
 	if usual := time.Duration(c.usual.Load()); open <= triesPerRound && usual != 0 && r.small() && c.hedgeDebt.Load() < maxHedgeDebt/2 {
 		return min(max(hedgeMargin*usual, soonestHedge), c.config.HedgeAfter)
 	}
-	return r.patience + c.config.HedgeAfter*time.Duration(open)
+	delay := r.patience + c.config.HedgeAfter*time.Duration(open)
+	if open > 1 { // Two tries may be silent only because they share a slow link.
+		delay += r.upload()
+	}
+	return delay
 }
 
 func (c *Client) mayHedge() bool {
@@ -205,8 +240,8 @@ func (c *Client) mayHedge() bool {
 
 // gaveUp says why ctx ended, and what kept the call from succeeding until then.
 func gaveUp(ctx context.Context, last *Try) error {
-	err := ctx.Err()
-	if cause := context.Cause(ctx); !errors.Is(cause, err) {
+	err := cmp.Or(ctx.Err(), context.Canceled) // Otherwise every caller of a shared request has left.
+	if cause := context.Cause(ctx); cause != nil && !errors.Is(cause, err) {
 		err = fmt.Errorf("%w: %w", cause, err)
 	}
 	if last != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -15,8 +16,8 @@ import (
 const (
 	// MaxBatch is the most orders that one HTTP request carries.
 	MaxBatch = 1000
-	// maxBatchBytes keeps a request well under the server's limit.
-	maxBatchBytes = 4 << 20
+	// maxBatchBytes lets a request arrive over the slowest link, well within the time that the server allows.
+	maxBatchBytes = 512 << 10
 	// bulkPatience is how long a change that may be long, or should not be repeated lightly, is
 	// left with one executor.
 	bulkPatience = 3 * time.Second
@@ -166,14 +167,32 @@ func (c *call) submit(ctx context.Context, items []*item) []*item {
 	return again
 }
 
-func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answer *Try) {
+func batchOf(items []*item) request {
 	keys := make([]string, len(items))
 	bodies := make([][]byte, len(items))
 	for i, it := range items {
 		keys[i], bodies[i] = it.Key, it.JSON
 	}
 	body := fmt.Appendf(nil, `{"orders":[%s]}`, bytes.Join(bodies, []byte(",")))
-	end := c.do(ctx, request{method: http.MethodPost, path: "/v1/orders/batch", keys: keys, body: body})
+	return request{method: http.MethodPost, path: "/v1/orders/batch", keys: keys, body: body, items: items}
+}
+
+func (it *item) abandoned() bool { return it.caller != nil && it.caller.Err() != nil }
+
+// dropAbandoned leaves out the orders whose callers have given up, and reports whether anything is left to send.
+func (r *request) dropAbandoned() bool {
+	if !slices.ContainsFunc(r.items, (*item).abandoned) {
+		return true
+	}
+	*r = batchOf(slices.DeleteFunc(slices.Clone(r.items), (*item).abandoned))
+	return len(r.items) > 0
+}
+
+func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answer *Try) {
+	end := c.do(ctx, batchOf(items))
+	if end.answer != nil {
+		items = end.answer.items
+	}
 	reply := BatchReply{Results: make([]Result, 0, len(items))}
 	err := end.decode(&reply)
 	if err == nil && len(reply.Results) != len(items) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -33,6 +34,7 @@ type Try struct {
 	Err    error
 
 	executor *executor
+	items    []*item
 	problem  *Problem
 	// vouched means that the problem is surely Kestrel's. A gateway may refuse a request that it has passed on.
 	vouched    bool
@@ -77,15 +79,30 @@ func (c *Client) open(ctx context.Context, t *Try) (*http.Response, error) {
 	return c.config.Transport.RoundTrip(request)
 }
 
-func (c *Client) send(ctx context.Context, t *Try, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+// send gives up on a try whose reply has not begun after timeout, or has stood still for tryTimeout.
+func (c *Client) send(ctx context.Context, t *Try, timeout time.Duration, replies *flow) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
+	defer silence.Stop()
 	response, err := c.open(ctx, t)
 	if t.Err = err; err == nil {
+		response.Body = watchedBody{response.Body, func(bytes int) { silence.Reset(tryTimeout); replies.moved(bytes) }}
 		t.read(response)
 		_ = response.Body.Close() // The reply is whole, or t.Err says that it is not.
 	}
 	t.End = time.Now()
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	moved func(bytes int)
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	b.moved(n)
+	return n, err
 }
 
 func (t *Try) read(response *http.Response) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"net/http"
 	"os"
 	"strings"
 	"time"
@@ -67,10 +68,16 @@ func (f *apiFlags) config() (config client.Config, err error) {
 
 // withClient runs use, whose context has no deadline. Its error is escaped, as it may quote a reply.
 func (f *apiFlags) withClient(use func(*client.Client) error) error {
+	return f.withWatchedClient(nil, use)
+}
+
+// withWatchedClient is withClient for a client that shows each try to see.
+func (f *apiFlags) withWatchedClient(see func(*client.Try), use func(*client.Client) error) error {
 	config, err := f.config()
 	if err != nil {
 		return err
 	}
+	config.OnTry = see
 	api, err := client.New(config)
 	if err != nil {
 		return err
@@ -118,12 +125,17 @@ func askAPI[T any](ctx context.Context, f *apiFlags, table func(io.Writer, T) er
 // listAPI prints up to limit orders, or all if that is 0. The timeout is for each page, so a long
 // list is not cut short.
 func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer, []*client.Order) error, call func(context.Context, *client.Client) iter.Seq2[*client.Order, error]) error {
-	return f.withClient(func(api *client.Client) error {
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
-		patience, silent := f.patience()
-		silence := time.AfterFunc(patience, func() { cancel(silent) })
-		defer silence.Stop()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	patience, silent := f.patience()
+	silence := time.AfterFunc(patience, func() { cancel(silent) })
+	defer silence.Stop()
+	answered := func(try *client.Try) {
+		if try.Status == http.StatusOK { // A page may be empty.
+			silence.Reset(patience)
+		}
+	}
+	return f.withWatchedClient(answered, func(api *client.Client) error {
 		var orders []*client.Order
 		for order, err := range call(ctx, api) {
 			if err != nil {
@@ -134,7 +146,6 @@ func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer,
 				break
 			}
 			orders = append(orders, order)
-			silence.Reset(patience)
 		}
 		return printAnswers(f, table, orders)
 	})

@@ -5,8 +5,8 @@ import { Deadline, pause } from "./time.ts";
 import type { Order, Problem } from "./types.ts";
 
 const maxOrders = 1000;
-/** Keeps a request well under the server's limit. */
-const maxBytes = 4 << 20;
+/** Lets a request arrive over the slowest link, well within the time that the server allows. */
+const maxBytes = 512 << 10;
 
 /** One order of a batch: saved, or else the error that `submit` would have thrown. */
 export type BatchResult =

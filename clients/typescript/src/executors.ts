@@ -18,6 +18,11 @@ const [smallBody, hedgeMargin, usualSpan, soonestHedgeMs] = [16 << 10, 6, 32, 50
 /** An early hedge adds to a debt that each request pays one of. So a cluster that is slow all over gets only a tenth more. */
 const [hedgeCost, maxHedgeDebt] = [10, 2560];
 
+/** Bytes a millisecond on the slowest link that is provided for. It is half of 1 Mbit/s, since a try may share the link with its hedge. */
+const slowestLink = 65.536;
+/** How long bytes that came faster than that hold a hedge back, at most. */
+const maxLeadMs = 1000;
+
 export interface Request {
   method: "GET" | "POST" | "PATCH";
   path: string;
@@ -85,7 +90,8 @@ export class Executors {
     if (open === 1 && this.#usualMs !== undefined && isSmallWrite(request) && this.#hedgeDebt < maxHedgeDebt) {
       return Math.min(Math.max(hedgeMargin * this.#usualMs, soonestHedgeMs), this.#hedgeAfterMs);
     }
-    return (request.patienceMs ?? 0) + this.#hedgeAfterMs * open;
+    // Two tries may be silent only because they share a slow link.
+    return (request.patienceMs ?? 0) + this.#hedgeAfterMs * open + (open > 1 ? uploadMs(request) : 0);
   }
 
   /** Learns from a try that succeeded. */
@@ -108,8 +114,17 @@ export class Executors {
     let last: Ending<T> = {};
     let [tries, failures, nextAt, unsure] = [0, 0, 0, false];
     let newest: Executor | undefined;
+    // While a reply is arriving, a hedge would only take a share of its link.
+    let flowsUntil = 0;
+    const moved = (bytes: number) => {
+      flowsUntil = Math.min(
+        Math.max(flowsUntil, performance.now()) + bytes / slowestLink,
+        performance.now() + maxLeadMs,
+      );
+    };
     this.#hedgeDebt = Math.max(this.#hedgeDebt - 1, 0);
     while (!call.signal.aborted) {
+      if (open.size > 0) nextAt = Math.max(nextAt, flowsUntil);
       if (performance.now() >= nextAt) {
         if (newest) this.avoid(newest);
         if (open.size > 0) this.#hedgeDebt = Math.min(this.#hedgeDebt + hedgeCost, maxHedgeDebt + hedgeCost);
@@ -117,7 +132,7 @@ export class Executors {
         const id = tries++;
         open.set(
           id,
-          this.#try<T>(newest, request, call.signal).then((ending) => [id, ending]),
+          this.#try<T>(newest, request, call.signal, moved).then((ending) => [id, ending]),
         );
         nextAt = performance.now() + this.hedgeDelayMs(request, open.size);
       }
@@ -133,13 +148,26 @@ export class Executors {
     return { ...last, cause: last.cause ?? signal?.reason, unsure: unsure || open.size > 0 };
   }
 
-  async #try<T>(executor: Executor, request: Request, signal: AbortSignal): Promise<Ending<T>> {
-    const limit = new Deadline((request.patienceMs ?? 0) + tryTimeoutMs, signal);
+  async #try<T>(
+    executor: Executor,
+    request: Request,
+    signal: AbortSignal,
+    moved: (bytes: number) => void,
+  ): Promise<Ending<T>> {
+    const limit = new Deadline((request.patienceMs ?? 0) + tryTimeoutMs + uploadMs(request), signal);
     try {
       const began = performance.now();
       const response = await this.open(executor, request, limit.signal);
-      if (response.ok) this.took(request, performance.now() - began);
-      return response.ok ? { reply: decode<T>(await response.text()) } : await refusal(response);
+      if (!response.ok) return await refusal(response);
+      this.took(request, performance.now() - began);
+      const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+      let text = "";
+      for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+        text += decoder.decode(chunk.value, { stream: true });
+        limit.reset(tryTimeoutMs);
+        moved(chunk.value.length);
+      }
+      return { reply: decode<T>(text) };
     } catch (cause) {
       return { cause, unsure: !neverConnected(cause) };
     } finally {
@@ -147,6 +175,9 @@ export class Executors {
     }
   }
 }
+
+/** How long a body may still be on its way after it was written, since a socket's buffer hides that. */
+const uploadMs = ({ body = "" }: Request) => Math.round(Math.max(body.length - smallBody, 0) / slowestLink);
 
 const isSmallWrite = ({ method, patienceMs, body = "" }: Request) =>
   method === "POST" && !patienceMs && body.length <= smallBody;

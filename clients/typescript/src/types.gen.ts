@@ -332,6 +332,10 @@ export interface Order {
    */
   failure?: Failure;
   /**
+   * `unknownKey` means that the key was cancelled while it named no order. If it was mistyped, the order that was meant is still live.
+   */
+  unknownKey?: boolean;
+  /**
    * `stopping` is why an open order's call is being replaced by a no-op. The call may still win.
    */
   stopping?: Failure;

@@ -307,3 +307,29 @@ for (const [name, first] of Object.entries({
     assert.deepEqual([seen.length, seen.at(-1)?.url], [steps.length, "/v1/orders/%7Ba%7Dk/cancel"]);
   });
 }
+
+test("a reply that keeps arriving is neither hedged nor timed out", async (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const pieces = [...Array(100).fill(" ".repeat(25_000)), JSON.stringify(saved)];
+  const fetched = t.mock.method(globalThis, "fetch", async (_: string, { signal }: { signal: AbortSignal }) => {
+    const pull = async (stream: ReadableStreamDefaultController) => {
+      await new Promise(setImmediate);
+      now += 100;
+      t.mock.timers.tick(100);
+      signal.throwIfAborted();
+      stream.enqueue(Buffer.from(pieces.shift()));
+      if (pieces.length === 0) stream.close();
+    };
+    return new Response(new ReadableStream({ pull }));
+  });
+  assert.deepEqual(await new Kestrel({ api: ["http://a", "http://b"], token: "t" }).get(order.key), saved);
+  assert.equal(fetched.mock.callCount(), 1);
+});
+
+test("two tries of a large request get the time that a slow link needs", () => {
+  const large = { method: "POST", path: "/v1/orders/batch", body: "x".repeat(512 << 10) } as const;
+  const executors = new Executors(["http://127.0.0.1:1"], "t");
+  assert.deepEqual([executors.hedgeDelayMs(large, 1), executors.hedgeDelayMs(large, 2)], [250, 8250]);
+});
