@@ -83,3 +83,11 @@ func (d directory) Delete(_ context.Context, name string) error {
 	_ = os.Remove(d.path(path.Dir(name))) // It fails until the series' last object has gone.
 	return err
 }
+
+func (d directory) Pin() func() bool {
+	before, _ := os.Stat(string(d)) // No file is the same as none.
+	return func() bool {
+		now, _ := os.Stat(string(d))
+		return os.SameFile(before, now)
+	}
+}

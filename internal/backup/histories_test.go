@@ -143,3 +143,14 @@ func TestSeriesWithoutLabelsAreReadAndFollowed(t *testing.T) {
 		t.Errorf("got %+v, %v", s, err)
 	}
 }
+
+func TestATargetThatIsEmptiedIsFilledAnew(t *testing.T) {
+	r, dir := inDirectory(t)
+	r.seconds(2)
+	for _, entry := range must.Get(os.ReadDir(string(dir))) {
+		must.Do(t, os.RemoveAll(dir.path(entry.Name())))
+	}
+	_ = r.second() // It may report what it finds.
+	r.seconds(3)
+	r.expectWhole(1)
+}

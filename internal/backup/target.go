@@ -23,7 +23,12 @@ type Target interface {
 	// List returns every object under a prefix that ends in a slash.
 	List(ctx context.Context, prefix string) ([]Stored, error)
 	Delete(ctx context.Context, name string) error
+	// Pin returns what tells later whether the target is still the same place. A mount point without its volume is not.
+	Pin() (unmoved func() bool)
 }
+
+// Pin is trivial for a bucket, which cannot be unmounted.
+func (*bucket) Pin() func() bool { return func() bool { return true } }
 
 // Stored is an object as its target lists it.
 type Stored struct {

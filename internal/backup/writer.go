@@ -45,6 +45,8 @@ type writer struct {
 	log     *slog.Logger
 	// polls are the questions that a store has yet to answer.
 	polls sync.WaitGroup
+	// unmoved reports whether the target is still the place where the series was found or begun. Only the log's goroutine uses it.
+	unmoved func() bool
 
 	mu     sync.Mutex
 	survey survey
@@ -136,6 +138,7 @@ func (w *writer) attach(ctx context.Context, store polled) (again bool, err erro
 }
 
 func (w *writer) follow(s *series) {
+	w.unmoved = w.shelf.Pin()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.series, w.tip, w.saved, w.absent = s, s.tip(), 0, false
@@ -162,7 +165,7 @@ func (w *writer) present(ctx context.Context, s *series) error {
 	defer w.mu.Unlock()
 	if w.absent = errors.Is(err, fs.ErrNotExist); w.absent {
 		w.recheck = true
-		return fmt.Errorf("series %d has gone from the target: mount it again, or if it was emptied, restart the backup: %w", s.number, err)
+		return fmt.Errorf("series %d has gone from the target: mount it again, or if it will not come back, restart the backup: %w", s.number, err)
 	}
 	return err
 }
@@ -220,7 +223,9 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	if w.series == nil || w.series.generation != best.Generation {
 		return w.attach(ctx, best)
 	}
-	if err := w.present(ctx, w.series); err != nil {
+	if err := w.present(ctx, w.series); errors.Is(err, fs.ErrNotExist) && w.unmoved() { // It was emptied.
+		return w.attach(ctx, best)
+	} else if err != nil {
 		return false, err
 	}
 	entries, err := w.fetch(ctx, best.Generation, cmp.Or(w.tip.last, best.Commit, 1))
