@@ -47,6 +47,9 @@ func (c *cancelCommand) Run(ctx context.Context) error {
 			defer cancel()
 			results[i], _ = api.Cancel(ctx, c.Keys[i]) // The result has the error.
 		})
+		if slices.ContainsFunc(results, func(r client.Result) bool { return r.Order != nil && r.Order.UnknownKey }) {
+			fmt.Fprintln(os.Stderr, "kestrel: a key named no order, and is now barred; if it was mistyped, the order that was meant is still live")
+		}
 		return printResults(&c.apiFlags, tables.Cancelled, results)
 	})
 }

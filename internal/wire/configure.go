@@ -24,3 +24,9 @@ func (c *Configure) Over(s order.Settings) order.Settings {
 
 // InForce reports whether the settings already are as the change asks.
 func (c *Configure) InForce(s order.Settings) bool { return c.Over(s) == s }
+
+// Loosens reports whether the change lets more be signed than the settings do.
+func (c *Configure) Loosens(s order.Settings) bool {
+	next := c.Over(s)
+	return next.Mode < s.Mode || next.Halt != s.Halt || next.Ceilings.Lower(s.Ceilings) != next.Ceilings
+}

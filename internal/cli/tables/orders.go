@@ -201,6 +201,8 @@ func outcomes(w io.Writer, results []client.Result, ok, accepted, refused string
 				continue
 			case r.Status == http.StatusAccepted:
 				verdict = accepted
+			case order.UnknownKey:
+				verdict = "no such order"
 			}
 			t.row(r.Key, verdict, order.State, note(order))
 		}

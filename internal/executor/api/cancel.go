@@ -18,6 +18,9 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
+	if refusal := s.lostItsBraces(x, key); refusal != nil {
+		return refusal
+	}
 	reply, unsure, refusal := x.change(s.Store.Owner(key), wire.Request{Cancel: []string{order.FirstKey(key)}})
 	if refusal != nil {
 		return refusal
@@ -28,6 +31,38 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	}
 	x.sendAnswer(a)
 	return nil
+}
+
+// lostItsBraces refuses a key of curl's that names no order, if it would name an open one with braces around its start.
+func (s *server) lostItsBraces(x *exchange, key string) *client.Problem {
+	if x.bracesHint(key) == "" {
+		return nil
+	}
+	find := func(key string) *order.Order {
+		reply, refusal := read(x.request.Context(), s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}})
+		if refusal != nil {
+			return nil // A shard that is down must not keep a key from being barred.
+		}
+		return cmp.Or(reply.Page()...)
+	}
+	if o := find(key); o != nil && !o.CancelledInAdvance() {
+		return nil
+	}
+	meant := make([]string, len(key))
+	var reads sync.WaitGroup
+	for i := range len(key) {
+		if tagged := "{" + key[:i+1] + "}" + key[i+1:]; x.mayUse(tagged) {
+			reads.Go(func() {
+				if o := find(tagged); o != nil && (!o.Ended() || o.Successor != "") {
+					meant[i] = tagged
+				}
+			})
+		}
+	}
+	if reads.Wait(); cmp.Or(meant...) == "" {
+		return nil
+	}
+	return problem(client.CodeNotFound, "no order has the key %q, so nothing was cancelled; curl drops braces unless it is given -g, and there is an order %q", key, cmp.Or(meant...))
 }
 
 // sweep is a cancellation by prefix in progress.

@@ -174,7 +174,7 @@ func (c *live) commands(ctx context.Context, t *testing.T) {
 	run(true, `"may_execute":0`, "cancel", "--prefix=rest", "--json")
 	run(true, "no open order's key starts with", "cancel", "--prefix=rest*")
 	run(false, "nothing was sent", "cancel", "kept", "")
-	run(true, "many299  will never execute", append([]string{"cancel"}, numbered("many", 300)...)...)
+	run(true, "many299  no such order", append([]string{"cancel"}, numbered("many", 300)...)...)
 	run(false, "chain 1 has no lanes", "lanes", "--chain=1", "--unhealthy")
 	run(true, "kestrel ", "--version")
 	run(true, "--prefix", "help", "cancel")

@@ -101,7 +101,7 @@ func (x *exchange) wait() (order.State, time.Duration, *client.Problem) {
 	return state, min(timeout, maxWait), nil
 }
 
-// await reads an order, once it has come far enough or the time is up. Only a shutdown makes it show the order sooner.
+// await reads an order, once it has come far enough or the time is up.
 func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) (*wire.Reply, *client.Problem) {
 	look := func() (*wire.Reply, *client.Problem) {
 		return read(x.request.Context(), shard, wire.Request{Get: &wire.Get{Key: get.Key}})
@@ -125,8 +125,11 @@ func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) (*wi
 			reply, refusal = look()
 		}
 		left = min(left, time.Until(deadline))
-		if refusal = cmp.Or(x.lapsed(), refusal); refusal != nil || left <= 0 || ctx.Err() != nil || len(reply.Orders) == 0 || reply.Orders[0].Order().Reached(get.Wait) {
+		if refusal = cmp.Or(x.lapsed(), refusal); refusal != nil || left <= 0 || len(reply.Orders) == 0 || reply.Orders[0].Order().Reached(get.Wait) {
 			return reply, refusal
+		}
+		if ctx.Err() != nil {
+			return nil, problem(client.CodeUnavailable, "%s is shutting down; wait on another executor", s.Node.Name)
 		}
 	}
 }

@@ -77,6 +77,9 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.failure("stopping", saved.Failure)
 		o.close()
 	}
+	if saved.CancelledInAdvance() {
+		o.raw("unknown_key", "true")
+	}
 	if saved.Successor != "" {
 		o.text("successor", saved.Successor)
 	}
@@ -147,7 +150,11 @@ func appendField(b []byte, name string, value any) []byte {
 func (o *object) failure(name string, f *order.Failure) {
 	o.raw(name, "{")
 	o.text("reason", cmp.Or(string(f.Reason), client.Delayed)) // Only a last check has none.
-	o.text("detail", f.Detail)
+	if f.Detail == "" && f.Reason == order.Reverted {
+		o.text("detail", "the call reverted; a receipt holds no reason, and none was read by running the call again")
+	} else {
+		o.text("detail", f.Detail)
+	}
 	o.revertData(f.RevertData)
 }
 

@@ -155,7 +155,7 @@ func TestOverloadAndShutdown(t *testing.T) {
 	description()
 	held, release := r.hold()
 	var waiter, submitter sync.WaitGroup
-	waiter.Go(func() { r.expect("GET /v1/orders/k?wait=confirmed&timeout=5m", "", 200, "") })
+	waiter.Go(func() { r.expect("GET /v1/orders/k?wait=confirmed&timeout=5m", "", 503, client.CodeUnavailable) })
 	<-held
 	submitter.Go(func() { r.expect("POST /v1/orders", orderJSON("k"), 202, "") })
 	<-held

@@ -182,6 +182,8 @@ func (s *server) judge(change wire.Configure, seen *uint64, overview *wire.Overv
 	case seen != nil:
 	case current.Halt != "" && change.Resumes():
 		return change, problem(client.CodeVersionRequired, "clearing a halt needs the settings_version that is shown with it; the halt is: %s", current.Halt)
+	case change.Loosens(current):
+		return change, problem(client.CodeVersionRequired, "resuming, or raising a ceiling, needs the settings_version that is shown with the settings, so that a delayed request cannot undo a later change")
 	case s.changedWhilePaused(current.Changed, overview.Now):
 		return change, problem(client.CodeUnavailable, "this executor was paused, and the settings may have changed since the request was sent; read them again, and send settings_version")
 	}

@@ -223,3 +223,13 @@ func TestStatusIsNotHealthyWhileAWarningStands(t *testing.T) {
 		t.Errorf("got %+v", got.Warnings)
 	}
 }
+
+func TestALateChangeWithoutAVersionLoosensNothing(t *testing.T) {
+	o := newOperated(t)
+	o.expect(patchChain, `{"mode":"paused","fee_ceiling":9,"noop_fee_ceiling":20}`, 200, "")
+	for _, late := range []string{`{"mode":"active"}`, `{"mode":"draining"}`, `{"fee_ceiling":10}`, `{"fee_ceiling":"0"}`, `{"noop_fee_ceiling":21}`, withVersion("active", "1.x")} {
+		o.expect(patchChain, late, 409, client.CodeVersionRequired)
+	}
+	o.expectModes(order.Paused, order.Paused)
+	o.expect(patchChain, withVersion("active", o.version()), 200, "")
+}

@@ -87,6 +87,10 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
 		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",
 	},
+	wire.PrerequisiteUnknown: {
+		Why:    "Orders have waited for over a minute for a key, named in their `after`, that nobody has submitted. A stop among them protects nobody.",
+		Advice: "Submit that key. If it is mistyped, revise or cancel the orders that name it.",
+	},
 	wire.WebhookLate: {
 		Why:    "A webhook's events have waited for over 15 s. No order is affected, and they wait for as long as events are kept.",
 		Advice: "Mend its receiver, or the way to it from the executors. Delivery goes on by itself.",

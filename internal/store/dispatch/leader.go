@@ -105,6 +105,7 @@ type Leader struct {
 	history    history
 	witnessing witnessing
 	census     census
+	orphans    orphanSearch
 	// rulesProposed counts the changes of a chain's rules that are on their way.
 	rulesProposed int
 	disputed      bool
@@ -253,6 +254,7 @@ func (l *Leader) tick() {
 	l.compareFiles()
 	l.reviewRules()
 	l.reviewPolicy()
+	l.reviewOrphans()
 	l.reviewSymptoms()
 	l.reviewWebhooks()
 	l.reviewClocks()

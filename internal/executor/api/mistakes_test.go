@@ -1,0 +1,46 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestCancellingAKeyThatNamesNoOrderSaysSo(t *testing.T) {
+	r := newRig(t, 2)
+	const live = "{acct-17}stop"
+	r.play(func(_ int, request *wire.Request) *wire.Reply {
+		switch {
+		case request.Cancel != nil:
+			barred := &order.Order{Spec: order.Tombstone(request.Cancel[0]), State: order.Failed, Failure: &order.Failure{Reason: order.Cancelled}}
+			return &wire.Reply{Results: []wire.Result{{Status: wire.NeverExecutes, Order: order.Redact(barred)}}}
+		case request.Get.Key == live:
+			return &wire.Reply{Orders: []order.Redacted{order.Redact(openOrder(live))}}
+		}
+		return &wire.Reply{}
+	})
+	curl := func(key string) reply {
+		request := r.request("POST /v1/orders/"+key+"/cancel", "")
+		request.Header.Set("User-Agent", "curl/8.5.0")
+		return r.send(request)
+	}
+	if got := curl("acct-17stop"); got.status != 404 || !strings.Contains(got.problem.Detail, live) {
+		t.Errorf("a key without its braces got %d %s", got.status, got.body)
+	}
+	if got := curl("other"); got.status != 200 || !strings.Contains(string(got.body), `"unknown_key":true`) {
+		t.Errorf("an unknown key got %d %s", got.status, got.body)
+	}
+}
+
+func TestARevertAlwaysHasADetail(t *testing.T) {
+	r := newRig(t, 1)
+	o := openOrder("k")
+	o.State, o.Failure = order.Failed, (&order.Inclusion{}).Failure()
+	r.always(wire.Reply{Orders: []order.Redacted{order.Redact(o)}})
+	if got := as[client.Order](t, r.expect("GET /v1/orders/k", "", 200, "")); got.Failure.Detail == "" {
+		t.Errorf("got %+v", got.Failure)
+	}
+}
