@@ -53,14 +53,14 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 	set(&rules.MaxGas, f.MaxGas)
 	c.require(rules.MaxGas >= params.TxGas, place, "max_gas: must be at least %d, or not even a no-op fits", params.TxGas)
 	c.require(profile.MinTip <= rules.Ceilings.Call, place, "fee_ceiling: must be at least min_tip, which is %d wei", profile.MinTip)
-	var anyData []common.Address
+	var unlisted []int
 	for i, allow := range f.Allow {
-		if allow.saysAnyData() {
-			anyData = append(anyData, common.Address(allow.To))
+		if allow.Selectors == nil {
+			unlisted = append(unlisted, i)
 		}
 		rules.Allow = append(rules.Allow, c.allow(place+": "+table("chain.allow", i, ""), allow))
 	}
-	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Policy: rules, AnyData: anyData}
+	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Policy: rules, Unlisted: unlisted}
 }
 
 func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {

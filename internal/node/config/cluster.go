@@ -101,8 +101,8 @@ type Chain struct {
 	// RPC holds the endpoints' URLs, which may contain secrets.
 	RPC    []string
 	Policy policy.Rules
-	// AnyData are the addresses for which the file says selectors = ["*"], and does not just leave the line out.
-	AnyData []common.Address
+	// Unlisted are the indexes of the allow tables that permit any data only by leaving their selectors out.
+	Unlisted []int
 }
 
 // Tuning holds timings and limits. None of them bears on exactly-once.

@@ -1,10 +1,12 @@
 package config
 
 import (
+	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
 func TestAFileThatIsCutAnywhereAllowsNoMoreAtAStart(t *testing.T) {
@@ -41,5 +43,42 @@ func TestNoCutLosesOnlyARevocation(t *testing.T) {
 		if cluster, err := Parse("f", text[:end]); err == nil && len(cluster.Revoked) == 0 || err != nil && end == len(text) {
 			t.Fatalf("the first %d bytes give %v", end, err)
 		}
+	}
+}
+
+func TestCapitalsInANameLoseNoTable(t *testing.T) {
+	const table = "\nto = '0x4444444444444444444444444444444444444444'\nSelectors = ['0x00000002']\n"
+	want, got := must.Get(Parse("f", []byte(twoShards+"[[chain.allow]]"+table))), must.Get(Parse("f", []byte(twoShards+"[[chain.Allow]]"+table)))
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v", got.Chains[0].Policy)
+	}
+	if _, err := Parse("f", []byte(twoShards+"Selectors = ['*']\n")); err == nil {
+		t.Error("a key in two spellings is taken")
+	}
+}
+
+func TestACapitalMIsNotTakenForMinutes(t *testing.T) {
+	for text, valid := range map[string]bool{"1M": false, " 3 M ": false, "1m": true, "5MS": true, "7D": true} {
+		if err := new(Duration).UnmarshalText([]byte(text)); (err == nil) != valid {
+			t.Errorf("%q gives %v", text, err)
+		}
+	}
+}
+
+func TestALostSelectorsLineOpensNoValueBesideAnOpenTable(t *testing.T) {
+	const table = "[[chain.allow]]\nto = '0x3333333333333333333333333333333333333333'\n"
+	const line = "selectors = ['0x00000002']\n"
+	for _, open := range []string{"", "selectors = ['*']\n"} {
+		text := twoShards + table + open + table + "max_value = '10 ether'\n" + line + "[backup]\n"
+		if must.Get(Parse("f", []byte(text))).opened(must.Get(Parse("f", []byte(strings.Replace(text, line, "", 1))))) == nil {
+			t.Errorf("beside a table with %q, it is taken", open)
+		}
+	}
+}
+
+func TestAFileThatHasGrownAtItsEndIsNotHeldBack(t *testing.T) {
+	before := strings.Repeat("# A comment that is long enough to outweigh a revocation.\n", 5) + twoShards
+	if err := cutShort([]byte(before), []byte(twoShards+"[[revoked]]\nserial = 'ab'\n"), false); err != nil {
+		t.Error(err)
 	}
 }

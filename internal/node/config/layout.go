@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/pelletier/go-toml/v2/unstable"
 )
@@ -27,7 +28,7 @@ func headings(text []byte) (all []heading) {
 			for key := node.Key(); key.Next(); {
 				names, offset = append(names, string(key.Node().Data)), int(key.Node().Raw.Offset)
 			}
-			all = append(all, heading{strings.ToLower(strings.Join(names, ".")), bytes.LastIndexByte(text[:offset], '\n') + 1})
+			all = append(all, heading{strings.Join(names, "."), bytes.LastIndexByte(text[:offset], '\n') + 1})
 		}
 	}
 	return all
@@ -61,4 +62,24 @@ func WithFirstTable(text, table []byte) []byte {
 		at = above
 	}
 	return fmt.Appendf(nil, "%s%s\n%s", text[:at], table, text[at:])
+}
+
+// withLowerNames returns a text whose keys and tables are named in lower case. The library matches names in any case,
+// but lets each new spelling replace what the others gave.
+func withLowerNames(text []byte) []byte {
+	lower := bytes.Clone(text)
+	var visit func(*unstable.Node)
+	visit = func(node *unstable.Node) {
+		if name := lower[node.Raw.Offset:][:node.Raw.Length]; node.Kind == unstable.Key && utf8.RuneCount(name) == len(name) {
+			copy(name, bytes.ToLower(name))
+		}
+		for children := node.Children(); children.Next(); {
+			visit(children.Node())
+		}
+	}
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		visit(parser.Expression())
+	}
+	return lower
 }

@@ -95,6 +95,7 @@ func Load(path string) (*Cluster, error) {
 // Parse is Load, for a file whose text is at hand.
 func Parse(path string, text []byte) (*Cluster, error) {
 	var file File
+	text = withLowerNames(text)
 	if err := decode(path, text, &file); err != nil {
 		return nil, err
 	}

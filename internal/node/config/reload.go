@@ -119,22 +119,28 @@ func cutShort(before, text []byte, settled bool) error {
 	was, is := strings.TrimSpace(string(before)), strings.TrimSpace(string(text))
 	rest, begins := strings.CutPrefix(was, is)
 	lastLine, endsLine := was[strings.LastIndex(was, newline)+1:], bytes.HasSuffix(text, []byte(newline))
+	grown := strings.Count(is+newline, newline+lastLine+newline) >= strings.Count(was+newline, newline+lastLine+newline) // The former end is still there.
 	switch fewerLines := strings.Count(is, newline) < strings.Count(was, newline); {
 	case len(is) >= len(was):
 	case begins && !endsLine && rest[0] != '\r' && rest[0] != '\n':
 		return errors.New("it breaks off in the middle of a line that was longer, so it looks half written")
-	case !settled && (begins && fewerLines || !strings.HasSuffix(is, lastLine) && (fewerLines || !endsLine)):
+	case !settled && (begins && fewerLines || !strings.HasSuffix(is, lastLine) && !grown && (fewerLines || !endsLine)):
 		return fmt.Errorf("it has lost its end, so it may be half written; it is taken once it has stayed so for %s", stallReads*ReloadPeriod)
 	}
 	return nil
 }
 
 // opened refuses a configuration that newly permits any data at an address by leaving a line out, as a slip would.
+// A table without the line must permit no more than one that was open, unless it is the address's only open one and was so before.
 func (c *Cluster) opened(next *Cluster) error {
 	for _, chain := range next.Chains {
-		for _, allow := range chain.Policy.Allow {
-			open := func(a policy.Allow) bool { return a.To == allow.To && len(a.Selectors) == 0 }
-			if open(allow) && !slices.Contains(chain.AnyData, allow.To) && !slices.ContainsFunc(c.Chain(chain.ID).Policy.Allow, open) {
+		for _, i := range chain.Unlisted {
+			allow := chain.Policy.Allow[i]
+			closed := func(a policy.Allow) bool { return a.To != allow.To || len(a.Selectors) > 0 }
+			before := slices.DeleteFunc(slices.Clone(c.Chain(chain.ID).Policy.Allow), closed)
+			after := slices.DeleteFunc(slices.Clone(chain.Policy.Allow), closed)
+			covers := func(a policy.Allow) bool { return !a.MaxValue.Lt(&allow.MaxValue) }
+			if !slices.ContainsFunc(before, covers) && (len(before) != 1 || len(after) != 1) {
 				return fmt.Errorf(`chain %d would newly allow any data at %s: list its selectors, or write selectors = ["*"]`, chain.ID, allow.To)
 			}
 		}
@@ -182,7 +188,7 @@ func (c *Cluster) reloaded(written *Cluster) *Cluster {
 	for i := range next.Chains {
 		chain := &next.Chains[i]
 		if changed := written.Chain(chain.ID); changed != nil {
-			chain.RPC, chain.Policy, chain.AnyData = changed.RPC, changed.Policy, changed.AnyData
+			chain.RPC, chain.Policy, chain.Unlisted = changed.RPC, changed.Policy, changed.Unlisted
 		}
 	}
 	return &next

@@ -24,6 +24,9 @@ var timeUnits = []unit{{"d", 24 * 3600e9}, {"h", 3600e9}, {"m", 60e9}, {"s", 1e9
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if strings.HasSuffix(strings.TrimSpace(string(text)), "M") {
+		return mistake(text, `"M" could be minutes or months: write "m" for minutes, or a number of days such as "30d"`)
+	}
 	if n, ok := parseQuantity(text, timeUnits); ok && n.IsInt64() {
 		d.Value = time.Duration(n.Int64())
 	} else if d.Value, err = time.ParseDuration(string(text)); err != nil || d.Value < 0 {
