@@ -26,4 +26,5 @@ func (e *executor) sourceURL(name string) string {
 	return ""
 }
 
-func (e *executor) ready() error { return cmp.Or(e.node.Misplaced(), e.store.Ready()) }
+// ready holds while any shard is reached. A balancer would otherwise keep clients from the sound shards, which go on trading.
+func (e *executor) ready() error { return cmp.Or(e.node.Misplaced(), e.store.Useful()) }

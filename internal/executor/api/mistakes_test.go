@@ -44,3 +44,14 @@ func TestARevertAlwaysHasADetail(t *testing.T) {
 		t.Errorf("got %+v", got.Failure)
 	}
 }
+
+func TestAnExecutorIsOfUseWhileItReachesAnyShard(t *testing.T) {
+	r := newRig(t, 2)
+	for shard, useful := range []bool{true, false} {
+		r.stopShard[shard]()
+		eventually(t, "the leader to be gone", func() bool { return !r.deps.Store.Shards[shard].HasLeader() })
+		if err := r.deps.Store.Useful(); (err == nil) != useful {
+			t.Errorf("without shard %d: %v", shard, err)
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -65,4 +66,12 @@ func (c *Client) Ready() error {
 		}
 	}
 	return nil
+}
+
+// Useful returns an error only if no shard has a leader.
+func (c *Client) Useful() error {
+	if slices.ContainsFunc(c.Shards, (*Shard).HasLeader) {
+		return nil
+	}
+	return c.Ready()
 }
