@@ -283,6 +283,8 @@ type OrderPage struct {
 	Orders []Order `json:"orders"`
 	// Next is the "after" of the next page, or null on the last.
 	Next *string `json:"next" jsonschema:"nullable"`
+	// Recovering means that a store has gone back in time, so that orders may be missing until their clients have replayed them.
+	Recovering bool `json:"recovering,omitzero"`
 }
 
 // Position answers GET /v1/position.

@@ -10,6 +10,7 @@ import (
 
 // CancelPrefix cancels every open order whose key starts with prefix, which must not be empty.
 // No try of it, however late, reaches an order that is submitted after it has returned.
+// During a recovery the error is ErrUnknown, since the stores may lack some of the orders.
 func (c *Client) CancelPrefix(ctx context.Context, prefix string) (*CancelSummary, error) {
 	var total CancelSummary
 	for wrote := false; ; wrote = true {
@@ -48,6 +49,10 @@ func knowsNoPosition(err error) bool {
 
 // cancelListed is slower than a position, and as safe: a late try names only a key that was open during the call.
 func (c *Client) cancelListed(ctx context.Context, prefix string, wrote bool) (*CancelSummary, error) {
+	recovery, err := c.Recovery(ctx)
+	if err != nil {
+		return nil, verdict(err, wrote)
+	}
 	var keys []string
 	for order, err := range c.Orders(ctx, prefix) {
 		if err != nil {
@@ -58,6 +63,9 @@ func (c *Client) cancelListed(ctx context.Context, prefix string, wrote bool) (*
 	results, err := c.cancelAll(ctx, keys)
 	if err != nil {
 		return nil, verdict(errors.New(err.Error()), true) // One key's verdict is not the call's.
+	}
+	if len(recovery.Shards) > 0 {
+		return nil, verdict(NewProblem(CodeRecovering, "a replay may bring back orders under the prefix; cancel it again once every replay has returned"), true)
 	}
 	var summary CancelSummary
 	for _, result := range results {

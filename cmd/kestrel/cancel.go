@@ -101,7 +101,7 @@ func (c *cancelCommand) count(ctx context.Context, api *client.Client) (string, 
 // sweep says when nothing matched, since a mistyped prefix leaves its orders live.
 func (c *cancelCommand) sweep(ctx context.Context, api *client.Client) (*client.CancelSummary, error) {
 	summary, err := api.CancelPrefix(ctx, c.Prefix)
-	if errors.Is(err, client.ErrUnknown) {
+	if p, ok := errors.AsType[*client.Problem](err); errors.Is(err, client.ErrUnknown) && (!ok || p.Code != client.CodeRecovering) {
 		return nil, fmt.Errorf("%w; some of the orders may still be live, so run the same command again", err)
 	}
 	if err == nil && *summary == (client.CancelSummary{}) {

@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -130,9 +132,15 @@ func listAPI(ctx context.Context, f *apiFlags, limit uint, table func(io.Writer,
 	patience, silent := f.patience()
 	silence := time.AfterFunc(patience, func() { cancel(silent) })
 	defer silence.Stop()
+	warn := sync.OnceFunc(func() { fmt.Fprintln(os.Stderr, "kestrel: a recovery is under way, so orders may be missing") })
 	answered := func(try *client.Try) {
+		var page struct {
+			Recovering bool `json:"recovering"`
+		}
 		if try.Status == http.StatusOK { // A page may be empty.
-			silence.Reset(patience)
+			if silence.Reset(patience); json.Unmarshal(try.Reply, &page) == nil && page.Recovering {
+				warn()
+			}
 		}
 	}
 	return f.withWatchedClient(answered, func(api *client.Client) error {

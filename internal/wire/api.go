@@ -71,6 +71,9 @@ type List struct {
 	Before order.ID
 }
 
+// Incomplete is the Detail of the answer to a List while the shard recovers, and so may lack orders. Builds of version 4 do not say it.
+const Incomplete = "incomplete"
+
 // Slots reads the orders of a lane's journal in nonce order.
 type Slots struct {
 	From  order.Slot

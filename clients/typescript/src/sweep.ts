@@ -4,7 +4,7 @@ import type { Ending, Request } from "./executors.ts";
 import { encode } from "./json.ts";
 import { cancelAll } from "./replay.ts";
 import { pause } from "./time.ts";
-import type { CancelSummary, Order, Position } from "./types.ts";
+import type { CancelSummary, Order, Position, Recovery } from "./types.ts";
 
 /** How often a shard that is down is asked again. */
 const retryMs = 250;
@@ -44,6 +44,8 @@ const knowsNoPosition = ({ problem }: Fault) =>
 /** Slower than a position, and as safe: a late try names only a key that was open during the call. */
 async function cancelListed(calls: Calls, wrote: boolean): Promise<CancelSummary> {
   const faultOf = (cause: unknown) => ({ cause, problem: cause instanceof KestrelError ? cause.problem : undefined });
+  const recovery = await calls.send<Recovery>({ method: "GET", path: "/v1/recovery" });
+  if (!recovery.reply) throw writeError({ ...recovery, unsure: wrote });
   const keys = new Set<string>();
   try {
     for await (const { key } of calls.list()) keys.add(key);
@@ -53,6 +55,10 @@ async function cancelListed(calls: Calls, wrote: boolean): Promise<CancelSummary
   const results = await cancelAll(calls, keys).catch((cause) => {
     throw new UnknownOutcomeError(faultOf(cause));
   });
+  if (recovery.reply.shards.length > 0) {
+    const detail = "a replay may bring back orders under the prefix; cancel it again once every replay has returned";
+    throw new UnknownOutcomeError({ problem: { status: 504, code: "recovering", detail } });
+  }
   const summary = { cancelled: 0, mayExecute: 0, confirmed: 0 };
   for (const { order } of results.values()) {
     if (!order) summary.confirmed++;

@@ -301,7 +301,12 @@ for (const [name, first] of Object.entries({
   "takes no position": [reply(200, { position: "p" }), unmarked(400, "unknown_field")],
 })) {
   test(`an executor that ${name} is sent each key, and never the bare prefix`, async (t) => {
-    const steps = [...first, reply(200, { orders: [saved] }), reply(200, { ...saved, state: "failed" })];
+    const steps = [
+      ...first,
+      reply(200, { shards: [] }),
+      reply(200, { orders: [saved] }),
+      reply(200, { ...saved, state: "failed" }),
+    ];
     const { kestrel, seen } = await cluster(t, steps);
     assert.deepEqual(await kestrel.cancelPrefix("{a}"), { cancelled: 1, mayExecute: 0, confirmed: 0 });
     assert.deepEqual([seen.length, seen.at(-1)?.url], [steps.length, "/v1/orders/%7Ba%7Dk/cancel"]);

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -75,6 +76,8 @@ type sweep struct {
 	summary client.CancelSummary
 	// wrote means that a failure can no longer be reported as having changed nothing.
 	wrote bool
+	// recovering means that a shard may lack orders under the prefix.
+	recovering atomic.Bool
 }
 
 var cancelRule = ruleFor[client.CancelInput]("CancelInput")
@@ -89,9 +92,10 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 		return refusal
 	}
 	var valid bool // Without a position, every ID is below it.
-	if w.before, valid = parseCursor(input.Position, s.positionSalt(w.prefix), len(s.Store.Shards)); !valid {
+	if w.before, valid = parseCursor(input.Position, s.positionSalt(w.prefix), len(s.Store.Shards)+1); !valid {
 		return fieldProblem(client.CodeInvalidField, "position", "must be one that GET /v1/position gave for this prefix")
 	}
+	w.recovering.Store(input.Position != "" && w.before[len(s.Store.Shards)] != 0)
 	ctx, done := s.whileServing(x)
 	defer done()
 	all, status := s.shardsWith(w.prefix), http.StatusOK
@@ -100,6 +104,9 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 	}
 	refusals := onEach(all, func(shard *storeclient.Shard) *client.Problem { return w.run(ctx, shard) })
 	switch refusal = cmp.Or(refusals...); {
+	case refusal == nil && w.recovering.Load():
+		return problem(client.CodeRecovering, "the orders that the store knows are cancelled, but it has gone back in time, and a replay may bring back others; "+
+			"cancel those by key, or cancel the prefix again once every replay has returned")
 	case refusal == nil:
 		x.send(status, jsonType, func(b []byte) []byte { return appendValue(b, w.summary) })
 	case w.wrote:
@@ -113,6 +120,9 @@ func (w *sweep) leavesOut(shard *storeclient.Shard) bool { return w.before[shard
 func (w *sweep) run(ctx context.Context, shard *storeclient.Shard) *client.Problem {
 	for after, more := "", !w.leavesOut(shard); more; {
 		page, refusal := read(ctx, shard, wire.Request{List: &wire.List{Prefix: w.prefix, After: after, Limit: maxPage}})
+		if incomplete(page) {
+			w.recovering.Store(true)
+		}
 		if refusal != nil || len(page.Orders) == 0 {
 			return refusal
 		}

@@ -40,7 +40,7 @@ func (s *server) list(x *exchange) *client.Problem {
 	pages, refusal := s.readPages(x, list, make(cursor, len(s.Store.Shards)))
 	if refusal == nil {
 		orders, next := mergePages(pages, limit)
-		sendPage(x, "orders", orders, next)
+		sendPage(x, "orders", orders, next, pages...)
 	}
 	return refusal
 }
@@ -79,9 +79,15 @@ func (s *server) readPages(x *exchange, list wire.List, before cursor) ([]*wire.
 	})...)
 }
 
-func sendPage(x *exchange, name string, orders []*order.Order, next any) {
-	sendList(x, name, orders, appendOrder, string(appendValue([]byte(`,"next":`), next)))
+func sendPage(x *exchange, name string, orders []*order.Order, next any, from ...*wire.Reply) {
+	tail := appendValue([]byte(`,"next":`), next)
+	if slices.ContainsFunc(from, incomplete) {
+		tail = append(tail, `,"recovering":true`...)
+	}
+	sendList(x, name, orders, appendOrder, string(tail))
 }
+
+func incomplete(page *wire.Reply) bool { return page != nil && page.Detail == wire.Incomplete }
 
 // mergePages stops where any shard's unfinished page does, or the next page would skip its keys.
 func mergePages(pages []*wire.Reply, limit int) (orders []*order.Order, next *string) {
@@ -123,7 +129,7 @@ func (s *server) listEnded(x *exchange, list wire.List) *client.Problem {
 	if slices.Max(before) > 0 {
 		next = new(before.encode(salt))
 	}
-	sendPage(x, "orders", orders, next)
+	sendPage(x, "orders", orders, next, pages...)
 	return nil
 }
 

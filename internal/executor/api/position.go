@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -10,7 +11,8 @@ import (
 )
 
 // A position is each shard's next order ID, or zero for a shard that it leaves out. A cancellation by prefix
-// that carries one has the same effect whenever it arrives, so it may be retried and hedged.
+// that carries one has the same effect whenever it arrives, so it may be retried and hedged. One more number follows,
+// which is not zero if a shard was recovering: orders that it had lost come back after the position.
 
 func (s *server) positionSalt(prefix string) string { return s.Node.Cluster.ID + " position " + prefix }
 
@@ -25,10 +27,14 @@ func (s *server) position(x *exchange) *client.Problem {
 		return refusal
 	}
 	next := make(cursor, len(s.Store.Shards))
+	var recovering atomic.Uint64
 	refusals := onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem {
 		page, refusal := read(x.request.Context(), shard, wire.Request{List: &wire.List{Prefix: prefix, Limit: 1}})
 		if refusal != nil {
 			return refusal
+		}
+		if incomplete(page) {
+			recovering.Store(1)
 		}
 		if next[shard.Number] = page.Cursor; page.Cursor == 0 {
 			return problem(client.CodeNeedsUpgrade, "the leader of shard %d has an older build, which gives no position; list the orders and cancel each by its key", shard.Number)
@@ -42,6 +48,6 @@ func (s *server) position(x *exchange) *client.Problem {
 	if refusal != nil && (!partial || !slices.Contains(refusals, nil)) {
 		return refusal
 	}
-	x.sendValue(client.Position{Position: next.encode(s.positionSalt(prefix)), Partial: refusal != nil})
+	x.sendValue(client.Position{Position: append(next, recovering.Load()).encode(s.positionSalt(prefix)), Partial: refusal != nil})
 	return nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"errors"
 	"net/http"
 	"slices"
 	"sync"
@@ -84,5 +85,37 @@ func TestAShardThatIsDownKeepsNoOtherShardsOrdersLive(t *testing.T) {
 	})
 	if got := must.Get(c.CancelPrefix(t.Context(), "a")); got.Cancelled != 6 || len(b.keys) != 0 {
 		t.Errorf("got %+v, leaving %q", got, b.keys)
+	}
+}
+
+func TestACancellationByPrefixDuringARecoveryIsUnknown(t *testing.T) {
+	for name, c := range map[string]struct{ atPosition, atSweep, released bool }{
+		"throughout":             {true, true, false},
+		"only at first":          {true, false, false},
+		"only later":             {false, true, false},
+		"on stores of version 4": {true, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1)
+			b := newBook(r, []string{"a"})
+			b.released = c.released
+			r.play(func(shard int, request *wire.Request) *wire.Reply {
+				if request.Recover != nil {
+					return &wire.Reply{Recovery: &wire.Recovery{Active: true, Next: wire.StepFence}}
+				}
+				reply := b.answer(shard, request)
+				if list := request.List; list != nil && !c.released && (list.Limit == 1 && c.atPosition || list.Limit > 1 && c.atSweep) {
+					reply.Detail = wire.Incomplete
+				}
+				return reply
+			})
+			if got := as[client.OrderPage](t, r.expect("GET /v1/orders?limit=1", "", 200, "")); got.Recovering != (c.atPosition && !c.released) {
+				t.Errorf("got %+v", got)
+			}
+			_, err := r.client().CancelPrefix(t.Context(), "a")
+			if p, _ := errors.AsType[*client.Problem](err); !errors.Is(err, client.ErrUnknown) || p.Code != client.CodeRecovering || len(b.keys) > 0 {
+				t.Errorf("got %v, leaving %q", err, b.keys)
+			}
+		})
 	}
 }

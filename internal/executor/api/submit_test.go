@@ -207,7 +207,9 @@ func (b *book) answer(shard int, request *wire.Request) *wire.Reply {
 	defer b.mu.Unlock()
 	b.asked[shard] = true
 	reply := &wire.Reply{}
-	if request.Get != nil {
+	if request.Recover != nil {
+		reply.Recovery = &wire.Recovery{Next: wire.StepNone}
+	} else if request.Get != nil {
 		reply.Orders = append(reply.Orders, b.order(request.Get.Key))
 	} else if request.List != nil && !b.released {
 		reply.Cursor = uint64(len(b.ids) + 1)

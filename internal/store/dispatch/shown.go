@@ -67,10 +67,14 @@ func (l *Leader) withSibling(o *order.Order) *order.Order {
 // lister is a peer that is being sent a listing from the disk.
 type lister struct {
 	Peer
-	show func(*order.Order) order.Redacted
+	show       func(*order.Order) order.Redacted
+	recovering bool
 }
 
 func (p lister) Send(m *wire.Message) {
+	if p.recovering && m.Reply.Problem == 0 {
+		m.Reply.Detail = wire.Incomplete
+	}
 	for i, o := range m.Reply.Orders {
 		m.Reply.Orders[i] = p.show(o.Order())
 	}
