@@ -18,7 +18,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// avoidFor is how long a signer that was slow, or refused a transaction, is used only if the others have done so since.
+// avoidFor is how long a signer that was slow or throttled, or refused a transaction, is used only if the others have done so since.
 const avoidFor = 10 * time.Second
 
 // When a signature is slow, every signer of version answersFrom or later is asked to speak.
@@ -85,7 +85,7 @@ func (s *signers) run(ctx context.Context) {
 }
 
 func (s *signers) refusedBy(peer *signer, refusal *wire.Refusal) {
-	if refusal.Signer = peer.Name; refusal.Kind() != wire.SignerUnavailable {
+	if refusal.Signer = peer.Name; refusal.Kind() != wire.SignerUnavailable || refusal.Throttled { // Its quota may be its own.
 		s.mu.Lock()
 		peer.slowAt = time.Now()
 		s.mu.Unlock()

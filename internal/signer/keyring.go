@@ -47,6 +47,7 @@ func (r *keyring) find(address common.Address) heldKey {
 func (r *keyring) load(cluster *config.Cluster) error {
 	fresh := map[common.Address]keys.Key{}
 	var encrypted []common.Address
+	var unread []error
 	for _, address := range cluster.Addresses() {
 		switch held, uri := r.find(address), cluster.KeyURIs[address]; {
 		case held.key != nil && held.uri == uri:
@@ -54,15 +55,24 @@ func (r *keyring) load(cluster *config.Cluster) error {
 		case uri == "":
 			encrypted = append(encrypted, address)
 		default:
-			key, err := r.stores.Open(context.Background(), uri)
-			if err == nil && key.Address != address {
-				err = fmt.Errorf("its uri names the key of %s", key.Address)
-			}
+			key, err := r.stores.Name(context.Background(), uri, address)
 			if err != nil {
 				return fmt.Errorf("[[key]] %s: %w", address, err)
 			}
+			if found, err := key.ReadAddress(context.Background()); err != nil {
+				unread = append(unread, fmt.Errorf("[[key]] %s: %w", address, err))
+			} else if found != address {
+				return fmt.Errorf("[[key]] %s: its uri names the key of %s", address, found)
+			}
 			fresh[address] = key
 		}
+	}
+	// A key that is away at the start must not stop the others, and signs once it is back. A reload can wait for it.
+	if len(unread) > 0 && (r.held.Load() != nil || len(unread) == len(cluster.Keys)) {
+		return unread[0]
+	}
+	for _, err := range unread {
+		r.node.Log.Warn("starting without a key, whose store is asked again at each use", "cause", err)
 	}
 	decrypted, err := r.decrypt(encrypted)
 	if err != nil {

@@ -40,7 +40,7 @@ var diagnoses = map[wire.Health]struct{ why, advice string }{
 	},
 	wire.SlowChecks: {
 		"Checks keep growing older than max_check_age before their signatures reach the journal.",
-		"Look for a slow RPC endpoint or signer, or raise max_check_age.",
+		"Mend the key store if the detail names one. Otherwise look for a slow RPC endpoint or signer, or raise max_check_age.",
 	},
 	wire.FeesTooHigh: {
 		"The chain's base fee and tip together are above the fee ceiling.",

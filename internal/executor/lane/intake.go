@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -220,7 +221,7 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 		return room, wire.Unfunded, fmt.Sprintf("an order like its last needs %s coins", order.Coins(new(big.Int).SetUint64(v.Reserve()+usual)))
 	}
 	if l.signing.staleWrites >= missesShown {
-		return room, wire.SlowChecks, "checks and signatures keep taking longer than max_check_age"
+		return room, wire.SlowChecks, cmp.Or(l.signing.trouble, "checks and signatures keep taking longer than max_check_age")
 	}
 	if l.now < l.simulateAt {
 		return room, wire.Healthy, "no endpoint serves eth_simulateV1, so gas limits rest on estimates alone"

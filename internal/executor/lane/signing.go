@@ -47,6 +47,8 @@ type signing struct {
 	hedge hedge.Policy
 	// staleWrites counts the writes in a row that came too late.
 	staleWrites int
+	// trouble is why a signer last could not sign, since the last write that was in time.
+	trouble string
 }
 
 func newSigning(maxCheckAge time.Duration) signing {
@@ -108,7 +110,7 @@ func (l *Lane) written(id uint64, stale bool) {
 	if stale {
 		s.staleWrites++
 	} else {
-		s.staleWrites = 0
+		s.staleWrites, s.trouble = 0, ""
 	}
 	s.hedge.Took(l.now-j.askedAt, len(j.request.Txs))
 	j.finish()
@@ -123,6 +125,9 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 	}
 	j := l.signing.jobs[i]
 	if refusal.Kind() == wire.SignerUnavailable {
+		if !refusal.Working {
+			l.signing.trouble = refusal.Signer + " cannot sign: " + refusal.Detail
+		}
 		switch {
 		case refusal.Working:
 			j.hedgeAt = math.MaxInt64

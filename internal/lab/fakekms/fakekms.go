@@ -64,6 +64,12 @@ func (k *KMS) NewKey(alias string) (uri string, address common.Address) {
 	return "awskms:alias/" + alias + "?region=test&endpoint=" + k.url, crypto.PubkeyToAddress(private.PublicKey)
 }
 
+// Disable has every call for a key refused, until the function that it returns is called.
+func (k *KMS) Disable(alias string) (enable func()) {
+	private, _ := k.keys.LoadAndDelete("alias/" + alias)
+	return func() { k.keys.Store("alias/"+alias, private) }
+}
+
 func (k *KMS) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var request struct {
 		KeyID                         string `json:"KeyId"`

@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/miekg/pkcs11"
@@ -23,19 +24,51 @@ import (
 // pkcs11Calls is how many sessions sign at once on one token.
 const pkcs11Calls = 16
 
-// A process may initialise a module, and log in to a token, only once. So these are shared, and never closed.
+// restartPeriod is the least time between two restarts of a module, each of which costs its other tokens a login.
+const restartPeriod = 2 * time.Second
+
+var errNoToken = errors.New("the module has no token named")
+
+// A process has one instance of a module, and one login to a token. So these are shared, and never closed.
 var loaded = struct {
 	sync.Mutex
-	modules map[string]*pkcs11.Ctx
+	modules map[string]*module
 	tokens  map[[2]string]*token
-}{modules: map[string]*pkcs11.Ctx{}, tokens: map[[2]string]*token{}}
+}{modules: map[string]*module{}, tokens: map[[2]string]*token{}}
+
+// module is a vendor's library. It may look for its tokens, or connect to them, only as it starts.
+type module struct {
+	*pkcs11.Ctx
+	// running is held for reading during every use. starts counts the restarts, the last at startedAt.
+	running   sync.RWMutex
+	starts    int
+	startedAt time.Time
+}
+
+// restart ends every session of the module, and has it look for its tokens again.
+func (m *module) restart() {
+	m.running.RLock()
+	early := time.Since(m.startedAt) < restartPeriod
+	m.running.RUnlock()
+	if early {
+		return
+	}
+	m.running.Lock()
+	defer m.running.Unlock()
+	if time.Since(m.startedAt) >= restartPeriod {
+		_, _ = m.Finalize(), m.Initialize() // If it does not start, the next use finds no token and says why.
+		m.starts, m.startedAt = m.starts+1, time.Now()
+	}
+}
 
 type token struct {
-	module *pkcs11.Ctx
+	module *module
 	label  string
 
-	mu   sync.Mutex
-	idle []*session
+	mu sync.Mutex
+	// idle are sessions from the module's start with that number.
+	idle  []*session
+	start int
 	// refused is a PIN that the token has refused. Trying it again would lock the token.
 	refused *string
 }
@@ -77,14 +110,14 @@ func loadToken(modulePath, label string) (*token, error) {
 	loaded.Lock()
 	defer loaded.Unlock()
 	if loaded.modules[modulePath] == nil {
-		module := pkcs11.New(modulePath)
-		if module == nil {
+		library := pkcs11.New(modulePath)
+		if library == nil {
 			return nil, fmt.Errorf("%s cannot be loaded as a PKCS#11 module", modulePath)
 		}
-		if err := module.Initialize(); err != nil && !is(err, pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED) {
+		if err := library.Initialize(); err != nil && !is(err, pkcs11.CKR_CRYPTOKI_ALREADY_INITIALIZED) {
 			return nil, fmt.Errorf("starting %s: %w", modulePath, err)
 		}
-		loaded.modules[modulePath] = module
+		loaded.modules[modulePath] = &module{Ctx: library, startedAt: time.Now()}
 	}
 	name := [2]string{modulePath, label}
 	if loaded.tokens[name] == nil {
@@ -95,8 +128,19 @@ func loadToken(modulePath, label string) (*token, error) {
 
 func is(err error, code uint) bool { return errors.Is(err, pkcs11.Error(code)) }
 
-// with lends a session. One that has failed is closed, so a token that was reset or put back is found and logged in to anew.
+// with lends a session. If the token is missing it restarts the module, so that a later use finds one that is new or was put back.
 func (k *tokenKey) with(use func(*session) error) error {
+	err := k.lend(use)
+	if errors.Is(err, errNoToken) || is(err, pkcs11.CKR_DEVICE_ERROR) || is(err, pkcs11.CKR_DEVICE_REMOVED) || is(err, pkcs11.CKR_TOKEN_NOT_PRESENT) {
+		k.module.restart()
+	}
+	return err
+}
+
+// lend closes a session that has failed, so a token that was reset is logged in to anew.
+func (k *tokenKey) lend(use func(*session) error) error {
+	k.module.running.RLock()
+	defer k.module.running.RUnlock()
 	s, err := k.take()
 	if err != nil {
 		return err
@@ -114,6 +158,9 @@ func (k *tokenKey) with(use func(*session) error) error {
 func (k *tokenKey) take() (*session, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
+	if k.start != k.module.starts {
+		k.idle, k.start = nil, k.module.starts
+	}
 	if last := len(k.idle) - 1; last >= 0 {
 		s := k.idle[last]
 		k.idle = k.idle[:last]
@@ -125,7 +172,7 @@ func (k *tokenKey) take() (*session, error) {
 			return k.logIn(slot, &info)
 		}
 	}
-	return nil, errors.Join(fmt.Errorf("the module has no token named %q", k.label), err)
+	return nil, errors.Join(fmt.Errorf("%w %q", errNoToken, k.label), err)
 }
 
 func (k *tokenKey) logIn(slot uint, info *pkcs11.TokenInfo) (*session, error) {

@@ -53,13 +53,21 @@ type Key struct {
 
 // Open reads the public half of the key that a URI names.
 func (s *Stores) Open(ctx context.Context, uri string) (*Key, error) {
-	ctx, cancel := context.WithTimeout(ctx, openTimeout)
-	defer cancel()
+	key, err := s.Name(ctx, uri, common.Address{})
+	if err != nil {
+		return nil, err
+	}
+	key.Address, err = key.ReadAddress(ctx)
+	return key, err
+}
+
+// Name returns the key that a URI names, without asking its store for it. It gives no signature that is not the address's.
+func (s *Stores) Name(ctx context.Context, uri string, address common.Address) (*Key, error) {
 	parsed, err := url.Parse(uri)
 	if err != nil {
 		return nil, fmt.Errorf("it is no URI: %w", errors.Unwrap(err))
 	}
-	key := &Key{useful: s.MaxCheckAge}
+	key := &Key{Address: address, useful: s.MaxCheckAge}
 	var store string
 	var most float64
 	switch parsed.Scheme {
@@ -75,14 +83,6 @@ func (s *Stores) Open(ctx context.Context, uri string) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	point, err := key.device.public(ctx)
-	if err != nil {
-		return nil, err
-	}
-	public, err := crypto.UnmarshalPubkey(point)
-	if err != nil {
-		return nil, errors.New("the key is not on the curve secp256k1")
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.queues == nil {
@@ -91,8 +91,23 @@ func (s *Stores) Open(ctx context.Context, uri string) (*Key, error) {
 	if s.queues[store] == nil {
 		s.queues[store] = &queue{limit: most, most: most}
 	}
-	key.Address, key.queue = crypto.PubkeyToAddress(*public), s.queues[store]
+	key.queue = s.queues[store]
 	return key, nil
+}
+
+// ReadAddress asks the key's store whose key it is.
+func (k *Key) ReadAddress(ctx context.Context) (common.Address, error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	point, err := k.device.public(ctx)
+	if err != nil {
+		return common.Address{}, err
+	}
+	public, err := crypto.UnmarshalPubkey(point)
+	if err != nil {
+		return common.Address{}, errors.New("the key is not on the curve secp256k1")
+	}
+	return crypto.PubkeyToAddress(*public), nil
 }
 
 // Sign implements keys.Key. It starts calls for a quarter of a check's life, and waits for them for most of the rest.

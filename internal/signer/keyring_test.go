@@ -1,0 +1,44 @@
+package signer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/fakekms"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+)
+
+func TestAKeyThatIsDisabledAtTheStartStopsNoOther(t *testing.T) {
+	fakekms.UseTestCredentials(t)
+	kms, cluster := fakekms.Start(t), &config.Cluster{KeyURIs: map[common.Address]string{}}
+	for _, alias := range []string{"sound", "disabled"} {
+		uri, address := kms.NewKey(alias)
+		cluster.Keys, cluster.KeyURIs[address] = append(cluster.Keys, config.Key{Address: address}), uri
+	}
+	start := func() (*keyring, error) {
+		ring := &keyring{node: &config.Node{Log: quiet}}
+		ring.stores.MaxCheckAge = time.Minute
+		return ring, ring.load(cluster)
+	}
+	enable := kms.Disable("disabled")
+	ring, err := start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	signs := func(i int) bool {
+		_, err := ring.find(cluster.Keys[i].Address).key.Sign(t.Context(), []common.Hash{{1}})
+		return err == nil
+	}
+	if !signs(0) || signs(1) {
+		t.Fatal("the wrong keys sign")
+	}
+	kms.Disable("sound")
+	if _, err := start(); err == nil {
+		t.Error("a signer starts with no key at all")
+	}
+	if enable(); !signs(1) {
+		t.Error("the key does not sign once it is enabled")
+	}
+}

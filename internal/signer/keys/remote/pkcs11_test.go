@@ -1,0 +1,83 @@
+//go:build cgo
+
+package remote
+
+import (
+	"fmt"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/miekg/pkcs11"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+const softHSM = "/usr/lib/softhsm/libsofthsm2.so"
+
+// addToken has another process make a token, and puts a key on it with the PIN in dir.
+func addToken(t *testing.T, stores *Stores, dir, label string) *Key {
+	must.Get(exec.Command("softhsm2-util", "--init-token", "--free", "--label", label, "--pin", "4711", "--so-pin", "unused").CombinedOutput())
+	uri := fmt.Sprintf("pkcs11:token=%s;object=key?module-path=%s&pin-source=%s/pin", label, softHSM, dir)
+	opened, _, err := openPKCS11(must.Get(url.Parse(uri)), stores.Paths)
+	must.Do(t, err)
+	token := opened.(*tokenKey)
+	soon(t, "the new token is found", func() error {
+		return token.with(func(s *session) error {
+			ctx := token.module
+			writable, err := ctx.OpenSession(must.Get(ctx.GetSessionInfo(s.handle)).SlotID, pkcs11.CKF_SERIAL_SESSION|pkcs11.CKF_RW_SESSION)
+			must.Do(t, err)
+			both := []*pkcs11.Attribute{pkcs11.NewAttribute(pkcs11.CKA_TOKEN, true), pkcs11.NewAttribute(pkcs11.CKA_LABEL, "key")}
+			secp256k1 := pkcs11.NewAttribute(pkcs11.CKA_EC_PARAMS, []byte{6, 5, 0x2b, 0x81, 4, 0, 10})
+			_, _, err = ctx.GenerateKeyPair(writable, []*pkcs11.Mechanism{pkcs11.NewMechanism(pkcs11.CKM_EC_KEY_PAIR_GEN, nil)},
+				append([]*pkcs11.Attribute{secp256k1}, both...), append(both, pkcs11.NewAttribute(pkcs11.CKA_SIGN, true)))
+			must.Do(t, ctx.CloseSession(writable))
+			return err
+		})
+	})
+	return must.Get(stores.Open(t.Context(), uri))
+}
+
+func soon(t *testing.T, what string, try func() error) {
+	t.Helper()
+	for end := time.Now().Add(20 * time.Second); ; time.Sleep(20 * time.Millisecond) {
+		if err := try(); err == nil {
+			return
+		} else if time.Now().After(end) {
+			t.Fatalf("not so that %s: %v", what, err)
+		}
+	}
+}
+
+func TestATokenThatIsNewOrWasAwayIsFound(t *testing.T) {
+	if _, err := os.Stat(softHSM); err != nil {
+		t.Skip("needs Debian's softhsm2")
+	}
+	dir, stores := t.TempDir(), &Stores{MaxCheckAge: time.Minute}
+	tokens := filepath.Join(dir, "tokens")
+	must.Do(t, os.Mkdir(tokens, 0o700))
+	must.Do(t, os.WriteFile(filepath.Join(dir, "pin"), []byte("4711"), 0o600))
+	must.Do(t, os.WriteFile(filepath.Join(dir, "conf"), []byte("directories.tokendir = "+tokens+"\n"), 0o600))
+	t.Setenv("SOFTHSM2_CONF", filepath.Join(dir, "conf"))
+	first, second := addToken(t, stores, dir, "first"), addToken(t, stores, dir, "second")
+	sign := func(key *Key) func() error {
+		return func() error {
+			_, err := key.Sign(t.Context(), digests(1))
+			return err
+		}
+	}
+	must.Do(t, sign(first)())
+
+	must.Do(t, os.Rename(tokens, tokens+".away"))
+	for range 2 * pkcs11Calls { // Each failure closes a session.
+		if sign(first)() == nil {
+			t.Fatal("a token that is away signs")
+		}
+	}
+	must.Do(t, os.Rename(tokens+".away", tokens))
+	soon(t, "the first token signs again", sign(first))
+	soon(t, "the second does", sign(second))
+}
