@@ -28,6 +28,8 @@ const (
 type bucket struct {
 	client, reader *minio.Client
 	name, prefix   string
+	// silence, unless zero, replaces downloadSilence.
+	silence time.Duration
 }
 
 // openBucket repeats none of text in an error, in case it holds a secret.
@@ -69,11 +71,11 @@ func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader
 }
 
 func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	content, _, _, err := minio.Core{Client: b.reader}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fs.ErrNotExist
+	d := &download{ctx: ctx, bucket: b, name: name}
+	if err := d.open(); err != nil {
+		return nil, err
 	}
-	return content, err
+	return d, nil
 }
 
 func (b *bucket) Size(ctx context.Context, name string) (int64, error) {

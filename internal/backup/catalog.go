@@ -31,6 +31,8 @@ type series struct {
 	seriesID
 	label       *label
 	bases, logs []object
+	// inherited means that an earlier process wrote its newest base. The sizes that were written are not known, so an object may have been cut unseen.
+	inherited bool
 }
 
 func catalogOf(prefix string, listed []Stored) *catalog {
@@ -69,7 +71,7 @@ func (c *catalog) newest() *series {
 
 func (s *series) add(o object) {
 	if o.base {
-		s.bases = append(s.bases, o)
+		s.bases = append(slices.DeleteFunc(s.bases, func(old object) bool { return old.Name == o.Name }), o)
 	} else {
 		s.logs = append(s.logs, o)
 	}

@@ -36,6 +36,8 @@ type spooled struct {
 type upkeep struct {
 	*writer
 	base *spooled
+	// failures counts the reads of a base that have failed in a row. Each tries the next store.
+	failures int
 	// listAt is when the shelf is next listed.
 	listAt time.Time
 	// foreign are the foreign objects that have been reported.
@@ -55,15 +57,26 @@ func (u *upkeep) step(ctx context.Context) error {
 		u.mu.Unlock()
 		return nil
 	}
-	wanted, chain := current.wantsBase(written), current.chain()
+	level := slices.ContainsFunc(sources, func(p polled) bool { return p.Commit >= written }) // Otherwise the stores may have gone back.
+	wanted, chain := current.wantsBase(written) || current.inherited && level, current.chain()
 	u.mu.Unlock()
 	if err := u.present(ctx, current); err != nil {
 		return err
 	}
-	if wanted {
-		return u.writeBase(ctx, current, written, sources)
+	if !wanted {
+		return u.watch(ctx, current, chain)
 	}
-	// Between listings, the two ends of what a restore would read are looked at.
+	if err := u.writeBase(ctx, current, written, sources); err != nil { // That may last, and the old base must stand meanwhile.
+		return errors.Join(err, u.watch(ctx, current, chain))
+	}
+	return nil
+}
+
+// watch looks at the two ends of what a restore would read, and now and then at all of it.
+func (u *upkeep) watch(ctx context.Context, current *series, chain []object) error {
+	if len(chain) == 0 {
+		return nil
+	}
 	looking, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	harmed := slices.ContainsFunc([]object{chain[0], chain[len(chain)-1]}, func(o object) bool {
@@ -92,12 +105,13 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, written uint64, sour
 		u.dropBase()
 	}
 	if u.base == nil {
-		i := slices.IndexFunc(sources, func(p polled) bool { return p.Generation == to.generation })
-		if i < 0 {
+		sources = slices.DeleteFunc(slices.Clone(sources), func(p polled) bool { return p.Generation != to.generation })
+		if len(sources) == 0 {
 			return nil // The log's goroutine says why.
 		}
-		began := time.Now()
+		i, began := u.failures%len(sources), time.Now()
 		if err := u.spool(ctx, sources[i].name, to.seriesID, written); err != nil {
+			u.failures++
 			u.dropBase()
 			select {
 			case <-time.After(restFactor * time.Since(began)):
@@ -117,6 +131,7 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, written uint64, sour
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	to.add(base)
+	to.inherited, u.failures = false, 0
 	return nil
 }
 

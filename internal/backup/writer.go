@@ -132,6 +132,7 @@ func (w *writer) attach(ctx context.Context, store polled) (again bool, err erro
 	if own == nil {
 		return w.begin(ctx, found, store, parent, errGeneration)
 	}
+	own.inherited = true
 	w.follow(own)
 	w.log.Info("backing up", "series", own.number, "reaches", own.reach())
 	return true, nil

@@ -41,7 +41,7 @@ func TestTheLogGoesOnAcrossRestartsElectionsAndOutages(t *testing.T) {
 			t.Errorf("%s is not encrypted", o.Name)
 		}
 	}
-	if len(series.bases) != 1 {
+	if len(series.bases) != 2 { // One for each start.
 		t.Errorf("it wrote %d bases", len(series.bases))
 	}
 }

@@ -26,10 +26,10 @@ type NodeFlags struct {
 
 // Logger returns the log that the flags ask for.
 func (f *NodeFlags) Logger() *slog.Logger {
-	options := &slog.HandlerOptions{Level: f.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	out, options := newLogWriter(os.Stderr), &slog.HandlerOptions{Level: f.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(out, options)
 	if f.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
+		handler = slog.NewJSONHandler(out, options)
 	}
 	return slog.New(handler).With("node", f.Name)
 }

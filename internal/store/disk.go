@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -16,8 +15,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
@@ -206,23 +203,6 @@ func (d *disk) Scan(lo, hi []byte) iter.Seq2[[]byte, []byte] {
 			more = yield(it.Key(), value) && it.Next()
 		}
 		d.must(it.Close())
-	}
-}
-
-// verify checks a snapshot's tables before they are sent, so that damage which this node has not
-// yet come across does not spread to another.
-func (d *disk) verify(dir string) {
-	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
-	d.must(err)
-	readerOptions := PebbleOptions(d.log.Logger).MakeReaderOptions()
-	for _, path := range tables {
-		file, err := vfs.Default.Open(path)
-		d.must(err)
-		readable, err := sstable.NewSimpleReadable(file)
-		d.must(err)
-		table, err := sstable.NewReader(context.Background(), readable, readerOptions)
-		d.must(err)
-		d.must(errors.Join(table.ValidateBlockChecksums(), table.Close()))
 	}
 }
 

@@ -20,15 +20,17 @@ func OpenWithMajority(ctx context.Context, node *config.Node) (absent []string, 
 	return replica.OpenWithMajority(ctx, cfg)
 }
 
-// watchConflicts tells the dispatcher of a voter that the restart gate keeps out because its commits are not the shard's.
-func (s *store) watchConflicts(ctx context.Context) {
+// watchRoster tells the dispatcher of a voter that the restart gate keeps out because its commits are not the shard's.
+// It also warns of stores that have no vote.
+func (s *store) watchRoster(ctx context.Context) {
 	ticker := time.NewTicker(conflictPeriod)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ticker.C:
-			name := s.replica.Status().Conflict
-			s.lead(func(now dispatch.Clock) { s.leader.Conflict(name, now) })
+			status := s.replica.Status()
+			s.node.Warnings.Set("roster", withoutVotes(s.node.Current().Stores, s.shard, status)...)
+			s.lead(func(now dispatch.Clock) { s.leader.Conflict(status.Conflict, now) })
 		case <-ctx.Done():
 			return
 		}

@@ -30,6 +30,7 @@ func (s *store) keepYielding(ctx context.Context) {
 func (s *store) findHeir() (heir, why string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.turns.Add(1)
 	own := dispatch.HandicapOf(s.connected, s.DiskFull())
 	s.notes.mu.Lock()
 	s.notes.handicap = own

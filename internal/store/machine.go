@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
@@ -88,6 +89,9 @@ func (s *store) apply(entry replica.Entry, command *ledger.Command) {
 		s.dropOutdated()
 	}
 	if !leading {
+		if s.leader != nil { // The entry may have changed the members, and the next leader may be a new one.
+			s.announce()
+		}
 		return
 	}
 	s.leadLocked(func(now dispatch.Clock) {
@@ -130,7 +134,7 @@ func (s *store) Checkpoint(dir string) (index uint64, err error) {
 			return err
 		}
 		from, index = s.disk, s.Durable()
-		return from.db.Checkpoint(dir)
+		return from.copyTo(dir)
 	})
 	if err == nil {
 		from.verify(dir)
@@ -143,6 +147,9 @@ func (s *store) Restore(dir string, index uint64) error {
 	defer s.saver.mu.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.disk.log.opens(dir); err != nil {
+		return fmt.Errorf("%w; this node's own state is unharmed, so start it again", err)
+	}
 	if err := errors.Join(stageState(s.node.DataDir, dir), s.disk.close()); err != nil {
 		return err
 	}
@@ -167,15 +174,7 @@ func (s *store) Stores() (views []wire.StoreView) {
 	return views
 }
 
-// voters names the members that vote, in order.
-func (s *store) voters() (names []string) {
-	for _, m := range s.replica.Status().Members {
-		if m.Voter {
-			names = append(names, m.Name)
-		}
-	}
-	return names
-}
+func (s *store) voters() []string { return votersOf(s.replica.Status()) }
 
 func (s *store) DiskFull() bool { return s.saver.free.Load() < s.node.Cluster.Tuning.MinFreeDisk }
 

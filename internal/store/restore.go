@@ -2,6 +2,7 @@ package store
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -48,19 +49,24 @@ func readOrigin(d *disk) *backup.Point {
 
 // Preview says what a restore would give, as far as the backup is sound, and keeps nothing.
 func Preview(ctx context.Context, node *config.Node, from backup.Reading) (*Restored, error) {
-	r := newRebuilder(node)
-	defer r.clear()
-	return r.rebuild(ctx, from, true)
+	if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
+		return nil, err
+	}
+	return rehearse(ctx, node.Cluster, node.Cluster.Store(node.Name).Shard, from, node.DataDir, true)
 }
 
 // Rehearse rebuilds a shard's state as Restore does, in a new directory under scratch, and keeps nothing. It needs none of a store's files.
 func Rehearse(ctx context.Context, cluster *config.Cluster, shard int, from backup.Reading, scratch string) (*Restored, error) {
+	return rehearse(ctx, cluster, shard, from, scratch, false)
+}
+
+func rehearse(ctx context.Context, cluster *config.Cluster, shard int, from backup.Reading, scratch string, partial bool) (*Restored, error) {
 	dir, err := os.MkdirTemp(scratch, "kestrel-verify-")
 	if err != nil {
 		return nil, err
 	}
 	r := &rebuilder{node: &config.Node{Cluster: cluster, Log: slog.New(slog.DiscardHandler), DataDir: filepath.Join(dir, restoringDir)}, shard: shard}
-	restored, err := r.rebuild(ctx, from, false)
+	restored, err := r.rebuild(ctx, from, partial)
 	return restored, errors.Join(err, os.RemoveAll(dir))
 }
 
@@ -72,6 +78,11 @@ func Restore(ctx context.Context, node *config.Node, from backup.Reading, partia
 		return nil, err
 	}
 	home, logDir := node.DataDir, cfg.Dir
+	release, err := claimDataDir(ctx, home)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	for _, dir := range []string{logDir, filepath.Join(home, stateDir), filepath.Join(home, stagedDir)} {
 		if _, err := os.Stat(dir); err == nil {
 			return nil, fmt.Errorf("%s is not empty, and may be newer than the backup. To restore anyway, stop the store and move that directory away", home)
@@ -166,7 +177,7 @@ func (r *rebuilder) Base(state io.Reader) error {
 	for files := tar.NewReader(state); ; {
 		header, err := files.Next()
 		if errors.Is(err, io.EOF) {
-			return wal.SyncDir(vfs.Default, dir)
+			return cmp.Or(diskLog{r.node.Log}.opens(dir), wal.SyncDir(vfs.Default, dir))
 		} else if err != nil {
 			return err
 		}

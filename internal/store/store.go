@@ -52,6 +52,8 @@ type store struct {
 	pace    *rate.Limiter
 	// warmFrom is the first term of which this process applied a command while its leader was alive, or zero. warmTo is the last.
 	warmFrom, warmTo atomic.Uint64
+	// turns counts the times that findHeir has had the lock.
+	turns atomic.Uint64
 
 	mu        sync.Mutex
 	disk      *disk
@@ -92,6 +94,11 @@ func run(ctx context.Context, node *config.Node) error {
 	if err != nil {
 		return err
 	}
+	release, err := claimDataDir(ctx, node.DataDir)
+	if err != nil {
+		return err
+	}
+	defer release()
 	listener, err := tcp.Listen(ctx, self.Listen)
 	if err != nil {
 		return err
@@ -119,7 +126,8 @@ func run(ctx context.Context, node *config.Node) error {
 	tasks.Go(func() error { s.keepReading(life); return nil })
 	tasks.Go(func() error { s.keepAsking(life); return nil })
 	tasks.Go(func() error { s.keepYielding(life); return nil })
-	tasks.Go(func() error { s.watchConflicts(life); return nil })
+	tasks.Go(func() error { s.watchRoster(life); return nil })
+	tasks.Go(func() error { watchLock(life, &s.turns, s.replica); return nil })
 	tasks.Go(func() error { return ops.Serve(life, self.Ops, registry, s.ready) })
 	tasks.Go(func() error {
 		link.Serve(life, node.Log, listener, node.TLS, func(conn *link.Conn) { s.serve(life, conn) })
@@ -138,11 +146,15 @@ func open(node *config.Node, shard int) (s *store, err error) {
 }
 
 // load opens the state on disk. Nothing else may be using the store.
-func (s *store) load() (err error) {
-	if s.disk, err = openDisk(s.node.DataDir, s.node.Log); err != nil {
+func (s *store) load() error {
+	opened, err := openDisk(s.node.DataDir, s.node.Log)
+	if err != nil {
 		return err
 	}
-	if s.ledger, err = ledger.Open(s.disk, s.shard, s.node.Cluster.Shards); err == nil {
+	s.disk = opened
+	state, err := ledger.Open(s.disk, s.shard, s.node.Cluster.Shards)
+	if err == nil {
+		s.ledger = state
 		err = s.checkPlacement()
 	}
 	if err != nil {
@@ -217,6 +229,11 @@ func ForceRecover(node *config.Node) error {
 	if err != nil {
 		return err
 	}
+	release, err := claimDataDir(context.Background(), node.DataDir)
+	if err != nil {
+		return err
+	}
+	defer release()
 	s, err := open(node, self.Shard)
 	if err != nil {
 		return err

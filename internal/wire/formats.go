@@ -50,6 +50,11 @@ type ChainWindow struct {
 const (
 	// StateDiffers means that the same log has given a store another state than the others.
 	StateDiffers WarningKind = "state_differs"
+	// DiskLow names a store under min_free_disk, and RefusingForDisk a leader that is.
+	DiskLow         WarningKind = "disk_low"
+	RefusingForDisk WarningKind = "disk_full"
+	// NotAVoter names a configured store that has no vote.
+	NotAVoter WarningKind = "not_a_voter"
 	// WitnessUnsaved means that a signer cannot keep its file, so after a restart it would notice no rollback.
 	WitnessUnsaved WarningKind = "witness_unsaved"
 )

@@ -74,7 +74,7 @@ func shardTroubles(shard *client.Shard) []client.Warning {
 			spare++
 		}
 	}
-	troubles := nodesDown("store", stores, "Its shard runs while a majority of its stores does.")
+	troubles := nodesDown("store", stores, "Or it has stored nothing new for 5 s. Its shard runs while a majority of its stores does.")
 	for i := range troubles {
 		if troubles[i].Detail = fmt.Sprintf("shard %d can lose %d more", shard.Shard, spare); spare <= 0 {
 			troubles[i].Detail = fmt.Sprintf("shard %d stops if it loses another", shard.Shard)

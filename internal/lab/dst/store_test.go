@@ -375,7 +375,7 @@ func (s *store) Scan(peer dispatch.Peer, request *wire.Request) {
 
 func (s *store) Stores() (views []wire.StoreView) {
 	for _, m := range s.core.Status().Members {
-		views = append(views, wire.StoreView{Member: wire.Member(m.Member), Healthy: m.Live, Learner: !m.Voter})
+		views = append(views, wire.StoreView{Member: wire.Member(m.Member), Healthy: m.Live, Match: m.Match, Learner: !m.Voter})
 	}
 	return views
 }

@@ -47,6 +47,7 @@ type rig struct {
 	*testing.T
 	*storeclient.Shard
 	client    *storeclient.Client
+	node      *config.Node
 	authority pki.Pair
 	running   sync.WaitGroup
 	a, b      *voter
@@ -64,6 +65,7 @@ func newRig(t *testing.T) *rig {
 		cluster.Stores = append(cluster.Stores, config.Store{Endpoint: config.Endpoint{Name: m.Name, Address: m.Address}})
 	}
 	node := &config.Node{Cluster: cluster, Log: quiet, TLS: r.credentials(pki.Identity{Name: "executor", Role: pki.Executor})}
+	r.node = node
 	r.client = storeclient.New(node, func(_ int, m *wire.Message) { r.heard <- m })
 	r.Shard = r.client.Shards[0]
 	r.running.Go(func() { r.client.Run(t.Context()) })
@@ -228,6 +230,20 @@ func TestTheLeadersListOfVotersIsFollowed(t *testing.T) {
 	r.expectAnswer(done, r.a, false)
 	r.lead(fresh, 2)
 	r.expectAnswer(r.start(t.Context()), fresh, false)
+}
+
+func TestStoresThatTheFileGainsAreDialledWhileThereIsNoLeader(t *testing.T) {
+	r := newRig(t)
+	r.members = nil
+	renamed, moved := r.addVoter("c"), r.addVoter("a")
+	cluster := &config.Cluster{Shards: 1}
+	for _, m := range r.members {
+		cluster.Stores = append(cluster.Stores, config.Store{Endpoint: config.Endpoint{Name: m.Name, Address: m.Address}})
+	}
+	r.node.Adopt(cluster)
+	renamed.conn, moved.conn = next(t, renamed.conns), next(t, moved.conns)
+	r.lead(renamed, 1)
+	r.expectAnswer(r.start(t.Context()), renamed, false)
 }
 
 func TestALeadersRefusalOfOrdersIsRepeatedBrieflyAndOnlyForOrders(t *testing.T) {

@@ -37,8 +37,10 @@ type Shard struct {
 
 	mu      sync.Mutex
 	members map[string]context.CancelFunc
-	leader  *link.Conn
-	term    uint64
+	// configured holds the addresses in the file that are being dialled.
+	configured map[string]string
+	leader     *link.Conn
+	term       uint64
 	// changed is closed when leader changes, and since is when it last did.
 	changed chan struct{}
 	since   time.Time
@@ -52,7 +54,7 @@ func newShard(node *config.Node, number int, listen Listener) *Shard {
 	return &Shard{
 		Number: number, node: node, listen: listen, since: time.Now(), changed: make(chan struct{}),
 		role: pki.IdentityOf(node.TLS.Certificates[0].Leaf).Role, witness: witness.NewMemory(),
-		members: map[string]context.CancelFunc{}, waiting: map[uint64]chan *wire.Reply{},
+		members: map[string]context.CancelFunc{}, configured: map[string]string{}, waiting: map[uint64]chan *wire.Reply{},
 	}
 }
 
@@ -168,16 +170,10 @@ func (s *Shard) take(id uint64) chan *wire.Reply {
 }
 
 func (s *Shard) run(ctx context.Context) {
-	var configured []wire.Member
-	for _, store := range s.node.Cluster.Stores {
-		if store.Shard == s.Number {
-			configured = append(configured, wire.Member{Name: store.Name, Address: store.Address})
-		}
-	}
 	if s.role == pki.Signer && s.node.DataDir != "" {
 		s.keepWitness(ctx)
 	}
-	s.connect(ctx, configured)
+	s.followFile(ctx)
 	if s.serves() {
 		s.keepReporting(ctx)
 	}
@@ -202,11 +198,43 @@ func (s *Shard) keepReporting(ctx context.Context) {
 	for {
 		select {
 		case <-ticker.C:
-			s.Send(s.report())
+			if !s.Send(s.report()) {
+				s.followFile(ctx)
+			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// followFile dials the stores that the configuration has gained or moved since the last call. Without a leader, nothing else would name them.
+func (s *Shard) followFile(ctx context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, store := range s.node.Current().Stores {
+		if store.Shard != s.Number || s.configured[store.Name] == store.Address {
+			continue
+		}
+		if stop := s.members[store.Name]; stop != nil {
+			stop()
+		}
+		s.configured[store.Name] = store.Address
+		s.dial(ctx, wire.Member{Name: store.Name, Address: store.Address})
+	}
+}
+
+// dial needs the lock.
+func (s *Shard) dial(ctx context.Context, member wire.Member) {
+	dialing, stop := context.WithCancel(ctx)
+	s.members[member.Name] = stop
+	s.tasks.Go(func() {
+		peer := pki.Identity{Name: member.Name, Role: pki.Store}
+		link.Maintain(dialing, s.node.Log, s.node.TLS, member.Address, peer, func(conn *link.Conn) {
+			s.testify(conn)
+			conn.ReceiveMessages(func(m *wire.Message) { s.receive(ctx, conn, m) })
+			s.announce(ctx, conn, &wire.Leader{})
+		})
+	})
 }
 
 // connect keeps a connection to each of members and to no other voter. A name keeps the address
@@ -222,19 +250,11 @@ func (s *Shard) connect(ctx context.Context, members []wire.Member) {
 			delete(former, member.Name)
 			continue
 		}
-		dialing, stop := context.WithCancel(ctx)
-		s.members[member.Name] = stop
-		s.tasks.Go(func() {
-			peer := pki.Identity{Name: member.Name, Role: pki.Store}
-			link.Maintain(dialing, s.node.Log, s.node.TLS, member.Address, peer, func(conn *link.Conn) {
-				s.testify(conn)
-				conn.ReceiveMessages(func(m *wire.Message) { s.receive(ctx, conn, m) })
-				s.announce(ctx, conn, &wire.Leader{})
-			})
-		})
+		s.dial(ctx, member)
 	}
-	for _, stop := range former {
+	for name, stop := range former {
 		stop()
+		delete(s.configured, name)
 	}
 }
 

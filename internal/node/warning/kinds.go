@@ -42,6 +42,19 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "The same log has given a store another state than the others. One that a majority outvotes stops itself. While no majority agrees, the shard serves nothing.",
 		Advice: "If a store has stopped itself, move its data directory aside and start it on an empty one. Otherwise follow Checksums in docs/upgrade.md. Report the bug.",
 	},
+	wire.RefusingForDisk: {
+		Urgent: true,
+		Why:    "A shard's leader has less than min_free_disk, so it refuses new orders. It still finishes the open ones.",
+		Advice: "Make room on any of the shard's stores, which then takes the lead.",
+	},
+	wire.DiskLow: {
+		Why:    "A store has less than min_free_disk. It would refuse new orders if it led, and it stops if its disk fills.",
+		Advice: "Make room on its disk, or start it on a larger, empty one.",
+	},
+	wire.NotAVoter: {
+		Why:    "A store is in cluster.toml and has no vote, as after force-recover. The shard can lose fewer stores than the file suggests.",
+		Advice: "Start it on an empty directory and add it with `kestrel store replace --new NAME`, or delete its table.",
+	},
 	wire.WitnessUnsaved: {
 		Why:    "A signer cannot write its file, so after a restart it would not notice stores that have gone back in time.",
 		Advice: "Give it a writable directory with --data-dir.",

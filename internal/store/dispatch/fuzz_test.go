@@ -33,6 +33,7 @@ type shard struct {
 	lease, maxCheckAge time.Duration
 	witnesses          *witness.Panel
 	stores             []wire.StoreView
+	diskFull           bool
 	// window, unless zero, is the configured one.
 	window int
 	rules  *policy.Rules
@@ -51,7 +52,7 @@ func (p *peer) Send(m *wire.Message) {
 
 func (s *shard) Propose(c *ledger.Command) { s.proposed = append(s.proposed, ledger.Encode(c)) }
 func (s *shard) Stores() []wire.StoreView  { return s.stores }
-func (*shard) DiskFull() bool              { return false }
+func (s *shard) DiskFull() bool            { return s.diskFull }
 func (*shard) Waited(time.Duration)        {}
 
 func (s *shard) Scan(p dispatch.Peer, r *wire.Request) {

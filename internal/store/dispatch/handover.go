@@ -64,7 +64,7 @@ func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
 	if !sure || now.Monotonic-l.began.Monotonic < handOverAfter {
 		return "", ""
 	}
-	stores := l.host.Stores()
+	stores := l.stores(heirLag)
 	fitter := slices.DeleteFunc(slices.Clone(l.reports), func(r *report) bool {
 		votes := slices.ContainsFunc(stores, func(s wire.StoreView) bool { return s.Member.Name == r.Name && s.Healthy && !s.Learner })
 		return !votes || r.Name == l.cfg.Name || r.Handicap >= own || now.Monotonic-r.at > wire.ReportPeriod

@@ -106,6 +106,7 @@ type Leader struct {
 	witnessing witnessing
 	census     census
 	orphans    orphanSearch
+	copies     copies
 	// rulesProposed counts the changes of a chain's rules that are on their way.
 	rulesProposed int
 	disputed      bool
@@ -258,6 +259,7 @@ func (l *Leader) tick() {
 	l.reviewSymptoms()
 	l.reviewWebhooks()
 	l.reviewClocks()
+	l.reviewStores()
 	l.reviewWitnesses()
 	l.showCommit(false)
 	l.history.roll(l.now)

@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -130,7 +131,7 @@ func TestALeaderThatHearsNoneOfItsExecutorsHandsOver(t *testing.T) {
 		oneSpeaks bool
 		want      string
 	}{{"all are silent", 2, false, "fitter"}, {"one is heard", 2, true, ""}, {"the only one may be at fault", 1, false, ""}} {
-		fitter := wire.StoreView{Member: wire.Member{Name: "fitter"}, Healthy: true}
+		fitter := wire.StoreView{Member: wire.Member{Name: "fitter"}, Healthy: true, Match: math.MaxUint64}
 		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, lease: 400 * time.Millisecond, stores: []wire.StoreView{fitter}}
 		s.restart(t)
 		beat := &wire.Message{Heartbeat: &wire.Heartbeat{Chains: []uint64{lane.ChainID}, CanSign: true}}
@@ -165,7 +166,7 @@ func TestALeaderThatIsCutFromItsSignersHandsOver(t *testing.T) {
 		{"one is sound", [2]*wire.Heartbeat{nil, heard}, step, ""},
 		{"it has just stood still", [2]*wire.Heartbeat{deaf, deaf}, time.Second, ""},
 	} {
-		fitter := wire.StoreView{Member: wire.Member{Name: "fitter"}, Healthy: true}
+		fitter := wire.StoreView{Member: wire.Member{Name: "fitter"}, Healthy: true, Match: math.MaxUint64}
 		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, lease: 400 * time.Millisecond, stores: []wire.StoreView{fitter}}
 		s.restart(t)
 		signers := [2]*peer{{}, {}}

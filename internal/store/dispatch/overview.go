@@ -14,7 +14,7 @@ func (l *Leader) Overview() *wire.Overview {
 	counts := l.ledger.Counts()
 	view := &wire.Overview{
 		Shard: l.cfg.Shard, Leader: l.cfg.Name, Term: l.term, Applied: l.ledger.Applied(), Now: l.now.Wall,
-		Stores: l.host.Stores(), Counts: counts[:], History: slices.Clone(l.history.seconds), Warnings: l.Warnings(),
+		Stores: l.stores(healthyLag), Counts: counts[:], History: slices.Clone(l.history.seconds), Warnings: l.Warnings(),
 		Versions: l.versions(), Recovering: l.ledger.Recovering(),
 	}
 	for _, s := range l.sessions {

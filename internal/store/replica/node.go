@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/wal"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -33,6 +34,7 @@ type Node struct {
 
 	wakeWriter, wakeApplier chan struct{}
 	receiving               sync.Mutex // held while a snapshot comes in
+	replacing               *semaphore.Weighted
 
 	mu    sync.Mutex
 	core  *consensus.Core
@@ -47,7 +49,7 @@ func Open(cfg Config, m Machine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, machine: m, peers: map[consensus.ID]*peer{},
+		cfg: cfg, machine: m, replacing: semaphore.NewWeighted(1), peers: map[consensus.ID]*peer{},
 		wakeWriter: make(chan struct{}, 1), wakeApplier: make(chan struct{}, 1),
 	}
 	if n.log, err = cfg.openLog(); err != nil {
@@ -317,7 +319,12 @@ func (n *Node) Yield(to, why string) (began bool) {
 
 // Replace swaps the voter old for fresh, which must be running with an empty disk. With no old, it only adds. Call it
 // on the leader. After ErrNotLeader or a timeout, the same call on the current leader goes on from where this stopped.
+// Calls take turns.
 func (n *Node) Replace(ctx context.Context, old string, fresh Member) (err error) {
+	if err := n.replacing.Acquire(ctx, 1); err != nil {
+		return fmt.Errorf("another replacement is under way; repeat the request: %w", err)
+	}
+	defer n.replacing.Release(1)
 	waitErr := n.await(ctx, func(c *consensus.Core) (done bool) {
 		done, err = c.Replace(old, fresh)
 		return done || err != nil

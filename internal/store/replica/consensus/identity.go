@@ -92,6 +92,8 @@ func (c *Core) giveWay() {
 		c.fail(ErrSuperseded)
 	case rival.Floor != Position{} && rival.Floor.Less(c.log.committed()):
 		c.obstacle = ErrConflict
+	case rival.absent() && c.writeStalled():
+		// It could not report, and outbidding its stand-in would only make the others wait again.
 	case c.obstacle == nil && (rival.Standing != Starting || c.now >= me.outbidAt):
 		me.self, me.outbid = Incarnation{ID: c.id, Number: rival.Number + 1, Boot: me.self.Boot}, true
 		c.shutGate()

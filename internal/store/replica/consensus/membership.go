@@ -77,8 +77,14 @@ func (c *Core) Replace(old string, fresh Member) (done bool, err error) {
 	}
 	defer c.advance()
 	for _, s := range roster.Seats {
-		if !s.Voter && s.Name != fresh.Name { // left by a replacement that was given up
-			return false, c.proposeRoster(pb.ConfChangeRemoveNode, s.Name, roster.without(s.Name))
+		switch {
+		case s.Voter || s.Name == fresh.Name:
+		case c.live(IDOf(s.Name)):
+			return false, fmt.Errorf("%q is still joining this shard: finish that replacement first, or stop that store to give it up", s.Name)
+		default: // It has never voted, so its name may be tried again.
+			next := roster
+			next.Seats = roster.otherSeats(s.Name)
+			return false, c.proposeRoster(pb.ConfChangeRemoveNode, s.Name, next)
 		}
 	}
 	seat, seated := roster.seat(fresh.Name)

@@ -26,6 +26,7 @@ type Status struct {
 	Commit  uint64
 	Applied uint64
 	Members []MemberStatus
+	Removed []string // the names that were replaced
 	// Generation names the history that this node holds. It is 0 on an empty disk, until a peer has answered.
 	Generation uint64
 	// Obstacle says why the gate will not open: ErrConflict or ErrOutdated.
@@ -81,7 +82,7 @@ func (c *Core) Roster() Roster {
 func (c *Core) Status() Status {
 	s := Status{
 		Name: c.cfg.Name, Term: c.log.State.Term, Gate: c.View().Gate, Generation: c.Roster().Generation,
-		First: c.log.Base.Index + 1, Commit: c.log.Commit, Applied: c.machine.applied, Obstacle: c.obstacle,
+		First: c.log.Base.Index + 1, Commit: c.log.Commit, Applied: c.machine.applied, Obstacle: c.obstacle, Removed: c.Roster().Removed,
 	}
 	if c.raft == nil {
 		census := c.census()

@@ -1,0 +1,67 @@
+package store
+
+import (
+	"archive/tar"
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/backup"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+func TestAStoreThatHasAppliedNothingSinceItsStartGivesASoundSnapshot(t *testing.T) {
+	first := withKeys(t, "a", "b")
+	must.Do(t, first.disk.close())
+	from := openIn(t, first.node.DataDir)
+	for range 2 { // The second sender has only just received it.
+		dir, to := filepath.Join(t.TempDir(), "snapshot"), withKeys(t, "old")
+		must.Do(t, to.Restore(dir, must.Get(from.Checkpoint(dir))))
+		expectSnapshot(t, to)
+		from = to
+	}
+}
+
+// spoiltSnapshot is what version 4 could send, or give to the backup.
+func spoiltSnapshot(t *testing.T) (dir string, index uint64) {
+	dir, index = snapshot(t, "a", "b")
+	must.Do(t, os.Truncate(must.Get(filepath.Glob(filepath.Join(dir, "MANIFEST-*")))[0], 0))
+	return dir, index
+}
+
+func TestASnapshotThatDoesNotOpenReplacesNothing(t *testing.T) {
+	s := withKeys(t, "old")
+	if s.Restore(spoiltSnapshot(t)) == nil {
+		t.Fatal("it was taken")
+	}
+	must.Do(t, s.disk.close())
+	if openIn(t, s.node.DataDir).ledger.Order("old") == nil {
+		t.Error("the state is gone")
+	}
+}
+
+func TestABaseThatDoesNotOpenIsDamaged(t *testing.T) {
+	dir, _ := spoiltSnapshot(t)
+	var base bytes.Buffer
+	files := tar.NewWriter(&base)
+	must.Do(t, files.AddFS(os.DirFS(dir)))
+	must.Do(t, files.Close())
+	if newRebuilder(newNode(t.TempDir())).Base(&base) == nil {
+		t.Error("a restore would not try an older one")
+	}
+}
+
+func TestADataDirectoryServesOneProcess(t *testing.T) {
+	s := withKeys(t, "a")
+	release := must.Get(claimDataDir(t.Context(), s.node.DataDir))
+	defer release()
+	_, restoreErr := Restore(t.Context(), s.node, backup.Reading{}, false)
+	for _, err := range []error{ForceRecover(s.node), Run(t.Context(), s.node), restoreErr} {
+		if err == nil || !strings.Contains(err.Error(), "in use") {
+			t.Errorf("got %v", err)
+		}
+	}
+	must.Get(s.Checkpoint(filepath.Join(t.TempDir(), "snapshot")))
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// copyTo makes a copy of the state, for a snapshot or a backup. Pebble copies as much of its manifest as this process has written to, which
+// is none of it before the first change. So one is made first, by deleting a key that no table uses.
+func (d *disk) copyTo(dir string) error {
+	if err := errors.Join(d.db.Delete([]byte{0}, pebble.NoSync), d.db.Flush()); err != nil {
+		return err
+	}
+	return d.db.Checkpoint(dir)
+}
+
+// opens returns why a copy of a state cannot be opened, or nil. The error wraps none, since the fault is the copy's and not the disk's.
+func (l diskLog) opens(dir string) error {
+	options := PebbleOptions(l.Logger)
+	options.ReadOnly = true
+	db, err := pebble.Open(dir, options)
+	if err != nil {
+		return fmt.Errorf("the copy of the state does not open: %s", err.Error())
+	}
+	return errors.Join(db.Close(), os.Remove(filepath.Join(dir, "LOCK")))
+}
+
+// verify checks a snapshot's tables before they are sent, so that damage which this node has not
+// yet come across does not spread to another.
+func (d *disk) verify(dir string) {
+	d.must(d.log.opens(dir))
+	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
+	d.must(err)
+	readerOptions := PebbleOptions(d.log.Logger).MakeReaderOptions()
+	for _, path := range tables {
+		file, err := vfs.Default.Open(path)
+		d.must(err)
+		readable, err := sstable.NewSimpleReadable(file)
+		d.must(err)
+		table, err := sstable.NewReader(context.Background(), readable, readerOptions)
+		d.must(err)
+		d.must(errors.Join(table.ValidateBlockChecksums(), table.Close()))
+	}
+}

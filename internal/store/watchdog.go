@@ -1,0 +1,37 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/store/replica"
+)
+
+const watchdogPeriod = 4 * yieldPeriod
+
+// replicated is the part of a replica that the watchdog needs.
+type replicated interface {
+	Status() replica.Status
+	Propose(term uint64, data []byte) error
+}
+
+// watchLock makes a leader hand over if something hangs while it holds the store's lock, such as a read of the disk.
+// The replica times only its own tasks, and nothing can be proposed without the lock. So while turns, which count takings of
+// the lock, stand still, this proposes an empty entry. Applying it needs the lock, and is timed.
+func watchLock(ctx context.Context, turns *atomic.Uint64, log replicated) {
+	ticker := time.NewTicker(watchdogPeriod)
+	defer ticker.Stop()
+	for last := turns.Load(); ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if now := turns.Load(); now != last {
+			last = now
+		} else if status := log.Status(); status.Leader == status.Name && status.Applied == status.Commit {
+			_ = log.Propose(status.Term, nil) // It fails only once the term is ending.
+		}
+	}
+}
