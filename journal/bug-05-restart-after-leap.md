@@ -24,3 +24,19 @@ one replica never saves, one restarts after every entry, and one saves and evict
 It compares their checksums, and the records of chains, lanes and blocks that the checksum leaves out.
 
 **Cost.** None at version 5. At version 4, one lookup for each prerequisite when a store opens.
+
+## The second fault: three different checksums stopped all three stores
+
+A store stopped when most voters differed from it, without asking whether they agreed with each other.
+
+Two others' sums are seldom of one index, so a store cannot tell that by itself. But a voter that sees a majority on its own side already names the odd store in a warning, and reports carry warnings.
+So a store now stops only if most differ from it *and* one of them names it. That needs no new field, and works beside version 4. Agreement counts only at or after the first index that differed:
+with an earlier one, the first store to hear of a three-way split would have named another.
+
+A store that differs from any other, with no majority known on its side, is *disputed*. While it leads, it answers for no order and signs nothing. It still adds empty entries and sends snapshots,
+so that the dispute can end: a missing store starts, or an operator empties one. A halt in the log was the other way, and would have needed an operator even when a third store decided at once.
+
+`TestAStoreStopsOnlyIfAMajorityAgreesOnAnotherState` replaces the judge's old test, with its cases and the split ones. The old judge stopped on three different sums when tried.
+`TestALeaderWhoseStateIsDisputedServesNothingUntilThatEnds` has the wait. With only this half fixed, the tester's case stopped one store and not three, and the shard went on.
+
+The cost is that two stores which differ, with the third down, now serve nothing. And a sound leader may pause for up to a second when a follower diverges.

@@ -57,7 +57,9 @@ func TestADataDirectoryServesOneProcess(t *testing.T) {
 	s := withKeys(t, "a")
 	release := must.Get(claimDataDir(t.Context(), s.node.DataDir))
 	defer release()
-	_, restoreErr := Restore(t.Context(), s.node, backup.Reading{}, false)
+	restoring := newNode(t.TempDir())
+	defer must.Get(claimDataDir(t.Context(), restoring.DataDir))()
+	_, restoreErr := Restore(t.Context(), restoring, backup.Reading{}, false)
 	for _, err := range []error{ForceRecover(s.node), Run(t.Context(), s.node), restoreErr} {
 		if err == nil || !strings.Contains(err.Error(), "in use") {
 			t.Errorf("got %v", err)

@@ -13,10 +13,10 @@ import (
 // A store that was killed a moment ago may still be dying.
 const claimPatience, claimPause = 2 * time.Second, 20 * time.Millisecond
 
-// claimDataDir keeps other processes out of a data directory. It must come before anything there is touched.
+// claimDataDir keeps other processes out of a data directory. It must come before anything there is changed. release is never nil.
 func claimDataDir(ctx context.Context, dir string) (release func(), err error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+		return func() {}, err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), claimPatience)
 	defer cancel()

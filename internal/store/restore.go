@@ -78,17 +78,14 @@ func Restore(ctx context.Context, node *config.Node, from backup.Reading, partia
 		return nil, err
 	}
 	home, logDir := node.DataDir, cfg.Dir
-	release, err := claimDataDir(ctx, home)
-	if err != nil {
-		return nil, err
-	}
+	release, inUse := claimDataDir(ctx, home)
 	defer release()
 	for _, dir := range []string{logDir, filepath.Join(home, stateDir), filepath.Join(home, stagedDir)} {
 		if _, err := os.Stat(dir); err == nil {
 			return nil, fmt.Errorf("%s is not empty, and may be newer than the backup. To restore anyway, stop the store and move that directory away", home)
 		}
 	}
-	if err := noneRunning(ctx, cfg); err != nil {
+	if err := cmp.Or(inUse, noneRunning(ctx, cfg)); err != nil {
 		return nil, err
 	}
 	r := newRebuilder(node)

@@ -2,11 +2,13 @@ package dispatch_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -87,5 +89,23 @@ func TestOpenBug60ALeaderThatIsCutFromItsOnlySignerHandsOver(t *testing.T) {
 	s.replicate(t, time.Second, 0)
 	if heir, _ := s.Heir(wire.NoHandicap, s.now); heir != "a" {
 		t.Errorf("after a second without its signer, the heir is %q", heir)
+	}
+}
+
+func TestOpenBug68AnElectionKeepsTheWarningOfLostOrders(t *testing.T) {
+	knownbug.Expect(t, 68)
+	s := startedShard(t)
+	warns := func() bool {
+		s.pass(t, 2*time.Second)
+		s.pass(t, 2*time.Second)
+		return slices.ContainsFunc(s.Warnings(), func(w wire.Warning) bool { return w.Kind == wire.OrdersLost })
+	}
+	s.submitSpecs(&order.Spec{Key: "k", ChainID: 1, ExpiresAt: s.now.Wall.Add(time.Second)})
+	if s.pass(t, 0); !warns() {
+		t.Fatal("the first leader does not warn")
+	}
+	s.save()
+	if s.restart(t); !warns() {
+		t.Error("the next leader does not warn")
 	}
 }

@@ -9,9 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/wal"
-	"golang.org/x/sync/semaphore"
 )
 
 const (
