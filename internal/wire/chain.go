@@ -90,6 +90,8 @@ type Observation struct {
 	Debt  *order.Debt
 	// Leap follows Blocks, if it is not nil.
 	Leap *Leap
+	// Suggested is the endpoints' suggested tip, or zero. The leader keeps it out of the log.
+	Suggested uint64
 }
 
 // Leap says that endpoints agree on a later block, after which the signers' nonces are the same as at the cursor.

@@ -59,8 +59,9 @@ type Follower struct {
 	toldNext uint64
 	signers  map[common.Address]bool
 
-	probes    probes
-	agreement agreement
+	probes     probes
+	suggestion suggestion
+	agreement  agreement
 	// rest are the parts that did not fit in the last observation.
 	rest []wire.Block
 	// descent is the search for a base, while the ledger wants one.
@@ -138,6 +139,9 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	f.observedAt, f.observed, f.repeated = now, head.BlockRef, head.BlockRef == f.state.Chain.Cursor
 	seen := &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}
+	if f.profile.FeeRule().Backlog == nil { // Otherwise tips buy nothing.
+		seen.Suggested = f.suggestion.latest(f.source, head.BlockRef, now)
+	}
 	if f.waiting {
 		return seen, nil // The answer will say whether an order has come meanwhile.
 	}

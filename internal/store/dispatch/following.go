@@ -73,6 +73,9 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	if seen.At != (order.BlockRef{}) {
 		c.noteUnreadable(seen, l.now.Wall)
 	}
+	if seen.Suggested != 0 {
+		c.queue.Suggest(seen.Suggested)
+	}
 	ruled, from := l.underFinality(seen), c.state.Cursor.Number
 	ruled.Debt = c.queue.DebtAfter(seen.Loads)
 	ops, propose := observationOps(ruled), l.propose
@@ -119,7 +122,7 @@ func (l *Leader) underFinality(seen *wire.Observation) *wire.Observation {
 // observationOps gives each block or part an operation of its own, so that orders can pass between them.
 func observationOps(seen *wire.Observation) (ops []ledger.Op) {
 	rest := *seen
-	rest.Unreadable, rest.OutsideTxs, rest.Loads = nil, nil, nil
+	rest.Unreadable, rest.OutsideTxs, rest.Loads, rest.Suggested = nil, nil, nil, 0
 	for len(rest.Blocks) > 1 {
 		ops = append(ops, ledger.Op{Observation: &wire.Observation{ChainID: rest.ChainID, Epoch: rest.Epoch, Blocks: rest.Blocks[:1]}})
 		rest.Blocks = rest.Blocks[1:]

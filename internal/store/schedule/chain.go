@@ -42,6 +42,10 @@ type Chain struct {
 	// offered are the prices for the next block. They have only risen since pricedAt.
 	offered  wire.Prices
 	pricedAt time.Duration
+	// suggested is the endpoints' tip. It counts until hurriedUntil, and hurried says whether that is still to come.
+	suggested    uint64
+	hurriedUntil time.Duration
+	hurried      bool
 	pacing
 }
 
@@ -146,9 +150,17 @@ func (s *Scheduler) noteIdling(c *Chain) bool {
 }
 
 func (c *Chain) priceAnew(now time.Duration) {
-	c.offered, c.pricedAt = wire.Prices{}, now
+	c.offered, c.pricedAt, c.hurried = wire.Prices{}, now, now < c.hurriedUntil
 	c.floor.conclude(&c.market, now)
 	c.reprice(c.survey())
+}
+
+// noteHurry looks for a due order that would expire before a raise could show what miners want.
+func (c *Chain) noteHurry(now Clock) {
+	needed := timeToRaise(c.profile)
+	if first, ok := c.deadlines.Min(); ok && first.at.Sub(now.Wall) < needed {
+		c.hurriedUntil, c.hurried = now.Monotonic+needed, true
+	}
 }
 
 // reprice raises the tips to what the gas that we now want needs.
@@ -158,6 +170,9 @@ func (c *Chain) reprice(u usage) {
 	}
 	c.market.ceiling, c.market.spared = c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call, c.hadUrgent
 	prices := c.market.prices(c.inSight(u))
+	if c.hurried {
+		prices = c.market.atLeast(prices, c.suggested)
+	}
 	if prices.Tip[order.Normal] < c.offered.Tip[order.Normal] { // It has had to beat a bid.
 		prices.Enough = 0
 	}
@@ -171,6 +186,9 @@ func (c *Chain) reprice(u usage) {
 func (c *Chain) inSight(u usage) float64 {
 	return u.gas + float64(c.ready())*c.functions.typical() + c.meter.otherShardsGas
 }
+
+// Suggest takes the tip that the chain's endpoints suggest.
+func (c *Chain) Suggest(tip uint64) { c.suggested = tip }
 
 // Prices returns what the chain's lanes are to offer.
 func (c *Chain) Prices() wire.Prices { return c.offered }

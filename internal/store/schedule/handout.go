@@ -57,6 +57,7 @@ func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 	}
 	u := c.survey()
 	c.reserve(u)
+	c.noteHurry(now)
 	c.reprice(u)
 	// Each free lane in turn may find that the next order is for another.
 	for declined := 0; declined < len(c.lanes); {

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -111,13 +109,6 @@ func TestTheLeastTipKeepsUpWithTheBaseFeeInDoublings(t *testing.T) {
 
 func TestAFloorIsLearntOnlyFromBlocksThatTookNothingCheaper(t *testing.T) {
 	const least = 10_000_000
-	minedAt := func(tips ...uint64) *order.Order {
-		o := &order.Order{Inclusion: &order.Inclusion{Hash: common.Hash{byte(len(tips))}}}
-		for i, tip := range tips {
-			o.Attempts = append(o.Attempts, order.Attempt{Hash: common.Hash{byte(i + 1)}, Fees: order.Fees{Tip: tip, Cap: 4 * baseFee}})
-		}
-		return o
-	}
 	for _, c := range []struct {
 		name  string
 		used  uint64

@@ -10,7 +10,7 @@ import (
 )
 
 // A tip comes from what others paid in the last block, and never from our own tips, so that we cannot
-// bid against ourselves. journal/tips.md compares this with the endpoints' suggestion.
+// bid against ourselves. Only orders that have no time to find out go by more. journal/tips.md compares this with the endpoints' suggestion.
 
 const (
 	// leftToOthers of a block goes to the highest outside bids, which are not worth beating.
@@ -27,24 +27,20 @@ const (
 	maxClimb = 2
 	// fullAt is the use of a block past which it counts as full.
 	fullAt = 0.95
-
-	// maxFloorStep bounds what one lesson can cost, since a transaction may have waited for another reason than its tip.
-	maxFloorStep = 16
-	// A floor that must be learnt again lasts floorLifeGrowth times as long as the one before.
-	floorLifeGrowth, maxFloorLife = 4, time.Hour
 )
 
-// firstFloorLife is short, since a floor may be only a raise that followed a wild suggestion. While it lasts,
-// every order pays it, and one with a lower max_fee waits.
-func firstFloorLife(p *chain.Profile) time.Duration { return max(15*time.Second, 5*p.BlockTime) }
+// timeToRaise is what an order needs to be passed over, raised and mined, twice over.
+func timeToRaise(p *chain.Profile) time.Duration { return max(15*time.Second, 8*p.BlockTime) }
 
 func (m *market) full() bool { return float64(m.last.GasUsed) > fullAt*m.Limit }
 
 // leastTip is what gets a transaction into a block that has room.
 // Miners want more as fees rise, and finding that out costs blocks. So it keeps up with a small part of the base fee that two more
 // blocks like the last would bring, in doublings, since every rise has waiting transactions signed again.
-func (m *market) leastTip() uint64 {
-	least := max(m.profile.MinTip, m.TipFloor)
+func (m *market) leastTip() uint64 { return m.leastAbove(m.TipFloor) }
+
+func (m *market) leastAbove(floor uint64) uint64 {
+	least := max(m.profile.MinTip, floor)
 	if part := times(m.BaseFee, (1+m.climb)*(1+m.climb)/baseFeeOverTip); part > least && !m.firstCome() {
 		return 1 << bits.Len64(part)
 	}
@@ -87,6 +83,20 @@ func (m *market) prices(gas float64) wire.Prices {
 	return prices
 }
 
+// atLeast raises prices to a suggested tip, unless a full block has shown the real one. It adds no margin, since a suggestion may echo our own tips.
+func (m *market) atLeast(prices wire.Prices, suggested uint64) wire.Prices {
+	if m.full() && !m.idle {
+		return prices
+	}
+	if prices.Enough != 0 {
+		prices.Enough = max(prices.Enough, suggested)
+	}
+	for p, tip := range prices.Tip {
+		prices.Tip[p] = max(tip, suggested)
+	}
+	return prices
+}
+
 // under lowers tips to what the ceiling leaves above the base fee, if it is known. Winning part of a dear block is
 // better than signing nothing. Urgent orders keep a margin over the rest.
 func (m *market) under(prices wire.Prices) wire.Prices {
@@ -97,7 +107,7 @@ func (m *market) under(prices wire.Prices) wire.Prices {
 			most = room
 		}
 		if m.ceiling != 0 {
-			prices.Tip[p] = min(tip, max(most, m.leastTip()))
+			prices.Tip[p] = min(tip, max(most, m.leastAbove(0)))
 		}
 	}
 	return prices
@@ -105,44 +115,3 @@ func (m *market) under(prices wire.Prices) wire.Prices {
 
 // times multiplies a price. The bound is far above any ceiling, and keeps an endpoint's wild figure from overflowing.
 func times(price uint64, by float64) uint64 { return uint64(min(float64(price)*by, 1<<60)) }
-
-// floorLesson learns the least tip of a chain whose miners want more than min_tip even when blocks have room.
-type floorLesson struct {
-	// needed is the lowest tip of the last block's replacements whose first offer met the floor. cheap means
-	// that a first offer was mined in it too.
-	needed uint64
-	cheap  bool
-	// hadRoom is of the block before.
-	hadRoom     bool
-	until, life time.Duration
-}
-
-// mined notes one of our calls in the block that comes next.
-func (f *floorLesson) mined(o *order.Order, m *market) {
-	first := o.Attempts[0]
-	f.cheap = f.cheap || first.Hash == o.Inclusion.Hash
-	if first.Fees.Tip < m.leastTip() || first.Fees.Cap/2 < m.BaseFee {
-		return // Its wait has another explanation.
-	}
-	for i := 1; i < len(o.Attempts); i++ {
-		if a := &o.Attempts[i]; a.Hash == o.Inclusion.Hash && (f.needed == 0 || a.Fees.Tip < f.needed) {
-			f.needed = a.Fees.Tip
-		}
-	}
-}
-
-// conclude raises the floor if two blocks had room, and the second took only replacements.
-func (f *floorLesson) conclude(m *market, now time.Duration) {
-	switch {
-	case f.needed != 0 && !f.cheap && f.hadRoom && !m.full():
-		if f.life == 0 || now > f.until+f.life*floorLifeGrowth {
-			f.life = firstFloorLife(m.profile)
-		} else if now > f.until {
-			f.life = min(f.life*floorLifeGrowth, maxFloorLife)
-		}
-		m.TipFloor, f.until = min(f.needed, times(max(m.leastTip(), 1), maxFloorStep)), now+f.life
-	case now > f.until:
-		m.TipFloor = 0
-	}
-	f.needed, f.cheap, f.hadRoom = 0, false, !m.full()
-}

@@ -1,0 +1,34 @@
+# Bug 35: the miners' floor was learnt too late, or climbed to the ceiling
+
+**Found by** independent testers, which were models.
+
+**How it showed.** Miners wanted 30 times the preset's tip, and both endpoints suggested just that. On an empty chain, 200 of 200 orders with 4 s to live expired. Version 3 confirmed them all.
+In another run, frequent blocks took nothing from the pool. The tip doubled every few seconds up to the ceiling, and the chain then stopped as `fees_too_high`.
+
+**Cause.** The floor was learnt only from our raised calls that were mined, and these orders expired before their first raise. In the other run any raise that was mined alone counted as proof.
+Each lesson began from the last floor and renewed its life, and first offers that were mined in between counted for nothing.
+
+**Fix.**
+
+- The follower reads the suggested tip every 2 s, in the background. While an order is due that has no time for a raise, all lanes offer at least that, unless the last block was full.
+- A floor at which first offers have been mined in the last 15 s, or five blocks, does not rise. No lesson lengthens a floor's life.
+- A learnt floor is cut to what the ceiling leaves.
+
+| For short-lived orders | Verdict |
+|---|---|
+| Learn from no-ops too | The first orders would still be lost, and again each time that the floor lapsed. |
+| Always offer the suggestion | go-ethereum's echoes our own tips, so a quiet chain would pay a cascade's tip for ever. [tips.md](tips.md) has its cost in a cascade. |
+| Offer it only for the short-lived order | The cheaper calls ahead of it in its lane would hold it up. |
+| Read it only once such an order is due | The answer would come two blocks later. |
+| Offer it on all lanes while such an order is about | Chosen. It gets no margin, not even for urgent orders, or the echo would compound. |
+
+The others were weighed by argument, and not built.
+
+**Tests.** `TestAnOrderWithNoTimeForARaiseOffersTheSuggestedTip`, `TestAFloorThatSufficesDoesNotClimb` and `TestALearntFloorNeverPricesOutTheCeiling` failed first. `TestAFloorThatNoLongerSufficesRises` guards the other side.
+
+The extra read moved the simulation's random stream, and one scenario on 12 s blocks then left a gap open past 60 s. It does so on the release too, for 4 of 20 seeds. That belongs to bug 47, and was mended first.
+
+**On real processes.** All 200 short-lived orders confirm. Beside the blocks that take nothing, the tip rose from 0.002 to 0.0125 gwei at most, and the chain never stopped. Both controls pass.
+
+**Cost.** One more RPC call every 2 s for each chain and shard. A steady stream of short-lived orders keeps an echoed suggestion from falling. A true floor that rises again is learnt up to 15 s later, and meanwhile each call needs a raise.
+If miners want more than the endpoints suggest, an order that expires before a raise is still lost.
