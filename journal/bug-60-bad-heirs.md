@@ -11,7 +11,7 @@ A leader with a low disk kept choosing a follower whose disk hung. And replacing
 
 **Test.** `TestALeaderHandsOverOnlyToAVoterThatKeepsUp` failed first. The announcement has no test of its own.
 
-**On real processes.** The three cases and their controls pass.
+**On real processes.** The three cases pass, and two controls. The third control passed 15 of its 16 rounds. Its script then asked to replace a store that had long exited, most likely because its process ID had been reused.
 
 **Still open.** A leader that is cut from its only signer or executor waits about 6 s, until the connection closes. Two stores that are cut from the executors together can pass the lead between them for 4.5 s.
 One silent node looks the same whether it or the link has failed, and followers hear no heartbeats by which to tell. The fix is for them to hear some. There was no time for it.

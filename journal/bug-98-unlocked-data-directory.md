@@ -10,6 +10,6 @@
 
 **Test.** `TestADataDirectoryServesOneProcess` failed first.
 
-**On real processes.** Both of the tester's cases and their controls pass. The second showed in only 2 of 6 runs before, so its one pass says little.
+**On real processes.** Both of the tester's cases and their controls pass. The second restore is now refused, so its script no longer waits for that one to stall.
 
 **Cost.** A refusal takes 2 s, in case the holder is dying.
