@@ -247,17 +247,17 @@ func slowNode(n *node) *dev {
 	return d
 }
 
-// wrongChainID has the first of two endpoints serve another chain: from the start, and then only
+// wrongChainID has the first of three endpoints serve another chain: from the start, and then only
 // once the cluster is up.
 func wrongChainID(n *node) *dev {
-	wrong, right := n.proxy(), n.proxy()
-	both := wrong.URL + "," + right.URL
+	wrong, right, spare := n.proxy(), n.proxy(), n.proxy()
+	all := wrong.URL + "," + right.URL + "," + spare.URL
 	wrong.otherChain.Store(true)
-	output, err := exec.Command(devnettest.Binary(n.t), "dev", "--dir", n.t.TempDir(), "--rpc", both).CombinedOutput()
+	output, err := exec.Command(devnettest.Binary(n.t), "dev", "--dir", n.t.TempDir(), "--rpc", all).CombinedOutput()
 	contains(n.t, fmt.Sprint(string(output), err), "its endpoints are on chains 2989 and", "exit status")
 
 	wrong.down.Store(true)
-	d := startFunded(n, both, "--confirmations", "1")
+	d := startFunded(n, all, "--confirmations", "1")
 	wrong.down.Store(false)
 	eventually(n.t, "an executor names the endpoint's chain", func() bool {
 		return strings.Contains(string(must.Get(os.ReadFile(filepath.Join(d.dir, "logs", "executor-1.log")))), "its chain ID is 2989")
@@ -265,10 +265,16 @@ func wrongChainID(n *node) *dev {
 	n.keepMining()
 	d.confirm(d.trades("before", 20)...)
 	right.down.Store(true)
+	spare.down.Store(true)
 	d.lanesSay("chain_unreachable")
 	keys := d.submit(d.trades("during", 20)...)
 	d.unsigned(keys...)
 	right.down.Store(false)
+	eventually(n.t, "status says that one endpoint is too few", func() bool {
+		return slices.ContainsFunc(must.Get(d.api.Status(d.ctx())).Warnings, func(w client.Warning) bool { return w.Kind == "endpoints_too_few" })
+	})
+	d.unsigned(keys...)
+	spare.down.Store(false)
 	d.reach(client.Confirmed, keys...)
 	if wrong.sends.Load() > 0 || wrong.calls.Load() > 0 {
 		n.t.Errorf("the other chain was sent %d transactions and %d calls", wrong.sends.Load(), wrong.calls.Load())

@@ -66,10 +66,18 @@ func (c *cluster) stillRest(keys []string) {
 	}
 }
 
-// The wrong endpoint is the nearer one, which gets the reads.
-func startWithFarEndpoint(t *testing.T) *cluster {
-	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Keys: 2}})
-	must.Do(t, c.control().SetEndpointFaults(c.ctx(), 1, simchain.EndpointFaults{Delay: simchain.Duration(10 * time.Millisecond)}))
+func startWithFarEndpoint(t *testing.T) *cluster { return startFar(t, simchain.Default(simulatedID)) }
+
+func startWithSpareEndpoint(t *testing.T) *cluster {
+	return startFar(t, simchain.Default(simulatedID).WithSpareEndpoint())
+}
+
+// The wrong endpoint is the nearest, which gets the reads.
+func startFar(t *testing.T, chain simchain.Config) *cluster {
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Keys: 2}, Chains: []simchain.Config{chain}})
+	for far := 1; far < len(chain.Endpoints); far++ {
+		must.Do(t, c.control().SetEndpointFaults(c.ctx(), far, simchain.EndpointFaults{Delay: simchain.Duration(10 * time.Millisecond)}))
+	}
 	c.confirm(c.trades("before", 10)...)
 	return c
 }
@@ -82,7 +90,7 @@ func TestOrdersGoOnPastAnEndpointThatIsProvedWrong(t *testing.T) {
 	} {
 		t.Run(string(lie), func(t *testing.T) {
 			t.Parallel()
-			c := startWithFarEndpoint(t)
+			c := startWithSpareEndpoint(t)
 			stops := c.stops(20)
 			c.lie(lie)
 			c.confirm(c.trades("during", 50)...)
@@ -166,21 +174,21 @@ func TestOneEndpointCannotMakeABlockFinal(t *testing.T) {
 	c.lanesSay("healthy")
 }
 
-func TestOrdersEndOnOneEndpointOnceTheOtherIsSilent(t *testing.T) {
+func TestOrdersEndBesideASilentEndpoint(t *testing.T) {
 	t.Parallel()
 	for name, faults := range map[string]simchain.EndpointFaults{
 		"paused": {Paused: true}, "frozen": {Lie: simchain.LieFrozen}, "without receipts": {NullReceipts: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startWithFarEndpoint(t)
+			c := startWithSpareEndpoint(t)
 			must.Do(t, c.control().SetEndpointFaults(c.ctx(), 0, faults))
 			untrue := c.trade("untrue")
 			untrue.Preconditions[0].Op = client.Lt
 			c.submit(untrue)
 			c.confirm(c.trades("during", 20)...)
 			c.fails("untrue", "precondition_failed")
-			if !c.logged("executor-1", "RPC endpoint 0 has given no") {
+			if faults.NullReceipts == 0 && !c.logged("executor-1", "RPC endpoint 0 has given no") { // Nobody waits for its receipts.
 				c.awaitEndpointWarning("degraded")
 			}
 		})
@@ -256,7 +264,11 @@ func TestOrdersEndBesideAnEndpointThatAnswersButDoesNotWork(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startWithFarEndpoint(t)
+			start := startWithSpareEndpoint
+			if faults.Send != (simchain.SendFaults{}) { // It still gives its opinion.
+				start = startWithFarEndpoint
+			}
+			c := start(t)
 			must.Do(t, c.control().SetEndpointFaults(c.ctx(), 0, faults))
 			c.confirm(c.trades("during", 40)...)
 			c.confirm(c.trades("later", 40)...)
@@ -337,7 +349,7 @@ func TestDoctorNamesWhatAnEndpointLacksAndSendsNothing(t *testing.T) {
 		}
 	}
 	doctor(simchain.EndpointFaults{Dialect: simchain.DialectFewMethods, BatchLimit: 10}, true,
-		"endpoint 0 ok receipts", "endpoint 1 warn receipts", "endpoint 1 warn eth_simulateV1", "endpoint 1 warn new heads", "all ok agreement", "At most")
+		"endpoint 0 ok receipts", "endpoint 1 warn receipts", "endpoint 1 warn eth_simulateV1", "endpoint 1 warn new heads", "all ok agreement", "all warn spare", "At most")
 	doctor(simchain.EndpointFaults{Lie: simchain.LieZero}, false, "endpoint 0 ok state", "endpoint 1 FAIL state")
 	if sends := must.Get(c.control().Status(c.ctx())).Calls["eth_sendRawTransaction"]; sends > 0 {
 		t.Errorf("%d transactions were sent", sends)

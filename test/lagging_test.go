@@ -15,7 +15,7 @@ import (
 
 func TestLanesStartBesideASlowEndpoint(t *testing.T) {
 	t.Parallel()
-	c := startPatient(t, simchain.EndpointFaults{Delay: simchain.Duration(1200 * time.Millisecond)})
+	c := startPatientOn(t, simchain.Default(simulatedID).WithSpareEndpoint(), simchain.EndpointFaults{Delay: simchain.Duration(1200 * time.Millisecond)})
 	c.reach(client.Included, c.submit(c.trade("first"))...)
 }
 
@@ -34,7 +34,10 @@ func TestAnEndpointThatIsLongBehindStillConfirmsAFailure(t *testing.T) {
 
 // startPatient has Ethereum's max_head_age, and a second endpoint with faults from the start.
 func startPatient(t *testing.T, faults simchain.EndpointFaults) *cluster {
-	chain := simchain.Default(simulatedID)
+	return startPatientOn(t, simchain.Default(simulatedID), faults)
+}
+
+func startPatientOn(t *testing.T, chain simchain.Config, faults simchain.EndpointFaults) *cluster {
 	chain.Endpoints[1].Faults = faults
 	started := devnettest.Start(t, devnet.Options{
 		Layout: devnet.Layout{Stores: 1, Signers: 1, Executors: 1, Keys: 1}, Chains: []simchain.Config{chain},

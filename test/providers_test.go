@@ -41,6 +41,8 @@ type fault struct {
 	both bool
 	// second, if set, is what the second provider does instead.
 	second *fault
+	// costsOpinion means that the provider no longer counts, so orders need a third.
+	costsOpinion bool
 }
 
 func refusal(code, message string) string {
@@ -73,9 +75,9 @@ func providerFaults() map[string]fault {
 	}
 	return map[string]fault{
 		"swallows sends":    {call: swallows(1), second: &fault{call: swallows(2)}},
-		"answers zero":      {call: answering(zeroWord, "eth_call")},
-		"has no receipts":   {call: answering(`"result":null`, "eth_getBlockReceipts", "eth_getTransactionReceipt")},
-		"says all reverted": {from: `"status":"0x1"`, to: `"status":"0x0"`},
+		"answers zero":      {costsOpinion: true, call: answering(zeroWord, "eth_call")},
+		"has no receipts":   {costsOpinion: true, call: answering(`"result":null`, "eth_getBlockReceipts", "eth_getTransactionReceipt")},
+		"says all reverted": {costsOpinion: true, from: `"status":"0x1"`, to: `"status":"0x0"`},
 		"has no price":      {both: true, from: `"effectiveGasPrice"`, to: `"other"`},
 		"has a small batch": {both: true, mostCalls: 2},
 		"has a rate limit": {both: true, call: func(*rpcCall) string {
@@ -169,7 +171,11 @@ func TestTheMainJobThroughFaultyProvidersOfChainsThatWeDidNotWrite(t *testing.T)
 				n := start(t)
 				var first, second atomic.Pointer[fault]
 				var played atomic.Int64
-				d := startFunded(n, n.provider(&first, &played)+","+n.provider(&second, &played), "--confirmations", "1")
+				urls := n.provider(&first, &played) + "," + n.provider(&second, &played)
+				if f.costsOpinion {
+					urls += "," + n.provider(new(atomic.Pointer[fault]), &played)
+				}
+				d := startFunded(n, urls, "--confirmations", "1")
 				n.keepMining()
 				stops := d.trades("stop", 40)
 				for i := range stops {
@@ -194,5 +200,41 @@ func TestTheMainJobThroughFaultyProvidersOfChainsThatWeDidNotWrite(t *testing.T)
 				}
 			})
 		}
+	}
+}
+
+func TestOrdersWaitForAFaultyProviderThatIsOneOfTwo(t *testing.T) {
+	t.Parallel()
+	faults := providerFaults()
+	faults["caps gas"] = fault{costsOpinion: true, call: answering(refusal("-32000", "gas required exceeds allowance (30000)"), "eth_estimateGas")}
+	faults["cannot estimate"] = fault{costsOpinion: true, call: answering(refusal("-32603", "Revm error: database is locked"), "eth_estimateGas")}
+	for name, f := range faults {
+		if !f.costsOpinion {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := startGeth(t)
+			var first atomic.Pointer[fault]
+			var played atomic.Int64
+			d := startFunded(n, n.provider(&first, &played)+","+n.url, "--confirmations", "1")
+			n.keepMining()
+			d.confirm(d.trade("before"))
+			first.Store(&f)
+			keys := d.submit(d.trades("during", 10)...)
+			eventually(t, "status names the provider", func() bool {
+				return slices.ContainsFunc(must.Get(d.api.Status(d.ctx())).Warnings, func(w client.Warning) bool {
+					return w.Urgent && (strings.Contains(w.Detail, "RPC endpoint 0") || strings.Contains(w.Detail, "[0 1]"))
+				})
+			})
+			for _, key := range keys {
+				if o := d.order(key); o.State.Ended() {
+					t.Fatalf("it does not wait: %+v", o)
+				}
+			}
+			first.Store(nil)
+			d.reach(client.Confirmed, keys...)
+			d.audit()
+		})
 	}
 }

@@ -151,19 +151,26 @@ func TestANodesOwnLimitFailsNoOrder(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startGeth(t)
-			endpoints := []*refusing{n.refusing(nil), n.refusing(nil)}
-			d := startFunded(n, endpoints[0].URL+","+endpoints[1].URL, "--confirmations", "1")
+			endpoints := []*refusing{n.refusing(nil), n.refusing(nil), n.refusing(nil)}
+			d := startFunded(n, endpoints[0].URL+","+endpoints[1].URL+","+endpoints[2].URL, "--confirmations", "1")
 			n.keepMining()
-			// Both have the limit for a few blocks. Then each keeps it in turn, so the one that is preferred does.
-			for round, mended := range endpoints {
+			// All have the limit for a few blocks. Then each keeps it in turn, so the one that is preferred does.
+			for round, keeps := range endpoints {
 				for _, e := range endpoints {
 					e.errors.Store(&limit)
 				}
-				before := mended.refused.Load()
+				refused := func() int64 {
+					return endpoints[0].refused.Load() + endpoints[1].refused.Load() + endpoints[2].refused.Load()
+				}
+				before := refused()
 				keys := d.submit(d.trades(fmt.Sprint("round-", round), 5)...)
-				eventually(t, "a request has met the limit", func() bool { return mended.refused.Load() > before })
+				eventually(t, "a request has met the limit", func() bool { return refused() > before })
 				d.awaitBlock(n.head().Number.Uint64() + 3)
-				mended.errors.Store(new(map[string]string))
+				for _, mended := range endpoints {
+					if mended != keeps {
+						mended.errors.Store(new(map[string]string))
+					}
+				}
 				d.reach(client.Confirmed, keys...)
 			}
 			d.audit()

@@ -31,7 +31,7 @@ type initCmd struct {
 	ChainHosts     []string `placeholder:"HOST" help:"Hosts for three simulated chains. A cluster on loopback gets them if it has no --chain."`
 	FirstPort      uint16   `default:"7400" help:"Ports count up from this one."`
 	BehindTLSProxy bool     `name:"behind-tls-proxy" help:"Serve the API over plain HTTP, for a proxy that adds TLS. Otherwise, off loopback, it gets a self-signed certificate."`
-	Chain          []string `sep:"none" placeholder:"ID=RPC[,RPC…]" help:"A real chain. An RPC endpoint is a URL, env:NAME or file:PATH. Repeat it for each chain."`
+	Chain          []string `sep:"none" placeholder:"ID=RPC[,RPC…]" help:"A real chain. An RPC endpoint is a URL, env:NAME or file:PATH. List three. Repeat it for each chain."`
 	KeyURI         []string `name:"key-uri" sep:"none" placeholder:"URI" help:"A key in a KMS or an HSM, as for 'kestrel key add --uri'. Repeat it for each. No other key is made, unless --keys asks for more."`
 	Allow          []string `sep:"none" placeholder:"ADDRESS=FUNCTION" help:"Let orders call this function of this address, on every chain. A function is a selector, a signature, or * for any data. Repeat it for each."`
 	policyFlags
@@ -165,6 +165,11 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 	}
 	if len(plan.Allow) > 0 {
 		fmt.Println("Orders may send no coin to the allowed addresses. To permit it, raise max_value in the configuration.")
+	}
+	for _, chain := range plan.Chains {
+		if len(chain.RPC) < 3 {
+			fmt.Printf("Give chain %d three RPC endpoints, of different operators. A sole one is believed, and with two, orders wait while either is down.\n", chain.ID)
+		}
 	}
 	if len(plan.Chains) > 0 {
 		fmt.Println("Fund the addresses that `kestrel key list` shows, and review each chain's allow list.")

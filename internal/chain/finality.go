@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// SilenceLimit is how long what cannot be undone waits for an endpoint that gives nothing usable.
+// SilenceLimit is how long an endpoint may give nothing usable before it counts as silent.
 const SilenceLimit = 10 * time.Second
 
 // AgreementTimeout is how long a read that needs two endpoints may have to wait. A sound one can be as

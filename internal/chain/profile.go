@@ -105,7 +105,7 @@ func DefaultProfile(chainID uint64) (Profile, order.Ceilings, bool) {
 	if !known {
 		p = generic
 	}
-	p.ID, p.MinEndpoints = chainID, 1
+	p.ID = chainID
 	p.Window, p.MaxFeeLift = cmp.Or(p.Window, p.MaxInFlightPerSigner), cmp.Or(p.MaxFeeLift, usualFeeLift)
 	return p.Profile, p.ceilings, known
 }

@@ -65,7 +65,7 @@ type Profile struct {
 	Window int `json:",omitempty"`
 	// MaxFeeLift is how many times Kestrel's own gas may lift the base fee for normal orders.
 	MaxFeeLift float64 `json:",omitempty"`
-	// MinEndpoints is how many endpoints must pass a check before a call is signed.
+	// MinEndpoints is how many endpoints must agree on what cannot be undone. Zero means two, unless there is only one.
 	MinEndpoints int `json:",omitempty"`
 	// NodeFeeCap, unless zero, is the most wei that the endpoints let one transaction offer for gas.
 	NodeFeeCap uint64 `json:",omitempty"`
@@ -108,11 +108,8 @@ type Query struct {
 	Gas uint64
 	// Price, unless zero, is the wei that a simulation offers for a gas. An endpoint that gives no verdict is asked again without it.
 	Price uint64
-	// Decisive means that a wrong pass of this Call would change an order's fate, so Read compares it as it does a probe.
-	// A decisive read of accounts is compared too, but only with an endpoint that is prompt.
+	// Decisive means that this read of accounts is compared, with an endpoint that is prompt. Calls always are.
 	Decisive bool
-	// Joint means that this Call's check has conditions too. It is read at each block that they are, so that one block passes all of it.
-	Joint bool
 	// Words, unless zero, has a bit for each 32-byte word of a probe's result on which a verdict rests.
 	// Honest endpoints may differ on the others.
 	Words uint64
@@ -163,10 +160,10 @@ type Answer struct {
 	Detail string
 	// RevertData is all that a call reverted with, unless that is very long.
 	RevertData string
-	// Agreed means that two endpoints gave this answer, or the only one that can be asked.
+	// Agreed means that two endpoints gave this answer, or one where that is enough.
 	Agreed bool
-	// Alone means that it rests on one endpoint.
-	Alone bool
+	// Alone means that it rests on one endpoint, and Short that min_endpoints asks for two.
+	Alone, Short bool
 	// Earlier, unless nil, is the answer at the newest block that a second endpoint has. A check must pass on both.
 	Earlier *Earlier
 	Runs    []Run

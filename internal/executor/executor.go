@@ -145,8 +145,8 @@ func (e *executor) beat() {
 		}
 		var chains, heads []uint64
 		for _, id := range ids {
-			if head, current := e.chains[id].Current(); current && !e.chains[id].CutOff() {
-				chains, heads = append(chains, id), append(heads, head.Number)
+			if _, current := e.chains[id].Current(); current && !e.chains[id].CutOff() {
+				chains, heads = append(chains, id), append(heads, e.chains[id].Attested())
 			}
 		}
 		for _, shard := range e.store.Shards {

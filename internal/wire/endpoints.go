@@ -6,6 +6,8 @@ const (
 	EndpointWrong WarningKind = "endpoint_wrong"
 	// EndpointsDisagree means that endpoints contradict each other, and nothing shows which is wrong.
 	EndpointsDisagree WarningKind = "endpoints_disagree"
+	// EndpointsTooFew means that fewer endpoints serve than min_endpoints asks for, so what cannot be undone waits.
+	EndpointsTooFew WarningKind = "endpoints_too_few"
 	// Degraded means that an endpoint gives no answers to compare the others' with.
 	Degraded WarningKind = "degraded"
 )

@@ -99,7 +99,7 @@ type Heartbeat struct {
 	CanSign bool
 	// Leaving asks for every lease to be handed over.
 	Leaving bool
-	// Heads are the numbers of those chains' heads.
+	// Heads are the numbers of those chains' heads. One stands still while too few endpoints serve the executor.
 	Heads []uint64
 	// Deaf means that its sender has heard nothing from the leader for as long as a lease.
 	Deaf bool

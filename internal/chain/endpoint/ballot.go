@@ -73,7 +73,7 @@ func (s *Set) Nonces(now time.Time) *Ballot[[]chain.Nonces, []chain.Nonces] {
 // OutsideTxs finds the agreed contents of some of a block's transactions.
 func (s *Set) OutsideTxs(block order.BlockRef, now time.Time) *Ballot[[]wire.OutsideTx, []wire.OutsideTx] {
 	b := newBallot(s, Blocks, needAgreed, now, func(votes []vote[[]wire.OutsideTx], now time.Time) ([]wire.OutsideTx, bool, progress) {
-		txs, outcome := count(s.all, Blocks, votes, func(a, b []wire.OutsideTx) relation {
+		txs, outcome := count(s.all, s.quorum(), Blocks, votes, func(a, b []wire.OutsideTx) relation {
 			if slices.EqualFunc(a, b, func(x, y wire.OutsideTx) bool { return x.Nonce == y.Nonce && x.Call.Equal(y.Call) }) {
 				return same
 			}
@@ -88,7 +88,7 @@ func (s *Set) OutsideTxs(block order.BlockRef, now time.Time) *Ballot[[]wire.Out
 // Logs finds the agreed logs of a transaction in a block of a number. A client asks for them, so a difference counts against no endpoint.
 func (s *Set) Logs(number uint64, now time.Time) *Ballot[[]chain.Log, []chain.Log] {
 	b := newBallot(s, Queries, needSound, now, func(votes []vote[[]chain.Log], now time.Time) ([]chain.Log, bool, progress) {
-		logs, outcome := count(s.all, Queries, votes, func(a, b []chain.Log) relation {
+		logs, outcome := count(s.all, s.quorum(), Queries, votes, func(a, b []chain.Log) relation {
 			if reflect.DeepEqual(a, b) {
 				return same
 			}

@@ -66,7 +66,7 @@ func (s *Set) countBlocks(lists []vote[[]Block], now time.Time) (c Counted) {
 				votes = append(votes, vote[*wire.Block]{by: list.by, value: &list.value[i].Block, flaw: list.by.flawOf(&list.value[i])})
 			}
 		}
-		block, outcome := count(s.all, Blocks, votes, compareBlocks, now)
+		block, outcome := count(s.all, s.quorum(), Blocks, votes, compareBlocks, now)
 		if block == nil || i > 0 && block.Parent != c.Blocks[i-1].Ref.Hash {
 			return c
 		}

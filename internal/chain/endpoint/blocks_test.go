@@ -92,7 +92,7 @@ func TestStumblesOnAQuietChainDoNotAddUpToSilence(t *testing.T) {
 
 func TestAnEndpointThatWasSilentOnBlocksIsAskedBeforeAnotherDecidesAlone(t *testing.T) {
 	for name, mended := range map[string]bool{"it has mended": true, "it still hangs": false} {
-		r := newRig(t, &node{}, &node{})
+		r := newRig(t, &node{}, &node{}).trusting()
 		for range 12 {
 			r.all[1].records[Blocks].missed(r.now, r.now)
 			r.pass(time.Second)

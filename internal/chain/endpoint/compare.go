@@ -15,15 +15,18 @@ import (
 // Clients pad estimates differently. Two contradict each other only if one is over estimateSpread times the other.
 const estimateSpread = 3
 
-// countAnswers decides one query from the endpoints' answers, which may include Unknown ones. An endpoint
-// that met a limit of its own is not expected to answer, and its word counts only if no other has one.
-func countAnswers(p panel, q *chain.Query, votes []vote[*chain.Answer], now time.Time) (chain.Answer, outcome) {
+// countAnswers decides one query from the endpoints' answers, which may include Unknown ones. An endpoint that met a
+// limit of its own is not expected to answer, and its word counts only if no other has one. That leaves a quorum short,
+// except of a series: few endpoints run those, and one that says it cannot has had its say.
+func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answer], now time.Time) (chain.Answer, outcome) {
 	var room [4]vote[*chain.Answer]
 	var limited []vote[*chain.Answer]
 	var unknown chain.Answer
 	full, able := room[:0], p
 	for _, v := range votes {
 		switch {
+		case v.value.Limit != 0 && q.Kind == chain.Fingerprint: // It can still give the receipts that this would stand for.
+			limited = append(limited, v)
 		case v.value.Limit != 0:
 			limited = append(limited, v)
 			able = slices.DeleteFunc(slices.Clone(able), func(e *Endpoint) bool { return e == v.by })
@@ -33,15 +36,20 @@ func countAnswers(p panel, q *chain.Query, votes []vote[*chain.Answer], now time
 			unknown.Detail = v.value.Detail
 		}
 	}
-	winner, outcome := count(able, Queries, full, func(a, b *chain.Answer) relation { return compareAnswers(q, a, b) }, now)
+	needed := quorum
+	if q.Kind == chain.Simulate && slices.ContainsFunc(limited, func(v vote[*chain.Answer]) bool { return !v.by.wrong() }) {
+		needed = 1
+	}
+	winner, outcome := count(able, needed, Queries, full, func(a, b *chain.Answer) relation { return compareAnswers(q, a, b) }, now)
 	if outcome == unanswered {
-		winner, outcome = count(p, Queries, limited, func(_, _ *chain.Answer) relation { return same }, now)
+		winner, outcome = count(p, quorum, Queries, limited, func(_, _ *chain.Answer) relation { return same }, now)
 	}
 	if winner == nil {
 		return unknown, outcome
 	}
 	answer := *winner
 	answer.Agreed, answer.Alone, answer.Lowest = outcome.agreed(), outcome != seconded, answer.Number
+	answer.Short = quorum > 1 && !answer.Agreed
 	for _, v := range full {
 		if !v.by.wrong() {
 			takeWorse(q, &answer, v.value)

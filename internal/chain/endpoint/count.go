@@ -37,9 +37,9 @@ const (
 	disputed
 	// unbacked is one vote, while the endpoints are in dispute.
 	unbacked
-	// tentative is one vote, with another still expected. What can be undone may rest on it.
+	// tentative is one vote, where the quorum is two or another is still expected. What can be undone may rest on it.
 	tentative
-	// unopposed is one vote with no other expected, and seconded is two. Anything may rest on them.
+	// unopposed is one vote that is a quorum, with no other expected, and seconded is two. Anything may rest on them.
 	unopposed
 	seconded
 )
@@ -48,21 +48,22 @@ func (o outcome) agreed() bool { return o >= unopposed }
 
 // count decides one question, and notes what the votes prove of their endpoints. The value is that of
 // the first vote that prevails, and is zero unless the outcome is tentative or better.
-func count[T any](p panel, subject Subject, votes []vote[T], compare func(a, b T) relation, now time.Time) (value T, _ outcome) {
+func count[T any](p panel, quorum int, subject Subject, votes []vote[T], compare func(a, b T) relation, now time.Time) (value T, _ outcome) {
 	leader, most, tied := leading(votes, compare)
-	if tied && allHaveVoted(p, subject, votes, now) {
+	if (tied || most == 1) && allHaveVoted(p, subject, votes, now) {
 		refuteFlawed(votes, compare, now)
 		leader, most, tied = leading(votes, compare)
 	}
+	lacking := most == 1 && (quorum > 1 || !p.alone(leader.by, subject, now))
 	switch {
 	case leader == nil, most == 1 && !tied && leader.untested:
 		return value, unanswered
 	case tied:
 		dispute(subject, votes, compare, now)
 		return value, disputed
-	case most == 1 && !p.alone(leader.by, subject, now) && p.inDispute(now):
+	case lacking && p.inDispute(now):
 		return value, unbacked
-	case most == 1 && !p.alone(leader.by, subject, now):
+	case lacking:
 		return leader.value, tentative
 	}
 	for i := range votes {

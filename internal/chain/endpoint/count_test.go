@@ -28,7 +28,7 @@ func compare(a, b int) relation {
 // flawed is added to a value that contradicts itself.
 const flawed = 100
 
-// vote has endpoint i give values[i], or nothing for zero.
+// vote has endpoint i give values[i], or nothing for zero. The quorum is one.
 func (p panel) vote(now time.Time, values ...int) (int, outcome) {
 	var votes []vote[int]
 	for i, value := range values {
@@ -36,7 +36,7 @@ func (p panel) vote(now time.Time, values ...int) (int, outcome) {
 			votes = append(votes, vote[int]{by: p[i], value: value, flaw: map[bool]string{true: "odd"}[value > flawed]})
 		}
 	}
-	return count(p, Queries, votes, compare, now)
+	return count(p, 1, Queries, votes, compare, now)
 }
 
 func (p panel) wrong() (places []int) {
@@ -164,7 +164,7 @@ func TestEvidenceEndsADisputeUntilTheEndpointMends(t *testing.T) {
 
 func TestAVoteWithoutACanaryCannotStandAlone(t *testing.T) {
 	p := newSet(1).all
-	if _, outcome := count(p, Queries, []vote[int]{{by: p[0], value: 7, untested: true}}, compare, start); outcome != unanswered {
+	if _, outcome := count(p, 1, Queries, []vote[int]{{by: p[0], value: 7, untested: true}}, compare, start); outcome != unanswered {
 		t.Errorf("outcome %d", outcome)
 	}
 }
@@ -213,37 +213,39 @@ func TestABlockIsFinalOnlyIfTwoHoldItSo(t *testing.T) {
 			t.Fatalf("final is %v, want %v", got, want)
 		}
 	}
-	s.Finalizes(p[0], block(100, 1), start)
+	s.Finalizes(p[0], block(100, 1))
 	expect(order.BlockRef{})
-	lower := s.Finalizes(p[1], block(92, 1), start)
+	lower := s.Finalizes(p[1], block(92, 1))
 	expect(order.BlockRef{})
-	if numbers := s.Finalizes(p[0], block(100, 1), start); !slices.Equal(numbers, []uint64{92}) || lower != nil {
+	if numbers := s.Finalizes(p[0], block(100, 1)); !slices.Equal(numbers, []uint64{92}) || lower != nil {
 		t.Fatalf("it is to be asked for %v", numbers)
 	}
 	p[0].HoldsFinal(block(92, 1))
 	expect(block(92, 1))
-	s.Finalizes(p[1], block(100, 2), start)
+	s.Finalizes(p[1], block(100, 2))
 	expect(block(92, 1))
 	p[0].missEachSecond(Finality, 0, 10)
+	expect(block(92, 1))
+	s.profile.MinEndpoints = 1
 	expect(block(100, 2))
 }
 
-func TestAFinalBlockThatStandsStillIsWaitedForAsLongAsHonestOnesTake(t *testing.T) {
+func TestAFinalBlockThatStandsStillIsWaitedForAndShownOnceHonestOnesWouldHaveMoved(t *testing.T) {
 	for chainID, patience := range map[uint64]int{9001: 10, 1: 900, 8453: 900} {
 		s := newSet(2)
 		s.profile, _, _ = chain.DefaultProfile(chainID)
-		for second := range patience + 5 {
+		for second := range patience + 30 {
 			b := s.Final(at(second))
 			tries, _, _ := b.Step(at(second))
 			for _, try := range tries {
-				for _, number := range s.Finalizes(try.Endpoint, block(uint64(1+second*try.Place)).BlockRef, at(second)) {
+				for _, number := range s.Finalizes(try.Endpoint, block(uint64(1+second*try.Place)).BlockRef) {
 					try.HoldsFinal(block(number).BlockRef)
 				}
 				b.Enter(try, struct{}{})
 				b.End(try, Answered, at(second))
 			}
 			warned := len(s.Warnings(at(second))) > 0
-			if final, _ := b.Result(at(second)); second < patience && (final.Number > 1 || warned) || second > patience+3 && (final.Number == 1 || !warned) {
+			if final, _ := b.Result(at(second)); final.Number > 1 || second < patience && warned || second > patience+3 && !warned {
 				t.Fatalf("on chain %d, block %d is final after %d s, with warnings %v", chainID, final.Number, second, s.Warnings(at(second)))
 			}
 		}
@@ -283,7 +285,7 @@ func TestTwoWhoseFinalBlocksStandStillTogetherAreNotOverruled(t *testing.T) {
 		b := s.Final(at(second))
 		tries, _, _ := b.Step(at(second))
 		for _, try := range tries {
-			for _, number := range s.Finalizes(try.Endpoint, block(uint64(1+second*(try.Place/2))).BlockRef, at(second)) {
+			for _, number := range s.Finalizes(try.Endpoint, block(uint64(1+second*(try.Place/2))).BlockRef) {
 				try.HoldsFinal(block(number).BlockRef)
 			}
 			b.Enter(try, struct{}{})

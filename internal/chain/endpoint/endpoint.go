@@ -1,12 +1,12 @@
 // Package endpoint judges a chain's RPC endpoints, and decides whom to ask, how long to wait, and what to
 // believe. It does no I/O, reads no clock and takes no lock. Package ethrpc carries its requests.
 //
-// Slow is not absent: an endpoint is waited for as long as it usually takes, and a little more. What fires
-// a trigger or passes a check needs two answers unless every other endpoint is Late. What cannot be undone
-// needs two unless every other is Silent.
+// What cannot be undone needs a quorum: two endpoints that give the same answer, unless the chain has only one.
+// It makes no difference why the second is lacking. Only a missing answer is silence, and two answers that
+// differ are a dispute, which decides nothing until a third endpoint settles it.
 //
-// A majority outranks a flaw: two that contradict each other decide nothing, until a third settles it or
-// one of them contradicts itself.
+// With min_endpoints = 1 the operator prefers one opinion to a wait. What fires a trigger or passes a check
+// then needs two answers unless every other endpoint is Late, and the rest unless every other is Silent or Wrong.
 package endpoint
 
 import (
@@ -38,10 +38,10 @@ type State uint8
 const (
 	// Sound endpoints are waited for, however slow they usually are.
 	Sound State = iota
-	// Late endpoints have failed a request, or been later than usual. Only what cannot be undone waits for
+	// Late endpoints have failed a request, or been later than usual. They are waited for if a quorum needs
 	// them. An answer in their usual time, which they may have to teach anew, makes them Sound.
 	Late
-	// Silent endpoints have given nothing usable for chain.SilenceLimit. Nothing waits for them, but their answers count.
+	// Silent endpoints have given nothing usable for chain.SilenceLimit. No request waits for them, but their answers count.
 	Silent
 	// Wrong endpoints have evidence against them. Their answers do not count.
 	Wrong
@@ -70,6 +70,8 @@ type Endpoint struct {
 	Budget Budget
 
 	records [subjects]record
+	// unheard is for how long triggers and checks have lacked a quorum and its answer. Its canaries may pass all the same.
+	unheard silence
 	view
 	watch
 	finals
@@ -114,7 +116,7 @@ func (e *Endpoint) State(subject Subject, now time.Time) State {
 	return Sound
 }
 
-// absent reports whether what cannot be undone may go on without the endpoint. Exams keep testing a silence on
+// absent reports whether the endpoint's answer is not to be expected. Exams keep testing a silence on
 // other subjects. Nothing tests one on Blocks but a request for them, so there it must have just missed a new one.
 func (e *Endpoint) absent(subject Subject, now time.Time) bool {
 	state := e.State(subject, now)

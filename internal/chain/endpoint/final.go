@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -18,20 +17,11 @@ type finals struct {
 	final order.BlockRef
 	// finalHead is its head when it last reported final.
 	finalHead uint64
-	// stuckSince is zero unless another endpoint has had a higher final block ever since this one's last moved.
-	stuckSince time.Time
 }
 
 // Finalizes notes the endpoint's newest final block, which takes back any higher one. It returns the numbers of the
 // others' final blocks that it should be asked for: they lie below its own, so it holds them final too if they are on its chain.
-func (s *Set) Finalizes(e *Endpoint, block order.BlockRef, now time.Time) (numbers []uint64) {
-	outrun := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w.final.Number > block.Number && (!s.mayIdle(e) || e.Has(w.final)) })
-	seconded := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && w.counts() && w.showsFinal(block) })
-	if block.Number > e.final.Number || !outrun || seconded { // If two stand still together, so may the chain's finality.
-		e.stuckSince = time.Time{}
-	} else if e.stuckSince.IsZero() {
-		e.stuckSince = now
-	}
+func (s *Set) Finalizes(e *Endpoint, block order.BlockRef) (numbers []uint64) {
 	e.final, e.finalHead = block, e.last.Number
 	e.known = slices.DeleteFunc(e.known, func(other order.BlockRef) bool { return other.Number > block.Number })
 	e.HoldsFinal(block)
@@ -43,8 +33,6 @@ func (s *Set) Finalizes(e *Endpoint, block order.BlockRef, now time.Time) (numbe
 	return numbers
 }
 
-func (f *finals) showsFinal(block order.BlockRef) bool { return len(f.known) > 0 && f.final == block }
-
 // HoldsFinal notes a block that the endpoint has at or below its newest final one.
 func (f *finals) HoldsFinal(block order.BlockRef) {
 	f.known = slices.DeleteFunc(f.known, func(other order.BlockRef) bool { return other.Number == block.Number })
@@ -53,22 +41,14 @@ func (f *finals) HoldsFinal(block order.BlockRef) {
 	}
 }
 
-// Final finds the highest block that two endpoints hold final, or one with no other expected. Each try calls
-// Finalizes and HoldsFinal. A slow endpoint is not waited for, and its earlier report stands in.
+// Final finds the highest block that two endpoints hold final, or one if that is a quorum and no other is expected.
+// Each try calls Finalizes and HoldsFinal. A slow endpoint is not waited for, and its earlier report stands in.
+// One whose final block stands still is not silent: so may the chain's.
 func (s *Set) Final(now time.Time) *Ballot[struct{}, order.BlockRef] {
-	b := newBallot(s, Finality, needNear, now, func(votes []vote[struct{}], now time.Time) (order.BlockRef, bool, progress) {
+	return newBallot(s, Finality, needNear, now, func(votes []vote[struct{}], now time.Time) (order.BlockRef, bool, progress) {
 		final, agreed := s.final(now)
 		return final, agreed && len(votes) > 0, progress{wanting: true}
 	})
-	// An answer is not usable if it has stood still for longer than honest ones do.
-	b.keepsSilence = func(t *Try) bool {
-		stuck := !t.stuckSince.IsZero() && t.ended.Sub(t.stuckSince) >= s.profile.FinalityPatience()-chain.SilenceLimit
-		if stuck && t.result == Answered {
-			t.records[Finality].missed(t.began, t.ended)
-		}
-		return !stuck || t.result != Answered
-	}
-	return b
 }
 
 func (s *Set) final(now time.Time) (final order.BlockRef, agreed bool) {
@@ -76,7 +56,7 @@ func (s *Set) final(now time.Time) (final order.BlockRef, agreed bool) {
 		for _, block := range e.known {
 			seconded := slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && !w.wrong() && slices.Contains(w.known, block) })
 			// Only the newest is known to be no leftover of a time when it was contradicted.
-			alone := block == e.final && e.State(Finality, now) < Silent && s.all.alone(e, Finality, now)
+			alone := s.quorum() == 1 && block == e.final && e.State(Finality, now) < Silent && s.all.alone(e, Finality, now)
 			if !e.wrong() && (seconded || alone) && (!agreed || block.Number > final.Number) {
 				final, agreed = block, true
 			}

@@ -30,7 +30,7 @@ func (s *Set) noteHeaders(now time.Time) {
 			votes = append(votes, v)
 		}
 	}
-	count(s.all, Heads, votes, func(a, b chain.Head) relation {
+	count(s.all, s.quorum(), Heads, votes, func(a, b chain.Head) relation {
 		switch {
 		case a == b:
 			return same

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// Of the batches that simulate, and of those that read accounts, one is compared whole in each period.
-	simulationPeriod, accountPeriod = 2 * time.Second, 20 * time.Second
+	// Of the batches that read accounts, one is compared whole in each accountPeriod.
+	accountPeriod = 20 * time.Second
 	// triggerPatience is how long triggers wait for an endpoint to get their block.
 	triggerPatience = 500 * time.Millisecond
 )
@@ -25,9 +25,10 @@ type Purpose uint8
 // The purposes.
 const (
 	// Watch reads triggers and accounts. If the second endpoint is far behind, triggers are read at its head.
+	// A trigger's answer is Unknown unless a quorum gives it.
 	Watch Purpose = iota
 	// Check reads what a signature rests on. If the second endpoint is behind, an answer comes with the
-	// Earlier one that both give at its head. One that is too slow for max_check_age is not waited for.
+	// Earlier one that both give at its head. One that lacks a quorum is Short: a call may be sent again on it, but not signed.
 	Check
 	// Confirm reads what cannot be undone. An answer is Unknown unless it is agreed.
 	Confirm
@@ -42,8 +43,8 @@ type Reading struct {
 	queries []chain.Query
 	// compared indexes the queries that every endpoint is asked.
 	compared []int
-	// accounts means that the batch reads balances, and wary that even simulations need two endpoints.
-	accounts, wary bool
+	// accounts means that the batch reads balances.
+	accounts bool
 	// splits are the estimates that pass on one endpoint and revert on another. A sequel settles those of its original.
 	splits, settles []split
 }
@@ -87,15 +88,11 @@ func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, ma
 	// The rest of the time is for the signature and the journal.
 	s.checkLimit = cmp.Or(maxAge*3/4, s.checkLimit)
 	first := r.addPart(s, at, need, all, r.compared, maxAge*3/4, now)
-	if need == needOne && !slices.ContainsFunc(all, r.goesBack) || need == needAgreed || disputed {
+	if need == needOne || need == needAgreed || disputed {
 		return r
 	}
 	if block, behind := s.commonBlock(first, now); behind {
-		wanted := slices.DeleteFunc(slices.Clone(all), func(i int) bool {
-			_, compared := slices.BinarySearch(r.compared, i)
-			return !compared && !r.goesBack(i)
-		})
-		r.addPart(s, block, need, wanted, r.compared, first.limit, now)
+		r.addPart(s, block, need, r.compared, r.compared, first.limit, now)
 		first.need, first.compared = needOne, nil
 		if purpose == Watch && need == needSound {
 			first.wanted = slices.DeleteFunc(all, func(i int) bool { return r.decides(i) })
@@ -106,16 +103,11 @@ func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, ma
 
 // chooseCompared returns who must be waited for.
 func (r *Reading) chooseCompared(s *Set, now time.Time) need {
-	if r.purpose != Confirm && len(s.all) < 2 {
+	if r.purpose != Confirm && len(s.all) < 2 && s.quorum() < 2 {
 		return needOne
 	}
 	r.accounts = slices.ContainsFunc(r.queries, func(q chain.Query) bool { return q.Kind == chain.Balance || q.Kind == chain.Fingerprint })
-	r.wary = r.purpose == Check && s.profile.MinEndpoints > 1
-	clock, period := &s.simulationsSampled, simulationPeriod
-	if r.accounts {
-		clock, period = &s.accountsSampled, accountPeriod
-	}
-	sampled, whole, need := now.Sub(*clock) >= period, r.purpose == Confirm || s.all.inDispute(now), needOne
+	sampled, whole, need := r.accounts && now.Sub(s.accountsSampled) >= accountPeriod, r.purpose == Confirm || s.all.inDispute(now), needOne
 	for i := range r.queries {
 		switch {
 		case r.decides(i):
@@ -123,7 +115,7 @@ func (r *Reading) chooseCompared(s *Set, now time.Time) need {
 		case whole || r.queries[i].Kind == chain.Tip || r.queries[i].Decisive:
 			need = max(need, needNear)
 		case sampled:
-			*clock, need = now, max(need, needNear)
+			s.accountsSampled, need = now, max(need, needNear)
 		default:
 			continue
 		}
@@ -136,11 +128,9 @@ func (r *Reading) chooseCompared(s *Set, now time.Time) need {
 }
 
 // decides reports whether a wrong answer could change an order's fate before anything confirms it. That
-// leaves out the reading of accounts, and the simulation of an order that would fail either way.
+// leaves out the reading of accounts.
 func (r *Reading) decides(i int) bool {
-	switch q := &r.queries[i]; q.Kind {
-	case chain.Call:
-		return q.Decisive || !q.Simulates() || r.wary
+	switch r.queries[i].Kind {
 	case chain.Nonce:
 		return !r.accounts
 	case chain.Balance, chain.Tip, chain.Fingerprint:
@@ -149,9 +139,6 @@ func (r *Reading) decides(i int) bool {
 		return true
 	}
 }
-
-// goesBack reports whether a query's verdict rests on the second endpoint's block, if that one is behind.
-func (r *Reading) goesBack(i int) bool { return r.decides(i) || r.queries[i].Joint }
 
 func (r *Reading) addPart(s *Set, at order.BlockRef, need need, wanted, compared []int, limit time.Duration, now time.Time) *Part {
 	p := &Part{reading: r, Strict: need == needAgreed, wanted: wanted, compared: compared}
@@ -218,6 +205,9 @@ func (p *Part) Enter(t *Try, indexes []int, answers []chain.Answer, now time.Tim
 		if o.answers[i].Status == chain.Unknown || t.Leads && answers[k].Status != chain.Unknown {
 			o.answers[i], o.tested[i] = answers[k], t.Leads
 		}
+		if p.reading.decides(i) && (answers[k].Status != chain.Unknown || answers[k].Limit != 0) {
+			t.unheard.heard(now)
+		}
 		if p.reading.queries[i].Kind == chain.Tip && answers[k].Status == chain.Answered {
 			t.tip = suggestion{answers[k].Number, now}
 		}
@@ -230,7 +220,7 @@ func (p *Part) count(i int, now time.Time) (chain.Answer, outcome) {
 	for _, o := range p.responses {
 		votes = append(votes, vote[*chain.Answer]{by: o.by, value: &o.answers[i], untested: !o.tested[i]})
 	}
-	return countAnswers(p.set.all, &p.reading.queries[i], votes, now)
+	return countAnswers(p.set.all, p.set.quorum(), &p.reading.queries[i], votes, now)
 }
 
 func (p *Part) progress(now time.Time) (so progress) {
@@ -250,12 +240,34 @@ func (p *Part) answer(i int, owed bool, now time.Time) chain.Answer {
 		if tip, known := p.set.tip(now); known {
 			return chain.Answer{Status: chain.Answered, Number: tip}
 		}
-	case outcome == disputed, outcome == unbacked, outcome == tentative && (p.Strict || owed && p.reading.decides(i)):
+	case outcome == disputed, outcome == unbacked, outcome == tentative && p.Strict:
+		return chain.Answer{Detail: NotAgreed}
+	case outcome == tentative && p.need > needOne && p.reading.decides(i) && !p.mayStandAlone(&a, kind, owed):
 		return chain.Answer{Detail: NotAgreed}
 	case kind == chain.Estimate && a.Status == chain.Reverted && !p.Strict:
 		a.Agreed = false // Only Confirm shows that the endpoint can estimate anything.
 	}
 	return a
+}
+
+// mayStandAlone reports whether one endpoint's answer is of use, where it would decide an order's fate.
+func (p *Part) mayStandAlone(a *chain.Answer, kind chain.QueryKind, owed bool) bool {
+	if a.Short {
+		return p.reading.purpose == Check && kind != chain.Simulate
+	}
+	return !owed
+}
+
+// noteUnheard counts the part against each endpoint that has said nothing to it, if that left it short of a quorum.
+func (p *Part) noteUnheard(now time.Time) {
+	if p.need < needSound || !slices.ContainsFunc(p.compared, func(i int) bool { a, _ := p.count(i, now); return a.Short && p.reading.decides(i) }) {
+		return
+	}
+	for _, e := range p.set.all {
+		if e.unheard.heardAt.Before(p.began) {
+			e.unheard.missed(p.began, now)
+		}
+	}
 }
 
 // Answers writes the answers, once every part is done or its time is up.
@@ -284,7 +296,7 @@ func (r *Reading) Sequel(now time.Time) *Reading {
 	calls := make([]chain.Query, len(r.splits))
 	for k, s := range r.splits {
 		calls[k] = r.queries[s.index]
-		calls[k].Kind, calls[k].Decisive = chain.Call, true
+		calls[k].Kind = chain.Call
 	}
 	first := r.Parts[0]
 	sequel := first.set.Read(r.purpose, first.block, calls, first.limit*4/3, now)
@@ -307,6 +319,7 @@ func (p *Part) passing(i int) (passing chain.Answer, split bool) {
 func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 	first := r.Parts[0]
 	owed := first.owed(now)
+	r.Parts[len(r.Parts)-1].noteUnheard(now)
 	for _, i := range first.wanted {
 		if answers[i] = first.answer(i, owed, now); answers[i].Status == chain.Unknown && r.queries[i].Kind == chain.Estimate {
 			if passing, isSplit := first.passing(i); isSplit {
@@ -321,17 +334,14 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 	owed = second.owed(now)
 	for _, i := range second.wanted {
 		switch before := second.answer(i, owed, now); {
-		case !r.goesBack(i):
-			if r.queries[i].Simulates() && before.Detail == NotAgreed { // Only a sample was compared, but it has shown one of them wrong.
-				answers[i] = before
-			}
+		case !r.decides(i):
 		case r.purpose == Watch:
 			answers[i] = before
-		case r.queries[i].Kind == chain.Simulate && before.Status == chain.Unknown:
+		case r.queries[i].Kind == chain.Simulate && (before.Status == chain.Unknown || answers[i].Limit != 0):
 			answers[i] = before
 		default:
 			takeWorse(&r.queries[i], &answers[i], &before)
-			answers[i].Earlier, answers[i].Alone = &chain.Earlier{Block: second.block, Answer: before}, before.Alone
+			answers[i].Earlier, answers[i].Alone, answers[i].Short = &chain.Earlier{Block: second.block, Answer: before}, before.Alone, before.Short
 		}
 	}
 }

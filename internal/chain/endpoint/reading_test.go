@@ -65,7 +65,7 @@ func TestOfThreeTheTwoQuickestDecide(t *testing.T) {
 	}
 }
 
-func TestAFailureCostsTheUsualTimeAndGraceOnce(t *testing.T) {
+func TestWhereOneOpinionIsEnoughAFailureCostsTheUsualTimeAndGraceOnce(t *testing.T) {
 	for name, fail := range map[string]func(*rig, *node){
 		"hangs":        func(_ *rig, n *node) { n.hangs = true },
 		"refuses":      func(_ *rig, n *node) { n.fails = Failed },
@@ -73,7 +73,7 @@ func TestAFailureCostsTheUsualTimeAndGraceOnce(t *testing.T) {
 		"freezes":      func(r *rig, n *node) { n.frozenAt = n.head(r.now) },
 	} {
 		for failing := range 2 {
-			r := newRig(t, &node{trip: 20 * ms}, &node{trip: 250 * ms})
+			r := newRig(t, &node{trip: 20 * ms}, &node{trip: 250 * ms}).trusting()
 			fail(r, r.nodes[failing])
 			own, other, lost := r.nodes[failing].trip, r.nodes[1-failing].trip, time.Duration(0)
 			for range 8 {
@@ -101,7 +101,7 @@ func TestAFailureCostsTheUsualTimeAndGraceOnce(t *testing.T) {
 }
 
 func TestCanariesGoOnceWithEveryRead(t *testing.T) {
-	r := newRig(t, &node{trip: ms}, &node{trip: 5 * ms})
+	r := newRig(t, &node{trip: ms}, &node{trip: 5 * ms}).trusting()
 	quick, slow := r.nodes[0], r.nodes[1]
 	for want := 1; want < 24; want++ {
 		slow.hangs = want > 20
@@ -111,8 +111,8 @@ func TestCanariesGoOnceWithEveryRead(t *testing.T) {
 	}
 }
 
-func TestWhatCannotBeUndoneWaitsTenSeconds(t *testing.T) {
-	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+func TestWhereOneOpinionIsEnoughWhatCannotBeUndoneWaitsTenSeconds(t *testing.T) {
+	r := newRig(t, &node{trip: ms}, &node{trip: ms}).trusting()
 	r.nodes[1].hangs = true
 	began := r.now
 	for a, _ := r.read(Confirm, probe); !a.Agreed; a, _ = r.read(Confirm, probe) {
@@ -169,7 +169,7 @@ func TestOnAChainThatMayBeIdleOneEndpointsBlocksWaitForTheOther(t *testing.T) {
 	r.nodes[1].frozenAt, r.nodes[0].price = last, func(block uint64) byte { return byte(1 + min(block/(last+1), 1)) }
 	r.pass(time.Minute)
 	for kind, purpose := range purposes {
-		if a, _ := r.read(purpose, probe); believes(a, 2) {
+		if a, _ := r.read(purpose, probe); believes(a, 2) && !a.Short {
 			t.Errorf("%s believes the invented blocks", kind)
 		}
 	}
@@ -181,25 +181,24 @@ func TestOnAChainThatMayBeIdleOneEndpointsBlocksWaitForTheOther(t *testing.T) {
 func TestWhatDecidesAnOrdersFateIsAlwaysCompared(t *testing.T) {
 	from := common.Address{1}
 	queries := []chain.Query{
-		probe, {Kind: chain.Estimate}, {Kind: chain.Simulate}, {Kind: chain.Nonce}, {Kind: chain.Call, From: from, Decisive: true}, {Kind: chain.Call, From: from},
+		probe, {Kind: chain.Estimate}, {Kind: chain.Simulate}, {Kind: chain.Nonce}, {Kind: chain.Call, From: from},
 	}
-	for endpoints, want := range map[int][]int{1: {0, 1, 2, 3, 4}, 2: {0, 1, 2, 3, 4, 5}} {
+	for _, least := range []int{0, 1, 2} {
 		s := newSet(2)
-		s.simulationsSampled, s.profile.MinEndpoints = start, endpoints
-		if got := s.Read(Check, block(1).BlockRef, queries, maxAge, start).compared; !slices.Equal(got, want) {
-			t.Errorf("with min_endpoints %d, queries %v are compared", endpoints, got)
+		s.profile.MinEndpoints = least
+		if got := s.Read(Check, block(1).BlockRef, queries, maxAge, start).compared; len(got) != len(queries) {
+			t.Errorf("with min_endpoints %d, queries %v are compared", least, got)
 		}
 	}
 }
 
-func TestEachSpotCheckHasItsOwnClock(t *testing.T) {
-	s, from, simulations, accounts := newSet(2), common.Address{1}, 0, 0
+func TestAccountsAreComparedNowAndThen(t *testing.T) {
+	s, accounts := newSet(2), 0
 	for second := range 600 {
-		simulations += len(s.Read(Check, block(1).BlockRef, []chain.Query{{Kind: chain.Call, From: from}}, maxAge, at(second)).compared)
-		accounts += len(s.Read(Watch, block(1).BlockRef, []chain.Query{{Kind: chain.Balance, From: from}}, 0, at(second)).compared)
+		accounts += len(s.Read(Watch, block(1).BlockRef, []chain.Query{{Kind: chain.Balance, From: common.Address{1}}}, 0, at(second)).compared)
 	}
-	if simulations != 300 || accounts != 30 {
-		t.Errorf("in ten minutes, simulations were compared %d times and accounts %d", simulations, accounts)
+	if accounts != 30 {
+		t.Errorf("in ten minutes, accounts were compared %d times", accounts)
 	}
 }
 
@@ -260,7 +259,7 @@ func TestHonestDifferencesAreNoDispute(t *testing.T) {
 		},
 	} {
 		p := newSet(2).all
-		a, _ := countAnswers(p, &tc.query, []vote[*chain.Answer]{{by: p[0], value: tc.a}, {by: p[1], value: tc.b}}, start)
+		a, _ := countAnswers(p, 2, &tc.query, []vote[*chain.Answer]{{by: p[0], value: tc.a}, {by: p[1], value: tc.b}}, start)
 		if p.inDispute(start) != (tc.holds == nil) || tc.holds != nil && (!a.Agreed || !tc.holds(a)) {
 			t.Errorf("%s: %+v", name, a)
 		}

@@ -25,7 +25,7 @@ const (
 	needOne need = iota
 	// needNear waits for the Sound ones that are about as quick as the quickest.
 	needNear
-	// needSound waits for the Sound ones.
+	// needSound waits for the Sound ones, and for any that may yet make up a quorum of two.
 	needSound
 	// needAgreed waits for the Late ones too.
 	needAgreed
@@ -145,10 +145,12 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 // Answered reports whether an endpoint that led has answered.
 func (r *Request) Answered() bool { return r.led != nil }
 
-// Seconding reports whether the request has an answer, and only waits for another that is on its way.
+// Seconding reports whether the request has an answer, and only waits for a Sound endpoint's that is on its way.
 func (r *Request) Seconding(now time.Time) bool {
 	return r.led != nil && r.need == needSound &&
-		slices.ContainsFunc(r.tries, func(t *Try) bool { return t.running && r.waitsFor(t.Endpoint, r.need, now) })
+		slices.ContainsFunc(r.tries, func(t *Try) bool {
+			return t.running && t.State(r.subject, now) == Sound && r.waitsFor(t.Endpoint, r.need, now)
+		})
 }
 
 // Tried reports whether any endpoint has been asked.
@@ -341,6 +343,9 @@ func (r *Request) waitsFor(e *Endpoint, need need, now time.Time) bool {
 	switch state := e.State(r.subject, now); {
 	case need == needAgreed:
 		return !e.absent(r.subject, now)
+	case need == needSound && r.set.quorum() > 1:
+		keepsUp := state == Sound || state == Late && e.reachable && (r.has(e) || e.State(Heads, now) == Sound)
+		return keepsUp && !r.set.stranded(e, now) && !e.alwaysTooSlow(r.limit) && r.turn(e, now) <= cmp.Or(r.limit, maxRest)
 	case need == needOne || state != Sound:
 		return false
 	case need == needSound:

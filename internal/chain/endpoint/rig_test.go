@@ -42,6 +42,8 @@ type node struct {
 	// fails is the result of every request, unless it is Answered.
 	fails Result
 	hangs bool
+	// declines means that it refuses every read, though it passes its exams.
+	declines bool
 	// price answers every call. It is 1 if nil.
 	price func(block uint64) byte
 	// canaries counts the reads that came with them.
@@ -75,6 +77,12 @@ func newRig(t *testing.T, nodes ...*node) *rig {
 	profile, _, _ := chain.DefaultProfile(9001)
 	r.Configure(profile, endpoints)
 	r.pass(5 * time.Second)
+	return r
+}
+
+// trusting sets min_endpoints to 1.
+func (r *rig) trusting() *rig {
+	r.profile.MinEndpoints = 1
 	return r
 }
 
@@ -178,6 +186,9 @@ func (r *rig) step(p *Part) (done bool) {
 		r.call(try.Endpoint, func(result Result, head uint64) {
 			if result == Answered && head < p.block.Number {
 				result = Lacks
+			}
+			if n.declines {
+				result = Declined
 			}
 			if a := (chain.Answer{Status: chain.Answered, Data: []byte{1}}); result == Answered {
 				if n.price != nil {

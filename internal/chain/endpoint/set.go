@@ -24,8 +24,10 @@ type Set struct {
 	hedges   [subjects]hedge.Policy
 	routes   map[common.Address]*route
 	reserved map[common.Address]reservation
-	// simulationsSampled and accountsSampled are when a spot check of each last began.
-	simulationsSampled, accountsSampled time.Time
+	// accountsSampled is when a spot check of accounts last began.
+	accountsSampled time.Time
+	// attested is the head's number when a quorum last served.
+	attested uint64
 	// checkLimit is the longest usual time for which the last check would wait.
 	checkLimit time.Duration
 	// finalityAlike is when the endpoints last finalized alike.
@@ -73,9 +75,13 @@ func (s *Set) Review(now time.Time) {
 		for i := range e.records {
 			e.records[i].lapse(now)
 		}
+		e.unheard.lapse(now)
 		if s.suspect(e, now) && e.exam == examRests {
 			s.examine(e)
 		}
+	}
+	if _, short := s.shortage(now); !short && !s.expires.IsZero() {
+		s.attested = s.head.Number
 	}
 }
 

@@ -1,7 +1,10 @@
 package endpoint
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -22,70 +25,86 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		if e.disputing(now) {
 			parties, disputed = append(parties, e.Place), e.disputed
 		}
-		if e.wrong() {
-			warn(wire.EndpointWrong, "RPC endpoint %d is not used, because %s%s", e.Place, e.evidence, s.without(e, Queries, now))
-		} else if e.pollEnd == OtherChain {
-			warn(wire.EndpointWrong, "RPC endpoint %d is not used, because it serves another chain%s", e.Place, s.without(e, Queries, now))
-		} else if trouble := s.trouble(e, now); trouble != "" && len(s.all) > 1 {
-			warn(wire.Degraded, "RPC endpoint %d %s", e.Place, trouble)
+		if trouble := s.trouble(e, now); e.wrong() || e.pollEnd == OtherChain {
+			warn(wire.EndpointWrong, "RPC endpoint %d %s%s", e.Place, trouble, s.without(e, now))
+		} else if trouble != "" && len(s.all) > 1 {
+			warn(wire.Degraded, "RPC endpoint %d %s%s", e.Place, trouble, s.without(e, now))
 		}
+	}
+	if subject, short := s.shortage(now); short {
+		warn(wire.EndpointsTooFew, "%s. That leaves one opinion, on which no trigger fires, no call is signed and no order ends. "+
+			"Mend that endpoint, or add another to rpc", s.lacking(subject, now))
 	}
 	if len(parties) >= 2 {
 		warn(wire.EndpointsDisagree, "RPC endpoints %v disagree on the %s, and nothing shows which is wrong; whatever they disagree on waits", parties, disputed)
 	}
 	if early, late := s.finalityApart(now); early != nil {
-		warn(wire.EndpointsDisagree, "RPC endpoint %d calls blocks final sooner than endpoint %d; a block is final only when two call it so", early.Place, late.Place)
+		kind := wire.EndpointsDisagree
+		if len(s.finalizing(now)) > 2 { // The third decides.
+			kind = wire.Degraded
+		}
+		warn(kind, "RPC endpoint %d calls blocks final sooner than endpoint %d; a block is final only when two call it so", early.Place, late.Place)
 	}
 	return all
 }
 
 // trouble completes a sentence about an endpoint that does not do its job, or is empty.
 func (s *Set) trouble(e *Endpoint, now time.Time) string {
-	for subject := range subjects {
-		switch {
-		case !e.records[subject].long():
-		case e.Budget.refusing:
-			return fmt.Sprintf("has given no answer but rate limits for %s%s", chain.SilenceLimit, s.without(e, subject, now))
-		case subject == Finality && !e.stuckSince.IsZero():
-			return fmt.Sprintf("has given no new %s for %s%s", subject, s.profile.FinalityPatience(), s.without(e, subject, now))
-		default:
-			return fmt.Sprintf("has given no %s for %s%s", subject, chain.SilenceLimit, s.without(e, subject, now))
-		}
-	}
+	const behind = "lacks blocks that another endpoint shows. A block explorer will tell whether it is stuck or those blocks are false"
+	silentOn := Subject(slices.IndexFunc(e.records[:], func(r record) bool { return r.long() }))
 	switch {
+	case e.wrong():
+		return "is not used, because " + e.evidence
+	case e.pollEnd == OtherChain:
+		return "is not used, because it serves another chain"
+	case silentOn < subjects && e.Budget.refusing:
+		return fmt.Sprint("has given no answer but rate limits for ", chain.SilenceLimit)
+	case silentOn == Heads && e.reachable && s.leftBehind(e, now):
+		return fmt.Sprintf("has given no %s for %s, and %s", silentOn, chain.SilenceLimit, behind)
+	case silentOn < subjects:
+		return fmt.Sprintf("has given no %s for %s", silentOn, chain.SilenceLimit)
+	case s.mayIdle(e) && !e.behindSince.IsZero() && now.Sub(e.behindSince) > chain.SilenceLimit:
+		return behind
+	case e.alwaysTooSlow(s.checkLimit):
+		return "is too slow for max_check_age, so checks do not wait for it"
+	case e.unheard.long():
+		return fmt.Sprint("has answered no trigger or check in time for ", chain.SilenceLimit)
 	case e.losesSends(now):
 		return "loses or refuses transactions that another endpoint gets mined, so it is sent none"
-	case s.mayIdle(e) && !e.behindSince.IsZero() && now.Sub(e.behindSince) > chain.SilenceLimit:
-		return "lacks blocks that another endpoint shows. The chain may be idle and those blocks false, so whatever rests on them waits"
-	case e.tooSlow(s.checkLimit) && e.records[Queries].times.least() > s.checkLimit:
-		return "is too slow for max_check_age. It still confirms triggers and outcomes, but checks do not wait for it" + s.without(e, Queries, now)
 	}
 	return ""
 }
 
-// without ends a sentence with what follows from the loss of e.
-func (s *Set) without(e *Endpoint, subject Subject, now time.Time) string {
-	left := 0
-	for _, other := range s.all {
-		if other != e && other.State(subject, now) < Silent {
-			left++
+// without ends a sentence about e, if its loss leaves another endpoint to be believed alone.
+func (s *Set) without(e *Endpoint, now time.Time) string {
+	for subject := range subjects {
+		left := slices.DeleteFunc(slices.Clone(s.all), func(w *Endpoint) bool { return !s.serves(w, subject, now) && !s.stranded(w, now) })
+		if s.quorum() == 1 && len(left) == 1 && left[0] != e {
+			return "; Kestrel goes on with one opinion"
 		}
 	}
-	switch {
-	case left != 1:
-		return ""
-	case s.profile.MinEndpoints > 1 && subject <= Queries:
-		return "; one opinion is left, and min_endpoints lets no call be signed on it"
+	return ""
+}
+
+// lacking says why a quorum is short on a subject.
+func (s *Set) lacking(subject Subject, now time.Time) string {
+	var causes []string
+	for _, e := range s.all {
+		if !s.serves(e, subject, now) {
+			causes = append(causes, fmt.Sprintf("RPC endpoint %d %s", e.Place, s.trouble(e, now)))
+		}
 	}
-	return "; Kestrel goes on with one opinion"
+	return cmp.Or(strings.Join(causes, ". "), "RPC endpoint 0 is listed twice")
+}
+
+// finalizing returns the endpoints that report a final block.
+func (s *Set) finalizing(now time.Time) panel {
+	return slices.DeleteFunc(slices.Clone(s.all), func(e *Endpoint) bool { return len(e.known) == 0 || e.State(Finality, now) >= Silent })
 }
 
 // finalityApart returns two endpoints whose final blocks have long differed by more than their heads, or nils.
 func (s *Set) finalityApart(now time.Time) (early, late *Endpoint) {
-	for _, e := range s.all {
-		if len(e.known) == 0 || e.State(Finality, now) >= Silent {
-			continue
-		}
+	for _, e := range s.finalizing(now) {
 		if early == nil || e.final.Number > early.final.Number {
 			early = e
 		}

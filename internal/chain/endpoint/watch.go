@@ -240,7 +240,8 @@ type Findings struct {
 func (s *Set) suspect(e *Endpoint, now time.Time) bool {
 	q := &e.records[Queries]
 	leadsFar := s.unproved(e, s.blocksIn(time.Second)) || s.unproved(e, unprovedLead/4)
-	return e.wrong() || e.disputing(now) || q.late || q.owing || leadsFar || len(e.disowned) > 0 || !e.deniedSince.IsZero()
+	return e.wrong() || e.disputing(now) || q.late || q.owing || leadsFar || len(e.disowned) > 0 || !e.deniedSince.IsZero() ||
+		s.quorum() > 1 && e.alwaysTooSlow(s.checkLimit)
 }
 
 // NextExam returns when e should next be tested, and false while there is no reason to.
@@ -282,7 +283,9 @@ func (s *Set) Examined(e *Endpoint, x *Exam, found Findings, now time.Time) {
 	if found.Canaries == Answered {
 		q.times.add(x.began, now)
 		q.late, e.answered = false, now
-		q.heard(now)
+		if q.heard(now); e.roundTrip() > now.Sub(x.began)+near {
+			s.poll(e) // It has become quicker.
+		}
 	} else {
 		q.late = q.late || q.owing || found.Canaries != Lacks // A reorg may have taken that head away.
 		q.missed(x.began, now)

@@ -85,6 +85,8 @@ type Check struct {
 	run, fetch int
 	gas        uint64
 	minBlock   uint64
+	// idle means that nothing of the order is read. Its one read is the signer's nonce, which shows that the endpoints have the block.
+	idle bool
 }
 
 // Order adds the reads that check an order as sent by signer. If gas is zero, it is estimated. The
@@ -107,10 +109,10 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	case gas == 0: // An estimate simulates the call too.
 		c.run = p.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: spec.Call, Append: spec.Append})
 	case !spec.SkipSimulate:
-		c.run = p.Add(chain.Query{
-			Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas,
-			Decisive: spec.Trigger != nil || spec.GasLimit == 0 || spec.Exclusive || spec.After != "", Joint: len(c.reads) > 0,
-		})
+		c.run = p.Add(chain.Query{Kind: chain.Call, From: signer, Call: spec.Call, Append: spec.Append, Gas: gas})
+	}
+	if c.idle = c.run < 0 && len(c.reads) == 0; c.idle {
+		c.reads = append(c.reads, p.Nonce(signer))
 	}
 	if c.run >= 0 && p.Price != nil {
 		p.Queries[c.run].Price = p.Price(spec, gas)
@@ -130,7 +132,7 @@ type Result struct {
 	// TriggerFalse means that it is the trigger that no longer holds, as after a brief move in price.
 	TriggerFalse bool
 	Support      wire.Support
-	// Alone means that some of it rests on one endpoint.
+	// Alone means that some of it rests on one endpoint, where min_endpoints asks for two.
 	Alone bool
 	// Agreed, unless zero, is the earlier block on which a pass rests, since no second endpoint had the one that was asked about.
 	Agreed order.BlockRef
@@ -168,7 +170,7 @@ func (c *Check) Result(answers []chain.Answer) Result {
 			block = earlier.Block
 		}
 		mixed = mixed || i > 0 && block != result.Agreed
-		result.Alone, result.Agreed = result.Alone || answers[at].Alone, block
+		result.Alone, result.Agreed = result.Alone || answers[at].Short, block
 	}
 	switch {
 	case !result.Passed:
@@ -197,7 +199,14 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 		}
 	}
 	result := Result{Passed: true, Gas: c.gas}
-	for i, at := range c.reads[len(c.after):] {
+	conditions := c.reads[len(c.after):]
+	if c.idle {
+		if nonce := answer(c.reads[0]); nonce.Status != chain.Answered {
+			return unknown("the checked block could not be read: %s", nonce.Detail)
+		}
+		conditions = nil
+	}
+	for i, at := range conditions {
 		if verdict := c.condition(i, answer(at)); verdict.Failure.Reason != order.Undecided {
 			if verdict.TriggerFalse = i == len(c.spec.Preconditions); answer(at).Agreed {
 				verdict.Support = wire.Confirmed

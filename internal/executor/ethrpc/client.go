@@ -92,6 +92,12 @@ func (c *Client) CutOff() (cut bool) {
 	return cut
 }
 
+// Attested returns the number of the head when enough endpoints last served for min_endpoints.
+func (c *Client) Attested() (number uint64) {
+	c.locked(func(time.Time) { number = c.set.Attested() })
+	return number
+}
+
 // announce calls onHead. A head can expire with no event, so it also wakes by the clock.
 func (c *Client) announce(ctx context.Context) {
 	const reviewPeriod = 500 * time.Millisecond

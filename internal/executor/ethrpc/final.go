@@ -20,7 +20,7 @@ func (c *Client) askFinal(ctx context.Context, e *remote) (none struct{}, err er
 		return none, err
 	}
 	var unmatched []uint64
-	c.locked(func(now time.Time) { unmatched = c.set.Finalizes(e.Endpoint, final, now) })
+	c.locked(func(time.Time) { unmatched = c.set.Finalizes(e.Endpoint, final) })
 	for _, number := range unmatched {
 		if block, err := c.blockNumbered(ctx, e, number); err == nil {
 			c.locked(func(time.Time) { e.HoldsFinal(block) })

@@ -164,9 +164,12 @@ func TestBlocksThatOnlyAStagingForkHasDecideNothing(t *testing.T) {
 		if a := c.Confirm(ctx, head.BlockRef, []chain.Query{{Kind: chain.Call}})[0]; a.Status != chain.Unknown {
 			t.Fatalf("the fork's price was confirmed: %+v", a)
 		}
-		return c.warns(wire.Degraded, "endpoint 0 lacks blocks")
+		if a := c.Read(ctx, head.BlockRef, []chain.Query{{Kind: chain.Call}})[0]; a.Status != chain.Unknown && !bytes.Equal(a.Data, []byte{0}) {
+			t.Fatalf("a trigger reads %+v", a)
+		}
+		return c.warns(wire.EndpointsTooFew, "endpoint 0 lacks blocks")
 	})
-	if a := c.Read(t.Context(), head.BlockRef, []chain.Query{{Kind: chain.Call}})[0]; !bytes.Equal(a.Data, []byte{0}) {
+	if a := c.Read(t.Context(), head.BlockRef, []chain.Query{{Kind: chain.Call}})[0]; a.Status != chain.Unknown {
 		t.Errorf("a trigger reads %+v", a)
 	}
 }

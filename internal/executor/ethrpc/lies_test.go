@@ -108,18 +108,24 @@ func TestNoLieIsAgreedAndTheLiarIsNamed(t *testing.T) {
 		simchain.LieFrozen: {kind: wire.Degraded, words: "endpoint 0 has given no recent head"},
 	} {
 		for _, endpoints := range []int{2, 3} {
-			if endpoints == 3 && !want.stops {
-				continue
-			}
 			t.Run(string(lie)+strings.Repeat(" outvoted", endpoints-2), func(t *testing.T) {
 				t.Parallel()
-				want := map[int]verdict{2: want, 3: wrong("")}[endpoints]
-				want.words = strings.TrimSuffix(want.words, " it")
+				want := want
+				switch {
+				case endpoints == 2:
+				case lie == simchain.LieFinal:
+					want.kind = wire.Degraded
+				case lie != simchain.LieFrozen:
+					want = verdict{kind: wire.EndpointWrong, words: "endpoint 0 is not used, because"}
+				}
 				c, control := startEndpoints(t, 9001, endpoints)
 				trader := &trader{T: t, running: c, control: control}
 				eventually(t, "all is agreed", trader.step)
 				must.Do(t, control.SetEndpointFaults(t.Context(), 0, simchain.EndpointFaults{Lie: lie}))
 				eventually(t, "the liar is named, and reads go on if they can", func() bool {
+					if endpoints == 2 && want.kind != wire.EndpointsDisagree {
+						return !trader.step() && c.warns(want.kind, want.words) && c.warns(wire.EndpointsTooFew, want.words)
+					}
 					return (trader.step() || want.stops) && c.warns(want.kind, want.words)
 				})
 				must.Do(t, control.Heal(t.Context()))
@@ -210,11 +216,14 @@ func TestASoleEndpointMustPassItsCanary(t *testing.T) {
 	}
 }
 
-func TestASilentEndpointIsGivenUpOnButNotASlowOne(t *testing.T) {
+func TestWhereOneOpinionIsEnoughASilentEndpointIsGivenUpOnButNotASlowOne(t *testing.T) {
 	for name, silent := range map[string]bool{"down": true, "paused": true, "behind": true, "slow": false, "rate-limited": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c, control := startSimulator(t, 9001)
+			profile := profileOf(9001)
+			profile.MinEndpoints = 1
+			c.Reconfigure(profile, []string{c.remotes[0].url, c.remotes[1].url})
 			must.Do(t, control.SetEndpointFaults(t.Context(), 1, endpointFault(name)))
 			began := time.Now()
 			must.Do(t, control.SetEndpointFaults(t.Context(), 0, simchain.EndpointFaults{Lie: simchain.LieContracts}))
@@ -257,7 +266,7 @@ func TestAWrongEndpointCanBeReplacedWhileTheClientRuns(t *testing.T) {
 	eventually(t, "all is agreed", func() bool { return trader.step() && len(c.raised.List()) == 0 })
 }
 
-// The nonce is compared, and truly zero. Only a sample of the simulations is, so the lie begins just after one.
+// The nonce is truly zero, so only the simulation shows the lie.
 func TestAnEndpointThatBeginsToAnswerZeroPassesNoSimulation(t *testing.T) {
 	t.Parallel()
 	c, control := startEndpoints(t, 9001, 2)

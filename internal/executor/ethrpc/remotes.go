@@ -59,7 +59,7 @@ func (c *Client) remoteOf(e *endpoint.Endpoint) *remote {
 
 // Sole reports whether the chain has only one endpoint.
 func (c *Client) Sole() (sole bool) {
-	c.locked(func(time.Time) { sole = len(c.remotes) == 1 })
+	c.locked(func(time.Time) { sole = len(c.remotes) == 1 && c.profile().MinEndpoints < 2 })
 	return sole
 }
 

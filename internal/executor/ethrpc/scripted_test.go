@@ -178,7 +178,7 @@ func requireAnswered(t testing.TB, answers []chain.Answer) {
 func TestWrongChainIsNeverUsed(t *testing.T) {
 	wrong := &script{chainID: 5, allowSockets: true}
 	wrong.head.Store(500)
-	c := startScripted(t, wrong, &script{})
+	c := startScripted(t, wrong, &script{}, &script{})
 	requireAnswered(t, c.Read(t.Context(), genesis, nonceQueries(3)))
 	c.Send(t.Context(), testSigner, [][]byte{{1}}, false)
 	c.Send(t.Context(), testSigner, [][]byte{{1}}, true)

@@ -69,10 +69,13 @@ func Try(ctx context.Context, profile chain.Profile, urls []string) Survey {
 	case !current:
 		s.Together = []Finding{{Prevents, "agreement", "no endpoint has a current head"}}
 	case len(remotes) == 1:
-		s.Together = []Finding{{Costs, "agreement", "there is one endpoint, so a plausible wrong answer is believed"}}
+		s.Together = []Finding{{Costs, "agreement", "there is one endpoint, so a plausible wrong answer is believed; list three"}}
 	default:
 		a := c.Confirm(limited, head.BlockRef, []chain.Query{*nonceCanary.query(head.BlockRef)})[0]
 		s.Together = []Finding{graded("agreement", a.Status == chain.Answered && !a.Alone, Prevents, "two give the same state", "no two give the same state")}
+	}
+	if len(remotes) == 2 {
+		s.Together = append(s.Together, Finding{Costs, "spare", noSpare(&profile)})
 	}
 	c.locked(func(now time.Time) {
 		for _, w := range slices.Concat(c.listing, c.set.Warnings(now)) {
@@ -80,6 +83,14 @@ func Try(ctx context.Context, profile chain.Profile, urls []string) Survey {
 		}
 	})
 	return s
+}
+
+// noSpare says what it costs that a chain has only two endpoints.
+func noSpare(profile *chain.Profile) string {
+	if profile.MinEndpoints == 1 {
+		return "with min_endpoints = 1, one endpoint is believed alone while the other is late or down; list a third, and remove that setting"
+	}
+	return "while either of the two endpoints is down, no stop fires, no new call is signed and no order ends; list a third"
 }
 
 func graded(trial string, works bool, otherwise Grade, yes, no string) Finding {

@@ -12,7 +12,7 @@ const (
 	// finalityReads is how often the tag is read while a block becomes final, which delays its orders' ends by that share.
 	finalityReads = 16
 	// slowestFinality is the longest between two reads of it. Gaps of chain.SilenceLimit would never show
-	// an endpoint whose final block stands still to be silent.
+	// an endpoint that gives no final block to be silent.
 	slowestFinality = chain.SilenceLimit * 3 / 4
 )
 

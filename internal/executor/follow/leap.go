@@ -58,7 +58,7 @@ func (f *Follower) seekLeap(known *landing, head chain.Head, seen *wire.Observat
 			}
 			found.To = blocks[0].Ref
 			answer := source.Confirm(ctx, found.To, []chain.Query{{Kind: chain.Fingerprint, Accounts: signers}})[0]
-			if found.nonces = answer.Fingerprint().Nonces; found.nonces.IsZero() || answer.Alone && !source.Sole() {
+			if found.nonces = answer.Fingerprint().Nonces; found.nonces.IsZero() {
 				return nil
 			}
 			return &found

@@ -68,10 +68,8 @@ func (f *Follower) skip(ctx context.Context, source Source, headers []chain.Head
 		}
 		return nil, found
 	}
-	// An endpoint that cannot give a fingerprint can still give receipts, so one word is not agreement here.
-	tentative := answer.Alone && !source.Sole()
 	for _, h := range headers {
-		blocks = append(blocks, wire.Block{Ref: h.BlockRef, Parent: h.Parent, Tentative: tentative, Sole: source.Sole(), Load: chain.LoadOf(h, nil, nil, nil)})
+		blocks = append(blocks, wire.Block{Ref: h.BlockRef, Parent: h.Parent, Tentative: !answer.Agreed, Sole: source.Sole(), Load: chain.LoadOf(h, nil, nil, nil)})
 	}
 	return blocks, found
 }

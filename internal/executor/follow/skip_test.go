@@ -71,7 +71,7 @@ func (s *sequencer) Read(_ context.Context, _ order.BlockRef, queries []chain.Qu
 	answers := s.answer(queries)
 	if last := len(queries) - 1; queries[last].Kind == chain.Fingerprint {
 		s.fingerprints++
-		answers[last].Data, answers[last].Alone = append(s.truth.Balances.PaddedBytes(32), s.truth.Nonces.PaddedBytes(32)...), s.alone
+		answers[last].Data, answers[last].Agreed = append(s.truth.Balances.PaddedBytes(32), s.truth.Nonces.PaddedBytes(32)...), !s.alone
 	}
 	return answers
 }

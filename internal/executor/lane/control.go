@@ -64,7 +64,7 @@ func (c *control) begin(l *Lane, s *openSlot) {
 }
 
 func (c *control) answered(l *Lane, answers []chain.Answer) {
-	unknown := slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown })
+	unknown := slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown || a.Short })
 	// Endpoints that only just make the time would miss it for any call now and then.
 	if c.id, c.worked = 0, !unknown && l.now-c.began < l.cfg.MaxCheckAge/2; !c.worked {
 		c.turn++

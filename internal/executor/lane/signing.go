@@ -62,7 +62,7 @@ func (l *Lane) newJob(stamp wire.Stamp, finish func()) *job {
 
 // mayRestOn reports whether a call may be signed on a check that has passed. Sending it again needs no more than the pass.
 func (l *Lane) mayRestOn(result *check.Result) bool {
-	return !result.Alone || l.cfg.Profile.MinEndpoints < 2
+	return !result.Alone
 }
 
 // sign asks for signatures. They come back through the journal's stream, or not at all.

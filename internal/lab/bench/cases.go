@@ -31,8 +31,8 @@ var roomyCases = []benchCase{
 		episodes: []episode{{name: "burst", play: cascade, goals: []goal{atMost("burst_ready_max_ms", 500)}}},
 	})},
 	{name: "T3", title: "One node or endpoint killed, paused or cut off", scenarios: []scenario{
-		{name: "signals", plan: inTurns, episodes: failures(oneSecond, killed, paused)},
-		{name: "partitions", plan: func(p *plan) { inTurns(p); p.routed = true }, episodes: failures(oneSecond, cutOff)},
+		{name: "signals", plan: func(p *plan) { inTurns(p); p.spare = true }, episodes: failures(oneSecond, killed, paused)},
+		{name: "partitions", plan: func(p *plan) { inTurns(p); p.routed, p.spare = true, true }, episodes: failures(oneSecond, cutOff)},
 		{name: "links", plan: func(p *plan) { inTurns(p); p.routed = true }, episodes: partialCuts(oneSecond)},
 	}},
 	{name: "T4", title: "2% of sends hang, and half of those never arrive", scenarios: one(scenario{

@@ -97,7 +97,7 @@ func underFaults(name string, h harm) scenario {
 	return scenario{
 		name: name, episodes: failures(nil, h), contest: flooded.judgedBy(noneLost, atMost("slowest_urgent_late_ms", 0)),
 		plan: func(p *plan) {
-			p.leastTurn, p.Seconds, p.routed = 6*time.Second, 10*len(p.episodes), h.name == cutOff.name
+			p.leastTurn, p.Seconds, p.routed, p.spare = 6*time.Second, 10*len(p.episodes), h.name == cutOff.name, true
 		},
 	}
 }

@@ -47,6 +47,8 @@ type plan struct {
 	leastTurn time.Duration
 	// routed sends all traffic through proxies that can be cut.
 	routed bool
+	// spare gives each chain a third endpoint, since an episode takes one out.
+	spare bool
 	// replyLoss is the chance that a send to an outside chain gets no reply.
 	replyLoss float64
 	outside   bool
@@ -159,6 +161,7 @@ func (p *plan) listChanges() {
 	note(p.contest != nil, "full chains, hurried to finality once the orders have landed")
 	note(p.contest != nil && p.contest.hasty, "ethereum has blocks of 6 s")
 	note(p.routed, "every link passes through a proxy in the load's process")
+	note(p.spare && !p.outside, "three endpoints a chain")
 	note(p.outside, "outside chains, behind a recording proxy")
 	note(!p.outside && p.contest == nil && p.chainRate() > simchain.DefaultOrderRate, "each chain's blocks and pool fit %d orders/s", p.chainRate())
 	note(p.finality != nil, "blocks are final only after the load ends")
@@ -181,9 +184,18 @@ func (p *plan) chains() []simchain.Config {
 	if p.outside {
 		return nil
 	}
+	list := p.defaultChains
 	if p.contest != nil {
-		return p.modelChains()
+		list = p.modelChains
 	}
+	chains := list()
+	for i := 0; p.spare && i < len(chains); i++ {
+		chains[i] = chains[i].WithSpareEndpoint()
+	}
+	return chains
+}
+
+func (p *plan) defaultChains() []simchain.Config {
 	chains := simchain.Defaults()
 	for i := range chains {
 		c := &chains[i]

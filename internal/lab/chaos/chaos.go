@@ -105,6 +105,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	if scenario.spare {
+		for i := range chains {
+			chains[i] = chains[i].WithSpareEndpoint()
+		}
+	}
 	options.Layout.Stores = cmp.Or(scenario.stores, options.Layout.Stores)
 	options.Layout.Keys = cmp.Or(scenario.keys, options.Layout.Keys)
 

@@ -10,36 +10,60 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// liar is the one endpoint that lies. One that has just lied is not yet believed again, so a lie of the
-// other would be a second fault.
+// liar is the one endpoint that lies. Two that are wrong at once are beyond the fault model.
 const liar = 1
 
-// unprovable lists the lies in which nothing shows which of two endpoints is wrong, so that orders wait.
-var unprovable = []simchain.Lie{simchain.LieContracts, simchain.LieSucceeds, simchain.LieUsedNonce}
-
-// tellLie has an endpoint lie while during runs.
-func (t *trial) tellLie(chainID uint64, lie simchain.Lie, during func()) {
-	t.fault(onChain(chainID, slices.Contains(unprovable, lie), "endpoint %d lies: %s", liar, lie), func() {
-		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, liar, simchain.EndpointFaults{Lie: lie}))
+// spoil gives the liar faults while during runs. Without a third endpoint, orders may wait for it.
+func (t *trial) spoil(chainID uint64, faults simchain.EndpointFaults, during func()) {
+	t.fault(onChain(chainID, !t.hasSpareEndpoint(), "endpoint %d %s", liar, describe(faults)), func() {
+		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, liar, faults))
 		during()
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, liar, simchain.EndpointFaults{}))
 	})
 }
 
-// lieAWhile leaves out the lies that can pass both a check and a canary. Other tracks cut off the honest
-// endpoint, and a passing check may then rest on the liar.
+func (t *trial) hasSpareEndpoint() bool { return len(t.info.Chains[0].RPC) > 2 }
+
+// lieAWhile may tell any lie, even while other tracks cut off the honest endpoints.
 func (t *trial) lieAWhile(d dice, chainID uint64, span time.Duration) {
-	lies := slices.DeleteFunc(slices.Clone(simchain.Lies), func(lie simchain.Lie) bool {
-		return lie == simchain.LieContracts || lie == simchain.LieSucceeds || lie == simchain.LieFork
-	})
-	t.tellLie(chainID, pick(d, lies...), func() { t.sleep(span) })
+	t.spoil(chainID, simchain.EndpointFaults{Lie: pick(d, simchain.Lies...)}, func() { t.sleep(span) })
+}
+
+// waitOutEach takes one endpoint of two out in each way. A new order must wait for it, under an urgent warning.
+func waitOutEach(t *trial) {
+	chainID := t.chainIDs[0]
+	ways := []simchain.EndpointFaults{
+		{Down: true}, {Lie: simchain.LieZero}, {Paused: true}, {Lie: simchain.LieFrozen}, {Lie: simchain.LieContracts}, {Lie: simchain.LieStatus},
+		{Lie: simchain.LieHugeNonce}, {Lie: simchain.LieFork}, {Delay: simchain.Duration(time.Second)}, {FinalStuck: true},
+	}
+	for _, faults := range ways[:size(t, len(ways), 2)] {
+		if faults.FinalStuck && t.Model != "" { // A public chain's preset warns of that after 15 minutes.
+			continue
+		}
+		var key string
+		t.spoil(chainID, faults, func() {
+			t.awaitStatus("an urgent warning about the endpoints", func(status *client.Status) error {
+				return unless(slices.ContainsFunc(status.Warnings, func(w client.Warning) bool {
+					return w.Urgent && strings.HasPrefix(w.Kind, "endpoints")
+				}), "its warnings are %v", status.Warnings)
+			})
+			key = t.probe(chainID)
+			t.sleep(size(t, 30*time.Second, 4*time.Second))
+			if o, ok := t.awaitOrder(key, "is read", func(*client.Order) bool { return true }); ok {
+				t.expect(!o.State.Ended(), "%s is %s on one endpoint's word", key, o.State)
+			}
+		})
+		t.awaitConfirmation(key)
+		t.awaitEndpointWarning(false)
+		t.awaitRecovery()
+	}
 }
 
 func tellEachLie(t *trial) {
 	chainID := t.chainIDs[0]
 	short := []simchain.Lie{simchain.LieZero, simchain.LieHugeNonce, simchain.LieStatus, simchain.LieFork}
 	for _, lie := range size(t, simchain.Lies, short) {
-		t.tellLie(chainID, lie, func() {
+		t.spoil(chainID, simchain.EndpointFaults{Lie: lie}, func() {
 			switch lie {
 			case simchain.LieUnindexed, simchain.LieSucceeds: // These give no wrong answer about sound orders that have a gas limit.
 			case simchain.LieEstimate: // Nor does this, but an order without one would run out of gas if it were believed.
@@ -53,9 +77,7 @@ func tellEachLie(t *trial) {
 			default:
 				t.awaitEndpointWarning(true)
 			}
-			if lie == simchain.LieSucceeds || !slices.Contains(unprovable, lie) {
-				t.awaitConfirmation(t.probe(chainID))
-			}
+			t.awaitConfirmation(t.probe(chainID))
 		})
 		t.awaitEndpointWarning(false)
 		t.awaitRecovery()

@@ -37,9 +37,6 @@ func serveEachPoorly(t *trial) {
 			t.check(t.chains[chainID].SetEndpointFaults(t.ctx, way.endpoint, way.faults))
 			t.awaitFlow()
 			t.awaitRecovery()
-			if way.faults.FinalStuck && t.Model != "" { // A public chain's preset waits 15 minutes for such an endpoint.
-				t.check(t.chains[chainID].Heal(t.ctx))
-			}
 			if order, ok := t.awaitConfirmation(t.probe(chainID)); ok {
 				tip := order.Attempts[len(order.Attempts)-1].MaxPriorityFeePerGas.Big().Uint64()
 				t.expect(tip < wildTip/2, "%s offered a tip of %d wei", order.Key, tip)

@@ -36,6 +36,8 @@ type Scenario struct {
 	failpoints bool
 	// sources gives the cluster price sources, and allows the pull-oracle contract.
 	sources bool
+	// spare gives each chain a third endpoint, since the script takes one out and demands progress.
+	spare bool
 	// replaces means that it needs a pool, in which one transaction can replace another.
 	replaces bool
 	// excused marks a scenario that goes beyond the fault model, and lists the only rules of the audit
@@ -49,7 +51,8 @@ type Scenario struct {
 
 // Scenarios lists them all.
 var Scenarios = []Scenario{
-	{Name: "mixed", About: "every fault at random, with every kind of order", play: playMixed, everything: true},
+	{Name: "mixed", About: "every fault at random, with every kind of order", play: playMixed, everything: true, spare: true},
+	{Name: "mixed-two-endpoints", About: "the same with no spare endpoint, so that orders wait for one that is out", play: playMixed, everything: true},
 	{Name: "paused-holder", About: "a lane's holder freezes for 30 s at each step of a send", play: pauseHolder, failpoints: true},
 	{Name: "paused-signer", About: "a signer freezes for 30 s before and after it signs", play: pauseSigner, failpoints: true},
 	{Name: "paused-leader", About: "the store's leader freezes for 30 s before and after it journals", play: pauseLeader, failpoints: true},
@@ -75,8 +78,9 @@ var Scenarios = []Scenario{
 	{Name: "force-recover", About: "a shard is rebuilt from one voter that is behind, and clients replay", play: recoverFromOneVoter, excused: byLostHistory},
 	{Name: "restore", About: "every store is destroyed and restored from a backup, and clients replay", play: restoreFromBackup, excused: byLostHistory},
 	{Name: "lost-journal", About: "every store's disk is rolled back, the stores notice, and clients replay", play: rollBackStores, excused: byLostHistory},
-	{Name: "wrong-endpoint", About: "one endpoint of two lies in each way, is named, and no order fails", play: tellEachLie, chainID: 9001},
-	{Name: "poor-endpoint", About: "endpoints lose sends, stall finality, suggest a wild tip or speak a dialect, and no order fails", play: serveEachPoorly, rate: shortRate, chainID: 9001},
+	{Name: "wrong-endpoint", About: "one endpoint of three lies in each way, is named, and orders go on", play: tellEachLie, spare: true, chainID: 9001},
+	{Name: "two-endpoints", About: "one endpoint of two lies or fails in each way, orders wait under a warning, and none fails", play: waitOutEach, rate: shortRate, chainID: 9001},
+	{Name: "poor-endpoint", About: "endpoints lose sends, stall finality, suggest a wild tip or speak a dialect, and no order fails", play: serveEachPoorly, spare: true, rate: shortRate, chainID: 9001},
 	{Name: "price-source", About: "a source of appended prices fails in each way and delays only its own orders, and a signed call keeps its price", play: failEachSource, sources: true, keys: 2, rate: shortRate, chainID: 9001},
 	{Name: mixedRollback, About: "every disk is rolled back after random faults, and the executors or the signers forget", play: rollBackAmidFaults, excused: byLostHistory},
 	{Name: "outside-tx", About: "a stranger uses a key, which halts that lane until it is resumed", play: haltOneLane, chainID: 9001},

@@ -183,8 +183,9 @@ type modelChain struct {
 	favoured func([]*transaction) *transaction
 	// delegating keys lose a nonce in the next block, and delegated ones get one transaction in flight.
 	delegating, delegated [maxKeys]bool
-	// troubledUntil is when the clients will have had time to learn that a node has become slower.
-	troubledUntil time.Duration
+	// liar is the node that the deck of faults last made wrong, and liesUntil when it mends.
+	liar      *node
+	liesUntil time.Duration
 	// liedAt is when a node last gave a false answer to a check or a trigger.
 	liedAt time.Duration
 	// misled means that a node has reported nonces that the journal cannot explain.
@@ -204,7 +205,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 			PendingNonce: f.pendingNonce, MaxHeadAge: 2*time.Second + 3*blockTime, InclusionBlocks: 2,
 			FinalByDepth: byDepth && f.emptyBlocks, Confirmations: finalityBlocks, AfterIncluded: w.afterIncluded,
 			MaxInFlight: w.inFlight * w.keys, MaxInFlightPerSigner: w.inFlight, MaxBatch: 100, MinTip: gwei / 1000, FeeHeadroom: 8,
-			Window: w.inFlight, MaxFeeLift: 4, MinEndpoints: 1,
+			Window: w.inFlight, MaxFeeLift: 4,
 		},
 	}
 	c.host = &host{w: w, cutFrom: map[*host]bool{}}
@@ -232,6 +233,10 @@ func (c *modelChain) calm() {
 	c.suggestedTip = max(c.tipFloor, usualTip)
 	for _, n := range c.nodes {
 		n.lag, n.delay, n.hangs = 0, 0, false
+		if n.frozen {
+			n.frozen = false
+			c.publish()
+		}
 		n.tell("")
 	}
 	if c.crowd != nil {

@@ -17,7 +17,7 @@
 //	go test ./internal/lab/dst                                        the scenarios and a fixed set of seeds
 //	go test ./internal/lab/dst -run TestSeeds -v -seeds 10000         more seeds, and what they exercised
 //	go test ./internal/lab/dst -run TestSeeds -full 1 -slow 0.3       only chains that fill, and more with 12 s blocks
-//	go test ./internal/lab/dst -run TestSeeds -endpoints              mostly endpoints' faults, which now and then overlap past what is promised
+//	go test ./internal/lab/dst -run TestSeeds -endpoints              mostly endpoints' faults, in longer runs
 //	go test ./internal/lab/dst -run TestSeeds -seed 7 -seeds 1 -story one run, step by step
 //	internal/lab/dst/sabotage.sh                                      which tests notice when a safeguard is removed
 //

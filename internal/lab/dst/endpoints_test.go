@@ -8,13 +8,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
 	reviewPeriod   = 500 * time.Millisecond
 	requestTimeout = 15 * time.Second
-	// troubleLingers is for how long after its trouble a sound node may still be taken to have failed.
-	troubleLingers = time.Second
 )
 
 // rpcClient carries the requests of package endpoint for one executor, as ethrpc.Client does. It decides nothing.
@@ -32,8 +31,8 @@ type rpcClient struct {
 	steps   []*func()
 	head    chain.Head
 	current bool
-	// troubledUntil bounds the last failure of a node that tells no lie, as this client met it.
-	troubledUntil time.Duration
+	// warnings are those of the last review.
+	warnings []wire.Warning
 }
 
 type rpcLink struct {
@@ -80,6 +79,7 @@ func (r *rpcClient) Head() (chain.Head, bool) {
 
 func (r *rpcClient) review() {
 	r.set.Review(r.clock())
+	r.warnings = r.set.Warnings(r.clock())
 	r.announce()
 }
 
@@ -103,7 +103,6 @@ func (n *node) header() endpoint.Header {
 func (r *rpcClient) push(n *node, place int) {
 	header := n.header()
 	if n == r.hidden || n.hangs || n.lie == silence || !r.reaches(r.chain.host) {
-		r.troubled(n, n.chain.MaxHeadAge)
 		return
 	}
 	// Pushes share a connection, so they keep their order.
@@ -217,9 +216,6 @@ func (r *rpcClient) try(request *endpoint.Request, try *endpoint.Try, serve atte
 		} else if answered {
 			result = enter()
 		}
-		if result != endpoint.Answered {
-			r.troubled(n, 0)
-		}
 		if request.End(try, result, r.clock()); r.set.Unsettled(r.clock()) {
 			r.review()
 		}
@@ -250,12 +246,12 @@ func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []
 	if purpose == endpoint.Check {
 		maxAge = timeout
 	}
-	answers, lies := make([]chain.Answer, len(queries)), map[int]chain.Answer{}
+	answers := make([]chain.Answer, len(queries))
 	var run func(*endpoint.Reading)
 	run = func(reading *endpoint.Reading) {
 		running := len(reading.Parts)
 		for _, part := range reading.Parts {
-			prepare := func(try *endpoint.Try) attempt { return r.tryPart(purpose, part, try, lies) }
+			prepare := func(try *endpoint.Try) attempt { return r.tryPart(purpose, part, try) }
 			r.ask(&part.Request, began+timeout-r.w.now, purpose == endpoint.Watch, prepare, func() {
 				if running--; running > 0 {
 					return
@@ -264,7 +260,7 @@ func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []
 				if sequel := reading.Sequel(r.clock()); sequel != nil {
 					run(sequel)
 				} else {
-					done(r.withoutDoubleFaults(answers, lies, purpose, began))
+					done(answers)
 				}
 			})
 		}
@@ -272,22 +268,11 @@ func (r *rpcClient) read(purpose endpoint.Purpose, at order.BlockRef, queries []
 	run(r.set.Read(purpose, at, queries, maxAge, r.clock()))
 }
 
-// withoutDoubleFaults takes out the lies that passed because the other nodes had truly failed. Nothing is promised against that.
-func (r *rpcClient) withoutDoubleFaults(answers []chain.Answer, lies map[int]chain.Answer, purpose endpoint.Purpose, began time.Duration) []chain.Answer {
-	for i, lie := range lies {
-		if a := &answers[i]; a.Alone && (alike(a, &lie) || a.Earlier != nil && alike(&a.Earlier.Answer, &lie)) && purpose != endpoint.Confirm && r.excuses(purpose, began) {
-			answers[i] = chain.Answer{}
-			r.w.counts["lies that two faults would pass"]++
-		}
-	}
-	return answers
-}
-
 func alike(a, b *chain.Answer) bool {
 	return a.Status == b.Status && a.Number == b.Number && bytes.Equal(a.Data, b.Data)
 }
 
-func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try, lies map[int]chain.Answer) attempt {
+func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *endpoint.Try) attempt {
 	queries, indexes := part.Asks(try)
 	accounts := slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Balance || q.Kind == chain.Fingerprint })
 	return func(n *node) func() endpoint.Result {
@@ -306,15 +291,14 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 		answers, result := make([]chain.Answer, len(queries)), endpoint.Declined
 		for k, q := range queries {
 			if r.w.chance(r.w.rates.failedRead) {
-				r.troubled(n, 0)
 				continue
 			}
 			truth := c.answer(b, q)
 			if q.Kind == chain.Fingerprint {
 				truth = n.fingerprint(b, q)
 			}
-			if answers[k], result = n.falsify(q, truth, purpose == endpoint.Confirm), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {
-				lies[indexes[k]], c.liedAt = answers[k], r.w.now
+			if answers[k], result = n.falsify(q, truth), endpoint.Answered; !accounts && !alike(&answers[k], &truth) {
+				c.liedAt = r.w.now
 			}
 		}
 		return func() endpoint.Result {
@@ -324,20 +308,6 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 	}
 }
 
-// troubled notes that a node has failed this client, and may go on failing it for a span.
-func (r *rpcClient) troubled(n *node, span time.Duration) {
-	if n.lie == "" {
-		r.troubledUntil = max(r.troubledUntil, r.w.now+span+n.delay+troubleLingers)
-	}
-}
-
-// excuses reports whether a node that tells no lie may truly have failed, for a read that began at a time.
-func (r *rpcClient) excuses(purpose endpoint.Purpose, began time.Duration) bool {
-	return began < max(r.troubledUntil, r.chain.troubledUntil) || slices.ContainsFunc(r.chain.nodes, func(n *node) bool {
-		return n.lie == "" && (n.lag > r.chain.MaxHeadAge-r.chain.BlockTime || purpose == endpoint.Check && n.delay > r.w.tuning.MaxCheckAge*7/10)
-	})
-}
-
 // call runs serve on a node's side, and then reply on this one, within timeout. A call that
 // hangs may never be served, or be served at any time, even after its timeout.
 func (r *rpcClient) call(n *node, timeout time.Duration, hangs float64, serve func(), reply func(answered bool)) {
@@ -345,19 +315,13 @@ func (r *rpcClient) call(n *node, timeout time.Duration, hangs float64, serve fu
 	there, back := w.latency()+n.delay/2, w.latency()+n.delay/2
 	switch {
 	case !r.reaches(r.chain.host) || n.lie == silence:
-		fails := pick(w, there, timeout)
-		r.troubled(n, fails)
-		r.after(fails, func() { reply(false) })
+		r.after(pick(w, there, timeout), func() { reply(false) })
 		return
 	case n.hangs:
 		there, back = time.Hour, timeout
-		r.troubled(n, timeout)
 	case w.chance(hangs):
 		w.counts["calls hung"]++
 		there, back = pick(w, there, w.upTo(2*timeout), time.Hour), timeout
-		r.troubled(n, timeout)
-	case there+back > n.delay+100*time.Millisecond:
-		r.troubled(n, there+back)
 	}
 	w.after(there, serve)
 	r.after(min(there+back, timeout), func() { reply(there+back < timeout) })

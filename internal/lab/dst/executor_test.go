@@ -96,8 +96,8 @@ func (e *executor) bestSigner(except ...string) (best *signerLink) {
 func (e *executor) beat() {
 	beat := &wire.Heartbeat{CanSign: e.bestSigner() != nil, Leaving: e.leaving, Deaf: e.w.now-e.heardAt > e.w.tuning.Lease}
 	for _, client := range e.chains {
-		if head, current := client.Head(); current {
-			beat.Chains, beat.Heads = append(beat.Chains, client.chain.ID), append(beat.Heads, head.Number)
+		if _, current := client.Head(); current {
+			beat.Chains, beat.Heads = append(beat.Chains, client.chain.ID), append(beat.Heads, client.set.Attested())
 		}
 	}
 	e.store.send(&wire.Message{Heartbeat: beat})

@@ -229,6 +229,7 @@ func (w *world) drawWorld() {
 			nodes = []int{2, 2, 2, 3}
 		}
 		w.addChain(w.drawFlavour(blockTime), blockTime, pick(w, nodes...), w.chance(0.5), reshape)
+		w.chains[len(w.chains)-1].MinEndpoints = pick(w, 0, 0, 0, 1)
 		if blockTime == slowBlockTime {
 			w.pace = 6
 		}

@@ -234,7 +234,7 @@ func (f *follower) Finalized(context.Context) (order.BlockRef, error) {
 			final = n.head
 		}
 		return func() (struct{}, bool) {
-			for _, number := range f.set.Finalizes(try.Endpoint, final.BlockRef, f.clock()) {
+			for _, number := range f.set.Finalizes(try.Endpoint, final.BlockRef) {
 				try.HoldsFinal(final.ancestor(number).BlockRef)
 			}
 			return struct{}{}, true

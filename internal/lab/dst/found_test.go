@@ -203,6 +203,7 @@ func TestTipsDoNotFeedOnThemselves(t *testing.T) {
 
 func TestARecheckNeverUsesAnOlderBlockThanTheCheck(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.MinEndpoints = 1 // The next holder hears only the node that lags.
 		c.addNode()
 		c.nodes[1].lag = 4 * blockTime
 		for _, client := range c.clients {
@@ -296,14 +297,15 @@ func TestAGapKeepsItsAgeThroughAnElection(t *testing.T) {
 	})
 }
 
-// The follower's head is that of a node which lags by as long as finality takes, so it is often on a
+// The follower's head is that of two nodes which lag by as long as finality takes, so it is often on a
 // fork that has lost. The other node still answers some of its reads.
 func TestAHeadOnAForkThatLostDoesNotHaltTheChain(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.FinalByDepth = false
 		w.restartExecutors()
 		c.addNode()
-		c.nodes[1].lag = finalityBlocks * blockTime
+		c.addNode()
+		c.nodes[1].lag, c.nodes[2].lag = finalityBlocks*blockTime, finalityBlocks*blockTime
 		for _, client := range c.clients {
 			client.hidden = c.nodes[0]
 		}

@@ -20,21 +20,14 @@ type defects struct {
 // lastingFaults each break one part of a cluster that has a spare of everything. Nothing mends them.
 var lastingFaults = []fault{
 	{name: "an endpoint swallows sends", strike: func(w *world) { w.chains[0].anyNode().swallows = true }},
-	{name: "an endpoint's head is stuck", strike: func(w *world) {
-		// On a chain that may be idle, the blocks that only one endpoint has may be false. They wait for a second.
-		if c := w.chains[0]; !c.EmptyBlocks && len(c.nodes) == 2 {
-			c.addNode()
-			w.restartExecutors()
-		}
-		w.chains[0].anyNode().lag = time.Hour
-	}},
-	{name: "an endpoint's final block is stuck", strike: func(w *world) { w.chains[0].anyNode().stuckFinal = true }},
-	{name: "an endpoint fails its canaries", strike: func(w *world) { w.chains[0].anyNode().tell(pick(w, plainLies...)) }},
+	{name: "an endpoint's head is stuck", strike: withSpare(func(n *node) { n.lag = time.Hour })},
+	{name: "an endpoint's final block is stuck", strike: withSpare(func(n *node) { n.stuckFinal = true })},
+	{name: "an endpoint fails its canaries", strike: withSpare(func(n *node) { n.tell(pick(n.chain.w, plainLies...)) })},
 	{name: "the follower cannot read blocks", strike: func(w *world) { w.follower(w.chains[0]).failsBlocks = true }},
 	{name: "a holder's sends are lost", strike: func(w *world) { w.holder().losesSends = true }},
 	{name: "a holder's checks fail", strike: func(w *world) { w.holder().failsChecks = true }},
 	{name: "an endpoint refuses sends", strike: func(w *world) { w.chains[0].feeCapped = w.chains[0].anyNode() }},
-	{name: "an endpoint is silent", strike: func(w *world) { w.chains[0].anyNode().tell(silence) }},
+	{name: "an endpoint is silent", strike: withSpare(func(n *node) { n.tell(silence) })},
 	{name: "the follower cannot reach its chain", strike: func(w *world) { w.cut(w.follower(w.chains[0]), w.chains[0].host) }},
 	{name: "the follower cannot read blocks", strike: func(w *world) { w.follower(w.chains[0]).failsBlocks = true }},
 	{name: "the follower does not hear the leader", strike: func(w *world) { w.leader().cutFrom[w.follower(w.chains[0])] = true }},
@@ -49,6 +42,18 @@ var lastingFaults = []fault{
 		w.cutFromAll(pick(w, w.followers()...).host, w.executorHosts())
 	}},
 	{name: "the leader's disk is full", strike: func(w *world) { w.leader().full = true }},
+}
+
+// withSpare takes an endpoint out of a chain that has three. What happens with two is in quorum_test.go.
+func withSpare(strike func(*node)) func(*world) {
+	return func(w *world) {
+		c := w.chains[0]
+		if len(c.nodes) == 2 {
+			c.addNode()
+			w.restartExecutors()
+		}
+		strike(c.anyNode())
+	}
 }
 
 func (w *world) executorHosts() (hosts []*host) {

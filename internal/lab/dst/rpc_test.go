@@ -29,14 +29,12 @@ type node struct {
 	delay, pushedAt time.Duration
 	// hangs means that it answers nothing, and refuses nothing either.
 	hangs bool
-	// slowness is its lag and delay when the last block was made.
-	slowness time.Duration
-	pool     [maxKeys]map[order.Nonce]*transaction
+	pool  [maxKeys]map[order.Nonce]*transaction
 	// ghosts were dropped, and are "already known" for ever.
 	ghosts map[*transaction]bool
 	lie    lie
-	// swallows acknowledges every transaction and keeps none. stuckFinal never moves its final block.
-	swallows, stuckFinal bool
+	// swallows acknowledges every transaction and keeps none. stuckFinal never moves its final block, and frozen imports no block.
+	swallows, stuckFinal, frozen bool
 }
 
 func (c *modelChain) addNode() {
@@ -59,22 +57,15 @@ func (c *modelChain) anyNode() *node { return pick(c.w, c.nodes...) }
 func (c *modelChain) publish() {
 	w, head, final := c.w, c.head, c.final
 	for _, n := range c.nodes {
-		n.noteSlowness()
 		n.importAt = max(n.importAt, w.now+n.lag)
 		w.after(n.importAt-w.now, func() { n.importBlock(head, final) })
 	}
 }
 
-// noteSlowness notes when a node has become slower, which is a failure until the clients have learnt its new pace.
-func (n *node) noteSlowness() {
-	c := n.chain
-	if n.lag+n.delay > n.slowness {
-		c.troubledUntil = max(c.troubledUntil, c.w.now+n.lag+3*n.delay+troubleLingers)
-	}
-	n.slowness = n.lag + n.delay
-}
-
 func (n *node) importBlock(head, final *block) {
+	if n.frozen {
+		return
+	}
 	if n.lie == losingFork {
 		head, final = n.ownFork(head.Number)
 	}

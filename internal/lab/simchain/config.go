@@ -3,6 +3,7 @@ package simchain
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -106,7 +107,6 @@ func Defaults() []Config { return []Config{Default(9001), Default(9002), Default
 
 // Default returns one default chain. 9002 is a sequencer, 9003 is slow, and any other ID behaves as geth does.
 func Default(chainID uint64) Config {
-	const anyPort = "127.0.0.1:0"
 	c := Config{
 		ChainID: chainID, Seed: chainID, BlockTime: Duration(250 * time.Millisecond),
 		FinalityDepth: 8, StateBlocks: 128, InclusionBlocks: 1,
@@ -122,6 +122,14 @@ func Default(chainID uint64) Config {
 		c.BlockTime, c.InclusionBlocks, c.Pool.Size = Duration(time.Second), 3, 20_000
 	}
 	c.GasLimit = uint64(DefaultOrderRate * perps.OrderGas * time.Duration(c.BlockTime).Seconds())
+	return c
+}
+
+const anyPort = "127.0.0.1:0"
+
+// WithSpareEndpoint gives a chain a third endpoint, so that orders go on while one is out.
+func (c Config) WithSpareEndpoint() Config {
+	c.Endpoints = append(slices.Clip(c.Endpoints), EndpointConfig{Listen: anyPort})
 	return c
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -146,7 +145,7 @@ func (r *run) cut(role string, others []string) card {
 	}
 }
 
-// harmEndpoint always harms the same one of a chain. It is not believed again at once, so the other would be a second fault.
+// harmEndpoint always harms the same one of a chain. It is not believed again at once, so another would be a second fault.
 func (r *run) harmEndpoint(f Fault, faults simchain.EndpointFaults, last func()) {
 	endpoint := int((r.Seed + f.ChainID) % 2)
 	f.Name += fmt.Sprint(", on endpoint ", endpoint)
@@ -171,9 +170,7 @@ func (r *run) poorEndpoint(id uint64) card {
 func (r *run) lyingEndpoint(id uint64) card {
 	return func(d dice, last func()) {
 		lie := pick(d, simchain.Lies...)
-		// With these, nothing shows which of two endpoints is wrong.
-		unprovable := slices.Contains([]simchain.Lie{simchain.LieContracts, simchain.LieSucceeds, simchain.LieUsedNonce}, lie)
-		r.harmEndpoint(onChain(id, unprovable, "the lie %s", lie), simchain.EndpointFaults{Lie: lie}, last)
+		r.harmEndpoint(onChain(id, false, "the lie %s", lie), simchain.EndpointFaults{Lie: lie}, last)
 	}
 }
 

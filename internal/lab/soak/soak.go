@@ -176,7 +176,7 @@ func (r *run) configs() (chains []simchain.Config) {
 	full.Market, full.FinalityDepth, full.GasLimit = market.Spec{Seed: r.Seed, Shape: market.Steady}, 8, fullChainGas
 	for _, c := range []simchain.Config{simchain.Default(roomyChains[0]), simchain.Default(roomyChains[1]), full} {
 		c.Seed, c.FundCoins = c.Seed+r.Seed, 100_000
-		chains = append(chains, c)
+		chains = append(chains, c.WithSpareEndpoint())
 	}
 	return chains
 }

@@ -82,7 +82,7 @@ func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
 	set(&p.MaxFeeLift, f.MaxFeeLift)
 	c.require(p.MaxFeeLift >= 1 && p.MaxFeeLift <= maxFeeLift, place, "max_fee_lift: expected a number from 1 to %d", maxFeeLift)
 	set(&p.MinEndpoints, f.MinEndpoints)
-	c.require(p.MinEndpoints == 1 || p.MinEndpoints == 2, place, "min_endpoints: expected 1 or 2")
+	c.require(f.MinEndpoints == nil || p.MinEndpoints == 1 || p.MinEndpoints == 2, place, "min_endpoints: expected 1 or 2")
 	c.require(p.MinEndpoints <= max(len(f.RPC), 1), place, "min_endpoints: is %d, but rpc lists only %d", p.MinEndpoints, len(f.RPC))
 	positive(c, place, "max_batch", &p.MaxBatch, f.MaxBatch)
 	positive(c, place, "fee_headroom", &p.FeeHeadroom, f.FeeHeadroom)

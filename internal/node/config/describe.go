@@ -56,9 +56,6 @@ func compared(p chain.Profile) chain.Profile {
 	if p.MaxFeeLift == preset.MaxFeeLift {
 		p.MaxFeeLift = 0
 	}
-	if p.MinEndpoints == preset.MinEndpoints {
-		p.MinEndpoints = 0
-	}
 	return p
 }
 

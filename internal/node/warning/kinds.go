@@ -84,7 +84,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Advice: "Give that address its rights on the contract, or drain its lane. The warning ends with its next order.",
 	},
 	wire.EndpointWrong: {
-		Why:    "An RPC endpoint has been proved wrong, and is not used until 5 s after it mends. The chain may have no second opinion meanwhile.",
+		Why:    "An RPC endpoint has been proved wrong, and is not used until 5 s after it mends.",
 		Advice: "Repair or replace that URL. The detail gives its place in the chain's rpc list, from 0.",
 	},
 	wire.EndpointsDisagree: {
@@ -92,8 +92,13 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Two RPC endpoints contradict each other, and nothing shows which is wrong. What they differ on waits, which may be the whole chain.",
 		Advice: "Compare them with a block explorer. Then remove the wrong one from the chain's rpc list, or add a third. No restart is needed.",
 	},
+	wire.EndpointsTooFew: {
+		Urgent: true,
+		Why:    "Only one RPC endpoint of a chain works, and it is not believed alone. No stop fires, no new call is signed and no order ends.",
+		Advice: "Mend the endpoint that the detail names, or add another to the chain's rpc list. No restart is needed. With three, one outage costs nothing.",
+	},
 	wire.Degraded: {
-		Why:    "An RPC endpoint is silent, rate-limited or too slow, or loses transactions. Another may be believed alone, or finality may wait.",
+		Why:    "An RPC endpoint is silent, rate-limited or too slow, or loses transactions. The chain has one opinion fewer.",
 		Advice: "Restore or replace that endpoint.",
 	},
 	wire.BackupLate: {
