@@ -45,6 +45,7 @@ func (f *finals) HoldsFinal(block order.BlockRef) {
 // Each try calls Finalizes and HoldsFinal. A slow endpoint is not waited for, and its earlier report stands in.
 // One whose final block stands still is not silent: so may the chain's.
 func (s *Set) Final(now time.Time) *Ballot[struct{}, order.BlockRef] {
+	s.finalityAsked = now
 	return newBallot(s, Finality, needNear, now, func(votes []vote[struct{}], now time.Time) (order.BlockRef, bool, progress) {
 		final, agreed := s.final(now)
 		return final, agreed && len(votes) > 0, progress{wanting: true}

@@ -91,3 +91,16 @@ func TestASeriesCountsFromOneEndpointOnlyIfAnotherSaysThatItCannotRunIt(t *testi
 		}
 	}
 }
+
+func TestADisputeOnFinalityIsForgottenByAProcessThatNoLongerAsks(t *testing.T) {
+	r := newRig(t, &node{}, &node{})
+	r.Final(r.now)
+	r.Finalizes(r.all[0], block(100).BlockRef)
+	r.Finalizes(r.all[1], block(50).BlockRef)
+	if !r.warns("calls blocks final sooner") {
+		t.Fatal("it is not shown")
+	}
+	if r.pass(3 * chain.SilenceLimit); len(r.Warnings(r.now)) > 0 {
+		t.Error(r.Warnings(r.now))
+	}
+}

@@ -30,8 +30,8 @@ type Set struct {
 	attested uint64
 	// checkLimit is the longest usual time for which the last check would wait.
 	checkLimit time.Duration
-	// finalityAlike is when the endpoints last finalized alike.
-	finalityAlike time.Time
+	// finalityAlike is when the endpoints last finalized alike, and finalityAsked when they were last asked.
+	finalityAlike, finalityAsked time.Time
 }
 
 // NewSet returns a set with no endpoints.

@@ -97,8 +97,11 @@ func (s *Set) lacking(subject Subject, now time.Time) string {
 	return cmp.Or(strings.Join(causes, ". "), "RPC endpoint 0 is listed twice")
 }
 
-// finalizing returns the endpoints that report a final block.
+// finalizing returns the endpoints that report a final block. Only a chain's follower asks them, and it may have ceased to be that.
 func (s *Set) finalizing(now time.Time) panel {
+	if now.Sub(s.finalityAsked) > 2*chain.SilenceLimit {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(s.all), func(e *Endpoint) bool { return len(e.known) == 0 || e.State(Finality, now) >= Silent })
 }
 
