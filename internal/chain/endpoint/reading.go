@@ -205,12 +205,15 @@ func (p *Part) Enter(t *Try, indexes []int, answers []chain.Answer, now time.Tim
 		if o.answers[i].Status == chain.Unknown || t.Leads && answers[k].Status != chain.Unknown {
 			o.answers[i], o.tested[i] = answers[k], t.Leads
 		}
-		if p.reading.decides(i) && (answers[k].Status != chain.Unknown || answers[k].Limit != 0) {
-			t.unheard.heard(now)
-		}
 		if p.reading.queries[i].Kind == chain.Tip && answers[k].Status == chain.Answered {
 			t.tip = suggestion{answers[k].Number, now}
 		}
+	}
+	leftOut := func(i int) bool {
+		return p.reading.decides(i) && o.answers[i].Status == chain.Unknown && o.answers[i].Limit == 0
+	}
+	if slices.ContainsFunc(indexes, p.reading.decides) && !slices.ContainsFunc(indexes, leftOut) {
+		t.unheard.heard(now)
 	}
 }
 
@@ -258,7 +261,7 @@ func (p *Part) mayStandAlone(a *chain.Answer, kind chain.QueryKind, owed bool) b
 	return !owed
 }
 
-// noteUnheard counts the part against each endpoint that has said nothing to it, if that left it short of a quorum.
+// noteUnheard counts the part against each endpoint that has not answered all of it, if it is short of a quorum.
 func (p *Part) noteUnheard(now time.Time) {
 	if p.need < needSound || !slices.ContainsFunc(p.compared, func(i int) bool { a, _ := p.count(i, now); return a.Short && p.reading.decides(i) }) {
 		return

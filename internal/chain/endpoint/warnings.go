@@ -68,7 +68,7 @@ func (s *Set) trouble(e *Endpoint, now time.Time) string {
 	case e.alwaysTooSlow(s.checkLimit):
 		return "is too slow for max_check_age, so checks do not wait for it"
 	case e.unheard.long():
-		return fmt.Sprint("has answered no trigger or check in time for ", chain.SilenceLimit)
+		return fmt.Sprint("has left triggers or checks unanswered for ", chain.SilenceLimit)
 	case e.losesSends(now):
 		return "loses or refuses transactions that another endpoint gets mined, so it is sent none"
 	}

@@ -1,0 +1,37 @@
+# Bug 24: one endpoint was believed alone once the other was late
+
+**Found** earlier, and kept as a documented limit ([endpoint-core.md](endpoint-core.md)). An independent tester, a model, showed it on real processes.
+
+**How it showed.** One endpoint lied while the honest one was paused for a second: 50 of 50 stops traded on a price that had not moved. With the honest one down for 14 s,
+50 of 50 orders traded and were reported as `reverted`, after which the manual calls a new key safe. A liar could also invent a block that the chain was late with, pass simulations
+between two spot checks, and have an order that reads nothing signed at its own block.
+
+**Cause.** The core counted a vote as enough when no other was *expected*. So the second opinion was dropped just when it was needed. `min_endpoints = 2` was off by default, and covered only signatures.
+
+**Fix.** One rule, the quorum (`internal/chain/endpoint/quorum.go`): where two or more endpoints are listed, a lone vote is never agreed, whatever became of the others.
+
+- Every simulation is compared, so the spot check, `Joint` and the list of "decisive" calls are gone. An order that reads nothing reads its signer's nonce, so that two have its block.
+- A late endpoint is waited for if the quorum needs it. A check that one endpoint answered is `Short`: a call is sent again on it, and never signed.
+- `endpoints_too_few` is urgent, and names the endpoint. `init`, `doctor` and the manual advise three.
+- An executor that lacks a quorum reports a head that stands still. The leader's rule for executors that lag then moves its leases, unless all are as badly off.
+- On a chain that may be idle, a stuck endpoint's old head was a block "that both have" for ever. After 10 s it no longer is.
+
+`min_endpoints = 1` keeps the earlier rule, so its bookkeeping of silence stays. The warnings use that too.
+
+**Tried and taken back.** I first planned to give every lone answer to a check as unknown, which would have stopped resends. I then required a quorum of pending nonces, which every new leader reads before it signs anything:
+an election during an outage would have stopped no-ops. Both now take one endpoint's word, since nothing new is signed on it.
+The warning of an endpoint that is too slow first outlived its cause on an idle chain, because nothing measured it again. It is now examined while it is too slow.
+
+**Tests.** `internal/lab/dst/quorum_test.go`. On the old core, `TestALiarIsNotBelievedWhileTheOtherEndpointIsOut` failed in 15 of 24 cases, and `TestAnOrderThatReadsNothingIsNotSignedOnOneEndpointsBlock` failed.
+`TestWithTwoEndpointsAnOutageIsWaitedOutAndShown` holds that the wait is shown, ends with its cause and costs no signed call. On processes there are `TestWithTwoEndpointsOrdersWaitForOneThatIsOut`,
+`TestOrdersWaitForAFaultyProviderThatIsOneOfTwo`, and the scenarios `two-endpoints` and `mixed-two-endpoints`. Tests that take an endpoint out and demand progress have a third.
+
+The simulation used to delete each lie that would have passed on one word, lied only on a chain's last node, and always had `min_endpoints = 1`. It now deletes nothing, strikes any node, and draws the default three times in four.
+With 1 it tells only the lies that a canary shows. So changed, it failed 5 of 300 `-endpoints` seeds on the old core, and none on the new.
+
+**On real processes.** Both of the tester's cases and their controls pass: no stop trades, and 50 of 50 orders confirm.
+
+**Cost.** With two endpoints, an outage of either holds triggers, new calls, fee bumps and ends, and orders can expire meanwhile. So does one that is slower than three quarters of `max_check_age`.
+A call over one endpoint's gas cap waits, and only `orders_stalled` and its last check show that. Every simulation goes to every endpoint. I did not measure the benchmarks again. `T3` and `C5` now run on three endpoints.
+
+**What one wrong endpoint can still do.** While no other answers, it can have a signed call sent again, or refuse it until it gets a no-op. While the others are behind, it can hide a change in the blocks that they lack.
