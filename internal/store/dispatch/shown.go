@@ -50,6 +50,10 @@ func (l *Leader) withSibling(o *order.Order) *order.Order {
 		return o
 	}
 	switch sibling, ofOCO := l.ledger.Sibling(o); {
+	case l.schedule.Doomed(o.ID):
+		return o
+	case sibling == nil && l.schedule.Ahead(o.ID) != "":
+		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, which is ahead of it in its tag", l.schedule.Ahead(o.ID)))
 	case sibling == nil:
 		return o
 	case !ofOCO && sibling.State == order.Included:

@@ -58,11 +58,10 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	}
 	if o.Spec.Exclusive {
 		g := l.group(tagGroup(o.Spec))
-		item.Turn = g.Turns
+		if item.Turn = g.Turns; l.InFlight(o.Spec) {
+			return item, tagGroup(o.Spec)
+		}
 		for _, slot := range l.notFinal(g.Slots) {
-			if _, ln := l.lane(slot.Lane); ln.Mined <= slot.Nonce {
-				return item, tagGroup(o.Spec)
-			}
 			if slot.Lane.ChainID != o.Spec.ChainID {
 				continue
 			}
@@ -75,6 +74,14 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	}
 	item.After = append(item.After, prerequisite...)
 	return item, ""
+}
+
+// InFlight reports whether an exclusive order of a tag is signed and not mined.
+func (l *Ledger) InFlight(spec *order.Spec) bool {
+	return slices.ContainsFunc(l.group(tagGroup(spec)).Slots, func(slot order.Slot) bool {
+		_, ln := l.lane(slot.Lane)
+		return ln.Mined <= slot.Nonce
+	})
 }
 
 // Sibling returns the order whose turn a queued one waits for, or nil.

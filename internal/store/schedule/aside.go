@@ -19,7 +19,7 @@ func (b *batch) splitOff() (aside *batch) {
 			continue
 		}
 		if aside == nil {
-			aside = &batch{aside: true, suspect: b.suspect, grouped: b.grouped}
+			aside = &batch{aside: true, suspect: b.suspect}
 		}
 		aside.tickets, aside.items = append(aside.tickets, t), append(aside.items, b.items[i])
 		aside.gas, b.gas, t.batch = aside.gas+t.expected, b.gas-t.expected, aside

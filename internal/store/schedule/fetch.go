@@ -28,7 +28,7 @@ func (l *line) fetchFront(most int) {
 func fetchTickets(tickets []*Ticket) {
 	sum := 0
 	for _, t := range tickets {
-		sum += int(t.state) + int(t.deadline) + int(t.nap.until) + len(t.group) + len(t.reverts) + int(t.unfedAt)
+		sum += int(t.state) + int(t.deadline) + int(t.nap.until) + len(t.seats) + len(t.reverts) + int(t.unfedAt)
 	}
 	for _, t := range tickets {
 		sum += t.tag.tickets + int(t.tag.gas)

@@ -3,6 +3,7 @@ package schedule
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 
@@ -11,78 +12,212 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// The due orders of an exclusive tag or an oco set stand in a row, by priority and then by age, and only the first may go.
+// One that waits for something of its own leaves the row meanwhile, and comes back to the same place.
+
+const (
+	// An exclusive order keeps the turn for turnPatience and turnBlocks blocks while its check has no verdict.
+	// That is mostly an endpoint that lacks the last order's block, and so would stop any of them.
+	turnPatience, turnBlocks = 5 * time.Second, 2
+)
+
 // group is the queue for one of the ledger's groups: an exclusive tag or an oco set.
 type group struct {
-	// out means that a lane has one of the group's orders.
-	out bool
-	// waiting is kept by chain, so that a chain that is down holds up only its own orders.
-	waiting map[uint64]*btree.BTreeG[*Ticket]
+	name string
+	// tickets counts its own, whatever their state. out means that a lane has one.
+	tickets int
+	out     bool
+	// rows are kept by chain, so that a chain that is down holds up only its own orders.
+	rows map[uint64]*row
+	// kept is how long sleepers have kept the turn since one of its orders was signed.
+	kept time.Duration
+	// undoneAt is when a reorg last undid one of its orders.
+	undoneAt time.Duration
+}
+
+type tickets = btree.BTreeG[*Ticket]
+
+// row holds the tickets that want a group's turn on one chain. Those that are stayed wait for a final block.
+type row struct{ waiting, stayed *tickets }
+
+// seat is a ticket's membership of a group. in is the part of its row that holds it, or nil.
+type seat struct {
+	*group
+	*row
+	in *tickets
 }
 
 // servedSooner orders the tickets of one group, or for one lane.
 func (t *Ticket) servedSooner(u *Ticket) bool {
 	if t.priority() != u.priority() {
-		return slices.Index(serviceOrder[:], t.priority()) < slices.Index(serviceOrder[:], u.priority())
+		return t.outranks(u)
 	}
 	return t.older(u)
 }
 
-func (s *Scheduler) group(name string) *group {
-	g := s.groups[name]
-	if g == nil {
-		g = &group{waiting: map[uint64]*btree.BTreeG[*Ticket]{}}
-		s.groups[name] = g
-	}
-	return g
+func (t *Ticket) outranks(u *Ticket) bool {
+	return slices.Index(serviceOrder[:], t.priority()) < slices.Index(serviceOrder[:], u.priority())
 }
 
-// item keeps two orders of one group from being out together, since the ledger would refuse the
-// second and with it the rest of its batch.
-func (s *Scheduler) item(t *Ticket) (item wire.Item, blockedBy string) {
-	for _, name := range ledger.Groups(t.order.Spec) {
-		if g := s.groups[name]; g != nil && g.out {
-			return item, name
+// staysBehind reports whether a ticket must wait with one that is stayed. Each order that passes that one begins its wait
+// anew, so only those may that cannot bear so long a wait themselves.
+func (t *Ticket) staysBehind(u *Ticket) bool {
+	pressing := t.priority() == order.Urgent || t.order.Spec.Trigger != nil
+	return u.outranks(t) || u.servedSooner(t) && !pressing
+}
+
+// joinGroups gives a new ticket its seats. That of its oco set is first, so that it does not hold its tag while it waits for the set.
+func (s *Scheduler) joinGroups(t *Ticket) {
+	for _, name := range slices.Backward(ledger.Groups(t.order.Spec)) {
+		g := s.groups[name]
+		if g == nil {
+			g = &group{name: name, rows: map[uint64]*row{}}
+			s.groups[name] = g
+		}
+		if g.rows[t.chain.id] == nil {
+			g.rows[t.chain.id] = &row{ledger.NewTree((*Ticket).servedSooner), ledger.NewTree((*Ticket).servedSooner)}
+		}
+		g.tickets++
+		t.seats = append(t.seats, seat{group: g, row: g.rows[t.chain.id]})
+	}
+}
+
+// tagSeat is for an exclusive order.
+func (t *Ticket) tagSeat() *seat { return &t.seats[len(t.seats)-1] }
+
+// belongs returns the part of a row in which a ticket's state puts it, or nil.
+func (t *Ticket) belongs(at *seat) *tickets {
+	switch {
+	case t.state == ready, t.state == passedOver, t.state == inHand, t.state == asleep && t.nap.keepsTurn, t.state == parked && t.parkedAt == at:
+		return at.waiting
+	case t.state == stayed && t.parkedAt == at:
+		return at.stayed
+	}
+	return nil
+}
+
+// reseat follows a change of a ticket's state. If the ticket was the first of a row and has left it, the next is woken.
+func (s *Scheduler) reseat(t *Ticket) {
+	for i := range t.seats {
+		at := &t.seats[i]
+		from, to := at.in, t.belongs(at)
+		if from == to {
+			continue
+		}
+		led := first(from) == t
+		if at.in = to; from != nil {
+			from.Delete(t)
+		}
+		if to != nil {
+			to.Set(t)
+		}
+		if led && to == nil {
+			s.wakeFirst(at.stayed)
+		}
+		if led && to != at.waiting {
+			s.wakeFirst(at.waiting)
 		}
 	}
-	return s.ledger.Item(t.order)
 }
 
-// markOut records whether a lane has an order.
-func (s *Scheduler) markOut(spec *order.Spec, out bool) {
-	for _, name := range ledger.Groups(spec) {
-		s.group(name).out = out
+func first(of *tickets) (t *Ticket) {
+	if of != nil {
+		t, _ = of.Min()
 	}
+	return t
+}
+
+func (s *Scheduler) wakeFirst(of *tickets) {
+	if t := first(of); t != nil && t.parkedAt != nil {
+		s.enter(t, ready)
+	}
+}
+
+// stir has the first of each of a group's rows look again, so a long row costs one wake-up for each change.
+func (s *Scheduler) stir(g *group) {
+	if g.out {
+		return
+	}
+	for _, chainID := range slices.Sorted(maps.Keys(g.rows)) {
+		s.wakeFirst(g.rows[chainID].stayed)
+		s.wakeFirst(g.rows[chainID].waiting)
+	}
+	if g.tickets == 0 {
+		delete(s.groups, g.name)
+	}
+}
+
+// groupsChanged takes a change of an order that may have held a turn.
+func (s *Scheduler) groupsChanged(old, o *order.Order) {
+	for _, name := range ledger.Groups(old.Spec) {
+		if g := s.groups[name]; g != nil {
+			if undone(old, o) {
+				g.undoneAt = s.now.Monotonic
+			}
+			if o.HasSlot() && !old.HasSlot() {
+				g.kept = 0
+			}
+			s.stir(g)
+		}
+	}
+}
+
+// markOut records whether a lane has an order. Two of one group are never out together, since the ledger would refuse the
+// second and with it the rest of its batch.
+func (s *Scheduler) markOut(t *Ticket, out bool) {
+	for _, at := range t.seats {
+		at.out = out
+		s.stir(at.group)
+	}
+}
+
+// turnOf returns what a lane needs to check an order whose turn it is. Otherwise it returns where the order waits, and in what state.
+func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
+	item, blockedBy := s.ledger.Item(t.order)
+	for i := range t.seats {
+		at = &t.seats[i]
+		next, blocked := first(at.waiting), blockedBy == at.name
+		switch {
+		case at.out, next != nil && next.servedSooner(t):
+			return item, at, parked
+		case blocked && (t.order.Spec.OCO != "" && i == 0 || s.ledger.InFlight(t.order.Spec)):
+			return item, at, parked
+		case blocked, at.stayed.Len() > 0 && t.staysBehind(first(at.stayed)):
+			return item, at, stayed
+		}
+	}
+	return item, nil, 0
 }
 
 // park sets a ticket aside until its group's turn may have come.
-func (s *Scheduler) park(t *Ticket, name string) {
-	s.enter(t, parked)
-	g := s.group(name)
-	if g.waiting[t.chain.id] == nil {
-		g.waiting[t.chain.id] = ledger.NewTree((*Ticket).servedSooner)
-	}
-	t.group = name
-	g.waiting[t.chain.id].Set(t)
+func (s *Scheduler) park(t *Ticket, at *seat, waits state) {
+	s.move(t, waits)
+	t.parkedAt = at
+	s.reseat(t)
 }
 
-// passTurn readies the first waiter of each of an order's groups but one. That waiter passes the
-// turn on in its own time, so a long line costs one wake-up for each order.
-func (s *Scheduler) passTurn(spec *order.Spec, except string) {
-	for _, name := range ledger.Groups(spec) {
-		g := s.groups[name]
-		if g == nil || g.out || name == except {
-			continue
-		}
-		for _, chainID := range slices.Sorted(maps.Keys(g.waiting)) {
-			if t, ok := g.waiting[chainID].Min(); ok {
-				s.enter(t, ready)
-			}
-			if g.waiting[chainID].Len() == 0 {
-				delete(g.waiting, chainID)
-			}
-		}
-		if len(g.waiting) == 0 {
-			delete(s.groups, name)
-		}
+// mayKeepTurn reports whether an order keeps its tag's turn through a nap, and counts the nap if so. The bound on the tag
+// keeps many unreadable orders from adding up, and that on the order keeps one from delaying every turn.
+func (t *Ticket) mayKeepTurn(span time.Duration) bool {
+	if !t.order.Spec.Exclusive {
+		return false
 	}
+	g := t.tagSeat().group
+	if max(t.kept, g.kept) >= turnPatience+turnBlocks*t.chain.profile.BlockTime {
+		return false
+	}
+	t.kept, g.kept = t.kept+span, g.kept+span
+	return true
+}
+
+// Ahead returns the key of the unsigned order whose turn a queued one waits for, or "".
+func (s *Scheduler) Ahead(id order.ID) string {
+	t := s.tickets[id]
+	if t == nil || t.parkedAt == nil {
+		return ""
+	}
+	if u := first(t.parkedAt.in); u != t {
+		return u.Key()
+	}
+	return ""
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -39,8 +38,6 @@ type batch struct {
 	gas float64
 	// slow means that not all of them are urgent, and suspect that one may be to blame for an earlier batch's lateness.
 	slow, suspect bool
-	// grouped means that some take turns in a group.
-	grouped bool
 	// aside means that its orders wait for a source first.
 	aside bool
 }
@@ -215,23 +212,18 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	if f.tried++; t.company != 0 && t.company <= len(f.items) {
 		return false
 	}
-	item, blockedBy := s.item(t)
+	item, waitsAt, waits := s.turnOf(t)
 	switch only := c.tiedTo(spec, &item); {
 	case t.order.MinBlock > c.state.Cursor.Number:
 		s.sleep(t, nap{reason: wire.ForBlock, until: never, block: t.order.MinBlock})
-		s.passTurn(spec, "")
 	case !t.order.InTime(s.now.Interval()): // The ledger would refuse it, and the rest of its batch.
 		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + timeRetry})
-		s.passTurn(spec, "")
 	case (c.backlog || c.market.full()) && t.deadline != 0 && t.deadline < s.now.Wall.Add(c.leastWait(s.now)): // It would only take another's place, and need a no-op.
 		s.sleep(t, nap{reason: wire.ForRoom, until: s.now.Monotonic + c.profile.BlockTime, block: c.state.Cursor.Number + 1})
-		s.passTurn(spec, "")
-	case blockedBy != "":
-		s.park(t, blockedBy)
-		s.passTurn(spec, blockedBy)
+	case waitsAt != nil:
+		s.park(t, waitsAt, waits)
 	case only == nil && spec.Signer != nil: // Its key has no lane yet.
-		s.nap(t)
-		s.passTurn(spec, "")
+		s.nap(t, false)
 	case only != nil && only != f.lane:
 		s.tie(t, only)
 	case only == nil && s.betterLane(f.lane, t) != nil:
@@ -278,8 +270,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 		}
 	}
 	s.enter(t, inHand)
-	s.markOut(spec, true)
-	f.grouped = f.grouped || ledger.Groups(spec) != nil
+	s.markOut(t, true)
 	f.tickets, f.items, f.size = append(f.tickets, t), append(f.items, item), f.size+t.size
 	if spec.Append != nil {
 		f.size += order.MaxAppended / 2

@@ -232,20 +232,18 @@ func (c *Chain) tiedTo(spec *order.Spec, item *wire.Item) *Lane {
 }
 
 func (s *Scheduler) stillTied(t *Ticket, ln *Lane) bool {
-	item, blockedBy := s.item(t)
-	return blockedBy == "" && t.chain.tiedTo(t.order.Spec, &item) == ln
+	item, waitsAt, _ := s.turnOf(t)
+	return waitsAt == nil && t.chain.tiedTo(t.order.Spec, &item) == ln
 }
 
 // tie sets an order aside for a lane.
 func (s *Scheduler) tie(t *Ticket, ln *Lane) {
-	until := never // It named its signer, or is woken when its prerequisite is final.
-	if spec := t.order.Spec; spec.Exclusive {
+	until, spec := never, t.order.Spec // It named its signer, or is woken when its prerequisite is final.
+	if spec.Exclusive {
 		until = s.now.Monotonic + tieRetry
 	} else if spec.OCO != "" {
 		until = s.now.Monotonic + ocoTieRetry
 	}
-	s.sleep(t, nap{reason: wire.ForLane, until: until, lane: ln})
-	if !ln.working() {
-		s.passTurn(t.order.Spec, "")
-	}
+	tiedByTag := spec.Signer == nil && spec.After == "" && spec.OCO == "" // So are all those behind it.
+	s.sleep(t, nap{reason: wire.ForLane, until: until, lane: ln, keepsTurn: ln.working() || tiedByTag})
 }

@@ -43,6 +43,7 @@ type rig struct {
 }
 
 func (*rig) Item(o *order.Order) (wire.Item, string)  { return wire.Item{Order: o.ID, Spec: o.Spec}, "" }
+func (*rig) InFlight(*order.Spec) bool                { return false }
 func (*rig) NextNonceFree(order.LaneID) bool          { return true }
 func (*rig) Waited(time.Duration)                     {}
 func (r *rig) Version() uint8                         { return r.version }

@@ -41,6 +41,7 @@ func (c Clock) Interval() order.Interval { return c.Margin.Around(c.Wall) }
 // Ledger is what a Scheduler reads of the ledger.
 type Ledger interface {
 	Item(*order.Order) (item wire.Item, blockedBy string)
+	InFlight(*order.Spec) bool
 	NextNonceFree(order.LaneID) bool
 	Version() uint8
 }
@@ -67,6 +68,8 @@ type Scheduler struct {
 	tickets map[order.ID]*Ticket
 	asleep  *btree.BTreeG[*Ticket]
 	groups  map[string]*group
+	// doomed lists the tickets that end once a slot is final, and some that no longer do.
+	doomed map[order.Slot][]*Ticket
 	// aliases and batches count those given out.
 	aliases order.ID
 	batches uint64
@@ -76,7 +79,7 @@ type Scheduler struct {
 func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*order.Order, now Clock) *Scheduler {
 	s := &Scheduler{
 		tuning: tuning, shards: shards, ledger: state, host: host, now: now,
-		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{},
+		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{}, doomed: map[order.Slot][]*Ticket{},
 		asleep: ledger.NewTree(by(func(t *Ticket) time.Duration { return t.nap.until })),
 	}
 	// An order from before version 4 has no date, and is older than any that has.
@@ -97,6 +100,7 @@ func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Tic
 	t.chain.functions.mean = cmp.Or(t.chain.functions.mean, float64(o.Spec.GasLimit))
 	t.chain.hadUrgent = t.chain.hadUrgent || t.priority() == order.Urgent
 	t.line().join(t)
+	s.joinGroups(t)
 	s.enter(t, ready)
 	return t
 }
@@ -110,7 +114,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	if old != nil && old.State == order.Queued {
 		t := s.tickets[old.ID]
 		if o.State == order.Queued && o.Spec == old.Spec {
-			if t.order = o; o.Dependency != old.Dependency && t.nap.lane != nil {
+			if t.order = o; o.Dependency != old.Dependency && (t.nap.lane != nil || t.parkedAt != nil) {
 				s.enter(t, ready)
 			}
 			return
@@ -130,7 +134,8 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	if old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil {
 		s.Chain(o.Spec.ChainID).mined(o)
 	}
-	s.passTurn(old.Spec, "")
+	s.reviewDoomed(old, o)
+	s.groupsChanged(old, o)
 }
 
 func (s *Scheduler) signed(t *Ticket, o *order.Order) {

@@ -25,13 +25,17 @@ type Ticket struct {
 	// deadline is the order's, as it was when the ticket last became ready.
 	deadline order.Time
 
-	// nap is set while it is asleep, group while it is parked, and batch and expected while it is in hand.
+	// nap is set while it is asleep, parkedAt while it is parked or stayed, and batch and expected while it is in hand.
 	nap      nap
-	group    string
+	parkedAt *seat
 	batch    *batch
 	expected float64
 	// charged means that expected was taken from the budget.
 	charged bool
+
+	// seats are its places in groups, and kept is how long it has kept its tag's turn while asleep.
+	seats []seat
+	kept  time.Duration
 
 	// naps counts the checks that ended without a verdict.
 	naps     int
@@ -66,6 +70,8 @@ const (
 	asleep
 	// parked waits for another order of its exclusive tag or oco set.
 	parked
+	// stayed waits for its tag's orders to be final, as it or an order ahead of it cannot follow them on their lane.
+	stayed
 	// quarantined has run out of time even alone, and waits in line with its like.
 	quarantined
 	// gone has left the queue, or been replaced by a revision.
@@ -80,6 +86,10 @@ type nap struct {
 	block, price uint64
 	// lane, if set, is the only one that may send the order, and takes it from its sleep.
 	lane *Lane
+	// keepsTurn means that the orders behind it in its groups wait too.
+	keepsTurn bool
+	// doom, if set, ends the order when the nap does.
+	doom *doom
 }
 
 // deadline is a ticket with its key, so that a search of a chain's deadlines visits no ticket.
@@ -104,8 +114,14 @@ func by[K ~int64 | ~uint64](key func(*Ticket) K) func(t, u *Ticket) bool {
 	return func(t, u *Ticket) bool { return key(t) < key(u) || key(t) == key(u) && t.rank < u.rank }
 }
 
-// enter is the only way in which a ticket changes its state. The caller of asleep or parked files it afterwards.
+// enter changes a ticket's state, to any but those of sleep and park.
 func (s *Scheduler) enter(t *Ticket, next state) {
+	s.move(t, next)
+	s.reseat(t)
+}
+
+// move is the only way in which a ticket changes its state. The caller then reseats it.
+func (s *Scheduler) move(t *Ticket, next state) {
 	c := t.chain
 	switch t.state {
 	case gone:
@@ -122,8 +138,8 @@ func (s *Scheduler) enter(t *Ticket, next state) {
 			t.nap.lane.tied.Delete(t)
 		}
 		t.nap = nap{}
-	case parked:
-		s.groups[t.group].waiting[c.id].Delete(t)
+	case parked, stayed:
+		t.parkedAt = nil
 	default:
 	}
 	switch t.state = next; next {
@@ -135,12 +151,15 @@ func (s *Scheduler) enter(t *Ticket, next state) {
 	case gone:
 		t.line().leave(t)
 		delete(s.tickets, t.order.ID)
+		for _, at := range t.seats {
+			at.tickets--
+		}
 	default:
 	}
 }
 
 func (s *Scheduler) sleep(t *Ticket, n nap) {
-	s.enter(t, asleep)
+	s.move(t, asleep)
 	t.nap = n
 	s.asleep.Set(t)
 	t.chain.sleeping[n.reason]++
@@ -153,15 +172,20 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	if n.lane != nil {
 		n.lane.tied.Set(t)
 	}
+	s.reseat(t)
 }
 
 // Wake readies the sleepers whose time has come, and returns the next one's.
 func (s *Scheduler) Wake(now Clock) time.Duration {
 	s.now = now
+	var r rulings
+	defer s.proposeRulings(&r)
 	for t, ok := s.asleep.Min(); ok; t, ok = s.asleep.Min() {
 		switch only := t.nap.lane; {
 		case t.nap.until > now.Monotonic:
 			return t.nap.until
+		case t.nap.doom != nil:
+			s.rule(t, &t.nap.doom.verdict, &r)
 		case only != nil && s.stillTied(t, only):
 			s.tie(t, only)
 		default:

@@ -87,10 +87,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		default:
 			s.enter(t, ready)
 		}
-		if b.grouped {
-			s.markOut(t.order.Spec, false)
-			s.passTurn(t.order.Spec, "")
-		}
+		s.markOut(t, false)
 	}
 	s.propose(ln, r)
 }
@@ -109,7 +106,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		t.failures = evidence.Failures{}
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
 			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + setAsideFor, price: verdict.Needs})
-		} else if s.nap(t); t.naps <= napsUntilShown {
+		} else if s.nap(t, true); t.naps <= napsUntilShown {
 			return
 		}
 		s.show(t, verdict.Block, verdict.Failure, r)
@@ -118,18 +115,26 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		s.awaitPolicy(t, verdict.Block, verdict.Failure.Detail, r)
 		return
 	case reason == order.PreconditionFailed, reason == order.SimulationReverted:
-		// A write can outlast its batch, so another order of the tag or set may have got a slot during the check.
-		if current, blockedBy := s.ledger.Item(t.order); blockedBy != "" || current.Turn != item.Turn {
+		if s.overtaken(t, item) {
 			s.enter(t, ready)
 			return
 		}
 		if !s.counts(ln, t, item, verdict, began, r) {
 			return
 		}
+		if spec := t.order.Spec; spec.Exclusive && spec.Trigger == nil && len(item.After) > 0 {
+			s.condemn(t, verdict, item.After, r)
+			return
+		}
 	}
-	s.enter(t, ruled)
-	r.tickets = append(r.tickets, t)
-	r.add(t, verdict.Block, verdict.Failure).TriggerFalse = verdict.TriggerFalse
+	s.rule(t, verdict, r)
+}
+
+// overtaken reports whether the orders that an item follows have changed since it was handed out. A write can outlast its batch,
+// so another order of the tag or set may even have got a slot.
+func (s *Scheduler) overtaken(t *Ticket, item *wire.Item) bool {
+	current, blockedBy := s.ledger.Item(t.order)
+	return blockedBy != "" || current.Turn != item.Turn || t.order.Spec.Exclusive && !slices.Equal(current.After, item.After)
 }
 
 // awaitPolicy sets an order aside that the policy has come to forbid.
@@ -143,8 +148,10 @@ func (s *Scheduler) awaitPolicy(t *Ticket, block uint64, rule string, r *rulings
 	}
 }
 
-func (s *Scheduler) nap(t *Ticket) {
-	s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + firstNap<<min(t.naps, maxDoubling)})
+// nap delays an order's next try. shared means that the cause may be one that the rest of its tag has too.
+func (s *Scheduler) nap(t *Ticket, shared bool) {
+	span := firstNap << min(t.naps, maxDoubling)
+	s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + span, keepsTurn: shared && t.mayKeepTurn(span)})
 	t.naps++
 }
 
@@ -159,32 +166,32 @@ func (s *Scheduler) show(t *Ticket, block uint64, delay order.Failure, r *ruling
 // counts reports whether a failed check is to be ruled on. If not, it arranges what the check still lacks.
 func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) bool {
 	spec, now := t.order.Spec, s.now.Monotonic
+	if spec.Exclusive && t.failures.Since <= t.tagSeat().undoneAt { // Its failures so far may rest on what a reorg undid.
+		t.failures = evidence.Failures{}
+	}
 	standing := t.failures.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
 	retry := s.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == evidence.Senders)
-	takesTurns := spec.Exclusive && len(item.After) > 0
+	keepsTurn := false
 	switch {
 	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterLane(ln, t) != nil:
 		s.enter(t, ready)
 		return false
-	case spec.Trigger != nil && !takesTurns: // It only goes back to rest.
+	case spec.Trigger != nil: // It only goes back to rest.
 		return true
 	case standing == evidence.Frozen:
 		s.awaitSource(t, verdict.Block, "its check fails, but its source has given no new bytes since: "+verdict.Failure.Detail, r)
-		return false
-	case takesTurns && standing != evidence.Lone:
-		// A reorg could still undo the earlier exclusive order that made the check fail.
-		s.nap(t)
 		return false
 	case standing == evidence.Own:
 		return true
 	case standing >= evidence.Unconfirmed && verdict.Support == wire.OneView:
 		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, OtherSender: t.chain.functions.otherSender(spec, ln, t.failures.Since)}
 		r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
+		keepsTurn = t.mayKeepTurn(t.failures.RetryAt - now) // The finding is void if another of its tag is signed first.
 	}
 	if now-t.failures.Since > shownFor {
 		s.show(t, verdict.Block, order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}, r)
 	}
-	s.sleep(t, nap{reason: wire.ForCheck, until: t.failures.RetryAt, block: t.failures.RetryBlock})
+	s.sleep(t, nap{reason: wire.ForCheck, until: t.failures.RetryAt, block: t.failures.RetryBlock, keepsTurn: keepsTurn})
 	return false
 }
 
@@ -212,12 +219,11 @@ func (s *Scheduler) heard(ln *Lane, findings []wire.Verdict) {
 	var r rulings
 	for i := range findings {
 		finding, t := &findings[i], s.tickets[findings[i].Order]
-		if t == nil || t.state != ready && t.state != asleep || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+		if t == nil || t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
 			continue
 		}
-		if item, blockedBy := s.item(t); blockedBy == "" && item.Turn == finding.Turn {
+		if item, blockedBy := s.ledger.Item(t.order); blockedBy == "" && item.Turn == finding.Turn {
 			s.judge(ln, t, &item, finding, s.now.Monotonic, &r)
-			s.passTurn(t.order.Spec, "")
 		}
 	}
 	s.propose(ln, r)
@@ -228,9 +234,13 @@ func (s *Scheduler) propose(ln *Lane, r rulings) {
 		work.Lane, work.Epoch, work.CrossCheck = ln.state.ID, ln.state.Epoch, true
 		s.host.Hand(&work)
 	}
-	if len(r.list) > 0 {
+	s.proposeRulings(&r)
+}
+
+func (s *Scheduler) proposeRulings(r *rulings) {
+	if ruled := r.tickets; len(r.list) > 0 {
 		s.host.Rule(r.list, func() {
-			for _, t := range r.tickets {
+			for _, t := range ruled {
 				s.enter(t, ready) // It is gone unless the order is still queued.
 			}
 		})

@@ -40,8 +40,8 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 	switch t.state {
 	case asleep:
 		return &wire.Place{WaitingFor: t.nap.reason}
-	case parked:
-		return &wire.Place{WaitingFor: wire.ForSibling, Ahead: rankIn(s.groups[t.group].waiting[c.id], t)}
+	case parked, stayed:
+		return &wire.Place{WaitingFor: wire.ForSibling, Ahead: rankIn(t.parkedAt.waiting, t) + rankIn(t.parkedAt.stayed, t)}
 	case ready:
 	default:
 		return &wire.Place{WaitingFor: wire.ForCheck}

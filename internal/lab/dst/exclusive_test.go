@@ -1,0 +1,152 @@
+package dst
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+func (w *world) exclusive(c *modelChain) *order.Spec {
+	spec := w.newOrder(c, 0)
+	spec.Exclusive = true
+	return spec
+}
+
+// finalByTag adds a first chain whose finality a script can delay.
+func finalByTag(w *world) { w.addChain(publicPool, blockTime, 1, false) }
+
+// twap submits an exclusive order in each block.
+func (w *world) twap(c *modelChain, count int) (specs []*order.Spec) {
+	for range count {
+		spec := w.exclusive(c)
+		w.submit(spec)
+		specs = append(specs, spec)
+		w.run(blockTime)
+	}
+	return specs
+}
+
+// elsewhere returns an exclusive order that names another address than a signed one's.
+func (w *world) elsewhere(c *modelChain, signed *order.Spec) *order.Spec {
+	spec := w.exclusive(c)
+	for _, id := range w.lanes {
+		if id.Signer != w.order(signed).Signer {
+			spec.Signer = &id.Signer
+		}
+	}
+	return spec
+}
+
+func TestAFalseExclusiveOrderFailsWhileLaterOnesKeepComing(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		doomed := w.exclusive(c)
+		doomed.Preconditions = []order.Condition{*priceIs(order.Eq, 1)}
+		w.submit(doomed)
+		later := w.twap(c, 40)
+		require(w.order(doomed).State == order.Failed, "after 10 s it is %s", w.order(doomed).State)
+		w.fails(order.PreconditionFailed, doomed)
+		w.confirms(later...)
+	}, threeKeys)
+}
+
+func TestAFalseExclusiveOrderNeitherRunsNorHoldsItsTagWhileItWaitsForFinality(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 1000
+		first, doomed, next := w.exclusive(c), w.exclusive(c), w.exclusive(c)
+		doomed.Preconditions = []order.Condition{*priceIs(order.Eq, 1)}
+		w.submit(first, doomed)
+		w.run(5 * time.Second)
+		check := w.order(doomed).LastCheck
+		require(check != nil && strings.Contains(check.Failure.Detail, "final"), "its last check is %v", check)
+		c.price = 1
+		w.submit(next)
+		w.run(3 * time.Second)
+		require(w.order(next).HasSlot() && w.order(doomed).State == order.Queued, "the next is %s, and it is %s", w.order(next).State, w.order(doomed).State)
+		c.finality = finalityBlocks
+		w.fails(order.PreconditionFailed, doomed)
+	}, threeKeys, finalByTag)
+}
+
+func TestLaterExclusiveOrdersDoNotPassOneThatWaitsForFinality(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		first := w.twap(c, 1)[0]
+		w.awaitState(order.Sent, first)
+		pinned := w.elsewhere(c, first)
+		w.submit(pinned)
+		later := w.twap(c, 20)
+		require(w.order(pinned).HasSlot(), "later orders have kept it waiting")
+		w.confirms(later...)
+	}, threeKeys)
+}
+
+func TestAStopDoesNotWaitForTheFinalityThatAnotherExclusiveOrderNeeds(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 1000
+		c.shunned = everything
+		first := w.twap(c, 1)[0]
+		w.awaitState(order.Sent, first)
+		pinned, plain, stop := w.elsewhere(c, first), w.exclusive(c), w.exclusive(c)
+		stop.Trigger = priceIs(order.Eq, 0)
+		w.submit(pinned, plain, stop)
+		w.run(2 * blockTime)
+		c.shunned = nil
+		w.run(3 * time.Second)
+		require(w.order(stop).HasSlot() && !w.order(plain).HasSlot(), "the stop is %s, and the plain order %s", w.order(stop).State, w.order(plain).State)
+		c.finality = finalityBlocks
+		w.confirms(pinned, plain, stop)
+	}, threeKeys, finalByTag)
+}
+
+func TestAnExclusiveStopWhoseTriggerIsFalseAgainRestsBeforeItsTagIsFinal(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 1000
+		rungs := []*order.Spec{w.exclusive(c), w.exclusive(c)}
+		for _, rung := range rungs {
+			rung.Trigger = priceIs(order.Eq, 1)
+		}
+		w.submit(rungs...)
+		c.shunned, c.price = everything, 1
+		w.awaitState(order.Sent, rungs[0])
+		c.shunned, c.price = nil, 0
+		w.run(3 * time.Second)
+		require(w.order(rungs[1]).State == order.Waiting, "the second rung is %s", w.order(rungs[1]).State)
+		c.finality = finalityBlocks
+		c.price = 1
+		w.confirms(rungs[1])
+	}, threeKeys, finalByTag)
+}
+
+func TestExclusiveOrdersRunOldestFirstBesideAnEndpointThatLags(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.nodes[1].lag = blockTime
+		w.run(time.Second)
+		specs := make([]*order.Spec, 12)
+		for i := range specs {
+			specs[i] = w.exclusive(c)
+		}
+		w.submit(specs...)
+		w.confirms(specs...)
+		for i, spec := range specs[1:] {
+			require(w.order(spec).Inclusion.Block.Number > w.order(specs[i]).Inclusion.Block.Number, "%s ran before %s", spec.Key, specs[i].Key)
+		}
+	}, threeKeys, func(w *world) { w.addChain(publicPool, blockTime, 2, false) })
+}
+
+func TestAnExclusiveOrderWithAfterGoesOnceItsPrerequisiteIsFinal(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 40
+		entry := w.send(c)
+		w.run(30 * blockTime)
+		trim, stop := w.elsewhere(c, entry), w.exclusive(c)
+		w.submit(trim)
+		w.awaitState(order.Included, trim)
+		stop.After = entry.Key
+		w.submit(stop)
+		w.confirms(entry)
+		w.run(2 * time.Second)
+		require(w.order(stop).HasSlot(), "it is still %s", w.order(stop).State)
+		c.finality = finalityBlocks
+	}, threeKeys, goingEarly, finalByTag)
+}
