@@ -96,6 +96,7 @@ type pooled struct {
 func (*shard) Item(o *order.Order) (wire.Item, string) {
 	return wire.Item{Order: o.ID, Spec: o.Spec}, ""
 }
+func (*shard) InFlight(*order.Spec) bool           { return false }
 func (*shard) NextNonceFree(order.LaneID) bool     { return true }
 func (*shard) Version() uint8                      { return 4 }
 func (*shard) Waited(time.Duration)                {}
