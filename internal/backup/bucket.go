@@ -32,6 +32,17 @@ type bucket struct {
 	silence time.Duration
 }
 
+// signed gives an error where the library would go on without credentials.
+type signed struct{ credentials.Chain }
+
+func (s *signed) RetrieveWithCredContext(with *credentials.CredContext) (credentials.Value, error) {
+	found, err := s.Chain.RetrieveWithCredContext(with)
+	if err == nil && found.SignerType.IsAnonymous() {
+		err = errors.New("no credentials for the bucket were found: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	return found, err
+}
+
 // openBucket repeats none of text in an error, in case it holds a secret.
 func openBucket(text string) (*bucket, error) {
 	address, err := url.Parse(text)
@@ -54,7 +65,7 @@ func openBucket(text string) (*bucket, error) {
 	}
 	b := &bucket{name: address.Host, prefix: strings.TrimPrefix(strings.Trim(address.Path, "/")+"/", "/")}
 	options := minio.Options{
-		Creds: credentials.NewChainCredentials(sources), Secure: endpoint.Scheme == "https",
+		Creds: credentials.New(&signed{credentials.Chain{Providers: sources}}), Secure: endpoint.Scheme == "https",
 		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: bucketTries,
 	}
 	if b.client, err = minio.New(endpoint.Host, &options); err != nil {

@@ -2,10 +2,14 @@ package store
 
 import (
 	"context"
+	"fmt"
+	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/backup"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -33,13 +37,25 @@ func (s *store) Committed(from uint64, maxBytes int) ([]replica.Entry, error) {
 	return s.replica.Committed(from, maxBytes)
 }
 
+// withoutBackup warns of a cluster that has no target, unless it is a rehearsal whose stores are all on loopback.
+func withoutBackup(cluster *config.Cluster, shard int) []wire.Warning {
+	deployed := slices.ContainsFunc(cluster.Stores, func(store config.Store) bool {
+		host, _, _ := net.SplitHostPort(store.Address) // It was checked as it was loaded.
+		return !config.IsLoopback(host)
+	})
+	if !deployed || cluster.Backup.Target != "" {
+		return nil
+	}
+	return []wire.Warning{{Kind: wire.NoBackup, Node: "backup", Detail: fmt.Sprintf("shard %d has no backup", shard)}}
+}
+
 // watchBackup measures the lag on every store, so that a new leader knows it. Only the leader warns.
 func (s *store) watchBackup() {
 	standing := s.Standing()
 	s.saver.backup.Sample(standing.Commit, s.node.Current().Backup.Target != "", time.Since(s.began))
 	var late []wire.Warning
 	if standing.Leading {
-		late = s.saver.backup.Warnings(s.shard)
+		late = append(s.saver.backup.Warnings(s.shard), withoutBackup(s.node.Current(), s.shard)...)
 	}
 	s.node.Warnings.Set("backup", late...)
 }

@@ -52,3 +52,16 @@ func TestAConfiguredStoreWithoutAVoteIsNamed(t *testing.T) {
 		t.Errorf("the warnings are %v", got)
 	}
 }
+
+func TestADeployedShardWithoutABackupIsWarnedOf(t *testing.T) {
+	for _, c := range []struct {
+		address, target string
+		want            int
+	}{{"store-1.example:7100", "", 1}, {"store-1.example:7100", "/backups", 0}, {"127.0.0.1:7100", "", 0}} {
+		cluster := &config.Cluster{Stores: []config.Store{{Endpoint: config.Endpoint{Address: c.address}}}}
+		cluster.Backup.Target = c.target
+		if got := withoutBackup(cluster, 0); len(got) != c.want {
+			t.Errorf("%+v: the warnings are %v", c, got)
+		}
+	}
+}

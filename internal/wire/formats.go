@@ -53,6 +53,8 @@ const (
 	// DiskLow names a store under min_free_disk, and RefusingForDisk a leader that is.
 	DiskLow         WarningKind = "disk_low"
 	RefusingForDisk WarningKind = "disk_full"
+	// NoBackup means that the configuration names no target.
+	NoBackup WarningKind = "no_backup"
 	// NotAVoter names a configured store that has no vote.
 	NotAVoter WarningKind = "not_a_voter"
 	// WitnessUnsaved means that a signer cannot keep its file, so after a restart it would notice no rollback.

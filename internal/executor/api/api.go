@@ -147,13 +147,13 @@ func (s *server) tokensRead(digest uint64, damage error) {
 }
 
 // guard refuses the whole API while the executor may not read its tokens, or its shards or keys are not
-// the cluster's. It also asks for a token of those who scrape metrics from a public address.
+// the cluster's. It also asks for a token of those who scrape metrics from a public address, or through a proxy that may hide one.
 func (s *server) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var refusal *client.Problem
 		x := exchange{writer: w, request: r}
 		switch misplaced := s.Node.Misplaced(); {
-		case ops.PublicScrape(r):
+		case ops.PublicScrape(r), r.URL.Path == "/metrics" && s.Node.Cluster.Executor(s.Node.Name).BehindTLSProxy:
 			refusal = s.authorize(&x, tokens.Read)
 		case !strings.HasPrefix(r.URL.Path, "/v1/"):
 		case s.tokens.Denied():

@@ -101,6 +101,10 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "An RPC endpoint is silent, rate-limited or too slow, or loses transactions. The chain has one opinion fewer.",
 		Advice: "Restore or replace that endpoint.",
 	},
+	wire.NoBackup: {
+		Why:    "No backup is configured. If every store of a shard were lost, so would be all its orders and keys.",
+		Advice: "Run `kestrel backup init`, and start the backup.",
+	},
 	wire.BackupLate: {
 		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
 		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",

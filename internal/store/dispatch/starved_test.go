@@ -1,0 +1,26 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Two executors share a core, and each runs for 600 ms in turn.
+func TestOpenBug67LeasesSettleAmongStarvedExecutors(t *testing.T) {
+	knownbug.Expect(t, 67)
+	const step, turn = 20 * time.Millisecond, 30
+	s := withVoters(t)
+	executors := []*peer{s.executor, {}}
+	s.Connect(executors[1], pki.Identity{Name: "other", Role: pki.Executor})
+	for i := range int(time.Minute / step) {
+		s.Receive(executors[i/turn%2], &wire.Message{Heartbeat: &wire.Heartbeat{Chains: []uint64{lane.ChainID}, CanSign: true}}, s.now)
+		s.pass(t, step)
+	}
+	if moves := s.ledger.Lanes()[0].Epoch; moves > 20 {
+		t.Errorf("the lease moved %d times in a minute", moves)
+	}
+}
