@@ -15,6 +15,12 @@ type CancelInput struct {
 	Position string `json:"position,omitzero"`
 }
 
+// HeardInput is the body of POST /v1/recovery/heard.
+type HeardInput struct {
+	// Generations are those of the shards that GET /v1/recovery listed before the replay began.
+	Generations []uint64 `json:"generations" jsonschema:"required,maxItems=1000"`
+}
+
 // FenceInput is the body of POST /v1/recovery/fence.
 type FenceInput struct {
 	// Window is the highest max_in_flight_per_signer of the lost history, if that was higher than now.

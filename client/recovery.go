@@ -38,6 +38,8 @@ type Recovery struct {
 	Held int `json:"held"`
 	// Replayed counts the refused submissions, from which keys are suggested.
 	Replayed int `json:"replayed"`
+	// Unheard names the other tokens whose clients have not finished their replay. Until they have, no match is unique or in turn.
+	Unheard []string `json:"unheard,omitzero"`
 	// Released is how many orders this request released.
 	Released int `json:"released,omitzero"`
 }
@@ -64,6 +66,8 @@ type LaneRecovery struct {
 	FenceNonce uint64 `json:"fence_nonce"`
 	// Unwatched is why some of the lane's lost transactions cannot be listed, if they cannot.
 	Unwatched string `json:"unwatched,omitzero"`
+	// StaysHalted is why the lane will stay halted when the recovery ends, if it will.
+	StaysHalted string `json:"stays_halted,omitzero"`
 }
 
 // Outside is a mined transaction from one of the cluster's keys that the journal does not hold.
@@ -83,8 +87,10 @@ type Outside struct {
 	Unique bool `json:"unique"`
 	// InTurn means that the keys differ only in their times, as a TWAP's slices do, and that it was the first one's turn.
 	InTurn bool `json:"in_turn"`
-	// Unreplayed means that no client has replayed some of its keys, so the right one may be missing too.
+	// Unreplayed means that some client has not replayed, so the right key may be missing.
 	Unreplayed bool `json:"unreplayed"`
+	// SetsDiffer means that one key has this call, in revisions that name different oco sets.
+	SetsDiffer bool `json:"sets_differ,omitzero"`
 	// Risky means that it succeeded and could be an order's, which would trade twice if it were dismissed.
 	Risky bool `json:"risky"`
 }
@@ -101,8 +107,12 @@ type Adoption struct {
 	Key string `json:"key" jsonschema:"required,format=key"`
 	// TxHash may be left out. The key then gets a transaction that made its call while it was due.
 	TxHash common.Hash `json:"tx_hash,omitzero"`
-	// OtherCall allows it although the key is only known with other calls.
+	// OtherCall allows it although the key is only known with other calls, or with another signer.
 	OtherCall bool `json:"other_call,omitzero"`
+	// Revision is the one that ran. It is needed if the key's revisions with that call name different oco sets.
+	Revision *uint64 `json:"revision,omitzero"`
+	// AnyRevision does without that, and fails the other members of each of those sets.
+	AnyRevision bool `json:"any_revision,omitzero"`
 }
 
 // Resolutions answers a request to adopt or dismiss.
@@ -126,6 +136,11 @@ func (c *Client) Recovery(ctx context.Context) (*Recovery, error) {
 // Outside returns a page of the outside transactions that are neither adopted nor dismissed. from is empty for the first.
 func (c *Client) Outside(ctx context.Context, from string) (*OutsidePage, error) {
 	return read[OutsidePage](ctx, c, request{path: "/v1/recovery/transactions?from=" + url.QueryEscape(from), patience: bulkPatience})
+}
+
+// OutsideAsIfHeard is Outside without the wait for every client's replay. If one has not replayed, a match may name the wrong key.
+func (c *Client) OutsideAsIfHeard(ctx context.Context, from string) (*OutsidePage, error) {
+	return read[OutsidePage](ctx, c, request{path: "/v1/recovery/transactions?accept_unheard=true&from=" + url.QueryEscape(from), patience: bulkPatience})
 }
 
 // BeginRecovery declares that the stores have lost data, which a restore does by itself. It needs an

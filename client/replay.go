@@ -55,12 +55,7 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 		}
 		submits, _ = c.SubmitBatch(ctx, wanted)
 		if err = unanswered(submits); err == nil && len(before) > 0 {
-			// One of these may have been mined before its cancellation. They go last, so that none is taken for
-			// the only key with its call while a wanted one is unheard.
-			heard, _ := c.SubmitBatch(ctx, unwanted)
-			if err = unanswered(heard); err == nil && h.OnHeard != nil {
-				h.OnHeard()
-			}
+			err = c.beHeard(ctx, unwanted, before, h.OnHeard)
 		}
 		if err != nil {
 			break
@@ -80,6 +75,24 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 		}
 	}
 	return nil, fmt.Errorf("the replay has not finished: %w", err)
+}
+
+// beHeard ends what the recoveries of some generations need from this client, and tells them so.
+func (c *Client) beHeard(ctx context.Context, unwanted []Request, generations []uint64, onHeard func()) error {
+	// One of these may have been mined before its cancellation. They go last, so that none is taken for
+	// the only key with its call while a wanted one is unheard.
+	heard, _ := c.SubmitBatch(ctx, unwanted)
+	if err := unanswered(heard); err != nil {
+		return err
+	}
+	_, err := change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/heard", HeardInput{Generations: generations})
+	if err != nil && !IsNotFound(err) { // An older cluster does not ask.
+		return err
+	}
+	if onHeard != nil {
+		onHeard()
+	}
+	return nil
 }
 
 // recoveries names those that are under way.

@@ -22,6 +22,7 @@ a store that restarts just *before* the leap makes its reviews at the end of the
 **Tests.** `TestARestartJustAfterALeapChangesNothing` failed before the fix, at versions 4 and 5 and across the raise. `TestReplicasAgreeWhereverTheyRestart` covers the kind:
 one replica never saves, one restarts after every entry, and one saves and evicts at random, all on a disk that is as strict as the real one.
 It compares their checksums, and the records of chains, lanes and blocks that the checksum leaves out.
+On processes, the tester's case and its control passed: both stores rejoined.
 
 **Cost.** None at version 5. At version 4, one lookup for each prerequisite when a store opens.
 

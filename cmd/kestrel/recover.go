@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,7 +23,7 @@ type recoverCommand struct {
 	Fence   recoverFenceCommand   `cmd:"" help:"Send no-ops until no lost signature can be mined."`
 	List    recoverListCommand    `cmd:"" help:"List outside transactions, with the keys whose call they made."`
 	Adopt   recoverAdoptCommand   `cmd:"" help:"Record outside transactions as their keys' own, for ever."`
-	Dismiss recoverDismissCommand `cmd:"" help:"Declare that outside transactions were no order's."`
+	Dismiss recoverDismissCommand `cmd:"" help:"Declare that outside transactions were no order's. Their lanes stay halted."`
 	Resume  recoverResumeCommand  `cmd:"" help:"End the recovery, if that is safe."`
 	Release recoverReleaseCommand `cmd:"" help:"Free held orders that clients have not submitted again."`
 }
@@ -111,10 +112,10 @@ func (c *recoverReleaseCommand) Run(ctx context.Context) error {
 }
 
 // listOutside reads every page. The timeout is for each.
-func listOutside(ctx context.Context, f *apiFlags, api *client.Client) (all []client.Outside, err error) {
+func listOutside(ctx context.Context, f *apiFlags, read func(context.Context, string) (*client.OutsidePage, error)) (all []client.Outside, err error) {
 	for from := new(""); from != nil; {
 		ctx, cancel := f.trying(ctx)
-		page, err := api.Outside(ctx, *from)
+		page, err := read(ctx, *from)
 		if cancel(); err != nil {
 			return nil, err
 		}
@@ -127,7 +128,7 @@ type recoverListCommand struct{ apiFlags }
 
 func (c *recoverListCommand) Run(ctx context.Context) error {
 	return c.withClient(func(api *client.Client) error {
-		all, err := listOutside(ctx, &c.apiFlags, api)
+		all, err := listOutside(ctx, &c.apiFlags, api.Outside)
 		if err != nil {
 			return err
 		}
@@ -153,12 +154,15 @@ func resolveAll[T any](ctx context.Context, f *apiFlags, items []T, send func(co
 }
 
 type recoverAdoptCommand struct {
-	Key       string      `arg:"" optional:"" help:"The order's key."`
-	Hash      common.Hash `arg:"" optional:"" help:"The transaction that ran it (default: one that made its call while it was due)."`
-	File      string      `type:"existingfile" placeholder:"CSV" help:"Adopt from your own records: on each line a key that ran, and its transaction's hash if you have it."`
-	Unique    bool        `help:"Adopt every final transaction whose match is unique. Clients must first have replayed."`
-	InTurn    bool        `help:"Adopt for keys that differ only in their times, such as a TWAP's slices, in the order in which they were due. Slices that were due together may swap hashes."`
-	OtherCall bool        `help:"Adopt even if the key is only known with another call, as when a lost revision ran."`
+	Key           string      `arg:"" optional:"" help:"The order's key."`
+	Hash          common.Hash `arg:"" optional:"" help:"The transaction that ran it (default: one that made its call while it was due)."`
+	File          string      `type:"existingfile" placeholder:"CSV" help:"Adopt from your own records: on each line a key that ran, and its transaction's hash if you have it."`
+	Unique        bool        `help:"Adopt every final transaction whose match is unique. Clients must first have replayed."`
+	InTurn        bool        `help:"Adopt for keys that differ only in their times, such as a TWAP's slices, in the order in which they were due. Slices that were due together may swap hashes."`
+	OtherCall     bool        `help:"Adopt even if the key is only known with another call, as when a lost revision ran, or with another signer."`
+	AcceptUnheard bool        `help:"With --unique or --in-turn, do not wait for every client's replay. A key of a client that has not replayed can then run twice."`
+	Revision      *uint64     `xor:"revision" placeholder:"N" help:"The revision that ran, if the key's revisions with that call name different oco sets."`
+	AnyRevision   bool        `xor:"revision" help:"If you cannot tell which of those ran, fail the other members of each set."`
 	apiFlags
 }
 
@@ -169,7 +173,7 @@ func (c *recoverAdoptCommand) Run(ctx context.Context) error {
 			return err
 		}
 		for i := range adoptions {
-			adoptions[i].OtherCall = c.OtherCall
+			adoptions[i].OtherCall, adoptions[i].Revision, adoptions[i].AnyRevision = c.OtherCall, c.Revision, c.AnyRevision
 		}
 		return resolveAll(ctx, &c.apiFlags, adoptions, api.Adopt)
 	})
@@ -177,6 +181,8 @@ func (c *recoverAdoptCommand) Run(ctx context.Context) error {
 
 func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client) (adoptions []client.Adoption, err error) {
 	switch {
+	case c.Revision != nil && c.Key == "":
+		return nil, errors.New("--revision is for one key")
 	case c.Key != "" && c.File == "" && !c.Unique && !c.InTurn:
 		return []client.Adoption{{Key: c.Key, TxHash: c.Hash}}, nil
 	case c.Key != "" || (c.Unique || c.InTurn) == (c.File != ""):
@@ -188,7 +194,13 @@ func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client)
 		}
 		return adoptfile.Parse(text)
 	}
-	all, err := listOutside(ctx, &c.apiFlags, api)
+	read := api.Outside
+	if c.AcceptUnheard {
+		read = api.OutsideAsIfHeard
+	} else if err := c.allHeard(ctx, api); err != nil {
+		return nil, err
+	}
+	all, err := listOutside(ctx, &c.apiFlags, read)
 	for _, tx := range all {
 		if tx.Final && (c.Unique && tx.Unique || c.InTurn && tx.InTurn) {
 			adoptions = append(adoptions, client.Adoption{Key: tx.Keys[0], TxHash: tx.TxHash})
@@ -198,6 +210,17 @@ func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client)
 		fmt.Fprintf(os.Stderr, "%d transactions are left alone; `kestrel recover list` says why.\n", left)
 	}
 	return adoptions, err
+}
+
+func (c *recoverAdoptCommand) allHeard(ctx context.Context, api *client.Client) error {
+	ctx, cancel := c.trying(ctx)
+	defer cancel()
+	r, err := api.Recovery(ctx)
+	if err != nil || len(r.Unheard) == 0 {
+		return err
+	}
+	return fmt.Errorf("the clients with these tokens have not finished their replay: %s. One of their keys may have made the same call as another's, "+
+		"and would then run twice. Have them call replay, or take the risk with --accept-unheard", tables.Escape(strings.Join(r.Unheard, ", ")))
 }
 
 type recoverDismissCommand struct {
@@ -212,7 +235,7 @@ func (c *recoverDismissCommand) Run(ctx context.Context) error {
 		return errors.New("give either transaction hashes or --unmatched")
 	}
 	return c.withClient(func(api *client.Client) error {
-		all, err := listOutside(ctx, &c.apiFlags, api)
+		all, err := listOutside(ctx, &c.apiFlags, api.Outside)
 		if err != nil {
 			return err
 		}

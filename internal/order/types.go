@@ -252,6 +252,8 @@ const (
 	Wanted
 	// Unclaimed has not run, but may have been cancelled in the history that was lost.
 	Unclaimed
+	// Suspect takes the place of Wanted outside a recovery, from version 5: an outside transaction has made its call.
+	Suspect
 )
 
 // Adoption is an operator's word that an outside transaction was an order's.

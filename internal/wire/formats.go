@@ -1,6 +1,8 @@
 package wire
 
-//msgp:vartuple Upgrade Versions NodeVersion Checksum Commit ChainWindow
+import "github.com/kestrel-perps/kestrel/internal/order"
+
+//msgp:vartuple Upgrade Versions NodeVersion Checksum Commit ChainWindow Restraint
 
 // Upgrade raises a shard's version, for good. Only an operator's certificate may ask. It is answered
 // with Overview, or is Denied with the nodes that cannot follow.
@@ -39,6 +41,17 @@ type Commit struct {
 	Certificate, Signature []byte
 	// Widest has the widest window that each chain is known to have had, in this history or a lost one. It is empty before version 4.
 	Widest []ChainWindow
+	// Restraints has each lane and chain that is not active, or has a ceiling. It is empty before version 5.
+	Restraints []Restraint
+	// Starts has the first nonce of each lane that did not start at zero. It is empty before version 5.
+	Starts []order.Slot
+}
+
+// Restraint is what operators have set for a lane or a whole chain.
+type Restraint struct {
+	Lane     order.LaneID
+	Mode     order.Mode
+	Ceilings order.Ceilings
 }
 
 // ChainWindow is the most unmined slots that each lane of a chain may have.

@@ -34,6 +34,8 @@ type Recover struct {
 	By    string
 	// HeldPrefix limits the answer's count of held orders to the keys that have it.
 	HeldPrefix string
+	// Heard says that the client with the token By has replayed everything, for the recoveries of these generations. It counts from version 5.
+	Heard []uint64
 }
 
 // Rollback says that a store has gone back in time.
@@ -43,6 +45,8 @@ type Rollback struct {
 	Generation uint64
 	// ServedSince is not zero if the store has served its old state, unaware. It has done so since this time at the latest.
 	ServedSince order.Time
+	// Starts are the lost history's, if a witness has told of them. They count from version 5.
+	Starts []order.Slot
 }
 
 // LaneWindow is how far past the chain's nonce a lane can have signed.
@@ -56,10 +60,14 @@ type Adopt struct {
 	Key string
 	// Hash, if a request leaves it zero, is chosen by the leader among those that made the key's call.
 	Hash common.Hash
-	// OtherCall allows it although the key is only known with other calls.
+	// OtherCall allows it although the key is only known with other calls, or with another signer.
 	OtherCall bool
 	// Indexed has the order found by Hash, from version 4. Earlier entries lack it, and leave the disk as they did.
 	Indexed bool
+	// From version 5, a key whose revisions with that call name different oco sets needs one of these.
+	// Revision is the one that ran, and AnyRevision wins every set.
+	Revision    *uint64
+	AnyRevision bool
 }
 
 // ListOutside reads the outside transactions that are neither adopted nor dismissed, by lane and nonce.
@@ -92,6 +100,9 @@ type Recovery struct {
 	More        bool
 	// Generation tells one recovery of a shard from the next.
 	Generation uint64
+	// Submitters names the tokens that have ever submitted an order, and Heard those whose replay is complete. Both count only if CountsHeard.
+	Submitters, Heard []string
+	CountsHeard       bool
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.
@@ -119,6 +130,8 @@ type LaneRecovery struct {
 	Final, Fence order.Nonce
 	// Unwatched is why some of the lane's lost transactions cannot be listed, if they cannot.
 	Unwatched string
+	// StaysHalted is why the end of the recovery will leave the lane halted, if it will.
+	StaysHalted string
 }
 
 // Suggestion is an outside transaction with the keys whose call it made.
@@ -138,6 +151,8 @@ type Suggestion struct {
 	InTurn bool
 	// Unheard means that some of the keys have not been replayed, so it is neither Unique nor InTurn.
 	Unheard bool
+	// SetsDiffer means that it would be Unique, but that the key's revisions with this call name different oco sets.
+	SetsDiffer bool
 }
 
 // Resolution is what came of adopting or dismissing one transaction.

@@ -112,8 +112,8 @@ func (z *Account) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendString(o, z.Key)
 	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
 	if err != nil {
@@ -122,6 +122,12 @@ func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.OtherCall)
 	o = msgp.AppendBool(o, z.Indexed)
+	if z.Revision == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.Revision)
+	}
+	o = msgp.AppendBool(o, z.AnyRevision)
 	return
 }
 
@@ -166,6 +172,33 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Revision = nil
+		} else {
+			if z.Revision == nil {
+				z.Revision = new(uint64)
+			}
+			*z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Revision")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AnyRevision, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AnyRevision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -181,6 +214,12 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Adopt) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + (*packedHash)(&z.Hash).Msgsize() + msgp.BoolSize + msgp.BoolSize
+	if z.Revision == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -1225,8 +1264,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.TermID)
@@ -1239,6 +1278,34 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Widest[za0001].ChainID)
 		o = msgp.AppendUint64(o, z.Widest[za0001].Window)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Restraints)))
+	for za0002 := range z.Restraints {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Restraints[za0002].Lane.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restraints", za0002, "Lane")
+			return
+		}
+		o, err = z.Restraints[za0002].Mode.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restraints", za0002, "Mode")
+			return
+		}
+		o, err = z.Restraints[za0002].Ceilings.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restraints", za0002, "Ceilings")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Starts)))
+	for za0003 := range z.Starts {
+		o, err = z.Starts[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Starts", za0003)
+			return
+		}
 	}
 	return
 }
@@ -1383,6 +1450,90 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Restraints")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Restraints) >= int(zb0006) {
+			z.Restraints = (z.Restraints)[:zb0006]
+		} else {
+			z.Restraints = make([]Restraint, zb0006)
+		}
+		for za0002 := range z.Restraints {
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restraints", za0002)
+				return
+			}
+			for zb0007 > 0 {
+				bts, err = z.Restraints[za0002].Lane.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restraints", za0002, "Lane")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				bts, err = z.Restraints[za0002].Mode.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restraints", za0002, "Mode")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				bts, err = z.Restraints[za0002].Ceilings.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restraints", za0002, "Ceilings")
+					return
+				}
+				if zb0007--; zb0007 == 0 {
+					break
+				}
+				for ; zb0007 > 0; zb0007-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Starts")
+			return
+		}
+		if zb0008 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Starts) >= int(zb0008) {
+			z.Starts = (z.Starts)[:zb0008]
+		} else {
+			z.Starts = make([]order.Slot, zb0008)
+		}
+		for za0003 := range z.Starts {
+			bts, err = z.Starts[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Starts", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1397,7 +1548,14 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Commit) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Certificate) + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Widest) * (16 + msgp.Uint64Size + msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Certificate) + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Widest) * (16 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Restraints {
+		s += 1 + z.Restraints[za0002].Lane.Msgsize() + z.Restraints[za0002].Mode.Msgsize() + z.Restraints[za0002].Ceilings.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Starts {
+		s += z.Starts[za0003].Msgsize()
+	}
 	return
 }
 
@@ -2619,8 +2777,8 @@ func (z *KeyPlace) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneRecovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -2638,6 +2796,7 @@ func (z *LaneRecovery) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendString(o, z.Unwatched)
+	o = msgp.AppendString(o, z.StaysHalted)
 	return
 }
 
@@ -2690,6 +2849,14 @@ func (z *LaneRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.StaysHalted, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "StaysHalted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2704,7 +2871,7 @@ func (z *LaneRecovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LaneRecovery) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + msgp.Uint64Size + z.Final.Msgsize() + z.Fence.Msgsize() + msgp.StringPrefixSize + len(z.Unwatched)
+	s = 1 + z.Lane.Msgsize() + msgp.Uint64Size + z.Final.Msgsize() + z.Fence.Msgsize() + msgp.StringPrefixSize + len(z.Unwatched) + msgp.StringPrefixSize + len(z.StaysHalted)
 	return
 }
 
@@ -7330,18 +7497,14 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	if z.Begin == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Begin.Cause)
-		o = msgp.AppendUint64(o, z.Begin.Generation)
-		o, err = z.Begin.ServedSince.MarshalMsg(o)
+		o, err = z.Begin.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Begin", "ServedSince")
+			err = msgp.WrapError(err, "Begin")
 			return
 		}
 	}
@@ -7392,6 +7555,10 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.By)
 	o = msgp.AppendString(o, z.HeldPrefix)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
+	for za0004 := range z.Heard {
+		o = msgp.AppendUint64(o, z.Heard[za0004])
+	}
 	return
 }
 
@@ -7414,44 +7581,10 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Begin == nil {
 				z.Begin = new(Rollback)
 			}
-			var zb0002 uint32
-			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Begin.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Begin")
 				return
-			}
-			for zb0002 > 0 {
-				z.Begin.Cause, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Begin", "Cause")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				z.Begin.Generation, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Begin", "Generation")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				bts, err = z.Begin.ServedSince.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Begin", "ServedSince")
-					return
-				}
-				if zb0002--; zb0002 == 0 {
-					break
-				}
-				for ; zb0002 > 0; zb0002-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -7465,20 +7598,20 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Adopt")
 			return
 		}
-		if zb0003 > z120873c7limitArrays {
+		if zb0002 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Adopt) >= int(zb0003) {
-			z.Adopt = (z.Adopt)[:zb0003]
+		if cap(z.Adopt) >= int(zb0002) {
+			z.Adopt = (z.Adopt)[:zb0002]
 		} else {
-			z.Adopt = make([]Adopt, zb0003)
+			z.Adopt = make([]Adopt, zb0002)
 		}
 		for za0001 := range z.Adopt {
 			bts, err = z.Adopt[za0001].UnmarshalMsg(bts)
@@ -7490,20 +7623,20 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Dismiss")
 			return
 		}
-		if zb0004 > z120873c7limitArrays {
+		if zb0003 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Dismiss) >= int(zb0004) {
-			z.Dismiss = (z.Dismiss)[:zb0004]
+		if cap(z.Dismiss) >= int(zb0003) {
+			z.Dismiss = (z.Dismiss)[:zb0003]
 		} else {
-			z.Dismiss = make([]common.Hash, zb0004)
+			z.Dismiss = make([]common.Hash, zb0003)
 		}
 		for za0002 := range z.Dismiss {
 			bts, err = (*packedHash)(&z.Dismiss[za0002]).UnmarshalMsg(bts)
@@ -7577,35 +7710,35 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Lanes")
 			return
 		}
-		if zb0005 > z120873c7limitArrays {
+		if zb0004 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Lanes) >= int(zb0005) {
-			z.Lanes = (z.Lanes)[:zb0005]
+		if cap(z.Lanes) >= int(zb0004) {
+			z.Lanes = (z.Lanes)[:zb0004]
 		} else {
-			z.Lanes = make([]LaneWindow, zb0005)
+			z.Lanes = make([]LaneWindow, zb0004)
 		}
 		for za0003 := range z.Lanes {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lanes", za0003)
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				bts, err = z.Lanes[za0003].Lane.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lanes", za0003, "Lane")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.Lanes[za0003].Window, bts, err = msgp.ReadUint64Bytes(bts)
@@ -7613,10 +7746,10 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Lanes", za0003, "Window")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -7644,6 +7777,31 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Heard) >= int(zb0006) {
+			z.Heard = (z.Heard)[:zb0006]
+		} else {
+			z.Heard = make([]uint64, zb0006)
+		}
+		for za0004 := range z.Heard {
+			z.Heard[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7662,7 +7820,7 @@ func (z *Recover) Msgsize() (s int) {
 	if z.Begin == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.Begin.Cause) + msgp.Uint64Size + z.Begin.ServedSince.Msgsize()
+		s += z.Begin.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Adopt {
@@ -7687,15 +7845,15 @@ func (z *Recover) Msgsize() (s int) {
 	for za0003 := range z.Lanes {
 		s += 1 + z.Lanes[za0003].Lane.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.StringPrefixSize + len(z.By) + msgp.StringPrefixSize + len(z.HeldPrefix)
+	s += msgp.StringPrefixSize + len(z.By) + msgp.StringPrefixSize + len(z.HeldPrefix) + msgp.ArrayHeaderSize + (len(z.Heard) * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendBool(o, z.Active)
 	o = msgp.AppendString(o, z.Cause)
 	o, err = z.BeganAt.MarshalMsg(o)
@@ -7739,6 +7897,15 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.More)
 	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Submitters)))
+	for za0004 := range z.Submitters {
+		o = msgp.AppendString(o, z.Submitters[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
+	for za0005 := range z.Heard {
+		o = msgp.AppendString(o, z.Heard[za0005])
+	}
+	o = msgp.AppendBool(o, z.CountsHeard)
 	return
 }
 
@@ -7952,6 +8119,64 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Submitters")
+			return
+		}
+		if zb0007 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Submitters) >= int(zb0007) {
+			z.Submitters = (z.Submitters)[:zb0007]
+		} else {
+			z.Submitters = make([]string, zb0007)
+		}
+		for za0004 := range z.Submitters {
+			z.Submitters[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Submitters", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if zb0008 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Heard) >= int(zb0008) {
+			z.Heard = (z.Heard)[:zb0008]
+		} else {
+			z.Heard = make([]string, zb0008)
+		}
+		for za0005 := range z.Heard {
+			z.Heard[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.CountsHeard, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CountsHeard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7966,7 +8191,7 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Recovery) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Cause) + z.BeganAt.Msgsize() + z.KnownUntil.Msgsize() + msgp.ArrayHeaderSize
+	s = 3 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Cause) + z.BeganAt.Msgsize() + z.KnownUntil.Msgsize() + msgp.ArrayHeaderSize
 	for za0001 := range z.Lanes {
 		s += z.Lanes[za0001].Msgsize()
 	}
@@ -7978,7 +8203,15 @@ func (z *Recovery) Msgsize() (s int) {
 	for za0003 := range z.Suggestions {
 		s += z.Suggestions[za0003].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.Uint64Size
+	s += msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Submitters {
+		s += msgp.StringPrefixSize + len(z.Submitters[za0004])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Heard {
+		s += msgp.StringPrefixSize + len(z.Heard[za0005])
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -9652,6 +9885,80 @@ func (z Resolution) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Restraint) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Lane.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Lane")
+		return
+	}
+	o, err = z.Mode.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Mode")
+		return
+	}
+	o, err = z.Ceilings.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ceilings")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restraint) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Lane.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lane")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Mode.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Mode")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Ceilings.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ceilings")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Restraint) Msgsize() (s int) {
+	s = 1 + z.Lane.Msgsize() + z.Mode.Msgsize() + z.Ceilings.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Result) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -9715,14 +10022,22 @@ func (z *Result) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Rollback) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Cause)
 	o = msgp.AppendUint64(o, z.Generation)
 	o, err = z.ServedSince.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ServedSince")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Starts)))
+	for za0001 := range z.Starts {
+		o, err = z.Starts[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Starts", za0001)
+			return
+		}
 	}
 	return
 }
@@ -9760,6 +10075,31 @@ func (z *Rollback) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Starts")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Starts) >= int(zb0002) {
+			z.Starts = (z.Starts)[:zb0002]
+		} else {
+			z.Starts = make([]order.Slot, zb0002)
+		}
+		for za0001 := range z.Starts {
+			bts, err = z.Starts[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Starts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9774,7 +10114,10 @@ func (z *Rollback) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rollback) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Cause) + msgp.Uint64Size + z.ServedSince.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Cause) + msgp.Uint64Size + z.ServedSince.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Starts {
+		s += z.Starts[za0001].Msgsize()
+	}
 	return
 }
 
@@ -10665,8 +11008,8 @@ func (z *Submission) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Suggestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -10693,6 +11036,7 @@ func (z *Suggestion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.MoreKeys)
 	o = msgp.AppendBool(o, z.InTurn)
 	o = msgp.AppendBool(o, z.Unheard)
+	o = msgp.AppendBool(o, z.SetsDiffer)
 	return
 }
 
@@ -10810,6 +11154,14 @@ func (z *Suggestion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SetsDiffer, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetsDiffer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10828,7 +11180,7 @@ func (z *Suggestion) Msgsize() (s int) {
 	for za0001 := range z.Keys {
 		s += msgp.StringPrefixSize + len(z.Keys[za0001])
 	}
-	s += msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

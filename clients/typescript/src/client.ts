@@ -87,6 +87,15 @@ export class Kestrel {
       {
         recovery: async () =>
           replyOf(await send<Recovery>({ method: "GET", path: "/v1/recovery", patienceMs: bulkPatienceMs })),
+        heard: async (generations) => {
+          const ending = await send<Recovery>({
+            method: "POST",
+            path: "/v1/recovery/heard",
+            body: encode({ generations }),
+          });
+          // An older cluster does not ask.
+          if (ending.problem?.code !== "not_found") replyOf(ending);
+        },
         cancel: async (key) => orderOf(key, await send<Order>({ method: "POST", path: `${orderPath(key)}/cancel` })),
         submitBatch: (orders) => this.#submitBatch(orders, Infinity, signal),
       },

@@ -24,6 +24,7 @@ export interface History {
 /** The calls that a replay makes. Each retries until the replay's signal aborts. */
 export interface Calls {
   recovery(): Promise<Recovery>;
+  heard(generations: readonly number[]): Promise<void>;
   cancel(key: string): Promise<Order>;
   submitBatch(orders: readonly NewOrder[]): Promise<BatchResult[]>;
 }
@@ -37,7 +38,11 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
   const stopped = new Set([...cancelled, ...failed]);
   const wanted = orders.filter(({ key }) => !stopped.has(key));
   const unwanted = orders.filter(({ key }) => stopped.has(key));
-  const recoveries = async () => (await calls.recovery()).shards.map((s) => `${s.shard}:${s.generation}`).join();
+  let shards: Recovery["shards"] = [];
+  const recoveries = async () => {
+    ({ shards } = await calls.recovery());
+    return shards.map((s) => `${s.shard}:${s.generation}`).join();
+  };
 
   for (let now = await recoveries(); ; ) {
     const before = now;
@@ -48,6 +53,7 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
       // One of these may have been mined before its cancellation. They go last, so that none is taken for
       // the only key with its call while a wanted one is unheard.
       answered(await calls.submitBatch(unwanted));
+      await calls.heard(shards.map((s) => s.generation));
       onHeard?.();
     }
     // The stores may go back in time again at any moment, and then need everything once more.

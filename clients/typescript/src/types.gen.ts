@@ -862,6 +862,10 @@ export interface LaneRecovery {
    * `unwatched` is why some of the lane's lost transactions cannot be listed, if they cannot.
    */
   unwatched?: string;
+  /**
+   * `staysHalted` is why the lane will stay halted when the recovery ends, if it will.
+   */
+  staysHalted?: string;
 }
 
 /**
@@ -906,6 +910,10 @@ export interface Recovery {
    * `replayed` counts the refused submissions, from which keys are suggested.
    */
   replayed: number;
+  /**
+   * `unheard` names the other tokens whose clients have not finished their replay. Until they have, no match is unique or in turn.
+   */
+  unheard?: string[];
   /**
    * `released` is how many orders this request released.
    */

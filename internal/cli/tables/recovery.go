@@ -28,6 +28,11 @@ func Recovery(w io.Writer, r *client.Recovery) error {
 				}
 				t.row(ln.ChainID, ln.Signer, ln.Window, ln.FinalNonce, fence, ln.Unwatched)
 			}
+			for _, ln := range shard.Lanes {
+				if ln.StaysHalted != "" {
+					t.row(fmt.Sprintf("Lane %d/%s will stay halted, since somebody else may have its key: %s.", ln.ChainID, ln.Signer, ln.StaysHalted))
+				}
+			}
 			t.row()
 		}
 		if r.Released > 0 {
@@ -37,6 +42,9 @@ func Recovery(w io.Writer, r *client.Recovery) error {
 		t.row("Held orders", r.Held)
 		if len(r.Shards) > 0 {
 			t.row("Keys sent again and refused", r.Replayed)
+		}
+		if len(r.Unheard) > 0 {
+			t.row("Tokens that have not replayed", strings.Join(r.Unheard, ", "))
 		}
 		t.row()
 		t.row("Next: " + r.Advice)
@@ -60,6 +68,8 @@ func Outside(w io.Writer, transactions []client.Outside) error {
 				match = "unique"
 			case tx.InTurn:
 				match = "in turn"
+			case tx.SetsDiffer:
+				match = "sets differ"
 			case tx.Unreplayed:
 				match = "not replayed"
 			case len(tx.Keys) == 0:

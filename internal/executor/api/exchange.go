@@ -126,12 +126,14 @@ func (x *exchange) pageSize() (int, *client.Problem) {
 }
 
 // partial reports whether the client would rather have some shards' answer than none.
-func (x *exchange) partial() (bool, *client.Problem) {
-	partial, err := strconv.ParseBool(cmp.Or(x.query.Get("partial"), "false"))
+func (x *exchange) partial() (bool, *client.Problem) { return x.flag("partial") }
+
+func (x *exchange) flag(name string) (bool, *client.Problem) {
+	set, err := strconv.ParseBool(cmp.Or(x.query.Get(name), "false"))
 	if err != nil {
-		return false, fieldProblem(client.CodeInvalidField, "partial", "must be true or false")
+		return false, fieldProblem(client.CodeInvalidField, name, "must be true or false")
 	}
-	return partial, nil
+	return set, nil
 }
 
 func (x *exchange) key() (string, *client.Problem) {

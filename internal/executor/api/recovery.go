@@ -35,8 +35,8 @@ var steps = map[wire.RecoveryStep]struct {
 		"Meanwhile, have every client call `replay`."},
 	wire.StepAdopt: {client.StepAdopt, "Once every client's `replay` has been heard, run `kestrel recover adopt --unique --in-turn`. `kestrel recover list` shows what is left. " +
 		"Name its keys with `kestrel recover adopt --file`, and use `kestrel recover dismiss` only for a transaction that was no order's."},
-	wire.StepResume: {client.StepResume, "No lost signature can be mined any more, and no outside transaction is left. Kestrel cannot tell whether every client has replayed. " +
-		"Run `kestrel recover resume`; an open order that nobody has replayed stays held."},
+	wire.StepResume: {client.StepResume, "No lost signature can be mined any more, and no outside transaction is left. " +
+		"Check the modes and ceilings in `kestrel lanes`, and run `kestrel recover resume`. An open order that nobody has replayed stays held."},
 	wire.StepRelease: {client.StepRelease, "Orders that nobody has replayed are held, since their cancellation may have been lost. " +
 		"Have their clients call `replay`. `kestrel recover release` frees them without that, and then a cancelled one runs."},
 	wire.StepNone: {client.StepNone, "There is nothing to recover."},
@@ -74,7 +74,9 @@ func (s *server) changeShards(x *exchange, step wire.Recover) ([]*wire.Recovery,
 	return views, nil
 }
 
-func (x *exchange) sendRecovery(views []*wire.Recovery, refusal *client.Problem) *client.Problem {
+// answerStep takes a step in one of those two ways, and answers with where the recovery then stands.
+func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*wire.Recovery, *client.Problem), step wire.Recover) *client.Problem {
+	views, refusal := take(x, step)
 	if refusal != nil {
 		return refusal
 	}
@@ -94,6 +96,9 @@ func (x *exchange) sendRecovery(views []*wire.Recovery, refusal *client.Problem)
 	if next == wire.StepAdopt && len(all.Shards) == 0 {
 		all.Advice = outsideAdvice
 	}
+	if x.token.Prefix == "" {
+		all.Unheard = s.unheard(x, views)
+	}
 	x.sendValue(all)
 	return nil
 }
@@ -106,17 +111,18 @@ func shardRecoveryOf(shard int, view *wire.Recovery) client.ShardRecovery {
 	for _, ln := range view.Lanes {
 		r.Lanes = append(r.Lanes, client.LaneRecovery{
 			ChainID: ln.Lane.ChainID, Signer: ln.Lane.Signer, Window: ln.Window, FinalNonce: uint64(ln.Final), FenceNonce: uint64(ln.Fence), Unwatched: ln.Unwatched,
+			StaysHalted: ln.StaysHalted,
 		})
 	}
 	return r
 }
 
 func (s *server) recovery(x *exchange) *client.Problem {
-	return x.sendRecovery(s.stepShards(x, wire.Recover{}))
+	return s.answerStep(x, s.stepShards, wire.Recover{})
 }
 
 func (s *server) begin(x *exchange) *client.Problem {
-	return x.sendRecovery(s.changeShards(x, wire.Recover{Begin: &wire.Rollback{}}))
+	return s.answerStep(x, s.changeShards, wire.Recover{Begin: &wire.Rollback{}})
 }
 
 func (s *server) fence(x *exchange) *client.Problem {
@@ -124,7 +130,7 @@ func (s *server) fence(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	return x.sendRecovery(s.changeShards(x, wire.Recover{Fence: true, Window: input.Window}))
+	return s.answerStep(x, s.changeShards, wire.Recover{Fence: true, Window: input.Window})
 }
 
 func (s *server) resume(x *exchange) *client.Problem {
@@ -132,7 +138,7 @@ func (s *server) resume(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	return x.sendRecovery(s.changeShards(x, wire.Recover{Resume: true, AcceptUnwatched: input.AcceptUnwatched}))
+	return s.answerStep(x, s.changeShards, wire.Recover{Resume: true, AcceptUnwatched: input.AcceptUnwatched})
 }
 
 func (s *server) release(x *exchange) *client.Problem {
@@ -156,7 +162,7 @@ func (s *server) release(x *exchange) *client.Problem {
 		return problem(client.CodeConflict, "no client has replayed %d of these orders. Any that was cancelled in the lost history would run. "+
 			"Have their clients call replay, or take the risk with --accept-risk %[1]d (accept_risk in the API)", held)
 	}
-	return x.sendRecovery(s.changeShards(x, wire.Recover{Release: prefix}))
+	return s.answerStep(x, s.changeShards, wire.Recover{Release: prefix})
 }
 
 func (s *server) adopt(x *exchange) *client.Problem {
@@ -165,9 +171,9 @@ func (s *server) adopt(x *exchange) *client.Problem {
 		return refusal
 	}
 	step := wire.Recover{Adopt: convertEach(input.Adoptions, func(a *client.Adoption) wire.Adopt {
-		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall, Indexed: true}
+		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall, Indexed: true, Revision: a.Revision, AnyRevision: a.AnyRevision}
 	})}
-	return s.resolve(x, step, "the key's shard has no such outside transaction, or none that only this key's known call explains", func(i int) client.Unresolved {
+	return s.resolve(x, step, "the key's shard has no such outside transaction, or none that is sure to be this key's: give the hash", func(i int) client.Unresolved {
 		return client.Unresolved{Key: step.Adopt[i].Key, TxHash: step.Adopt[i].Hash}
 	})
 }
@@ -241,10 +247,15 @@ func (s *server) outside(x *exchange) *client.Problem {
 		}
 		list.From.Lane.Signer = common.BytesToAddress(signer)
 	}
+	acceptUnheard, refusal := x.flag("accept_unheard")
+	if refusal != nil {
+		return refusal
+	}
 	views, refusal := s.stepShards(x, wire.Recover{List: &list})
 	if refusal != nil {
 		return refusal
 	}
+	early := !acceptUnheard && s.unheard(x, views) != nil
 	var all []wire.Suggestion
 	more := false
 	for _, view := range views {
@@ -260,7 +271,7 @@ func (s *server) outside(x *exchange) *client.Problem {
 		page.Transactions = append(page.Transactions, client.Outside{
 			TxHash: tx.Hash, ChainID: last.Lane.ChainID, Signer: last.Lane.Signer, Nonce: uint64(last.Nonce), To: tx.To,
 			BlockNumber: tx.Block, Final: tx.Final, Reverted: tx.Reverted, Keys: tx.Keys, MoreKeys: tx.MoreKeys,
-			Unique: tx.Unique, InTurn: tx.InTurn, Unreplayed: tx.Unheard, Risky: s.risky(&tx),
+			Unique: tx.Unique && !early, InTurn: tx.InTurn && !early, Unreplayed: tx.Unheard || early, SetsDiffer: tx.SetsDiffer && !early, Risky: s.risky(&tx),
 		})
 	}
 	if more || len(all) > outsidePage {

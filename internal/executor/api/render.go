@@ -89,7 +89,7 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.time("at", check.At)
 		o.close()
 	}
-	if saved.Failure == nil && (saved.Hold == order.InDoubt || saved.Hold == order.Unclaimed) {
+	if saved.Failure == nil && saved.Hold != 0 && saved.Hold != order.Wanted {
 		o.raw("held", "true")
 	}
 	if saved.Dependency == order.OutOfTurn {

@@ -85,6 +85,9 @@ func (s *Set) Lookup(secret string) (Token, bool) {
 	return token, ok
 }
 
+// All returns every token, in no order.
+func (s *Set) All() []Token { return slices.Collect(maps.Values(*s.byHash.Load())) }
+
 // Denied reports whether the file may not be read, as after a copy that has yet to be given its owner.
 // Nothing is then known of any token.
 func (s *Set) Denied() bool { return s.denied.Load() }

@@ -134,8 +134,8 @@ func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 	}
 	var step wire.Recover
 	for _, tx := range view.Suggestions {
-		if tx.Unique {
-			step.Adopt = append(step.Adopt, wire.Adopt{Key: tx.Keys[0], Hash: tx.Hash, Indexed: true})
+		if tx.Unique || tx.SetsDiffer {
+			step.Adopt = append(step.Adopt, wire.Adopt{Key: tx.Keys[0], Hash: tx.Hash, Indexed: true, AnyRevision: tx.SetsDiffer})
 		} else {
 			require(!w.checker.madeAnOrdersCall(tx), "no single key is suggested for a lost transaction: %+v", tx)
 			step.Dismiss = append(step.Dismiss, tx.Hash)

@@ -24,7 +24,8 @@ type Memory struct {
 	shown bool
 }
 
-func precedes(a, b *wire.Commit) bool {
+// Precedes reports whether a commit is older than another.
+func Precedes(a, b *wire.Commit) bool {
 	return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(a.Index, b.Index)) < 0
 }
 
@@ -43,7 +44,7 @@ func (m *Memory) Last() *wire.Commit { return m.last.Load() }
 // another cluster, since a leader shows one only once it has dealt with the node's attestation.
 // Calls must not overlap.
 func (m *Memory) Remember(commit *wire.Commit) {
-	if m.shown && precedes(commit, m.Last()) {
+	if m.shown && Precedes(commit, m.Last()) {
 		return
 	}
 	m.shown = true

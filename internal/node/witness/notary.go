@@ -26,6 +26,12 @@ func (n Notary) statement(c *wire.Commit) []byte {
 	for _, w := range c.Widest {
 		text = fmt.Appendf(text, ", chain %d window %d", w.ChainID, w.Window)
 	}
+	for _, r := range c.Restraints {
+		text = fmt.Appendf(text, ", lane %d/%x mode %d ceilings %d/%d", r.Lane.ChainID, r.Lane.Signer[:], r.Mode, r.Ceilings.Call, r.Ceilings.Noop)
+	}
+	for _, start := range c.Starts {
+		text = fmt.Appendf(text, ", lane %d/%x from %d", start.Lane.ChainID, start.Lane.Signer[:], start.Nonce)
+	}
 	return text
 }
 

@@ -77,7 +77,7 @@ func (p *Panel) keep(name string, commit wire.Commit) {
 		return
 	}
 	// An executor that restarts has forgotten what it said, and that may not have been judged yet.
-	if former := &p.heard[i].Commit; !precedes(&commit, former) {
+	if former := &p.heard[i].Commit; !Precedes(&commit, former) {
 		*former = commit
 	}
 }

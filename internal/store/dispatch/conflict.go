@@ -16,7 +16,7 @@ func (l *Leader) Conflict(store string, now Clock) {
 	cause := store + " came back with commits that the other stores have lost"
 	l.warnings.Set("conflict", wire.Warning{Kind: wire.LostCommits, Node: store, Detail: cause})
 	if !l.ledger.Recovering() {
-		l.beginRecovery(0, cause, func() {})
+		l.beginRecovery(new(wire.Commit), cause, func() {})
 	}
 }
 

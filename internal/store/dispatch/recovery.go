@@ -9,10 +9,10 @@ import (
 // to one past what it had seen mined, and a reorg may since have undone as many again: all that one block holds.
 const windowsFenced = 2
 
-// beginRecovery starts a recovery in mid-term, in a generation later than above. then is called once it has begun.
-func (l *Leader) beginRecovery(above uint64, cause string, then func()) {
+// beginRecovery starts a recovery in mid-term, for a commit that is lost. then is called once it has begun.
+func (l *Leader) beginRecovery(lost *wire.Commit, cause string, then func()) {
 	op := ledger.BeginRecovery(cause, l.now.Wall, l.began.Wall)
-	op.Recover.Begin.Generation = max(op.Recover.Begin.Generation, above+1)
+	op.Recover.Begin.Generation, op.Recover.Begin.Starts = max(op.Recover.Begin.Generation, lost.Generation+1), lost.Starts
 	l.propose(op, func(ledger.Outcome) {
 		l.streamChains()
 		then()

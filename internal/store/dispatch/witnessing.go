@@ -59,11 +59,21 @@ func (l *Leader) hearWitnesses() {
 		if c := &t.Commit; l.lacks(c) {
 			w.accused = true
 			cause := fmt.Sprintf("the stores have gone back in time: %s saw entry %d of term %d committed, and they lack it", t.Name, c.Index, c.Term)
-			l.beginRecovery(c.Generation, cause, func() { w.accused = false })
+			l.beginRecovery(c, cause, func() { w.accused = false })
 			return
 		}
 	}
-	w.judged = changes
+	restored := l.lostRestraints(attestations)
+	for i, op := range restored {
+		w.accused = true // The witnesses must not be shown another commit yet.
+		l.propose(op, func(ledger.Outcome) {
+			l.streamChains()
+			w.accused = i < len(restored)-1
+		})
+	}
+	if restored == nil {
+		w.judged = changes
+	}
 }
 
 // lacks is false for a commit of an earlier generation, whose loss a recovery has dealt with.
@@ -121,11 +131,12 @@ func (l *Leader) reviewWitnesses() {
 	l.warnings.Set("witnesses", warnings...)
 }
 
-// showBeforeReplies shows an entry before anyone is told of it, if it cancels or comes after a lull.
+// showBeforeReplies shows an entry before anyone is told of it, if it cancels, changes a setting or comes after a lull.
 // Others wait for the next tick, since each showing takes a signature.
 func (l *Leader) showBeforeReplies(applied []proposal) {
-	if cancels := slices.ContainsFunc(applied, func(p proposal) bool { return p.op.Cancel != nil }); cancels || l.now.Monotonic-l.witnessing.shownAt >= tickPeriod {
-		l.showCommit(cancels)
+	stops := slices.ContainsFunc(applied, func(p proposal) bool { return p.op.Cancel != nil || p.op.Configure != nil })
+	if stops || l.now.Monotonic-l.witnessing.shownAt >= tickPeriod {
+		l.showCommit(stops)
 	}
 }
 
@@ -141,7 +152,8 @@ func (l *Leader) showCommit(toAll bool) {
 		return
 	}
 	if w.shown == nil || w.shown.Index != index {
-		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index, Widest: l.widestWindows()}
+		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index}
+		w.shown.Widest, w.shown.Restraints, w.shown.Starts = l.widestWindows(), l.restraints(), l.ledger.Starts()
 		w.shownAt = l.now.Monotonic
 		panel.Sign(w.shown)
 	}

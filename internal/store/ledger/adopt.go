@@ -44,6 +44,9 @@ func (l *Ledger) dismiss(hash common.Hash) wire.Resolution {
 	case !l.isFinal(tx):
 		return wire.Resolution{Refused: notFinal}
 	}
+	if _, ln := l.lane(tx.Slot.Lane); l.Recovering() || ln.Halts.Proved != none { // Somebody else has used the key.
+		l.keepHalted(ln, cause{Kind: usedOutside, Nonce: tx.Slot.Nonce, Hash: hash})
+	}
 	l.dropOutside(tx.Slot.Lane.ChainID, hash)
 	return wire.Resolution{}
 }
@@ -69,9 +72,10 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	case saved != nil && saved.HasSlot() && !saved.Ended():
 		return wire.Resolution{Refused: "the key has a signed transaction of its own, which may still run: cancel it, and adopt once it has ended"}
 	}
-	specs, known := l.specsWithCall(a.Key, saved, tx)
-	if specs == nil && known && !a.OtherCall {
-		return wire.Resolution{Refused: "the transaction does not make the key's call"}
+	known := l.specsOf(a.Key, saved)
+	specs, refused := l.specsThatRan(a, known, tx)
+	if refused != "" {
+		return wire.Resolution{Refused: refused}
 	}
 	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil, Start: tx.Start, Indexed: a.Indexed && l.version >= 4}
 	adopted := order.Order{
@@ -95,7 +99,11 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 		adopted.Signer, adopted.Nonce, adopted.Attempts, adopted.Appended = saved.Signer, saved.Nonce, saved.Attempts, saved.Appended
 		l.put(saved, &adopted)
 	}
+	if adoption.Bare && l.version >= 5 {
+		specs = known // The revision that ran is lost, and only these tell its set.
+	}
 	l.settleOCO(adopted.State, specs...)
+	l.explainHalt(tx)
 	l.dropOutside(tx.Slot.Lane.ChainID, a.Hash)
 	return wire.Resolution{}
 }
@@ -104,19 +112,58 @@ func callRan(o *order.Order) bool {
 	return o.Inclusion != nil && (o.Inclusion.Outcome == order.CallSucceeded || o.Inclusion.Outcome == order.CallReverted)
 }
 
-// specsWithCall returns the key's specs that make a transaction's call, the latest first, and whether it has any spec.
-func (l *Ledger) specsWithCall(key string, saved *order.Order, tx *Outside) (specs []*order.Spec, known bool) {
-	claims := l.recovery.claims[key]
+// specsOf returns every spec that a key is known with, the latest first.
+func (l *Ledger) specsOf(key string, saved *order.Order) (specs []*order.Spec) {
 	if saved != nil && !saved.CancelledInAdvance() {
-		claims = append([]claim{{saved.Spec, callOf(saved.Spec)}}, claims...)
+		specs = append(specs, saved.Spec)
 	}
-	for _, c := range claims {
-		if c.ChainID == tx.Slot.Lane.ChainID && c.Makes(tx.Call, tx.Start) {
-			specs = append(specs, c.Spec)
-		}
+	for _, c := range l.recovery.claims[key] {
+		specs = append(specs, c.Spec)
 	}
 	slices.SortStableFunc(specs, func(a, b *order.Spec) int { return cmp.Compare(b.Revision, a.Revision) })
-	return specs, len(claims) > 0
+	return specs
+}
+
+// maySend reports whether Kestrel could have sent a spec's call from a transaction's address.
+func (l *Ledger) maySend(spec *order.Spec, tx *Outside) bool {
+	return l.version < 5 || spec.Allows(tx.sender())
+}
+
+// specsThatRan returns those of a key's specs that a transaction may have run, which are none if that revision is lost.
+// It refuses where that would be a guess which the operator has not asked for.
+func (l *Ledger) specsThatRan(a wire.Adopt, known []*order.Spec, tx *Outside) (specs []*order.Spec, refused string) {
+	specs = those(known, func(s *order.Spec) bool { return s.ChainID == tx.Slot.Lane.ChainID && s.Makes(tx.Call, tx.Start) })
+	switch sendable := those(specs, func(s *order.Spec) bool { return l.maySend(s, tx) }); {
+	case sendable != nil:
+		specs = sendable
+	case known == nil || a.OtherCall:
+	case specs == nil:
+		return nil, "the transaction does not make the key's call"
+	default:
+		return nil, "the transaction is from another address than the key's signer"
+	}
+	switch {
+	case l.version < 5:
+	case a.Revision != nil:
+		if specs = those(specs, func(s *order.Spec) bool { return s.Revision == *a.Revision }); specs == nil {
+			return nil, fmt.Sprintf("no revision %d of the key is known with the transaction's call", *a.Revision)
+		}
+	case tx.succeeded() && !a.AnyRevision:
+		if others := those(specs, func(s *order.Spec) bool { return s.OCO != specs[0].OCO }); others != nil {
+			return nil, fmt.Sprintf("revisions %d and %d both make this call, and name the oco sets %q and %q: say which ran with --revision, "+
+				"or fail the other members of both sets with --any-revision", others[0].Revision, specs[0].Revision, others[0].OCO, specs[0].OCO)
+		}
+	}
+	return specs, ""
+}
+
+func those(specs []*order.Spec, chosen func(*order.Spec) bool) (found []*order.Spec) {
+	for _, spec := range specs {
+		if chosen(spec) {
+			found = append(found, spec)
+		}
+	}
+	return found
 }
 
 // settleOCO lets an adopted order win the set of each of its specs, since any of them may be the one that ran.
@@ -132,6 +179,9 @@ func (l *Ledger) settleOCO(state order.State, specs ...*order.Spec) {
 // any order that makes it is a repeat.
 func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result {
 	adoption := *saved.Adoption
+	if adoption.Bare && l.version >= 5 { // It tells the key's set, even if the revision that ran had another call.
+		l.settleOCO(saved.State, spec)
+	}
 	switch makes := spec.ChainID == adoption.Slot.Lane.ChainID && spec.Makes(adoption.Call, adoption.Start); {
 	case !makes && spec.Revision == saved.Spec.Revision:
 		return wire.Result{Status: wire.Conflict, Order: order.Redact(saved)}

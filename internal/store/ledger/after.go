@@ -200,12 +200,24 @@ func (l *Ledger) ranFirst(spec *order.Spec, tx *Outside) bool {
 	if spec.After == "" || p != nil && succeeded(p) {
 		return false
 	}
-	for _, c := range l.chains {
-		for _, other := range c.outside {
-			if other == tx || other.Inclusion.Outcome != order.CallSucceeded || c.ID == spec.ChainID && other.Inclusion.Block.Number > tx.Inclusion.Block.Number {
-				continue
+	before := func(other *Outside) bool {
+		return other.Slot.Lane.ChainID != spec.ChainID || other.Inclusion.Block.Number <= tx.Inclusion.Block.Number
+	}
+	specs := l.specsOf(spec.After, p)
+	for _, known := range specs {
+		for other := range l.making(known) {
+			if !before(other) && known.Append == nil { // They come in the order of their blocks.
+				break
+			} else if other != tx && other.succeeded() && before(other) && l.maySend(known, other) {
+				return false
 			}
-			if specs, known := l.specsWithCall(spec.After, p, other); specs != nil || !known {
+		}
+	}
+	for _, c := range l.chains { // A key that nobody has replayed may have had any call.
+		for other := range c.calls.succeeded {
+			if specs != nil || !before(other) {
+				break
+			} else if other != tx {
 				return false
 			}
 		}

@@ -55,6 +55,9 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.typeHalts()
 		l.raise(4) // For the operations that come before the command's Raise.
 	}
+	if l.version >= 5 && l.lineage.Raised < 5 {
+		l.legally(l.holdLateSuspects)
+	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])

@@ -22,11 +22,14 @@ func callOf(spec *order.Spec) chainCall {
 	return chainCall{spec.ChainID, spec.Call.Digest(), spec.Append != nil}
 }
 
-// addClaim keeps a key's highest revision for each call and oco set.
+// addClaim keeps a key's highest revision for each call, oco set and signer.
 func (l *Ledger) addClaim(spec *order.Spec) {
 	r := &l.recovery
 	fresh, claims := claim{spec, callOf(spec)}, r.claims[spec.Key]
-	i := slices.IndexFunc(claims, func(c claim) bool { return c.call == fresh.call && c.OCO == spec.OCO })
+	i := slices.IndexFunc(claims, func(c claim) bool {
+		sameSigner := c.Signer == spec.Signer || c.Signer != nil && spec.Signer != nil && *c.Signer == *spec.Signer
+		return c.call == fresh.call && c.OCO == spec.OCO && (sameSigner || l.version < 5)
+	})
 	switch {
 	case i >= 0 && claims[i].Revision >= spec.Revision:
 		return

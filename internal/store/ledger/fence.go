@@ -65,21 +65,22 @@ func (l *Ledger) extendFences() {
 }
 
 func (r *recovery) noteUnseen(id order.LaneID) {
-	if r.Active && !slices.Contains(r.Unseen, id) {
+	if !slices.Contains(r.Unseen, id) {
 		r.Unseen = append(r.Unseen, id)
 	}
 }
 
 // fenceProgress returns a lane's part in the recovery, and the step that it waits for.
 func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wire.LaneRecovery, wire.RecoveryStep) {
-	view := wire.LaneRecovery{Lane: ln.ID, Final: ln.Final, Fence: ln.Fence}
+	_, record := l.lane(ln.ID)
+	view := wire.LaneRecovery{Lane: ln.ID, Final: ln.Final, Fence: ln.Fence, StaysHalted: l.staysHalted(record).String()}
 	known := findWindow(configured, ln.ID)
 	if known < 0 {
 		view.Unwatched = "its key or chain is not in the configuration, so it cannot be fenced"
 		return view, wire.StepResume
 	}
 	if ln.First > 0 && !slices.Contains(l.recovery.Started, ln.ID) {
-		view.Unwatched = fmt.Sprintf("the store's state is from before the lane started, so its transactions below nonce %d are not listed", ln.First)
+		view.Unwatched = fmt.Sprintf("the store's state may be from before the lane started, so its transactions below nonce %d are not listed", ln.First)
 	}
 	if slices.Contains(l.recovery.Unseen, ln.ID) {
 		view.Unwatched = "a nonce was used without a transaction that the follower saw, as by an EIP-7702 delegation"

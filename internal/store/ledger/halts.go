@@ -70,7 +70,7 @@ func (l *Ledger) haltOf(c *chain) cause {
 func (l *Ledger) resumed(c *chain, ln *lane) {
 	h := &c.Halts
 	if ln != nil {
-		h = &ln.Halts
+		h, ln.Foreign = &ln.Halts, none
 	}
 	switch h.Shown.Kind {
 	case forked, forkedDeep:
@@ -126,8 +126,9 @@ func (l *Ledger) prove(c *chain, b *block, inferred bool) {
 			continue
 		}
 		ln := c.lane(a.Signer)
-		if a.Unseen {
+		if a.Unseen && l.Recovering() {
 			l.recovery.noteUnseen(ln.ID)
+			l.keepHalted(ln, a.Why)
 		}
 		if ln.Outside = max(ln.Outside, a.End); a.Proved {
 			continue

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -15,7 +13,15 @@ import (
 
 func hold(o *order.Order, why order.Hold) { o.State, o.Scheduled, o.Hold = order.Waiting, true, why }
 
-func heldInDoubt(o *order.Order) bool { return o.Hold == order.InDoubt || o.Hold == order.Wanted }
+func heldInDoubt(o *order.Order) bool { return o.Hold != 0 && o.Hold != order.Unclaimed }
+
+// wanted returns the hold of an order that its client wants, and that may have run.
+func (l *Ledger) wanted() order.Hold {
+	if l.version >= 5 && !l.Recovering() {
+		return order.Suspect
+	}
+	return order.Wanted
+}
 
 // mayHaveRun reports whether the lost history can have signed a key, whose order is o or nil. That
 // includes a failed one if the store has served its old state, since it cannot tell for how long.
@@ -59,7 +65,7 @@ func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
 func (l *Ledger) release(o *order.Order) *order.Order {
 	switch o.Hold {
 	case order.InDoubt:
-		return l.update(o, func(o *order.Order) { o.Hold = order.Wanted })
+		return l.update(o, func(o *order.Order) { o.Hold = l.wanted() })
 	case order.Unclaimed:
 		return l.update(o, l.start)
 	default:
@@ -73,7 +79,7 @@ func (l *Ledger) endDoubt(o *order.Order) {
 		switch {
 		case o.Failure != nil:
 			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
-		case o.Hold == order.Wanted && !l.recovery.revised(o.Spec):
+		case o.Hold != order.InDoubt && !l.recovery.revised(o.Spec):
 			l.start(o)
 		default:
 			o.Hold = order.Unclaimed
@@ -89,7 +95,7 @@ func (l *Ledger) holdSuspects(suspects []*order.Order) {
 		case o.Hold == order.Unclaimed:
 			l.update(o, func(o *order.Order) { hold(o, order.InDoubt) })
 		default:
-			l.update(o, func(o *order.Order) { hold(o, order.Wanted) })
+			l.update(o, func(o *order.Order) { hold(o, l.wanted()) })
 		}
 	}
 }
@@ -100,22 +106,18 @@ func (l *Ledger) clearSuspects() {
 	if l.outsideResolved = false; l.Recovering() {
 		return
 	}
-	suspect := l.suspects()
 	for _, o := range l.residents(heldInDoubt) {
-		if !suspect(o) {
+		if !l.suspected(o.Spec) {
 			l.endDoubt(o)
 		}
 	}
 }
 
-// suspects returns a test of whether an outside transaction makes an order's call.
-func (l *Ledger) suspects() func(*order.Order) bool {
-	var outside []*Outside
-	for _, c := range l.chains {
-		outside = slices.AppendSeq(outside, maps.Values(c.outside))
+// holdLateSuspects holds the orders that a version before 5 accepted after an outside transaction had made their call.
+func (l *Ledger) holdLateSuspects() {
+	if !l.Recovering() && l.outsideCount() > 0 {
+		l.holdSuspects(l.residents(func(o *order.Order) bool { return l.suspected(o.Spec) }))
 	}
-	calls := indexCalls(outside)
-	return func(o *order.Order) bool { return calls.making(o.Spec) != nil }
 }
 
 // awaitsClient reports whether an order is held until it is submitted again or released.

@@ -20,6 +20,7 @@ const (
 type following struct {
 	chainRecord
 	outside map[common.Hash]*Outside
+	calls   callIndex
 	// unsavedOutside are the hashes that have entered or left outside since the last checkpoint.
 	unsavedOutside map[common.Hash]struct{}
 }
@@ -31,9 +32,11 @@ func (l *Ledger) Outside(chainID uint64) []*Outside {
 	if c == nil {
 		return nil
 	}
-	return slices.SortedFunc(maps.Values(c.outside), func(a, b *Outside) int {
-		return cmp.Or(a.Slot.Lane.Compare(b.Slot.Lane), cmp.Compare(a.Slot.Nonce, b.Slot.Nonce), a.Inclusion.Hash.Cmp(b.Inclusion.Hash))
-	})
+	return slices.SortedFunc(maps.Values(c.outside), slotOrder)
+}
+
+func slotOrder(a, b *Outside) int {
+	return cmp.Or(a.Slot.Lane.Compare(b.Slot.Lane), cmp.Compare(a.Slot.Nonce, b.Slot.Nonce), a.Inclusion.Hash.Cmp(b.Inclusion.Hash))
 }
 
 // OutsideByHash returns one outside transaction, or nil.
@@ -82,8 +85,13 @@ func (c *chain) setOutside(hash common.Hash, tx *Outside) {
 		c.outside = map[common.Hash]*Outside{}
 	}
 	c.unsavedOutside[hash] = struct{}{}
-	if c.outside[hash] = tx; tx == nil {
+	if old := c.outside[hash]; old != nil {
+		c.calls.remove(old)
 		delete(c.outside, hash)
+	}
+	if tx != nil {
+		c.outside[hash] = tx
+		c.calls.add(tx)
 	}
 }
 
@@ -110,6 +118,7 @@ func (l *Ledger) loadFollowing(c *chain) {
 		tx := new(Outside)
 		mustDecode(value, tx)
 		c.outside[tx.Inclusion.Hash] = tx
+		c.calls.add(tx)
 	}
 }
 

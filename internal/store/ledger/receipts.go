@@ -203,17 +203,23 @@ func (l *Ledger) suspectLostJournal(c *chain, outside []*wire.Receipt) {
 	if len(outside) == 0 || l.Recovering() { // A recovery has halted every chain and holds every order.
 		return
 	}
-	made := make([]*Outside, len(outside))
-	for i, receipt := range outside {
-		made[i] = &Outside{Slot: order.Slot{Lane: order.WholeChain(c.ID)}, Call: receipt.Tx.Call, Checksum: receipt.Tx.Checksum, Summed: true, Start: receipt.Tx.Start}
+	var calls callIndex
+	for i, receipt := range outside { // Its place stands in for its block.
+		place := order.Inclusion{Block: order.BlockRef{Number: uint64(i)}}
+		calls.add(&Outside{Inclusion: place, Call: receipt.Tx.Call, Checksum: receipt.Tx.Checksum, Summed: true, Start: receipt.Tx.Start})
 	}
-	calls, first := indexCalls(made), len(outside) // The first is named, whatever the order of the scan.
+	first, seen := len(outside), map[chainCall]bool{} // The first is named, whatever the order of the scan.
 	suspects := l.residents(func(o *order.Order) bool {
-		places := calls.making(o.Spec)
-		if places != nil {
-			first = min(first, places[0])
+		if o.Spec.ChainID != c.ID || firstOf(calls.making(o.Spec)) == nil {
+			return false
 		}
-		return places != nil
+		if call := callOf(o.Spec); !seen[call] {
+			seen[call] = true
+			for tx := range calls.making(o.Spec) {
+				first = min(first, int(tx.Inclusion.Block.Number))
+			}
+		}
+		return true
 	})
 	l.holdSuspects(suspects)
 	if first < len(outside) && (l.version >= 4 || c.Halt == "" || c.Doubt.Lifts) {

@@ -982,8 +982,8 @@ func (z *halts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -1044,6 +1044,16 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Stall.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Stall")
+		return
+	}
+	o, err = z.Foreign.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Foreign")
+		return
+	}
+	o, err = z.Adopted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Adopted")
 		return
 	}
 	return
@@ -1204,6 +1214,22 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Foreign.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Foreign")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Adopted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1218,15 +1244,15 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize()
+	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1254,6 +1280,10 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Delivered", za0003)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Submitters)))
+	for za0004 := range z.Submitters {
+		o = msgp.AppendString(o, z.Submitters[za0004])
 	}
 	return
 }
@@ -1361,6 +1391,27 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Submitters")
+			return
+		}
+		if cap(z.Submitters) >= int(zb0005) {
+			z.Submitters = (z.Submitters)[:zb0005]
+		} else {
+			z.Submitters = make([]string, zb0005)
+		}
+		for za0004 := range z.Submitters {
+			z.Submitters[za0004], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Submitters", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1382,6 +1433,10 @@ func (z *meta) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Delivered {
 		s += z.Delivered[za0003].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0004 := range z.Submitters {
+		s += msgp.StringPrefixSize + len(z.Submitters[za0004])
 	}
 	return
 }

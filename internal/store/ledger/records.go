@@ -30,6 +30,8 @@ type meta struct {
 	Ceded []wire.KeyPlace
 	// Delivered says how far each webhook has come.
 	Delivered []wire.Delivery
+	// Submitters names the tokens that have submitted an order, from version 5.
+	Submitters []string
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.
@@ -125,6 +127,8 @@ type laneRecord struct {
 	Outside order.Nonce
 	Halts   halts
 	Stall   wire.Stall
+	// Foreign is a halt that no lost history is known to explain, and Adopted the last whose transaction was adopted. Both count from version 5.
+	Foreign, Adopted cause
 }
 
 // block is a canonical block and the nonces that it used. That is enough to undo or finalize it.

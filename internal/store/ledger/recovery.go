@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -32,6 +34,9 @@ func BeginRecovery(cause string, now, servedSince order.Time) Op {
 
 // Recovering reports whether the shard has gone back in time and has not resumed.
 func (l *Ledger) Recovering() bool { return l.recovery.Active }
+
+// SinceRecoveryBegan reports whether a record's time is later than the start of the last recovery.
+func (l *Ledger) SinceRecoveryBegan(at order.Time) bool { return at > l.recovery.BeganAt }
 
 // Generation rises with each rollback. It is zero before the first.
 func (l *Ledger) Generation() uint64 { return l.recovery.Rollback.Generation }
@@ -71,6 +76,8 @@ func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	switch {
 	case step.Begin != nil:
 		l.beginRecovery(*step.Begin)
+	case step.Heard != nil:
+		l.noteHeard(step)
 	case (step.Fence || step.Resume) && !l.Recovering(): // A repeat, or another shard's trouble.
 	case step.Fence:
 		l.startFences(step.Lanes)
@@ -83,6 +90,13 @@ func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	}
 }
 
+// noteHeard takes a client's word that it has replayed everything, unless that was for an earlier rollback.
+func (l *Ledger) noteHeard(step *wire.Recover) {
+	if r := &l.recovery; l.version >= 5 && r.Active && slices.Contains(step.Heard, l.Generation()) && !slices.Contains(r.Heard, step.By) {
+		r.Heard = append(r.Heard, step.By)
+	}
+}
+
 // beginRecovery starts afresh even during a recovery, which the lost history may have ended.
 func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	r := &l.recovery
@@ -92,9 +106,14 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 		rollback.ServedSince = r.Rollback.ServedSince
 	}
 	started := r.Started // A lane that started during a recovery has still missed what came before.
-	for _, ln := range l.Lanes() {
-		if ln.Fence = 0; ln.Started && !r.Active {
-			started = append(started, ln.ID)
+	for _, c := range l.sortedChains() {
+		for _, ln := range c.lanes {
+			if ln.Fence = 0; r.Active {
+				continue
+			}
+			if l.keepHalted(ln, cmp.Or(ln.Foreign, ln.Halts.Proved)); l.startedBefore(ln, &rollback) {
+				started = append(started, ln.ID)
+			}
 		}
 	}
 	if l.sweeping(endingDoubt) {
@@ -114,6 +133,22 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
 	l.startSweep(holding, "")
 	l.haltForRecovery(true)
+}
+
+// startedBefore reports whether a lane is known to have started before the store went back. A store that has served its
+// old state may have started it anew, past the transactions that were lost.
+func (l *Ledger) startedBefore(ln *lane, rollback *wire.Rollback) bool {
+	return ln.Started && (l.version < 5 || rollback.ServedSince == 0 || slices.Contains(rollback.Starts, order.Slot{Lane: ln.ID, Nonce: ln.First}))
+}
+
+// Starts returns what witnesses must remember for startedBefore. A store of an older version could not check a commit that has any.
+func (l *Ledger) Starts() (starts []order.Slot) {
+	for _, ln := range l.Lanes() {
+		if l.Version() >= 5 && ln.First > 0 && (!l.Recovering() || slices.Contains(l.recovery.Started, ln.ID)) {
+			starts = append(starts, order.Slot{Lane: ln.ID, Nonce: ln.First})
+		}
+	}
+	return starts
 }
 
 // cause returns why every chain is halted, or none outside a recovery.
@@ -170,7 +205,7 @@ func (l *Ledger) resume(step *wire.Recover) (refused string) {
 	return ""
 }
 
-// liftRecovery resumes a chain and its lanes from all that the recovery has accounted for. That leaves a fork.
+// liftRecovery resumes a chain and its lanes from all that the recovery has accounted for. That leaves a fork, and a key that somebody else has used.
 func (l *Ledger) liftRecovery(c *chain, by string) {
 	if l.version < 4 {
 		l.liftRecovery3(c)
@@ -180,22 +215,46 @@ func (l *Ledger) liftRecovery(c *chain, by string) {
 	c.SettingsVersion++
 	for _, ln := range c.lanes {
 		ln.Halts.resume()
-		ln.Fence = 0
+		ln.Foreign, ln.Fence = l.staysHalted(ln), 0
+		ln.Halts.Proved = ln.Foreign
 		ln.SettingsVersion++
 	}
+}
+
+// keepHalted makes a lane's halt outlast a recovery.
+func (l *Ledger) keepHalted(ln *lane, why cause) {
+	if l.version >= 5 {
+		ln.Foreign = why
+	}
+}
+
+// explainHalt takes an adopted transaction, which may be the one that halted its lane.
+func (l *Ledger) explainHalt(tx *Outside) {
+	if _, ln := l.lane(tx.Slot.Lane); l.version >= 5 && ln.Halts.Proved.Hash == tx.Inclusion.Hash {
+		ln.Adopted = ln.Halts.Proved
+	}
+}
+
+// staysHalted returns the halt that the recovery will leave. A store that served its old state may have halted a lane
+// for a lost order's transaction before the recovery began.
+func (l *Ledger) staysHalted(ln *lane) cause {
+	if l.recovery.Rollback.ServedSince != 0 && ln.Foreign == ln.Adopted {
+		return none
+	}
+	return ln.Foreign
 }
 
 // progress says where the recovery stands, but for its held orders.
 func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	r := &l.recovery
 	view := wire.Recovery{Active: r.Active, Outside: l.outsideCount(), Replayed: len(r.claims), Next: wire.StepNone}
-	if view.Outside > 0 {
+	if view.Submitters = slices.Clone(l.meta.Submitters); view.Outside > 0 {
 		view.Next = wire.StepAdopt
 	}
 	if !r.Active {
 		return view
 	}
-	view.Generation = l.Generation()
+	view.Generation, view.Heard, view.CountsHeard = l.Generation(), slices.Clone(r.Heard), l.Version() >= 5
 	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)
 	if l.sweeping(holding) {
 		view.Next = min(view.Next, wire.StepSettle)

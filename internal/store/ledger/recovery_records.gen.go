@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -62,6 +62,10 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Sweeps", za0004)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
+	for za0005 := range z.Heard {
+		o = msgp.AppendString(o, z.Heard[za0005])
 	}
 	return
 }
@@ -207,6 +211,27 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heard")
+			return
+		}
+		if cap(z.Heard) >= int(zb0006) {
+			z.Heard = (z.Heard)[:zb0006]
+		} else {
+			z.Heard = make([]string, zb0006)
+		}
+		for za0005 := range z.Heard {
+			z.Heard[za0005], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heard", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -236,6 +261,10 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Sweeps {
 		s += z.Sweeps[za0004].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Heard {
+		s += msgp.StringPrefixSize + len(z.Heard[za0005])
 	}
 	return
 }

@@ -20,7 +20,7 @@ type recoveryRecord struct {
 	BeganAt, KnownUntil order.Time
 	// EventFloor is the number that this generation's first event follows.
 	EventFloor uint64
-	// Started are the lanes that had a first nonce when the recovery began.
+	// Started are the lanes that had a first nonce when the store went back.
 	Started []order.LaneID
 	// Fences are the lanes that are being fenced.
 	Fences []wire.LaneWindow
@@ -30,6 +30,8 @@ type recoveryRecord struct {
 	Unseen []order.LaneID
 	// Sweeps are the changes to every unsigned order that are not complete. The first is under way.
 	Sweeps []sweep
+	// Heard names the tokens whose clients have said that they have replayed everything, from version 5.
+	Heard []string
 }
 
 // sweep has yet to visit the orders from Next to Last.

@@ -257,22 +257,6 @@ func TestAKeyFromTheExchangesRecordsTakesItsOrderFromARepeat(t *testing.T) {
 	})
 }
 
-func TestAnAdoptedKeyWinsTheSetOfEachRevisionThatMayHaveRun(t *testing.T) {
-	run(t, func(r *rig) {
-		oco := func(s *order.Spec) { s.OCO = "exit" }
-		r.submit(spec("{a}profit", oco), wire.Saved)
-		r.restore()
-		hash := r.ranOutside(spec("{a}stop"))
-		r.submit(spec("{a}stop", oco), wire.Recovering)
-		r.submit(spec("{a}stop", revisedOnce), wire.Recovering)
-		r.fence()
-		r.suggests(hash, true, "{a}stop")
-		r.adopt("{a}stop", hash, "")
-		r.endRecovery("")
-		r.expect("{a}profit", order.Failed, order.Superseded)
-	})
-}
-
 func TestNoncesThatWereUsedUnseenMakeALaneUnwatched(t *testing.T) {
 	run(t, func(r *rig) {
 		r.restore()
@@ -417,7 +401,7 @@ func TestALostTransactionLeavesNoHaltAfterItsRecovery(t *testing.T) {
 				show(r, lost)
 				r.says(r.Chain(1).Halt, "kestrel recover")
 				r.fence()
-				r.step(wire.Recover{Dismiss: []common.Hash{lost.Hash}})
+				r.adopt("lost", lost.Hash, "")
 				r.endRecovery("")
 				r.says(r.Chain(1).Halt+r.lane(laneA).Halt, "")
 			})

@@ -129,6 +129,8 @@ func (s *shard) act() {
 		s.do(ledger.Op{})
 	case n < 89 && s.oneIn(12):
 		s.flood(c)
+	case n < 90 && s.Recovering():
+		s.fenceAll()
 	default:
 		s.operate(c)
 	}
@@ -227,18 +229,47 @@ func (s *shard) flood(c *toyChain) {
 	c.outage()
 }
 
-func (s *shard) operate(c *toyChain) {
-	id, step := anyOf(s, c.lanes...), &wire.Recover{AcceptUnwatched: true}
+func (s *shard) windows() (windows []wire.LaneWindow) {
 	for _, ln := range s.Lanes() {
-		step.Lanes = append(step.Lanes, wire.LaneWindow{Lane: ln.ID, Window: 1})
+		windows = append(windows, wire.LaneWindow{Lane: ln.ID, Window: 1})
 	}
+	return windows
+}
+
+func (s *shard) signFence(id order.LaneID) {
+	s.journal(id, wire.Unsigned{Kind: order.Noop, Nonce: s.lane(id).Next, Fees: order.Fees{Gas: 21_000, Cap: 1}})
+}
+
+// fenceAll takes the steps that end a recovery, which chance alone seldom would.
+func (s *shard) fenceAll() {
+	s.do(ledger.Op{Recover: &wire.Recover{Fence: true, Lanes: s.windows()}})
+	last := &wire.Recover{}
+	for _, c := range s.chains {
+		for _, id := range c.lanes {
+			s.signFence(id)
+			c.grow(c.pending(id, 1000)...)
+		}
+		for range toyDepth {
+			c.grow()
+		}
+		c.catchUp(c.head(), true)
+		for _, tx := range s.Outside(c.id) {
+			last.Dismiss = append(last.Dismiss, tx.Inclusion.Hash)
+		}
+	}
+	s.do(ledger.Op{Recover: last})
+	s.do(ledger.Op{Recover: &wire.Recover{Resume: true, AcceptUnwatched: true, Lanes: s.windows()}})
+}
+
+func (s *shard) operate(c *toyChain) {
+	id, step := anyOf(s, c.lanes...), &wire.Recover{AcceptUnwatched: true, Lanes: s.windows()}
 	switch n := s.IntN(40); {
 	case n < 12:
 		s.do(ledger.Op{Configure: &wire.Configure{Lane: anyOf(s, id, order.WholeChain(c.id)), Mode: order.Active}})
 		return
 	case n < 20:
 		for _, tx := range s.Outside(c.id) {
-			step.Adopt = append(step.Adopt, wire.Adopt{Key: s.recentKey(), Hash: anyOf(s, tx.Inclusion.Hash, common.Hash{}), OtherCall: s.oneIn(2), Indexed: true})
+			step.Adopt = append(step.Adopt, wire.Adopt{Key: s.recentKey(), Hash: anyOf(s, tx.Inclusion.Hash, common.Hash{}), OtherCall: s.oneIn(2), AnyRevision: s.oneIn(2), Indexed: true})
 			if s.oneIn(2) {
 				step.Dismiss = append(step.Dismiss, tx.Inclusion.Hash)
 			}
@@ -249,10 +280,10 @@ func (s *shard) operate(c *toyChain) {
 		step.Fence, step.Resume = s.oneIn(2), true
 	case n < 29:
 		step.Release = new("")
-	case n < 37:
-		s.journal(id, wire.Unsigned{Kind: order.Noop, Nonce: s.lane(id).Next, Fees: order.Fees{Gas: 21_000, Cap: 1}})
+	case n < 36:
+		s.signFence(id)
 		return
-	case n < 39:
+	case n < 38:
 		s.do(anyOf(s, ledger.Op{Raise: min(s.Version()+1, ledger.Format)}, ledger.Op{Restarted: true}, ledger.Op{AfterRule: &ledger.AfterRule{ChainID: c.id, Included: s.oneIn(2)}}))
 		return
 	case s.oneIn(2):

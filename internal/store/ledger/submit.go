@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -21,6 +22,9 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	}
 	if !l.owns(spec.Key) {
 		return wire.Result{Status: wire.WrongShard}
+	}
+	if l.version >= 5 && l.by != "" && !slices.Contains(l.meta.Submitters, l.by) {
+		l.meta.Submitters = append(l.meta.Submitters, l.by)
 	}
 	return l.save(l.Order(spec.Key), s)
 }
@@ -101,7 +105,7 @@ func compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
 	return wire.Saved
 }
 
-// accept returns the order as it starts out.
+// accept returns the order as it starts out, whether it is a submission, a revision or a successor.
 func (l *Ledger) accept(spec *order.Spec) *order.Order {
 	o := &order.Order{Spec: spec, Deadline: spec.ExpiresAt, MinBlock: spec.MinBlock, SubmittedBy: l.by}
 	if lacksDeadline(o) {
@@ -113,6 +117,9 @@ func (l *Ledger) accept(spec *order.Spec) *order.Order {
 	}
 	if o.State = order.Failed; o.Failure == nil {
 		l.start(o)
+	}
+	if l.version >= 5 && l.suspected(spec) {
+		hold(o, l.wanted())
 	}
 	return o
 }

@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -14,13 +14,6 @@ import (
 
 // Matching outside transactions with keys is a read. Only the pairs that an operator adopts enter the log.
 
-const (
-	// maxSuggestedKeys is how many keys one suggestion names.
-	maxSuggestedKeys = 8
-	// blockTimeSlack is how far a block's timestamp may be from the moment at which it took a transaction.
-	blockTimeSlack = 5 * time.Second
-)
-
 // candidate is a key whose call an outside transaction made.
 type candidate struct {
 	*order.Spec
@@ -28,37 +21,40 @@ type candidate struct {
 	stopped bool
 	// unheard means that no client has replayed it. Nor, then, need the key that really ran have been.
 	unheard bool
+	// setsDiffer means that its revisions with this call name different oco sets.
+	setsDiffer bool
 }
 
 // match is the outside transactions and the keys that share a call.
 type match struct {
 	transactions []*Outside
 	keys         []candidate
+	// strangers have the call, but name another address. Only a person can have sent these transactions for them.
+	strangers []candidate
 }
 
 // Suggest returns a page of outside transactions, each with the keys whose call it made.
 func (l *Ledger) Suggest(list *wire.ListOutside) (page []wire.Suggestion, more bool) {
-	all := l.allOutside()
-	chosen := all
-	if len(list.Hashes) > 0 {
-		chosen = nil
-		for _, hash := range list.Hashes {
-			if tx := l.findOutside(hash); tx != nil {
-				chosen = append(chosen, tx)
-			}
+	var chosen []*Outside
+	for _, hash := range list.Hashes {
+		if tx := l.findOutside(hash); tx != nil {
+			chosen = append(chosen, tx)
 		}
 	}
-	chosen = slices.DeleteFunc(slices.Clone(chosen), func(tx *Outside) bool {
+	if len(list.Hashes) == 0 {
+		chosen = l.allOutside()
+	}
+	chosen = slices.DeleteFunc(chosen, func(tx *Outside) bool {
 		return cmp.Or(tx.Slot.Lane.Compare(list.From.Lane), cmp.Compare(tx.Slot.Nonce, list.From.Nonce)) < 0
 	})
 	if size := PageSize(list.Limit); len(chosen) > size {
 		chosen, more = chosen[:size], true
 	}
-	matches, calls := l.match(all, func(string) bool { return true })
+	matches, calls := l.match(func(string) bool { return true })
 	suggestions := map[*Outside]wire.Suggestion{}
 	for _, tx := range chosen {
 		if _, done := suggestions[tx]; !done {
-			l.suggest(matches[tx], calls, suggestions)
+			l.suggest(cmp.Or(matches[tx], &match{transactions: []*Outside{tx}}), calls, suggestions)
 		}
 		page = append(page, suggestions[tx])
 	}
@@ -69,20 +65,21 @@ func (l *Ledger) Suggest(list *wire.ListOutside) (page []wire.Suggestion, more b
 func (l *Ledger) suggest(m *match, calls map[string]int, to map[*Outside]wire.Suggestion) {
 	unheard := slices.ContainsFunc(m.keys, func(c candidate) bool { return c.unheard })
 	sure := !unheard && !l.recovery.Overflowed && !slices.ContainsFunc(m.keys, func(c candidate) bool { return calls[c.Key] > 1 })
-	unique := sure && len(m.transactions) == 1 && len(m.keys) == 1
+	sole := sure && len(m.transactions) == 1 && len(m.keys) == 1
+	setsDiffer := sole && m.keys[0].setsDiffer && m.transactions[0].succeeded()
 	turns := m.takeTurns()
-	inTurn := sure && !unique && m.alike() && !slices.ContainsFunc(turns, func(t turn) bool { return !t.taken }) &&
-		!slices.ContainsFunc(m.transactions, func(tx *Outside) bool { return tx.MinedAt == 0 })
+	inTurn := sure && !sole && m.inTurn(turns)
 	for i, tx := range m.transactions {
+		turns[i].name(m.strangers)
 		to[tx] = wire.Suggestion{
 			Slot: tx.Slot, Hash: tx.Inclusion.Hash, Block: tx.Inclusion.Block.Number, Final: l.isFinal(tx), To: tx.To,
-			Reverted: tx.Inclusion.Outcome == order.CallReverted, Keys: turns[i].keys, MoreKeys: len(m.keys) - len(turns[i].keys),
-			Unique: unique, InTurn: inTurn, Unheard: unheard,
+			Reverted: tx.Inclusion.Outcome == order.CallReverted, Keys: turns[i].keys, MoreKeys: len(m.keys) + len(m.strangers) - len(turns[i].keys),
+			Unique: sole && !setsDiffer, InTurn: inTurn, Unheard: unheard, SetsDiffer: setsDiffer,
 		}
 	}
 }
 
-// Pair gives each adoption that names no transaction one that made its key's call, if there is any.
+// Pair gives each adoption that names no transaction one that made its key's call, if there is any and the choice does not decide how the order ends.
 func (l *Ledger) Pair(adoptions []wire.Adopt) []wire.Adopt {
 	hashes := map[string]common.Hash{}
 	for _, a := range adoptions {
@@ -93,13 +90,17 @@ func (l *Ledger) Pair(adoptions []wire.Adopt) []wire.Adopt {
 	if len(hashes) == 0 {
 		return adoptions
 	}
-	matches, calls := l.match(l.allOutside(), func(key string) bool { _, named := hashes[order.FirstKey(key)]; return named })
+	matches, calls := l.match(func(key string) bool { _, named := hashes[order.FirstKey(key)]; return named })
 	for tx, m := range matches {
 		if tx != m.transactions[0] {
 			continue
 		}
+		endAlike, certain := m.endAlike(), map[string]bool{}
+		for _, c := range m.keys {
+			certain[c.Key] = calls[c.Key] == 1 && endAlike(c.Spec)
+		}
 		for i, t := range m.takeTurns() {
-			if t.taken && calls[t.keys[0]] == 1 {
+			if t.taken && certain[t.keys[0]] {
 				hashes[order.FirstKey(t.keys[0])] = m.transactions[i].Inclusion.Hash
 			}
 		}
@@ -122,26 +123,14 @@ func (l *Ledger) allOutside() (all []*Outside) {
 	return all
 }
 
-// match finds the chosen keys among the open orders and the claims. It also counts how many of the matches each key is in.
-func (l *Ledger) match(outside []*Outside, chosen func(key string) bool) (matches map[*Outside]*match, calls map[string]int) {
+// match finds the chosen keys among the open orders and the claims, for the transactions that have any. It also counts how many of the matches each key is in.
+func (l *Ledger) match(chosen func(key string) bool) (matches map[*Outside]*match, calls map[string]int) {
 	matches, calls = map[*Outside]*match{}, map[string]int{}
-	if len(outside) == 0 {
+	if l.outsideCount() == 0 {
 		return matches, calls
 	}
-	index := indexCalls(outside)
-	var all []*match
-	join := func(places []int) *match {
-		if matches[outside[places[0]]] == nil {
-			m := new(match)
-			for _, i := range places {
-				matches[outside[i]], m.transactions = m, append(m.transactions, outside[i])
-			}
-			all = append(all, m)
-		}
-		return matches[outside[places[0]]]
-	}
 	// The transactions of a longer call are all among those of a shorter stem, or none are.
-	candidates := l.candidates(index, chosen)
+	candidates := l.candidates(chosen)
 	reach := func(c candidate) int {
 		if c.Append == nil {
 			return math.MaxInt
@@ -149,33 +138,70 @@ func (l *Ledger) match(outside []*Outside, chosen func(key string) bool) (matche
 		return len(c.Call.Data)
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(reach(a), reach(b)) })
+	var byCall []*match
 	for _, c := range candidates {
-		m := join(index.making(c.Spec))
+		m := matches[firstOf(l.making(c.Spec))]
+		if m == nil {
+			m = &match{transactions: slices.Collect(l.making(c.Spec))}
+			byCall = append(byCall, m.fileIn(matches))
+		}
 		m.keys = append(m.keys, c)
 	}
-	for _, tx := range outside {
-		join(index.places[tx.call()])
-	}
-	for _, m := range all {
-		m.arrange()
-		for _, c := range m.keys {
-			calls[c.Key]++
+	for _, whole := range byCall {
+		for _, m := range whole.bySigner() {
+			for _, c := range m.fileIn(matches).keys {
+				calls[c.Key]++
+			}
 		}
 	}
 	return matches, calls
 }
 
-func (l *Ledger) candidates(index *callIndex, chosen func(key string) bool) (found []candidate) {
+func (m *match) fileIn(matches map[*Outside]*match) *match {
+	for _, tx := range m.transactions {
+		matches[tx] = m
+	}
+	return m
+}
+
+// bySigner leaves out the keys whose address sent none of the transactions. If each of the rest names an address, it returns
+// a match for each address. Transactions and keys are in the order of time.
+func (m *match) bySigner() []*match {
+	slices.SortFunc(m.transactions, func(a, b *Outside) int {
+		return cmp.Or(cmp.Compare(a.Inclusion.Block.Number, b.Inclusion.Block.Number), slotOrder(a, b))
+	})
+	parts := map[common.Address]*match{}
+	for _, tx := range m.transactions {
+		part := cmp.Or(parts[tx.sender()], new(match))
+		parts[tx.sender()], part.transactions = part, append(part.transactions, tx)
+	}
+	possible := slices.DeleteFunc(slices.Clone(m.keys), func(c candidate) bool { return c.Signer != nil && parts[*c.Signer] == nil })
+	if slices.ContainsFunc(possible, func(c candidate) bool { return c.Signer == nil }) {
+		return []*match{{transactions: m.transactions, keys: arranged(possible)}}
+	}
+	for _, c := range possible {
+		parts[*c.Signer].keys = append(parts[*c.Signer].keys, c)
+	}
+	all := arranged(m.keys)
+	for _, part := range parts {
+		if part.keys = arranged(part.keys); len(part.keys) == 0 {
+			part.strangers = all
+		}
+	}
+	return slices.Collect(maps.Values(parts))
+}
+
+func (l *Ledger) candidates(chosen func(key string) bool) (found []candidate) {
 	for o := range l.orders.byID.all {
 		// In a recovery, a key whose call is mined in its own slot had that slot in the history that was lost.
-		if resident(o) && (!callRan(o) || !l.Recovering()) && index.making(o.Spec) != nil && chosen(o.Spec.Key) {
+		if resident(o) && (!callRan(o) || !l.Recovering()) && l.suspected(o.Spec) && chosen(o.Spec.Key) {
 			unheard := l.Recovering() && !o.HasSlot() && o.Hold != order.Wanted && l.recovery.claims[o.Spec.Key] == nil
-			found = append(found, candidate{o.Spec, o.Failure != nil, unheard})
+			found = append(found, candidate{Spec: o.Spec, stopped: o.Failure != nil, unheard: unheard})
 		}
 	}
 	for key, claims := range l.recovery.claims {
 		for _, c := range claims {
-			if index.making(c.Spec) == nil || !chosen(key) {
+			if !l.suspected(c.Spec) || !chosen(key) {
 				continue
 			}
 			if o := l.Order(key); l.mayHaveRun(o) || signedInVain(o) {
@@ -186,70 +212,18 @@ func (l *Ledger) candidates(index *callIndex, chosen func(key string) bool) (fou
 	return found
 }
 
-// arrange keeps each key's latest revision, and puts keys and transactions in the order of time.
-func (m *match) arrange() {
-	slices.SortStableFunc(m.keys, func(a, b candidate) int {
+// arranged returns each key's latest revision, in the order of time.
+func arranged(revisions []candidate) (keys []candidate) {
+	slices.SortStableFunc(revisions, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Revision, a.Revision))
 	})
-	m.keys = slices.CompactFunc(m.keys, func(a, b candidate) bool { return a.Key == b.Key })
-	slices.SortStableFunc(m.keys, func(a, b candidate) int { return cmp.Compare(a.NotBefore, b.NotBefore) })
-	slices.SortStableFunc(m.transactions, func(a, b *Outside) int { return cmp.Compare(a.Inclusion.Block.Number, b.Inclusion.Block.Number) })
-}
-
-// alike reports whether the keys differ only in when they run, so that it matters how many ran, and not which.
-func (m *match) alike() bool {
-	timeless := func(c candidate) *order.Spec {
-		s := *c.Spec
-		s.Key, s.Revision, s.NotBefore, s.ExpiresAt = "", 0, 0, 0
-		return &s
-	}
-	return !slices.ContainsFunc(m.keys, func(c candidate) bool { return c.OCO != "" || !timeless(c).Equal(timeless(m.keys[0])) })
-}
-
-// turn is the likeliest keys for one transaction. If taken, the first was due, and is no other transaction's first.
-type turn struct {
-	keys  []string
-	taken bool
-}
-
-// takeTurns gives each transaction, as they were mined, the key that had been due longest and had not expired. A key
-// that can still run goes before one that cannot: if that is wrong, it costs a trade, where the opposite would add one.
-func (m *match) takeTurns() []turn {
-	var open, stopped, expired []candidate
-	for _, c := range m.keys {
-		if c.stopped {
-			stopped = append(stopped, c)
-		} else {
-			open = append(open, c)
+	for _, c := range revisions {
+		if last := len(keys) - 1; last < 0 || keys[last].Key != c.Key {
+			keys = append(keys, c)
+		} else if keys[last].OCO != c.OCO {
+			keys[last].setsDiffer = true
 		}
 	}
-	turns := make([]turn, len(m.transactions))
-	for i, tx := range m.transactions {
-		for _, line := range []*[]candidate{&open, &stopped} {
-			for len(*line) > 0 && (*line)[0].ExpiresAt != 0 && (*line)[0].ExpiresAt < tx.MinedAt {
-				expired, *line = append(expired, (*line)[0]), (*line)[1:]
-			}
-		}
-		// A signed call can be mined after its expiry, so the key that expired last comes after those that were due.
-		var likely []candidate
-		switch due := func(line []candidate) bool {
-			return len(line) > 0 && (tx.MinedAt == 0 || line[0].NotBefore <= tx.MinedAt.Add(blockTimeSlack))
-		}; {
-		case due(open):
-			likely, open = open[:1:1], open[1:]
-		case due(stopped):
-			likely, stopped = stopped[:1:1], stopped[1:]
-		case len(expired) > 0:
-			likely, expired = []candidate{expired[len(expired)-1]}, expired[:len(expired)-1]
-		}
-		turns[i].taken = len(likely) > 0
-		for _, line := range [][]candidate{likely, open, stopped, m.keys} {
-			for _, c := range line[:min(len(line), maxSuggestedKeys)] {
-				if len(turns[i].keys) < maxSuggestedKeys && !slices.Contains(turns[i].keys, c.Key) {
-					turns[i].keys = append(turns[i].keys, c.Key)
-				}
-			}
-		}
-	}
-	return turns
+	slices.SortStableFunc(keys, func(a, b candidate) int { return cmp.Compare(a.NotBefore, b.NotBefore) })
+	return keys
 }

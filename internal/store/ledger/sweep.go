@@ -71,9 +71,8 @@ func (l *Ledger) stepOf(s *sweep) func(*order.Order) {
 	case holding:
 		return func(o *order.Order) { l.update(o, func(o *order.Order) { hold(o, order.InDoubt) }) }
 	case endingDoubt:
-		suspect := l.suspects() // Somebody may have used a key since the recovery ended.
 		return func(o *order.Order) {
-			if heldInDoubt(o) && !suspect(o) {
+			if heldInDoubt(o) && !l.suspected(o.Spec) { // Somebody may have used a key since the recovery ended.
 				l.endDoubt(o)
 			}
 		}

@@ -1,0 +1,37 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A transaction matches one key for certain only once every client has replayed: another's key may have the same call.
+// So each replay ends by saying that it is complete, and the recovery waits for every token that can have submitted an order.
+
+var heardRule = ruleFor[client.HeardInput]("HeardInput")
+
+func (s *server) heard(x *exchange) *client.Problem {
+	input, refusal := decode[client.HeardInput](x.body, heardRule)
+	if refusal != nil {
+		return refusal
+	}
+	return s.answerStep(x, s.changeShards, wire.Recover{Heard: input.Generations})
+}
+
+// unheard names the tokens whose replay some recovering shard lacks. An admin token counts only if it has ever submitted an order.
+// The caller's own does not count: nobody but its holder can know whether all who use it have replayed.
+func (s *server) unheard(x *exchange, views []*wire.Recovery) (names []string) {
+	for _, token := range s.tokens.All() {
+		submits := token.Scope == tokens.Submit || token.Scope == tokens.Admin &&
+			slices.ContainsFunc(views, func(view *wire.Recovery) bool { return slices.Contains(view.Submitters, token.Name) })
+		lacking := slices.ContainsFunc(views, func(view *wire.Recovery) bool { return view.CountsHeard && !slices.Contains(view.Heard, token.Name) })
+		if submits && lacking && token.Name != x.token.Name {
+			names = append(names, token.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

@@ -1,0 +1,76 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestNoMatchIsUniqueUntilEveryOtherTokenHasReplayed(t *testing.T) {
+	r := newRig(t, 2)
+	var mu sync.Mutex
+	var heard [2][]string
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		mu.Lock()
+		defer mu.Unlock()
+		generation := uint64(7 + shard)
+		if step := request.Recover; slices.Contains(step.Heard, generation) {
+			heard[shard] = append(heard[shard], step.By)
+		}
+		return &wire.Reply{Recovery: &wire.Recovery{
+			Active: true, Next: wire.StepAdopt, Generation: generation, CountsHeard: true, Heard: slices.Clone(heard[shard]),
+			Submitters: []string{"admin-token"}, Suggestions: []wire.Suggestion{{Keys: []string{"k"}, Unique: true}},
+		}}
+	})
+	expect := func(scope tokens.Scope, unheard ...string) {
+		t.Helper()
+		api := must.Get(client.New(client.Config{URLs: []string{r.url}, Token: r.secrets[scope]}))
+		if got := must.Get(api.Recovery(t.Context())).Unheard; !slices.Equal(got, unheard) {
+			t.Errorf("%q are unheard, want %q", got, unheard)
+		}
+		if tx := must.Get(api.Outside(t.Context(), "")).Transactions[0]; tx.Unique != (unheard == nil) || tx.Unreplayed == tx.Unique {
+			t.Errorf("with %q unheard, it suggests %+v", unheard, tx)
+		}
+		if tx := must.Get(api.OutsideAsIfHeard(t.Context(), "")).Transactions[0]; !tx.Unique {
+			t.Errorf("with the risk accepted, it suggests %+v", tx)
+		}
+	}
+	expect(tokens.Read, "admin-token", "submit-token")
+	expect(tokens.Admin, "submit-token")
+
+	oneShard := r.request("POST /v1/recovery/heard", `{"generations":[7]}`)
+	oneShard.Header.Set("Authorization", "Bearer "+r.secrets[tokens.Submit])
+	if got := r.send(oneShard); got.status != http.StatusOK {
+		t.Fatalf("got %d %s", got.status, got.body)
+	}
+	expect(tokens.Admin, "submit-token")
+
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	api := must.Get(client.New(client.Config{URLs: []string{r.url}, Token: r.secrets[tokens.Submit]}))
+	_, _ = api.Replay(ctx, client.History{OnHeard: stop}) // It would wait for the operator.
+	expect(tokens.Admin)
+}
+
+// One of two clients with the submit token has replayed. The key that really ran may be the other's.
+func TestOpenBug09TwoClientsShareAToken(t *testing.T) {
+	knownbug.Expect(t, 9)
+	r := newRig(t, 1)
+	r.play(func(int, *wire.Request) *wire.Reply {
+		return &wire.Reply{Recovery: &wire.Recovery{
+			Active: true, Next: wire.StepAdopt, CountsHeard: true, Heard: []string{"submit-token"},
+			Suggestions: []wire.Suggestion{{Keys: []string{"the first client's"}, Unique: true}},
+		}}
+	})
+	if tx := as[client.OutsidePage](t, r.expect("GET /v1/recovery/transactions", "", http.StatusOK, "")).Transactions[0]; tx.Unique {
+		t.Errorf("before the second client has replayed, it suggests %+v", tx)
+	}
+}

@@ -1,0 +1,67 @@
+package dispatch
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// No client can replay a pause, a draining mode or a ceiling that an operator set in a history that is lost.
+// So the witnesses are shown them with each commit, and a recovery puts them back. It never lifts one.
+
+// restraintsBy stands for the token in the record of such a change.
+const restraintsBy = "the recovery"
+
+// eachSetting visits every chain and lane of the ledger, since witnesses are heard before the leader has its own list.
+func (l *Leader) eachSetting(visit func(order.LaneID, order.Settings)) {
+	lanes := l.ledger.Lanes()
+	for i, ln := range lanes {
+		if id := ln.ID.ChainID; i == 0 || id != lanes[i-1].ID.ChainID {
+			visit(order.WholeChain(id), l.ledger.Chain(id).Settings())
+		}
+		visit(ln.ID, ln.Settings())
+	}
+}
+
+// restraints is what witnesses are shown. A store of an older version could not check a commit that has any.
+func (l *Leader) restraints() (restraints []wire.Restraint) {
+	l.eachSetting(func(id order.LaneID, s order.Settings) {
+		if l.ledger.Version() >= 5 && (s.Mode != order.Active || s.Ceilings != order.Ceilings{}) {
+			restraints = append(restraints, wire.Restraint{Lane: id, Mode: s.Mode, Ceilings: s.Ceilings})
+		}
+	})
+	return restraints
+}
+
+// lostRestraints returns the changes that bring back those of the newest commit of an earlier generation, but for what an operator has set since.
+func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []ledger.Op) {
+	newest := new(wire.Commit)
+	for i := range attestations {
+		if c := &attestations[i].Commit; c.Generation < l.ledger.Generation() && witness.Precedes(newest, c) {
+			newest = c
+		}
+	}
+	l.eachSetting(func(id order.LaneID, s order.Settings) {
+		i := slices.IndexFunc(newest.Restraints, func(r wire.Restraint) bool { return r.Lane == id })
+		if i < 0 || !l.ledger.Recovering() || l.ledger.SinceRecoveryBegan(s.Changed.At) {
+			return
+		}
+		lost := newest.Restraints[i]
+		ceilings := s.Ceilings.Lower(lost.Ceilings)
+		change := &wire.Configure{Lane: id, CallCeiling: &ceilings.Call, NoopCeiling: &ceilings.Noop, By: restraintsBy, Version: &s.Version}
+		if lost.Mode > s.Mode {
+			change.Mode = lost.Mode
+		}
+		if change.Resumes() && s.Halt != "" && !strings.HasSuffix(s.Halt, wire.RecoveryHint) { // Only an operator may clear that halt.
+			change.Mode = order.Paused
+		}
+		if !change.InForce(s) {
+			changes = append(changes, ledger.Op{Configure: change})
+		}
+	})
+	return changes
+}

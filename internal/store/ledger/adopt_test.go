@@ -1,0 +1,150 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func inSet(name string) func(*order.Spec) { return func(s *order.Spec) { s.OCO = name } }
+
+func from(lane order.LaneID) func(*order.Spec) {
+	return func(s *order.Spec) { s.Signer = &lane.Signer }
+}
+
+func (r *rig) adoptAs(a wire.Adopt, refusal string) {
+	r.Helper()
+	result := r.step(wire.Recover{Adopt: r.Pair([]wire.Adopt{a})}).Resolutions[0]
+	if result.Unknown {
+		result.Refused = "unknown"
+	}
+	r.says(result.Refused, refusal)
+}
+
+// The revision that ran is lost. Its set is known from the kept order, from a replay, or from a replay that comes late.
+func TestAKeyThatRanWithAnotherCallWinsItsSet(t *testing.T) {
+	for _, knownFrom := range []string{"kept", "replayed", "late"} {
+		t.Run(knownFrom, func(t *testing.T) {
+			run(t, func(r *rig) {
+				stop := spec("{a}stop", inSet("exit"))
+				submitIf := func(when string, want wire.Status) {
+					if when == knownFrom {
+						r.submit(stop, want)
+					}
+				}
+				r.submit(spec("{a}profit", inSet("exit")), wire.Saved)
+				submitIf("kept", wire.Saved)
+				r.restore()
+				hash := r.ranOutside(spec("a lost revision"))
+				submitIf("replayed", wire.Recovering)
+				r.fence()
+				r.adoptAs(wire.Adopt{Key: stop.Key, Hash: hash, OtherCall: true}, "")
+				submitIf("late", wire.Conflict)
+				r.endRecovery("")
+				r.expect("{a}profit", order.Failed, order.Superseded)
+			})
+		})
+	}
+}
+
+// deskCalls has one call succeed from lane B, and then revert from lane A.
+func (r *rig) deskCalls(specs ...*order.Spec) (reverted, succeeded common.Hash) {
+	r.restore()
+	first, second := outsideTx(laneB, 0, spec("trade").Call), outsideTx(laneA, 0, spec("trade").Call)
+	second.Reverted = true
+	r.mine(first)
+	r.mine(second)
+	r.finalize()
+	for _, s := range specs {
+		s.Call = spec("trade").Call
+		r.submit(s, wire.Recovering)
+	}
+	return second.Hash, first.Hash
+}
+
+func TestAKeyGetsOnlyATransactionFromItsSigner(t *testing.T) {
+	run(t, func(r *rig) {
+		reverted, succeeded := r.deskCalls(spec("desk-a", from(laneA)), spec("desk-b", from(laneB)))
+		r.suggests(reverted, true, "desk-a")
+		r.suggests(succeeded, true, "desk-b")
+		r.adopt("desk-a", succeeded, "another address")
+		r.adoptAs(wire.Adopt{Key: "desk-a"}, "")
+		r.adoptAs(wire.Adopt{Key: "desk-b"}, "")
+		r.expect("desk-a", order.Failed, order.Reverted)
+		r.expect("desk-b", order.Confirmed, "")
+	})
+}
+
+func TestAKeyWithoutASignerLeavesAPinnedKeyItsTransaction(t *testing.T) {
+	run(t, func(r *rig) {
+		reverted, succeeded := r.deskCalls(spec("desk-a", from(laneA)), spec("anyone"))
+		r.suggests(reverted, false, "desk-a", "anyone")
+		r.suggests(succeeded, false, "anyone")
+		r.adoptAs(wire.Adopt{Key: "anyone"}, "unknown")
+		r.adoptAs(wire.Adopt{Key: "desk-a"}, "")
+		r.adoptAs(wire.Adopt{Key: "anyone"}, "")
+		r.expect("desk-a", order.Failed, order.Reverted)
+		r.expect("anyone", order.Confirmed, "")
+	})
+}
+
+func TestAKeyNeedsItsHashIfOneTransactionSucceededAndAnotherReverted(t *testing.T) {
+	run(t, func(r *rig) {
+		_, succeeded := r.deskCalls(spec("one"), spec("two"))
+		r.adoptAs(wire.Adopt{Key: "two"}, "unknown")
+		r.adopt("two", succeeded, "")
+	})
+}
+
+func TestACallSentByHandFromAnotherAddressCanBeAdopted(t *testing.T) {
+	run(t, func(r *rig) {
+		pinned := spec("pinned", from(laneB))
+		r.submit(pinned, wire.Saved)
+		hash := r.ranOutside(pinned)
+		r.finalize()
+		r.expect("pinned", order.Waiting, "")
+		r.suggests(hash, false, "pinned")
+		r.adoptAs(wire.Adopt{Key: "pinned"}, "unknown")
+		r.adoptAs(wire.Adopt{Key: "pinned", Hash: hash, OtherCall: true}, "")
+		r.submit(pinned, wire.AlreadySaved)
+	})
+}
+
+func TestTheOperatorSaysWhichRevisionsSetIsWon(t *testing.T) {
+	for name, c := range map[string]struct {
+		adoption wire.Adopt
+		won      [2]bool
+	}{
+		"the first":  {wire.Adopt{Revision: new(uint64(0))}, [2]bool{true, false}},
+		"the second": {wire.Adopt{Revision: new(uint64(1))}, [2]bool{false, true}},
+		"either":     {wire.Adopt{AnyRevision: true}, [2]bool{true, true}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				sets := []string{"old", "new"}
+				for _, set := range sets {
+					r.submit(spec("{a}"+set, inSet(set)), wire.Saved)
+				}
+				r.restore()
+				hash := r.ranOutside(spec("{a}stop"))
+				r.submit(spec("{a}stop", inSet("old")), wire.Recovering)
+				r.submit(spec("{a}stop", inSet("new"), revisedOnce), wire.Recovering)
+				r.fence()
+				r.suggests(hash, false, "{a}stop")
+				r.adopt("{a}stop", hash, "--revision")
+				r.adoptAs(wire.Adopt{Key: "{a}stop", Revision: new(uint64(2))}, "no revision 2")
+				c.adoption.Key = "{a}stop"
+				r.adoptAs(c.adoption, "")
+				r.endRecovery("")
+				for i, set := range sets {
+					if o := r.Order("{a}" + set); (o.State == order.Failed) != c.won[i] {
+						r.Errorf("the member of %s is %s", set, o.State)
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,78 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestHoweverAnOrderComesToBeItIsHeldIfItsCallWasMade(t *testing.T) {
+	byHand := spec("by-hand")
+	for name, comeToBe := range map[string]func(r *rig, makeCall func()) (key string){
+		"submitted": func(r *rig, makeCall func()) string {
+			makeCall()
+			r.submit(byHand, wire.Saved)
+			return byHand.Key
+		},
+		"revised": func(r *rig, makeCall func()) string {
+			r.submit(spec("k"), wire.Saved)
+			makeCall()
+			r.submit(spec("k", revisedOnce, calling(byHand)), wire.Saved)
+			return "k"
+		},
+		"as a successor": func(r *rig, makeCall func()) string {
+			r.submit(spec("k", calling(byHand), func(s *order.Spec) { s.Rearm = 1 }), wire.Saved)
+			r.sign(laneB, "k", order.Original)
+			makeCall()
+			r.mine(r.sign(laneB, "k", order.Noop))
+			r.finalize()
+			return order.SuccessorKey("k")
+		},
+	} {
+		for _, ran := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				run(t, func(r *rig) {
+					var hash common.Hash
+					key := comeToBe(r, func() { hash = r.ranOutside(byHand) })
+					r.finalize()
+					if o := r.Order(key); o.State != order.Waiting || o.Hold != order.Suspect {
+						r.Fatalf("it is %s, with hold %d", o.State, o.Hold)
+					}
+					if ran {
+						r.adopt(key, hash, "")
+						r.expect(key, order.Confirmed, "")
+					} else {
+						r.step(wire.Recover{Dismiss: []common.Hash{hash}})
+						r.expect(key, order.Queued, "")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestARaiseHoldsTheOrdersThatCameAfterTheirCall(t *testing.T) {
+	runAt(t, 4, func(r *rig) {
+		r.ranOutside(spec("by-hand"))
+		r.submit(spec("by-hand"), wire.Saved)
+		r.do(ledger.Op{Raise: 5})
+		r.expect("by-hand", order.Waiting, "")
+	})
+}
+
+func TestAnOrderThatWouldFailAtOnceIsHeldIfItsCallWasMade(t *testing.T) {
+	run(t, func(r *rig) {
+		r.cancel("{t}entry", wire.NeverExecutes)
+		stop := spec("{t}stop", after("{t}entry"))
+		hash := r.ranOutside(stop)
+		r.finalize()
+		r.submit(stop, wire.Saved)
+		r.cancel(stop.Key, wire.MayExecute)
+		r.step(wire.Recover{Dismiss: []common.Hash{hash}})
+		r.expect(stop.Key, order.Failed, order.DependencyFailed)
+	})
+}

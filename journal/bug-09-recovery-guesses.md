@@ -1,0 +1,23 @@
+# Bug 9: a recovery guessed, with no flag
+
+**Found** in earlier work: the manual and [the journal](safe-recovery.md) admitted all three guesses.
+
+| Guess | Fix | Test |
+|---|---|---|
+| `--unique` and `--in-turn` matched before every client had replayed. A silent client's key with the same call then ran twice. | Each `replay` ends with `POST /v1/recovery/heard`, which the ledger records from version 5. No match is sure until every token that can have submitted has been heard, unless the operator adds `--accept-unheard`. | `TestNoMatchIsUniqueUntilEveryOtherTokenHasReplayed`, `TestAReplayIsHeardOnlyForTheRollbackThatItAnswers` |
+| Of a cancelled and an open slice that were both due, the open one was adopted. | That match is `ambiguous`, and the operator names the keys. | `TestEqualSlicesAreSuggestedInTheOrderInWhichTheyWereDue` |
+| A key won the `oco` set of every revision with its call. | If the sets differ, the match says so. From version 5 the adoption needs `--revision N` or `--any-revision`. | `TestTheOperatorSaysWhichRevisionsSetIsWon` |
+
+The slices' case failed before the fix. The other tests use what the fix added, so they could not run before it. Two older tests asserted the guesses, and were changed.
+The simulation's operator passes `AnyRevision`, so its checker still allows a member to fail by a revision that never ran.
+
+Counting any request of a token as its replay was rejected: a client that merely goes on trading would pass for heard.
+
+## Still open
+
+Clients that share a token count as one, and the operator's own token is not waited for. The stores cannot know how many processes hold a secret, and the lost history may have been
+a client's first contact. A silent one is then the same to them as none, so no rule can wait for it and also ever end. Waiting for the operator's token would
+close the case in which it has one user who has not replayed yet. It would also stop every recovery on a cluster with only its first token, until that client had learnt the new request.
+`TestOpenBug09TwoClientsShareAToken` shows it.
+
+**Cost.** A client that replays with plain requests must add one. A `submit` token without a client must be removed, or waived with the flag.

@@ -1,0 +1,23 @@
+# Bug 14: `recover resume` lifted the halt of a stolen key, and traded through a lost pause
+
+**Found by** an independent tester, a model: the halt on processes, and the pause by reading.
+
+**How it showed.** A lane was left halted after a stranger had used its key. After a restore and its recovery it was healthy, and sent a quarter of the next orders.
+
+**Cause.** `liftRecovery` resumed every lane. And a pause is state like any other, so it was lost with the history that held it, and no client could replay it.
+
+**Fix,** from version 5.
+
+- A halt outlasts the recovery if it is older than that, or if the lane has a dismissed transaction or a nonce that was used unseen. Those last two cover a theft within the lost history.
+  If the stores had run on their old state, the older halt may be a lost order's, and adopting that transaction explains it. `kestrel recover` names the lanes that will stay halted.
+- Witnesses are shown every pause, draining mode and ceiling with each commit, and before the change is acknowledged. A leader that is recovering sets those of the newest lost commit again, before it shows a new one. It only ever tightens.
+  Asking `Ledger.Lacks` which commits are lost failed the test: after a restore, the entry that begins the recovery counts towards the last term that was kept.
+
+**Tests.** `TestARecoveryLiftsOnlyTheHaltsThatTheLostHistoryExplains`, and `TestAPauseOfTheLostHistoryOutlastsTheRecovery` in the simulation. Both failed before the fix.
+`TestALostTransactionLeavesNoHaltAfterItsRecovery` used to dismiss its lost transaction, and now adopts it.
+
+**Cost.** After a dismissal the operator must resume the lane by hand. So too if a lost no-op halted it before the recovery began.
+
+**Limit.** A pause is still lost if every witness went back too, or if its lane or chain is newer than the kept state. The advice before `resume` says to check the modes.
+
+On processes, the tester's case of the stolen key and its control passed. The lost pause was run only in the simulation.
