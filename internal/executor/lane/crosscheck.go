@@ -19,6 +19,9 @@ const (
 	maxCrossChecked, maxAwaitingCrossCheck = 64, 1024
 	// slotOtherSenders is how many other addresses try a signed call. Its own could send it a moment ago.
 	slotOtherSenders = 2
+	// stopGrace is how long a signed stop's check may fail before it gets a no-op. It cannot go back to rest, as an
+	// unsigned one does, but its lane stands still meanwhile.
+	stopGrace = 5 * time.Second
 )
 
 // crossChecks confirm failed checks. They wait for a second endpoint, so nothing else waits for them.
@@ -125,6 +128,7 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, head *chain.Head, began 
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)}
 	}
 	switch {
+	case standing == evidence.Own && s.Order.Spec.Trigger != nil && l.now-s.failures.Since < stopGrace:
 	case standing == evidence.Own:
 		s.lapse, s.lapsedAt, l.repair.nextAt = &result.Failure, head.Number, 0
 	case standing >= evidence.Unconfirmed && result.Support == wire.OneView:
