@@ -14,6 +14,8 @@ const (
 	promptRaises = 3
 	// closeFollows is how many attempts may follow the market by a tenth. Later ones wait until it doubles, so that they last.
 	closeFollows = 8
+	// A full block is no excuse for leaving out farAbove times the market's tip, which the first slot offers after doubtAfter.
+	farAbove, doubtAfter = 4, 15 * time.Second
 	// reissueAfter is how long an attempt that cannot be outbid may block before it is signed anew. That
 	// leaves spareAttempts for when an operator raises the ceiling.
 	reissueAfter, spareAttempts = 10 * time.Second, 6
@@ -116,6 +118,9 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		// Some nodes want the cap doubled too.
 		want.Tip, want.Cap = max(want.Tip, v.raised(last.Tip)), min(add(times(last.Cap, 2), 1), limit/2+1)
 	}
+	if l.doubts(s, v) {
+		want.Tip = max(want.Tip, times(v.tipAt(s.Order), farAbove+1))
+	}
 	if action.Raise && kind == order.Noop {
 		rounds := int((v.inTime(lastResort)-l.blocked(s, v))/v.blockTimes(uint64(l.spacing(s, v)))) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
@@ -154,7 +159,14 @@ func (l *Line) slow(s *Slot, v *View) bool {
 	}
 	// A higher tip helps only a transaction that nodes have seen and could pay for.
 	seen := s.Sent || s.Complaint != chain.Unanswered && s.Complaint != chain.NoFunds
-	return seen && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.risesAhead(s, v))
+	return seen && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.risesAhead(s, v) || l.doubts(s, v))
+}
+
+// doubts reports whether full blocks have been the first slot's excuse for so long that it is to be tested, with a tip far above the market's.
+func (l *Line) doubts(s *Slot, v *View) bool {
+	excused := (l.Standing == Queued || l.Standing == Outbid) && v.Profile.Replacement && v.Prices.Block != 0
+	return s == l.first && excused && v.blockTimes(above(v.Cursor, l.since)) >= doubtAfter && s.Attempt.Checked.Number < v.Cursor &&
+		s.Attempt.Fees.Tip <= times(v.tipAt(s.Order), farAbove)
 }
 
 // spacing returns how many blocks the first slot's attempt gets. It grows, so that the attempts last.

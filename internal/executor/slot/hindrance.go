@@ -8,10 +8,11 @@ const actsWithin = 2 * time.Second
 // hindrance follows whether a lane can do what its first call needs. It goes by what gets done, so it covers every cause:
 // no head, no signer, or checks that are slow, unanswered or disputed. Such time counts against no call.
 type hindrance struct {
-	// active means that the lane cannot act now. It last could at ableAt, when the slot had so many attempts.
-	active   bool
-	ableAt   time.Duration
-	attempts int
+	// owes means that the lane has yet to do something for the call, or has no node to ask, and active that this has lasted too long.
+	// It was last in order at ableAt, when the slot had so many attempts.
+	owes, active bool
+	ableAt       time.Duration
+	attempts     int
 	// until is the newest block that was made while it could not, and waived is how long that has lasted since the last block.
 	until          uint64
 	waived, seenAt time.Duration
@@ -20,17 +21,15 @@ type hindrance struct {
 // watch brings the hindrance up to date. A no-op, or a call that is being stopped, has nothing to lose by the clock.
 func (l *Line) watch(v *View) {
 	h, s := &l.hindrance, l.first
-	was, since := h.active, h.seenAt
-	switch verb := Decide(s, l, v).Verb; {
-	case !s.isLive() || len(s.Order.Attempts) != h.attempts:
+	was, since, verb := h.active, h.seenAt, Decide(s, l, v).Verb
+	owes := s.isLive() && (!v.Answering || (verb == Resend || verb == Replace) && s.Barred == nil && s.obstacle(v) == nil)
+	switch {
+	case !owes || !h.owes || len(s.Order.Attempts) != h.attempts:
 		h.ableAt = v.Now
-	case !v.Answering:
-	case verb == Wait || verb == Cancel || s.Barred != nil || s.obstacle(v) != nil:
-		h.ableAt = v.Now
-	case verb == Resend:
+	case verb == Resend && v.Answering:
 		h.ableAt = max(h.ableAt, s.AnsweredAt)
 	}
-	h.attempts, h.seenAt, h.active = len(s.Order.Attempts), v.Now, v.Now-h.ableAt > actsWithin
+	h.owes, h.attempts, h.seenAt, h.active = owes, len(s.Order.Attempts), v.Now, v.Now-h.ableAt > actsWithin
 	if was || h.active {
 		h.until, h.waived = max(v.Head.Number, v.Cursor), h.waived+v.Now-since
 	}

@@ -122,7 +122,6 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 
 func (l *Line) begin(first *Slot, v *View) {
 	l.Standing, l.front = Moving, front{first: first, since: v.Cursor, sinceAt: v.Now, cursor: v.Cursor, at: v.Now, interval: l.interval}
-	l.hindrance = hindrance{ableAt: v.Now, seenAt: v.Now}
 }
 
 // Follow takes the lane's first open slot, or nil, at any time. It reports whether another block has left that slot out,

@@ -250,12 +250,17 @@ func TestWaitingIsNoReasonForANoop(t *testing.T) {
 		pass   func(r *rig)
 		bumped bool
 	}{
-		"its turn":           {pass: func(r *rig) { r.Head.GasUsed, r.Progress.Mined = blockGas, r.Cursor+1; r.block() }},
-		"an outage":          {pass: func(r *rig) { r.wait(r.Profile.BlockTime); r.line.Follow(r.slots[0], &r.View) }},
-		"no endpoint":        {pass: func(r *rig) { r.Answering = false; r.block() }},
-		"past the ceiling":   {pass: func(r *rig) { r.Head.BaseFee = 200 * gwei; r.block() }},
-		"no funds":           {pass: func(r *rig) { r.Balance, r.Spare = 0, 0; r.block() }},
-		"others' great tips": {pass: func(r *rig) { r.Head.GasUsed, r.Prices.Tip = blockGas, [3]uint64{60 * gwei}; r.block() }, bumped: true},
+		"its turn": {bumped: true, pass: func(r *rig) {
+			r.takes = func(o *order.Order) bool { return o.Newest().Fees.Tip > r.Tip(order.Normal) }
+			r.Head.GasUsed, r.Progress.Mined = blockGas, r.Cursor+1
+			r.block()
+		}},
+		"its turn at a sequencer": {pass: func(r *rig) { r.Profile.Replacement, r.Progress.Mined = false, r.Cursor+1; r.block() }},
+		"an outage":               {pass: func(r *rig) { r.wait(r.Profile.BlockTime); r.line.Follow(r.slots[0], &r.View) }},
+		"no endpoint":             {pass: func(r *rig) { r.Answering = false; r.block() }},
+		"past the ceiling":        {pass: func(r *rig) { r.Head.BaseFee = 200 * gwei; r.block() }},
+		"no funds":                {pass: func(r *rig) { r.Balance, r.Spare = 0, 0; r.block() }},
+		"others' great tips":      {pass: func(r *rig) { r.Head.GasUsed, r.Prices.Tip = blockGas, [3]uint64{60 * gwei}; r.block() }, bumped: true},
 	} {
 		onEachPace(t, name, func(t *testing.T, r *rig) {
 			s, calm := r.open(order.Spec{}), r.View

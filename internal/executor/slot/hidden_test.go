@@ -1,0 +1,40 @@
+package slot
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// hides has full blocks mine others of ours, and tips rise so that the call is bumped at each. It returns when the nonce was used.
+func (r *rig) hides(takeovers time.Duration) time.Duration {
+	r.takes, r.Head.GasUsed, r.Prices.Tip[order.Normal] = isNoop, blockGas, gwei/100
+	for r.open(order.Spec{}); len(r.slots) > 0 && r.Now < 3*promise; r.block() {
+		if r.Now%max(2*time.Second, r.Profile.BlockTime) == 0 {
+			r.Prices.Tip[order.Normal] += r.Prices.Tip[order.Normal] / 8
+		}
+		if r.Progress.Mined = r.Cursor + 1; r.Now%takeovers < r.Profile.BlockTime {
+			r.takeOver()
+		}
+	}
+	return r.Now
+}
+
+func TestFullBlocksHideAnIgnoredCallOnlyForAWhile(t *testing.T) {
+	for blockTime, limit := range map[time.Duration]time.Duration{fast: promise, 2 * time.Second: promise, slow: promise + slow} {
+		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
+			if took := newRig(blockTime).hides(takeovers); took > limit {
+				t.Errorf("with blocks of %s and takeovers every %s, the gap lasted %s", blockTime, takeovers, took)
+			}
+		}
+	}
+}
+
+func TestOpenBug47FullSlowBlocksHideNoCallPastThePromise(t *testing.T) {
+	knownbug.Expect(t, 47)
+	if took := newRig(slow).hides(time.Hour); took > promise {
+		t.Errorf("the gap lasted %s", took)
+	}
+}
