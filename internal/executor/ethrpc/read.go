@@ -151,8 +151,7 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	var lack error
 	var passed [canaryKinds]bool
 	var evidence string
-	again := func() { passed[hashCanary] = false }
-	err := c.exchangeBundled(ctx, e, at, asked, slices.Index(canaries, hashCanary), again, batch{
+	err := c.exchange(ctx, e, batch{
 		size:  len(asked),
 		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
 		read: func(i int, result *fastjson.Value, refused *refusal) error {

@@ -58,7 +58,7 @@ func TestTheFingerprintMatchesItsSource(t *testing.T) {
 }
 
 func TestAFingerprintSumsUpTheBalancesAndNoncesOfItsBlock(t *testing.T) {
-	onEveryClient(t, func(t *testing.T, n *countingNode) {
+	onEveryClient(t, func(t *testing.T, n *witnessNode) {
 		accounts := []common.Address{testSigner}
 		for i := range byte(15) {
 			accounts = append(accounts, common.Address{0xaa, i})
