@@ -29,6 +29,6 @@ const (
 	OutOfGas Limit = iota + 1
 	// NoMethod means that the node does not serve such queries.
 	NoMethod
-	// BadSeries means that the node would not run a series. One invalid call is enough for that.
+	// BadSeries means that the node would not run a series, whether for a fault of its own or an invalid call.
 	BadSeries
 )

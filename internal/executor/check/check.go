@@ -120,6 +120,13 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	return c
 }
 
+// Reprice gives a check's estimate the price of a call with this gas limit, on which an order's max_fee bears.
+func (p *Plan) Reprice(c *Check, gas uint64) {
+	if c.gas == 0 && gas != 0 && !c.spec.MaxFee.IsZero() {
+		p.Queries[c.run].Price = p.Price(c.spec, gas)
+	}
+}
+
 // Result is a check's verdict.
 type Result struct {
 	Passed bool

@@ -13,16 +13,12 @@ const (
 	spareSlots = 2
 	// maxSlotPrice bounds what an endpoint can make us believe of a slot. Under Amsterdam one costs about half of it.
 	maxSlotPrice = 200_000
-	// unsimulatedMargin is the least that is added for a call whose next block could not be simulated.
-	unsimulatedMargin = 200_000
+	// wideMargin is the least that Wide adds.
+	wideMargin = 200_000
 	// maxSlack is how many times the limit that it needs a call may be given, to save it a second check.
 	maxSlack = 2
 	// climb is how many times a limit is raised when the call does something else with it than with all the gas.
 	climb = 4
-	// seriesLength bounds a simulation, whose calls share a node's cap on gas and lie a second apart.
-	seriesLength = 16
-	// seriesGas is go-ethereum's cap. It silently gives a later call only what the earlier ones left.
-	seriesGas = 50_000_000
 )
 
 // Gas chooses gas limits for the block after Head.
@@ -52,14 +48,14 @@ func (g Gas) Margin(need uint64, data []byte) uint64 {
 	return max(need, min(limit, g.ample()))
 }
 
-// Unsimulated returns a limit for a call of which only the estimate is known. An order with a
+// Wide returns a limit that leaves much room over an estimate. An order with a
 // max_fee gets no more than Margin, since more gas would lower the price that it can offer.
-func (g Gas) Unsimulated(estimate uint64, data []byte, hasMaxFee bool) uint64 {
+func (g Gas) Wide(estimate uint64, data []byte, hasMaxFee bool) uint64 {
 	limit := g.Margin(estimate, data)
 	if hasMaxFee || estimate == params.TxGas || limit >= g.ample() {
 		return limit
 	}
-	return min(limit+max(estimate, unsimulatedMargin), g.ample())
+	return min(limit+max(estimate, wideMargin), g.ample())
 }
 
 // Trial is what is known of one call's gas.
@@ -68,29 +64,52 @@ type Trial struct {
 	Estimate  uint64
 	HasMaxFee bool
 	// Tried is a limit that the call was simulated with, or zero. Own means that it was chosen for this
-	// very order, and not for the last one that called the same function. Such a call is simulated alone.
+	// very order, and not for the last one that called the same function.
 	Tried uint64
 	Own   bool
 	// Ample and Limited are the call's runs in a coming block, with all the gas there is and with Tried.
-	// Both are nil if the endpoints cannot simulate.
+	// Each is nil if it was not made.
 	Ample, Limited *chain.Run
-	// Unanswered means that they can, but did not.
-	Unanswered bool
+	// Lone means that only one of several endpoints made them.
+	Lone bool
+	// Unanswered, unless nil, is the answer that should have held a run.
+	Unanswered *chain.Answer
 }
 
-// Limit returns a call's gas limit, and whether it may be signed. If not, the limit is the one to try next.
-func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
+// Obstacle returns why no limit can be chosen for a call now, or nothing.
+func (g Gas) Obstacle(t Trial) string {
 	switch {
-	case t.Unanswered, t.Ample != nil && !t.Ample.Succeeded && !t.Own: // That may be the doing of another call in its series.
-		return max(g.Margin(t.Estimate, t.Data), g.ownTried(t)), false
-	case t.Ample == nil || !t.Ample.Succeeded,
-		t.Ample.GasUsed >= g.ample()/2 && t.Estimate < g.ample()/4: // A chain that charges the limit reports that as used.
-		return max(g.Unsimulated(t.Estimate, t.Data, t.HasMaxFee), g.ownTried(t)), true
+	case t.Estimate == params.TxGas:
+	case t.Unanswered != nil:
+		return "its gas limit could not be tried with eth_simulateV1: " + t.Unanswered.Detail
+	case g.usedAll(t) && t.Limited != nil && t.Tried < g.ample() && *t.Limited == chain.Run{Succeeded: true, GasUsed: t.Tried}:
+		return "the chain charges for the whole gas limit, so no simulation shows what the call needs; give gas_limit"
+	}
+	return ""
+}
+
+func (g Gas) usedAll(t Trial) bool {
+	return t.Ample != nil && *t.Ample == chain.Run{Succeeded: true, GasUsed: g.ample()}
+}
+
+// Limit returns the gas limit of a call that has no Obstacle, and whether it may be signed. If not, the limit is the one to
+// try next. A call may succeed and skip its work when gas is short, so it gets all there is unless its runs show that less does the same.
+func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
+	least := g.Margin(t.Estimate, t.Data)
+	switch {
+	case t.Estimate == params.TxGas: // It runs no code.
+		return least, true
+	case t.Ample == nil || !t.Ample.Succeeded:
+		return max(g.ample(), t.Estimate), true
+	case g.usedAll(t) && least < g.ample() && (t.Tried == 0 || t.Tried == g.ample() && !t.Own): // The chain may charge for it all.
+		return least, false
+	case t.Lone: // One endpoint's word may raise a limit, and never lower it.
+		least = g.Wide(t.Estimate, t.Data, t.HasMaxFee)
 	}
 	need := max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
-	limit = g.Margin(need, t.Data)
-	switch {
-	case limit >= g.ample() || need == params.TxGas:
+	margin := g.Margin(need, t.Data)
+	switch limit = max(margin, least); {
+	case limit >= g.ample():
 		return limit, true
 	case t.Own && t.Tried == g.ample():
 		return t.Tried, true
@@ -99,89 +118,54 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 	case *t.Limited != *t.Ample && t.Own:
 		return max(limit, min(climb*t.Tried, g.ample())), false
 	case *t.Limited != *t.Ample,
-		t.Tried < limit-(limit-need)/4, // It may have less than the whole margin, or it would chase small changes.
+		t.Tried < margin-(margin-need)/4, // It may have less than the whole margin, or it would chase small changes.
 		!t.Own && (t.Tried > maxSlack*limit || t.HasMaxFee && t.Tried > limit):
 		return limit, false
+	case t.Lone:
+		return max(t.Tried, least), true
 	}
 	return t.Tried, true
 }
 
-func (g Gas) ownTried(t Trial) uint64 {
-	if t.Own {
-		return t.Tried
-	}
-	return 0
-}
-
-// Sizing is the simulations that choose the gas limits of a batch. They share the check's round trip.
+// Sizing is the simulations that choose the gas limits of a batch. They share the check's round trip. Each call has
+// its own, since in a shared one it would see the effects of orders that may never run.
 type Sizing struct {
 	Gas
 	places []place
-	// shared is the series that calls with a guessed limit join.
-	shared *series
 }
 
-// series is some calls, and the indexes of the answers for their two simulations.
-type series struct {
-	ample, limited     *chain.Series
-	ampleAt, limitedAt int
-}
-
-type place struct {
-	*series
-	index int
-}
+// place is the indexes of the answers for a call's two runs. limited is -1 if there is no limit to try.
+type place struct{ ample, limited int }
 
 // Add simulates an item's call with all the gas there is, and with the limit tried, in blocks from the
 // timestamp start on. It returns the call's place.
 func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item, start uint64) int {
-	in := s.shared
-	if item.OwnGas || in == nil || len(in.ample.Calls) == seriesLength {
-		in = &series{ample: &chain.Series{Start: start}, limited: &chain.Series{Start: start}}
-		in.ampleAt = p.Add(chain.Query{Kind: chain.Simulate, Series: in.ample})
-		in.limitedAt = p.Add(chain.Query{Kind: chain.Simulate, Series: in.limited})
+	simulate := func(gas uint64) int {
+		call := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: gas}
+		return p.Add(chain.Query{Kind: chain.Simulate, Series: &chain.Series{Calls: []chain.Query{call}, Start: start}})
 	}
-	if !item.OwnGas {
-		s.shared = in
-	}
-	s.places = append(s.places, place{in, len(in.ample.Calls)})
-	query := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: s.ample()}
-	in.ample.Calls = append(in.ample.Calls, query)
+	at := place{ample: simulate(s.ample()), limited: -1}
 	if item.Gas != 0 {
-		query.Gas = min(item.Gas, query.Gas)
+		at.limited = simulate(min(item.Gas, s.ample()))
 	}
-	in.limited.Calls = append(in.limited.Calls, query)
+	s.places = append(s.places, at)
 	return len(s.places) - 1
 }
 
-// Fill completes a trial from the answers for the call at a place.
-func (s *Sizing) Fill(t *Trial, place int, answers []chain.Answer) {
-	at := s.places[place]
-	t.Tried = min(t.Tried, s.ample())
-	switch ample, limited := &answers[at.ampleAt], &answers[at.limitedAt]; {
-	case ample.Limit == chain.NoMethod:
-	case ample.Runs == nil && ample.Limit == 0, limited.Runs == nil && limited.Limit == 0:
-		t.Unanswered = true
-	default:
-		t.Ample, t.Limited = s.run(ample, at.index), s.run(limited, at.index)
-	}
-}
-
-// run returns what one call of a series did. It failed if the series was refused, or left it short of gas.
-func (s *Sizing) run(answer *chain.Answer, index int) *chain.Run {
-	if answer.Runs == nil {
-		return &chain.Run{}
-	}
-	needed := s.ample()
-	for _, earlier := range answer.Runs[:index] {
-		if needed += earlier.GasUsed; needed > seriesGas {
-			return &chain.Run{}
+// Fill completes a trial from the answers for the call at a place. of is its check.
+func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
+	run := func(at int) *chain.Run {
+		if at < 0 {
+			return nil
 		}
+		answer := &answers[at]
+		if answer.Status != chain.Answered {
+			t.Unanswered = answer
+			return nil
+		}
+		t.Lone = t.Lone || answer.Alone && !answers[of.run].Alone
+		return &answer.Runs[0]
 	}
-	return &answer.Runs[index]
-}
-
-// Unsupported reports whether the endpoints cannot simulate at all.
-func (s *Sizing) Unsupported(answers []chain.Answer) bool {
-	return len(s.places) > 0 && answers[s.places[0].ampleAt].Limit == chain.NoMethod
+	at := s.places[place]
+	t.Tried, t.Ample, t.Limited = min(t.Tried, s.ample()), run(at.ample), run(at.limited)
 }

@@ -19,21 +19,22 @@ func TestGasLimits(t *testing.T) {
 		limit uint64
 		sign  bool
 	}{
-		"nothing was tried":             {Trial{Ample: usual, Limited: usual}, 140_000, false},
-		"the last limit fits":           {Trial{Tried: 200_000, Ample: usual, Limited: usual}, 200_000, true},
-		"it leaves too little margin":   {Trial{Tried: 100_000, Ample: usual, Limited: usual}, 140_000, false},
-		"it is far too high":            {Trial{Tried: 300_000, Ample: usual, Limited: usual}, 140_000, false},
-		"it would dilute max_fee":       {Trial{Tried: 200_000, HasMaxFee: true, Ample: usual, Limited: usual}, 140_000, false},
-		"the next block costs more":     {Trial{Tried: 140_000, Ample: used(400_000), Limited: &chain.Run{GasUsed: 140_000}}, 540_000, false},
-		"the call skips work":           {Trial{Tried: 140_000, Own: true, Ample: usual, Limited: used(30_000)}, 560_000, false},
-		"and no longer does":            {Trial{Tried: 560_000, Own: true, Ample: usual, Limited: usual}, 560_000, true},
-		"no limit does the same":        {Trial{Tried: ample, Own: true, Ample: usual, Limited: used(30_000)}, ample, true},
-		"nothing could be simulated":    {Trial{}, 340_000, true},
-		"the same, with a max_fee":      {Trial{HasMaxFee: true}, 140_000, true},
-		"it failed among others":        {Trial{Tried: 200_000, Ample: &chain.Run{}, Limited: &chain.Run{}}, 140_000, false},
-		"it failed alone":               {Trial{Tried: 140_000, Own: true, Ample: &chain.Run{}, Limited: &chain.Run{}}, 340_000, true},
-		"the chain charges the limit":   {Trial{Tried: 140_000, Ample: used(ample), Limited: used(140_000)}, 340_000, true},
-		"the tried limit was not shown": {Trial{Tried: 560_000, Own: true, Unanswered: true}, 560_000, false},
+		"nothing was tried":            {Trial{Ample: usual, Limited: usual}, 140_000, false},
+		"the last limit fits":          {Trial{Tried: 200_000, Ample: usual, Limited: usual}, 200_000, true},
+		"it leaves too little margin":  {Trial{Tried: 100_000, Ample: usual, Limited: usual}, 140_000, false},
+		"it is far too high":           {Trial{Tried: 300_000, Ample: usual, Limited: usual}, 140_000, false},
+		"it would dilute max_fee":      {Trial{Tried: 200_000, HasMaxFee: true, Ample: usual, Limited: usual}, 140_000, false},
+		"the next block costs more":    {Trial{Tried: 140_000, Ample: used(400_000), Limited: &chain.Run{GasUsed: 140_000}}, 540_000, false},
+		"the call skips work":          {Trial{Tried: 140_000, Own: true, Ample: usual, Limited: used(30_000)}, 560_000, false},
+		"and no longer does":           {Trial{Tried: 560_000, Own: true, Ample: usual, Limited: usual}, 560_000, true},
+		"no limit does the same":       {Trial{Tried: ample, Own: true, Ample: usual, Limited: used(30_000)}, ample, true},
+		"nothing could be simulated":   {Trial{}, ample, true},
+		"the same, with a max_fee":     {Trial{HasMaxFee: true}, ample, true},
+		"it fails in the coming block": {Trial{Tried: 140_000, Ample: &chain.Run{}, Limited: &chain.Run{}}, ample, true},
+		"it needs over half the gas":   {Trial{Tried: 140_000, Ample: used(6_000_000), Limited: usual}, 7_540_000, false},
+		"the chain may charge it all":  {Trial{Ample: used(ample)}, 140_000, false},
+		"one endpoint alone simulates": {Trial{Tried: 140_000, Lone: true, Ample: usual, Limited: usual}, 340_000, true},
+		"and sees a dearer call":       {Trial{Tried: 340_000, Lone: true, Ample: used(400_000), Limited: usual}, 540_000, false},
 	} {
 		c.Data, c.Estimate = []byte{1}, 80_000
 		if limit, sign := (Gas{Head: &chain.Head{GasLimit: 3 * ample}, Most: ample}).Limit(c.Trial); limit != c.limit || sign != c.sign {
@@ -42,40 +43,42 @@ func TestGasLimits(t *testing.T) {
 	}
 }
 
-func TestNoCallIsSignedOnASimulationThatAnotherSpoilt(t *testing.T) {
+func TestNoLimitIsChosenUntilTheRunsShowOne(t *testing.T) {
 	const ample, guess = 16_000_000, 140_000
-	usual, burner := chain.Run{Succeeded: true, GasUsed: 80_000}, chain.Run{GasUsed: ample}
+	ran := func(gas uint64) chain.Answer {
+		return chain.Answer{Status: chain.Answered, Runs: []chain.Run{{Succeeded: true, GasUsed: gas}}}
+	}
 	for name, c := range map[string]struct {
-		answer chain.Answer
-		sign   bool
+		ample, limited chain.Answer
+		waits          bool
 	}{
-		"nothing spoilt it":        {chain.Answer{Runs: []chain.Run{burner, burner, usual, usual}}, true},
-		"it was refused":           {chain.Answer{Limit: chain.BadSeries}, false},
-		"it was not answered":      {chain.Answer{}, false},
-		"others used up the gas":   {chain.Answer{Runs: []chain.Run{burner, burner, burner, usual}}, false},
-		"no endpoint can simulate": {chain.Answer{Limit: chain.NoMethod}, true},
+		"both were made":              {ran(80_000), ran(80_000), false},
+		"one was refused":             {ran(80_000), chain.Answer{Limit: chain.BadSeries}, true},
+		"one was not answered":        {chain.Answer{}, ran(80_000), true},
+		"the method has gone":         {chain.Answer{Limit: chain.NoMethod}, chain.Answer{Limit: chain.NoMethod}, true},
+		"the chain charges the limit": {ran(ample), ran(guess), true},
 	} {
 		var plan Plan
-		sizing, last := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: ample}, Most: ample}}, 0
-		for range 4 {
-			last = sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: guess}, 0)
-		}
-		trial := Trial{Data: []byte{1}, Estimate: usual.GasUsed, Tried: guess}
-		sizing.Fill(&trial, last, []chain.Answer{c.answer, c.answer})
-		if _, sign := sizing.Limit(trial); sign != c.sign {
-			t.Errorf("%s: signing it is %v", name, sign)
+		sizing, item := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: ample}, Most: ample}}, &wire.Item{Spec: &order.Spec{}, Gas: guess}
+		check := plan.Order(item.Spec, common.Address{1}, 0, nil)
+		trial := Trial{Data: []byte{1}, Estimate: 80_000, Tried: guess}
+		sizing.Fill(&trial, sizing.Add(&plan, common.Address{1}, item, 0), &check, []chain.Answer{{}, c.ample, c.limited})
+		if obstacle := sizing.Obstacle(trial); (obstacle != "") != c.waits {
+			t.Errorf("%s: the obstacle is %q", name, obstacle)
 		}
 	}
 }
 
-func TestACallThatComesBackIsSimulatedAlone(t *testing.T) {
+func TestEachCallIsSimulatedAlone(t *testing.T) {
 	var plan Plan
-	sizing := Sizing{Gas: Gas{Head: &chain.Head{}}}
-	for _, own := range []bool{false, true, false} {
-		sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, OwnGas: own}, 0)
+	sizing := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: 1_000_000}, Most: 1_000_000}}
+	for range 3 {
+		sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: 100_000}, 0)
 	}
-	if q := plan.Queries; len(q) != 4 || len(q[0].Series.Calls) != 2 || len(q[2].Series.Calls) != 1 {
-		t.Errorf("%+v", q)
+	for _, q := range plan.Queries {
+		if len(q.Series.Calls) != 1 {
+			t.Errorf("a simulation has %d calls", len(q.Series.Calls))
+		}
 	}
 }
 

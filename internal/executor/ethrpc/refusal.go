@@ -37,6 +37,7 @@ const (
 	codeReverted      = 3
 	codeNoMethod      = -32601
 	codeInvalidParams = -32602
+	codeInternal      = -32603
 	// maxDetail bounds the bytes of text that are passed on from an endpoint or a contract.
 	maxDetail = 256
 )
@@ -135,7 +136,7 @@ func (r *refusal) allowance() (gas uint64) {
 // meaning translates the refusal of a query.
 func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
 	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
-	case r.code == codeNoMethod, q.Kind == chain.Simulate && r.says("method") && r.limit() == nil:
+	case r.code == codeNoMethod, q.Kind == chain.Simulate && r.says("method") && r.code != codeInternal && r.limit() == nil:
 		return chain.Unknown, chain.NoMethod
 	case runs && r.reverted(), q.Kind == chain.Estimate && r.allowance() >= cmp.Or(q.Gas, params.MaxTxGas):
 		return chain.Reverted, 0

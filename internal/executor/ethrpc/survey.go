@@ -130,7 +130,7 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 	if err == nil && answers[0].Status != chain.Answered {
 		err = errors.New(answers[0].Detail)
 	}
-	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "gas limits rest on estimates alone")
+	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "a call without gas_limit is given all of max_gas")
 
 	most := c.profile().MaxBatch
 	err = c.exchange(ctx, e, batch{size: most, write: func(r *request, _ int) { r.method("eth_chainId") }, read: decoding(func(*decoder, int, *fastjson.Value) {})})

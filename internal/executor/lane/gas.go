@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	delegatedNoopGas = 100_000
 	// relearnAfter is how long the price of storage is believed, and that the endpoints cannot simulate coming blocks.
 	relearnAfter = time.Minute
+	// simulationPatience is how long orders wait for a simulation that keeps failing, and how long they then go without.
+	simulationPatience = 10 * time.Second
 )
 
 // gasFacts is what the lane has learnt for choosing gas limits.
@@ -24,6 +27,9 @@ type gasFacts struct {
 	slotPriceAt time.Duration
 	// simulateAt is when to ask again of endpoints that could not simulate coming blocks.
 	simulateAt time.Duration
+	// simulated means that they have done so. They have failed to from firstMiss, unless that is zero, to lastMiss.
+	simulated           bool
+	firstMiss, lastMiss time.Duration
 }
 
 func (l *Lane) gas(head *chain.Head) check.Gas {
@@ -36,6 +42,44 @@ func (g *gasFacts) noteSlotPrice(answer *chain.Answer, now time.Duration) {
 		g.slotPrice, g.slotPriceAt = answer.Number.Uint64(), now+relearnAfter
 	}
 }
+
+// size turns the estimate in the ith item's result into its gas limit, and reports whether that has yet to be tried.
+// If no limit can be chosen, the result no longer passes.
+func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again bool) {
+	in := &l.intake
+	item := &in.items[i]
+	trial := check.Trial{Data: item.Spec.Call.Data, Estimate: in.sizing.Estimate(result), HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
+	if in.places[i] >= 0 {
+		if in.sizing.Fill(&trial, in.places[i], &in.checks[i], answers); trial.Unanswered == nil {
+			l.simulated, l.firstMiss, l.simulateAt = true, 0, 0
+		} else if l.missSimulation(trial.Unanswered.Limit == chain.NoMethod, l.now); l.now < l.simulateAt {
+			trial.Ample, trial.Limited, trial.Unanswered = nil, nil, nil
+		}
+	}
+	if obstacle := in.sizing.Obstacle(trial); obstacle != "" {
+		*result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: obstacle}}
+		return false
+	}
+	limit, sign := in.sizing.Limit(trial)
+	result.Gas = limit
+	return !sign
+}
+
+// missSimulation notes one that gave no runs. lacking means that the endpoints say they have no such method, which
+// is believed at once only if they have never served it.
+func (g *gasFacts) missSimulation(lacking bool, now time.Duration) {
+	if g.firstMiss == 0 || now-g.lastMiss > relearnAfter+simulationPatience {
+		g.firstMiss = now
+	}
+	switch g.lastMiss = now; {
+	case lacking && (!g.simulated || now-g.firstMiss >= simulationPatience):
+		g.simulated, g.simulateAt = false, now+relearnAfter
+	case now-g.firstMiss >= simulationPatience:
+		g.simulateAt = now + simulationPatience
+	}
+}
+
+func isKnown(answer chain.Answer) bool { return answer.Status != chain.Unknown && !answer.FromSource }
 
 // noteNoopGas takes the estimate of a transaction from the signer to itself.
 func (l *Lane) noteNoopGas(estimate *chain.Answer) {

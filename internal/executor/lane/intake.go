@@ -224,7 +224,7 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 		return room, wire.SlowChecks, cmp.Or(l.signing.trouble, "checks and signatures keep taking longer than max_check_age")
 	}
 	if l.now < l.simulateAt {
-		return room, wire.Healthy, "no endpoint serves eth_simulateV1, so gas limits rest on estimates alone"
+		return room, wire.Healthy, "no endpoint serves eth_simulateV1, so a call without gas_limit is given all of max_gas"
 	}
 	return room, wire.Healthy, ""
 }
@@ -261,7 +261,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	}
 	for i, item := range items {
 		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
-		if item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
+		if j.plan.Reprice(&in.checks[i], item.Gas); item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
 			in.places[i] = in.sizing.Add(&j.plan, l.state.ID.Signer, &item, l.cfg.Profile.NextTime(j.head.Time))
 		}
 	}
@@ -312,8 +312,8 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		l.noteSlotPrice(&answers[in.slotPrice], l.now)
 		in.sizing.SlotPrice = l.slotPrice
 	}
-	if in.sizing.Unsupported(answers) {
-		l.simulateAt = l.now + relearnAfter
+	if len(answers) > 0 && !slices.ContainsFunc(answers, isKnown) && l.now-j.began > l.cfg.MaxCheckAge*9/10 && slices.Max(in.places) >= 0 {
+		l.missSimulation(false, l.now) // It may be what the time went on.
 	}
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
@@ -325,8 +325,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
 		}
 		if result.Passed && item.Spec.GasLimit == 0 {
-			var sized bool
-			if result.Gas, sized = in.gasLimit(i, in.sizing.Estimate(&result), answers); !sized {
+			if again := l.size(i, &result, answers); again {
 				in.active.verdicts = append(in.active.verdicts, wire.Verdict{Order: item.Order, Block: j.head.Number, Gas: result.Gas})
 				continue
 			}
@@ -356,14 +355,4 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		})
 	}
 	l.sign(j, txs)
-}
-
-// gasLimit returns the ith item's gas limit, and whether it has been tried enough to be signed.
-func (in *intake) gasLimit(i int, estimate uint64, answers []chain.Answer) (uint64, bool) {
-	item := &in.items[i]
-	trial := check.Trial{Data: item.Spec.Call.Data, Estimate: estimate, HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
-	if in.places[i] >= 0 {
-		in.sizing.Fill(&trial, in.places[i], answers)
-	}
-	return in.sizing.Limit(trial)
 }

@@ -326,7 +326,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "it has come to need more gas than a transaction may have"}
 		return false
 	}
-	s.Gas = l.gas(&j.head).Unsimulated(need, spec.Call.Data, !spec.MaxFee.IsZero())
+	s.Gas = l.gas(&j.head).Wide(need, spec.Call.Data, !spec.MaxFee.IsZero())
 	return true
 }
 

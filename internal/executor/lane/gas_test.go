@@ -1,0 +1,108 @@
+package lane
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// sizingRig is a world whose calls need 80,000 gas.
+type sizingRig struct {
+	*rig
+	// simulation is the answer to each. If slow is set, a read that holds one runs out of time.
+	simulation chain.Answer
+	slow       bool
+}
+
+const triedGas = 140_000
+
+func newSizingRig() *sizingRig {
+	r := &sizingRig{rig: newRig(simulatedID), simulation: chain.Answer{Status: chain.Answered, Runs: []chain.Run{{Succeeded: true, GasUsed: 80_000}}}}
+	r.world, r.mines = r, everything
+	return r
+}
+
+func (r *sizingRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
+	answers, slow := make([]chain.Answer, len(queries)), false
+	for i, q := range queries {
+		if answers[i].Status = chain.Answered; q.Kind == chain.Simulate {
+			answers[i], slow = r.simulation, r.slow
+		} else if q.Kind == chain.Estimate {
+			answers[i].Number.SetUint64(80_000)
+		}
+	}
+	r.replies = append(r.replies, func() {
+		if slow {
+			r.clock += r.cfg.MaxCheckAge
+			clear(answers)
+		}
+		r.Answered(id, answers, r.clock)
+	})
+}
+
+// limit offers an order that has no gas limit, and returns the one that is signed, or else why it waits.
+func (r *sizingRig) limit() (gas uint64, waits string) {
+	before, spec := len(r.orders), &order.Spec{ChainID: simulatedID, Call: order.Call{Data: []byte{1}}}
+	r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{{Order: order.ID(before + 1), Spec: spec, Gas: triedGas}}}, r.clock)
+	for batch := r.ready.Batch; r.ready.Batch == batch; {
+		r.run(tick)
+	}
+	for _, verdict := range r.ready.Verdicts {
+		waits = verdict.Failure.Detail
+	}
+	if len(r.orders) > before {
+		gas = r.orders[before].Attempts[0].Fees.Gas
+	}
+	r.run(time.Second)
+	return gas, waits
+}
+
+func TestOrdersWaitOutAMomentsTroubleWithSimulations(t *testing.T) {
+	for _, limit := range []chain.Limit{0, chain.NoMethod, chain.BadSeries} {
+		r := newSizingRig()
+		sound := r.simulation
+		r.limit()
+		r.simulation = chain.Answer{Limit: limit}
+		for range 3 {
+			if gas, waits := r.limit(); gas != 0 || !strings.Contains(waits, "eth_simulateV1") {
+				t.Errorf("limit %d: it is signed with %d gas, or waits for %q", limit, gas, waits)
+			}
+		}
+		r.simulation = sound
+		if gas, _ := r.limit(); gas != triedGas {
+			t.Errorf("limit %d: afterwards it gets %d gas", limit, gas)
+		}
+	}
+}
+
+func TestACallThatCannotBeSimulatedGetsAllTheGas(t *testing.T) {
+	for name, c := range map[string]struct {
+		simulation chain.Answer
+		slow       bool
+		tries      int
+	}{
+		"no endpoint has the method": {chain.Answer{Limit: chain.NoMethod}, false, 1},
+		"it keeps failing":           {chain.Answer{Limit: chain.BadSeries}, false, 12},
+		"it is always too slow":      {chain.Answer{}, true, 20},
+	} {
+		r := newSizingRig()
+		sound := r.simulation
+		r.simulation, r.slow = c.simulation, c.slow
+		var gas uint64
+		for try := 0; try < c.tries && gas == 0; try++ {
+			gas, _ = r.limit()
+		}
+		if gas != r.cfg.Policy.MaxGas {
+			t.Errorf("%s: it gets %d gas", name, gas)
+		}
+		r.simulation, r.slow = sound, false
+		r.run(relearnAfter)
+		if gas, _ := r.limit(); gas != triedGas {
+			t.Errorf("%s: once that is mended, it gets %d gas", name, gas)
+		}
+	}
+}
