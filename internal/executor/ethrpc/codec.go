@@ -40,7 +40,7 @@ func (r *request) pin(hash common.Hash) {
 	r.text(`,{"blockHash":`).hex(hash[:]).text(`,"requireCanonical":true}`)
 }
 
-// call writes a call with no gas price, so that neither the base fee nor the sender's means can fail it.
+// call writes the fields of a call that are set.
 func (r *request) call(q *chain.Query) *request {
 	r.text(`{"data":`).hex(q.Call.Data)
 	if creates := q.Kind == chain.Estimate && q.From == (common.Address{}) && q.Call.To == q.From; !creates {
@@ -55,7 +55,9 @@ func (r *request) call(q *chain.Query) *request {
 	if q.Gas != 0 {
 		r.text(`,"gas":`).quantity(q.Gas)
 	}
-	if q.Price != 0 {
+	if q.Price == atBaseFee {
+		r.text(`,"maxFeePerGas":"0x4000000000000000","maxPriorityFeePerGas":"0x0"`)
+	} else if q.Price != 0 {
 		r.text(`,"gasPrice":`).quantity(q.Price)
 	}
 	return r.text(`}`)

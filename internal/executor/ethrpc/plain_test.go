@@ -56,9 +56,28 @@ var witnesses = []string{
 	`CALLER EXTCODESIZE 0 MSTORE 0 EXTCODESIZE 32 MSTORE 64 0 RETURN`,
 	`GAS 0 MSTORE 32 0 RETURN`,
 	`GASPRICE 0 MSTORE 32 0 RETURN`,
+	`BASEFEE 0 MSTORE 32 0 RETURN`,
+	`200 200 MUL 5 MUL GAS GT @yes JUMPI 0 0 REVERT yes: ; reverts with under 200,000 gas, as when an inner call runs out`,
+	`1 34 SHL GASPRICE LT @yes JUMPI 0 0 REVERT yes: ; reverts at a price of 2^34 wei`,
+	`0 BALANCE 0 MSTORE 32 0 RETURN`,
+	`CALLER ISZERO @yes JUMPI 0 0 REVERT yes: 32 0 RETURN ; serves only address zero`,
+	`BASEFEE ISZERO @yes JUMPI 0 0 REVERT yes: 32 0 RETURN`,
+	`0 BALANCE @yes JUMPI 0 0 REVERT yes: 32 0 RETURN`,
 }
 
-const whoCalls, codeSizes, gasLeft, pricer = 0, 1, 2, 3
+const (
+	whoCalls = iota
+	codeSizes
+	gasLeft
+	pricer
+	baseFee
+	hungry
+	thrifty
+	burnt
+	oracle
+	needsNoBaseFee
+	needsBurnt
+)
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }
 
@@ -131,9 +150,9 @@ func probeOf(contract int) chain.Query {
 
 func TestEachCallOfABatchSeesWhatAPlainCallDoes(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
-		var queries []chain.Query
+		queries := []chain.Query{probeOf(codeSizes), probeOf(gasLeft), probeOf(burnt), probeOf(oracle)}
 		for _, contract := range []int{whoCalls, codeSizes, gasLeft} {
-			queries = append(queries, simulation(contract, 300_000, 0), simulation(contract, 300_000, 7), probeOf(contract))
+			queries = append(queries, simulation(contract, 300_000, 0), simulation(contract, 300_000, 7))
 		}
 		for i, got := range n.Read(t.Context(), n.head, queries) {
 			var want hexutil.Bytes

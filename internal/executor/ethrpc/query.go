@@ -10,7 +10,9 @@ import (
 func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool) {
 	switch q.Kind {
 	case chain.Call:
-		r.method("eth_call").call(q).pin(at.Hash)
+		if r.method("eth_call").call(q).pin(at.Hash); q.Price == atBaseFee {
+			r.text(",{").hex(q.From[:]).text(`:{"balance":"0xffffffffffffffffffffffffffffffff"}}`)
+		}
 	case chain.Estimate:
 		if r.method("eth_estimateGas").call(q); estimateByNumber {
 			r.text(",").quantity(at.Number)

@@ -93,7 +93,7 @@ func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
 		if try.Leads {
 			canaries = canariesFor(queries, part.Strict)
 		}
-		answers, err := c.queryAtAnyPrice(ctx, e, part.Block(), queries, canaries)
+		answers, err := c.queryConditions(ctx, e, part.Block(), queries, canaries)
 		if errors.Is(err, errNoBlock) || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Limit != 0 }) {
 			return nil, err
 		}
@@ -110,32 +110,6 @@ func canariesFor(queries []*chain.Query, strict bool) (canaries []canary) {
 		}
 	}
 	return canaries
-}
-
-// queryAtAnyPrice is query, but asks again without its price each simulation that got no verdict. A node refuses
-// one whose sender cannot pay, or whose price is under the block's base fee, and neither says anything of the call.
-func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	answers, err := c.query(ctx, e, at, queries, canaries)
-	var free []*chain.Query
-	var places []int
-	for i, q := range queries {
-		// An estimate is given only the gas that the balance pays for.
-		if a := &answers[i]; q.Price != 0 && a.Status == chain.Unknown && a.Detail != "" && (a.Limit == 0 || q.Kind == chain.Estimate) {
-			free, places = append(free, new(*q)), append(places, i)
-			free[len(free)-1].Price = 0
-		}
-	}
-	if len(free) == 0 {
-		return answers, err
-	}
-	again, failure := c.query(ctx, e, at, free, canaries)
-	for k, i := range places {
-		answers[i] = again[k]
-	}
-	if failure != nil || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown }) {
-		err = failure
-	}
-	return answers, err
 }
 
 // query asks one endpoint, and returns an error if any answer is Unknown. All of them are unless it passes the canaries.

@@ -44,6 +44,7 @@ type remote struct {
 	lacksWhole atomic.Pointer[time.Time]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
+	conditions        conditionFacts
 	// rationing is how it last refused a call that cannot fail.
 	rationing atomic.Pointer[wording]
 }

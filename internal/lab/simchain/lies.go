@@ -159,7 +159,7 @@ func (x *exchange) falseReturn(p *ethjson.Params, data []byte) hexutil.Bytes {
 	switch {
 	case x.fault.Lie == LieZero:
 		return make([]byte, max(len(data), common.HashLength))
-	case x.fault.Lie == LieContracts && (x.callsContract(p) || p.CodeOverrides(2) != nil):
+	case x.fault.Lie == LieContracts && (x.callsContract(p) || p.Overrides(2) != nil):
 		clear(data)
 	case x.fault.Lie == LieDouble && len(data) >= common.HashLength:
 		word := new(big.Int).SetBytes(data[:common.HashLength])

@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/archive"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/ethjson"
@@ -162,8 +163,8 @@ func (x *exchange) beginCall(p *ethjson.Params) (*evm.Machine, *core.Message, er
 }
 
 func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
-	codes := p.CodeOverrides(2)
-	if codes != nil && x.fault.Dialect == DialectFewMethods {
+	overrides := p.Overrides(2)
+	if overrides != nil && x.fault.Dialect == DialectFewMethods {
 		return nil, p.Expect(1, 2)
 	}
 	machine, msg, err := x.beginCall(p)
@@ -174,8 +175,8 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 	if msg.GasLimit == 0 || msg.GasLimit > callGasCap {
 		msg.GasLimit = callGasCap
 	}
-	for address, code := range codes {
-		machine.Override(address, code)
+	for address, override := range overrides {
+		machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
 	}
 	result, err := machine.Call(msg)
 	switch {

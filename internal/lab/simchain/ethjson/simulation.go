@@ -15,22 +15,37 @@ type SimulatedBlock struct {
 	Calls        []*Message
 }
 
-// CodeOverrides reads the state overrides of eth_call. It refuses all but those of code.
-func (p *Params) CodeOverrides(i int) map[common.Address][]byte {
+// Override is what an eth_call is to see of an account. Each field is nil unless it was given.
+type Override struct {
+	Code    *hexutil.Bytes
+	Balance *hexutil.U256
+}
+
+// Overrides reads the state overrides of eth_call. It refuses all but those of code and balances.
+func (p *Params) Overrides(i int) (overrides map[common.Address]Override) {
 	if !present(p.at(i)) {
 		return nil
 	}
-	codes := map[common.Address][]byte{}
+	overrides = map[common.Address]Override{}
 	p.at(i).GetObject().Visit(func(name []byte, account *fastjson.Value) {
 		var address common.Address
-		var code hexutil.Bytes
-		if account.Get("code") == nil || account.GetObject().Len() > 1 {
-			p.note(i, errors.New("only an account's code can be overridden"))
-		}
-		p.note(i, errors.Join(address.UnmarshalText(name), text(account.Get("code"), &code)))
-		codes[address] = code
+		var override Override
+		p.note(i, address.UnmarshalText(name))
+		account.GetObject().Visit(func(field []byte, value *fastjson.Value) {
+			switch string(field) {
+			case "code":
+				override.Code = new(hexutil.Bytes)
+				p.note(i, text(value, override.Code))
+			case "balance":
+				override.Balance = new(hexutil.U256)
+				p.note(i, text(value, override.Balance))
+			default:
+				p.note(i, errors.New("only an account's code and balance can be overridden"))
+			}
+		})
+		overrides[address] = override
 	})
-	return codes
+	return overrides
 }
 
 // Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number and time.

@@ -100,9 +100,14 @@ func (m *Machine) Call(msg *core.Message) (*core.ExecutionResult, error) {
 	return m.run(msg)
 }
 
-// Override gives an account other code for the next Call.
-func (m *Machine) Override(address common.Address, code []byte) {
-	m.db.SetCode(address, code, tracing.CodeChangeUnspecified)
+// Override gives an account other code or another balance for the next Call. Either may be nil.
+func (m *Machine) Override(address common.Address, code *[]byte, balance *uint256.Int) {
+	if code != nil {
+		m.db.SetCode(address, *code, tracing.CodeChangeUnspecified)
+	}
+	if balance != nil {
+		m.db.edit(address).balance = *balance
+	}
 }
 
 // Apply runs a transaction and keeps its effects. An error means that it is not valid here, and it has none.

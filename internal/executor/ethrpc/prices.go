@@ -1,0 +1,69 @@
+package ethrpc
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// queryAtAnyPrice is query, but asks again without its price each simulation whose verdict that may have taken. A node
+// refuses one whose sender cannot pay, or whose price is under the block's base fee, and neither says anything of the call.
+// It gives one with no limit only the gas that the balance pays for, and a call whose inner call runs out of that reverts.
+func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
+	priced := func(q *chain.Query) bool { return q.Price != 0 && q.Price != atBaseFee }
+	asked, balances := slices.Clip(queries), map[common.Address]int{}
+	for _, q := range queries {
+		if _, listed := balances[q.From]; priced(q) && q.Gas == 0 && !listed {
+			balances[q.From], asked = len(asked), append(asked, &chain.Query{Kind: chain.Balance, From: q.From})
+		}
+	}
+	answers, err := c.query(ctx, e, at, asked, canaries)
+	// Only a revert that may end an order is worth a round trip if the balance pays for as much as a transaction usually can have.
+	final := slices.Contains(canaries, passingCanary)
+	var free []*chain.Query
+	var places []int
+	for i, q := range queries {
+		switch a := &answers[i]; {
+		case !priced(q):
+		case a.Status == chain.Unknown && a.Detail != "" && (a.Limit == 0 || q.Gas == 0),
+			a.Status == chain.Reverted && q.Gas == 0 && (final || !paysFor(&answers[balances[q.From]], q, params.MaxTxGas)):
+			free, places = append(free, new(*q)), append(places, i)
+			free[len(free)-1].Price = 0
+		}
+	}
+	if len(free) == 0 {
+		return answers[:len(queries)], err
+	}
+	again, failure := c.query(ctx, e, at, free, canaries)
+	for k, i := range places {
+		q, need := queries[i], uint64(params.MaxTxGas)
+		if q.Kind == chain.Estimate {
+			need = again[k].Number.Uint64() / 4 * 5 // No call is signed with less.
+		}
+		switch balance := &answers[balances[q.From]]; {
+		case answers[i].Status != chain.Reverted || again[k].Status != chain.Answered:
+			answers[i] = again[k]
+		case balance.Status != chain.Answered:
+			answers[i] = chain.Answer{Detail: balance.Detail}
+		case !paysFor(balance, q, need): // Otherwise it is the price itself that the contract refuses.
+			answers[i] = again[k]
+		}
+	}
+	if answers = answers[:len(queries)]; failure != nil || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown }) {
+		err = failure
+	}
+	return answers, err
+}
+
+// paysFor reports whether a balance is known to cover a simulation's value, and so much gas at its price.
+func paysFor(balance *chain.Answer, q *chain.Query, gas uint64) bool {
+	cost := new(uint256.Int).Mul(uint256.NewInt(gas), uint256.NewInt(q.Price))
+	_, overflow := cost.AddOverflow(cost, &q.Call.Value)
+	return balance.Status == chain.Answered && !overflow && !balance.Number.Lt(cost)
+}
