@@ -55,12 +55,13 @@ func canaryFor(kind chain.QueryKind) (canary, bool) {
 	return 0, false
 }
 
+// query names a sender in estimates, since some chains refuse one without.
 func (k canary) query(at order.BlockRef) *chain.Query {
 	hash := order.Call{To: sha256Precompile, Data: at.Hash[:]}
 	return &[]chain.Query{
 		hashCanary:    {Kind: chain.Call, Call: hash},
-		failingCanary: {Kind: chain.Estimate, Call: order.Call{Data: revertingCode}},
-		passingCanary: {Kind: chain.Estimate, Call: hash},
+		failingCanary: {Kind: chain.Estimate, From: keyless, Call: order.Call{Data: revertingCode}},
+		passingCanary: {Kind: chain.Estimate, From: keyless, Call: hash},
 		nonceCanary:   {Kind: chain.Nonce, From: keyless},
 	}[k]
 }

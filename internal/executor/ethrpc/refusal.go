@@ -36,6 +36,7 @@ var (
 const (
 	codeReverted      = 3
 	codeNoMethod      = -32601
+	codeExecution     = -32015
 	codeInvalidParams = -32602
 	codeInternal      = -32603
 	// maxDetail bounds the bytes of text that are passed on from an endpoint or a contract.
@@ -109,8 +110,14 @@ func (r *refusal) lacksBlock() bool {
 
 // reverted reports whether the EVM ran a call and it failed, for a cause that no node's limit can be.
 func (r *refusal) reverted() bool {
-	if r.code == codeReverted && r.says("revert") || strings.HasPrefix(r.text, "revert") || r.says("execution reverted", "vm execution error: revert") {
+	if r.code == codeReverted && r.says("revert") || strings.HasPrefix(r.text, "revert") || r.says(
+		"execution reverted", "vm execution error: revert", "processing transaction: revert", "error: transaction reverted",
+	) {
 		return true
+	}
+	// Before version 1.34, Nethermind gives a revert's reason with no word for it, under a code that is only for calls that ran.
+	if r.code == codeExecution && (strings.HasPrefix(r.text, "err: ") || r.says("vm execution error.: ")) {
+		return !r.outOfGas() && !r.says("insufficient sender balance")
 	}
 	// As a substring, "evm error" would match reth's "Revm error", which is a fault of the node.
 	return !r.outOfGas() && (strings.HasPrefix(r.text, "evm error") || r.says(
