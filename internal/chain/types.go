@@ -110,7 +110,9 @@ type Query struct {
 	Price uint64
 	// Decisive means that this read of accounts is compared, with an endpoint that is prompt. Calls always are.
 	Decisive bool
-	// Words, unless zero, has a bit for each 32-byte word of a probe's result on which a verdict rests.
+	// FirstWord is where the part of a Call's result begins that its answer keeps, which is at most WindowWords long.
+	FirstWord uint32
+	// Words, unless zero, has a bit for each 32-byte word of that part on which a verdict rests.
 	// Honest endpoints may differ on the others.
 	Words uint64
 	// Series is what Simulate runs.
@@ -120,6 +122,9 @@ type Query struct {
 	// Append names bytes that are to follow Call.Data, or what a Fetch asks for. Only Complete acts on it.
 	Append *order.Feed
 }
+
+// WindowWords is how many 32-byte words of a call's result are kept.
+const WindowWords = 64
 
 // Simulates reports whether the query runs an order's own call.
 func (q *Query) Simulates() bool {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -25,10 +26,11 @@ type Plan struct {
 }
 
 type sharedRead struct {
-	kind    chain.QueryKind
-	address common.Address
-	data    string
-	feed    order.Feed
+	kind      chain.QueryKind
+	address   common.Address
+	data      string
+	feed      order.Feed
+	firstWord uint32
 }
 
 // Add adds a read and returns the index of its answer.
@@ -40,22 +42,31 @@ func (p *Plan) Add(query chain.Query) int {
 // Probe adds a read of a probe's call.
 func (p *Plan) Probe(probe *order.Probe) int {
 	query := ProbeQuery(probe)
-	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data)}
+	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data), firstWord: query.FirstWord}
 	if probe.Append != nil {
 		read.feed = *probe.Append
 	}
 	at := p.share(read, query)
-	if shared := &p.Queries[at].Words; query.Words == 0 {
-		*shared = 0
-	} else if *shared != 0 {
-		*shared |= query.Words
-	}
+	p.Queries[at].Words |= query.Words
 	return at
 }
 
 // ProbeQuery returns the read of a probe's call.
 func ProbeQuery(probe *order.Probe) chain.Query {
-	return chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}, Words: 1 << probe.Word, Append: probe.Append}
+	place := probe.Word % chain.WindowWords
+	return chain.Query{Kind: chain.Call, Call: order.Call{To: probe.To, Data: probe.Data}, FirstWord: probe.Word - place, Words: 1 << place, Append: probe.Append}
+}
+
+// Word returns a probe's value from the answer to its ProbeQuery, or why there is none.
+func Word(probe *order.Probe, answer *chain.Answer) (word uint256.Int, lack string) {
+	word, long := order.Probe{Word: probe.Word % chain.WindowWords}.Read(answer.Data)
+	switch {
+	case long:
+		return word, ""
+	case probe.Word >= chain.WindowWords:
+		return word, fmt.Sprint("its call returned too few bytes for word ", probe.Word)
+	}
+	return word, fmt.Sprintf("its call returned %d bytes, too few for word %d", len(answer.Data), probe.Word)
 }
 
 // Nonce adds a read of an account's nonce.
@@ -254,14 +265,14 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 	if i < len(c.spec.Preconditions) {
 		condition, name = &c.spec.Preconditions[i], func() string { return fmt.Sprintf("preconditions[%d]", i) }
 	}
-	word, long := condition.Probe.Read(answer.Data)
+	word, lack := Word(&condition.Probe, answer)
 	switch {
 	case answer.Status == chain.Reverted && answer.Limit == 0:
 		return failed(order.PreconditionFailed, "%s: its call reverted: %s", name(), answer.Detail).with(answer)
 	case answer.Status != chain.Answered:
 		return unknown("%s could not be read: %s", name(), answer.Detail).with(answer)
-	case !long:
-		return unknown("%s: its call returned %d bytes, too few for word %d", name(), len(answer.Data), condition.Probe.Word)
+	case lack != "":
+		return unknown("%s: %s", name(), lack)
 	case !condition.Holds(&word):
 		return failed(order.PreconditionFailed, "%s: read %s, which is not %s %s", name(),
 			order.Decimal(&word, condition.Signed), condition.Op, order.Decimal(&condition.Value, condition.Signed)).with(answer)

@@ -36,6 +36,8 @@ const (
 type batch struct {
 	// bulky means that the reply may be very large.
 	bulky bool
+	// most, unless zero, bounds a reply's bytes more tightly than maxReply.
+	most int64
 	// sends means that it holds transactions, which the caller has budgeted and will repeat.
 	sends bool
 	// sure means that its calls cannot fail on their own account, so a refusal shows how the endpoint words a limit.
@@ -95,7 +97,7 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 			return err
 		}
 		bare := limit == 1
-		count, again, err := c.post(ctx, e, b, calls[:min(len(calls), limit)], bare)
+		count, again, err := c.postInTurn(ctx, e, b, calls[:min(len(calls), limit)], bare)
 		switch {
 		case errors.Is(err, errTooLarge) && (count > 1 || !bare && errors.Is(err, errBatchLimit)):
 			// A large reply is the fault of its calls, and says nothing of the next batch.
@@ -151,7 +153,7 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	calls = calls[:s.request.encode(b, calls, bare)]
 	s.open = append(s.open[:0], slices.Repeat([]bool{true}, len(calls))...)
 	s.reply.Reset()
-	if err = e.carry(ctx, s.request.buf, &s.reply); err == nil {
+	if err = e.carry(ctx, s.request.buf, &s.reply, cmp.Or(b.most, maxReply)); err == nil {
 		err = e.deliver(s, b, calls)
 	} else {
 		s.request.buf = nil // net/http may still be writing it.

@@ -82,8 +82,10 @@ func (d *decoder) digits(v *fastjson.Value) []byte {
 	return digits
 }
 
-func (d *decoder) bytes(v *fastjson.Value) []byte {
-	data, err := hex.AppendDecode(nil, d.digits(v))
+func (d *decoder) bytes(v *fastjson.Value) []byte { return d.decode(d.digits(v)) }
+
+func (d *decoder) decode(digits []byte) []byte {
+	data, err := hex.AppendDecode(nil, digits)
 	d.require(err == nil)
 	return data
 }

@@ -52,7 +52,7 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 			return refused
 		}
 	case q.Kind == chain.Call:
-		*a = chain.Answer{Status: chain.Answered, Data: d.bytes(result)}
+		*a = chain.Answer{Status: chain.Answered, Data: d.window(result, q)}
 	case q.Kind == chain.Fingerprint:
 		if *a = (chain.Answer{Status: chain.Answered, Data: d.bytes(result)}); len(a.Data) == 0 {
 			*a = chain.Answer{Limit: chain.NoMethod} // It has ignored the overrides.

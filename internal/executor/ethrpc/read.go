@@ -127,6 +127,7 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	var evidence string
 	err := c.exchange(ctx, e, batch{
 		size:  len(asked),
+		most:  modestReply,
 		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
 		read: func(i int, result *fastjson.Value, refused *refusal) error {
 			replied = true

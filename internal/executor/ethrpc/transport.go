@@ -37,6 +37,8 @@ type transport struct {
 	header             http.Header
 	http               *http.Transport
 	sockets            chan *websocket.Conn
+	// large holds a token for each large reply to queries that is being read.
+	large chan struct{}
 	// redact removes the URL's parts from text, since dial errors and providers both quote them.
 	redact *redactor
 }
@@ -55,6 +57,7 @@ func newTransport(rawURL string) (*transport, error) {
 	t := &transport{
 		header:  http.Header{"Content-Type": {"application/json"}, "User-Agent": {"kestrel"}},
 		sockets: make(chan *websocket.Conn, maxIdleConns),
+		large:   make(chan struct{}, maxLarge),
 		redact:  newRedactor(u),
 		host:    strings.ToLower(u.Hostname()),
 		http: &http.Transport{
@@ -94,10 +97,10 @@ func (t *transport) hide(err error) error {
 	return errors.New(printable(t.redact.Replace(err.Error())))
 }
 
-// carry sends body and appends the answer to reply. After an error, body may still be in use.
-func (t *transport) carry(ctx context.Context, body []byte, reply *bytes.Buffer) error {
+// carry sends body and appends the answer to reply, unless it has over most bytes. After an error, body may still be in use.
+func (t *transport) carry(ctx context.Context, body []byte, reply *bytes.Buffer, most int64) error {
 	if t.httpURL == "" {
-		return t.overSocket(ctx, body, reply)
+		return t.overSocket(ctx, body, reply, most)
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, t.httpURL, bytes.NewReader(body))
 	if err != nil {
@@ -111,8 +114,8 @@ func (t *transport) carry(ctx context.Context, body []byte, reply *bytes.Buffer)
 		return t.hide(err)
 	}
 	defer func() { _ = resp.Body.Close() }()
-	reply.Grow(int(min(resp.ContentLength, maxReply)) + bytes.MinRead)
-	err = t.readAll(resp.Body, reply)
+	reply.Grow(int(min(resp.ContentLength, most)) + bytes.MinRead)
+	err = t.readAll(resp.Body, reply, most)
 	switch resp.StatusCode {
 	case http.StatusOK:
 		return err
@@ -138,9 +141,9 @@ func forbidden(err error) bool {
 	return status == http.StatusBadRequest || status == http.StatusForbidden || status == http.StatusMethodNotAllowed
 }
 
-func (t *transport) readAll(from io.Reader, reply *bytes.Buffer) error {
-	size, err := reply.ReadFrom(io.LimitReader(from, maxReply+1))
-	if size > maxReply {
+func (t *transport) readAll(from io.Reader, reply *bytes.Buffer, most int64) error {
+	size, err := reply.ReadFrom(io.LimitReader(from, most+1))
+	if size > most {
 		return errReplyLimit
 	}
 	return t.hide(err)
@@ -164,7 +167,7 @@ func (t *transport) dial(ctx context.Context) (*websocket.Conn, error) {
 	return conn, t.hide(err)
 }
 
-func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Buffer) (err error) {
+func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Buffer, most int64) (err error) {
 	var conn *websocket.Conn
 	select {
 	case conn = <-t.sockets:
@@ -175,7 +178,7 @@ func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Bu
 	}
 	release := context.AfterFunc(ctx, func() { _ = conn.Close() })
 	if err = t.hide(conn.WriteMessage(websocket.TextMessage, body)); err == nil {
-		err = t.readMessage(conn, reply)
+		err = t.readMessage(conn, reply, most)
 	}
 	if release() && err == nil {
 		select {
@@ -191,12 +194,12 @@ func (t *transport) overSocket(ctx context.Context, body []byte, reply *bytes.Bu
 	return err
 }
 
-func (t *transport) readMessage(conn *websocket.Conn, into *bytes.Buffer) error {
+func (t *transport) readMessage(conn *websocket.Conn, into *bytes.Buffer, most int64) error {
 	_, message, err := conn.NextReader()
 	if err != nil {
 		return t.hide(err)
 	}
-	return t.readAll(message, into)
+	return t.readAll(message, into, most)
 }
 
 func (t *transport) closeIdle() {

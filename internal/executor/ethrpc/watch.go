@@ -217,7 +217,7 @@ func (e *remote) ask(conn *websocket.Conn, s *scratch, call string) (*fastjson.V
 
 func (e *remote) receive(conn *websocket.Conn, s *scratch) (*fastjson.Value, error) {
 	s.reply.Reset()
-	if err := e.readMessage(conn, &s.reply); err != nil {
+	if err := e.readMessage(conn, &s.reply, maxReply); err != nil {
 		return nil, err
 	}
 	return s.parse(s.reply.Bytes())

@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -114,13 +113,13 @@ func queries(probes []*probe) []chain.Query {
 }
 
 func (one *probe) report(answer *chain.Answer, seen *wire.Observation) {
-	switch word, long := one.Read(answer.Data); {
+	switch word, lack := check.Word(&one.Probe, answer); {
 	case answer.FromSource:
 		seen.Unreadable = append(seen.Unreadable, wire.Unreadable{Probe: one.digest, Detail: answer.Detail, Unfed: true})
 	case answer.Status == chain.Reverted:
 		one.reportUnreadable("its call reverted: "+answer.Detail, seen)
-	case !long:
-		one.reportUnreadable(fmt.Sprintf("its call returned %d bytes, too few for word %d", len(answer.Data), one.Word), seen)
+	case lack != "":
+		one.reportUnreadable(lack, seen)
 	default:
 		seen.Readings = append(seen.Readings, wire.Reading{Probe: one.digest, Value: word})
 	}
