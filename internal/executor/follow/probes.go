@@ -20,11 +20,16 @@ const (
 	trialParts = 16
 	// partGrowth is how much larger parts get after a trial that most passed, or smaller if not.
 	partGrowth = 4
+	// maxGroups is how many reads the prompt probes may have of their own.
+	maxGroups = 128
+	// A probe's company grows after leastCalm answers in a row. Each time that it goes unanswered doubles that, up to mostCalm.
+	leastCalm, mostCalm = 8, 1024
 )
 
 // probes reads the trigger calls. They share requests, so one slow call leaves its neighbours
 // unanswered too. Whatever goes unanswered is therefore set aside and tried in the background, in
-// ever smaller parts, and is read with the rest again once it has been answered.
+// ever smaller parts. Once answered it is read for each block again, but in no more company than it
+// had then: calls that are each quick enough may be too slow together.
 type probes struct {
 	byDigest map[common.Hash]*probe
 	// prompt are read for each block. Those that went unanswered last come first, so that an
@@ -42,6 +47,20 @@ type probe struct {
 	digest common.Hash
 	// trouble is why it was last not answered.
 	trouble string
+	// company, unless zero, is the most probes that its read may hold. It grows when answers, which counts those in a row, reaches calm.
+	company, calm, answers int
+}
+
+// answered lets a probe back towards one read for all, of which there are so many.
+func (one *probe) answered(all int) {
+	if one.answers++; one.answers < one.calm {
+		return
+	}
+	if one.answers = 0; one.company == 0 {
+		one.calm = 0
+	} else if one.company *= partGrowth; one.company >= all {
+		one.company = 0
+	}
 }
 
 // quarantine holds probes that are set aside. They take turns at its trials, of which it runs one at a time.
@@ -80,23 +99,57 @@ func (p *probes) gone(one *probe) bool { return p.byDigest[one.digest] != one }
 func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation) {
 	p.prompt, p.unread = slices.Concat(p.collect(&p.slow), p.collect(&p.suspect), p.prompt), false
 	if len(p.prompt) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, ProbesTimeout) //nolint:forbidigo // It only bounds a call of the Source.
-		defer cancel()
-		asked := p.prompt
-		p.prompt = asked[:0]
-		for i, answer := range source.Read(ctx, seen.At, queries(asked)) {
-			if unanswered(&answer) {
-				p.suspect.admit(asked[i], &answer)
-			} else {
-				asked[i].report(&answer, seen)
-				p.prompt = append(p.prompt, asked[i])
-			}
-		}
+		p.readPrompt(ctx, source, seen)
 	}
 	for _, w := range []*quarantine{&p.suspect, &p.slow} {
 		w.report(seen)
 		w.try(source, seen.At)
 	}
+}
+
+func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Observation) {
+	ctx, cancel := context.WithTimeout(ctx, ProbesTimeout) //nolint:forbidigo // It only bounds a call of the Source.
+	defer cancel()
+	groups := p.takeGroups()
+	answers, reads := make([][]chain.Answer, len(groups)), make([]func(Source), len(groups))
+	for g, group := range groups {
+		answers[g] = make([]chain.Answer, len(group))
+		reads[g] = func(source Source) { copy(answers[g], source.Read(ctx, seen.At, queries(group))) }
+	}
+	source.Together(reads...)
+	for g, group := range groups {
+		for i, one := range group {
+			if answer := &answers[g][i]; unanswered(answer) {
+				one.calm, one.answers = min(max(2*one.calm, leastCalm), mostCalm), 0
+				p.suspect.admit(one, answer)
+			} else {
+				one.answered(len(p.byDigest))
+				one.report(answer, seen)
+				p.prompt = append(p.prompt, one)
+			}
+		}
+	}
+}
+
+// takeGroups divides the prompt probes into reads. Those for which there are too few share a last one, whatever their company.
+func (p *probes) takeGroups() (groups [][]*probe) {
+	var rest []*probe
+	filling := map[int]int{}
+	for _, one := range p.prompt {
+		g, found := filling[one.company]
+		switch {
+		case found && len(groups[g]) != one.company:
+			groups[g] = append(groups[g], one)
+		case len(groups) < maxGroups || one.company == 0:
+			filling[one.company], groups = len(groups), append(groups, []*probe{one})
+		default:
+			rest = append(rest, one)
+		}
+	}
+	if p.prompt = nil; len(rest) > 0 {
+		groups = append(groups, rest)
+	}
+	return groups
 }
 
 // unanswered reports whether a probe may be slow. One whose source has failed was not even sent.
@@ -143,7 +196,7 @@ func (p *probes) collect(w *quarantine) (answered []*probe) {
 			switch {
 			case p.gone(one):
 			case !unanswered(&answers[i]):
-				answered = append(answered, one)
+				one.company, answered = len(tried.probes), append(answered, one)
 			case len(tried.probes) == 1:
 				p.slow.admit(one, &answers[i])
 			default:
