@@ -138,8 +138,8 @@ func newWitnessNode(t *testing.T, node realNode) *witnessNode {
 	return n
 }
 
-func simulation(contract int, gas, value uint64, data ...byte) chain.Query {
-	q := chain.Query{Kind: chain.Call, From: testSigner, Call: order.Call{To: witness(contract), Data: append(data, 0, 0, 0, 0)}, Gas: gas}
+func simulation(contract int, gas, value uint64) chain.Query {
+	q := chain.Query{Kind: chain.Call, From: testSigner, Call: order.Call{To: witness(contract), Data: make([]byte, 4)}, Gas: gas}
 	q.Call.Value.SetUint64(value)
 	return q
 }

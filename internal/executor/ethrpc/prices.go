@@ -42,7 +42,7 @@ func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockR
 	}
 	again, failure := c.query(ctx, e, at, free, canaries)
 	for k, i := range places {
-		q, need := queries[i], uint64(params.MaxTxGas)
+		q, need := queries[i], params.MaxTxGas
 		if q.Kind == chain.Estimate {
 			need = again[k].Number.Uint64() / 4 * 5 // No call is signed with less.
 		}
