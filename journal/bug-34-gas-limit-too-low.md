@@ -1,0 +1,31 @@
+# Bug 34: orders confirmed with no trade, on a gas limit that was too low
+
+**Found by** two independent testers, both models. The case of endpoints without `eth_simulateV1` was already in [the journal](gas-limits.md).
+
+**How it showed.** A contract skips its work, and succeeds, when gas is short. Its orders were `confirmed` with no trade in four cases.
+
+| Case | Cause | Now |
+|---|---|---|
+| A moment's trouble with `eth_simulateV1`: 270 of 270 | Any error with the word "method", or one endpoint's lack of it, turned sizing off for a minute. Any other error did so for one order. | The order waits, and says why. |
+| Behind an order that was never signed: 20 of 20 | Sixteen calls shared a simulation, and saw each other's effects. | Each call has its own. |
+| A call that needs over half of `max_gas` | So much gas was taken for a chain that charges the limit. | That takes two runs that each use exactly what they were given. The order then waits, and asks for a `gas_limit`. |
+| No endpoint has the method | A margin over the estimate was signed. | The call gets all of `max_gas`. |
+
+All four ended in one fallback, the margin over the estimate. The rule is now that a call gets less than all the gas only if its own two runs show that less does the same.
+Where one of several endpoints makes the runs, the limit is at least that wide margin. So one wrong endpoint can still hide a skipped trade there, if it is the only one with the method.
+
+| For endpoints without the method | Verdict |
+|---|---|
+| Wait until the client gives `gas_limit` | Not built. Every such order would expire. |
+| Measure the gas with code at the sender | Not built. That is [a bundle](bug-28-bundles.md), and has its faults. |
+| **All of `max_gas`** | Kept. It is the run that the others are compared with. |
+
+A lane that has seen the method work believes that it is gone only after 10 s of failures. Since the fallback is now safe, a mistake there costs only a larger limit.
+
+**Tests.** `TestGasLimits`, `TestEachCallIsSimulatedAlone`, `TestOrdersWaitOutAMomentsTroubleWithSimulations` and `TestACallThatCannotBeSimulatedGetsAllTheGas` failed before the fix.
+`TestNoLimitIsChosenUntilTheRunsShowOne` came with it. On real processes the testers' cases gave 0 of 300 under each of four faults, 0 of 20 and 0 of 3, and their controls pass.
+On anvil with the method refused, 3 of 3 orders made no trade before, and none after.
+
+**Cost.** An order without `gas_limit` costs two simulations on each endpoint, where a batch cost an eighth of one for each order. Without the method, a signer's balance,
+an order's `max_fee`, a node's cap on fees and the room in a block must all cover `max_gas`, or the order waits. A chain that charges for the limit and lacks the method charges all of it.
+When the method keeps failing, orders wait about 11 s and then go on.
