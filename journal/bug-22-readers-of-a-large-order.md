@@ -6,7 +6,7 @@
 
 **Cause.** Every poll fetches the whole order from the leader each 5 s. Replies share a link with leases, work and stamps, and its queue was bounded in frames and not in bytes.
 
-**Fix.** Orders of over 16 KiB leave a store at 32 MiB a second, over all its links. A reply with such orders waits for its turn, off the link, for up to 1 s. Past that a read gets 503.
+**Fix.** Orders of over 16 KiB leave a store at 32 MiB a second for each token's reads, and as much for its writes. A reply with such orders waits for its turn, off the link, for up to 1 s. Past that a read gets 503.
 Everything else is sent at once. The rule sits where every reply passes, so it also covers listings, conflicts and cancellations.
 
 | Option | Verdict |
@@ -18,8 +18,11 @@ Everything else is sent at once. The rule sits where every reply passes, so it a
 
 I first left the large order out of a write's reply when there was no room. But a single cancellation's 200 and a 409 promise that order. Such a reply is now 504, which is always true of a write.
 
+The first fix had one rate for the whole store. An independent tester, a model, broke it within minutes: one team's reader kept the rate used up, another team's cancellation by prefix could not list its
+17 KB stops, and 200 of 200 traded. The release had cancelled them. So the rate is now each token's own, and a cancellation does not share one with plain reads.
+
 **Tests.** `TestReadersOfLargeOrdersHoldUpNothingElse` and `TestAListingOfLargeOrdersIsSlowedAndNotRefused`. They test the new function, so they could not be run before it.
 
 **On real processes.** None of 300 urgent orders waited over 235 ms on four shared cores, or over 46 ms on 20. The control passed.
 
-**Cost.** While someone reads large orders that fast, other readers of large orders get 503, and a cancellation of one takes effect but may be answered 504. The rate is not shared out by token.
+**Cost.** A token that reads large orders that fast gets 503 for some. Several such tokens together can still fill a link. Executors of version 4 name no token for reads, so theirs share one rate.

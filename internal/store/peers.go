@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
@@ -20,14 +18,14 @@ import (
 // peer is a connected executor, signer or operator.
 type peer struct {
 	*link.Conn
-	pace *rate.Limiter
+	paces *paces
 }
 
 // Send encodes nothing, since the store's lock is what limits a shard's rate. It loses a message
 // only by closing the connection, which its reader reports.
 func (p *peer) Send(m *wire.Message) {
 	if m.Reply != nil {
-		reply, delay := paced(p.pace, m.Reply, time.Now())
+		reply, delay := p.paces.paced(m.Reply, time.Now())
 		if delay > 0 {
 			time.AfterFunc(delay, func() { _ = p.DeferMessage(m) })
 			return
@@ -55,7 +53,7 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		s.serveBackup(ctx, conn)
 		return
 	}
-	p := &peer{conn, s.pace}
+	p := &peer{conn, &s.paces}
 	s.join(p)
 	defer s.part(p)
 	var replacing sync.WaitGroup

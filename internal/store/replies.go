@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -11,7 +12,7 @@ import (
 )
 
 // A small request can name a large order, and replies share their link with leases and work. So large
-// orders leave a store at a bounded rate, and nothing else waits for them.
+// orders leave a store at a bounded rate for each token, and nothing else waits for them.
 const (
 	largeOrder = 16 << 10
 	// largeRate, in bytes a second, is a quarter of a link of 1 Gbit/s.
@@ -20,7 +21,13 @@ const (
 	largeDelay = time.Second
 )
 
-func newPace() *rate.Limiter { return rate.NewLimiter(largeRate, ledger.MaxReplyBytes) }
+// paces holds a rate for each token's writes, and for its reads. The zero value is ready, and it is safe for concurrent use.
+type paces struct{ byName sync.Map }
+
+func (p *paces) of(name string) *rate.Limiter {
+	pace, _ := p.byName.LoadOrStore(name, rate.NewLimiter(largeRate, ledger.MaxReplyBytes))
+	return pace.(*rate.Limiter)
+}
 
 func largeBytes(o order.Redacted) int {
 	if size := o.Msgsize(); size > largeOrder {
@@ -31,7 +38,7 @@ func largeBytes(o order.Redacted) int {
 
 // paced returns what to send for a reply, and how much later. Without room, a read is refused. So is the answer
 // to a write that would show large orders which its request did not bring, and its sender must ask again.
-func paced(pace *rate.Limiter, reply *wire.Reply, now time.Time) (*wire.Reply, time.Duration) {
+func (p *paces) paced(reply *wire.Reply, now time.Time) (*wire.Reply, time.Duration) {
 	size := 0
 	for _, o := range reply.Orders {
 		size += largeBytes(o)
@@ -44,6 +51,7 @@ func paced(pace *rate.Limiter, reply *wire.Reply, now time.Time) (*wire.Reply, t
 	if size == 0 {
 		return reply, 0
 	}
+	pace := p.of(reply.For)
 	turn := pace.ReserveN(now, min(size, pace.Burst()))
 	if delay := turn.DelayFrom(now); delay <= largeDelay {
 		return reply, delay

@@ -13,10 +13,10 @@ func orderOf(size int) order.Redacted {
 }
 
 func TestReadersOfLargeOrdersHoldUpNothingElse(t *testing.T) {
-	pace, now, large := newPace(), time.Now(), orderOf(1<<20)
+	pace, now, large := new(paces), time.Now(), orderOf(1<<20)
 	sent := 0
 	for range 5000 {
-		reply, delay := paced(pace, &wire.Reply{ID: 7, Orders: []order.Redacted{large}}, now)
+		reply, delay := pace.paced(&wire.Reply{ID: 7, Orders: []order.Redacted{large}}, now)
 		if sent += len(reply.Orders); delay > time.Second || reply.ID != 7 || len(reply.Orders) == 0 && reply.Problem != wire.Busy {
 			t.Fatalf("after %s came %+v", delay, reply)
 		}
@@ -27,24 +27,25 @@ func TestReadersOfLargeOrdersHoldUpNothingElse(t *testing.T) {
 	for _, other := range []*wire.Reply{
 		{Orders: []order.Redacted{orderOf(1000)}},
 		{Results: []wire.Result{{Status: wire.Saved, Order: large}}},
+		{Orders: []order.Redacted{large, large, large}, For: "another token"},
 	} {
-		if reply, delay := paced(pace, other, now); reply != other || delay != 0 {
+		if reply, delay := pace.paced(other, now); reply != other || delay != 0 {
 			t.Errorf("another reply was changed, or delayed by %s", delay)
 		}
 	}
-	reply, delay := paced(pace, &wire.Reply{Results: []wire.Result{{Status: wire.Conflict, Order: large}, {Status: wire.Saved, Order: large}}}, now)
+	reply, delay := pace.paced(&wire.Reply{Results: []wire.Result{{Status: wire.Conflict, Order: large}, {Status: wire.Saved, Order: large}}}, now)
 	if delay != 0 || reply.Problem != wire.Indeterminate || reply.Results != nil {
 		t.Errorf("a write was answered %+v after %s", reply, delay)
 	}
 }
 
 func TestAListingOfLargeOrdersIsSlowedAndNotRefused(t *testing.T) {
-	pace, now, page := newPace(), time.Now(), new(wire.Reply)
+	pace, now, page := new(paces), time.Now(), new(wire.Reply)
 	for range 17 {
 		page.Orders = append(page.Orders, orderOf(1<<20))
 	}
 	for number := range 200 {
-		reply, delay := paced(pace, page, now)
+		reply, delay := pace.paced(page, now)
 		if now = now.Add(delay); reply != page {
 			t.Fatalf("page %d was answered %+v", number, reply)
 		}

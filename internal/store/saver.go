@@ -134,7 +134,9 @@ func (s *store) scan(first scan) error {
 		if patience := next.request.Patience; patience != 0 && time.Since(next.since) > patience {
 			next.refuse()
 		} else {
-			next.peer.Send(&wire.Message{Reply: ledger.Scan(s.disk, next.request)})
+			reply := ledger.Scan(s.disk, next.request)
+			reply.For = next.request.By
+			next.peer.Send(&wire.Message{Reply: reply})
 		}
 	}
 	return nil

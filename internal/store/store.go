@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -49,7 +48,7 @@ type store struct {
 	saver   saver
 	inbox   inbox
 	notes   notes
-	pace    *rate.Limiter
+	paces   paces
 	// warmFrom is the first term of which this process applied a command while its leader was alive, or zero. warmTo is the last.
 	warmFrom, warmTo atomic.Uint64
 	// turns counts the times that findHeir has had the lock.
@@ -138,7 +137,7 @@ func run(ctx context.Context, node *config.Node) error {
 
 func open(node *config.Node, shard int) (s *store, err error) {
 	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox(), notes: newNotes(node.Name)}
-	s.witnesses, s.pace = newPanel(node, shard), newPace()
+	s.witnesses = newPanel(node, shard)
 	s.saver.scans = make(chan scan, maxScans)
 	s.saver.sound, s.saver.fail = context.WithCancelCause(context.Background())
 	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })

@@ -32,7 +32,7 @@ type Request struct {
 	Recover *Recover
 	Upgrade *Upgrade
 	Deliver *Delivery
-	// By goes with Submit and Cancel, and is the name of the client's token.
+	// By is the name of the client's token. With a read it only names whom the reply's size is counted against.
 	By string
 	// Find is answered with the Orders that has an attempt with this hash, unless that is its only one and was mined. It needs version 4.
 	Find *common.Hash
@@ -132,6 +132,8 @@ type Reply struct {
 	Place *Place
 	// Last is the last key that a List looked at, if that is not the last of Orders.
 	Last string
+	// For is the request's By. It stays with the store.
+	For string `msg:"-"`
 }
 
 // Problem is why a whole request has no answer.

@@ -40,7 +40,7 @@ func (s *server) lostItsBraces(x *exchange, key string) *client.Problem {
 		return nil
 	}
 	find := func(key string) *order.Order {
-		reply, refusal := read(x.request.Context(), s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}})
+		reply, refusal := read(x.request.Context(), s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}, By: x.token.Name})
 		if refusal != nil {
 			return nil // A shard that is down must not keep a key from being barred.
 		}
@@ -119,7 +119,7 @@ func (w *sweep) leavesOut(shard *storeclient.Shard) bool { return w.before[shard
 
 func (w *sweep) run(ctx context.Context, shard *storeclient.Shard) *client.Problem {
 	for after, more := "", !w.leavesOut(shard); more; {
-		page, refusal := read(ctx, shard, wire.Request{List: &wire.List{Prefix: w.prefix, After: after, Limit: maxPage}})
+		page, refusal := read(ctx, shard, wire.Request{List: &wire.List{Prefix: w.prefix, After: after, Limit: maxPage}, By: w.x.token.Name})
 		if incomplete(page) {
 			w.recovering.Store(true)
 		}
@@ -145,7 +145,7 @@ func (w *sweep) reached(ctx context.Context, shard *storeclient.Shard, orders []
 	for _, o := range orders {
 		first := o
 		if o.ID >= before && order.IsSuccessor(o.Spec.Key) {
-			reply, refusal := read(ctx, shard, wire.Request{Get: &wire.Get{Key: order.FirstKey(o.Spec.Key)}})
+			reply, refusal := read(ctx, shard, wire.Request{Get: &wire.Get{Key: order.FirstKey(o.Spec.Key)}, By: w.x.token.Name})
 			if refusal != nil {
 				return nil, refusal
 			}

@@ -113,7 +113,7 @@ func (s *server) slots(x *exchange, slots wire.Slots) (*wire.Reply, *client.Prob
 	if refusal != nil {
 		return nil, refusal
 	}
-	return read(x.request.Context(), shard, wire.Request{Slots: &slots})
+	return read(x.request.Context(), shard, wire.Request{Slots: &slots, By: x.reader()})
 }
 
 func (s *server) journal(x *exchange) *client.Problem {

@@ -74,7 +74,7 @@ func (s *server) readPages(x *exchange, list wire.List, before cursor) ([]*wire.
 				return cmp.Or(refusal, needsUpgrade("state", listsByState, version))
 			}
 		}
-		pages[shard.Number], refusal = read(x.request.Context(), shard, wire.Request{List: &own})
+		pages[shard.Number], refusal = read(x.request.Context(), shard, wire.Request{List: &own, By: x.reader()})
 		return refusal
 	})...)
 }

@@ -9,7 +9,8 @@ import (
 
 func TestBehindAProxyMetricsNeedAToken(t *testing.T) {
 	r := newRig(t, 1, func(r *rig) { r.deps.Node.Cluster.Executors[0].BehindTLSProxy = true })
-	reply := must.Get(r.http.Get(r.url + "/metrics"))
+	reply, err := r.http.Get(r.url + "/metrics")
+	must.Do(t, err)
 	if must.Do(t, reply.Body.Close()); reply.StatusCode != http.StatusUnauthorized {
 		t.Errorf("without one they get %s", reply.Status)
 	}

@@ -104,7 +104,7 @@ func (x *exchange) wait() (order.State, time.Duration, *client.Problem) {
 // await reads an order, once it has come far enough or the time is up.
 func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) (*wire.Reply, *client.Problem) {
 	look := func() (*wire.Reply, *client.Problem) {
-		return read(x.request.Context(), shard, wire.Request{Get: &wire.Get{Key: get.Key}})
+		return read(x.request.Context(), shard, wire.Request{Get: &wire.Get{Key: get.Key}, By: x.reader()})
 	}
 	if get.Timeout == 0 {
 		return look()
@@ -114,7 +114,7 @@ func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) (*wi
 	deadline := time.Now().Add(get.Timeout)
 	for left := get.Timeout; ; {
 		get.Timeout = min(left, maxHold)
-		reply, _, refusal := ask(ctx, shard, get.Timeout, wire.Request{Get: &get})
+		reply, _, refusal := ask(ctx, shard, get.Timeout, wire.Request{Get: &get, By: x.reader()})
 		if refusal == nil {
 			left -= get.Timeout
 		} else { // A failover may have cut it short, or the leader holds too many.
@@ -181,7 +181,7 @@ func (s *server) findInStore(x *exchange, hash common.Hash) (*order.Order, *clie
 		if version, refusal := s.versionUpTo(shard, findsByHash); version < findsByHash {
 			return refusal
 		}
-		reply, refusal := read(x.request.Context(), shard, wire.Request{Find: &hash})
+		reply, refusal := read(x.request.Context(), shard, wire.Request{Find: &hash, By: x.reader()})
 		if refusal == nil {
 			found[shard.Number] = cmp.Or(reply.Page()...)
 		}

@@ -29,7 +29,7 @@ func (s *server) position(x *exchange) *client.Problem {
 	next := make(cursor, len(s.Store.Shards))
 	var recovering atomic.Uint64
 	refusals := onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem {
-		page, refusal := read(x.request.Context(), shard, wire.Request{List: &wire.List{Prefix: prefix, Limit: 1}})
+		page, refusal := read(x.request.Context(), shard, wire.Request{List: &wire.List{Prefix: prefix, Limit: 1}, By: x.token.Name})
 		if refusal != nil {
 			return refusal
 		}

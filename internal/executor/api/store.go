@@ -38,6 +38,9 @@ func outcomeUnknown() *client.Problem {
 	return problem(client.CodeOutcomeUnknown, "the store did not confirm this in time, and it may or may not have been saved; send the same request again, to any executor")
 }
 
+// reader is whom a plain read is counted against. It is not the token itself, whose reads must not hold up its cancellations.
+func (x *exchange) reader() string { return x.token.Name + " reading" }
+
 // read asks for something that changes nothing.
 func read(ctx context.Context, shard *storeclient.Shard, request wire.Request) (*wire.Reply, *client.Problem) {
 	reply, _, refusal := ask(ctx, shard, 0, request)

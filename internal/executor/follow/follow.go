@@ -139,9 +139,7 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	f.observedAt, f.observed, f.repeated = now, head.BlockRef, head.BlockRef == f.state.Chain.Cursor
 	seen := &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}
-	if f.profile.FeeRule().Backlog == nil { // Otherwise tips buy nothing.
-		seen.Suggested = f.suggestion.latest(f.source, head.BlockRef, now)
-	}
+	seen.Suggested = f.suggested(head.BlockRef, now)
 	if f.waiting {
 		return seen, nil // The answer will say whether an order has come meanwhile.
 	}

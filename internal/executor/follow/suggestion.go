@@ -16,10 +16,11 @@ type suggestion struct {
 	tip     uint64
 }
 
-// latest returns the last that was read, or zero.
-func (s *suggestion) latest(source Source, head order.BlockRef, now time.Duration) uint64 {
-	if s.answers == nil && now >= s.askAt {
-		s.answers, s.askAt = source.Try(head, []chain.Query{{Kind: chain.Tip}}), now+suggestionPeriod
+// suggested returns the last that was read, or zero. It reads none where transactions go in order of arrival.
+func (f *Follower) suggested(head order.BlockRef, now time.Duration) uint64 {
+	s := &f.suggestion
+	if s.answers == nil && now >= s.askAt && f.profile.FeeRule().Backlog == nil {
+		s.answers, s.askAt = f.source.Try(head, []chain.Query{{Kind: chain.Tip}}), now+suggestionPeriod
 	}
 	select {
 	case answers := <-s.answers:

@@ -12,7 +12,7 @@ import (
 const maxHashes = ledger.MaxReplyBytes / common.HashLength
 
 func (s *session) reply(request *wire.Request, reply *wire.Reply) {
-	reply.ID = request.ID
+	reply.ID, reply.For = request.ID, request.By
 	s.Send(&wire.Message{Reply: reply})
 }
 
