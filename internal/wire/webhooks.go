@@ -10,6 +10,8 @@ type Delivery struct {
 	Through uint64
 	// Failure is why the next one was not. It gives the turn up.
 	Failure string
+	// Refused is why the next one is not, while later ones are. It keeps the turn.
+	Refused string
 }
 
 // PartWebhook and a webhook's name are the name of the part of a configuration that says which events it gets.

@@ -1938,13 +1938,14 @@ func (z *Configure) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Delivery) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Delivery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Webhook)
 	o = msgp.AppendUint64(o, z.Through)
 	o = msgp.AppendString(o, z.Failure)
+	o = msgp.AppendString(o, z.Refused)
 	return
 }
 
@@ -1981,6 +1982,14 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Refused, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1994,8 +2003,8 @@ func (z *Delivery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Delivery) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Webhook) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Failure)
+func (z *Delivery) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Webhook) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Failure) + msgp.StringPrefixSize + len(z.Refused)
 	return
 }
 
@@ -9226,11 +9235,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Deliver == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Deliver.Webhook)
-		o = msgp.AppendUint64(o, z.Deliver.Through)
-		o = msgp.AppendString(o, z.Deliver.Failure)
+		o, err = z.Deliver.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deliver")
+			return
+		}
 	}
 	o = msgp.AppendString(o, z.By)
 	if z.Find == nil {
@@ -9665,44 +9674,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Deliver == nil {
 				z.Deliver = new(Delivery)
 			}
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Deliver.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Deliver")
 				return
-			}
-			for zb0010 > 0 {
-				z.Deliver.Webhook, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Deliver", "Webhook")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				z.Deliver.Through, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Deliver", "Through")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				z.Deliver.Failure, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Deliver", "Failure")
-					return
-				}
-				if zb0010--; zb0010 == 0 {
-					break
-				}
-				for ; zb0010 > 0; zb0010-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -9819,7 +9794,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Deliver == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.Deliver.Webhook) + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Deliver.Failure)
+		s += z.Deliver.Msgsize()
 	}
 	s += msgp.StringPrefixSize + len(z.By)
 	if z.Find == nil {

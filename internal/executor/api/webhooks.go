@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/tls"
@@ -17,9 +18,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -32,11 +31,9 @@ import (
 const (
 	// turnPoll is how often an executor asks for a turn that is another's.
 	turnPoll = 500 * time.Millisecond
-	// postsAtOnce bounds one shard's requests to one receiver.
-	postsAtOnce = 64
-	postTimeout = 15 * time.Second
-	// A message is tried for retryFor. Then the turn passes to another executor, which may reach the receiver.
-	retryFor      = 10 * time.Second
+	// reportPeriod is how often the holder of a turn says how far it has come, and so bounds what a failover repeats.
+	reportPeriod  = 250 * time.Millisecond
+	postTimeout   = 15 * time.Second
 	maxRetryAfter = time.Minute
 )
 
@@ -87,7 +84,13 @@ func (c *courier) run(ctx context.Context) {
 		case refusal != nil:
 			sleep(ctx, turnPoll)
 		default:
-			said.Through, said.Failure = c.deliverPage(ctx, turn)
+			var err error
+			if said.Through, err = c.hold(ctx, turn); errors.Is(err, errGone) {
+				said.Through, err = c.admitLoss(ctx, said.Through)
+			}
+			if err != nil {
+				said.Failure = err.Error()
+			}
 		}
 	}
 }
@@ -99,59 +102,99 @@ func sleep(ctx context.Context, d time.Duration) {
 	}
 }
 
-// deliverPage returns the number of the event up to which all are now delivered, and why the next is not, if it was tried.
-func (c *courier) deliverPage(ctx context.Context, turn *wire.Reply) (through uint64, failure string) {
-	wanted := wire.Events{After: turn.Cursor, Limit: maxPage, Timeout: keepAlive}
-	if turn.Detail != "" { // The last turn failed. Until its event is taken, those behind it would only be repeated.
-		wanted.Limit = 1
-	}
-	page, _, refusal := ask(ctx, c.shard, keepAlive, wire.Request{Events: &wanted})
-	var err error
-	switch through = turn.Cursor; {
-	case refusal == nil:
-		through, err = c.deliver(ctx, turn.Cursor, page.Events)
-	case refusal.Code == client.CodeCursorGone:
-		through, err = c.admitLoss(ctx, turn.Cursor)
-	default:
-		sleep(ctx, retryPause)
-	}
-	if err != nil {
-		failure = err.Error()
-	}
-	return through, failure
-}
+var errGone = errors.New("the next events are gone")
 
-// deliver sends the events that follow number after: different keys' side by side, and one key's in turn.
-func (c *courier) deliver(ctx context.Context, after uint64, events []order.Event) (through uint64, err error) {
-	var keys []string
-	byKey, owed := map[string][]int{}, make([]bool, len(events))
-	for i, e := range events {
-		if owed[i] = strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State) && !ofFence(&e); owed[i] {
-			if byKey[e.Key] = append(byKey[e.Key], i); len(byKey[e.Key]) == 1 {
-				keys = append(keys, e.Key)
+// hold delivers for as long as the turn lasts. It returns the number of the event up to which all are delivered, and why it gave up, if it did.
+func (c *courier) hold(ctx context.Context, turn *wire.Reply) (through uint64, err error) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	box, receipts, pages, reports := newOutbox(turn.Cursor, turn.Detail != ""), make(chan receipt, postsAtOnce+1), make(chan eventPage), make(chan wire.Delivery)
+	tasks.Go(func() { end(c.readOn(ctx, turn.Cursor, pages)) })
+	tasks.Go(func() { c.keepReporting(ctx, reports); end(nil) })
+	reportDue, retryDue := time.NewTicker(reportPeriod), time.NewTimer(0)
+	defer reportDue.Stop()
+	for ctx.Err() == nil {
+		for l, ok := box.next(time.Now()); ok; l, ok = box.next(time.Now()) {
+			tasks.Go(func() { receipts <- c.post(ctx, l) })
+		}
+		if box.hopeless {
+			end(cmp.Or(box.failure, errors.New("the receiver refused an event that it had taken")))
+		}
+		if len(box.failed) > 0 {
+			retryDue.Reset(failureGap / 4)
+		}
+		room := pages
+		if !box.hasRoom() {
+			room = nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-retryDue.C:
+		case page := <-room:
+			threads.Expect(len(page.Events))
+			box.add(c.letters(page.Cursor-uint64(len(page.Events)), page.Events), page.Cursor)
+		case r := <-receipts:
+			box.note(r, time.Now())
+		case <-reportDue.C:
+			said := wire.Delivery{Webhook: c.Name}
+			said.Through, said.Refused = box.progress()
+			select {
+			case reports <- said:
+			default: // The last report is still on its way.
 			}
 		}
 	}
-	threads.Expect(len(keys))
-	posts, ctx := errgroup.WithContext(ctx)
-	posts.SetLimit(postsAtOnce)
-	for _, key := range keys {
-		posts.Go(func() error {
-			for _, i := range byKey[key] {
-				e := &events[i]
-				if err := c.send(ctx, c.eventID(e, after+1+uint64(i)), message("order."+e.State.String(), e.At, appendEvent(nil, e, ""))); err != nil {
-					return fmt.Errorf("the event of %q: %w", key, err)
-				}
-				owed[i] = false
+	if through, _ = box.progress(); !errors.Is(context.Cause(ctx), context.Canceled) {
+		err = context.Cause(ctx)
+	}
+	return through, err
+}
+
+// readOn sends the shard's events to pages, until ctx ends or the next are gone.
+func (c *courier) readOn(ctx context.Context, after uint64, pages chan<- eventPage) error {
+	for ctx.Err() == nil {
+		switch page, _, refusal := ask(ctx, c.shard, keepAlive, wire.Request{Events: &wire.Events{After: after, Limit: maxPage, Timeout: keepAlive}}); {
+		case refusal != nil && refusal.Code == client.CodeCursorGone:
+			return errGone
+		case refusal != nil:
+			sleep(ctx, retryPause)
+		case len(page.Events) > 0:
+			after = page.Cursor
+			select {
+			case pages <- eventPage{c.shard.Number, page}:
+			case <-ctx.Done():
 			}
-			return nil
-		})
+		}
 	}
-	err = posts.Wait()
-	if first := slices.Index(owed, true); first >= 0 {
-		return after + uint64(first), err
+	return nil
+}
+
+// keepReporting passes reports to the leader, until the turn is another's or the leader has been silent for long.
+func (c *courier) keepReporting(ctx context.Context, reports <-chan wire.Delivery) {
+	for heard := time.Now(); time.Since(heard) < maxOutage; {
+		select {
+		case <-ctx.Done():
+			return
+		case said := <-reports:
+			if reply, refusal := read(ctx, c.shard, wire.Request{Deliver: &said}); refusal == nil {
+				heard = time.Now()
+			} else if reply != nil && reply.Problem == wire.Denied {
+				return
+			}
+		}
 	}
-	return after + uint64(len(events)), err
+}
+
+// letters returns the messages that the webhook is owed for the events that follow number after.
+func (c *courier) letters(after uint64, events []order.Event) (owed []letter) {
+	for i := range events {
+		if e, number := &events[i], after+1+uint64(i); strings.HasPrefix(e.Key, c.Prefix) && slices.Contains(c.States, e.State) && !ofFence(e) {
+			owed = append(owed, letter{number, e.Key, c.eventID(e, number), message("order."+e.State.String(), e.At, appendEvent(nil, e, ""))})
+		}
+	}
+	return owed
 }
 
 // admitLoss tells the receiver that the events after a number are gone, and only then skips to the oldest that is kept.
@@ -162,8 +205,9 @@ func (c *courier) admitLoss(ctx context.Context, after uint64) (through uint64, 
 	}
 	through = oldest.Cursor - uint64(len(oldest.Events))
 	notice := message("events.lost", order.TimeOf(time.Now()), fmt.Appendf(nil, `{"shard":%d}`, c.shard.Number))
-	if err := c.send(ctx, c.id("lost_", through), notice); err != nil {
-		return after, fmt.Errorf("the notice of lost events: %w", err)
+	if r := c.post(ctx, letter{id: c.id("lost_", through), body: notice}); r.err != nil {
+		sleep(ctx, r.retryAfter)
+		return after, fmt.Errorf("the notice of lost events: %w", r.err)
 	}
 	return through, nil
 }
@@ -195,41 +239,33 @@ func message(kind string, at order.Time, data []byte) []byte {
 	return append(append(o.name("data"), data...), '}')
 }
 
-func (c *courier) send(ctx context.Context, id string, body []byte) error {
-	pauses := backoff.NewExponentialBackOff()
-	pauses.InitialInterval = retryPause
-	_, err := backoff.Retry(ctx, func() (struct{}, error) { return struct{}{}, c.post(ctx, id, body) }, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(retryFor))
-	return err
-}
-
-// post's error holds neither the URL, which may be a secret, nor the receiver's words.
-func (c *courier) post(ctx context.Context, id string, body []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URL, bytes.NewReader(body))
+// post gives an error that holds neither the URL, which may be a secret, nor the receiver's words.
+func (c *courier) post(ctx context.Context, l letter) receipt {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.URL, bytes.NewReader(l.body))
 	if err != nil {
-		return errors.New("the URL is not valid")
+		return receipt{letter: l, err: errors.New("the URL is not valid")}
 	}
 	now, signatures := time.Now(), make([]string, len(c.Keys))
 	for i, key := range c.Keys {
 		signer, _ := standardwebhooks.NewWebhookRaw(key) // It refuses only an empty key, and signing cannot fail.
-		signatures[i], _ = signer.Sign(id, now, body)
+		signatures[i], _ = signer.Sign(l.id, now, l.body)
 	}
 	request.Header["Content-Type"] = jsonType
-	request.Header.Set(standardwebhooks.HeaderWebhookID, id)
+	request.Header.Set(standardwebhooks.HeaderWebhookID, l.id)
 	request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standardwebhooks.HeaderWebhookSignature, strings.Join(signatures, " "))
 	response, err := c.web.Do(request)
 	if err != nil {
-		return unanswered(err)
+		return receipt{letter: l, err: unanswered(err)}
 	}
 	_, _ = io.CopyN(io.Discard, response.Body, maxHeaderBytes) // Only so that the connection is kept.
 	_ = response.Body.Close()
-	if response.StatusCode/100 == 2 {
-		return nil
+	r := receipt{letter: l, status: response.StatusCode, took: time.Since(now)}
+	if response.StatusCode/100 != 2 {
+		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32) // Zero leaves it to our back-off.
+		r.err, r.retryAfter = fmt.Errorf("the receiver answered %d", response.StatusCode), min(time.Duration(seconds)*time.Second, maxRetryAfter)
 	}
-	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32); err == nil {
-		sleep(ctx, min(time.Duration(seconds)*time.Second, maxRetryAfter))
-	}
-	return fmt.Errorf("the receiver answered %d", response.StatusCode)
+	return r
 }
 
 // unanswered words a failed request afresh, since net/http quotes the receiver's bytes, which may repeat the URL.

@@ -4,15 +4,11 @@ import (
 	"bufio"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/go-json-experiment/json"
 
-	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -34,28 +30,19 @@ func TestAFailedPostRepeatsNothingOfItsReceiver(t *testing.T) {
 			_, _ = conn.Close(), listener.Close()
 		}()
 		c := courier{Webhook: config.Webhook{URL: "http://" + listener.Addr().String() + "/" + secret}, web: newWebhookClient()}
-		if err := c.post(t.Context(), "id", nil); err == nil || strings.Contains(err.Error(), secret) {
+		if err := c.post(t.Context(), letter{}).err; err == nil || strings.Contains(err.Error(), secret) {
 			t.Errorf("got %v", err)
 		}
 	}
 }
 
 // posted returns the ID of each message that a courier sends for the events after a number, by key.
-func posted(t *testing.T, after uint64, events ...order.Event) map[string]string {
-	var mu sync.Mutex
+func posted(after uint64, events ...order.Event) map[string]string {
 	ids := map[string]string{}
-	receiver := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var message struct {
-			Data client.Event `json:"data"`
-		}
-		must.Get(0, json.UnmarshalRead(r.Body, &message))
-		mu.Lock()
-		defer mu.Unlock()
-		ids[message.Data.Key] = r.Header.Get("webhook-id")
-	}))
-	defer receiver.Close()
-	hook := config.Webhook{URL: receiver.URL, States: []order.State{order.Included, order.Confirmed, order.Failed}}
-	must.Get((&courier{Webhook: hook, cluster: "test", shard: &storeclient.Shard{}, web: newWebhookClient()}).deliver(t.Context(), after, events))
+	hook := config.Webhook{States: []order.State{order.Included, order.Confirmed, order.Failed}}
+	for _, l := range (&courier{Webhook: hook, cluster: "test", shard: &storeclient.Shard{}}).letters(after, events) {
+		ids[l.key] = l.id
+	}
 	return ids
 }
 
@@ -77,14 +64,14 @@ func TestAnEndThatComesAgainAfterARestoreHasTheSameID(t *testing.T) {
 		"two failures with successors":         {event("k", order.Failed, "k/1"), event("k/1", order.Failed, "k/2"), false},
 		"an inclusion, which a reorg can undo": {event("k", order.Included, ""), event("k", order.Included, ""), false},
 	} {
-		if before, after := posted(t, 7, c.before)[c.before.Key], posted(t, 1<<40, c.after)[c.after.Key]; (before == after) != c.same {
+		if before, after := posted(7, c.before)[c.before.Key], posted(1<<40, c.after)[c.after.Key]; (before == after) != c.same {
 			t.Errorf("%s: %s, and then %s", name, before, after)
 		}
 	}
 }
 
 func TestAnEventOfVersion4KeepsTheIDThatItsBuildGivesIt(t *testing.T) {
-	if got := posted(t, 7, order.Event{Key: "k", State: order.Confirmed, At: 1})["k"]; got != "evt_"+(cursor{0, 8}).encode("test") {
+	if got := posted(7, order.Event{Key: "k", State: order.Confirmed, At: 1})["k"]; got != "evt_"+(cursor{0, 8}).encode("test") {
 		t.Errorf("got %s", got)
 	}
 }
@@ -92,7 +79,7 @@ func TestAnEventOfVersion4KeepsTheIDThatItsBuildGivesIt(t *testing.T) {
 func TestOnlyAFencesOwnEventsAreLeftOut(t *testing.T) {
 	clients, fences := order.FenceKey(common.Hash{}, 0), order.FenceKey(common.Hash{}, 1)
 	for _, owners := range [][2]order.Owner{{order.OfClient, order.OfFence}, {}} {
-		got := posted(t, 0, order.Event{Key: clients, State: order.Confirmed, At: 1, Owner: owners[0]},
+		got := posted(0, order.Event{Key: clients, State: order.Confirmed, At: 1, Owner: owners[0]},
 			order.Event{Key: fences, State: order.Failed, Reason: order.Fenced, At: 1, Owner: owners[1]})
 		if len(got) != 1 || got[clients] == "" {
 			t.Errorf("with the owners %v, got %v", owners, got)

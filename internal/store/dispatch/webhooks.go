@@ -21,6 +21,8 @@ type webhook struct {
 	holder *session
 	// failure is why the last turn was given up, until another achieves something.
 	failure string
+	// refused is what the holder says of the keys that it has passed.
+	refused string
 	// mark was the newest event at markedAt. It moves on once it is delivered.
 	mark     uint64
 	markedAt time.Duration
@@ -62,7 +64,7 @@ func (l *Leader) deliver(s *session, r *wire.Request) {
 		s.reply(r, &wire.Reply{Problem: wire.Denied})
 		return
 	}
-	if w.holder = s; said.Failure != "" {
+	if w.holder, w.refused = s, said.Refused; said.Failure != "" {
 		w.holder, w.failure = nil, s.Name+": "+said.Failure
 	} else if said.Through > through {
 		w.failure = ""
@@ -90,6 +92,8 @@ func (l *Leader) reviewWebhooks() {
 			l.propose(ledger.Op{Delivered: &wire.Delivery{Webhook: w.name, Through: w.mark}}, func(ledger.Outcome) {})
 		case known && through >= w.mark:
 			w.mark, w.markedAt = l.ledger.LastEvent(), l.now.Monotonic
+		case w.refused != "" && l.mayDeliver(w.holder, w):
+			detail = fmt.Sprintf("in shard %d, %s", l.cfg.Shard, w.refused)
 		default:
 			cause := "no executor with most nodes' table for it is up"
 			if l.mayDeliver(w.holder, w) {

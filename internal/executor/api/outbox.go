@@ -1,0 +1,210 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// postsAtOnce bounds one shard's requests to one receiver.
+	postsAtOnce = 64
+	// maxOwed bounds the messages that a courier keeps while their keys are refused.
+	maxOwed = 100_000
+	// A refused message is tried again after retryPause, and then after twice as long each time, up to maxBackoff.
+	maxBackoff = 15 * time.Second
+	// failureGap is the rest after a failure, which bounds what a receiver that is down or over its limit is sent.
+	failureGap = 20 * time.Millisecond
+	// A receiver that has taken nothing for retryFor may be reached by another executor.
+	retryFor = 10 * time.Second
+	// slowPost is the time from which a post suggests that the receiver queues them.
+	slowPost = postTimeout / 3
+)
+
+// letter is one message, and the number of its event.
+type letter struct {
+	number  uint64
+	key, id string
+	body    []byte
+}
+
+// line is one key's letters that are not taken yet. Only its first is ever posted.
+type line struct {
+	letters []letter
+	due     time.Time
+	backoff time.Duration
+	// failure is the first letter's last. own means that the receiver has since been shown to work.
+	failure error
+	own     bool
+	// apart means that it is being posted outside the window, since its post may hang.
+	apart bool
+}
+
+// receipt is what came of a post.
+type receipt struct {
+	letter
+	err        error
+	status     int
+	took       time.Duration
+	retryAfter time.Duration
+}
+
+// outbox decides which of a turn's letters to post, and when. A key that is refused waits by itself while the others go on,
+// and nothing that was taken is posted again, but for one letter that tests the receiver.
+type outbox struct {
+	// read is the number of the last event that was looked at.
+	read  uint64
+	lines map[string]*line
+	owed  int
+	// fresh lines have a first letter that is untried, and failed ones are in the order in which they fall due. Neither is being posted.
+	fresh, failed []*line
+	retriedLast   bool
+	// posting of window posts are under way. The window halves at a failure, and grows by one when a whole one is taken.
+	posting, postingOwn int
+	window              float64
+	// Nothing is posted before quietUntil, and nothing is retried before retryAt.
+	quietUntil, retryAt time.Time
+	// failure is the last that may be the receiver's, which has taken nothing since failingSince.
+	failure      error
+	failingSince time.Time
+	// lastTaken is the letter with the highest number that was taken. testing means that it is being posted again.
+	lastTaken letter
+	testing   bool
+	// hopeless means that the turn should pass to another executor.
+	hopeless bool
+}
+
+// newOutbox starts after an event, and with one post at a time if the last turn failed.
+func newOutbox(after uint64, warily bool) *outbox {
+	o := &outbox{read: after, lines: map[string]*line{}, window: postsAtOnce}
+	if warily {
+		o.window = 1
+	}
+	return o
+}
+
+func (o *outbox) hasRoom() bool { return len(o.fresh) < maxPage && o.owed < maxOwed }
+
+// add takes the letters of the events up to a number.
+func (o *outbox) add(letters []letter, read uint64) {
+	for _, l := range letters {
+		if o.lines[l.key] == nil {
+			o.lines[l.key] = &line{}
+			o.fresh = append(o.fresh, o.lines[l.key])
+		}
+		o.lines[l.key].letters = append(o.lines[l.key].letters, l)
+	}
+	o.read, o.owed = read, o.owed+len(letters)
+}
+
+// next returns a letter to post now. Fresh lines and failed ones take turns, so that neither starves the other.
+func (o *outbox) next(now time.Time) (l letter, ok bool) {
+	if o.hopeless || o.testing || now.Before(o.quietUntil) {
+		return l, false
+	}
+	if o.failure != nil && now.Sub(o.failingSince) >= retryFor {
+		// Another executor would repeat all that was taken beyond the cursor. So first see whether only some keys are refused.
+		through, _ := o.progress()
+		o.hopeless = o.lastTaken.number <= through
+		o.testing = !o.hopeless
+		return o.lastTaken, o.testing
+	}
+	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt)
+	var first *line
+	switch {
+	case o.posting == postsAtOnce || o.posting-o.postingOwn >= int(o.window):
+		return l, false
+	case mayRetry && o.postingOwn < postsAtOnce/2 && (!o.retriedLast || len(o.fresh) == 0):
+		first, o.failed, o.retriedLast = o.failed[0], o.failed[1:], true
+		o.retryAt = now.Add(failureGap)
+	case len(o.fresh) > 0:
+		first, o.fresh, o.retriedLast = o.fresh[0], o.fresh[1:], false
+	default:
+		return l, false
+	}
+	if o.posting++; first.own {
+		o.postingOwn, first.apart = o.postingOwn+1, true
+	}
+	return first.letters[0], true
+}
+
+// note takes the receipt of a letter that next has given.
+func (o *outbox) note(r receipt, now time.Time) {
+	if o.testing && r.number == o.lastTaken.number {
+		if o.testing, o.hopeless = false, r.err != nil; r.err == nil {
+			for _, l := range o.lines {
+				l.own = l.failure != nil
+			}
+			o.failure = nil
+		}
+		return
+	}
+	l := o.lines[r.key]
+	if o.posting--; l.apart {
+		o.postingOwn, l.apart = o.postingOwn-1, false
+	}
+	if r.err == nil {
+		o.taken(l, r)
+	} else {
+		o.refused(l, r, now)
+	}
+}
+
+func (o *outbox) taken(l *line, r receipt) {
+	if o.failure, o.owed = nil, o.owed-1; l.failure != nil {
+		o.retryAt = time.Time{} // The receiver may have been mended.
+	}
+	if r.took < slowPost {
+		o.window = min(o.window+1/o.window, postsAtOnce)
+	}
+	if r.number > o.lastTaken.number && !o.testing {
+		o.lastTaken = r.letter
+	}
+	if *l = (line{letters: l.letters[1:]}); len(l.letters) == 0 {
+		delete(o.lines, r.key)
+	} else {
+		o.fresh = append(o.fresh, l)
+	}
+}
+
+func (o *outbox) refused(l *line, r receipt, now time.Time) {
+	l.failure = fmt.Errorf("the event of %q: %w", r.key, r.err)
+	l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff)
+	l.due = now.Add(max(l.backoff, r.retryAfter))
+	at, _ := slices.BinarySearchFunc(o.failed, l.due.Add(1), func(other *line, due time.Time) int { return other.due.Compare(due) })
+	o.failed = slices.Insert(o.failed, at, l)
+	if l.own {
+		return
+	}
+	if o.failure == nil {
+		o.failingSince = now
+	}
+	o.failure, o.window = l.failure, max(o.window/2, 1)
+	rest := failureGap
+	if r.status == http.StatusTooManyRequests { // That speaks for every key.
+		rest = max(rest, r.retryAfter)
+	}
+	if until := now.Add(rest); until.After(o.quietUntil) && (o.window == 1 || rest > failureGap) {
+		o.quietUntil = until
+	}
+}
+
+// progress returns the number up to which all events are delivered and, if the next is refused while later ones are taken, why.
+func (o *outbox) progress() (through uint64, refused string) {
+	var oldest *line
+	through, keys := o.read, 0
+	for _, l := range o.lines {
+		if l.failure != nil {
+			keys++
+		}
+		if l.letters[0].number <= through {
+			through, oldest = l.letters[0].number-1, l
+		}
+	}
+	if oldest != nil && oldest.failure != nil && o.lastTaken.number > through {
+		refused = fmt.Sprintf("%d keys' events are refused while later ones are taken, first %v", keys, oldest.failure)
+	}
+	return through, refused
+}
