@@ -171,7 +171,9 @@ func (o *outbox) taken(l *line, r receipt) {
 
 func (o *outbox) refused(l *line, r receipt, now time.Time) {
 	l.failure = fmt.Errorf("the event of %q: %w", r.key, r.err)
-	l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff)
+	if l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff); r.status == http.StatusTooManyRequests {
+		l.backoff = min(l.backoff, time.Second/4) // That says little about this key.
+	}
 	l.due = now.Add(max(l.backoff, r.retryAfter))
 	at, _ := slices.BinarySearchFunc(o.failed, l.due.Add(1), func(other *line, due time.Time) int { return other.due.Compare(due) })
 	o.failed = slices.Insert(o.failed, at, l)
