@@ -18,6 +18,10 @@ const (
 	replayPoll = 500 * time.Millisecond
 )
 
+// ErrStaleHistory ends a replay when the stores go back in time once more. They may have lost cancellations that came
+// after the History was taken, so take a new one and call Replay again.
+var ErrStaleHistory = errors.New("the stores have gone back in time again; replay a history that includes what was done since")
+
 // History is what a client did in the time that the stores may have lost. Too long a time does no harm.
 type History struct {
 	// Orders are all that were open at any moment of that time, whatever became of them, each in its last
@@ -34,7 +38,7 @@ type History struct {
 // has resumed, and saves the orders that turned out not to have run. So ctx must outlast the recovery.
 //
 // It returns one result for each order, which for a cancelled or failed key is that of its cancellation.
-// With an error it has not finished, and must be called again. That is always safe.
+// With an error it has not finished, and must be called again, with a History that is taken anew.
 func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 	stopped := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.Cancelled, h.Failed))))
 	var wanted, unwanted []Request
@@ -73,6 +77,9 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 				break
 			}
 		}
+		if err == nil && anyNew(now, before) {
+			err = ErrStaleHistory
+		}
 	}
 	return nil, fmt.Errorf("the replay has not finished: %w", err)
 }
@@ -93,6 +100,17 @@ func (c *Client) beHeard(ctx context.Context, unwanted []Request, generations []
 		onHeard()
 	}
 	return nil
+}
+
+// anyNew allows for two shards that have the same generation.
+func anyNew(now, before []uint64) bool {
+	now = slices.Clone(now)
+	for _, generation := range before {
+		if i := slices.Index(now, generation); i >= 0 {
+			now = slices.Delete(now, i, i+1)
+		}
+	}
+	return len(now) > 0
 }
 
 // recoveries names those that are under way.

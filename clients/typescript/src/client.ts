@@ -79,7 +79,7 @@ export class Kestrel {
   /**
    * Does a client's whole part in a recovery. It gives the stores the history, waits until the operator has resumed,
    * and saves the orders that turned out not to have run. There is one result for each order, which for a cancelled or
-   * failed key is that of its cancellation. If it throws, it has not finished: call it again, which is always safe.
+   * failed key is that of its cancellation. If it throws, it has not finished: call it again, with a history that is taken anew.
    */
   replay(history: History, { signal }: CallOptions = {}): Promise<BatchResult[]> {
     const send = <T>(request: Request) => this.#executors.send<T>(request, signal);

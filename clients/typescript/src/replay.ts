@@ -67,6 +67,11 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
       now = await recoveries();
       if (!before) break;
     }
+    if (now.split(",").some((recovery) => recovery && !before.split(",").includes(recovery))) {
+      // They may have lost cancellations that came after this history was taken.
+      const cause = "the stores have gone back in time again; replay a history that includes what was done since";
+      throw new UnknownOutcomeError({ cause });
+    }
   }
 }
 

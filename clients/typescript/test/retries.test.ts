@@ -253,7 +253,7 @@ test("an order that keeps being refused holds up no later part of its batch", as
   for (const { error } of await kestrel.submitBatch(many)) assert.ifError(error);
 });
 
-test("a replay cancels first, starts again with each recovery, and submits only what is wanted at its end", async (t) => {
+test("a replay cancels first, ends at a second recovery, and submits only what is wanted at its end", async (t) => {
   const generations = [1, 1, 1, 2, 2];
   let generation: number | undefined;
   const step: Step = (response, request) => {
@@ -268,7 +268,10 @@ test("a replay cancels first, starts again with each recovery, and submits only 
   const { kestrel, seen } = await cluster(t, [step]);
   const orders = ["stop", "wanted"].map((key) => ({ ...order, key }));
   let heard = 0;
-  const results = await kestrel.replay({ orders, cancelled: ["stop"], failed: ["stop"], onHeard: () => heard++ });
+  const history = { orders, cancelled: ["stop"], failed: ["stop"], onHeard: () => heard++ };
+  await assert.rejects(kestrel.replay(history), /gone back in time again/);
+  assert.equal(heard, 1);
+  const results = await kestrel.replay(history);
   assert.deepEqual(
     results.map((result) => result.order),
     [{ key: "stop" }, { key: "wanted", state: "queued" }],

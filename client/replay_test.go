@@ -1,0 +1,31 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+func TestAReplayDoesNotGiveASecondRecoveryItsOldHistory(t *testing.T) {
+	var generation, batches atomic.Int32
+	generation.Store(1)
+	c := newCluster(t, patience, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/v1/orders/batch" {
+			_, _ = fmt.Fprintf(w, `{"shards":[{"shard":0,"generation":%d}]}`, generation.Load())
+		} else if answerBatch()(w, r); batches.Add(1) > 1 {
+			t.Error("the old history was sent again")
+		}
+	})
+	_, err := c.Replay(c.ctx, client.History{Orders: []client.Request{order}, OnHeard: func() {
+		if generation.Add(1) > 2 {
+			c.cancel()
+		}
+	}})
+	if !errors.Is(err, client.ErrStaleHistory) {
+		t.Errorf("got %v", err)
+	}
+}
