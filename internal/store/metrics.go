@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -108,7 +109,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			gauge(warnings, value, labels[:]...)
 		}
 	}
-	for _, c := range view.Chains {
+	for _, c := range slices.DeleteFunc(view.Chains, func(c wire.ChainView) bool { return c.Retired }) {
 		id := strconv.FormatUint(c.Chain.ID, 10)
 		gauge(chainHalted, flag[c.Chain.Halt != ""], id)
 		gauge(chainHealthy, flag[c.Health == wire.Healthy], id)
@@ -122,7 +123,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(chainTip, float64(c.Queue.Tip), id)
 		gauge(chainSpent, c.Chain.Spent.Float64(), id)
 	}
-	for _, l := range view.Lanes {
+	for _, l := range slices.DeleteFunc(view.Lanes, func(l wire.LaneView) bool { return l.Retired }) {
 		labels := []string{strconv.FormatUint(l.Lane.ID.ChainID, 10), l.Lane.ID.Signer.Hex()}
 		gauge(laneGap, l.BlockedFor.Seconds(), labels...)
 		gauge(laneBalance, l.Lane.Balance.Float64(), labels...)

@@ -225,6 +225,8 @@ type ChainView struct {
 	Health Health
 	Queued int
 	Queue  QueueView
+	// Retired means that all its lanes are.
+	Retired bool
 }
 
 // LaneView is one lane.
@@ -236,6 +238,8 @@ type LaneView struct {
 	// been the first.
 	Blocking   string
 	BlockedFor time.Duration
+	// Retired means that its key or its chain has left the configuration, with no slot open and no halt.
+	Retired bool
 }
 
 // Second counts what happened in one second. The waits run from due to journaled.

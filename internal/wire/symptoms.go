@@ -16,5 +16,5 @@ const (
 // NeedsMending reports whether a lane's health is worth an operator's attention. Under load, some lane misses a block most of the time.
 func (l *LaneView) NeedsMending() bool {
 	const stuckPatience = 10 * time.Second
-	return l.Health != Healthy && (l.Health != Stuck || l.BlockedFor >= stuckPatience)
+	return l.Health != Healthy && !l.Retired && (l.Health != Stuck || l.BlockedFor >= stuckPatience)
 }

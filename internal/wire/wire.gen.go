@@ -1018,8 +1018,8 @@ func (z *ChainState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -1032,6 +1032,7 @@ func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Queue")
 		return
 	}
+	o = msgp.AppendBool(o, z.Retired)
 	return
 }
 
@@ -1080,6 +1081,14 @@ func (z *ChainView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Retired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1094,7 +1103,7 @@ func (z *ChainView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ChainView) Msgsize() (s int) {
-	s = 1 + z.Chain.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.IntSize + z.Queue.Msgsize()
+	s = 1 + z.Chain.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.IntSize + z.Queue.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -3068,8 +3077,8 @@ func (z *LaneState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LaneView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -3079,6 +3088,7 @@ func (z *LaneView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Detail)
 	o = msgp.AppendString(o, z.Blocking)
 	o = msgp.AppendDuration(o, z.BlockedFor)
+	o = msgp.AppendBool(o, z.Retired)
 	return
 }
 
@@ -3135,6 +3145,14 @@ func (z *LaneView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Retired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Retired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3149,7 +3167,7 @@ func (z *LaneView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LaneView) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.StringPrefixSize + len(z.Detail) + msgp.StringPrefixSize + len(z.Blocking) + msgp.DurationSize
+	s = 1 + z.Lane.Msgsize() + msgp.StringPrefixSize + len(string(z.Health)) + msgp.StringPrefixSize + len(z.Detail) + msgp.StringPrefixSize + len(z.Blocking) + msgp.DurationSize + msgp.BoolSize
 	return
 }
 

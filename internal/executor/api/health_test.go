@@ -27,7 +27,12 @@ func TestEachTroubleSaysWhereItIsAndWhatToDo(t *testing.T) {
 		"a lane halts":          {lane: wire.LaneView{Lane: lane, Health: wire.Halted}, want: "halted true  a theft (settings version 7)"},
 		"a chain and so its lane is paused": {
 			client.Status{Chains: []client.Chain{paused}}, wire.LaneView{Lane: order.Lane{ID: lane.ID}, Health: wire.Paused},
-			"paused false  settings changed by ada at 0001-01-01 00:00:00 UTC",
+			"paused false  settings last changed by ada at 0001-01-01 00:00:00 UTC",
+		},
+		"an active chain's only lane is paused": {
+			client.Status{Chains: []client.Chain{{ChainID: 1, Settings: client.Settings{Mode: client.Active}, Diagnosis: paused.Diagnosis, Changed: paused.Changed}}},
+			wire.LaneView{Lane: order.Lane{ID: lane.ID, Changed: order.Change{By: "bob", At: 1e6}}, Health: wire.Paused},
+			"paused false  settings last changed by bob at 1970-01-01 00:00:01 UTC",
 		},
 		"a signer is down":     {status: client.Status{Signers: []client.Node{up, down}}, want: "signer_down false down "},
 		"every signer is down": {status: client.Status{Signers: []client.Node{down}}, want: "signer_down true down "},

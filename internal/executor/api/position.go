@@ -48,6 +48,6 @@ func (s *server) position(x *exchange) *client.Problem {
 	if refusal != nil && (!partial || !slices.Contains(refusals, nil)) {
 		return refusal
 	}
-	x.sendValue(client.Position{Position: append(next, recovering.Load()).encode(s.positionSalt(prefix)), Partial: refusal != nil})
+	x.sendValue(client.Position{Position: slices.Concat(next, cursor{recovering.Load()}).encode(s.positionSalt(prefix)), Partial: refusal != nil})
 	return nil
 }

@@ -207,11 +207,12 @@ func (b *book) answer(shard int, request *wire.Request) *wire.Reply {
 	defer b.mu.Unlock()
 	b.asked[shard] = true
 	reply := &wire.Reply{}
-	if request.Recover != nil {
+	switch {
+	case request.Recover != nil:
 		reply.Recovery = &wire.Recovery{Next: wire.StepNone}
-	} else if request.Get != nil {
+	case request.Get != nil:
 		reply.Orders = append(reply.Orders, b.order(request.Get.Key))
-	} else if request.List != nil && !b.released {
+	case request.List != nil && !b.released:
 		reply.Cursor = uint64(len(b.ids) + 1)
 	}
 	for _, key := range request.Cancel {

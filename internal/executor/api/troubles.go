@@ -25,6 +25,9 @@ func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []c
 	troubles = append(troubles, nodesDown("executor", status.Executors, "Lanes move to the executors that are up.")...)
 	chainHealth := map[uint64]string{}
 	for _, c := range status.Chains {
+		if health := wire.Health(c.Health); c.Mode == client.Active && (health == wire.Paused || health == wire.Draining) {
+			continue // It is each of its lanes that has that mode.
+		}
 		if chainHealth[c.ChainID] = c.Health; c.Health != client.Healthy {
 			troubles = append(troubles, troubleOf(c.ChainID, c.Diagnosis, c.Halt, c.Version, c.Changed))
 		}
@@ -49,7 +52,7 @@ func troubleOf(chainID uint64, d client.Diagnosis, halt, version string, changed
 	if halt != "" {
 		d.Detail = fmt.Sprintf("%s (settings version %s)", halt, version)
 	} else if changed != nil && (health == wire.Paused || health == wire.Draining) {
-		d.Detail = cmp.Or(d.Detail, fmt.Sprintf("settings changed by %s at %s", changed.By, changed.At.UTC().Format("2006-01-02 15:04:05 UTC")))
+		d.Detail = cmp.Or(d.Detail, fmt.Sprintf("settings last changed by %s at %s", changed.By, changed.At.UTC().Format("2006-01-02 15:04:05 UTC")))
 	}
 	return client.Warning{Kind: d.Health, Urgent: !slices.Contains(passing, health), ChainID: chainID, Detail: d.Detail, Why: d.Why, Advice: d.Advice}
 }

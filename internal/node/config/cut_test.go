@@ -58,7 +58,7 @@ func TestCapitalsInANameLoseNoTable(t *testing.T) {
 }
 
 func TestACapitalMIsNotTakenForMinutes(t *testing.T) {
-	for text, valid := range map[string]bool{"1M": false, " 3 M ": false, "1m": true, "5MS": true, "7D": true} {
+	for text, valid := range map[string]bool{"1M": false, "3 M": false, "1m": true, "5MS": true, "7D": true} {
 		if err := new(Duration).UnmarshalText([]byte(text)); (err == nil) != valid {
 			t.Errorf("%q gives %v", text, err)
 		}

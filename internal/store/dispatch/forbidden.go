@@ -38,6 +38,8 @@ type permit struct {
 	rules *policy.Rules
 	// retired are the addresses that have left the configuration.
 	retired []common.Address
+	// gone means that they all have.
+	gone bool
 }
 
 type chainCensus struct {
@@ -59,6 +61,8 @@ func (p permit) broken(spec *order.Spec) error {
 	switch {
 	case spec.Signer != nil && slices.Contains(p.retired, *spec.Signer):
 		return &policy.Violation{Field: "signer", Rule: spec.Signer.Hex() + " has left the configuration"}
+	case p.gone:
+		return &policy.Violation{Field: "chain_id", Rule: fmt.Sprintf("chain %d has left the configuration", spec.ChainID)}
 	case p.rules == nil:
 		return nil
 	}
@@ -112,6 +116,7 @@ func (l *Leader) permit(c *chainState) (p permit) {
 			p.retired = append(p.retired, ln.id.Signer)
 		}
 	}
+	p.gone = len(p.retired) == len(c.lanes) && len(c.lanes) > 0
 	return p
 }
 
@@ -120,7 +125,7 @@ func (l *Leader) reviewPolicy() {
 	c := &l.census
 	if slices.ContainsFunc(l.chains, func(chain *chainState) bool {
 		counted, now := c.chains[chain.state.ID], l.permit(chain)
-		return counted == nil || counted.rules != now.rules || !slices.Equal(counted.retired, now.retired)
+		return counted == nil || counted.rules != now.rules || counted.gone != now.gone || !slices.Equal(counted.retired, now.retired)
 	}) {
 		*c = census{chains: map[uint64]*chainCensus{}}
 		for _, chain := range l.chains {

@@ -27,12 +27,16 @@ func (l *Leader) Overview() *wire.Overview {
 	slices.Sort(view.Executors)
 	slices.Sort(view.Signers)
 	for _, c := range l.chains {
-		view.Chains = append(view.Chains, wire.ChainView{Chain: *c.state, Health: l.chainHealth(c), Queued: c.queue.Queued(), Queue: c.queue.View()})
+		view.Chains = append(view.Chains, wire.ChainView{Chain: *c.state, Health: l.chainHealth(c), Queued: c.queue.Queued(), Queue: c.queue.View(), Retired: c.retired()})
 		for _, ln := range c.lanes {
 			view.Lanes = append(view.Lanes, l.laneView(ln))
 		}
 	}
 	return view
+}
+
+func (c *chainState) retired() bool {
+	return c.state.Halt == "" && !slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return !ln.retired() })
 }
 
 func modeHealth(halt string, mode order.Mode) wire.Health {
@@ -77,7 +81,10 @@ func (l *Leader) lanesHealth(c *chainState) wire.Health {
 	counts, commonest := map[wire.Health]int{}, wire.Healthy
 	for _, ln := range c.lanes {
 		view := l.laneView(ln)
-		if !view.NeedsMending() {
+		if view.Retired && !c.retired() {
+			continue
+		}
+		if !view.NeedsMending() && !view.Retired {
 			return wire.Healthy
 		}
 		if counts[view.Health]++; counts[view.Health] > counts[commonest] {
@@ -91,7 +98,9 @@ func (l *Leader) laneView(ln *laneState) wire.LaneView {
 	state, chain := ln.state, ln.chain.state
 	view := wire.LaneView{Lane: *state, Detail: cmp.Or(state.Halt, chain.Halt)}
 	view.Health = cmp.Or(modeHealth(view.Detail, state.ModeOn(chain)), l.leaseHealth(&ln.lease))
-	switch {
+	switch view.Retired = ln.retired() && view.Detail == ""; {
+	case view.Retired:
+		view.Health, view.Detail = wire.Draining, "the key or the chain has left the configuration"
 	case view.Health != "":
 	case !ln.configured && state.Unmined() > 0:
 		view.Health, view.Detail = wire.NoSigner, "the key or the chain has left the configuration with slots open, which cannot be bumped until it is back"

@@ -128,10 +128,10 @@ func (m *market) blocksFor(gas float64, p order.Priority) float64 {
 	return max(gas/m.Limit, (gas-max(m.headroom(p), 0))/m.level())
 }
 
-// ownFee is the part of the base fee that our debt accounts for.
+// ownFee is the part of the newest block's base fee that our debt accounts for.
 func (m *market) ownFee() uint64 {
 	if m.Gas == 0 {
 		return 0
 	}
-	return uint64(float64(m.BaseFee) * -math.Expm1(-float64(m.Gas)/m.Fold))
+	return uint64(float64(m.last.BaseFee) * -math.Expm1(-float64(m.Gas)/m.Fold))
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -47,31 +48,49 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 		return &wire.Place{WaitingFor: wire.ForCheck}
 	}
 	place := &wire.Place{Ahead: t.line().ahead(t), WaitingFor: wire.ForLane}
+	ofItsPriority := place.Ahead
 	for _, p := range serviceOrder[:slices.Index(serviceOrder[:], t.priority())] {
 		place.Ahead += c.lines[p].ready
 	}
 	switch {
 	case slices.ContainsFunc(c.lanes, (*Lane).working):
-		place.WaitingFor, place.ETA = wire.ForRoom, c.timeFor(place.Ahead, t.priority())
+		place.WaitingFor, place.ETA = wire.ForRoom, c.timeBehind(t.priority(), ofItsPriority)
 	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.Health == wire.FeesTooHigh }):
 		place.WaitingFor = wire.ForFees
 	}
 	return place
 }
 
+// timeBehind estimates how long this many orders of a priority need, behind those of the higher ones.
+// Those go at their own pace, and at worst leave no headroom.
+func (c *Chain) timeBehind(priority order.Priority, orders int) (total time.Duration) {
+	ahead := 0
+	for _, p := range serviceOrder[:slices.Index(serviceOrder[:], priority)+1] {
+		own := c.lines[p].ready
+		if p == priority {
+			own = orders
+		}
+		if ahead += own; c.market.known() {
+			level := time.Duration(float64(own) * c.functions.typical() / c.meter.share / c.market.level() * float64(c.profile.BlockTime))
+			total = max(total, min(c.timeFor(ahead, p), total+max(level, c.timeFor(own, p))))
+		}
+	}
+	return total
+}
+
 // View describes the queue and its market.
 func (c *Chain) View() wire.QueueView {
 	m := &c.market
 	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees]}
-	ahead := 0
+	served := slices.ContainsFunc(c.lanes, (*Lane).working)
 	for _, p := range serviceOrder {
 		view.Orders[p] = c.lines[p].tickets
-		if ahead += c.lines[p].ready; c.lines[p].ready > 0 {
-			view.Drain = max(view.Drain, c.timeFor(ahead, p))
+		if served && c.lines[p].ready > 0 {
+			view.Drain = c.timeBehind(p, c.lines[p].ready)
 		}
 	}
 	if m.known() {
-		view.BaseFee, view.OwnFee, view.Tip = m.BaseFee, m.ownFee(), c.offered.Tip[order.Normal]
+		view.BaseFee, view.OwnFee, view.Tip = m.last.BaseFee, m.ownFee(), c.offered.Tip[order.Normal]
 		view.Budget, view.GasLimit = uint64(m.budget(order.Normal)), uint64(m.Limit)
 	}
 	return view

@@ -117,10 +117,11 @@ function drawLanes(lanes: Lane[]): void {
 export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: string): number {
   const found = problems(status);
   if (lanesProblem) found.push({ tone: "warn", title: "Lanes are stale", text: lanesProblem, details: [] });
+  const taking = lanes.filter(({ health }) => health === "healthy").length;
   const fine = {
     tone: "good",
     title: "All healthy",
-    text: `Every node is up, and all ${plural(lanes.length, "lane")} take orders.`,
+    text: `Every node is up, and ${taking === lanes.length ? "all" : `${count(taking)} of`} ${plural(lanes.length, "lane")} take orders.`,
     details: [],
   };
   const entries = (found.length > 0 ? found : [fine]).map(({ tone, title, text, details }) =>

@@ -10,6 +10,11 @@ const rounded = new Intl.NumberFormat("en", {
 export const count = (n: number | bigint) => grouped.format(n);
 export const coins = (wei: bigint) => rounded.format(Number(wei) / 1e18);
 export const gwei = (wei: bigint) => rounded.format(Number(wei) / 1e9);
+/** Every digit of an amount, in units of 10^decimals wei. */
+export function exact(wei: bigint, decimals: 9 | 18): string {
+  const unit = 10n ** BigInt(decimals);
+  return `${count(wei / unit)}.${String(wei % unit).padStart(decimals, "0")}`.replace(/\.?0*$/, "");
+}
 export const plural = (n: number, noun: string) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 export const clock = (at: Date) => at.toISOString().slice(11, 19);
 export const instant = (at?: Date) => at?.toISOString().replace("T", " ").replace("Z", " UTC");

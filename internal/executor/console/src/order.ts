@@ -2,7 +2,7 @@
 import type { Attempt, Condition, Failure, Feed, Order, Place } from "../../../../clients/typescript/src/types.ts";
 import { ApiError } from "./api.ts";
 import { type Child, type Column, chip, code, facts, h, table } from "./dom.ts";
-import { coins, count, gwei, instant } from "./format.ts";
+import { count, exact, instant } from "./format.ts";
 import { words } from "./problems.ts";
 
 /** A key can look like a hash or have a space at its edge, so the text as typed is tried first. */
@@ -60,7 +60,7 @@ function attemptColumns(order: Order): Column<Attempt>[] {
       (a) => [instant(a.at), h("div", { class: "muted" }, `epoch ${a.epoch}, checked block ${count(a.checkedBlock)}`)],
     ],
     ["Kind", (a) => [`${words(a.kind)} `, mined(a) && chip("good", "mined")]],
-    ["Cap / tip, gwei", (a) => `${gwei(a.maxFeePerGas)} / ${gwei(a.maxPriorityFeePerGas)}`, "number"],
+    ["Cap / tip, gwei", (a) => `${exact(a.maxFeePerGas, 9)} / ${exact(a.maxPriorityFeePerGas, 9)}`, "number"],
     ["Transaction", (a) => code(a.txHash), "prose"],
   ];
 }
@@ -93,11 +93,11 @@ export function drawOrder(order: Order): Child[] {
     ["Chain", order.chainId?.toString()],
     ["Slot", order.nonce !== undefined && h("span", {}, `nonce ${order.nonce} of `, code(order.signer))],
     ["Block", order.blockNumber !== undefined && h("span", {}, `${count(order.blockNumber)} `, code(order.blockHash))],
-    ["Gas paid", feePaid !== undefined && `${coins(feePaid)} coins for ${count(order.gasUsed ?? 0)} gas`],
+    ["Gas paid", feePaid !== undefined && `${exact(feePaid, 18)} coins for ${count(order.gasUsed ?? 0)} gas`],
   ]);
   const request = facts([
     ["To", code(order.to)],
-    ["Value", order.value ? `${coins(order.value)} coins` : undefined],
+    ["Value", order.value ? `${exact(order.value, 18)} coins` : undefined],
     ["Data", code(order.data)],
     ["Append", feed(order.append)],
     ["Appended", code(order.appended)],

@@ -165,7 +165,7 @@ test("a paused chain is one problem that says who paused it, and its queue shows
   const setMode = (mode: string) => run(dev.binary, ["set", "chain", "9002", `--mode=${mode}`, `--dir=${dev.dir}`]);
   await sees(page, "#problems", "All healthy");
   await setMode("paused");
-  await sees(page, "#problems", /chain 9002: paused.*settings changed by \S+ at/);
+  await sees(page, "#problems", /chain 9002: paused.*settings last changed by \S+ at/);
   await kestrel.submit({ ...buy("delayed", chain), chainId: 9002, priority: "urgent" });
   const cells = page.locator("#queues tbody tr").nth(1).locator("td");
   await until("its queue", async () => (await cells.allInnerTexts()).slice(0, 4).join() === "9002,1,0,0");
@@ -227,4 +227,33 @@ test("it shows dead nodes, a lost quorum and an unreachable API, and recovers", 
   for (const name of ["store-1", "store-2", "executor-1"]) dev.restart(name);
   await page.locator("#dashboard:not(.stale)").waitFor();
   await sees(page, "#problems", "All healthy");
+});
+
+test("an order's amounts, revision and spaces are shown exactly", async (t) => {
+  const page = await open(t);
+  const order = { key: "k", state: "queued", attempts: [], value: "1999600000000000001", oco: "two  spaces" };
+  const body = JSON.stringify(order).replace("{", '{"revision":1799332843123456789,');
+  await page.route("**/v1/orders/k", (route) => route.fulfill({ body }));
+  await sees(page, "#nodes", /leader/);
+  await lookUp(page, "k");
+  await sees(page, "#history", "Revision");
+  const shown = await page.locator("#history").innerText();
+  for (const exact of ["1.999600000000000001 coins", "1799332843123456789", order.oco])
+    assert(shown.includes(exact), shown);
+});
+
+test("the banner counts only the lanes that take orders", async (t) => {
+  const page = await open(t, "");
+  await page.route("**/v1/status", async (route) => {
+    await route.fulfill({ json: { ...(await (await route.fetch()).json()), troubles: [], warnings: [] } });
+  });
+  await page.route("**/v1/lanes*", async (route) => {
+    const { lanes } = (await (await route.fetch()).json()) as { lanes: object[] };
+    const health = (i: number) => (i === 0 ? "stuck" : "healthy");
+    await route.fulfill({ json: { lanes: lanes.slice(0, 3).map((lane, i) => ({ ...lane, health: health(i) })) } });
+  });
+  await page.keyboard.type(`${dev.token}\n`);
+  await sees(page, "#problems", "All healthy");
+  assert.match(await page.locator("#problems").innerText(), /2 of 3 lanes take orders/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

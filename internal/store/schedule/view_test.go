@@ -1,0 +1,33 @@
+package schedule
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestTheViewHasTheNewestBlocksBaseFee(t *testing.T) {
+	r := newRig(1)
+	if r.block(wire.Load{BaseFee: baseFee}); r.queue.View().BaseFee != baseFee {
+		t.Errorf("got %+v", r.queue.View())
+	}
+}
+
+func TestAQueueThatNoLaneServesHasNoTimeToDrain(t *testing.T) {
+	r := newRig(1)
+	r.tell(r.queue.lanes[0], wire.Ready{})
+	r.Ready(r.queue.lanes[0], &wire.Ready{Health: wire.Unfunded}, r.clock)
+	if r.flood("a", 300, order.Spec{}); r.queue.View().Drain != 0 {
+		t.Errorf("got %+v", r.queue.View())
+	}
+}
+
+func TestOneLowOrderAddsLittleToTheTimeToDrain(t *testing.T) {
+	r := newRig(4)
+	r.flood("a", 8000, order.Spec{})
+	before := r.queue.View().Drain
+	if r.flood("b", 1, order.Spec{Priority: order.Low}); before == 0 || r.queue.View().Drain > before*11/10 {
+		t.Errorf("from %s to %s", before, r.queue.View().Drain)
+	}
+}
