@@ -1,0 +1,43 @@
+package test_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+)
+
+// acrossARecovery lets a recovery hear of a stop, cancels its prefix before or after the resume, and submits it again as a replay would.
+func acrossARecovery(t *testing.T, resumeFirst bool) (cancelled, saved error) {
+	c := startCluster(t, devnet.Options{Configure: func(f *config.File) { f.Chains[0].MaxInFlightPerSigner = new(16) }})
+	stop := c.stopAtZero("{t}stop")
+	c.step(true, "", "begin", "--yes")
+	if _, err := c.api.Submit(c.ctx(), &stop); !errors.Is(err, client.ErrUnknown) {
+		t.Fatalf("during the recovery: %v", err)
+	}
+	if resumeFirst {
+		c.step(true, "", "fence", "--wait")
+		c.step(true, "", "resume")
+	}
+	_, cancelled = c.api.CancelPrefix(c.ctx(), "{t}")
+	_, saved = c.api.Submit(c.ctx(), &stop)
+	return cancelled, saved
+}
+
+func TestACancellationByPrefixIsUnknownWhileARecoveryLasts(t *testing.T) {
+	t.Parallel()
+	if cancelled, _ := acrossARecovery(t, false); !errors.Is(cancelled, client.ErrUnknown) {
+		t.Errorf("got %v", cancelled)
+	}
+}
+
+func TestOpenBug90ACancellationByPrefixReachesOrdersThatAreYetToBeReplayed(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, 90)
+	if cancelled, saved := acrossARecovery(t, true); cancelled == nil && saved == nil {
+		t.Error("the cancellation succeeded, and the replay then brought the stop back")
+	}
+}
