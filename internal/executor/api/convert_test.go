@@ -72,3 +72,13 @@ func TestAMalformedOrderOfABatchIsBlamedAloneAndNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAdoptedOrderShowsNoAppendedBytes(t *testing.T) {
+	for _, adoption := range []*order.Adoption{nil, {By: "operator"}} {
+		saved := &order.Order{Spec: parsed(parseOrder([]byte(fullOrder))), State: order.Confirmed, Appended: []byte{1}, Adoption: adoption}
+		saved.Attempts = make([]order.Attempt, 1)
+		if shown := as[client.Order](t, reply{body: appendOrder(nil, saved)}); (shown.Appended == nil) != (adoption != nil) {
+			t.Errorf("with adoption %v it shows %x", adoption, shown.Appended)
+		}
+	}
+}

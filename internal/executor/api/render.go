@@ -109,7 +109,7 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	if saved.CancelledBy != "" {
 		o.text("cancelled_by", saved.CancelledBy)
 	}
-	if len(saved.Appended) > 0 {
+	if len(saved.Appended) > 0 && saved.Adoption == nil { // An adopted transaction is not the one that had these bytes.
 		o.hex("appended", saved.Appended)
 	}
 	o.time("accepted_at", saved.AcceptedAt)

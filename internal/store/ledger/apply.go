@@ -50,7 +50,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 	clear(l.changes)
 	l.sums.changes, l.sums.ends = l.sums.changes[:0], l.sums.ends[:0]
 	l.version, l.now, l.changes = max(cmp.Or(command.format, command.oldestReader()), l.lineage.Raised), command.Time, l.changes[:0]
-	l.time = command.Margin.Around(command.Time)
+	l.time, l.superseded = command.Margin.Around(command.Time), 0
 	if l.version >= 4 && l.lineage.Raised < 4 {
 		l.typeHalts()
 		l.raise(4) // For the operations that come before the command's Raise.
@@ -73,6 +73,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 	l.legally(l.runTimers)
 	created := int(l.meta.LastOrder - before)
 	l.settle(created)
+	l.legally(l.keepSuperseding)
 	l.reviewDependents()
 	l.evict(created)
 	l.extendLineage()

@@ -176,6 +176,9 @@ func (l *Ledger) end(o *order.Order) {
 		case order.CallReverted:
 			o.Failure = in.Failure()
 		case order.TakenByOutsideTx:
+			if l.lostItsNoop(o) {
+				o.Successor = order.SuccessorKey(o.Spec.Key)
+			}
 			o.Failure = &order.Failure{Reason: order.NonceTaken, Detail: "its nonce was used without a transaction from the signer"}
 			if in.Hash != (common.Hash{}) {
 				o.Failure.Detail = "its nonce was used by outside transaction " + in.Hash.Hex()

@@ -26,7 +26,7 @@ var recordConstants = flag.Bool("record-constants", false, "write what replicas 
 var local = []string{
 	"ledger.Format", "ledger.loadChunk", "ledger.entriesPerPage", "ledger.evictionsPerApply", "ledger.MaxIncludedBytes", "ledger.pagesPerShelf", "ledger.entriesPerShelf", "ledger.keyTableBits", "ledger.keptOverhead",
 	"ledger.eventPageBytes", "ledger.savedPagesKept", "ledger.expiriesPerCheckpoint", "ledger.sumsKept", "ledger.MaxPage", "ledger.MaxReplyBytes",
-	"wire.ReportPeriod", "ledger.readsPerPage",
+	"wire.ReportPeriod", "ledger.readsPerPage", "ledger.keysPerPage",
 }
 
 // constants returns a package's, each as it is written. One that repeats an expression has its place too.

@@ -1,14 +1,18 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
+
+	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A group is the exclusive orders of one tag, or one oco set. Its orders take turns.
+
+// supersededPerApply bounds a command's time when a very large oco set is won.
+const supersededPerApply = 4096
 
 // cachedGroup is a group that no saved checkpoint holds as it is.
 type cachedGroup struct {
@@ -136,13 +140,50 @@ func (l *Ledger) reopenTurn(o *order.Order) {
 	l.putGroup(name, g)
 }
 
-// winOCO fails the other members of a confirmed order's set, and all that come later.
+// winOCO fails the other members of a confirmed order's set, and all that come later. No member is signed from now on,
+// so those of a very large set can wait for later commands.
 func (l *Ledger) winOCO(winner *order.Order) {
 	name := ocoGroup(winner.Spec)
 	l.putGroup(name, group{Won: true})
-	for _, id := range slices.Sorted(maps.Keys(l.ocoSets[name])) {
-		l.stop(l.order(id), superseded)
+	if !l.supersede(name) && !slices.Contains(l.meta.Superseding, name) {
+		l.meta.Superseding = append(l.meta.Superseding, name)
 	}
+}
+
+// supersede stops as many members of a set as the command still may, and reports whether that was all.
+func (l *Ledger) supersede(name string) (all bool) {
+	var members []*order.Order
+	all = true
+	if set := l.ocoSets[name]; set != nil {
+		set.Scan(func(id order.ID) bool {
+			// One that is signed or held stays in the set once it is stopped.
+			if o := l.order(id); o.Failure == nil || l.mayDisarm(o) {
+				if all = l.version < 5 || l.superseded < supersededPerApply; all {
+					members, l.superseded = append(members, o), l.superseded+1
+				}
+			}
+			return all
+		})
+	}
+	for _, o := range members {
+		l.stop(o, superseded)
+	}
+	return all
+}
+
+// keepSuperseding ends every command.
+func (l *Ledger) keepSuperseding() {
+	for len(l.meta.Superseding) > 0 && l.supersede(l.meta.Superseding[0]) {
+		l.meta.Superseding = l.meta.Superseding[1:]
+	}
+}
+
+// catchUp supersedes an order whose turn for that has not come, so that no revision takes it out of a set that is won. o may be nil.
+func (l *Ledger) catchUp(o *order.Order) *order.Order {
+	if len(l.meta.Superseding) > 0 && resident(o) && o.Spec.OCO != "" && l.group(ocoGroup(o.Spec)).Won {
+		return l.stop(o, superseded)
+	}
+	return o
 }
 
 func (l *Ledger) joinOCO(o *order.Order) {
@@ -151,9 +192,9 @@ func (l *Ledger) joinOCO(o *order.Order) {
 	}
 	name := ocoGroup(o.Spec)
 	if l.ocoSets[name] == nil {
-		l.ocoSets[name] = map[order.ID]struct{}{}
+		l.ocoSets[name] = new(btree.Set[order.ID])
 	}
-	l.ocoSets[name][o.ID] = struct{}{}
+	l.ocoSets[name].Insert(o.ID)
 }
 
 func (l *Ledger) leaveOCO(o *order.Order) {
@@ -161,7 +202,7 @@ func (l *Ledger) leaveOCO(o *order.Order) {
 		return
 	}
 	name := ocoGroup(o.Spec)
-	if delete(l.ocoSets[name], o.ID); len(l.ocoSets[name]) == 0 {
+	if l.ocoSets[name].Delete(o.ID); l.ocoSets[name].Len() == 0 {
 		delete(l.ocoSets, name)
 	}
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"strings"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -10,6 +11,9 @@ import (
 // An order that was open when its store went back in time may since have run, or been cancelled.
 // The chain shows the first, and only its client knows the second. An order whose call an outside
 // transaction has made may have run too, until that is adopted, dismissed or reorganised away.
+
+// replayGrace is how long after a recovery its clients may take to submit their orders again.
+const replayGrace = 10 * time.Minute
 
 func hold(o *order.Order, why order.Hold) { o.State, o.Scheduled, o.Hold = order.Waiting, true, why }
 
@@ -59,6 +63,13 @@ func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
 		l.addClaim(spec)
 	}
 	return wire.Result{Status: wire.Recovering}
+}
+
+// mayBeReplayed reports whether an order that has expired may have been accepted in the history that was last lost. It is then
+// saved all the same, since it is owed an end, and others may wait for it.
+func (l *Ledger) mayBeReplayed(spec *order.Spec) bool {
+	r := &l.recovery
+	return r.EndedAt != 0 && r.KnownUntil <= spec.ExpiresAt && spec.ExpiresAt <= r.EndedAt.Add(replayGrace)
 }
 
 // release lets a held order go on, once it is known not to have run.

@@ -49,7 +49,7 @@ type Ledger struct {
 
 	// These index the orders that are in memory for certain. Only reindex changes them.
 	timers     *btree.BTreeG[timer]
-	ocoSets    map[string]map[order.ID]struct{}
+	ocoSets    map[string]*btree.Set[order.ID]
 	dependents dependents
 	// unsettled means that some lane may have final slots whose orders have not ended.
 	unsettled bool
@@ -61,6 +61,8 @@ type Ledger struct {
 	now     order.Time
 	time    order.Interval
 	changes []Change
+	// superseded counts the members of oco sets that it has stopped.
+	superseded int
 	// by is the token behind the operation being applied.
 	by string
 	// outsideResolved means that an outside transaction has been adopted, dismissed or undone.

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/tidwall/btree"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -19,7 +21,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		orders:     orderCache{byID: entries{}},
 		groups:     map[string]*cachedGroup{},
 		timers:     NewTree(timer.before),
-		ocoSets:    map[string]map[order.ID]struct{}{},
+		ocoSets:    map[string]*btree.Set[order.ID]{},
 		dependents: dependents{byPrerequisite: map[string]map[order.ID]struct{}{}, unagreed: map[order.ID]struct{}{}},
 	}
 	if value := disk.Get([]byte{tableMeta}); value != nil {

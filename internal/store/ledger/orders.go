@@ -38,7 +38,8 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if fresh.Ended() && fresh.EndedAt == 0 {
 		fresh.EndedAt = l.now
 	}
-	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec {
+	// An adopted order may learn its spec after it has ended, which is no event.
+	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) {
 		l.emit(fresh)
 	}
 	l.reindex(old, fresh)

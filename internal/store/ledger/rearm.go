@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -25,9 +27,14 @@ func wantsSuccessor(o *order.Order) bool {
 	}
 }
 
+// mayDisarm reports whether an order that is being stopped may yet get a successor. See lostItsNoop for one that is fenced.
+func (l *Ledger) mayDisarm(o *order.Order) bool {
+	return o.Disarmed == "" && (wantsSuccessor(o) || l.version >= 5 && o.Spec.Rearm > 0 && o.Failure.Reason == order.Fenced)
+}
+
 // disarm records that an order which is being stopped for another reason must not come back either.
 func (l *Ledger) disarm(o *order.Order, why order.Reason) *order.Order {
-	if !wantsSuccessor(o) || o.Disarmed != "" || why == order.Fenced { // A recovery holds the successor instead.
+	if !l.mayDisarm(o) || why == order.Fenced { // A recovery holds the successor instead.
 		return o
 	}
 	return l.update(o, func(o *order.Order) { o.Disarmed = why })
@@ -43,7 +50,7 @@ func (l *Ledger) barToSuccessor(o *order.Order) *order.Failure {
 		return &order.Failure{Reason: order.Expired, Detail: "it has expired"}
 	case spec.OCO != "" && l.group(ocoGroup(spec)).Won:
 		return superseded
-	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
+	case spec.Trigger != nil && !l.canWatchAgain(spec.ChainID, &spec.Trigger.Probe):
 		return &order.Failure{Reason: o.Failure.Reason, Detail: "the chain has as many distinct trigger calls as it may"}
 	}
 	return nil
@@ -61,6 +68,14 @@ func (l *Ledger) nameSuccessor(o *order.Order) {
 		o.Failure = new(*o.Failure)
 		o.Failure.Detail = cmp.Or(o.Failure.Detail, "stopped") + "; it has no successor, because " + bar.Detail
 	}
+}
+
+// lostItsNoop reports whether an order that may try again has lost its nonce to a no-op of the history that is being recovered.
+// That history may have given it a successor. Only no-ops are not recorded as outside transactions.
+func (l *Ledger) lostItsNoop(o *order.Order) bool {
+	hash := o.Inclusion.Hash
+	return l.version >= 5 && l.Recovering() && o.Spec.Rearm > 0 && (o.Failure == nil || o.Failure.Reason == order.Fenced || wantsSuccessor(o)) &&
+		hash != (common.Hash{}) && l.OutsideByHash(o.Spec.ChainID, hash) == nil
 }
 
 func (l *Ledger) createSuccessor(ended *order.Order) {

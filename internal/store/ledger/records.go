@@ -32,6 +32,8 @@ type meta struct {
 	Delivered []wire.Delivery
 	// Submitters names the tokens that have submitted an order, from version 5.
 	Submitters []string
+	// Superseding names the oco sets that are won, and have members that are not stopped yet.
+	Superseding []string
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.

@@ -202,6 +202,9 @@ func (l *Ledger) resume(step *wire.Recover) (refused string) {
 	if l.version >= 4 {
 		l.showHalts()
 	}
+	if l.version >= 5 {
+		l.recovery.EndedAt = l.now
+	}
 	return ""
 }
 

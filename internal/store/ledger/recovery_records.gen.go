@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -66,6 +66,11 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
 	for za0005 := range z.Heard {
 		o = msgp.AppendString(o, z.Heard[za0005])
+	}
+	o, err = z.EndedAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "EndedAt")
+		return
 	}
 	return
 }
@@ -232,6 +237,14 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.EndedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "EndedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -266,6 +279,7 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0005 := range z.Heard {
 		s += msgp.StringPrefixSize + len(z.Heard[za0005])
 	}
+	s += z.EndedAt.Msgsize()
 	return
 }
 

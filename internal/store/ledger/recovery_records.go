@@ -32,6 +32,8 @@ type recoveryRecord struct {
 	Sweeps []sweep
 	// Heard names the tokens whose clients have said that they have replayed everything, from version 5.
 	Heard []string
+	// EndedAt is when the recovery ended, from version 5.
+	EndedAt order.Time
 }
 
 // sweep has yet to visit the orders from Next to Last.

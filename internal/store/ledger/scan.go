@@ -19,6 +19,8 @@ const (
 	MaxReplyBytes = 16 << 20
 	// readsPerPage bounds the orders that are read for a page which leaves some out, since checkpoints wait meanwhile.
 	readsPerPage = 2_000
+	// keysPerPage bounds the keys with one prefix that are gone through for a page.
+	keysPerPage = 10_000
 )
 
 // Scan answers a List, Slots, Find or Events request from a view of the disk. The view must hold a
@@ -73,24 +75,29 @@ func listOpen(view Disk, list *wire.List, reply *wire.Reply) {
 	}
 }
 
-// listEnded has no index of its own, which every order would pay for. It goes back through all orders, or through those of the prefix's tag.
+// listEnded has no index of its own, which every order would pay for. It goes back through all orders, or through those with the prefix if they are few.
 func listEnded(view Disk, list *wire.List, reply *wire.Reply) {
-	var ids []order.ID
-	if order.Tag(list.Prefix) != "" {
-		for id := range idsOf(view.Scan(indexKey(list.Prefix), prefixEnd(indexKey(list.Prefix)))) {
-			if id < list.Before {
-				ids = append(ids, id)
-			}
-		}
-		slices.SortFunc(ids, func(a, b order.ID) int { return cmp.Compare(b, a) })
-	} else {
-		for id := min(list.Before, nextID(view)); id > 1 && len(ids) <= readsPerPage; id-- {
-			ids = append(ids, id-1)
-		}
+	ids, few := idsOfTag(view, list)
+	for id := min(list.Before, nextID(view)); !few && id > 1 && len(ids) <= readsPerPage; id-- {
+		ids = append(ids, id-1)
 	}
 	if last := readPage(view, slices.Values(ids), list, reply); reply.More {
 		reply.Cursor = uint64(last.ID)
 	}
+}
+
+// idsOfTag returns the wanted IDs, the newest first, if the prefix holds a whole tag and has few keys.
+func idsOfTag(view Disk, list *wire.List) (ids []order.ID, few bool) {
+	if order.Tag(list.Prefix) == "" {
+		return nil, false
+	}
+	for id := range idsOf(view.Scan(indexKey(list.Prefix), prefixEnd(indexKey(list.Prefix)))) {
+		if ids = append(ids, id); len(ids) > keysPerPage {
+			return nil, false
+		}
+	}
+	slices.SortFunc(ids, func(a, b order.ID) int { return cmp.Compare(b, a) })
+	return slices.DeleteFunc(ids, func(id order.ID) bool { return id >= list.Before }), true
 }
 
 func idsOf(index iter.Seq2[[]byte, []byte]) iter.Seq[order.ID] {

@@ -26,7 +26,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	if l.version >= 5 && l.by != "" && !slices.Contains(l.meta.Submitters, l.by) {
 		l.meta.Submitters = append(l.meta.Submitters, l.by)
 	}
-	return l.save(l.Order(spec.Key), s)
+	return l.save(l.catchUp(l.Order(spec.Key)), s)
 }
 
 // takes reports whether a spec is one that a client can have, at the command's version.
@@ -69,7 +69,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	switch {
 	case s.Refusal == wire.Forbidden, s.Refusal != 0 && needsRoom(saved, spec):
 		return wire.Result{Status: s.Refusal}
-	case spec.ExpiresAt != 0 && l.time.Earliest > spec.ExpiresAt:
+	case spec.ExpiresAt != 0 && l.time.Earliest > spec.ExpiresAt && (saved != nil || !l.mayBeReplayed(spec)):
 		return wire.Result{Status: wire.AlreadyExpired}
 	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
 		// The leader asked too, but before the submissions ahead of this one were applied.
@@ -77,9 +77,15 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	}
 	fresh := l.accept(spec)
 	if saved == nil {
-		return wire.Result{Status: wire.Saved, Order: order.Redact(l.create(fresh))}
+		if fresh = l.create(fresh); l.version >= 5 && fresh.ExpiredAt(l.time.Earliest) {
+			fresh = l.stop(fresh, fresh.Expiry())
+		}
+		return wire.Result{Status: wire.Saved, Order: order.Redact(fresh)}
 	}
 	fresh.ID, fresh.AcceptedAt = saved.ID, saved.AcceptedAt
+	if l.version >= 5 && saved.Deadline != 0 && getsDefaultDeadline(saved) && getsDefaultDeadline(fresh) {
+		fresh.Deadline = saved.Deadline
+	}
 	return wire.Result{Status: wire.Saved, Order: order.Redact(l.put(saved, fresh))}
 }
 
@@ -161,7 +167,7 @@ func (l *Ledger) cancel(key string) wire.Result {
 	}
 	o = l.stop(o, &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"})
 	switch {
-	case o.State == order.Failed && !l.mayHaveRun(o):
+	case o.State == order.Failed && !l.mayHaveRun(o) && (l.version < 5 || !l.Recovering() || !signedInVain(o)):
 		return wire.Result{Status: wire.NeverExecutes, Order: order.Redact(o)}
 	case o.State == order.Confirmed:
 		return wire.Result{Status: wire.Executed, Order: order.Redact(o)}

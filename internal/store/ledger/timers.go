@@ -32,8 +32,10 @@ func timerOf(o *order.Order) timer {
 }
 
 // lacksDeadline reports whether an order is owed the default deadline.
-func lacksDeadline(o *order.Order) bool {
-	return o.Deadline == 0 && o.Spec.Trigger == nil && o.Dependency != order.Settling
+func lacksDeadline(o *order.Order) bool { return o.Deadline == 0 && getsDefaultDeadline(o) }
+
+func getsDefaultDeadline(o *order.Order) bool {
+	return o.Spec.ExpiresAt == 0 && o.Spec.Trigger == nil && o.Dependency != order.Settling
 }
 
 // defaultDeadline returns zero while the time is disputed.
@@ -66,5 +68,5 @@ func (l *Ledger) HasWork(now order.Time) bool {
 	if next, ok := l.timers.Min(); ok && next.at <= now {
 		return true
 	}
-	return l.unsettled || len(l.recovery.Sweeps) > 0 || l.dependents.stale.Len() > 0
+	return l.unsettled || len(l.meta.Superseding) > 0 || len(l.recovery.Sweeps) > 0 || l.dependents.stale.Len() > 0
 }

@@ -202,9 +202,16 @@ func restUntil(last *order.LastCheck, now order.Time) order.Time {
 func (l *Ledger) ProbesVersion(chainID uint64) uint64 { return l.chains[chainID].triggers.version }
 
 // CanWatch reports whether a probe is watched already, or there is room for it.
-func (l *Ledger) CanWatch(chainID uint64, probe *order.Probe) bool {
+func (l *Ledger) CanWatch(chainID uint64, probe *order.Probe) bool { return l.fits(chainID, probe, 1) }
+
+// canWatchAgain is CanWatch for a successor. Its order gave up its place when it was signed, so successors have room of their own.
+func (l *Ledger) canWatchAgain(chainID uint64, probe *order.Probe) bool {
+	return l.CanWatch(chainID, probe) || l.version >= 5 && l.fits(chainID, probe, 2)
+}
+
+func (l *Ledger) fits(chainID uint64, probe *order.Probe, times int) bool {
 	c := l.chains[chainID]
-	return c == nil || len(c.triggers.watches) < maxProbes && c.triggers.bytes < maxProbeBytes || c.triggers.watches[probe.Digest()] != nil
+	return c == nil || len(c.triggers.watches) < times*maxProbes && c.triggers.bytes < times*maxProbeBytes || c.triggers.watches[probe.Digest()] != nil
 }
 
 // ListProbes returns the distinct trigger calls of a chain's resting orders.

@@ -95,8 +95,8 @@ func (m *match) offer(turns []turn, keys []candidate, chosen func(int) bool) {
 	}
 }
 
-// inTurn reports whether it does not matter how the turns went: every transaction has a key, the keys differ only in
-// when they run, and no open one has a turn while a stopped one without a turn may have run instead.
+// inTurn reports whether the turns are no guess: every transaction has a key, the keys differ only in when they run,
+// and those times rule out each key that has none.
 func (m *match) inTurn(turns []turn) bool {
 	taken, times := map[string]bool{}, make([]order.Time, len(turns))
 	for i, t := range turns {
@@ -106,12 +106,22 @@ func (m *match) inTurn(turns []turn) bool {
 		taken[t.keys[0]] = true
 	}
 	slices.Sort(times)
-	passedOver := func(c candidate) bool {
-		i, _ := slices.BinarySearch(times, c.NotBefore.Add(-blockTimeSlack))
-		return c.stopped && !taken[c.Key] && i < len(times) && (c.ExpiresAt == 0 || times[i].Add(-blockTimeSlack) <= c.ExpiresAt)
+	var latest order.Time
+	var untimed, open bool // Nothing shows when an untimed key was submitted, or when its trigger fired.
+	for _, c := range m.keys {
+		if taken[c.Key] {
+			latest, untimed, open = max(latest, c.NotBefore), untimed || c.NotBefore == 0 || c.Trigger != nil, open || !c.stopped
+		}
 	}
-	guess := slices.ContainsFunc(m.keys, passedOver) && slices.ContainsFunc(m.keys, func(c candidate) bool { return !c.stopped && taken[c.Key] })
-	return !guess && m.alike()
+	mayHaveRun := func(c candidate) bool {
+		first, _ := slices.BinarySearch(times, c.NotBefore.Add(-blockTimeSlack))
+		if taken[c.Key] || first == len(times) {
+			return false
+		}
+		live := c.ExpiresAt == 0 || times[first] <= c.ExpiresAt
+		return untimed || live && (c.NotBefore <= latest || c.stopped && open)
+	}
+	return !slices.ContainsFunc(m.keys, mayHaveRun) && m.alike()
 }
 
 // alike reports whether the keys differ only in when they run, so that it matters how many ran, and not which.

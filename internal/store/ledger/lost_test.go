@@ -1,0 +1,119 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestEqualKeysAreInTurnOnlyIfTheirTimesDecide(t *testing.T) {
+	untimed := func(_ int, s *order.Spec) { s.NotBefore, s.ExpiresAt = 0, 0 }
+	all := make([]int, slices60)
+	for name, c := range map[string]struct {
+		edit   func(int, *order.Spec)
+		mined  []int
+		inTurn bool
+	}{
+		"no times":              {untimed, []int{0}, false},
+		"no times, but all ran": {untimed, all, true},
+		"one time":              {func(i int, s *order.Spec) { s.NotBefore = s.NotBefore.Add(-time.Duration(i) * slicePeriod) }, []int{0}, false},
+		"stops":                 {func(_ int, s *order.Spec) { s.Trigger = &order.Condition{Op: order.Gt} }, []int{1}, false},
+		"one may be newer than the transaction": {func(i int, s *order.Spec) {
+			if i == 0 {
+				untimed(i, s)
+			}
+		}, []int{1}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				if got := r.twap(c.edit, nil, c.mined...)[0]; got.InTurn != c.inTurn || got.Unique {
+					r.Errorf("it suggests %+v", got)
+				}
+			})
+		})
+	}
+}
+
+// loseNoop keeps a stop that is signed, and loses its no-op. meanwhile comes after the fence has started, and before that no-op is seen.
+func (r *rig) loseNoop(stop *order.Spec, meanwhile func()) {
+	r.submit(stop, wire.Saved)
+	r.sign(laneB, stop.Key, order.Original)
+	r.restore()
+	r.step(wire.Recover{Fence: true})
+	meanwhile()
+	r.mine(outsideTx(laneB, 0, order.Call{To: laneB.Signer}))
+	r.finalize()
+}
+
+func TestAKeyWhoseSuccessorMayHaveRunIsNotCalledCancelled(t *testing.T) {
+	for _, rearm := range []uint8{0, 1} {
+		run(t, func(r *rig) {
+			stop := spec("stop", rearms(rearm))
+			r.loseNoop(stop, func() {})
+			hash := r.ranOutside(stop)
+			r.cancel("stop", wire.MayExecute)
+			r.submit(stop, wire.AlreadySaved)
+			r.fence()
+			r.adoptAs(wire.Adopt{Key: "stop"}, "")
+			r.endRecovery("")
+			if r.adopt("stop", hash, ""); r.Counts()[order.Confirmed] != 1 {
+				r.Fatal("it is not adopted")
+			}
+		})
+	}
+}
+
+func TestAStopThatWasRearmedInTheLostHistoryComesBack(t *testing.T) {
+	for _, cancelled := range []bool{false, true} {
+		run(t, func(r *rig) {
+			stop := spec("stop", rearms(1))
+			r.loseNoop(stop, func() {
+				if cancelled {
+					r.cancel("stop", wire.MayExecute)
+				}
+				r.submit(stop, wire.AlreadySaved)
+			})
+			r.fence()
+			r.endRecovery("")
+			if r.expectSuccessor("stop", "stop/1"); cancelled {
+				r.expect("stop/1", order.Failed, order.Cancelled)
+			} else {
+				r.expect("stop/1", order.Queued, "")
+			}
+		})
+	}
+}
+
+func TestAnAdoptedKeyEndsOnceThoughItsOrderComesLater(t *testing.T) {
+	run(t, func(r *rig) {
+		r.restore()
+		hash := r.ranOutside(spec("lost"))
+		r.finalize()
+		r.adopt("lost", hash, "")
+		last := r.LastEvent()
+		if r.submit(spec("lost"), wire.AlreadySaved); r.LastEvent() != last || r.Order("lost").Spec.Call.To == (common.Address{}) {
+			r.Fatalf("%d more events, for %+v", r.LastEvent()-last, r.Order("lost").Spec)
+		}
+	})
+}
+
+func TestAReplayedOrderThatHasExpiredEndsItsDependents(t *testing.T) {
+	run(t, func(r *rig) {
+		entry := spec("{t}entry", func(s *order.Spec) { s.ExpiresAt = r.now.Add(7 * time.Second) })
+		r.restore()
+		r.submit(entry, wire.Recovering)
+		r.pass(time.Hour)
+		r.fence()
+		r.endRecovery("")
+		r.submit(entry, wire.Saved)
+		r.submit(spec("{t}stop", after(entry.Key)), wire.Saved)
+		r.expect(entry.Key, order.Failed, order.Expired)
+		r.expect("{t}stop", order.Failed, order.DependencyFailed)
+		r.pass(24 * time.Hour)
+		r.submit(spec("new", func(s *order.Spec) { s.ExpiresAt = r.now.Add(-time.Second) }), wire.AlreadyExpired)
+	})
+}

@@ -1,0 +1,16 @@
+# Bug 71: no room for a successor, a restarted deadline, and an untrue wait
+
+**Found by** two independent testers, both models.
+
+## The ledger's two faults
+
+| How it showed | Cause | Fix, from version 5 |
+|---|---|---|
+| A stop with `rearm` got no successor once its chain watched 10,000 trigger calls. | An order gives up its trigger's place when it is signed. | Successors may go to twice the limit, and new orders may not. |
+| An order that was revised every hour never expired. | Each revision got a fresh default deadline. | It keeps the one that it had. A revision that drops an expiry or a trigger still gets a whole hour. |
+
+Keeping the place until the order ends would be exact. But an order whose no-op is mined need not be in memory, so a store that restarted would count differently.
+
+**Tests.** `TestASuccessorHasRoomThoughOthersHaveTakenItsTriggersPlace` and `TestARevisionKeepsTheDefaultDeadline`, which failed before the fix.
+
+**Cost.** A follower may read up to 20,000 trigger calls for each block.

@@ -1,0 +1,14 @@
+# Bug 89: `adopt --in-turn` chose among equal orders by the alphabet
+
+**Found by** an independent tester, a model.
+
+**How it showed.** A stop fired in the lost history, and its trader placed the same stop again under a key that sorts earlier. The new key was adopted for the old one's trade, and the old one rested and traded again.
+
+**Cause.** Keys that differed in nothing counted as differing "only in their times", and ties fell to the order of keys.
+
+**Fix.** A match is `in turn` only if the times rule out every key that gets no transaction. A key that was due is not ruled out if the keys have a trigger, if one that
+got a turn has no `not_before`, or if its own `not_before` is no later than theirs. The match is then `ambiguous`. That is a read, so it works at once.
+
+**Test.** `TestEqualKeysAreInTurnOnlyIfTheirTimesDecide`. Its four ambiguous cases failed before the fix.
+
+**Cost.** Operators name more keys from their own records. Among slices that were due together with different `not_before`, the oldest is still taken, as the flag says.

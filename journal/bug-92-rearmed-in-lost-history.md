@@ -1,0 +1,15 @@
+# Bug 92: a stop that was rearmed in the lost history
+
+**Found by** an independent tester, a model. The kept state had the stop signed. The lost history gave it a no-op and a successor.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| The successor had traded, yet a cancellation during the recovery got 200, "will never execute". | `cancel` took any order with a slot to be known. | From version 5 it answers 202 for one that failed in its slot without running. |
+| The successor had been resting. The stop ended `nonce_taken`, with none. | Only the journal's own no-op made a successor. | From version 5 a lost no-op does too, during a recovery. The successor is held until its client replays the key. |
+| The adopted order showed the `appended` of a call that never ran. | The journal keeps those bytes to rebuild the slot. | The API leaves them out for an adopted order. |
+
+The second fix needed one more. The fence marks such a stop `fenced`, and a later cancellation left no trace on it, so the successor would have run. It is now disarmed.
+
+**Tests.** `TestAKeyWhoseSuccessorMayHaveRunIsNotCalledCancelled` and `TestAStopThatWasRearmedInTheLostHistoryComesBack`, which failed before the fix, and `TestAnAdoptedOrderShowsNoAppendedBytes`, written after it.
+
+**Limit.** If the stores ran on their old state until that no-op was final, the order has ended before the recovery begins. It is then `nonce_taken` with no successor.
