@@ -23,6 +23,8 @@ type LaneState struct {
 	Prices Prices
 	// Progress is nil unless there is news. A leader of version 3 sends none.
 	Progress *Progress
+	// Probe asks a lane with no open slot to send a no-op, for another's Ready.WantsBlock.
+	Probe bool
 }
 
 // Ready says how much work a lane has room for, and ends the batch that it was last given.
@@ -40,6 +42,8 @@ type Ready struct {
 	Findings []Verdict
 	// Stall is set when that count has changed.
 	Stall *Stall
+	// WantsBlock means that its first call waits on a chain that makes no block. Another lane's transaction would show whether that is a halt.
+	WantsBlock bool
 }
 
 // Support is what stands behind a failed check.

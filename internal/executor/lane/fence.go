@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// fence signs the no-ops that use up a lane's nonces after a rollback. Once journaled, each is a slot like any other.
+// fence signs the no-ops that use up a lane's nonces after a rollback, and those that probe a chain. Once journaled, each is a slot like any other.
 type fence struct {
 	job *job
 	// gas is the index of the estimate's answer.
@@ -16,10 +17,15 @@ type fence struct {
 	nextAt time.Duration
 	// refusal is why the signers forbade the last no-ops, if they did.
 	refusal string
+	// probeUntil is how long the leader's request for a probe stands, and askAt when this lane may next want one.
+	probeUntil, askAt time.Duration
 }
 
 // fenceRoom returns how many no-ops to sign now. The nonces of outside transactions must be final first.
 func (l *Lane) fenceRoom() int {
+	if l.now < l.fence.probeUntil && l.state.Mined == l.state.Next {
+		return 1
+	}
 	if l.state.Fence <= l.state.Next || l.state.Mined > l.state.Next || len(l.slots) < l.state.Unmined() {
 		return 0
 	}
@@ -27,6 +33,11 @@ func (l *Lane) fenceRoom() int {
 }
 
 func (f *fence) step(l *Lane) {
+	if l.now >= f.askAt && len(l.intake.batches) == 0 && len(l.intake.done) == 0 && l.line.WantsBlock(&l.view) {
+		told := l.intake.told
+		f.askAt, told.Verdicts, told.Stall, told.WantsBlock = l.now+slot.ProbePeriod, nil, nil, true
+		l.world.Ready(&told)
+	}
 	if f.job != nil || l.fenceRoom() <= 0 || l.now < f.nextAt || !l.current || !l.stamped {
 		return
 	}
@@ -54,5 +65,6 @@ func (f *fence) priced(l *Lane, answers []chain.Answer) {
 		budget = less(budget, l.cost(order.Tx{Fees: fees}))
 		txs = append(txs, wire.Unsigned{Kind: order.Noop, Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees})
 	}
+	f.probeUntil = 0
 	l.sign(f.job, txs)
 }

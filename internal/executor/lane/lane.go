@@ -258,6 +258,9 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 	for _, o := range m.Orders {
 		l.learn(o)
 	}
+	if m.Probe {
+		l.fence.probeUntil = now + slot.ProbePeriod/2
+	}
 	if m.Write != 0 {
 		l.written(m.Write, m.Stale)
 	}

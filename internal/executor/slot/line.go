@@ -43,6 +43,8 @@ type front struct {
 	resumed   bool
 	unseen    uint64
 	hindrance hindrance
+	// idled is how long it has been Idle since it was last anything else.
+	idled time.Duration
 	// cursor is the last block judged, at a time that was interval after the one before.
 	cursor       uint64
 	at, interval time.Duration
@@ -197,6 +199,11 @@ func (l *Line) resends(v *View) int {
 }
 
 func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
+	if l.Standing == Idle {
+		l.idled += open
+	} else {
+		open, l.idled = open+l.vouchedFor(v), 0
+	}
 	switch {
 	case l.Standing == Unreachable || l.Standing == Skipped && (l.hindrance.active || blocks == 0):
 		return

@@ -212,8 +212,8 @@ func (k *checker) checkOf(tx *wire.Unsigned, at order.BlockRef, h *heldLane) mad
 			spec = r.versions[i].Spec
 		}
 	}
-	if spec == nil { // It is a no-op of a fence, or an order of a history that is lost.
-		require(k.rollbacks > 0, "order %d is signed, though no lane was given it", tx.Order)
+	if spec == nil { // It is a no-op of a fence, a probe, or an order of a history that is lost.
+		require(k.rollbacks > 0 || tx.FillsFence(), "order %d is signed, though no lane was given it", tx.Order)
 		return madeCheck{began: unchecked}
 	}
 	began := k.w.now

@@ -40,6 +40,9 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 				l.reviewLeases()
 			}
 		}
+		if r.WantsBlock {
+			l.probe(ln.chain)
+		}
 		if r.Stall != nil && l.ledger.Version() >= 4 {
 			l.propose(ledger.Op{Stall: &ledger.Stall{Lane: r.Lane, Count: *r.Stall}}, func(ledger.Outcome) {})
 		}

@@ -99,12 +99,22 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 	return view, wire.StepResume
 }
 
-// fill journals a no-op of the fence. It gets an order of its own, which has failed from the start,
+// MayProbe reports whether a lane may send one no-op that replaces nothing, to find out whether its chain makes blocks.
+func (l *Ledger) MayProbe(id order.LaneID) bool {
+	c, ln := l.lane(id)
+	return ln != nil && l.version >= 5 && !l.Recovering() && ln.Unmined() == 0 && ln.ModeOn(&c.Chain) == order.Active
+}
+
+// fill journals a no-op of the fence, or a probe. It gets an order of its own, which has failed from the start,
 // so that its slot is sent, bumped and settled like any other.
 func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) error {
 	tx, spec := &signed.Tx, &order.Spec{ChainID: ln.ID.ChainID}
+	why := fenceNoop
+	if tx.Nonce >= ln.Fence {
+		why = probeNoop
+	}
 	switch {
-	case tx.Kind != order.Noop || tx.Nonce >= ln.Fence:
+	case tx.Kind != order.Noop || why == probeNoop && !l.MayProbe(ln.ID):
 		return ErrOrder
 	case tx.Nonce != ln.Next || !ln.nextFree():
 		return ErrNonce
@@ -115,7 +125,7 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 		spec.Key = order.FenceKey(signed.Hash, try)
 	}
 	o := l.create(&order.Order{
-		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: fenceNoop,
+		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: why,
 		Attempts: []order.Attempt{{Kind: order.Noop, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now}},
 	})
 	ln.ids = append(ln.ids, o.ID)
@@ -123,4 +133,7 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 	return nil
 }
 
-var fenceNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after the store went back in time"}
+var (
+	fenceNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after the store went back in time"}
+	probeNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether the chain makes blocks"}
+)
