@@ -99,10 +99,13 @@ func (l *Ledger) fenceProgress(ln *order.Lane, configured []wire.LaneWindow) (wi
 	return view, wire.StepResume
 }
 
-// MayProbe reports whether a lane may send one no-op that replaces nothing, to find out whether its chain makes blocks.
+// MayProbe reports whether a lane may send one no-op that replaces nothing, to find out whether its chain makes blocks while another lane waits.
 func (l *Ledger) MayProbe(id order.LaneID) bool {
 	c, ln := l.lane(id)
-	return ln != nil && l.version >= 5 && !l.Recovering() && ln.Unmined() == 0 && ln.ModeOn(&c.Chain) == order.Active
+	if ln == nil || l.version < 5 || l.Recovering() || ln.Unmined() > 0 || ln.ModeOn(&c.Chain) != order.Active {
+		return false
+	}
+	return slices.ContainsFunc(c.lanes, func(other *lane) bool { return other.Unmined() > 0 })
 }
 
 // fill journals a no-op of the fence, or a probe. It gets an order of its own, which has failed from the start,
