@@ -28,3 +28,7 @@ passed with this fix alone: the store that was away started twice, and the resto
 
 **Cost.** `verify` now takes as long as a restore, and needs room for one store's state. That state lies unencrypted
 in a directory of mode 0700 until the command ends, and stays there if the command is killed.
+
+**The fix in the lane.** `slot.reissue` now lowers the cap until no earlier attempt has had it, and signs nothing if none is left. The same bytes would have got past no node anyway.
+`TestANoopIsNotSignedAgainAtFeesThatItHasHad` failed first. So did `TestACallThatOffersNothingIsNotSignedAgain`, which shows the route that the tester had only read: a `max_fee` that leaves a cap of zero.
+This part was not run on real processes.

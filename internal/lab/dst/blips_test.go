@@ -53,3 +53,14 @@ func TestOpenBug41ASignedStopOutlastsAFeePastItsLimit(t *testing.T) {
 		w.confirms(stop)
 	})
 }
+
+func TestOpenBug41AStopThatRevertsOnChainIsTriedAgain(t *testing.T) {
+	knownbug.Expect(t, 41)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop := w.newOrder(c, 0)
+		stop.Trigger, stop.Call, stop.Rearm, c.price = priceIs(order.Lt, 0), w.call(trap, 0, anyPrice), 1, -1
+		w.submit(stop)
+		w.fails(order.Reverted, stop)
+		require(w.order(stop).Successor != "", "it has no successor")
+	})
+}

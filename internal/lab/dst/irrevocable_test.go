@@ -55,3 +55,20 @@ func TestOpenBug78ARevertedAlternativeHoldsNoOther(t *testing.T) {
 		require(!w.order(first).Ended(), "it waited until the revert was final")
 	})
 }
+
+func TestOpenBug78NoCheckIsOldWhenItsSignatureCommits(t *testing.T) {
+	knownbug.Expect(t, 78)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.ambush(afterSign, func(*host) {
+			for _, s := range w.stores {
+				if s != w.leader() {
+					s.pause(2 * w.tuning.MaxCheckAge)
+				}
+			}
+		})
+		spec := w.submitPlain(c, 1)[0]
+		w.awaitState(order.Sent, spec)
+		age := w.now - w.signatureAt(w.order(spec).Attempts[0].Signature[:]).check.began
+		require(age <= w.tuning.MaxCheckAge, "its check was %s old", age)
+	})
+}

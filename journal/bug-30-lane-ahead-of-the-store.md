@@ -1,0 +1,26 @@
+# Bug 30: a lane saw a reorg before the store, and acted on a reason that was gone
+
+**Found by** two independent testers, which were models.
+
+**How it showed.** A reorg removed the price that had fired a stop, or made an entry revert. In the next moments the lane bumped the stop without its trigger, sent the call for the first time, or signed the exit on the new branch. In most cases 24 of 24 traded.
+
+**Cause.** That a stop has fired, or a prerequisite has succeeded, is the store's word as of its cursor. The lane applied it to its own head, which is on the new branch several round trips sooner.
+
+**Fix.** The lane keeps its last 128 heads, and links two blocks by their parents (`lane/branch.go`).
+
+- A check leaves out a trigger, or passes an order whose prerequisite is not final, only on a block that is linked to the store's cursor. An idle lane is not told of blocks, so a batch now names its cursor.
+- Such a call is sent on its last check only while the head descends from that block. If the lane has missed a head, the check is good for one send.
+
+| Option | |
+|---|---|
+| Check at the store's cursor | Not built. The check would be of an older block than the endpoints serve. |
+| Have the ledger refuse a block that it has not followed | Not built. On a fast chain the checked block is nearly always ahead of it, and that stops no send. |
+| Read the ancestor's hash in the check | Not built. It costs a call in each such check, and honest endpoints would differ on it during a reorg. |
+| **Link the heads that the lane sees anyway** | No call, and no change to the log |
+
+**Tests.** The three in `lane/branch_test.go` failed first.
+
+**On real processes,** with `after_included`, without which the cases of `after` prove nothing: none of 12 traded in each of the five cases, which are a bump and a send of a stop and of an exit, and an exit's first signature. The three controls that I ran passed too.
+
+**Cost and limits.** After a reorg these calls wait until the store has followed it. A lane that always misses a head between the cursor and its own can link nothing. There an exit waits until its prerequisite is final,
+and a stop's bump needs its trigger until the block that fired it is. I did not measure how fast a polled chain must be for that. A send that leaves before any endpoint shows the reorg cannot be stopped.

@@ -1,0 +1,29 @@
+# Bug 32: time in which Kestrel could not act counted towards a no-op
+
+**Found by** two independent testers, which were models. The case of a paused lane on a halted chain was [known](simulating-full-chains.md).
+
+**How it showed.** A hundred signed calls each needed one bump. For 50 s the chain was paused, or one endpoint was wrong, down or slow, or no signer ran. Up to all 100 ended as `unincludable`, with no bump tried.
+With 12 s blocks, endpoints that came back after 60 s without their pools cost 4 or 5 of 12, a tenth of a second after their return.
+
+**Cause.** A block counted as a skip unless the last send had failed. The count knew nothing of signers, checks or a pause, and it booked an outage's blocks in one step. After 40 s the trial no longer needed its raises.
+A call that an outage of checks kept back was also taken for one that nodes ignore.
+
+**Fix.** The lane is judged by what it gets done. If it has had no head for 2 s, or has owed its first call a bump or a resend for that long, the count stands still, and blocks made meanwhile never count (`slot/hindrance.go`).
+A pause restarts the count for every live call, even ahead of a cancelled one. A recovery needs no exception, since its fence stops the calls ahead of it. No time waives the raises, and late news of many blocks counts as one block's time.
+
+| Option | |
+|---|---|
+| A flag for each cause: signers, reads, agreement, clocks | Not built. The testers had already found five causes, and each new one would need another. |
+| Make it a standing | Not built. Raises depend on the standing, so the owed bump would vanish, and the hindrance with it. |
+| **Watch whether what `Decide` asks for is done** | One rule, for causes that nobody has thought of too |
+
+A call whose check alone cannot be read would then wait for ever. So the lane checks another call beside it, and a no-op (`lane/control.go`). If those are answered promptly, and no endpoints are in dispute, the trouble is the call's own obstacle.
+
+**Tests.** `TestTimeInWhichALaneCannotActCostsNoCall` crosses seven outages with three needs on three presets, and 44 of its 63 cases failed first. So did `TestALaneThatCannotActSaysSoAndThenClearsItsGap` and `TestACallWhoseCheckAloneCannotBeReadIsGivenUp`.
+
+**On real processes.** None of 100 failed under a pause, a wrong endpoint, a missing one, slow ones or no signer, nor in the five controls. None of 12 failed after restarted nodes, no signer, or refused reads.
+A sound call ahead of a cancelled one outlasted a pause, with blocks and without.
+
+**Cost.** A gap lasts as long as the outage, and the lane shows `stuck`. An order that is cancelled behind a held call ends only after the resume. Calls that all share an unreadable check wait until it mends or they expire.
+
+**What went wrong on the way.** The second check first delayed a no-op, because a slot that rested from its checks rested from its no-op too. Those are now two timers.

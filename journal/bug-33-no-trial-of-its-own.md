@@ -1,0 +1,28 @@
+# Bug 33: sound calls were given up with no trial of their own
+
+**Found** earlier for a line behind two shunned calls, which [was a choice](giving-up.md#a-line-on-12-s-blocks). An independent tester, a model, showed that on real processes, and another found the case of a fast chain.
+
+**How it showed.** On Ethereum's model, 12 of 12 sound calls behind two shunned ones failed. On a chain with 200 ms blocks and Base's preset, sound calls behind a no-op were given up a second after their turn.
+
+**Cause.** One rule gave up the rest of a line when the 60 s ran short. Behind a no-op, a trial was counted in blocks alone, and needed no raise.
+
+**Fix.** That rule and its four special cases are gone. A call is given up only for an obstacle of its own, or after blocks have skipped it as the first, with a raise where one is possible.
+
+| Blocks | The trial behind a no-op |
+|---|---|
+| Over about 3 s | The full one. A shorter one would lose a sound call whenever builders passed it over once or twice by chance. |
+| Quicker | One raise that has stood for a round by the clock, and a round and a block as the first |
+| Quicker, behind an ignored call, in a line too long for that within the 60 s | One block as the first. After two ignored calls in a row, all behind have had their raise at once, so that it has stood by their turn. |
+
+**Tests.** `TestEachIgnoredCallHasItsOwnTimeAndCostsNoOther`, `TestALineOfIgnoredCallsIsClearedInTimeWhereBlocksAreQuickEnough` and `TestShunnedCallsOnSlowBlocksCostNoOtherThroughTakeovers` were written after the change,
+in place of tests that demanded the old rule. `TestARaiseGetsItsTimeOnAChainThatIsFasterThanItsPreset` failed before the second step below.
+
+**On real processes.** None of 12 sound calls failed behind two shunned ones, and the line took 96 s. With one shunned it took 60 s.
+**My first fix (9f2aa69) still lost 2 of 12 on the fast chain:** a bump from 30 s before counted as the trial's raise. Now only one made once the call could be overdue does (56982d3). Two runs then lost none, as did one with 50 ms blocks.
+That case blocks its lanes with too low a gas limit, which no longer holds a lane. I ran it before that change, and it now needs another blocker.
+
+**Cost.** One span of 60 s clears 128 ignored calls with 250 ms blocks, 28 with 1 s blocks and 12 with 2 s blocks. With 12 s blocks each after the first takes 36 s, so a lane of 16 takes ten minutes.
+The one-block trial still loses the first sound call behind a long line if a builder passes it over just then.
+
+**Still open.** A whole line of ignored calls on 12 s blocks outlasts the 60 s. [No rule can clear it and spare sound calls](slot-decision.md#with-12-s-blocks), since a block reveals one call and there are five.
+`TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime` is expected to fail.

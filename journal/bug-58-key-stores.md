@@ -1,0 +1,15 @@
+# Bug 58: a key store's passing trouble stopped signing
+
+**Found by** two independent testers, which were models.
+
+| How it showed | Cause | Fix | Test, which failed first |
+|---|---|---|---|
+| A token was away for 0.5 s, and nothing was signed until a restart. A new token never loaded. | A PKCS#11 module was started once, and SoftHSM looks for tokens only then. | A missing token or a device error restarts the module, at most every 2 s, between uses. | `TestATokenThatIsNewOrWasAwayIsFound`, at its new token |
+| One disabled KMS key of four kept both signers from starting. | The first key that could not be read ended the start. | The signer starts with the key's configured address. Every signature is verified against that anyway, so the key needs no second opening. A wrong address, or no readable key, still ends it. | `TestAKeyThatIsDisabledAtTheStartStopsNoOther` |
+| One signer was throttled, and the other was never asked. | Signers were taken to share a quota. | The next write goes to another signer. That adds no call. | `TestTheNextWriteAfterAThrottledOneGoesToAnotherSigner` |
+
+A lane that cannot get signatures still shows `slow_checks`, but now with the signer's name and the key store's words.
+
+**On real processes,** with SoftHSM and a KMS emulator, all four cases and their controls passed. I did not run the case of a token behind p11-kit, or any real HSM.
+
+**Cost.** While one token is missing, the module's other tokens log in again every 2 s. A restart waits for calls in flight, so a token that hangs beside one that is missing would hold the module's others.
