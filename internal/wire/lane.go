@@ -83,6 +83,9 @@ type Verdict struct {
 	// Unfed means that a source gave no bytes for it. Fetched, unless zero, is a hash of those on which its failure rests.
 	Unfed   bool
 	Fetched uint64
+	// Served, unless zero, means that the order passed, and is to be checked again at once, on this block or a later one.
+	// It is the newest that the endpoints served when this check began.
+	Served uint64
 }
 
 // Work is a batch of due orders for one lane.
@@ -122,6 +125,8 @@ type Item struct {
 	OtherSender common.Address
 	// Ahead means that the order has no part in the flood that fills the blocks, and is to pass it.
 	Ahead bool
+	// Served, unless zero, is that of a verdict on this order a moment ago.
+	Served uint64
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

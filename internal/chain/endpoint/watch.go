@@ -11,6 +11,8 @@ import (
 const (
 	// Polls are at least minPollGap apart, and at most maxPollGap. One that failed is repeated after failedPollGap.
 	minPollGap, failedPollGap, maxPollGap = 20 * time.Millisecond, 125 * time.Millisecond, time.Minute
+	// dueGap is the most time between polls while a block is about due.
+	dueGap = 250 * time.Millisecond
 	// maxMissedHeads is how many new heads polls may find before the subscription counts as silent.
 	maxMissedHeads = 3
 	// examGap is the least time between tests of an endpoint.
@@ -37,6 +39,8 @@ type watch struct {
 	pushedNumber uint64
 	// missed counts the new heads that polls have found since the last push.
 	missed int
+	// silenced means that a subscription has gone silent, and none has pushed since.
+	silenced bool
 	// Until hintsUntil a push only causes a poll, because requests reach a node that is behind the one that pushes.
 	hintsUntil time.Time
 	// Until timidUntil it is not asked about a block before it has shown it.
@@ -98,7 +102,10 @@ func (s *Set) examine(e *Endpoint) {
 // NextPoll returns when e should next be asked for its head. While its subscription brings blocks, that is seldom.
 // A poll that hangs counts as failed when the next begins, but runs on: it may be lost, or only slow.
 func (s *Set) NextPoll(e *Endpoint) time.Time {
-	gap, quiet := min(s.profile.BlockTime/5, time.Second), s.profile.BlockTime*3/2
+	gap, quiet := min(s.profile.BlockTime/5, time.Second), s.profile.BlockTime+min(s.profile.BlockTime/2, grace)
+	if s.profile.EmptyBlocks && (e.lastPoll.Sub(e.advanced)-s.profile.BlockTime).Abs() < gap+dueGap {
+		gap = min(gap, dueGap)
+	}
 	if e.subscribed && e.missed == 0 && !s.profile.EmptyBlocks {
 		gap, quiet = time.Second, time.Second
 	}
@@ -191,20 +198,23 @@ func (s *Set) Polled(e *Endpoint, poll Poll, header Header, result Result, now, 
 	if s.report(e, header, now, wall) && e.subscribed && !hinted {
 		e.missed++
 	}
+	e.silenced = e.silenced || e.missed >= maxMissedHeads
 	return e.missed >= maxMissedHeads
 }
 
 // Subscribed notes that e's subscription to new heads has begun or ended.
 func (s *Set) Subscribed(e *Endpoint, subscribed bool) {
 	if e.subscribed != subscribed {
-		e.subscribed, e.missed = subscribed, 0
+		if e.subscribed, e.missed = subscribed, 0; e.silenced {
+			e.missed = 1 // It may be as silent as the last, so polls go on until its first push.
+		}
 		s.poll(e) // A block may have come in between.
 	}
 }
 
 // Pushed takes a head from e's subscription.
 func (s *Set) Pushed(e *Endpoint, header Header, now, wall time.Time) {
-	if e.pushed, e.pushedNumber, e.missed = now, header.Number, 0; now.Before(e.hintsUntil) {
+	if e.pushed, e.pushedNumber, e.missed, e.silenced = now, header.Number, 0, false; now.Before(e.hintsUntil) {
 		e.missed = 1
 		s.poll(e)
 		return

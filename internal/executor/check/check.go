@@ -21,8 +21,10 @@ type Plan struct {
 	// Price, if set, gives the price at which to simulate a call. A contract may look at it.
 	Price func(spec *order.Spec, gas uint64) uint64
 	// Final is the oldest block on which a pass may rest. An older one may lack an order that has ended, and that this one must follow.
-	Final  uint64
-	shared map[sharedRead]int
+	Final uint64
+	// ReadsState means that some order's verdict depends on which block is read.
+	ReadsState bool
+	shared     map[sharedRead]int
 }
 
 type sharedRead struct {
@@ -125,11 +127,15 @@ func (p *Plan) Order(spec *order.Spec, signer common.Address, gas uint64, after 
 	if c.idle = c.run < 0 && len(c.reads) == 0; c.idle {
 		c.reads = append(c.reads, p.Nonce(signer))
 	}
+	p.ReadsState = p.ReadsState || !c.idle
 	if c.run >= 0 && p.Price != nil {
 		p.Queries[c.run].Price = p.Price(spec, gas)
 	}
 	return c
 }
+
+// ReadsNothing reports whether the check passes on any block.
+func (c *Check) ReadsNothing() bool { return c.idle }
 
 // Reprice gives a check's estimate the price of a call with this gas limit, on which an order's max_fee bears.
 func (p *Plan) Reprice(c *Check, gas uint64) {

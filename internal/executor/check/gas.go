@@ -159,7 +159,7 @@ func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
 			return nil
 		}
 		answer := &answers[at]
-		if answer.Status != chain.Answered {
+		if answer.Status != chain.Answered || answer.Short {
 			t.Unanswered = answer
 			return nil
 		}

@@ -272,7 +272,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 			return
 		}
 	}
-	l.world.Read(j.id, j.head.BlockRef, queries)
+	l.readFresh(j, queries)
 }
 
 // intakeRefused gives a verdict on the first order of a write, which the signers forbid. If all do, and this executor's
@@ -326,12 +326,16 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		}
 		if result.Passed && item.Spec.GasLimit == 0 {
 			if again := l.size(i, &result, answers); again {
-				in.active.verdicts = append(in.active.verdicts, wire.Verdict{Order: item.Order, Block: j.head.Number, Gas: result.Gas})
+				in.active.verdicts = append(in.active.verdicts, j.again(item, result.Gas, ""))
 				continue
 			}
 		}
 		if !result.Passed {
 			in.active.verdicts = append(in.active.verdicts, l.verdictOn(item, &result, &j.head))
+			continue
+		}
+		if why := l.staleness(j, &in.checks[i], &result, item.Served); why != "" {
+			in.active.verdicts = append(in.active.verdicts, j.again(item, 0, why))
 			continue
 		}
 		funds := budget

@@ -50,6 +50,9 @@ type World interface {
 	Ready(*wire.Ready)
 	// Read is answered through Lane.Answered, within Config.MaxCheckAge. It first fetches what the queries append.
 	Read(id uint64, at order.BlockRef, queries []chain.Query)
+	// AskServed asks for the newest block that enough endpoints serve. It is answered through Lane.Served, within
+	// Config.MaxCheckAge, once Head knows of that block.
+	AskServed(id uint64)
 	// Confirm is Read from two endpoints that agree, and may take much longer.
 	Confirm(id uint64, at order.BlockRef, queries []chain.Query)
 	// Addresses returns the cluster's signer addresses, in a slice of the caller's own.
@@ -321,9 +324,9 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 		l.reads.heard(answers, now)
 	}
 	if j := l.intake.job; j != nil && j.id == id {
-		l.checked(j, answers)
+		j.onceServed(func() { l.checked(j, answers) })
 	} else if j := l.repair.job; j != nil && j.id == id {
-		l.rechecked(j, answers)
+		j.onceServed(func() { l.rechecked(j, answers) })
 	} else if j := l.fence.job; j != nil && j.id == id {
 		l.fence.priced(l, answers)
 	}

@@ -38,6 +38,9 @@ type repair struct {
 	// consumed is the chain's nonce at block consumedAt, which the store may not have followed yet.
 	consumed   order.Nonce
 	consumedAt uint64
+	// served, unless zero, is the block that the last recheck fell short of, at servedAt. told is the one that job must reach.
+	served, told uint64
+	servedAt     time.Duration
 }
 
 type repairCase struct {
@@ -89,13 +92,15 @@ func (l *Lane) stepRepair() {
 	}
 	if r.cancelling {
 		r.noopGas = j.plan.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: order.Call{To: signer}})
-	} else {
-		l.world.ReserveSends(min(len(calls), l.world.SendRoom()))
-		for i := range calls {
-			l.planRecheck(&j.plan, &calls[i])
-		}
+		l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
+		return
 	}
-	l.world.Read(j.id, j.head.BlockRef, j.plan.Queries)
+	l.world.ReserveSends(min(len(calls), l.world.SendRoom()))
+	for i := range calls {
+		l.planRecheck(&j.plan, &calls[i])
+	}
+	l.beginRecheck()
+	l.readFresh(j, j.plan.Queries)
 }
 
 // review returns the slots that need a no-op and those that need a check, and whether any tip is to be raised.
@@ -268,7 +273,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	action := slot.Decide(&s.Slot, &l.line, view)
 	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts), Fees: action.Fees}
 	switch {
-	case action.Verb == slot.Replace && passed:
+	case action.Verb == slot.Replace && passed && l.mayBump(j, c.check, &result):
 		tx.Kind, tx.Call, tx.Agreed = order.FeeBump, o.Call(), result.Agreed
 	case action.Verb == slot.Cancel:
 		tx.Kind, tx.Why = order.Noop, action.Why

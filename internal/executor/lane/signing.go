@@ -24,6 +24,7 @@ type job struct {
 	began time.Duration
 	head  chain.Head
 	plan  check.Plan
+	freshness
 	// priority is urgent unless it signs new orders, since a slot that waits holds up its whole lane.
 	priority order.Priority
 

@@ -261,6 +261,21 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 	})
 }
 
+func (h *heldLane) AskServed(id uint64) {
+	r, maxAge := h.rpcClient, h.w.tuning.MaxCheckAge
+	hold(r, r.set.Served(maxAge, r.clock()), maxAge, func(n *node, try *endpoint.Try) func() (uint64, bool) {
+		header := n.header()
+		return func() (uint64, bool) {
+			if n != r.hidden && r.set.Showed(try.Endpoint, header, r.clock(), r.clock()) {
+				r.after(0, r.announce)
+			}
+			return header.Number, n != r.hidden
+		}
+	}, func(block uint64, known bool) {
+		h.step(func(now time.Duration) { h.core.Served(id, block, known, now) })
+	})
+}
+
 func (h *heldLane) SendRoom() int { return h.set.Room(h.w.lanes[h.index].Signer, h.clock()) }
 
 func (h *heldLane) ReserveSends(count int) {

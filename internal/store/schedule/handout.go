@@ -261,6 +261,9 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	if item.OwnGas = t.gasLimit != 0; spec.GasLimit == 0 {
 		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(spec))
 	}
+	if t.servedRevision == spec.Revision && s.now.Monotonic-t.servedAt <= s.tuning.MaxCheckAge {
+		item.Served, t.served = t.served, 0
+	}
 	item.Ahead = c.backlog && t.sparse() && c.lines[order.Normal].flooded()
 	t.batch, t.expected, t.charged = &f.batch, c.functions.expected(t), charged
 	if charged {

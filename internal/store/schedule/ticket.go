@@ -44,6 +44,9 @@ type Ticket struct {
 	reverts []revert
 	// gasLimit, unless zero, is the limit that its next check should try.
 	gasLimit uint64
+	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.
+	served, servedRevision uint64
+	servedAt               time.Duration
 	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
 	company int
 	// slow counts its checks in a row that ran out of time although it was alone.

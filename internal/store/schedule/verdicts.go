@@ -73,8 +73,9 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			if t.unfedAt != 0 && verdict == nil {
 				s.sourceMended(t)
 			}
-		case verdict != nil && verdict.Gas != 0:
-			t.gasLimit, t.failures = verdict.Gas, evidence.Failures{}
+		case verdict != nil && (verdict.Gas != 0 || verdict.Served != 0):
+			t.gasLimit, t.failures = cmp.Or(verdict.Gas, t.gasLimit), evidence.Failures{}
+			t.served, t.servedRevision, t.servedAt = verdict.Served, verdict.Revision, s.now.Monotonic
 			s.enter(t, ready)
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)

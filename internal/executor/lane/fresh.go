@@ -1,0 +1,99 @@
+package lane
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A lane's head may be one that the endpoints have left. So beside each check of calls it asks which block they serve,
+// and signs nothing on an older one. The call is then checked again at once, and that check must reach the block that the
+// first was told of. It need not reach its own: on a chain that makes a block in each round trip, none ever would.
+
+// freshness joins a job's two questions.
+type freshness struct {
+	// asking means that the endpoints have yet to say what they serve. resume is what waits for that.
+	asking bool
+	resume func()
+	// served is their answer, if known.
+	served uint64
+	known  bool
+}
+
+// readFresh begins the check of a job that may sign calls.
+func (l *Lane) readFresh(j *job, queries []chain.Query) {
+	if j.asking = j.plan.ReadsState; j.asking {
+		l.world.AskServed(j.id)
+	}
+	l.world.Read(j.id, j.head.BlockRef, queries)
+}
+
+// onceServed runs what follows from a job's answers, as soon as it has both.
+func (f *freshness) onceServed(then func()) {
+	if f.asking {
+		f.resume = then
+	} else {
+		then()
+	}
+}
+
+// Served takes the answer to AskServed.
+func (l *Lane) Served(id, block uint64, known bool, now time.Duration) {
+	l.now = now
+	for _, j := range []*job{l.intake.job, l.repair.job} {
+		if j != nil && j.id == id {
+			if j.asking, j.served, j.known = false, block, known; j.resume != nil {
+				j.resume()
+			}
+		}
+	}
+}
+
+// staleness says why no call may be signed on a check that has passed, or is empty. told, unless zero, is the block
+// that was served when the check before it began, a moment ago.
+func (l *Lane) staleness(j *job, c *check.Check, result *check.Result, told uint64) string {
+	checked := j.head.BlockRef
+	if l.cfg.Profile.MinEndpoints != 1 {
+		checked = cmp.Or(result.Agreed, checked)
+	}
+	switch served := cmp.Or(told, j.served); {
+	case c.ReadsNothing():
+	case told == 0 && !j.known:
+		return "no RPC endpoint said in time which block is its newest"
+	case checked.Number < served:
+		return fmt.Sprintf("it passed on block %d, and the endpoints already had block %d", checked.Number, served)
+	}
+	return ""
+}
+
+// again is the verdict on an order that is to be checked once more.
+func (j *job) again(item *wire.Item, gas uint64, why string) wire.Verdict {
+	return wire.Verdict{
+		Order: item.Order, Revision: item.Spec.Revision, Block: j.head.Number, Gas: gas, Served: j.served,
+		Failure: order.Failure{Reason: order.Undecided, Detail: why},
+	}
+}
+
+// mayBump reports whether a recheck is of a block that is new enough to sign on. If not, the next follows at once.
+func (l *Lane) mayBump(j *job, c *check.Check, result *check.Result) bool {
+	r := &l.repair
+	if l.staleness(j, c, result, r.told) == "" {
+		return true
+	}
+	r.served, r.servedAt = j.served, l.now
+	r.hurry(l.now)
+	return false
+}
+
+// beginRecheck gives a recheck the block that the last fell short of, if that was a moment ago.
+func (l *Lane) beginRecheck() {
+	r := &l.repair
+	if r.told, r.served = r.served, 0; l.now-r.servedAt > l.cfg.MaxCheckAge {
+		r.told = 0
+	}
+}

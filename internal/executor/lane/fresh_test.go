@@ -1,0 +1,67 @@
+package lane
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func (r *rig) AskServed(id uint64) {
+	r.replies = append(r.replies, func() { r.Served(id, r.head.Number, true, r.clock) })
+}
+
+// behindRig is a world whose endpoints have a newer block than the lane knows of, whenever they are asked.
+type behindRig struct {
+	*rig
+	mute bool
+	// asked holds the blocks that they have served.
+	asked []uint64
+}
+
+func fallBehind(r *rig) *behindRig {
+	b := &behindRig{rig: r}
+	r.world = b
+	return b
+}
+
+func (r *behindRig) AskServed(id uint64) {
+	r.replies = append(r.replies, func() {
+		r.head.Number++
+		r.asked = append(r.asked, r.head.Number)
+		r.Served(id, r.head.Number, !r.mute, r.clock)
+	})
+}
+
+func TestNoCallIsSignedOnABlockThatTheEndpointsHaveLeft(t *testing.T) {
+	r := fallBehind(newRig(ethereumID))
+	if r.offer(1); len(r.orders) > 0 || r.ready.Verdicts[0].Served != r.head.Number {
+		t.Fatalf("it signed %d, and says %+v", len(r.orders), r.ready)
+	}
+	served := r.ready.Verdicts[0].Served
+	r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{{Order: 1, Spec: &order.Spec{ChainID: ethereumID, GasLimit: callGas}, Served: served}}}, r.clock)
+	if r.run(10 * tick); len(r.orders) != 1 || r.orders[0].Attempts[0].Checked.Number != served {
+		t.Fatalf("its second check, which the chain has outrun too, signed %d", len(r.orders))
+	}
+}
+
+func TestNoCallIsSignedUntilTheEndpointsHaveGivenTheirHeads(t *testing.T) {
+	r := fallBehind(newRig(ethereumID))
+	r.mute = true
+	if r.offer(1); len(r.orders) > 0 || r.ready.Verdicts[0].Failure.Detail == "" {
+		t.Fatalf("it signed %d, and says %+v", len(r.orders), r.ready)
+	}
+}
+
+func TestNoFeeBumpIsSignedOnABlockThatTheEndpointsHaveLeft(t *testing.T) {
+	inner := newRig(ethereumID)
+	inner.offer(1)
+	r := fallBehind(inner)
+	for end := r.clock + time.Minute; len(r.orders[0].Attempts) == 1 && r.clock < end; {
+		r.run(tick)
+	}
+	if bump := r.orders[0].Newest(); bump.Kind != order.FeeBump || len(r.asked) < 2 || bump.Checked.Number < r.asked[len(r.asked)-2] {
+		t.Fatalf("the endpoints served %v, and it signed %+v", r.asked, bump)
+	}
+}
