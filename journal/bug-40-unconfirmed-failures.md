@@ -12,6 +12,9 @@
 `TestNethermindsAndHardhatsRevertsAreRecognised` and `TestARevertIsConfirmedWhereEstimatesNeedASender` failed before the fix. The testers' cases for Nethermind and the URL pass on real processes, and so do their controls.
 The nodes' words there come from mocks.
 
+**An endpoint that refuses the venue's contract** is now named in an urgent warning, and counts as missing. With two endpoints the order can then neither fail nor be signed, as in any
+outage of one. In the tester's case it stayed `queued` after the price had moved. Once the endpoint is mended, it is judged on the state of that time.
+
 ## What is open
 
 **"Internal error".** Hardhat 3.1.9 words every revert so, and Besu an estimate that meets an invalid opcode. A node in trouble uses the same code and words, and `TestAnInternalErrorFailsOnlyAnOrderWhoseLimitIsTooLow`

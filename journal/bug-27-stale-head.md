@@ -1,0 +1,38 @@
+# Bug 27: a check rested on a head that the endpoints had left
+
+**Found by** two independent testers, both models.
+
+**How it showed.** On Ethereum's preset with polling, about half of the orders traded on a precondition that was false 300 ms before they were submitted.
+With subscriptions that stayed open and brought nothing, heads were up to 6 s old, and stops as late.
+
+**Cause.** A check read the block that had last been polled or pushed. A subscription was trusted for a block and a half, and each new one was trusted afresh.
+
+**The fix.** Beside each check of calls, for a first signature or a fee bump, the holder asks the endpoints for their heads. It signs nothing on a block older than the newest that
+`min_endpoints` of them serve. It waits only for an endpoint whose answer could change that number.
+
+A call that falls short is checked again at once, and **the second check must reach the block that the first was told of,** not its own. An unsigned order carries that number through the leader,
+which keeps it for `max_check_age` and for that revision only. A leader of the last release drops it, so during an upgrade such an order is simply tried again.
+
+| Option | Verdict |
+|---|---|
+| Ask for the head, then check | Not built. Two round trips must fit `max_check_age`, so endpoints over 250 ms away could sign nothing. |
+| Ask beside the check, and repeat until it is the newest | Not built. On a chain that makes a block in each round trip, it never is. |
+| Read at `latest` | Not built. Two endpoints would answer for different blocks. |
+| **Ask beside it, and carry the number to one repeat** | Kept |
+
+For stops, a block that is 200 ms overdue is polled for, and polls come every 250 ms while a block is about due. After a silent subscription, the next is not trusted until its first push.
+
+**Tests.** `TestABlockThatASubscriptionMissesIsPolledWhenItIsDue` failed before the fix. `TestNoCallIsSignedOnABlockThatTheEndpointsHaveLeft`, `TestNoFeeBumpIsSignedOnABlockThatTheEndpointsHaveLeft`
+and `TestNoCallIsSignedUntilTheEndpointsHaveGivenTheirHeads` came with it, and fail when its one comparison is taken out. Other tests cover the ballot and the leader's part.
+
+On real processes 0 of 20 orders traded, as in the control. With silent subscriptions no order was signed on a stale check, in any run. Their case also demands every stop within 800 ms,
+which the first three runs each missed with one stop: 0.9, 1.4 and 2.9 s, on 20 cores with a load average of over 60. I then added the rule for a new subscription. With both subscriptions silent, the slowest stop took
+298 ms on Base's model and 347 ms on Ethereum's. The machine was also less busy by then, so I cannot say which of the two helped.
+
+**Cost.** One call to each endpoint for each batch: 9.45 calls an order for 8.50, in T1 on the small shape at 500 orders/s. A check that falls short costs a second.
+With 250 ms blocks and polled endpoints, 40 orders took this long from submission to signature, one run each:
+
+| Round trip | Median before | After | Slowest before | After |
+|---|---|---|---|---|
+| 100 ms | 114 ms | 220 ms | 254 ms | 370 ms |
+| 300 ms | 314 ms | 653 ms | 454 ms | 1,545 ms |
