@@ -22,6 +22,6 @@ Each endpoint remembers which calls reverted, and asks their three forms in one 
 
 **Cost.** A condition that reverts costs three calls. A condition now sees another `msg.sender`, and a `tx.gasprice` above zero.
 
-**What is open.** An endpoint that says it takes no state override, or refuses every funded call for 10 s, is asked without a price for a minute. If it is like go-ethereum, a condition sees zero there.
+**What is open.** An endpoint that says it takes no state override, or refuses every funded call for 10 s and eight requests, is asked without a price for a minute. If it is like go-ethereum, a condition sees zero there.
 Without an override no sender is sure to afford the call, and nothing shows which views read the base fee. Making every condition wait would stop all such endpoints' users, so that was not done.
 Beside an endpoint that shows the true fee, the two differ and the order waits. `TestOpenBug29AConditionSeesTheBaseFeeWithoutStateOverrides` shows the rest.

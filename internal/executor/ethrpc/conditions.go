@@ -25,6 +25,8 @@ const (
 	atBaseFee = math.MaxUint64
 	// unfundedFor is how long an endpoint that takes no state override is asked conditions without a price.
 	unfundedFor = time.Minute
+	// leastRefusals is how many requests in a row it must refuse for that, unless it says why.
+	leastRefusals = 8
 	// maxReverting is how many reverting conditions are remembered.
 	maxReverting = 4096
 )
@@ -43,8 +45,9 @@ func fundedAs(sender common.Address, condition *chain.Query) *chain.Query {
 // conditionFacts is what one endpoint has shown of conditions.
 type conditionFacts struct {
 	sync.Mutex
-	// Until unfundedUntil they name no price. Since refusedSince, unless that is zero, it has refused all that do.
+	// Until unfundedUntil they name no price. It has refused so many requests in a row with those that do, since refusedSince.
 	unfundedUntil, refusedSince time.Time
+	refusals                    int
 	// reverting are the calls that reverted when they were last read. Knowing that saves a round trip.
 	reverting *lru.BasicLRU[uint64, struct{}]
 }
@@ -155,14 +158,17 @@ func (f *conditionFacts) refusesFunding(queries []*chain.Query, answers []chain.
 	refused := said
 	for _, i := range conditionsIn(queries) {
 		if a := &answers[i]; a.Status != chain.Unknown {
-			f.refusedSince = time.Time{}
+			f.refusals = 0
 			return false
 		} else if a.Detail != "" {
 			refused, said = true, said || a.Limit == chain.NoMethod
 		}
 	}
-	if refused && f.refusedSince.IsZero() {
+	if !refused {
+		return false
+	}
+	if f.refusals++; f.refusals == 1 {
 		f.refusedSince = time.Now()
 	}
-	return said || refused && time.Since(f.refusedSince) >= chain.SilenceLimit
+	return said || f.refusals >= leastRefusals && time.Since(f.refusedSince) >= chain.SilenceLimit
 }

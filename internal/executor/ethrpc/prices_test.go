@@ -4,6 +4,7 @@ import (
 	"math/big"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -59,9 +60,15 @@ func TestAPassingErrorDoesNotTakeAConditionsPriceAway(t *testing.T) {
 		}
 		return `"result":"0x00"`
 	}})
-	if a := c.Read(t.Context(), genesis, []chain.Query{probeOf(baseFee)})[0]; a.Status != chain.Unknown {
-		t.Errorf("%+v", a)
+	read := func() chain.Status { return c.Read(t.Context(), genesis, []chain.Query{probeOf(baseFee)})[0].Status }
+	first, facts := read(), &c.remotes[0].conditions
+	facts.Lock()
+	facts.refusedSince = facts.refusedSince.Add(-time.Hour)
+	facts.Unlock()
+	if second := read(); first != chain.Unknown || second != chain.Unknown {
+		t.Errorf("two errors an hour apart give %d and %d", first, second)
 	}
+	eventually(t, "an error that lasts does", func() bool { return read() == chain.Answered })
 }
 
 func TestOpenBug29AConditionSeesTheBaseFeeWithoutStateOverrides(t *testing.T) {
