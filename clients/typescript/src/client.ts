@@ -159,7 +159,9 @@ export class Kestrel {
     const { signal, end } = new Deadline(this.#timeoutMs, options?.signal);
     const send = <T>(request: Request) => this.#executors.send<T>({ ...request, patienceMs: bulkPatienceMs }, signal);
     const list = () => this.list(prefix, { signal });
-    return sweep({ send, list, cancel: (key) => this.cancel(key, { signal }) }, prefix, signal).finally(end);
+    // Many run at once, and Node warns of a signal with over ten listeners.
+    const cancel = (key: string) => this.cancel(key, { signal: AbortSignal.any([signal]) });
+    return sweep({ send, list, cancel }, prefix, signal).finally(end);
   }
 
   /**

@@ -51,7 +51,7 @@ func repeats(taken map[uint64]int) (n int) {
 func TestAReceiverBehindARateLimitCatchesUpWithoutRepeats(t *testing.T) {
 	var free time.Duration
 	box := newOutbox(0, false)
-	taken, _ := deliverFor(box, 40*time.Second, 1000, 100*time.Millisecond, func(_ letter, at time.Duration) int {
+	taken, _ := deliverFor(box, 30*time.Second, 1000, 100*time.Millisecond, func(_ letter, at time.Duration) int {
 		if at < free {
 			return http.StatusTooManyRequests
 		}

@@ -29,7 +29,8 @@ func (s *server) position(x *exchange) *client.Problem {
 	next := make(cursor, len(s.Store.Shards))
 	var recovering atomic.Uint64
 	refusals := onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem {
-		page, refusal := read(x.request.Context(), shard, wire.Request{List: &wire.List{Prefix: prefix, Limit: 1}, By: x.token.Name})
+		const pastEveryKey = "\x7f" // The page is empty, so it takes no share of what may be read.
+		page, refusal := read(x.request.Context(), shard, wire.Request{List: &wire.List{Prefix: prefix, After: pastEveryKey, Limit: 1}, By: x.token.Name})
 		if refusal != nil {
 			return refusal
 		}

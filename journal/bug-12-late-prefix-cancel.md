@@ -1,0 +1,30 @@
+# Bug 12: a late try of a cancellation by prefix cancelled later orders
+
+**Found by** an independent tester, a model.
+
+**How it showed.** One link held its bytes for 6 s. `cancelPrefix` succeeded on another executor, new stops were placed, and the held tries then cancelled 9 of 30.
+
+**Cause.** Both clients hedged a request that cancelled whatever was open when it arrived.
+
+**Fix.** The client first takes a position, which is each shard's next order ID, and sends it with every try. The sweep reaches only lower IDs, and successors whose first key has one.
+A shard that is down is left out, and the client repeats both steps until it is back, so the other shards' orders are not kept live. Where an executor or a leader of version 4 gives or takes no position, the client lists the orders and cancels each by key.
+
+| Option | Verdict |
+|---|---|
+| Do not hedge | A retry after a timeout has the same race. |
+| Always list and cancel by key | It needs no change to the server, but takes a request for each order, and a listing fails while any shard is down. Kept for the upgrade. |
+| A time as the position | Shards' clocks differ, and orders can share a time. |
+| The sum of the overview's counts as the next ID | My first plan, since released stores give it. It is wrong: a fence's no-ops leave the counts. |
+| The next ID, from a listing | Chosen |
+
+**Tests.** `TestALateTryOfACancellationByPrefixSparesLaterOrders`, which failed first, two more in `position_test.go`, and three in the TypeScript `retries.test.ts`.
+
+**On real processes.** The original case passed but proved nothing, since the link now held the request for the position. With that let through, it held 10 cancellations and 0 of 30 new stops were lost. The control passed.
+Both new clients cancelled 30 of 30 on a cluster of the last release, and so did the released command on this build.
+
+**Cost.** One more round trip and one more checkpoint for each call.
+
+**Still open.**
+
+- A request with no position, as released clients send. A late one is the same bytes as a fresh one, so the server cannot tell, and refusing it would break those clients. `TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders`.
+- A recovery's steps name no generation. A `begin` that is held up until after the `resume` halts the shard again, and by reading a held `resume` or `release` can act later than its call. There was no attempt yet. `TestOpenBug12ALateTryBeginsNoSecondRecovery`.

@@ -1,0 +1,20 @@
+# Bug 16: a confined token reached outside its prefix through tags
+
+**Found by** an independent tester, a model.
+
+**How it showed.** The token `{acct-17}bot-` superseded a stop-loss of `{acct-17}risk-` by using its `oco` name, and read another's key in `last_check`. The token `b-` put 20,000 orders under another team's tag, whose own order then waited 35 s.
+
+**Cause.** The guard asked only that the prefix start with `{`, and only for `oco` and `exclusive`. Sets, turns and rations go by the tag.
+
+**Fix.** `oco` and `exclusive` need a prefix that covers every key which starts with the tag. A token whose prefix begins no tag may use none. That refusal comes after the key is looked up, so the retry of a saved order still gets 200.
+A `last_check` that names a key outside the prefix is reworded. That rule looks for the tag in the text and not for known sentences, so new wording is hidden too.
+
+**Tests.** `TestAConfinedTokenStaysOutOfOthersTags` and `TestAConfinedTokenIsNotToldWhoseOrderItWaitsFor`. Both fail without the fix.
+
+**On real processes.** The original case passed for a poor reason: its victim's token was as narrow, and got 403 too. With the victim's orders sent by an unconfined token, the stop confirmed and no key was shown.
+The other team's order waited 0.1 s. Both controls passed.
+
+**Cost.** Tokens with such prefixes lose those features. A prefix such as `{acct-17}bot-` still shares its tag's place in the queue, which its operator chose.
+
+**Still open.** If an unconfined token gives `risk{a}stop` an `oco` name, the token `{a}` can join that set. Splitting sets by the text before the tag would let both legs of today's brackets trade, and refusing such keys would
+let a new token break other programs' stops. Neither was built. `TestOpenBug16AnOrderOutsideAPrefixIsInNoSetWithThoseInIt`.

@@ -1,0 +1,15 @@
+# Bug 44: a delayed change without a version could undo a later pause
+
+**Found by** a model that read the manual and the journal, which admitted it.
+
+**How it showed.** In a unit test: a resume with no `settings_version` that arrived after a pause got 200, and the chain was active.
+
+**Cause.** Such a request is the same bytes whether it is late or fresh. The executor noticed only its own pauses. [Settings' versions](settings-versions.md) had rejected requiring one, to spare released programs.
+
+**Fix.** No rule can tell the two apart, so a request without a version may only tighten. Loosening the mode, or raising or removing a ceiling, gets 409 `version_required`. So does a shard whose part of the version is unknown. A pause still needs nothing.
+
+**Test.** `TestALateChangeWithoutAVersionLoosensNothing`, which failed first.
+
+**On real processes.** There was no case to rerun. The released `kestrel set` paused and resumed a chain on this build, and the new one did so on the release.
+
+**Cost.** A script that resumes with a bare `PATCH` must read the version first. One tester's load did so, and was changed. A late pause without a version can still stop what was resumed since.

@@ -1,0 +1,16 @@
+# Bug 64: on a slow link neither client finished a batch or a page
+
+**Found by** an independent tester, a model.
+
+**How it showed.** At 5 Mbit/s, `kestrel orders`, `kestrel submit` and `submitBatch` each moved over 12 MB for a job of 1 or 2 MB, and failed after 20 s.
+
+**Cause.** A hedge began every 250 ms or so although bytes were moving, and each try was ended after 5 s. Up to six shared the link.
+
+**Fix.** A reply that is arriving holds hedges back, and times out only after 5 s of silence. It earns that by its bytes, so a trickle does not. An upload cannot be watched: a socket's buffer takes it at once, and `fetch` does not say.
+So a batch goes in requests of 512 KiB, each gets one prompt hedge, and the two then get the time that 1 Mbit/s needs.
+
+**Tests.** `TestABatchFinishesOnASlowLink`, `TestAPageFinishesOnASlowLink` and two in the TypeScript `retries.test.ts`, on simulated time. All failed first.
+
+**On real processes.** The page took 1.7 s, as a plain request does. The batch took 5.2 s in Go and 5.4 s in TypeScript, against 3.1 s plain. The control passed.
+
+**Cost.** A large upload on a slow link is still sent twice. If two executors hang together, a full request waits 8 s for the third. Large batches take more requests, whose effect on throughput was not measured.
