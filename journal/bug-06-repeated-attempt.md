@@ -32,3 +32,8 @@ in a directory of mode 0700 until the command ends, and stays there if the comma
 **The fix in the lane.** `slot.reissue` now lowers the cap until no earlier attempt has had it, and signs nothing if none is left. The same bytes would have got past no node anyway.
 `TestANoopIsNotSignedAgainAtFeesThatItHasHad` failed first. So did `TestACallThatOffersNothingIsNotSignedAgain`, which shows the route that the tester had only read: a `max_fee` that leaves a cap of zero.
 This part was not run on real processes.
+
+## A fault in the fix
+
+An independent tester, a model, gave `verify` too little scratch room. It exited with no word, and left the decrypted state behind: a fatal error of the disk was logged to nowhere, and ended the process past the clean-up.
+It now prints the cause and removes the rehearsal first. That has no test of its own, and the tester's case was run again.

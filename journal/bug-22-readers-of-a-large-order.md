@@ -6,7 +6,7 @@
 
 **Cause.** Every poll fetches the whole order from the leader each 5 s. Replies share a link with leases, work and stamps, and its queue was bounded in frames and not in bytes.
 
-**Fix.** Orders of over 16 KiB leave a store at 32 MiB a second for each token's reads, and as much for its writes. A reply with such orders waits for its turn, off the link, for up to 1 s. Past that a read gets 503.
+**Fix.** The bytes of orders past their first 4 KiB leave a store at 32 MiB a second for each token's reads, and as much for its writes. A reply with such orders waits for its turn, off the link, for up to 1 s. Past that a read gets 503.
 Everything else is sent at once. The rule sits where every reply passes, so it also covers listings, conflicts and cancellations.
 
 | Option | Verdict |
@@ -20,6 +20,7 @@ I first left the large order out of a write's reply when there was no room. But 
 
 The first fix had one rate for the whole store. An independent tester, a model, broke it within minutes: one team's reader kept the rate used up, another team's cancellation by prefix could not list its
 17 KB stops, and 200 of 200 traded. The release had cancelled them. So the rate is now each token's own, and a cancellation does not share one with plain reads.
+The same tester then listed 1,000 orders of 15 KB, just under the first threshold of 16 KiB, and held urgent orders up for 7 s. Now each order counts with all but its first 4 KiB.
 
 **Tests.** `TestReadersOfLargeOrdersHoldUpNothingElse` and `TestAListingOfLargeOrdersIsSlowedAndNotRefused`. They test the new function, so they could not be run before it.
 

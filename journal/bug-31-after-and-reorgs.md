@@ -13,6 +13,9 @@ The leader puts that setting in the log, as it does the window, so replicas agre
 The wait is a dependency of its own, `Settling`, in which an order has no default deadline. It gets a new hour when the wait ends, by the timer that already serves orders accepted while clocks disagree.
 Keeping what was left of the first hour would have needed a new field, for the small gain that an order could not live a little longer. `expires_at` is never moved.
 
+An independent tester, a model, found that the first fix spared only the next order's deadline: the seventh of a line on Ethereum would always expire. `Settling` now passes down a line.
+It does not pass to an order with a revision, since only a revision can tie orders in a ring, and a ring would keep itself `Settling` for ever. The same tester showed that no test held version 4 to its old values, and `TestVersion4KnowsNoSettling` now does.
+
 **Tests.** `TestByDefaultAnOrderWaitsUntilItsPrerequisiteIsFinal`, `TestWaitingForFinalityUsesUpNoDefaultDeadline` and `TestARaiseStopsOnlyTheDependentsThatAreUnsigned` failed first.
 `TestMinersCannotRunAnOrderWithoutItsPrerequisiteByDefault` tells the tester's story in the simulation. The tests of the earlier rule now turn the setting on, and are otherwise unchanged.
 Odd seeds have the setting and even ones do not. Without it, the checker requires a confirmed prerequisite at every first signature.

@@ -1,9 +1,9 @@
 package test_test
 
 import (
-	"flag"
 	"fmt"
 	"net/http"
+	"os"
 	"slices"
 	"testing"
 
@@ -14,8 +14,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
-
-var releasedBinary = flag.String("released-binary", "", "the kestrel executable of the last release, to upgrade from")
 
 // exercise takes orders along every path: a trigger, a failed check, a resend, a fee bump and a no-op.
 func (u *upgradable) exercise(name string) {
@@ -60,11 +58,13 @@ func (u *upgradable) leadFrom(build uint8) {
 }
 
 func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
-	if *releasedBinary == "" {
-		t.Skip("runs only with -released-binary")
+	releasedBinary := os.Getenv("KESTREL_RELEASED")
+	if releasedBinary == "" {
+		t.Skip("KESTREL_RELEASED names no executable of the last release")
 	}
+	t.Parallel()
 	const released = thisVersion - 1
-	u := startUpgradable(t, released, *releasedBinary, devnettest.Binary(t))
+	u := startUpgradable(t, released, releasedBinary, devnettest.Binary(t))
 	stores, signers, executors := u.Names(devnet.RoleStore), u.Names(devnet.RoleSigner), u.Names(devnet.RoleExecutor)
 	resting := u.stopAtZero("resting")
 	u.submit(resting)
@@ -73,14 +73,27 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 	urgent.Priority = client.Urgent
 	u.submit(urgent)
 
+	// Until the raise, every mix of builds lets an order go before its prerequisite is final.
+	goesEarly := func(tag string) bool {
+		u.submit(u.trade(tag+"entry"), following(tag+"entry", u.trade(tag+"exit")))
+		exit := u.reach(client.Sent, tag+"exit")
+		return exit.Attempts[0].CheckedBlock < u.order(tag+"entry").BlockNumber+simchain.Default(simulatedID).FinalityDepth
+	}
+	expectEarly := func(tag string) {
+		t.Helper()
+		eventually(t, "an order goes early", func() bool { return goesEarly(fmt.Sprint("{", tag, len(u.keys), "}")) })
+	}
+
 	u.roll(thisVersion, executors...)
 	u.exercise("new executors")
 	u.roll(thisVersion, signers[0], stores[0], stores[1])
 	u.roll(released, executors[1])
 	u.leadFrom(released)
 	u.exercise("an old leader of mixed nodes")
+	expectEarly("old")
 	u.leadFrom(thisVersion)
 	u.exercise("a new leader of mixed nodes")
+	expectEarly("new")
 	u.roll(released, executors[0], signers[0])
 	u.roll(thisVersion, stores[2])
 	u.exercise("new stores")
@@ -92,6 +105,9 @@ func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	u.exercise("upgraded")
+	if goesEarly("{raised}") {
+		t.Error("after the raise, an order was signed before its prerequisite was final")
+	}
 	if again := u.post(resting); again.status != http.StatusOK {
 		t.Errorf("a repeat of the release's order is answered %+v", again)
 	}

@@ -91,7 +91,7 @@ func (o *Order) Expiry() *Failure {
 	switch {
 	case o.HasSlot():
 		return &Failure{Reason: Expired, Detail: "not mined before its expiry"}
-	case o.Dependency == Unmet:
+	case o.Dependency.Waits():
 		return &Failure{Reason: Expired, Detail: "not signed before its expiry: it was waiting for " + o.Spec.After}
 	case o.LastCheck != nil:
 		return &Failure{Reason: Expired, Detail: "not signed before its expiry: " + o.LastCheck.Failure.Detail}

@@ -233,7 +233,7 @@ const (
 	Provisional
 	// OutOfTurn means that the order's call has run although a reorg had undone that success.
 	OutOfTurn
-	// Settling is Unmet while the prerequisite has succeeded, and only its block's finality is awaited. The order has
+	// Settling is Unmet while the prerequisite, or an order ahead of that, has succeeded, and only its block's finality is awaited. The order has
 	// no default deadline meanwhile. It is used from version 5.
 	Settling
 )

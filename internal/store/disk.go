@@ -52,9 +52,15 @@ type diskLog struct{ *slog.Logger }
 func (l diskLog) Infof(format string, args ...any)  { l.Debug(fmt.Sprintf(format, args...)) }
 func (l diskLog) Errorf(format string, args ...any) { l.Error(fmt.Sprintf(format, args...)) }
 
+// rehearsals holds the directories of decrypted states that must not outlive this process.
+var rehearsals sync.Map
+
 // Fatalf stops the node. Carrying on after a failed read or sync could give a wrong answer.
 func (l diskLog) Fatalf(format string, args ...any) {
 	l.Error(withRemedy(fmt.Errorf(format, args...)).Error())
+	for dir := range rehearsals.Range {
+		_ = os.RemoveAll(dir.(string)) // The cause has been logged.
+	}
 	os.Exit(1)
 }
 

@@ -14,7 +14,8 @@ import (
 // A small request can name a large order, and replies share their link with leases and work. So large
 // orders leave a store at a bounded rate for each token, and nothing else waits for them.
 const (
-	largeOrder = 16 << 10
+	// largeOrder is the size past which an order's bytes count.
+	largeOrder = 4 << 10
 	// largeRate, in bytes a second, is a quarter of a link of 1 Gbit/s.
 	largeRate = 32 << 20
 	// largeDelay is the longest that a reply waits for its turn. An executor waits for 2 s.
@@ -29,12 +30,7 @@ func (p *paces) of(name string) *rate.Limiter {
 	return pace.(*rate.Limiter)
 }
 
-func largeBytes(o order.Redacted) int {
-	if size := o.Msgsize(); size > largeOrder {
-		return size
-	}
-	return 0
-}
+func largeBytes(o order.Redacted) int { return max(o.Msgsize()-largeOrder, 0) }
 
 // paced returns what to send for a reply, and how much later. Without room, a read is refused. So is the answer
 // to a write that would show large orders which its request did not bring, and its sender must ask again.
@@ -60,5 +56,5 @@ func (p *paces) paced(reply *wire.Reply, now time.Time) (*wire.Reply, time.Durat
 	if reply.Results != nil {
 		return &wire.Reply{ID: reply.ID, Problem: wire.Indeterminate}, 0
 	}
-	return &wire.Reply{ID: reply.ID, Problem: wire.Busy, Detail: "too many orders of over 16 KiB are being read; ask less often"}, 0
+	return &wire.Reply{ID: reply.ID, Problem: wire.Busy, Detail: "too many orders of over 4 KiB are being read; ask less often"}, 0
 }

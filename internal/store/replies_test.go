@@ -1,6 +1,7 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,6 +37,19 @@ func TestReadersOfLargeOrdersHoldUpNothingElse(t *testing.T) {
 	reply, delay := pace.paced(&wire.Reply{Results: []wire.Result{{Status: wire.Conflict, Order: large}, {Status: wire.Saved, Order: large}}}, now)
 	if delay != 0 || reply.Problem != wire.Indeterminate || reply.Results != nil {
 		t.Errorf("a write was answered %+v after %s", reply, delay)
+	}
+}
+
+func TestAPageOfMiddlingOrdersCountsToo(t *testing.T) {
+	pace, now, page := new(paces), time.Now(), &wire.Reply{Orders: slices.Repeat([]order.Redacted{orderOf(15_000)}, 1000)}
+	sent := 0
+	for range 300 {
+		if reply, _ := pace.paced(page, now); reply == page {
+			sent++
+		}
+	}
+	if sent > 5 {
+		t.Errorf("%d pages of 15 MB were queued at once", sent)
 	}
 }
 

@@ -65,7 +65,10 @@ func rehearse(ctx context.Context, cluster *config.Cluster, shard int, from back
 	if err != nil {
 		return nil, err
 	}
-	r := &rebuilder{node: &config.Node{Cluster: cluster, Log: slog.New(slog.DiscardHandler), DataDir: filepath.Join(dir, restoringDir)}, shard: shard}
+	rehearsals.Store(dir, nil)
+	defer rehearsals.Delete(dir)
+	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})).With("rehearsal", dir)
+	r := &rebuilder{node: &config.Node{Cluster: cluster, Log: log, DataDir: filepath.Join(dir, restoringDir)}, shard: shard}
 	restored, err := r.rebuild(ctx, from, partial)
 	return restored, errors.Join(err, os.RemoveAll(dir))
 }

@@ -30,6 +30,8 @@ func succeeded(o *order.Order) bool {
 	return o.Inclusion != nil && o.Inclusion.Outcome == order.CallSucceeded
 }
 
+func settling(o *order.Order) bool { return depends(o) && o.Dependency == order.Settling }
+
 // changed takes any change of an order. old may be nil.
 func (d *dependents) changed(old, fresh *order.Order) {
 	if depends(old) {
@@ -45,7 +47,7 @@ func (d *dependents) changed(old, fresh *order.Order) {
 		d.byPrerequisite[after][fresh.ID] = struct{}{}
 		d.stale.Insert(fresh.ID)
 	}
-	if len(d.byPrerequisite) > 0 && (fresh.Inclusion != nil || fresh.Failure != nil || old != nil && old.Inclusion != nil) {
+	if len(d.byPrerequisite) > 0 && (fresh.Inclusion != nil || fresh.Failure != nil || old != nil && old.Inclusion != nil || settling(old) != settling(fresh)) {
 		d.spoil(d.byPrerequisite[order.FirstKey(fresh.Spec.Key)])
 	}
 }
@@ -81,6 +83,8 @@ func (l *Ledger) prerequisite(spec *order.Spec) (*order.Order, order.Dependency)
 		return nil, order.Met
 	}
 	switch p := l.newest(spec.After); {
+	case settling(p) && spec.Revision == 0: // Only a revision could close a ring of these, which would then never expire.
+		return p, order.Settling
 	case p == nil || !succeeded(p) || l.inUnagreedBlock(p):
 		return p, order.Unmet
 	case p.State == order.Confirmed:
@@ -166,7 +170,7 @@ func (l *Ledger) review(o *order.Order) *order.Order {
 	switch failure := l.dependencyFailure(p); {
 	case o.HasSlot():
 		// It would be mined right behind whatever takes that nonce, so it cannot wait to see which.
-		if dependency == order.Unmet && !unagreed && (p.State != order.Sent || p.Failure != nil || p.Inclusion != nil) {
+		if (dependency == order.Unmet || settling(p)) && !unagreed && (p.State != order.Sent || p.Failure != nil || p.Inclusion != nil) {
 			return l.stop(o, &order.Failure{Reason: order.DependencyFailed, Detail: "a reorg undid " + o.Spec.After + ", which then failed or was stopped"})
 		}
 	case failure != nil:
