@@ -88,6 +88,9 @@ type Verdict struct {
 	Served uint64
 }
 
+// Unaffordable is the detail of a verdict that only its lane's balance has caused.
+const Unaffordable = "the signer's balance does not cover its value and fees"
+
 // Work is a batch of due orders for one lane.
 type Work struct {
 	Lane  order.LaneID
@@ -121,7 +124,7 @@ type Item struct {
 	// for it. Otherwise it is the last that was signed for the same function.
 	Gas    uint64
 	OwnGas bool
-	// OtherSender, in a cross-check, is another address that can call the order's function. If it is zero, every other is tried.
+	// OtherSender, in a cross-check, is the only other address to try. Leaders of version 5 leave it zero, and every other is tried.
 	OtherSender common.Address
 	// Ahead means that the order has no part in the flood that fills the blocks, and is to pass it.
 	Ahead bool

@@ -25,7 +25,7 @@ const (
 	Lone Strength = iota + 1
 	// Old is on a block that may have been made before the order fell due.
 	Old
-	// Frozen rests on appended bytes that have not changed since the first failure, so their source may have stopped.
+	// Frozen rests on appended bytes that are not known to have changed, so their source may have stopped.
 	Frozen
 	// Unconfirmed rests on one endpoint or one address, and needs a cross-check.
 	Unconfirmed
@@ -70,25 +70,25 @@ type Failures struct {
 	// Since is when the first failed check began, and block what it checked.
 	Since time.Duration
 	block uint64
-	// fetched is the hash of the first failure's appended bytes, until a failure has had others.
-	fetched uint64
+	// plain means that one of them has rested on no appended bytes.
+	plain   bool
+	fetches fetches
 }
 
 // Weigh is the one rule for when a failed check counts: it has repeated on a later block, that block
 // was made after the order fell due, any appended bytes have changed, and a cross-check has confirmed it.
 // Where no block comes, the same one a block time later is a later one. began is no later than the start of the check.
 func (f *Failures) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Strength {
-	if f.Strength == 0 {
-		f.Since, f.block, f.fetched = began, v.Block, v.Fetched
-	} else if v.Fetched != f.fetched {
-		f.fetched = 0
+	if f.Strength == 0 || v.Fetched == 0 && !f.plain { // What may be a source's doing is no first time for anything else.
+		f.Since, f.block = began, v.Block
 	}
+	f.plain = f.plain || v.Fetched == 0
 	switch {
 	case v.Block <= f.block && began < f.Since+v.BlockTime:
 		f.Strength = Lone
 	case !due.precedes(v, began):
 		f.Strength = Old
-	case f.fetched != 0:
+	case f.fetches.frozen:
 		f.Strength = Frozen
 	case v.Support == wire.Refuted:
 		f.Strength = Senders

@@ -136,7 +136,7 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 	}
 	fees, funded := v.first(gas, tip, limit, funds)
 	if !funded {
-		return fees, &Delay{Detail: "the signer's balance does not cover its value and fees"}
+		return fees, &Delay{Detail: wire.Unaffordable}
 	}
 	return fees, nil
 }

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -10,23 +11,35 @@ import (
 // Orders that append a source's bytes go to a lane as a batch of their own, which it puts aside until those have come.
 // Meanwhile it takes other batches, so nobody waits for a source that they do not name.
 
-// splitOff moves the orders that fetch into a new batch. It returns nil if there are none.
-func (b *batch) splitOff() (aside *batch) {
+// splitOff moves the orders that fetch into new batches, one for each set of sources.
+func (b *batch) splitOff() (asides []*batch) {
 	kept := 0
+	var names []string
 	for i, t := range b.tickets {
 		if !b.items[i].Spec.Fetches() {
 			b.tickets[kept], b.items[kept], kept = t, b.items[i], kept+1
 			continue
 		}
-		if aside == nil {
-			aside = &batch{aside: true, suspect: b.suspect}
+		name := sourcesOf(b.items[i].Spec)
+		if !slices.Contains(names, name) {
+			names, asides = append(names, name), append(asides, &batch{aside: true, suspect: b.suspect})
 		}
+		aside := asides[slices.Index(names, name)]
 		aside.tickets, aside.items = append(aside.tickets, t), append(aside.items, b.items[i])
 		aside.gas, b.gas, t.batch = aside.gas+t.expected, b.gas-t.expected, aside
 		aside.slow = aside.slow || t.priority() != order.Urgent
 	}
 	b.tickets, b.items = b.tickets[:kept], b.items[:kept]
-	return aside
+	return asides
+}
+
+func sourcesOf(spec *order.Spec) string {
+	var names []string
+	for feed := range spec.Feeds() {
+		names = append(names, feed.Source)
+	}
+	slices.Sort(names)
+	return strings.Join(slices.Compact(names), "\n")
 }
 
 func urgentlyFetches(item wire.Item) bool {

@@ -27,6 +27,9 @@ type Chain struct {
 	forBlock, forPrice *btree.BTreeG[*Ticket]
 	sleeping           map[wire.Obstacle]int
 	quarantine         quarantine
+	// rationed counts the sleepers whose naps are. They are not woken together again before wakeRationedAt.
+	rationed       int
+	wakeRationedAt time.Duration
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt  time.Duration
 	unfed     unfed

@@ -33,6 +33,7 @@ func (s *Scheduler) QueueEarly(spec *order.Spec, now Clock) *Ticket {
 func (s *Scheduler) ConfirmEarly(t *Ticket, result wire.Result) {
 	o := result.Order.Order()
 	if result.Status != wire.Saved || o.State != order.Queued {
+		t.spoil()
 		s.enter(t, gone)
 		return
 	}

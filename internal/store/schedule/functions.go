@@ -189,18 +189,6 @@ func (f *functions) expected(t *Ticket) float64 {
 // typical is the gas of an order on this chain.
 func (f *functions) typical() float64 { return max(cmp.Or(f.mean, guessedGas), 1) }
 
-// otherSender returns an address other than the lane's that has passed a check of an order's function since a time, or zero.
-func (f *functions) otherSender(spec *order.Spec, ln *Lane, since time.Duration) common.Address {
-	if known := f.known[functionOf(spec)]; known != nil {
-		for _, other := range ln.chain.lanes {
-			if other != ln && known.signedAt[other.state.ID.Signer] > since {
-				return other.state.ID.Signer
-			}
-		}
-	}
-	return common.Address{}
-}
-
 // LackingRights names the addresses from which a function reverts while it runs from others.
 func (c *Chain) LackingRights(now time.Duration) (warnings []wire.Warning) {
 	suspects := c.functions.suspects

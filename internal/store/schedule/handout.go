@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -38,6 +39,8 @@ type batch struct {
 	gas float64
 	// slow means that not all of them are urgent, and suspect that one may be to blame for an earlier batch's lateness.
 	slow, suspect bool
+	// spoilt means that one of its orders has been revised or has ended, so the ledger takes none after that one.
+	spoilt bool
 	// aside means that its orders wait for a source first.
 	aside bool
 }
@@ -188,13 +191,37 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	if s.putBack(f); len(f.items) == 0 {
 		return false
 	}
-	if aside := f.splitOff(); aside != nil {
+	f.survivorsFirst()
+	for _, aside := range f.splitOff() {
 		ln.aside = append(ln.aside, s.hand(ln, aside))
 	}
 	if len(f.items) > 0 {
 		ln.batch = s.hand(ln, &f.batch)
 	}
 	return true
+}
+
+// spoil is for a ticket that leaves the queue unsigned.
+func (t *Ticket) spoil() {
+	if t.batch != nil {
+		t.batch.spoilt = true
+	}
+}
+
+// survivorsFirst gives the first nonces to the orders that a change of another has set back. A client who keeps revising
+// or cancelling the first order in line would otherwise spoil every write.
+func (b *batch) survivorsFirst() {
+	if slices.ContainsFunc(b.tickets, func(t *Ticket) bool { return t.survived > 0 }) {
+		sort.Stable(bySurvival{b})
+	}
+}
+
+type bySurvival struct{ *batch }
+
+func (b bySurvival) Len() int           { return len(b.tickets) }
+func (b bySurvival) Less(i, j int) bool { return b.tickets[i].survived > b.tickets[j].survived }
+func (b bySurvival) Swap(i, j int) {
+	b.tickets[i], b.tickets[j], b.items[i], b.items[j] = b.tickets[j], b.tickets[i], b.items[j], b.items[i]
 }
 
 func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
@@ -218,7 +245,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.sleep(t, nap{reason: wire.ForBlock, until: never, block: t.order.MinBlock})
 	case !t.order.InTime(s.now.Interval()): // The ledger would refuse it, and the rest of its batch.
 		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + timeRetry})
-	case (c.backlog || c.market.full()) && t.deadline != 0 && t.deadline < s.now.Wall.Add(c.leastWait(s.now)): // It would only take another's place, and need a no-op.
+	case (c.backlog || c.market.full()) && t.deadline != 0 && t.deadline < s.now.Wall.Add(c.leastWait(s.now)+c.queueWait(t.priority(), *f.usage)): // It would only take another's place, and need a no-op.
 		s.sleep(t, nap{reason: wire.ForRoom, until: s.now.Monotonic + c.profile.BlockTime, block: c.state.Cursor.Number + 1})
 	case waitsAt != nil:
 		s.park(t, waitsAt, waits)
@@ -265,7 +292,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 		item.Served, t.served = t.served, 0
 	}
 	item.Ahead = c.backlog && t.sparse() && c.lines[order.Normal].flooded()
-	t.batch, t.expected, t.charged = &f.batch, c.functions.expected(t), charged
+	t.batch, t.expected, t.charged, t.backTo = &f.batch, c.functions.expected(t), charged, nil
 	if charged {
 		c.meter.spend(t.expected)
 		if t.state == ready {

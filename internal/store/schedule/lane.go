@@ -94,7 +94,7 @@ func (ln *Lane) working() bool {
 
 // clear reports whether an urgent order would soon be taken, and have only its like ahead of it.
 func (ln *Lane) clear() bool {
-	if !ln.prompt() {
+	if !ln.prompt() || ln.Health == wire.SlowChecks {
 		return false
 	}
 	if slices.ContainsFunc(ln.aside, func(b *batch) bool { return b.slow }) {
@@ -163,18 +163,28 @@ const (
 	suited prospect = iota
 	// misplaced would put an urgent order behind slower ones, another tag's behind a flood, or any order in a lane that is kept for others.
 	misplaced
+	// unable cannot pay for an urgent order, or does not get its signatures in time.
+	unable
 	// shunned lacks rights on the order's function, and reverted has failed this very order.
 	shunned
 	reverted
+	// unwanted is not the lane that the order is to go back to.
+	unwanted
 )
 
 func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 	c, signer, urgent := ln.chain, ln.state.ID.Signer, t.priority() == order.Urgent
 	switch {
+	case t.backTo == ln:
+		return suited
+	case t.backTo != nil && t.backTo.working():
+		return unwanted
 	case slices.ContainsFunc(t.reverts, func(r revert) bool { return r.from == signer }):
 		return reverted
 	case c.functions.shuns(t.order.Spec, signer, s.now.Monotonic):
 		return shunned
+	case urgent && (ln.Health == wire.SlowChecks || slices.Contains(t.tooPoor, ln)):
+		return unable
 	case urgent && c.backlog && (ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)), !urgent && ln == c.reserved:
 		return misplaced
 	case !urgent && c.express != nil && (ln == c.express) != (t.sparse() && c.express.hasPlace()):
@@ -209,7 +219,7 @@ func (c *Chain) reserve(u usage) {
 	}
 	if c.backlog && u.working >= leastLanesToReserve {
 		for _, ln := range c.lanes {
-			if ln.working() {
+			if ln.working() && ln.Health != wire.SlowChecks {
 				c.reserved, c.express = ln, c.reserved
 			}
 		}

@@ -155,3 +155,12 @@ func (c *Chain) leastWait(now Clock) time.Duration {
 	age := max(now.Monotonic-c.pricedAt, now.Wall.Std().Sub(time.Unix(int64(c.market.last.Time), 0)))
 	return max(c.profile.BlockTime-age, c.cycle)
 }
+
+// queueWait is how much longer than leastWait an order may need in a backlog, behind what is signed already. The first in line
+// is then always about to expire, so an estimate that is too short turns much of each block into no-ops.
+func (c *Chain) queueWait(p order.Priority, u usage) time.Duration {
+	if !c.backlog || !c.market.known() || p == order.Urgent {
+		return 0
+	}
+	return time.Duration(u.gas / (c.meter.share * c.market.budget(order.Normal)) * float64(c.profile.BlockTime))
+}

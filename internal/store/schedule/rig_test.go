@@ -36,6 +36,8 @@ type rig struct {
 	// verdict, if set, says why an order is not signed.
 	verdict func(*order.Spec) *wire.Verdict
 	version uint8
+	// playing is the lane that verdict is asked about.
+	playing *order.Lane
 	// shunned, unless zero, is an address that blocks leave out.
 	shunned common.Address
 	// estimates, if set, gives the gas of orders, which then have no limit of their own.
@@ -135,6 +137,7 @@ func (r *rig) sign() (signed []*order.Order) {
 
 func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 	ln, ready := r.queue.lane(work.Lane.Signer), wire.Ready{Batch: work.Batch}
+	r.playing = ln.state
 	for _, item := range work.Items {
 		if r.verdict != nil {
 			if verdict := r.verdict(item.Spec); verdict != nil {

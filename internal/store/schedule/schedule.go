@@ -121,6 +121,8 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 		}
 		if o.HasSlot() {
 			s.signed(t, o)
+		} else {
+			t.spoil()
 		}
 		s.enter(t, gone)
 		due, rank = t.due, t.rank

@@ -28,7 +28,7 @@ func (s *Scheduler) awaitSource(t *Ticket, block uint64, why string, r *rulings)
 	now := s.now.Monotonic
 	t.unfedAt = cmp.Or(t.unfedAt, now)
 	waited := now - t.unfedAt
-	span := max(min(waited/sourceNapShare, maxSourceNap), firstNap, time.Duration(t.chain.sleeping[wire.ForSource])*sourceNapEach)
+	span := max(min(waited/sourceNapShare, maxSourceNap), firstNap, time.Duration(t.chain.sleeping[wire.ForSource])*sourceNapEach, t.tagNap())
 	s.sleep(t, nap{reason: wire.ForSource, until: now + span})
 	if waited >= sourceShownAfter {
 		s.show(t, block, order.Failure{Detail: why}, r)

@@ -42,6 +42,13 @@ type Ticket struct {
 	failures evidence.Failures
 	// reverts holds the latest from each address that its simulation has failed from.
 	reverts []revert
+	// passedOn is a lane on which it has passed, and frozenOn the first on which it failed with bytes that may be stale.
+	// backTo, if set, is the one of those that is to have its next check.
+	passedOn, frozenOn, backTo *Lane
+	// tooPoor holds the lanes whose balances did not cover it.
+	tooPoor []*Lane
+	// survived counts the batches in which it came back because another order had changed.
+	survived int
 	// gasLimit, unless zero, is the limit that its next check should try.
 	gasLimit uint64
 	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.
@@ -91,6 +98,8 @@ type nap struct {
 	lane *Lane
 	// keepsTurn means that the orders behind it in its groups wait too.
 	keepsTurn bool
+	// rationed means that many checks have given it no verdict.
+	rationed bool
 	// doom, if set, ends the order when the nap does.
 	doom *doom
 }
@@ -136,7 +145,9 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		s.asleep.Delete(t)
 		c.forBlock.Delete(t)
 		c.forPrice.Delete(t)
-		c.sleeping[t.nap.reason]--
+		if c.sleeping[t.nap.reason]--; t.nap.rationed {
+			c.rationed--
+		}
 		if t.nap.lane != nil {
 			t.nap.lane.tied.Delete(t)
 		}
@@ -165,7 +176,9 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.move(t, asleep)
 	t.nap = n
 	s.asleep.Set(t)
-	t.chain.sleeping[n.reason]++
+	if t.chain.sleeping[n.reason]++; n.rationed {
+		t.chain.rationed++
+	}
 	if n.block != 0 {
 		t.chain.forBlock.Set(t)
 	}

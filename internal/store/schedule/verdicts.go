@@ -12,10 +12,6 @@ import (
 )
 
 const (
-	// An order without a verdict is tried again after firstNap, then twice as long each time.
-	firstNap       = 5 * time.Millisecond
-	maxDoubling    = 8
-	napsUntilShown = 5
 	// setAsideFor is how long an order waits for a price or a policy before it is tried anyway.
 	setAsideFor = time.Minute
 	// shownFor is how long the cause of a delay stands before another replaces it. Its text may hold
@@ -65,6 +61,9 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	fetchTickets(b.tickets)
 	for i, t := range b.tickets {
 		verdict := verdictOf[b.items[i].Order]
+		if b.spoilt && verdict == nil {
+			t.survived++
+		}
 		if t.batch = nil; t.slow > 0 && !late && (t.state == gone || verdict != nil) {
 			s.provedPrompt(t)
 		}
@@ -73,9 +72,13 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			if t.unfedAt != 0 && verdict == nil {
 				s.sourceMended(t)
 			}
+			if t.naps > napsUntilShown && verdict == nil {
+				s.checksMended(c)
+			}
 		case verdict != nil && (verdict.Gas != 0 || verdict.Served != 0):
 			t.gasLimit, t.failures = cmp.Or(verdict.Gas, t.gasLimit), evidence.Failures{}
 			t.served, t.servedRevision, t.servedAt = verdict.Served, verdict.Revision, s.now.Monotonic
+			t.passed(ln)
 			s.enter(t, ready)
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)
@@ -105,6 +108,9 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		return
 	case reason == order.Undecided:
 		t.failures = evidence.Failures{}
+		if verdict.Failure.Detail == wire.Unaffordable && !slices.Contains(t.tooPoor, ln) {
+			t.tooPoor = append(t.tooPoor, ln)
+		}
 		if verdict.Needs != 0 && verdict.Needs < t.chain.price() {
 			s.sleep(t, nap{reason: wire.ForFees, until: s.now.Monotonic + setAsideFor, price: verdict.Needs})
 		} else if s.nap(t, true); t.naps <= napsUntilShown {
@@ -149,13 +155,6 @@ func (s *Scheduler) awaitPolicy(t *Ticket, block uint64, rule string, r *rulings
 	}
 }
 
-// nap delays an order's next try. shared means that the cause may be one that the rest of its tag has too.
-func (s *Scheduler) nap(t *Ticket, shared bool) {
-	span := firstNap << min(t.naps, maxDoubling)
-	s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + span, keepsTurn: shared && t.mayKeepTurn(span)})
-	t.naps++
-}
-
 // show makes the cause of a delay the order's last check, unless it has a recent one.
 func (s *Scheduler) show(t *Ticket, block uint64, delay order.Failure, r *rulings) {
 	shown := t.order.LastCheck
@@ -170,8 +169,9 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	if spec.Exclusive && t.failures.Since <= t.tagSeat().undoneAt { // Its failures so far may rest on what a reorg undid.
 		t.failures = evidence.Failures{}
 	}
+	t.failures.Fetched(verdict, ln.state.Holder)
 	standing := t.failures.Weigh(verdict, evidence.DueAt(spec, t.checkableSince, now, s.now.Interval()), began, now)
-	retry := s.noteRevert(ln, t, verdict) && (len(t.reverts) == 1 || standing == evidence.Senders)
+	retry := s.noteRevert(ln, t, verdict) && (t.triesAnother() || standing == evidence.Senders)
 	keepsTurn := false
 	switch {
 	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterLane(ln, t) != nil:
@@ -180,12 +180,16 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	case spec.Trigger != nil: // It only goes back to rest.
 		return true
 	case standing == evidence.Frozen:
+		// Only one executor's answers can show that the source moves, and only another's adapter may be sound. So they take turns.
+		if t.frozenOn = cmp.Or(t.frozenOn, ln); ln != t.frozenOn {
+			t.backTo = t.frozenOn
+		}
 		s.awaitSource(t, verdict.Block, "its check fails, but its source has given no new bytes since: "+verdict.Failure.Detail, r)
 		return false
 	case standing == evidence.Own:
 		return true
 	case standing >= evidence.Unconfirmed && verdict.Support == wire.OneView:
-		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn, OtherSender: t.chain.functions.otherSender(spec, ln, t.failures.Since)}
+		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn}
 		r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
 		keepsTurn = t.mayKeepTurn(t.failures.RetryAt - now) // The finding is void if another of its tag is signed first.
 	}
@@ -209,10 +213,27 @@ func (s *Scheduler) noteRevert(ln *Lane, t *Ticket, verdict *wire.Verdict) bool 
 	if verdict == nil || verdict.Failure.Reason != order.SimulationReverted {
 		return false
 	}
+	if t.passedOn == ln {
+		t.passedOn = nil
+	}
+	t.backTo = t.passedOn
 	from := ln.state.ID.Signer
 	t.reverts = slices.DeleteFunc(t.reverts, func(r revert) bool { return r.from == from })
 	t.reverts = append(t.reverts, revert{from: from, block: verdict.Block, at: s.now.Monotonic})
 	return true
+}
+
+// passed notes that an order has passed a check on a lane, and needs another. That lane may be the only one that can send it.
+func (t *Ticket) passed(ln *Lane) {
+	if t.passedOn = ln; len(t.reverts) > 0 {
+		t.backTo = ln
+	}
+}
+
+// triesAnother reports whether an order that has just reverted is tried from another address at once. A stop gets no
+// cross-check to find one, and forgets its reverts when it rests. So it tries them all, unless many orders are waiting.
+func (t *Ticket) triesAnother() bool {
+	return len(t.reverts) == 1 || t.backTo != nil || t.order.Spec.Trigger != nil && t.chain.ready() < fullBatch
 }
 
 // heard takes the findings of a lane's cross-check. One for an order that has moved on meanwhile is dropped.

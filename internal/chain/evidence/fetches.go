@@ -1,0 +1,47 @@
+package evidence
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// fetches tells whether a source has moved while the checks with its bytes failed. Each executor may have an adapter of its
+// own, and each part of an order a feed of its own, so only two answers to one executor for one part can show that.
+type fetches struct {
+	// firsts are the first such answers. moved names the part that has since had another.
+	firsts []fetch
+	moved  string
+	// frozen means that the latest failure rests on bytes that are not known to have moved.
+	frozen bool
+}
+
+type fetch struct {
+	executor, part string
+	hash           uint64
+}
+
+// partOf names the call or the condition that failed.
+func partOf(failure *order.Failure) string {
+	if failure.Reason != order.PreconditionFailed {
+		return "call"
+	}
+	name, _, _ := strings.Cut(failure.Detail, ":")
+	return "condition " + name
+}
+
+// Fetched notes the bytes with which an executor's check failed. It comes before Weigh, unless the owner cannot wait for a source.
+func (f *Failures) Fetched(v *wire.Verdict, executor string) {
+	seen, now := &f.fetches, fetch{executor, partOf(&v.Failure), v.Fetched}
+	if seen.frozen = false; now.hash == 0 {
+		return
+	}
+	if i := slices.IndexFunc(seen.firsts, func(first fetch) bool { return first.executor == executor && first.part == now.part }); i < 0 {
+		seen.firsts = append(seen.firsts, now)
+	} else if seen.firsts[i] != now {
+		seen.moved = now.part
+	}
+	seen.frozen = seen.moved != now.part
+}

@@ -1,0 +1,107 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// ended reports whether a ruling has failed an order, or sent it back to rest.
+func (r *rig) ended() bool {
+	return slices.ContainsFunc(r.ruled, func(ruling ledger.Ruling) bool { return ruling.Failure.Reason != order.Undecided })
+}
+
+func failure(reason order.Reason, detail string, fetched uint64) *wire.Verdict {
+	return &wire.Verdict{Failure: order.Failure{Reason: reason, Detail: detail}, Support: wire.Confirmed, Block: 1, Fetched: fetched, BlockTime: time.Second}
+}
+
+func TestAdaptersThatFrozeOnDifferentPricesFailNoOrder(t *testing.T) {
+	r := newRig(16)
+	for i, ln := range r.lanes {
+		ln.Holder = fmt.Sprint("executor-", i)
+	}
+	price := uint64(1)
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		return failure(order.SimulationReverted, "too old", price+uint64(r.playing.ID.Signer[0]))
+	}
+	id := r.submit(pulled)
+	if r.signFor(8); r.ended() || r.Place(id).WaitingFor != wire.ForSource {
+		t.Fatalf("it waits for %s, after %+v", r.Place(id).WaitingFor, r.ruled)
+	}
+	price += 100
+	if r.signFor(3); !r.ended() {
+		t.Fatal("it goes on waiting, though it has failed with new bytes")
+	}
+}
+
+func TestAConditionThatIsFalseForAMomentFailsNoOrderBesideAStaleSource(t *testing.T) {
+	for name, c := range map[string]struct {
+		at      int
+		fetched uint64
+	}{"at first": {1, 0}, "later": {6, 0}, "with bytes of its own": {6, 7}} {
+		r, checks := newRig(1), 0
+		r.verdict = func(*order.Spec) *wire.Verdict {
+			if checks++; checks == c.at {
+				return failure(order.PreconditionFailed, "preconditions[0]: read 1", c.fetched)
+			}
+			return failure(order.SimulationReverted, "too old", 1)
+		}
+		r.submit(pulled)
+		if r.signFor(20); r.ended() || checks <= c.at {
+			t.Errorf("%s: %d checks gave %+v", name, checks, r.ruled)
+		}
+	}
+}
+
+func TestAStopFindsTheOneAddressThatMaySendIt(t *testing.T) {
+	const lanes = 8
+	for keeper := range lanes {
+		r, sized := newRig(lanes), false
+		r.estimates = func(*order.Spec) uint64 { return orderGas }
+		r.verdict = func(*order.Spec) *wire.Verdict {
+			if r.playing != r.lanes[keeper] {
+				return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, BlockTime: time.Second}
+			}
+			if !sized {
+				sized = true
+				return &wire.Verdict{Gas: orderGas}
+			}
+			return nil
+		}
+		r.submit(order.Spec{Key: "stop", Trigger: &order.Condition{}})
+		if signed := r.sign(); len(signed) != 1 {
+			t.Errorf("with keeper %d it is not signed, after %+v", keeper, r.ruled)
+		}
+	}
+}
+
+func TestARevertIsCrossCheckedFromEveryAddress(t *testing.T) {
+	r := newRig(4)
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Key != "own keeper" {
+			return nil
+		}
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, BlockTime: time.Second}
+	}
+	r.submit(order.Spec{Key: "own keeper", MinBlock: 1})
+	for i := range 100 { // Other traders' calls of the same function pass meanwhile.
+		r.submit(order.Spec{Key: fmt.Sprint(i)})
+		r.pass(100 * time.Millisecond)
+		r.Wake(r.clock)
+		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
+			if work := r.handed[0]; !work.CrossCheck {
+				r.play(work)
+			} else if only := work.Items[0].OtherSender; only != ([20]byte{}) {
+				t.Fatalf("only %s is asked", only)
+			} else {
+				return
+			}
+		}
+	}
+	t.Fatal("no cross-check was asked for")
+}

@@ -1,0 +1,135 @@
+package schedule
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// round hands out what it can, and returns that after the time that a check takes.
+func (r *rig) round() (handed []*wire.Work) {
+	for range 10 {
+		r.Wake(r.clock)
+		r.HandOut(r.queue, r.clock)
+		r.pass(10 * time.Millisecond)
+	}
+	handed, r.handed = r.handed, nil
+	return handed
+}
+
+// rounds plays lanes whose checks take 100 ms, and returns what they signed.
+func (r *rig) rounds(count int) (signed []*order.Order) {
+	for range count {
+		for _, work := range r.round() {
+			signed = append(signed, r.play(work)...)
+		}
+	}
+	return signed
+}
+
+func TestOrdersThatCannotBeCheckedDoNotStarveLaterOnes(t *testing.T) {
+	r := newRig(4)
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if spec.Key == "sound" {
+			return nil
+		}
+		return &wire.Verdict{Failure: order.Failure{Detail: "it has no code"}}
+	}
+	const unreadable = 3000
+	for i := range unreadable {
+		r.submit(order.Spec{Key: fmt.Sprint(i)})
+	}
+	r.rounds(300)
+	r.submit(order.Spec{Key: "sound"})
+	if signed := r.rounds(10); len(signed) != 1 {
+		t.Fatal("a sound order is unsigned after a second")
+	}
+	r.verdict = nil
+	if r.rounds(20); r.queue.sleeping[wire.ForCheck] > 0 {
+		t.Fatalf("%d still sleep 2 s after their cause has ended", r.queue.sleeping[wire.ForCheck])
+	}
+}
+
+func TestAnOrderThatKeepsChangingDoesNotSpoilEveryWrite(t *testing.T) {
+	for name, change := range map[string]func(*rig, order.ID) order.ID{
+		"revised": func(r *rig, id order.ID) order.ID {
+			r.change(id, func(o *order.Order) { o.Spec = new(*o.Spec) })
+			return id
+		},
+		"cancelled": func(r *rig, id order.ID) order.ID {
+			r.change(id, func(o *order.Order) { o.State = order.Failed })
+			return r.submit(order.Spec{Key: fmt.Sprint(id), Priority: order.Urgent})
+		},
+	} {
+		r := newRig(1)
+		fickle, other := r.submit(order.Spec{Key: "fickle", Priority: order.Urgent}), r.submit(order.Spec{Key: "other"})
+		for range 2 {
+			work, stale := r.round()[0], fickle
+			fickle = change(r, fickle)
+			work.Items = work.Items[:slices.IndexFunc(work.Items, func(item wire.Item) bool { return item.Order == stale })]
+			r.play(work)
+		}
+		if r.orders[other].State != order.Sent {
+			t.Errorf("%s: the other order has lost two writes", name)
+		}
+	}
+}
+
+func TestOrdersOfDifferentSourcesWaitApart(t *testing.T) {
+	r := newRig(1)
+	for i, source := range []string{"slow", "prompt", "slow"} {
+		r.submit(order.Spec{Key: fmt.Sprint(i), Append: &order.Feed{Source: source, ID: fmt.Sprint(i)}})
+	}
+	if handed := r.round(); len(handed) != 2 || len(handed[0].Items) != 2 || handed[1].Items[0].Spec.Append.Source != "prompt" {
+		t.Fatalf("they went as %d batches", len(handed))
+	}
+}
+
+// backlogged returns a rig whose last lane is kept for urgent orders.
+func backlogged() (*rig, *Lane) {
+	r := newRig(6)
+	r.flood("flood", 1000, order.Spec{})
+	r.sign()
+	return r, r.queue.reserved
+}
+
+func TestAnUrgentOrderLeavesALaneThatCannotPayForIt(t *testing.T) {
+	r, poor := backlogged()
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		if r.playing != poor.state {
+			return nil
+		}
+		return &wire.Verdict{Failure: order.Failure{Detail: wire.Unaffordable}}
+	}
+	id := r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
+	if r.rounds(10); r.orders[id].State != order.Sent {
+		t.Fatal("it is unsigned after a second")
+	}
+}
+
+func TestAnUrgentOrderAvoidsALaneThatCannotSign(t *testing.T) {
+	r, slow := backlogged()
+	r.Ready(slow, &wire.Ready{Health: wire.SlowChecks, Room: laneRoom}, r.clock)
+	id := r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
+	for _, work := range r.round() {
+		if work.Lane != slow.state.ID {
+			r.play(work)
+		}
+	}
+	if r.orders[id].State != order.Sent {
+		t.Fatal("no other lane has signed it")
+	}
+}
+
+func TestNoOrderIsSignedThatExpiresBehindWhatIsSignedAlready(t *testing.T) {
+	r := newRig(8)
+	// The next block takes 200 of them, and they expire before the one after.
+	r.flood("slices", 1000, order.Spec{ExpiresAt: r.clock.Wall.Add(r.profile.BlockTime * 3 / 2)})
+	if signed := len(r.sign()); signed == 0 || signed > blockGas/orderGas {
+		t.Fatalf("%d are signed", signed)
+	}
+}
