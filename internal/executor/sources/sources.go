@@ -22,8 +22,10 @@ import (
 )
 
 const (
-	// maxConns bounds the connections to one source.
-	maxConns = 256
+	// maxConns bounds the connections to one source. Watched feeds may use maxWatching of them, which leaves the rest to checks.
+	maxConns, maxWatching = 512, 256
+	// dialTimeout bounds a dial, and then a TLS handshake. Both go on after their fetch has given up, and count against maxConns.
+	dialTimeout = 2 * time.Second
 	// A silence is remembered for silenceMemory, so that the first order after an outage is not turned away, and for at most maxSilent feeds.
 	silenceMemory, maxSilent = 3 * time.Second, 10_000
 	// maxReply leaves room for 0x and white space.
@@ -37,21 +39,40 @@ type Client struct {
 	urlOf            func(source string) string
 	patience, memory time.Duration
 	late             error
-	http             http.Transport
 
-	mu sync.Mutex
+	mu    sync.Mutex
+	links map[string]*link
 	// silent says when feeds' last fetches ran out of time. One without an ID stands for its whole source.
 	silent map[order.Feed]time.Time
 	// onTrial has those that are being fetched in the background.
 	onTrial map[order.Feed]bool
 }
 
+// link is the connections to one source.
+type link struct {
+	http *http.Transport
+	// watching has an element for each fetch of a watched feed that is under way.
+	watching chan struct{}
+}
+
+// link uses HTTP/1.1, where a fetch that runs out of time closes its connection. With HTTP/2 all would go on using one that is dead.
+func (c *Client) link(source string) *link {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.links[source] == nil {
+		c.links[source] = &link{watching: make(chan struct{}, maxWatching), http: &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSHandshakeTimeout: dialTimeout,
+			MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute,
+		}}
+	}
+	return c.links[source]
+}
+
 // New returns a client whose background work is in tasks, and ends with life. urlOf returns "" for an unknown source.
 func New(life context.Context, tasks *sync.WaitGroup, urlOf func(source string) string, patience time.Duration) *Client {
 	return &Client{
 		life: life, tasks: tasks, urlOf: urlOf, patience: patience, memory: silenceMemory, late: fmt.Errorf("it did not answer within %s", patience),
-		http:   http.Transport{Proxy: http.ProxyFromEnvironment, MaxConnsPerHost: maxConns, MaxIdleConnsPerHost: maxConns, IdleConnTimeout: time.Minute},
-		silent: map[order.Feed]time.Time{}, onTrial: map[order.Feed]bool{},
+		links: map[string]*link{}, silent: map[order.Feed]time.Time{}, onTrial: map[order.Feed]bool{},
 	}
 }
 
@@ -89,7 +110,7 @@ func complete(queries []chain.Query, fetch func(order.Feed) chain.Fetched, read 
 
 func (c *Client) fetch(feed order.Feed) chain.Fetched {
 	c.mu.Lock()
-	silent := c.isSilent(feed) || c.isSilent(order.Feed{Source: feed.Source})
+	silent := c.givesNothing(feed)
 	if silent && !c.onTrial[feed] {
 		c.onTrial[feed] = true
 		c.tasks.Go(func() { c.try(feed) })
@@ -105,7 +126,8 @@ func (c *Client) fetch(feed order.Feed) chain.Fetched {
 func (c *Client) try(feed order.Feed) chain.Fetched {
 	ctx, cancel := context.WithTimeout(c.life, c.patience)
 	defer cancel()
-	data, err := c.get(ctx, feed)
+	via := c.link(feed.Source).http
+	data, err := c.get(ctx, via, feed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.onTrial, feed)
@@ -118,6 +140,9 @@ func (c *Client) try(feed order.Feed) chain.Fetched {
 	if len(c.silent) >= maxSilent {
 		clear(c.silent)
 	}
+	if !c.isSilent(feed) && !c.isSilent(whole) { // What cut its connection may have cut the idle ones too.
+		c.tasks.Go(via.CloseIdleConnections)
+	}
 	if !c.isSilent(feed) || c.isSilent(whole) {
 		c.silent[whole] = time.Now()
 	}
@@ -125,10 +150,14 @@ func (c *Client) try(feed order.Feed) chain.Fetched {
 	return chain.Fetched{Err: c.late}
 }
 
+func (c *Client) givesNothing(feed order.Feed) bool {
+	return c.isSilent(feed) || c.isSilent(order.Feed{Source: feed.Source})
+}
+
 func (c *Client) isSilent(feed order.Feed) bool { return time.Since(c.silent[feed]) < c.memory }
 
 // get follows no redirect. Clients read its errors, so they hold nothing of the URL or of the reply's body.
-func (c *Client) get(ctx context.Context, feed order.Feed) ([]byte, error) {
+func (c *Client) get(ctx context.Context, via *http.Transport, feed order.Feed) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.urlOf(feed.Source), nil)
 	if err != nil || request.URL.Host == "" {
 		return nil, errors.New("it is not in the executor's configuration")
@@ -142,7 +171,7 @@ func (c *Client) get(ctx context.Context, feed order.Feed) ([]byte, error) {
 		password, _ := user.Password()
 		request.SetBasicAuth(user.Username(), password)
 	}
-	reply, err := c.http.RoundTrip(request)
+	reply, err := via.RoundTrip(request)
 	if refused, ok := errors.AsType[*net.OpError](err); ok && refused.Op == "dial" {
 		return nil, errors.New("it cannot be reached")
 	} else if err != nil {

@@ -2,6 +2,7 @@ package sources
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -25,8 +26,10 @@ type Watch struct {
 	feeds  map[order.Feed]*watched
 }
 
+var errNotYet = errors.New("it has yet to answer")
+
 type watched struct {
-	// first is closed once newest is set.
+	// first is closed once newest is an answer, or is no longer worth waiting for.
 	first  chan struct{}
 	newest chain.Fetched
 	readAt time.Time
@@ -46,7 +49,7 @@ func (w *Watch) newest(feed order.Feed) chain.Fetched {
 	w.mu.Lock()
 	f := w.feeds[feed]
 	if f == nil {
-		f = &watched{first: make(chan struct{})}
+		f = &watched{first: make(chan struct{}), newest: chain.Fetched{Err: errNotYet}}
 		w.feeds[feed] = f
 		w.client.tasks.Go(func() { w.keepFetching(feed, f) })
 	}
@@ -58,10 +61,25 @@ func (w *Watch) newest(feed order.Feed) chain.Fetched {
 	return f.newest
 }
 
+// keepFetching takes turns with the source's other feeds, so where there are many, each is only fetched less often.
 func (w *Watch) keepFetching(feed order.Feed, f *watched) {
+	c := w.client
 	fetched := sync.OnceFunc(func() { close(f.first) })
-	for fetch, wanted := w.client.fetch, true; wanted; fetch = w.client.try {
-		got := fetch(feed)
+	defer fetched()
+	defer time.AfterFunc(c.patience, fetched).Stop()
+	c.mu.Lock()
+	if c.givesNothing(feed) {
+		fetched()
+	}
+	c.mu.Unlock()
+	for places, wanted := c.link(feed.Source).watching, true; wanted; {
+		select {
+		case places <- struct{}{}:
+		case <-w.lease.Done():
+			return
+		}
+		got := c.try(feed)
+		<-places
 		w.mu.Lock()
 		if f.newest, wanted = got, time.Since(f.readAt) < watchFor && w.lease.Err() == nil; !wanted {
 			delete(w.feeds, feed)

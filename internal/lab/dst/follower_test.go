@@ -196,7 +196,7 @@ func (f *follower) blocks(from uint64, count int, signers map[common.Address]boo
 }
 
 func (f *follower) Read(_ context.Context, at order.BlockRef, queries []chain.Query) []chain.Answer {
-	whole, merge := f.chain.source.fetch(f.w, queries)
+	whole, merge := f.chain.source.fetch(f.w, f.executor.host, queries)
 	if whole == nil {
 		return merge(nil)
 	}
@@ -219,7 +219,7 @@ func (f *follower) awaitRead(purpose endpoint.Purpose, at order.BlockRef, querie
 
 func (f *follower) Try(at order.BlockRef, queries []chain.Query) <-chan []chain.Answer {
 	result := make(chan []chain.Answer, 1)
-	if whole, merge := f.chain.source.fetch(f.w, queries); whole == nil {
+	if whole, merge := f.chain.source.fetch(f.w, f.executor.host, queries); whole == nil {
 		result <- merge(nil)
 	} else {
 		f.read(endpoint.Watch, at, whole, follow.ProbesTimeout, func(answers []chain.Answer) { result <- merge(answers) })

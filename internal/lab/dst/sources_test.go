@@ -17,6 +17,8 @@ const fetchMark = "+fetch"
 type source struct {
 	down    bool
 	fetches int
+	// downFor, if set, is an executor whose own adapter is dead.
+	downFor *host
 	// delay is added to each fetch.
 	delay time.Duration
 }
@@ -47,11 +49,11 @@ func (w *world) sometimesAppend(spec *order.Spec) {
 }
 
 // fetch completes queries as package sources does.
-func (s *source) fetch(w *world, queries []chain.Query) (whole []chain.Query, merge func([]chain.Answer) []chain.Answer) {
+func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []chain.Query, merge func([]chain.Answer) []chain.Answer) {
 	fetched := map[order.Feed]chain.Fetched{}
 	for _, feed := range chain.Feeds(queries) {
 		s.fetches++
-		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches)}); s.down && !w.healed {
+		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches)}); (s.down || asker == s.downFor) && !w.healed {
 			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
 			w.counts["failed fetches"]++
 		}
@@ -61,7 +63,7 @@ func (s *source) fetch(w *world, queries []chain.Query) (whole []chain.Query, me
 
 // afterFetch calls read once a lane has fetched what its queries append. If nothing is left to ask a node, it answers the lane itself.
 func (h *heldLane) afterFetch(id uint64, queries []chain.Query, read func(whole []chain.Query, answer func([]chain.Answer))) {
-	whole, merge := h.chain.source.fetch(h.w, queries)
+	whole, merge := h.chain.source.fetch(h.w, h.executor.host, queries)
 	answer := func(answers []chain.Answer) {
 		h.step(func(now time.Duration) { h.core.Answered(id, merge(answers), now) })
 	}

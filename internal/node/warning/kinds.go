@@ -152,7 +152,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	},
 	wire.ShardFull: {
 		Urgent: true,
-		Why:    "A shard has used nine tenths of max_waiting or of its memory for orders. New orders are rationed, and those of the token that the detail names are refused first.",
+		Why:    "A shard has used nine tenths of max_waiting, of its memory for orders, or of a chain's room for trigger calls. New orders are rationed, and those of the token or tag that holds most are refused first.",
 		Advice: "Cancel orders that are no longer wanted, or raise max_waiting. If that token misbehaves, revoke it and cancel its prefix.",
 	},
 	wire.ClocksDisagree: {

@@ -24,11 +24,20 @@ func (l *Leader) room(spec *order.Spec, token string) wire.Status {
 	case l.host.DiskFull():
 		return wire.DiskFull
 	case !rests && !l.schedule.HasRoom(spec), // An order with after may be due at once.
-		spec.Trigger != nil && !l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe),
+		spec.Trigger != nil && !l.mayWatch(spec),
 		!l.ration.Take(spec, used, l.now.Monotonic):
 		return wire.Overloaded
 	}
 	return 0
+}
+
+// watchShare is the part of a chain's room for trigger calls with which a tag gets none of the reserve.
+const watchShare = 0.01
+
+// mayWatch keeps the end of that room for the tags that have little of it.
+func (l *Leader) mayWatch(spec *order.Spec) bool {
+	return l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe) &&
+		(l.ledger.Watched(spec.ChainID) < schedule.ReserveFrom || l.ledger.WatchedForTag(spec) < watchShare)
 }
 
 // used returns how much of the bounds on memory and on waiting orders is used, for a token with this share.
@@ -48,6 +57,12 @@ func (l *Leader) reviewRoom() {
 			most, warnings = used, []wire.Warning{{Kind: wire.ShardFull, Detail: fmt.Sprintf(
 				"shard %d has used %.0f%% of its memory for orders and %.0f%% of max_waiting; the token %q has %d unsigned orders, and %d MiB",
 				l.cfg.Shard, 100*memory, 100*waiting, token, own.Unsigned, own.Bytes>>20)}}
+		}
+	}
+	for _, c := range l.chains {
+		if used := l.ledger.Watched(c.state.ID); used >= schedule.ReserveFrom {
+			warnings = append(warnings, wire.Warning{Kind: wire.ShardFull, ChainID: c.state.ID, Detail: fmt.Sprintf(
+				"shard %d has used %.0f%% of this chain's room for distinct trigger calls", l.cfg.Shard, 100*used)})
 		}
 	}
 	l.warnings.Set("room", warnings...)

@@ -19,6 +19,7 @@ type rotation struct {
 	// lostAt is when each executor last lost the lease, and settledAt is stayFor after the last did.
 	lostAt    map[string]time.Duration
 	settledAt time.Duration
+	blindness blindness
 }
 
 // rotate moves a lease whose holder owes progress, once its time is up.
@@ -28,6 +29,14 @@ func (l *Leader) rotate(ls *lease, suits func(*session) bool) {
 	if ls.triedSince = cmp.Or(ls.triedSince, now); now-ls.triedSince < ls.patience || ls.granting {
 		return
 	}
+	if l.passOn(ls, suits) {
+		ls.patience *= 2
+	}
+}
+
+// passOn gives a lease to the executor that has gone longest without losing it, and reports whether there was one.
+func (l *Leader) passOn(ls *lease, suits func(*session) bool) bool {
+	now := l.now.Monotonic
 	var next *session
 	for _, s := range l.sessions {
 		if s != ls.holder && suits(s) && (next == nil || ls.lostAt[s.Name] < ls.lostAt[next.Name]) {
@@ -39,9 +48,10 @@ func (l *Leader) rotate(ls *lease, suits func(*session) bool) {
 			ls.lostAt = map[string]time.Duration{}
 		}
 		maps.DeleteFunc(ls.lostAt, func(name string, _ time.Duration) bool { return !l.connected(name) })
-		ls.lostAt[ls.holder.Name], ls.settledAt, ls.patience, ls.triedSince = now, now+stayFor, 2*ls.patience, 0
+		ls.lostAt[ls.holder.Name], ls.settledAt, ls.triedSince = now, now+stayFor, 0
 		l.grant(ls, next)
 	}
+	return next != nil
 }
 
 // reviewHolder judges an executor that has the chain's head, by whether its lane says that it cannot use the chain.

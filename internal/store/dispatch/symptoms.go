@@ -178,7 +178,7 @@ func (c *chainState) unfedOrders(now time.Duration) string {
 	if now-s.fedAt < unreadablePatience {
 		return ""
 	}
-	return "a trigger cannot be read: " + c.unfedTrigger
+	return fmt.Sprintf("%s cannot read a trigger: %s", *c.recorded, c.unfedTrigger)
 }
 
 // stalledFinality waits until the final block trails the cursor twice as far as when it last moved,

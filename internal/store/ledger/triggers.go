@@ -41,10 +41,13 @@ type triggers struct {
 	version uint64
 	// bytes is the size of the probes.
 	bytes int
+	// taken is the room that each tag's orders were the first to need. It may differ between replicas, so only a leader may act on it.
+	taken map[order.TagHash]watchRoom
 }
 
 type watch struct {
 	probe order.Probe
+	owner order.TagHash
 	// users counts the unsigned orders with this probe, and orders holds those that rest.
 	users  int
 	orders *btree.BTreeG[threshold]
@@ -95,11 +98,11 @@ func (t *triggers) add(o *order.Order) {
 	w := t.watches[name]
 	if w == nil {
 		if t.watches == nil {
-			t.watches = map[common.Hash]*watch{}
+			t.watches, t.taken = map[common.Hash]*watch{}, map[order.TagHash]watchRoom{}
 		}
-		w = &watch{probe: o.Spec.Trigger.Probe, orders: NewTree(threshold.before)}
+		w = &watch{probe: o.Spec.Trigger.Probe, owner: watchOwner(o.Spec), orders: NewTree(threshold.before)}
 		t.watches[name] = w
-		t.bytes += probeSize(&w.probe)
+		t.count(w, 1)
 	}
 	if w.users++; resting(o) {
 		t.rest(w, o, true)
@@ -114,7 +117,7 @@ func (t *triggers) remove(o *order.Order) {
 	}
 	if w.users--; w.users == 0 {
 		delete(t.watches, name)
-		t.bytes -= probeSize(&w.probe)
+		t.count(w, -1)
 	}
 }
 

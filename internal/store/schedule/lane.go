@@ -38,6 +38,8 @@ type Lane struct {
 	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.
 	expected []slotGas
 	gas      [order.Priorities]float64
+	// unfedUntil is a little after the next try of an order that only it may send, and for which its source gave it nothing.
+	unfedUntil time.Duration
 	// slowUntil is the nonce after its last order that is not urgent.
 	slowUntil order.Nonce
 }

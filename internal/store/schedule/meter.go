@@ -156,11 +156,11 @@ func (c *Chain) leastWait(now Clock) time.Duration {
 	return max(c.profile.BlockTime-age, c.cycle)
 }
 
-// queueWait is how much longer than leastWait an order may need in a backlog, behind what is signed already. The first in line
+// queueWait is how much longer than leastWait an order may need in a backlog, behind what is signed already, with a margin. The first in line
 // is then always about to expire, so an estimate that is too short turns much of each block into no-ops.
 func (c *Chain) queueWait(p order.Priority, u usage) time.Duration {
 	if !c.backlog || !c.market.known() || p == order.Urgent {
 		return 0
 	}
-	return time.Duration(u.gas / (c.meter.share * c.market.budget(order.Normal)) * float64(c.profile.BlockTime))
+	return lead + time.Duration(u.gas/(c.meter.share*c.market.budget(order.Normal))*float64(c.profile.BlockTime))
 }

@@ -154,6 +154,9 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	}
 	if ln := c.lane(o.Signer); ln != nil {
 		ln.signed(o, t.tag.gas, s.now.Monotonic)
+		if t.unfedAt != 0 {
+			ln.unfedUntil = 0
+		}
 	}
 	s.host.Waited(s.now.Monotonic - t.due)
 }

@@ -65,3 +65,6 @@ func (c *Chain) Unfed(now time.Duration) string {
 	}
 	return c.unfed.why
 }
+
+// Unfed reports whether an order that only this lane may send is waiting for its source.
+func (ln *Lane) Unfed(now time.Duration) bool { return now < ln.unfedUntil }

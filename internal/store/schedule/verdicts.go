@@ -105,6 +105,9 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	case verdict.Unfed:
 		t.failures = evidence.Failures{}
 		s.awaitSource(t, verdict.Block, verdict.Failure.Detail, r)
+		if t.chain.tiedTo(t.order.Spec, item) != nil {
+			ln.unfedUntil = max(ln.unfedUntil, t.nap.until+maxSourceNap)
+		}
 		return
 	case reason == order.Undecided:
 		t.failures = evidence.Failures{}

@@ -1,0 +1,29 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+func TestAStopFiresAlthoughTheAdapterBesideTheFollowerIsDead(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.source.downFor = w.follower(c)
+		stop := w.newOrder(c, 0)
+		stop.Trigger = priceIs(order.Eq, 0)
+		stop.Trigger.Probe.Append = &order.Feed{Source: "prices", ID: "a"}
+		w.submit(stop)
+		require(w.until(10*time.Second, func() bool { return w.order(stop).HasSlot() }), "it is still %s", w.order(stop).State)
+	}, threeKeys)
+}
+
+func TestAnOrderThatNamesItsSignerRunsAlthoughTheAdapterBesideThatLaneIsDead(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.source.downFor = w.holder()
+		pinned := w.newOrder(c, 0)
+		pinned.Signer, pinned.Append = &w.lanes[0].Signer, &order.Feed{Source: "prices", ID: "a"}
+		w.submit(pinned)
+		require(w.until(10*time.Second, func() bool { return w.order(pinned).HasSlot() }), "it is still %s", w.order(pinned).State)
+	})
+}

@@ -1,0 +1,46 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestOpenBug43AStuckLaneFailsNoOrderOfAnotherThroughItsTag(t *testing.T) {
+	knownbug.Expect(t, 43)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		opening, closing := w.newOrder(c, 0), w.newOrder(c, 0)
+		opening.Signer, closing.Signer = &w.lanes[0].Signer, &w.lanes[1].Signer
+		closing.Preconditions = []order.Condition{*condition(readPosition, 0, order.Ne, 0)}
+		for _, spec := range []*order.Spec{opening, closing} {
+			w.submit(spec)
+			w.awaitState(order.Included, spec)
+		}
+		w.configure(wire.Configure{Lane: w.lanes[0], Mode: order.Paused})
+		c.reorg(finalityBlocks, false)
+		w.run(35 * time.Second)
+		w.resume(c)
+		w.confirms(opening, closing)
+	}, threeKeys)
+}
+
+func TestOpenBug43AFreshPriceDoesNotAgeBehindAStopWhoseTriggerWasUndone(t *testing.T) {
+	knownbug.Expect(t, 43)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop, pulled := w.newOrder(c, 0), w.newOrder(c, 1)
+		stop.Trigger, pulled.Append = priceIs(order.Eq, 1), &order.Feed{Source: "prices", ID: "a"}
+		w.submit(stop)
+		c.shunned, c.price = everything, 1
+		w.awaitAttempts(stop, 1)
+		w.submit(pulled)
+		w.awaitAttempts(pulled, 1)
+		c.shunned, c.price = nil, 0
+		c.emptyPools()
+		c.reorg(finalityBlocks, false)
+		const priceLife = 6 * time.Second
+		require(w.until(priceLife, func() bool { return w.order(pulled).Inclusion != nil }), "it is not mined while its price is good")
+	})
+}
