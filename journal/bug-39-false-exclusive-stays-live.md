@@ -15,3 +15,5 @@ Holding the whole tag until the order had ended would have been simpler. It was 
 The two older tests of a reorg under such a failure pass unchanged.
 
 **Cost and limit.** The note is the leader's alone. After an election the order is checked again, and runs if it passes then. It is still `queued`, so no answer was untrue.
+
+**On real processes** each of the testers' cases passes, and so does its control.

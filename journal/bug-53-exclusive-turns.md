@@ -22,3 +22,5 @@ A steady stream of those can still keep it waiting, and the manual says so.
 `TestAnExclusiveStopWhoseTriggerIsFalseAgainRestsBeforeItsTagIsFinal`, `TestAStopDoesNotWaitForTheFinalityThatAnotherExclusiveOrderNeeds` and `TestAnExclusiveOrderWithAfterGoesOnceItsPrerequisiteIsFinal`.
 
 **Cost.** Plain exclusive orders now wait behind one that names another address, for up to one finality. One whose check cannot be read delays its tag once, by 5 s and two blocks.
+
+**On real processes** each of the testers' cases passes, and so does its control.
