@@ -252,7 +252,10 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 			l.intakeRefused(j, refusal)
 		}
 	}
-	j.priority = items[0].Spec.Priority // A batch is in the order of service.
+	j.priority = items[0].Spec.Priority // A batch is in the order of service, but for those that an earlier one set back.
+	if slices.ContainsFunc(items, func(item wire.Item) bool { return item.Spec.Priority == order.Urgent }) {
+		j.priority = order.Urgent
+	}
 	l.world.ReserveSends(len(items))
 	in.job, in.checks = j, make([]check.Check, len(items))
 	in.sizing, in.places = check.Sizing{Gas: l.gas(&j.head)}, make([]int, len(items))
