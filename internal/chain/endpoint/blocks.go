@@ -91,13 +91,13 @@ func (e *Endpoint) flawOf(b *Block) string {
 	return ""
 }
 
-// compareBlocks leaves out fees, which clients report differently and on which no verdict rests.
+// compareBlocks looks at all that an order's end is made of.
 func compareBlocks(a, b *wire.Block) relation {
 	switch {
 	case a.Ref != b.Ref:
 		return apart
 	case a.Parent == b.Parent && slices.EqualFunc(a.Receipts, b.Receipts, func(x, y wire.Receipt) bool {
-		return x.Hash == y.Hash && x.Signer == y.Signer && x.Reverted == y.Reverted && x.GasUsed == y.GasUsed
+		return x.Hash == y.Hash && x.Signer == y.Signer && x.Reverted == y.Reverted && x.GasUsed == y.GasUsed && x.Fee == y.Fee
 	}):
 		return same
 	}

@@ -277,11 +277,26 @@ func (d *decoder) receipt(v *fastjson.Value, from common.Address, hash common.Ha
 		price := d.amount(field)
 		r.Fee.Mul(&price, uint256.NewInt(r.GasUsed))
 	}
-	if field := v.Get("l1Fee"); !isNull(field) {
-		l1Fee := d.amount(field)
-		r.Fee.Add(&r.Fee, &l1Fee)
-	}
+	r.Fee.Add(&r.Fee, d.rollupFees(v, r.GasUsed))
 	return r
+}
+
+// rollupFees returns what the OP Stack charges beside gas: the L1 fee and the operator's.
+func (d *decoder) rollupFees(receipt *fastjson.Value, gasUsed uint64) *uint256.Int {
+	amount := func(name string) *uint256.Int {
+		if isNull(receipt.Get(name)) {
+			return new(uint256.Int)
+		}
+		return new(d.amount(receipt.Get(name)))
+	}
+	fees := amount("operatorFeeScalar")
+	// The Jovian upgrade changed the scalar's unit, and gave receipts this field.
+	if fees.Mul(fees, uint256.NewInt(gasUsed)); isNull(receipt.Get("daFootprintGasScalar")) {
+		fees.Div(fees, uint256.NewInt(1_000_000))
+	} else {
+		fees.Mul(fees, uint256.NewInt(100))
+	}
+	return fees.Add(fees, amount("operatorFeeConstant")).Add(fees, amount("l1Fee"))
 }
 
 // explainReverts replays reverted transactions, since receipts hold no reason. It uses the state

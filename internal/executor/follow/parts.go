@@ -2,6 +2,7 @@ package follow
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -60,7 +61,7 @@ func oneObservation(parts []wire.Block) (taken, rest []wire.Block) {
 	return parts[:count:count], parts[count:]
 }
 
-// digest names what ends orders in a block's receipts. Fees are left out, since providers differ in them.
+// digest names all that orders' ends are made of in a block's receipts.
 func digest(receipts []wire.Receipt) (sum common.Hash) {
 	if len(receipts) == 0 {
 		return sum
@@ -69,6 +70,7 @@ func digest(receipts []wire.Receipt) (sum common.Hash) {
 	for i := range receipts {
 		h.Write(receipts[i].Signer[:])
 		h.Write(receipts[i].Hash[:])
+		h.Write(binary.BigEndian.AppendUint64(receipts[i].Fee.PaddedBytes(32), receipts[i].GasUsed))
 		if receipts[i].Reverted {
 			h.Write([]byte{0})
 		} else {

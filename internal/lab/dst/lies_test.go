@@ -32,6 +32,7 @@ const (
 	earlyFinality   lie = "the head as final"
 	losingFork      lie = "a fork of equal height"
 	wrongStatus     lie = "receipts of the wrong status"
+	wrongFee        lie = "receipts with the wrong fee"
 	lostReceipts    lie = "blocks without some receipts"
 	silence         lie = "nothing"
 )
@@ -146,6 +147,8 @@ func (n *node) falseReceipts(receipts []wire.Receipt) []wire.Receipt {
 	case len(receipts) == 0:
 	case n.lie == lostReceipts:
 		return receipts[:len(receipts)-1]
+	case n.lie == wrongFee:
+		receipts[0].Fee[0] *= 1000
 	case n.lie == wrongStatus:
 		receipts[0].Reverted = !receipts[0].Reverted
 	}
