@@ -40,7 +40,7 @@ type batch struct {
 	most int64
 	// sends means that it holds transactions, which the caller has budgeted and will repeat.
 	sends bool
-	// sure means that its calls cannot fail on their own account, so a refusal shows how the endpoint words a limit.
+	// sure means that its calls cannot fail on their own account, so refusals that repeat show how the endpoint words a limit.
 	sure bool
 	// header means that it asks for a block, and reads none of its transactions.
 	header bool
@@ -81,7 +81,7 @@ func (s *scratch) parse(text []byte) (*fastjson.Value, error) {
 }
 
 // exchange makes a batch's calls on one endpoint, in order. That is one request, unless the endpoint's limits
-// call for several. A request that is refused whole is halved, and calls that are rationed wait and go again.
+// call for several. A request that is twice refused whole is halved, and calls that are rationed wait and go again.
 func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -91,6 +91,7 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 	}
 	// halved is the size of a request that got through, after a larger one was refused whole.
 	most, halving, halved, rationed := c.profile().MaxBatch, false, 0, 0
+	refusedBefore := false
 	for len(calls) > 0 {
 		limit, err := c.awaitTurn(ctx, e, b, most)
 		if err != nil {
@@ -99,6 +100,9 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 		bare := limit == 1
 		count, again, err := c.postInTurn(ctx, e, b, calls[:min(len(calls), limit)], bare)
 		switch {
+		case errors.Is(err, errBatchLimit) && !bare && !refusedBefore:
+			refusedBefore = true // A limit would refuse it again, and a gateway's stray error would not.
+			continue
 		case errors.Is(err, errTooLarge) && (count > 1 || !bare && errors.Is(err, errBatchLimit)):
 			// A large reply is the fault of its calls, and says nothing of the next batch.
 			most, halving = max(count/2, 1), errors.Is(err, errBatchLimit)
@@ -122,7 +126,7 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 		case halving:
 			halved = most
 		}
-		failure, calls = cmp.Or(failure, err), calls[count:]
+		failure, calls, refusedBefore = cmp.Or(failure, err), calls[count:], false
 	}
 	if halved > 0 {
 		e.log.Info("RPC endpoint refused a batch as too large, and gets smaller ones", "calls", halved)
@@ -166,6 +170,9 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 				err = errBatchLimit
 			}
 		}
+	}
+	if refused, _ := errors.AsType[*refusal](err); b.sure && responded(err) {
+		e.refusedSure.Store(refused)
 	}
 	e.metrics.observe(ctx, len(calls), time.Since(began), err)
 	for k, i := range calls {
@@ -252,14 +259,14 @@ func (e *remote) deliver(s *scratch, b batch, calls []int) (err error) {
 
 // limitMet returns the limit that a refusal shows, by its words or by what it refuses, if any.
 func (e *remote) limitMet(r *refusal, sure, whole bool) error {
-	known := e.rationing.Load()
+	known, before := e.rationing.Load(), e.refusedSure.Load()
 	switch {
 	case r.limit() != nil || r.reverted():
 		return r.limit()
 	case known != nil && known.words == r.words() && time.Now().Before(known.until):
 	case whole:
 		return fmt.Errorf("%w: %s", errBatchLimit, r.Error())
-	case sure && !r.lacksBlock():
+	case sure && !r.lacksBlock() && before != nil && before.words() == r.words():
 		e.rationing.Store(&wording{r.words(), time.Now().Add(wordingLasts)})
 	default:
 		return nil

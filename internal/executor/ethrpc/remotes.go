@@ -45,8 +45,9 @@ type remote struct {
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
 	conditions        conditionFacts
-	// rationing is how it last refused a call that cannot fail.
-	rationing atomic.Pointer[wording]
+	// rationing is how it last refused, twice in a row, a call that cannot fail. refusedSure is nil unless it refused the last such call.
+	rationing   atomic.Pointer[wording]
+	refusedSure atomic.Pointer[refusal]
 }
 
 // remoteOf needs the lock. It returns nil for an endpoint that has been retired.

@@ -21,7 +21,7 @@ import (
 // Send sends one signer's transactions in order, then reads its pending nonce from the same endpoint, if that counts
 // them or there are none. What one endpoint fails at or has no budget for goes to the next, or else is Unanswered. It
 // waits for one that hangs: the caller repeats a slow send with retry set, which goes elsewhere. So does a nonce
-// that an endpoint has been given before.
+// that an endpoint has been given before. With no transactions, an endpoint that refuses the pending nonce has failed.
 func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte, retry bool) chain.Sent {
 	sent := chain.Sent{Classes: make([]chain.Class, len(raws))}
 	for tried, rest := []*endpoint.Endpoint{}, sent.Classes; ctx.Err() == nil; {
@@ -53,7 +53,7 @@ func (c *Client) Send(ctx context.Context, signer common.Address, raws [][]byte,
 			}
 			c.set.Sent(signer, e.Endpoint, nonces, resultOf(ctx, err), now)
 		})
-		if raws, rest = raws[count:], rest[count:]; responded(err) && len(raws) == 0 {
+		if raws, rest = raws[count:], rest[count:]; responded(err) && len(raws) == 0 && (len(sent.Classes) > 0 || sent.HasPending) {
 			break
 		}
 	}
