@@ -48,10 +48,6 @@ type rate struct {
 	// taken counts the calls that got through in the second from second, and in the one before.
 	taken  [2]int
 	second time.Time
-	// It was uncut before the cuts that began at uncutAt, and the last of which was at cutAt.
-	uncut          float64
-	uncutAt, cutAt time.Time
-	strays         strays
 }
 
 func (r *rate) spend(calls int, now time.Time) {
@@ -91,18 +87,7 @@ func (r *rate) cut(keep, least float64, now time.Time) {
 			return
 		}
 	}
-	if now.Sub(r.cutAt) > runGap+cutGap {
-		r.uncut, r.uncutAt = through, now
-	}
-	r.cutAt = now
 	r.perSecond, r.end, r.paid = max(keep*through, least), now.Add(limitLasts), later(r.paid, now.Add(-saved/4))
-}
-
-// restore takes back the last run of cuts, unless it began before a time.
-func (r *rate) restore(since time.Time) {
-	if !r.uncutAt.Before(since) {
-		r.perSecond = max(r.perSecond, r.uncut)
-	}
 }
 
 // Rest returns for how long the endpoint must be sent nothing.
@@ -131,12 +116,10 @@ func (b *Budget) grant(count int, starved bool, now time.Time) int {
 	return count
 }
 
-// Took notes how many calls of a request got through, and how many the rate limit refused.
+// Took notes how many calls of a request got through, and whether the rate limit refused any.
 // retryAfter is how long the endpoint asked to be left alone, if it did.
-func (b *Budget) Took(calls int, sends bool, refusals int, retryAfter time.Duration, now time.Time) {
-	own, refused := &b.reads, refusals > 0
+func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, now time.Time) {
 	if sends {
-		own = &b.sends
 		// Requests that ran beside the first refusal end after it, and show what the quota had room for.
 		if b.sends.took(calls, now); now.Sub(b.firstCut) < cutGap {
 			b.sends.perSecond = max(b.sends.perSecond, sendsKeep*float64(b.sends.taken[0]))
@@ -148,7 +131,6 @@ func (b *Budget) Took(calls int, sends bool, refusals int, retryAfter time.Durat
 	if b.refusing = calls == 0 && (refused || b.refusing); !b.refusing {
 		b.rest = 0
 	}
-	tolerated := own.strays.note(calls, refusals, retryAfter > 0, now)
 	if !refused {
 		return
 	}
@@ -156,10 +138,7 @@ func (b *Budget) Took(calls int, sends bool, refusals int, retryAfter time.Durat
 		b.rest = min(max(2*b.rest, minRest), maxRest)
 		b.restUntil = now.Add(max(b.rest, min(retryAfter, maxRetryAfter)))
 	}
-	if tolerated {
-		b.reads.restore(own.strays.first)
-		b.sends.restore(own.strays.first)
-	} else if now.Sub(b.cut) >= cutGap {
+	if now.Sub(b.cut) >= cutGap {
 		b.cut = now
 		if !sends { // Checks follow the Room for sends, and one that waits its turn may come too late.
 			b.reads.cut(readsKeep, minReads, now)

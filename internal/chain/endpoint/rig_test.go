@@ -105,7 +105,7 @@ func (r *rig) call(e *Endpoint, done func(result Result, head uint64)) {
 		result, back = Failed, chain.SilenceLimit/2
 	}
 	r.pending = append(r.pending, reply{r.now.Add(back), func() {
-		e.Budget.Took(0, false, map[Result]int{Limited: 1}[result], 0, r.now)
+		e.Budget.Took(0, false, result == Limited, 0, r.now)
 		e.Budget.refusing = result == Limited
 		done(result, head)
 	}})

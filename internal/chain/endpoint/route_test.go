@@ -102,7 +102,7 @@ func TestProcessesThatShareAQuotaUseMostOfItAndAreMostlyNotRefused(t *testing.T)
 					sent := b.grant(64, false, now)
 					taken := min(sent, int(bucket))
 					bucket, through, refused = bucket-float64(taken), through+taken, refused+sent-taken
-					b.Took(taken, true, sent-taken, 0, now)
+					b.Took(taken, true, taken < sent, 0, now)
 				}
 			}
 			if through < quota*seconds*9/10 || refused > through {
@@ -115,7 +115,7 @@ func TestProcessesThatShareAQuotaUseMostOfItAndAreMostlyNotRefused(t *testing.T)
 func TestNoSignerIsStarvedOfABudget(t *testing.T) {
 	r := newRig(t, &node{trip: ms})
 	e, sent := r.all[0], [2]int{}
-	e.Budget.Took(20, true, 1, 0, r.now)
+	e.Budget.Took(20, true, true, 0, r.now)
 	for range 100 {
 		r.pass(100 * ms)
 		for i := range sent {
@@ -130,10 +130,10 @@ func TestNoSignerIsStarvedOfABudget(t *testing.T) {
 
 func TestSignersTakeTurnsAtCheckingNoMoreThanCanBeSent(t *testing.T) {
 	r := newRig(t, &node{trip: ms}, &node{trip: ms})
-	if r.all[0].Budget.Took(20, true, 1, 0, r.now); r.Room(common.Address{}, r.now) != math.MaxInt {
+	if r.all[0].Budget.Took(20, true, true, 0, r.now); r.Room(common.Address{}, r.now) != math.MaxInt {
 		t.Error("an endpoint without a limit is not counted on")
 	}
-	r.all[1].Budget.Took(20, true, 1, 0, r.now)
+	r.all[1].Budget.Took(20, true, true, 0, r.now)
 	var checking, turns [5]int
 	for range 30 {
 		for i := range checking {
@@ -159,9 +159,9 @@ func TestSignersTakeTurnsAtCheckingNoMoreThanCanBeSent(t *testing.T) {
 
 func TestSendsThatRanBesideTheFirstRefusalCountTowardsTheRate(t *testing.T) {
 	var b Budget
-	b.Took(0, true, 1, 0, start)
+	b.Took(0, true, true, 0, start)
 	for range 20 {
-		b.Took(1, true, 0, 0, start.Add(300*ms))
+		b.Took(1, true, false, 0, start.Add(300*ms))
 	}
 	if got := b.grant(100, false, at(2)); got != 18 {
 		t.Errorf("%d may be sent in a second", got)
@@ -171,8 +171,8 @@ func TestSendsThatRanBesideTheFirstRefusalCountTowardsTheRate(t *testing.T) {
 func TestOnlyChecksWaitForTheirTurn(t *testing.T) {
 	r := newRig(t, &node{trip: ms})
 	b := &r.all[0].Budget
-	b.Took(60, false, 1, 0, r.now)
-	b.Took(24, false, 0, 0, r.now)
+	b.Took(60, false, true, 0, r.now)
+	b.Took(24, false, false, 0, r.now)
 	r.pass(minRest)
 	if _, took := r.read(Watch, probe); took > 2*ms || b.grant(100, false, r.now) != 100 {
 		t.Errorf("triggers waited %s, or sends had to", took)

@@ -184,7 +184,7 @@ func (c *Client) post(ctx context.Context, e *remote, b batch, calls []int, bare
 	if responded(err) || len(rationed) > 0 {
 		asked, _ := errors.AsType[retryAfter](err)
 		c.locked(func(now time.Time) {
-			e.Budget.Took(len(calls)-len(rationed), b.sends, len(rationed), time.Duration(asked), now)
+			e.Budget.Took(len(calls)-len(rationed), b.sends, len(rationed) > 0, time.Duration(asked), now)
 		})
 	}
 	return len(calls), rationed, err

@@ -77,7 +77,7 @@ func TestOnlyARationedEndpointIsNotAskedForReceiptsAgain(t *testing.T) {
 	for rationed, want := range map[bool]int64{false: 4, true: 2} {
 		var asked atomic.Int64
 		c := largeBlocks(t, 2, func(_ uint64, reply string) string { asked.Add(1); return reply })
-		c.locked(func(now time.Time) { c.remotes[0].Budget.Took(1, true, map[bool]int{true: 1}[rationed], 0, now) })
+		c.locked(func(now time.Time) { c.remotes[0].Budget.Took(1, true, rationed, 0, now) })
 		for range 2 {
 			if blocks := must.Get(c.Blocks(t.Context(), 0, 1, ours, nil)); len(blocks[0].Receipts) != 1 {
 				t.Fatalf("got %+v", blocks)
