@@ -69,7 +69,7 @@ type Observation struct {
 	// the leader puts the number of At here, without a hash.
 	Final *order.BlockRef
 	// At is the block whose state Accounts and Readings show. They count only if it is the cursor
-	// once Blocks are applied.
+	// once Blocks are applied. From version 5, Readings of a later block count too.
 	At       order.BlockRef
 	Accounts []Account
 	Readings []Reading

@@ -77,8 +77,8 @@ type Follower struct {
 	observed   order.BlockRef
 	// quiet counts the blocks in a row that had no receipt of ours.
 	quiet int
-	// scanAt is when a block must next be read in full.
-	scanAt time.Duration
+	// scanAt is when a block must next be read in full, and aheadAt when triggers may next be read far ahead of the blocks.
+	scanAt, aheadAt time.Duration
 	// waiting means that the last observation left its blocks to the next. cleared is the last that the answer to such a one cleared.
 	waiting  bool
 	cleared  uint64
@@ -168,11 +168,17 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if f.state.Tag && f.finality.due(head, &f.profile, f.state.Idle, now) {
 		reads = append(reads, func(source Source) { f.finality.read(ctx, source, head, now) })
 	}
-	if f.stateless = f.failed || f.begun() && head.Number >= f.state.Next+chain.MaxBlocks; !f.stateless {
+	f.stateless = f.failed || f.begun() && head.Number >= f.state.Next+chain.MaxBlocks
+	// Stops must not wait for a long way of blocks, so meanwhile their triggers are read at the head now and then.
+	ahead := f.stateless && !f.failed && now >= f.aheadAt
+	if ahead {
+		f.aheadAt = now + idlePeriod
+	}
+	if ahead || !f.stateless {
 		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
-		if look != nil && (len(look.some) > 0 || len(headers) == 0) {
-			reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
-		}
+	}
+	if !f.stateless && look != nil && (len(look.some) > 0 || len(headers) == 0) {
+		reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
 	}
 	f.source.Together(reads...)
 	if f.failed = err != nil; f.failed {
@@ -191,8 +197,11 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	}
 	seen.Final = f.finality.reached(last, head)
 	f.countQuiet(seen.Blocks)
-	if !f.stateless && last == head.BlockRef && whole {
+	reached := !f.stateless && last == head.BlockRef && whole
+	if reached || ahead {
 		seen.At, seen.Readings, seen.Unreadable = state.At, state.Readings, state.Unreadable
+	}
+	if reached {
 		seen.Accounts, seen.Pools, seen.Compared = state.Accounts, state.Pools, state.Compared
 		if look != nil {
 			f.accounts.take(look, seen.At, now)

@@ -116,6 +116,9 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 		for i := range seen.Accounts {
 			c.compare(&seen.Accounts[i], seen.Pools)
 		}
+	}
+	// While the follower catches up, triggers are read ahead of it. Their orders are checked at the head, as any others are.
+	if atCursor || l.version >= 5 && seen.At.Number > c.Cursor.Number {
 		l.fire(c, seen.Readings, c.Cursor.Number)
 	}
 	if final := seen.Final; final != nil && c.Fork == 0 {
