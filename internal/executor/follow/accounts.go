@@ -45,6 +45,9 @@ type look struct {
 	fingerprint wire.Fingerprint
 }
 
+// needsRead reports whether there is a look, and one that the fingerprint of skipped blocks does not answer.
+func (l *look) needsRead(skipping bool) bool { return l != nil && (len(l.some) > 0 || !skipping) }
+
 func (a *accounts) take(l *look, at order.BlockRef, now time.Duration) {
 	if a.lookedAt, a.of, a.unexplained = now, at, false; l.whole {
 		return

@@ -168,16 +168,11 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if f.state.Tag && f.finality.due(head, &f.profile, f.state.Idle, now) {
 		reads = append(reads, func(source Source) { f.finality.read(ctx, source, head, now) })
 	}
-	f.stateless = f.failed || f.begun() && head.Number >= f.state.Next+chain.MaxBlocks
-	// Stops must not wait for a long way of blocks, so meanwhile their triggers are read at the head now and then.
-	ahead := f.stateless && !f.failed && now >= f.aheadAt
-	if ahead {
-		f.aheadAt = now + idlePeriod
-	}
+	ahead := f.planState(head, now)
 	if ahead || !f.stateless {
 		reads = append(reads, func(source Source) { f.probes.read(ctx, source, state) })
 	}
-	if !f.stateless && look != nil && (len(look.some) > 0 || len(headers) == 0) {
+	if !f.stateless && look.needsRead(len(headers) > 0) {
 		reads = append(reads, func(source Source) { f.readAccounts(ctx, source, look, state) })
 	}
 	f.source.Together(reads...)
@@ -211,6 +206,16 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	f.seekAgreement(seen, now)
 	f.seekLeap(landing, head, seen, now)
 	return seen, nil
+}
+
+// planState sets stateless. Stops must not wait for a long way of blocks, so it reports whether their triggers are read at the head all the same.
+func (f *Follower) planState(head chain.Head, now time.Duration) (ahead bool) {
+	far := f.begun() && head.Number >= f.state.Next+chain.MaxBlocks
+	f.stateless, ahead = f.failed || far, far && !f.failed && now >= f.aheadAt
+	if ahead {
+		f.aheadAt = now + idlePeriod
+	}
+	return ahead
 }
 
 func (f *Follower) begun() bool { return f.state.Chain.Cursor.Hash != (common.Hash{}) }
