@@ -35,7 +35,7 @@ func (l *Lane) noteUnread(s *openSlot, answers []chain.Answer, alone bool) {
 	if s.unreadAt != 0 && c.worked && c.began >= s.unreadAt {
 		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "its check cannot be read, while those of other calls can"}
 	}
-	if s.unreadAt = l.now; c.id == 0 {
+	if s.unreadAt = l.now; c.id == 0 && l.head.BlockRef != (order.BlockRef{}) { // The head may have ceased to be current meanwhile.
 		c.begin(l, s)
 	}
 }
