@@ -27,7 +27,7 @@ and `TestNoCallIsSignedUntilTheEndpointsHaveGivenTheirHeads` came with it, and f
 
 On real processes 0 of 20 orders traded, as in the control. With silent subscriptions no order was signed on a stale check, in any run. Their case also demands every stop within 800 ms,
 which the first three runs each missed with one stop: 0.9, 1.4 and 2.9 s, on 20 cores with a load average of over 60. I then added the rule for a new subscription. With both subscriptions silent, the slowest stop took
-298 ms on Base's model and 347 ms on Ethereum's. The machine was also less busy by then, so I cannot say which of the two helped.
+298 ms on Base's model and 347 ms on Ethereum's, and with one silent 116 ms. The machine was also less busy by then, so I cannot say which of the two helped.
 
 **Cost.** One call to each endpoint for each batch: 9.45 calls an order for 8.50, in T1 on the small shape at 500 orders/s. A check that falls short costs a second.
 With 250 ms blocks and polled endpoints, 40 orders took this long from submission to signature, one run each:

@@ -21,4 +21,5 @@ A stop that shares its first request with slow calls is still read that much lat
 
 If it took 700 ms on both endpoints, no order without `gas_limit` was ever signed. A check that runs out of time now counts as a failed simulation, and after 10 s of those the lane
 [gives such calls all of `max_gas`](bug-34-gas-limit-too-low.md). `TestACallThatCannotBeSimulatedGetsAllTheGas` has the case. On real processes 20 of 20 confirmed, after waits of up to 15 s.
-Meanwhile `status` blames the chain as `chain_unreachable`, and each new try of the method costs a lane one batch.
+At first only a check with no answer at all counted. Once two endpoints had to agree, that left 20 of 20 orders `queued` beside one slow endpoint of two, and the test has that case too.
+If both are slow, `status` meanwhile blames the chain as `chain_unreachable`, and each new try of the method costs a lane one batch.

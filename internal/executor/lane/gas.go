@@ -79,8 +79,6 @@ func (g *gasFacts) missSimulation(lacking bool, now time.Duration) {
 	}
 }
 
-func isKnown(answer chain.Answer) bool { return answer.Status != chain.Unknown && !answer.FromSource }
-
 // noteNoopGas takes the estimate of a transaction from the signer to itself.
 func (l *Lane) noteNoopGas(estimate *chain.Answer) {
 	switch estimate.Status {

@@ -13,9 +13,9 @@ import (
 // sizingRig is a world whose calls need 80,000 gas.
 type sizingRig struct {
 	*rig
-	// simulation is the answer to each. If slow is set, a read that holds one runs out of time.
-	simulation chain.Answer
-	slow       bool
+	// simulation is the answer to each. If slow is set, a read that holds one runs out of time, on all endpoints unless oneIsQuick.
+	simulation       chain.Answer
+	slow, oneIsQuick bool
 }
 
 const triedGas = 140_000
@@ -38,7 +38,11 @@ func (r *sizingRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	r.replies = append(r.replies, func() {
 		if slow {
 			r.clock += r.cfg.MaxCheckAge
-			clear(answers)
+			for i := range answers {
+				if answers[i].Short = true; !r.oneIsQuick {
+					answers[i] = chain.Answer{}
+				}
+			}
 		}
 		r.Answered(id, answers, r.clock)
 	})
@@ -81,17 +85,18 @@ func TestOrdersWaitOutAMomentsTroubleWithSimulations(t *testing.T) {
 
 func TestACallThatCannotBeSimulatedGetsAllTheGas(t *testing.T) {
 	for name, c := range map[string]struct {
-		simulation chain.Answer
-		slow       bool
-		tries      int
+		simulation       chain.Answer
+		slow, oneIsQuick bool
+		tries            int
 	}{
-		"no endpoint has the method": {chain.Answer{Limit: chain.NoMethod}, false, 1},
-		"it keeps failing":           {chain.Answer{Limit: chain.BadSeries}, false, 12},
-		"it is always too slow":      {chain.Answer{}, true, 20},
+		"no endpoint has the method":   {chain.Answer{Limit: chain.NoMethod}, false, false, 1},
+		"it keeps failing":             {chain.Answer{Limit: chain.BadSeries}, false, false, 12},
+		"it is always too slow":        {chain.Answer{}, true, false, 20},
+		"it is too slow on one of two": {chain.Answer{}, true, true, 20},
 	} {
 		r := newSizingRig()
 		sound := r.simulation
-		r.simulation, r.slow = c.simulation, c.slow
+		r.simulation, r.slow, r.oneIsQuick = c.simulation, c.slow, c.oneIsQuick
 		var gas uint64
 		for try := 0; try < c.tries && gas == 0; try++ {
 			gas, _ = r.limit()

@@ -315,7 +315,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		l.noteSlotPrice(&answers[in.slotPrice], l.now)
 		in.sizing.SlotPrice = l.slotPrice
 	}
-	if len(answers) > 0 && !slices.ContainsFunc(answers, isKnown) && l.now-j.began > l.cfg.MaxCheckAge*9/10 && slices.Max(in.places) >= 0 {
+	if l.now-j.began > l.cfg.MaxCheckAge*9/10 && slices.Max(in.places) >= 0 {
 		l.missSimulation(false, l.now) // It may be what the time went on.
 	}
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
