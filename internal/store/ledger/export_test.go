@@ -29,7 +29,7 @@ func (l *Ledger) Records() []byte {
 	return b
 }
 
-// Broken returns the first invariant of a chain or a lane that does not hold, or nothing. began is the version of the first command.
+// Broken returns the first invariant of a chain, a lane or the holds that does not hold, or nothing. began is the version of the first command.
 func (l *Ledger) Broken(began uint8) string {
 	for _, c := range l.sortedChains() {
 		broken := firstFalse(map[string]bool{
@@ -55,6 +55,12 @@ func (l *Ledger) Broken(began uint8) string {
 		if broken != "" {
 			return broken
 		}
+	}
+	free := func(o *order.Order) bool {
+		return !o.HasSlot() && !heldInDoubt(o) && (l.Recovering() || l.suspected(o.Spec))
+	}
+	if l.Version() >= 5 && len(l.recovery.Sweeps) == 0 && l.residents(free) != nil {
+		return "every unsigned order that may have run is held"
 	}
 	return ""
 }
