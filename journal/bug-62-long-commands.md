@@ -12,3 +12,5 @@
 `ranFirst` has no test of its speed. On processes the tester's case adopted 60,000 in 11.1 s, with silences of up to 0.9 s, on a busy machine. Its control took 12.7 s and 1.0 s.
 
 **Cost.** Finding old orders of a large tag takes more pages.
+
+The other two cases and their controls passed on processes too: the win stopped the shard for 65 ms, and no cancellation took over a second.

@@ -12,5 +12,6 @@
 Keeping the place until the order ends would be exact. But an order whose no-op is mined need not be in memory, so a store that restarted would count differently.
 
 **Tests.** `TestASuccessorHasRoomThoughOthersHaveTakenItsTriggersPlace` and `TestARevisionKeepsTheDefaultDeadline`, which failed before the fix.
+On processes, both of the testers' cases and their controls passed.
 
 **Cost.** A follower may read up to 20,000 trigger calls for each block.

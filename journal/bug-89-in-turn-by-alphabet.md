@@ -12,3 +12,5 @@ got a turn has no `not_before`, or if its own `not_before` is no later than thei
 **Test.** `TestEqualKeysAreInTurnOnlyIfTheirTimesDecide`. Its four ambiguous cases failed before the fix.
 
 **Cost.** Operators name more keys from their own records. Among slices that were due together with different `not_before`, the oldest is still taken, as the flag says.
+
+On processes the tester's two cases and a control passed. The match is now ambiguous, so the case was changed to have the operator name the key that ran.

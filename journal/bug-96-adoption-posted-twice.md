@@ -9,3 +9,5 @@
 **Test.** `TestAnAdoptedKeyEndsOnceThoughItsOrderComesLater`, which failed before the fix.
 
 **Cost.** The one event has revision 0, since the revision was not known yet.
+
+On processes, the tester's case and its control passed.

@@ -12,3 +12,5 @@ The recovery's claims would tell exactly which keys were replayed, but they are 
 **Test.** `TestAReplayedOrderThatHasExpiredEndsItsDependents`, which failed before the fix.
 
 **Cost and limit.** A new order that is sent already expired, with an expiry in that stretch, gets 202 and `expired` in place of 422. An entry that expires later than that, and is replayed later still, gets 422 as before.
+
+On processes, the tester's case and its control passed.

@@ -47,7 +47,9 @@ func (k *checker) auditRearm(r *record) {
 		return
 	}
 	k.w.counts["successors"]++
-	require(may && !won, "%s has a successor after %v", r.key, o.Failure)
+	// A recovery gives back the successor of a no-op that only the lost history held.
+	lostNoop := k.recovering && o.Spec.Rearm > 0 && o.Failure.Reason == order.NonceTaken && k.w.chain(o.Spec.ChainID).transactions[o.Inclusion.Hash].noop()
+	require(may && !won || lostNoop, "%s has a successor after %v", r.key, o.Failure)
 	require(len(first.cancelAnswers) == 0 || k.rollbacks > 0, "%s has a successor after its cancellation", r.key)
 	spec := *o.Spec
 	spec.Key, spec.Rearm = fmt.Sprint(first.key, "/", len(k.line(r))-1), spec.Rearm-1

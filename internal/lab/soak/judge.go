@@ -345,7 +345,7 @@ func (c *court) judgeEnd(o *Order, e End) {
 		c.fails(o, "failed_with_effect", "it failed as %s at %s, and ran in block %d", e.Reason, clock(e.Seen), s.mined[0].block.Number)
 	case !c.isTrue(o, e):
 		c.fails(o, "untrue_reason", "it failed as %s at %s, with %d transactions%s", e.Reason, clock(e.Seen), len(s.calls), c.where(s))
-	case e.Rearmed && (!o.isStop() || e.Try >= 2 || !slices.Contains([]string{"precondition_failed", "unincludable"}, e.Reason)):
+	case e.Rearmed && (!o.isStop() || e.Try >= 2 || !slices.Contains([]string{"precondition_failed", "unincludable", "nonce_taken"}, e.Reason)):
 		c.fails(o, "wrong_rearm", "%v", e)
 	}
 }
