@@ -24,6 +24,9 @@ Each lesson began from the last floor and renewed its life, and first offers tha
 
 The others were weighed by argument, and not built.
 
+The first fix made the suggestion the market's tip. An independent tester, a model, showed what that broke: with 2 gwei suggested and almost nothing needed, orders whose `max_fee` allowed 1 gwei waited for the price to fall, and 4 of 4 expired.
+I had seen that case and judged it rare. The suggestion now travels beside the tips. Each order offers as much of it as it can, and none waits for it. `TestASuggestedTipIsOfferedAsFarAsAnOrderCanPay` covers that.
+
 **Tests.** `TestAnOrderWithNoTimeForARaiseOffersTheSuggestedTip`, `TestAFloorThatSufficesDoesNotClimb` and `TestALearntFloorNeverPricesOutTheCeiling` failed first. `TestAFloorThatNoLongerSufficesRises` guards the other side.
 
 The extra read moved the simulation's random stream, and one scenario on 12 s blocks then left a gap open past 60 s. It does so on the release too, for 4 of 20 seeds. That belongs to bug 47, and was mended first.

@@ -36,6 +36,8 @@ type Prices struct {
 	Enough uint64
 	// Foreseen is the price of a gas to which a backlog may lead while an order that is signed now waits, or zero.
 	Foreseen uint64
+	// Suggested, unless zero, is a tip that each order offers as far as it can, while some have no time for a raise. No order waits for it.
+	Suggested uint64
 }
 
 // Place is where a queued order stands.

@@ -6569,8 +6569,8 @@ func (z *Placement) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0001 := range z.Tip {
@@ -6578,6 +6578,7 @@ func (z *Prices) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Enough)
 	o = msgp.AppendUint64(o, z.Foreseen)
+	o = msgp.AppendUint64(o, z.Suggested)
 	return
 }
 
@@ -6634,6 +6635,14 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Suggested, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suggested")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6648,7 +6657,7 @@ func (z *Prices) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Prices) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

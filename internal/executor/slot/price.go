@@ -24,9 +24,14 @@ func (v *View) Tip(priority order.Priority) uint64 {
 	return max(v.Prices.Tip[priority], v.Profile.MinTip)
 }
 
+// suggested returns as much of the suggested tip as a call's limits leave room for. It adds no margin, since a suggestion may echo our own tips.
+func (v *View) suggested(spec *order.Spec, gas uint64) uint64 {
+	return min(v.Prices.Suggested, above(min(v.ownLimit(spec, gas), v.Ceilings.Call)/4*3, v.nextBaseFee()))
+}
+
 // tipAt returns what a slot should offer: no less than any that waits behind it.
 func (v *View) tipAt(o *order.Order) uint64 {
-	tip := v.Tip(o.Spec.Priority)
+	tip := max(v.Tip(o.Spec.Priority), v.suggested(o.Spec, o.Newest().Fees.Gas))
 	for priority, end := range v.Ends {
 		if o.Nonce < end {
 			tip = max(tip, v.Tip(order.Priority(priority)))
@@ -134,7 +139,10 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 	if item.Ahead { // Blocks take equal tips as they came, so it would be left out before any of the flood.
 		tip++
 	}
-	fees, funded := v.first(gas, tip, limit, funds)
+	fees, funded := v.first(gas, max(tip, v.suggested(spec, gas)), limit, funds)
+	if !funded {
+		fees, funded = v.first(gas, tip, limit, funds)
+	}
 	if !funded {
 		return fees, &Delay{Detail: wire.Unaffordable}
 	}

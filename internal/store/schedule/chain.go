@@ -173,8 +173,8 @@ func (c *Chain) reprice(u usage) {
 	}
 	c.market.ceiling, c.market.spared = c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call, c.hadUrgent
 	prices := c.market.prices(c.inSight(u))
-	if c.hurried {
-		prices = c.market.atLeast(prices, c.suggested)
+	if c.hurried && (!c.market.full() || c.market.idle) { // A full block has shown the real tip.
+		prices.Suggested = c.suggested
 	}
 	if prices.Tip[order.Normal] < c.offered.Tip[order.Normal] { // It has had to beat a bid.
 		prices.Enough = 0

@@ -76,17 +76,14 @@ func TestAnOrderWithNoTimeForARaiseOffersTheSuggestedTip(t *testing.T) {
 		r.submit(order.Spec{Key: "a", ExpiresAt: r.clock.Wall.Add(c.life)})
 		r.submit(order.Spec{Key: "b", ExpiresAt: r.clock.Wall.Add(c.life), Priority: order.Urgent})
 		signed := r.sign()
-		for _, o := range signed {
-			// More than the suggestion would come back as the next one.
-			if tip := o.Attempts[0].Fees.Tip; (tip == suggested) != c.want || tip > suggested {
-				t.Errorf("%s: %s tips %d", name, o.Spec.Key, tip)
-			}
+		if prices := r.queue.Prices(); len(signed) != 2 || (prices.Suggested == suggested) != c.want || prices.Tip[order.Urgent] >= suggested {
+			t.Errorf("%s: %d were signed, and the prices are %+v", name, len(signed), prices)
 		}
 		for range 10 {
 			r.block(wire.Load{BaseFee: baseFee})
 		}
-		if tip := r.queue.Prices().Tip[order.Normal]; len(signed) != 2 || tip >= suggested {
-			t.Errorf("%s: %d were signed, and the tip stays at %d", name, len(signed), tip)
+		if prices := r.queue.Prices(); prices.Suggested != 0 {
+			t.Errorf("%s: the prices stay at %+v", name, prices)
 		}
 	}
 }

@@ -83,20 +83,6 @@ func (m *market) prices(gas float64) wire.Prices {
 	return prices
 }
 
-// atLeast raises prices to a suggested tip, unless a full block has shown the real one. It adds no margin, since a suggestion may echo our own tips.
-func (m *market) atLeast(prices wire.Prices, suggested uint64) wire.Prices {
-	if m.full() && !m.idle {
-		return prices
-	}
-	if prices.Enough != 0 {
-		prices.Enough = max(prices.Enough, suggested)
-	}
-	for p, tip := range prices.Tip {
-		prices.Tip[p] = max(tip, suggested)
-	}
-	return prices
-}
-
 // under lowers tips to what the ceiling leaves above the base fee, if it is known. Winning part of a dear block is
 // better than signing nothing. Urgent orders keep a margin over the rest.
 func (m *market) under(prices wire.Prices) wire.Prices {
