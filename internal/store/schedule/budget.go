@@ -74,6 +74,9 @@ func (m *market) see(load *wire.Load) {
 	}
 }
 
+// feeToMeet is the base fee that an order's limit must cover. Lanes go by the head's, and the next may not fall as predicted.
+func (m *market) feeToMeet() uint64 { return max(m.BaseFee, m.last.BaseFee) }
+
 func (m *market) forgive(fee, at uint64) { m.Gas, m.Anchor, m.Since = 0, fee, at }
 
 // headroom is the gas above the target that a priority may still add before it has lifted the fee as far as it may.

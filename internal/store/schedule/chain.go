@@ -196,8 +196,8 @@ func (c *Chain) Suggest(tip uint64) { c.suggested = tip }
 // Prices returns what the chain's lanes are to offer.
 func (c *Chain) Prices() wire.Prices { return c.offered }
 
-// price is what a normal order pays for a gas in the next block.
-func (c *Chain) price() uint64 { return c.market.BaseFee + c.offered.Tip[order.Normal] }
+// price is what a normal order must be able to pay for a gas.
+func (c *Chain) price() uint64 { return c.market.feeToMeet() + c.offered.Tip[order.Normal] }
 
 // timeFor estimates how long a priority needs for this many orders.
 func (c *Chain) timeFor(orders int, p order.Priority) time.Duration {

@@ -224,7 +224,7 @@ func (s *Scheduler) wakeForBlock(c *Chain) {
 	for woken := 0.0; c.forPrice.Len() > 0; woken += c.functions.typical() {
 		t, _ := c.forPrice.Min()
 		tip := max(c.offered.Tip[order.Normal], m.under(m.prices(c.inSight(u) + c.functions.typical())).Tip[order.Normal])
-		if t.nap.price < m.BaseFee+tip || woken > m.level()+m.gasUntil(float64(t.nap.price-tip)) {
+		if t.nap.price < m.feeToMeet()+tip || woken > m.level()+m.gasUntil(float64(t.nap.price-tip)) {
 			return
 		}
 		s.enter(t, ready)
