@@ -8,6 +8,6 @@
 
 **Fix.** Each distinct call counts against the tag that first needed it. Past nine tenths of the room, a tag that has a hundredth gets no new call, and `shard_full` warns. Only the leader acts on the count, so no log entry's effect changes.
 
-**Test.** `TestOneTagCannotTakeAllTheRoomForTriggerCalls` fails without the fix.
+**Test.** `TestOneTagCannotTakeAllTheRoomForTriggerCalls` fails without the fix. On real processes the other team's stop gets 202, as in the control, and `status` warns.
 
 **Cost and limit.** One tag can have 9,000 distinct calls, not 10,000. A client that uses many tags can still fill the room, now under the warning.
