@@ -6,5 +6,5 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 )
 
-// Three clusters at once keep two cores well within the ten minutes that `go test` allows.
+// Two cores can carry three clusters at once.
 func TestMain(m *testing.M) { devnettest.Main(m, 3) }
