@@ -130,7 +130,7 @@ const (
 // State is how far an order has come.
 type State string
 
-// The states, in order. Confirmed and Failed never change.
+// The states, in order. Confirmed and Failed change only by an operator's adoption.
 const (
 	Waiting   State = "waiting"
 	Queued    State = "queued"

@@ -81,7 +81,7 @@ type Filter struct {
 	Reason string
 }
 
-// List yields open orders in key order, or ended ones newest first. An error is the last item.
+// List yields open orders in key order, or ended ones newest first within each shard. An error is the last item.
 func (c *Client) List(ctx context.Context, f Filter) iter.Seq2[*Order, error] {
 	return pages("", func(after string) ([]Order, *string, error) {
 		query := url.Values{"prefix": {f.Prefix}, "state": {string(f.State)}, "reason": {f.Reason}, "after": {after}, "limit": {pageSize}}

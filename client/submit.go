@@ -49,7 +49,7 @@ func (c *Client) SubmitEncoded(ctx context.Context, order Encoded) (Result, erro
 }
 
 // Cancel stops an order, or bars its key if it is unknown. With status 200 the order will never
-// execute; with 202 it is signed and still may. The error is ErrConflict if it has confirmed.
+// execute; with 202 it still may, being signed or in doubt during a recovery. The error is ErrConflict if it has confirmed.
 func (c *Client) Cancel(ctx context.Context, key string) (Result, error) {
 	return c.write(ctx, key, orderPath(key)+"/cancel", nil)
 }

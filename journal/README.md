@@ -1,6 +1,6 @@
 # Journal
 
-One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses.
+One file for each [bug](#bugs) and each design decision: the problem, what was tried, the numbers, and the wrong guesses.
 Figures here are as they were measured then. [docs/performance.md](../docs/performance.md) has today's.
 
 | Area | Decision |
@@ -17,3 +17,109 @@ Figures here are as they were measured then. [docs/performance.md](../docs/perfo
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the soak](soak.md), [separate machines](separate-machines.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the product's size at version 4](size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md) and [of version 4](version-4-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
+
+## Bugs
+
+Each has who found it, its cause, its fix and what that cost. The README lists [those that are open](../README.md#known-issues). Where one of these undoes a decision above, it is the later word.
+
+| Bug | Subject |
+|---|---|
+| [1](bug-01-lost-checkpoint.md) | A failed checkpoint made a store forget keys |
+| [2](bug-02-lane-started-after-rollback.md) | After `recover begin`, a lane that was newer than the kept state counted as watched |
+| [3](bug-03-order-after-its-call.md) | An order that came after an outside transaction had made its call was not held |
+| [4](bug-04-other-call-oco.md) | `adopt --other-call` left the `oco` set open |
+| [5](bug-05-restart-after-leap.md) | A store that restarted just after a leap diverged, and two such stores stopped all three |
+| [6](bug-06-repeated-attempt.md) | Two attempts with one hash stopped a store, and its backup could not be restored |
+| [7](bug-07-ledger-panics.md) | A bad report, or an illegal change, stopped every store at each replay |
+| [8](bug-08-adoption-ignores-signer.md) | Adoption ignored `signer` |
+| [9](bug-09-recovery-guesses.md) | A recovery guessed, with no flag |
+| [10](bug-10-gateway-says-not-saved.md) | Behind a gateway, clients said "nothing was saved" of orders that ran |
+| [11](bug-11-fills-posted-twice.md) | After a restore, fills were posted again under new webhook IDs |
+| [12](bug-12-late-prefix-cancel.md) | A late try of a cancellation by prefix cancelled later orders |
+| [13](bug-13-pause-sent-calls.md) | A paused chain sent calls again |
+| [14](bug-14-resume-lifts-too-much.md) | `recover resume` lifted the halt of a stolen key, and traded through a lost pause |
+| [15](bug-15-old-build-let-in.md) | An old executor got into a raised shard |
+| [16](bug-16-confined-token-and-tags.md) | A confined token reached outside its prefix through tags |
+| [17](bug-17-cut-files-widen-rights.md) | A file that was cut short widened a right |
+| [18](bug-18-echoed-secrets.md) | Echoed credentials reached logs, status and clients |
+| [19](bug-19-removed-token-lingers.md) | A removed token's open requests went on |
+| [20](bug-20-one-token-fills-a-shard.md) | One token could fill a shard, and some orders passed both bounds |
+| [21](bug-21-large-results.md) | Triggers with large results used up the executors' memory |
+| [22](bug-22-readers-of-a-large-order.md) | Readers of one large order stopped a shard |
+| [23](bug-23-gas-limit-under-the-floor.md) | Orders with too low a gas limit jammed every lane |
+| [24](bug-24-one-endpoint-believed-alone.md) | One endpoint was believed alone once the other was late |
+| [25](bug-25-endpoints-in-turn.md) | For 5 s after one endpoint mended, the other was believed alone |
+| [26](bug-26-finality-that-stands-still.md) | While a chain finalized nothing, the wrong endpoint confirmed orders |
+| [27](bug-27-stale-head.md) | A check rested on a head that the endpoints had left |
+| [28](bug-28-bundles.md) | A bundle changed what a call saw |
+| [29](bug-29-base-fee-of-conditions.md) | Conditions read a base fee of zero |
+| [30](bug-30-lane-ahead-of-the-store.md) | A lane saw a reorg before the store, and acted on a reason that was gone |
+| [31](bug-31-after-and-reorgs.md) | A reorg ran an order without its prerequisite |
+| [32](bug-32-time-without-a-chance.md) | Time in which Kestrel could not act counted towards a no-op |
+| [33](bug-33-no-trial-of-its-own.md) | Sound calls were given up with no trial of their own |
+| [34](bug-34-gas-limit-too-low.md) | Orders confirmed with no trade, on a gas limit that was too low |
+| [35](bug-35-tip-floor.md) | The miners' floor was learnt too late, or climbed to the ceiling |
+| [36](bug-36-poor-senders-revert.md) | Low balances failed sound orders as `simulation_reverted` |
+| [37](bug-37-few-keepers.md) | Orders were lost where few addresses may make a call |
+| [38](bug-38-source-fails-orders.md) | A source's fault failed sound orders (partly open) |
+| [39](bug-39-false-exclusive-stays-live.md) | An exclusive order with a false precondition stayed live |
+| [40](bug-40-unconfirmed-failures.md) | A failed check was never confirmed, so its order stayed live |
+| [41](bug-41-signed-stop-gone.md) | A signed stop was gone for good after a passing trouble |
+| [42](bug-42-fee-paid.md) | `fee_paid` was one endpoint's word, and passes `max_fee` on the OP Stack |
+| [43](bug-43-held-by-another-order.md) | A signed order is lost through another order (open) |
+| [44](bug-44-late-resume.md) | A delayed change without a version could undo a later pause |
+| [45](bug-45-mistyped-keys.md) | A mistyped key looked like a cancellation, and a mistyped `after` waited in silence |
+| [46](bug-46-refused-in-unknown-words.md) | A call that nodes refused in unknown words kept its nonce |
+| [47](bug-47-gaps-without-a-bound.md) | Gaps with no bound |
+| [48](bug-48-slow-reads.md) | Slow reads kept other orders from running |
+| [49](bug-49-blind-stops.md) | Stops on a source went blind |
+| [50](bug-50-blind-after-an-outage.md) | Stops stayed blind for minutes after an outage |
+| [51](bug-51-endpoint-without-a-pool.md) | One endpoint without a pool stopped the chain |
+| [52](bug-52-stray-errors.md) | Stray errors were learnt as limits |
+| [53](bug-53-exclusive-turns.md) | A tag's exclusive orders ran out of order, or starved |
+| [54](bug-54-revisions-stall-chain.md) | One trader's revisions held up everybody |
+| [55](bug-55-unreadable-checks-starve.md) | Orders whose checks cannot be read starved all later ones |
+| [56](bug-56-urgent-orders-wait.md) | Urgent orders waited for a lane that could not serve them (partly open) |
+| [57](bug-57-paid-noops-under-overload.md) | Under overload, a third of what was mined was no-ops |
+| [58](bug-58-key-stores.md) | A key store's passing trouble stopped signing |
+| [59](bug-59-hanging-read-on-the-leader.md) | One hanging read on the leader stopped the shard |
+| [60](bug-60-bad-heirs.md) | A leader handed over to voters that could not lead |
+| [61](bug-61-four-behind-the-gate.md) | Four sound stores stayed behind the gate |
+| [62](bug-62-long-commands.md) | One command or read held the shard for seconds |
+| [63](bug-63-restore-hangs.md) | A restore on new hosts served nothing, and a stalled download hung |
+| [64](bug-64-slow-link.md) | On a slow link neither client finished a batch or a page |
+| [65](bug-65-refused-webhook-event.md) | One refused event held back every other key of its shard |
+| [66](bug-66-dead-chain-and-shorter-chain.md) | Bug 66 (open): one dead chain after a restart, and a reorg to a shorter chain |
+| [67](bug-67-starved-leases.md) | Under starved CPUs, leases move without end |
+| [68](bug-68-false-health.md) | Status said healthy when the stores were not |
+| [69](bug-69-retired-status.md) | Status stayed degraded after a key was retired or a chain deleted |
+| [70](bug-70-two-replacements.md) | Two replacements at once barred a new store's name |
+| [71](bug-71-rearm-room-and-deadline.md) | No room for a successor, a restarted deadline, and an untrue wait |
+| [72](bug-72-abandoned-orders-sent.md) | The Go client went on sending orders whose callers had given up |
+| [73](bug-73-small-wrong-answers.md) | Six small wrong answers |
+| [74](bug-74-slow-source-delays-others.md) | A slow source delayed the orders of other sources |
+| [75](bug-75-untrue-page.md) | The operators' page showed untrue things |
+| [76](bug-76-pages-that-disagreed.md) | Pages of the manual contradicted each other |
+| [77](bug-77-chance-and-sequencers.md) | What chance, or a sequencer, can still cost |
+| [78](bug-78-after-the-signature.md) | What a check cannot promise after the signature |
+| [79](bug-79-limits-of-a-total-loss.md) | What is lost when every disk is |
+| [80](bug-80-beyond-the-fault-model.md) | Bug 80 (open): a reorg of a final block, a sole endpoint, and wrong clocks |
+| [81](bug-81-limits-of-security.md) | Limits of security |
+| [82](bug-82-real-chains-and-balancers.md) | Cases of real chains, and balancers with a node on a lost fork |
+| [88](bug-88-empty-manifest.md) | An idle store gave out a state with an empty manifest |
+| [89](bug-89-in-turn-by-alphabet.md) | `adopt --in-turn` chose among equal orders by the alphabet |
+| [90](bug-90-prefix-cancel-in-recovery.md) | During a recovery, a cancellation by prefix said that nothing would execute |
+| [91](bug-91-replay-with-old-history.md) | After a second restore, a replay brought cancelled stops back |
+| [92](bug-92-rearmed-in-lost-history.md) | A stop that was rearmed in the lost history |
+| [93](bug-93-unwatched-backup.md) | The backup could not be restored, under healthy |
+| [94](bug-94-misread-configuration.md) | Four ways in which the configuration was misread |
+| [95](bug-95-blip-beside-stale-source.md) | Beside a stale source, a passing false precondition failed sound orders |
+| [96](bug-96-adoption-posted-twice.md) | A key that was adopted before its replay was confirmed twice |
+| [97](bug-97-expired-replay.md) | After a restore, a stop waited for ever for an entry that had expired |
+| [98](bug-98-unlocked-data-directory.md) | Nothing locked a store's data directory |
+| [99](bug-99-readyz-and-one-shard.md) | One shard's outage made every executor unready |
+| [100](bug-100-hung-handshakes.md) | Hung TLS handshakes blinded a source's stops for good |
+| [101](bug-101-stalled-log-reader.md) | A full log pipe stopped the leader, and with it the shard |
+| [102](bug-102-room-for-trigger-calls.md) | One tag could fill the room for trigger calls |
+| [103](bug-103-rate-limited-receiver.md) | A receiver behind a rate limit got mostly repeats |
+| [104](bug-104-warning-of-a-former-follower.md) | A former follower kept `endpoints_disagree` for good |

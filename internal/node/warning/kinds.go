@@ -12,7 +12,7 @@ type Meaning struct {
 // Meanings holds every kind that this version raises.
 var Meanings = map[wire.WarningKind]Meaning{
 	wire.ClockWrong: {
-		Why:    "A node's clock is far from the time that the stores agree on. No order is affected.",
+		Why:    "A node's clock is far from the time that the stores agree on. No promise breaks, but an executor whose clock is ahead may check nothing.",
 		Advice: "Mend the time service on that host.",
 	},
 	wire.ConfigDiffers: {
