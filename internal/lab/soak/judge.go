@@ -22,8 +22,6 @@ const (
 	fetchLimit  = maxCheckAge / 2
 	// blockedFor is how long a call must block its lane before a no-op may replace it, less a block.
 	blockedFor = 23 * time.Second
-	// untriedAfter is how long a line of ignored calls has lasted when the rest are given up untried, less a block.
-	untriedAfter = 48 * time.Second
 
 	// clockSlack is how far the stores' agreed time may be from the true one.
 	clockSlack = 20 * time.Millisecond
@@ -88,8 +86,6 @@ type court struct {
 	stories []story
 	// signed holds when each slot's first transaction was journaled, or else arrived, and noops the same for its first no-op.
 	signed, noops map[slot]int64
-	// unfired holds the slots whose first no-op was signed on a block in which the stops' trigger was false.
-	unfired map[slot]bool
 	// used holds when a canonical block used each slot.
 	used map[slot]int64
 	// guardLows holds the times at which a head had a low guard.
@@ -106,7 +102,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 	}
 	for _, log := range logs {
 		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders))}
-		c.signed, c.noops, c.used, c.unfired = map[slot]int64{}, map[slot]int64{}, map[slot]int64{}, map[slot]bool{}
+		c.signed, c.noops, c.used = map[slot]int64{}, map[slot]int64{}, map[slot]int64{}
 		c.judgeTransactions()
 		c.judgeBlocks()
 		for _, o := range record.Orders {
@@ -137,9 +133,6 @@ func (c *court) judgeTransactions() {
 		c.signed[t.slot] = min(cmp.Or(c.signed[t.slot], math.MaxInt64), at)
 		if t.call == 0 {
 			c.noops[t.slot] = min(cmp.Or(c.noops[t.slot], math.MaxInt64), at)
-			if b := c.blocks[c.Journal[t.hash].CheckedBlock]; at == c.noops[t.slot] {
-				c.unfired[t.slot] = b != nil && !b.fired
-			}
 		} else if calls[t.slot] = cmp.Or(calls[t.slot], t.call); calls[t.slot] != t.call {
 			c.breaks("two_calls", "nonce %d of %s on chain %d", t.nonce, t.from, c.ID)
 		}
@@ -380,7 +373,7 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "dependency_failed":
 		return o.follows() && !c.ran(o.N^1) && lastEnd(c.Orders[o.N^1].Ends) != nil
 	case "precondition_failed":
-		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen) || o.isStop() && slices.ContainsFunc(s.calls, c.cancelledByRelease)
+		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
 	case "unincludable":
 		return replaced(c.shunned) || slices.ContainsFunc(s.calls, func(t *tx) bool { return c.keptBack(o, t) })
 	case "policy":
@@ -391,22 +384,13 @@ func (c *court) isTrue(o *Order, e End) bool {
 	return false
 }
 
-// cancelledByRelease reports whether a stop's trigger was false again before the upgrade had ended. The last release then signs a no-op.
-func (c *court) cancelledByRelease(t *tx) bool {
-	return c.unfired[t.slot] && slices.ContainsFunc(c.Faults, func(f Fault) bool { return f.Name == upgrading && c.noops[t.slot] < f.To })
-}
-
 // blocked reports whether a call kept its nonce for as long as one may, before it got a no-op.
 func (c *court) blocked(t *tx) bool { return c.noops[t.slot]-c.signed[t.slot] >= int64(blockedFor) }
 
-// shunned reports whether a fault had miners ignore a call for as long as it may block its lane. One behind those that they
-// ignored may be given up too, but only when the 60 s have no time left to try it.
+// shunned reports whether a fault had miners ignore a call, and its lane was blocked for as long as it may be.
 func (c *court) shunned(t *tx, f Fault) bool {
-	if f.Shunned != t.from || t.nonce < f.Nonce {
-		return false
-	}
 	waited := time.Duration(c.noops[t.slot] - max(f.From, c.signed[slot{t.from, f.Nonce}]))
-	return t.nonce < f.Nonce+shunnedCalls && waited >= blockedFor || c.blocked(t) && waited >= untriedAfter
+	return f.Shunned == t.from && f.Nonce <= t.nonce && t.nonce < f.Nonce+shunnedCalls && waited >= blockedFor
 }
 
 // outlivedPrice reports whether a call's price had grown old when it got a no-op. One that was never sent must have been

@@ -35,6 +35,12 @@ func hashOf(n int) (h common.Hash) {
 	return h
 }
 
+func newWorld() *world {
+	w := &world{chain: Chain{ID: roomyChains[0], FinalityDepth: 2, Ceiling: 1, MaxHeadAge: 3 * time.Second}, mined: map[int][]history.Receipt{}}
+	w.Journal, w.Trading, w.Closed = map[uint64]Attempt{}, Span{at(0), at(20)}, at(110)
+	return w
+}
+
 func (w *world) order(k kind, ends ...End) *Order {
 	o := &Order{N: len(w.Orders), Kind: k, ChainID: w.chain.ID, Modern: true, Hooked: true, Born: at(1), Accepted: at(1), Ends: ends}
 	w.Orders = append(w.Orders, o)
@@ -181,7 +187,6 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 	}{
 		{"a sound order", "", func(w *world) { w.run(plain) }},
 		{"a sound stop", "", func(w *world) { w.move(2, low, high); w.run(stop) }},
-		{"a wick that cancels a stop under the release", "", func(w *world) { w.wick(8, 20) }},
 		{"a sound successor", "", func(w *world) { w.rearmed() }},
 		{"a long wait on a full chain", "", func(w *world) { w.full = true; late(w, plain, 5, 90) }},
 		{"a long wait under a halt", "", func(w *world) { w.Faults = []Fault{{Span: Span{at(5), at(50)}, Blocking: true}}; late(w, plain, 5, 90) }},
@@ -212,8 +217,9 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			w.replaced(stop, "unincludable", 30)
 			w.Faults = nil
 		}},
+		{"a wick that cancels a stop during the upgrade", "untrue_reason", func(w *world) { w.wick(8, 20) }},
 		{"a wick that cancels a stop after the upgrade", "untrue_reason", func(w *world) { w.wick(8, 9) }},
-		{"a stop that the release cancels while its trigger holds", "untrue_reason", func(w *world) { w.wick(15, 20) }},
+		{"a stop that is cancelled while its trigger holds", "untrue_reason", func(w *world) { w.wick(15, 20) }},
 		{"given up early", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 10) }},
 		{"ended unsigned by a policy", "untrue_reason", func(w *world) {
 			w.Faults = []Fault{{Span: Span{at(0), at(9)}, Forbids: true}}
@@ -267,7 +273,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a second nonce that was never sent", "second_nonce", func(w *world) { w.sign(w.run(plain), 1, 5, 0); w.keep() }},
 		{"a call ahead of shunned ones", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 30); w.Faults[0].Nonce = 7 }},
 		{"a call behind shunned ones, with time to try it", "untrue_reason", func(w *world) { w.behindShunned(30) }},
-		{"a call behind shunned ones, with no time left", "", func(w *world) { w.behindShunned(55) }},
+		{"a call behind shunned ones, late in the 60 s", "untrue_reason", func(w *world) { w.behindShunned(55) }},
 		{"given up early under a policy", "untrue_reason", func(w *world) { w.replaced(plain, "policy", 10); w.Faults[0].Forbids = true }},
 		{"ended after its time was up", "never_ended", func(w *world) { w.run(plain).Overdue = true }},
 		{"a no-op that is not journaled", "not_journaled", func(w *world) { w.sign(nil, 0, 109, 0); clear(w.Journal) }},
@@ -278,8 +284,7 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a loss with no restore", "webhooks_lost", func(w *world) { w.HooksLost = []int64{at(14)} }},
 		{"a crash", "finding", func(w *world) { w.Findings = []string{"store-1 ended"} }},
 	} {
-		w := &world{chain: Chain{ID: roomyChains[0], FinalityDepth: 2, Ceiling: 1, MaxHeadAge: 3 * time.Second}, mined: map[int][]history.Receipt{}}
-		w.Journal, w.Trading, w.Closed = map[uint64]Attempt{}, Span{at(0), at(20)}, at(110)
+		w := newWorld()
 		c.plant(w)
 		if got := w.judge(); c.rule == "" && len(got) > 0 || c.rule != "" && !slices.Equal(got, []string{c.rule}) {
 			t.Errorf("%s: the judge finds %v, want %q", c.name, got, c.rule)
