@@ -1,0 +1,17 @@
+package chaos
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+func TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain(t *testing.T) {
+	knownbug.Expect(t, 87)
+	played := must.Get(Scenario{}.modelFor(&Options{Model: "ethereum"}))[0]
+	if model := must.Get(simchain.Model("ethereum")); played.FinalityDepth != model.FinalityDepth {
+		t.Errorf("blocks are final after %d in a scenario, and after %d on the model", played.FinalityDepth, model.FinalityDepth)
+	}
+}
