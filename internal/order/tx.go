@@ -1,6 +1,8 @@
 package order
 
 import (
+	"bytes"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
@@ -29,6 +31,12 @@ func NewTx(slot Slot, kind Kind, call Call, fees Fees) Tx {
 // Raw returns the signed bytes of one of the order's attempts.
 func (o *Order) Raw(a *Attempt) []byte {
 	return NewTx(o.Slot(), a.Kind, o.Call(), a.Fees).encode(&a.Signature)
+}
+
+// FloorGas is the least gas limit under EIP-7623.
+func FloorGas(data []byte) uint64 {
+	zeros := uint64(bytes.Count(data, []byte{0}))
+	return params.TxGas + (zeros+(uint64(len(data))-zeros)*params.TxTokenPerNonZeroByte)*params.TxCostFloorPerToken
 }
 
 // Decoy returns a well-formed transaction with a made-up signature. That recovers to an address which is

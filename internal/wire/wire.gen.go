@@ -6692,8 +6692,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -6739,6 +6739,17 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Stranded[za0004].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Stranded", za0004)
+			return
+		}
+	}
+	o = msgp.AppendUint64(o, z.Taken)
+	o = msgp.AppendBool(o, z.Yields)
+	if z.Sample == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Sample.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sample")
 			return
 		}
 	}
@@ -6903,6 +6914,41 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Taken, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Yields, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Yields")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Sample = nil
+		} else {
+			if z.Sample == nil {
+				z.Sample = new(order.Order)
+			}
+			bts, err = z.Sample.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sample")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6938,6 +6984,12 @@ func (z *Progress) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Stranded {
 		s += z.Stranded[za0004].Msgsize()
+	}
+	s += msgp.Uint64Size + msgp.BoolSize
+	if z.Sample == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Sample.Msgsize()
 	}
 	return
 }

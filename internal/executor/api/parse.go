@@ -108,12 +108,6 @@ func intrinsicGas(data []byte) uint64 {
 	return params.TxGas + zeros*params.TxDataZeroGas + (uint64(len(data))-zeros)*params.TxDataNonZeroGasEIP2028
 }
 
-// floorGas is the least gas limit under EIP-7623.
-func floorGas(data []byte) uint64 {
-	zeros := uint64(bytes.Count(data, []byte{0}))
-	return params.TxGas + (zeros+(uint64(len(data))-zeros)*params.TxTokenPerNonZeroByte)*params.TxCostFloorPerToken
-}
-
 func checkCondition(c *client.Condition, signedGiven bool) error {
 	value := wordOf(c.Value)
 	negative := c.Value[0] == '-' && !value.IsZero()

@@ -141,7 +141,7 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 // underFloor refuses a gas limit that nodes would refuse, at the cost of a nonce that others wait behind.
 // It is not a rule of parsing, since orders that break it were once accepted.
 func underFloor(spec *order.Spec) *client.Problem {
-	if least := floorGas(spec.Call.Data); spec.GasLimit != 0 && spec.GasLimit < least {
+	if least := order.FloorGas(spec.Call.Data); spec.GasLimit != 0 && spec.GasLimit < least {
 		return fieldProblem(client.CodeInvalidField, "gas_limit", "is below the %d gas that nodes ask of any transaction with this data", least)
 	}
 	return nil

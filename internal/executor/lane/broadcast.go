@@ -204,7 +204,8 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	b := &l.broadcast
 	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
 	if len(result.Classes) > 0 {
-		b.silence.note(heard, now)
+		first := l.slots[l.state.Mined]
+		b.silence.note(heard || first != nil && first.Ignored, now)
 	}
 	i := slices.IndexFunc(b.sends, func(s *send) bool { return s.id == id })
 	if i < 0 {
@@ -213,17 +214,17 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	sent, newest := b.sends[i], i == len(b.sends)-1
 	answered := heard || result.HasPending
 	if sent.tested != nil {
-		sent.tested.noteOthers(heard)
+		l.noteOthers(sent.tested, heard)
 	}
 	if !newest && !answered {
 		b.sends = slices.Delete(b.sends, i, i+1)
 		return
 	}
 	if b.sends = b.sends[i+1:]; answered || l.cfg.Profile.PendingNonce || len(sent.txs) == 0 {
-		b.answering = answered
+		b.answering = answered || sent.tested != nil && sent.tested.Ignored
 	}
 	if len(sent.txs) > 0 && heard {
-		sent.txs[0].noteOthers(result.Classes[0] == chain.Unanswered)
+		l.noteOthers(sent.txs[0].openSlot, result.Classes[0] == chain.Unanswered)
 	}
 	refused := l.noteClasses(sent, &result)
 	if answered {
@@ -258,9 +259,8 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			refused = refused || !s.displacement.done
 			continue
 		}
-		if s.Complaint, s.tried, s.Hangs = result.Classes[i], true, l.now-sent.at >= testPeriod; s.Complaint != chain.Unanswered {
-			s.AnsweredAt = l.now
-		}
+		s.Complaint, s.tried, s.Hangs = result.Classes[i], true, l.now-sent.at >= testPeriod
+		l.noteAnswer(s.openSlot)
 		switch s.Complaint {
 		case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
 			s.Sent, s.takenAt, b.reached = true, l.now, max(b.reached, s.Order.Nonce+1)

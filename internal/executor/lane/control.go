@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -17,9 +18,13 @@ type control struct {
 	id     uint64
 	began  time.Duration
 	worked bool
-	// turn chooses the other call. It moves on when one cannot be read either.
-	turn int
+	// other is the call that it checks, for as long as that works. turn chooses the next.
+	other *order.Order
+	turn  int
 }
+
+// maxControls is how many other calls take turns.
+const maxControls = 8
 
 // noteUnread takes a recheck that gave no verdict on a call. alone means that no other call was in it.
 func (l *Lane) noteUnread(s *openSlot, answers []chain.Answer, alone bool) {
@@ -33,31 +38,42 @@ func (l *Lane) noteUnread(s *openSlot, answers []chain.Answer, alone bool) {
 		return
 	}
 	if s.unreadAt != 0 && c.worked && c.began >= s.unreadAt {
-		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "its check cannot be read, while those of other calls can"}
+		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "the endpoints give no agreed verdict on its check, and do on other calls"}
 	}
 	if s.unreadAt = l.now; c.id == 0 && l.head.BlockRef != (order.BlockRef{}) { // The head may have ceased to be current meanwhile.
 		c.begin(l, s)
 	}
 }
 
-// begin reads the check of a call other than s, if the lane knows one, and simulates a no-op, since that check may read nothing.
-func (c *control) begin(l *Lane, s *openSlot) {
-	var others []*order.Order
-	if previous := l.line.Previous(); previous != nil {
-		others = append(others, previous)
+// noteVerdict takes a recheck's result. One that no second endpoint bears out settles no more than none.
+func (l *Lane) noteVerdict(s *openSlot, result *check.Result) {
+	switch {
+	case result.Passed && !l.mayRestOn(result), result.Failure.Reason != order.Undecided && s.failures.Strength == evidence.Unconfirmed:
+		l.noteUnread(s, nil, true)
+	case result.Passed || result.Failure.Reason != order.Undecided:
+		s.unreadAt = 0
 	}
-	for other := range l.unmined(l.state.Mined) {
-		if other != s {
-			others = append(others, other.Order)
+}
+
+// begin reads the check of a call other than s, if the lane knows one, and simulates a no-op.
+func (c *control) begin(l *Lane, s *openSlot) {
+	others := []*order.Order{l.view.Progress.Sample, l.line.Previous()}
+	for open := range l.unmined(s.Order.Nonce + 1) {
+		if others = append(others, open.Order); len(others) == maxControls {
+			break
 		}
+	}
+	others = slices.DeleteFunc(others, func(o *order.Order) bool { return o == nil || o.ID == s.Order.ID || o.DearestCall() == nil })
+	if (!c.worked || c.other == nil || c.other.ID == s.Order.ID) && len(others) > 0 {
+		c.other, c.turn = others[c.turn%len(others)], c.turn+1
 	}
 	var plan check.Plan
 	signer := l.state.ID.Signer
 	plan.Order(&order.Spec{Call: order.Call{To: signer}}, signer, l.view.NoopGas, nil)
-	if len(others) > 0 {
-		if o := others[c.turn%len(others)]; o.DearestCall() != nil {
-			plan.Order(asSigned(o), signer, o.DearestCall().Fees.Gas, nil)
-		}
+	if c.other != nil {
+		spec := *asSigned(c.other)
+		spec.SkipSimulate = false
+		plan.Order(&spec, signer, c.other.DearestCall().Fees.Gas, nil)
 	}
 	c.id, c.began, c.worked = l.nextID(), l.now, false
 	l.world.Read(c.id, l.head.BlockRef, plan.Queries)
@@ -66,7 +82,5 @@ func (c *control) begin(l *Lane, s *openSlot) {
 func (c *control) answered(l *Lane, answers []chain.Answer) {
 	unknown := slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown || a.Short })
 	// Endpoints that only just make the time would miss it for any call now and then.
-	if c.id, c.worked = 0, !unknown && l.now-c.began < l.cfg.MaxCheckAge/2; !c.worked {
-		c.turn++
-	}
+	c.id, c.worked = 0, !unknown && l.now-c.began < l.cfg.MaxCheckAge/2
 }

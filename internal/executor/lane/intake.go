@@ -39,6 +39,8 @@ type intake struct {
 	// sizing chooses gas limits. places holds each item's place in it, or -1.
 	sizing check.Sizing
 	places []int
+	// limitTests holds the index of the answer on each item's own gas limit, or -1.
+	limitTests []int
 	// slotPrice is the index of that answer, or -1.
 	slotPrice int
 	// done are finished, and the leader has yet to hear so. told is what it last heard.
@@ -262,7 +264,9 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
 		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
 	}
+	in.limitTests = make([]int, len(items))
 	for i, item := range items {
+		in.limitTests[i] = l.planLimitTest(&j.plan, item.Spec)
 		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
 		if j.plan.Reprice(&in.checks[i], item.Gas); item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
 			in.places[i] = in.sizing.Add(&j.plan, l.state.ID.Signer, &item, l.cfg.Profile.NextTime(j.head.Time))
@@ -326,6 +330,10 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		}
 		if result.Passed && !l.followsPrerequisite(item, in.active.Work, j.head.BlockRef) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
+		}
+		if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {
+			l.testLimitsUntil = l.now + limitsTestedFor
+			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "its gas_limit is too low for any transaction with its data: " + answers[at].Detail}}
 		}
 		if result.Passed && item.Spec.GasLimit == 0 {
 			if again := l.size(i, &result, answers); again {

@@ -112,7 +112,8 @@ type Lane struct {
 	crossChecks crossChecks
 	fence       fence
 	control     control
-	limitTest   limitTest
+	// testLimitsUntil is how long given gas limits are tested before they are signed.
+	testLimitsUntil time.Duration
 }
 
 // openSlot is an unmined slot. Only State makes one, from the journal's stream.
@@ -123,6 +124,8 @@ type openSlot struct {
 	offeredAt, takenAt time.Duration
 	// singledOut counts the times in a row that nodes answered for another transaction, and not for this.
 	singledOut int
+	// refusedOn, unless zero, is the head since which no node has given it a known answer.
+	refusedOn uint64
 	// tried means that it has been sent since its last test.
 	tried bool
 	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
@@ -179,7 +182,6 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.fence.step(l)
 	l.stepIntake()
 	l.stepCrossChecks()
-	l.limitTest.step(l)
 	switch {
 	case len(l.intake.batches) > 0 || l.repair.job != nil || l.fence.job != nil || l.broadcast.active():
 		return busyPeriod
@@ -320,7 +322,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	if l.now = now; l.intake.fetched(id, answers, now) {
 		return
 	}
-	if id != l.crossChecks.id && id != l.limitTest.id {
+	if id != l.crossChecks.id {
 		l.reads.heard(answers, now)
 	}
 	if j := l.intake.job; j != nil && j.id == id {
@@ -335,8 +337,6 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 		l.heard(answers)
 	case l.control.id:
 		l.control.answered(l, answers)
-	case l.limitTest.id:
-		l.limitTest.answered(l, answers)
 	}
 }
 

@@ -42,9 +42,11 @@ type rig struct {
 	slowTo *common.Address
 	// mostQueries, unless zero, is the largest read that a rate limit lets through.
 	mostQueries int
-	// confirmed, unless nil, is every answer of a Confirm. stranger, unless nil, answers a transaction that the lane did not sign.
-	confirmed *chain.Answer
-	stranger  func(*types.Transaction) chain.Class
+	// stores, unless nil, keeps the lane's count.
+	stores       *wire.Stall
+	forbidsBumps bool
+	// stranger, unless nil, answers a transaction that the lane did not sign.
+	stranger func(*types.Transaction) chain.Class
 	// noHead leaves the lane with no current head, and alter, unless nil, changes each answer.
 	noHead bool
 	// storeLags keeps the store's cursor where it is, and branch tells the hashes of a reorg's blocks from the others.
@@ -137,17 +139,25 @@ func (r *rig) hasNoop(nonce order.Nonce) bool { return r.orders[nonce].Newest().
 
 func (r *rig) Head() (chain.Head, bool)  { return r.head, !r.noHead }
 func (*rig) Stamp() (wire.Stamp, bool)   { return wire.Stamp{}, true }
-func (r *rig) Ready(ready *wire.Ready)   { r.ready = *ready }
 func (*rig) Addresses() []common.Address { return nil }
 func (*rig) SendRoom() int               { return maxWindow }
 func (*rig) ReserveSends(int)            {}
 func (r *rig) Missed()                   { r.missed = true }
-func (*rig) Signers() int                { return 1 }
 
-func (r *rig) Confirm(id uint64, _ order.BlockRef, queries []chain.Query) {
-	if r.confirmed != nil {
-		r.replies = append(r.replies, func() { r.Answered(id, slices.Repeat([]chain.Answer{*r.confirmed}, len(queries)), r.clock) })
+func (*rig) Confirm(uint64, order.BlockRef, []chain.Query) {}
+
+func (r *rig) Ready(ready *wire.Ready) {
+	if r.ready = *ready; ready.Stall != nil && r.stores != nil {
+		*r.stores = *ready.Stall
 	}
+}
+
+// Signers counts one that is down, if the other forbids bumps.
+func (r *rig) Signers() int {
+	if r.forbidsBumps {
+		return 2
+	}
+	return 1
 }
 
 func (r *rig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
@@ -177,9 +187,15 @@ func (r *rig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	})
 }
 
-func (r *rig) Sign(request *wire.Sign, again bool, _ []string) bool {
-	if r.noSigner || again {
+func (r *rig) Sign(request *wire.Sign, again bool, except []string) bool {
+	if r.noSigner || again || len(except) > 0 {
 		return false
+	}
+	if tx := request.Txs[0]; r.forbidsBumps && tx.Kind == order.FeeBump {
+		r.replies = append(r.replies, func() {
+			r.Refused(&wire.Refusal{Write: request.Write, Order: tx.Order, Signer: "signer-1", Forbidden: true})
+		})
+		return true
 	}
 	r.replies = append(r.replies, func() {
 		m := r.state

@@ -138,3 +138,57 @@ func TestAPauseHoldsCallsThatNodesHaveLost(t *testing.T) {
 		}
 	}
 }
+
+func TestTakeoversCountNoTimeOfAnOutage(t *testing.T) {
+	r := newRig(simulatedID)
+	r.offer(1)
+	r.noSigner, r.stores = true, new(wire.Stall)
+	for range 12 {
+		r.run(10 * time.Second)
+		r.Lane, r.replies, r.state.Progress = New(r.cfg, r), nil, &wire.Progress{Stall: new(*r.stores)}
+		r.tell(r.orders...)
+	}
+	r.noSigner = false
+	if r.run(15 * time.Second); r.hasNoop(0) {
+		t.Fatal("it is given up before its 25 s")
+	}
+	if r.run(15 * time.Second); !r.hasNoop(0) {
+		t.Fatal("it still blocks its lane")
+	}
+}
+
+func TestACallThatTheOnlySignerLeftForbidsIsGivenUp(t *testing.T) {
+	r := newRig(simulatedID)
+	r.offer(1)
+	r.forbidsBumps = true
+	if r.run(30 * time.Second); !r.hasNoop(0) {
+		t.Fatal("it still blocks its lane")
+	}
+}
+
+// The lane's own calls all share the trouble, so only another lane's can show whether it is an outage.
+func TestCallsWhoseContractAloneCannotBeCheckedAreGivenUp(t *testing.T) {
+	own := common.Address{1}
+	for name, answer := range map[string]chain.Answer{
+		"no endpoint reads it":       {Detail: "refused"},
+		"it passes on only one":      {Status: chain.Answered, Short: true},
+		"it reverts on the only one": {Status: chain.Reverted, Short: true},
+	} {
+		for sample, givenUp := range map[common.Address]bool{own: false, {2}: true} {
+			r := newRig(simulatedID)
+			r.offer(2)
+			other := *r.orders[0]
+			other.ID, other.Spec = 9, &order.Spec{Call: order.Call{To: sample}}
+			r.orders[0].Spec.Call.To, r.orders[1].Spec.Call.To, r.state.Progress = own, own, &wire.Progress{Cursor: 1, Sample: &other}
+			r.mines = func(o *order.Order) bool { return o.Newest().Kind == order.Noop }
+			r.alter = func(q *chain.Query, a *chain.Answer) {
+				if q.Call.To == own {
+					*a = answer
+				}
+			}
+			if r.run(55 * time.Second); r.hasNoop(0) != givenUp || r.hasNoop(1) != givenUp {
+				t.Errorf("%s, beside a call of %x: they have %d and %d attempts", name, sample[0], len(r.orders[0].Attempts), len(r.orders[1].Attempts))
+			}
+		}
+	}
+}

@@ -1,11 +1,14 @@
 package lane
 
 import (
+	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -26,58 +29,62 @@ func (l *Lane) test() (*openSlot, [][]byte) {
 		return nil, nil
 	}
 	b.testAt, first.tried = l.now+testPeriod, false
-	// The lane's last is best, since some chains refuse strangers. But a reorg may have undone it unseen, so it must be free to run again.
-	if o := l.line.Previous(); o != nil && o.Nonce < l.state.Mined && (o.Newest().Kind == order.Noop || o.Failure == nil && !restsOnStore(o)) {
+	// The lane's last is best, since some chains refuse strangers.
+	if o := l.line.Previous(); o != nil && o.Nonce < l.state.Mined && l.mayRepeat(o) {
 		return first, [][]byte{o.Raw(o.Newest())}
 	}
 	return first, [][]byte{order.Decoy(l.state.ID.ChainID, first.Attempt.Fees)}
 }
 
-// noteOthers takes whether nodes answered for another transaction, when they had not for this one.
-func (s *openSlot) noteOthers(answered bool) {
+// mayRepeat reports whether a mined slot may be sent again. A reorg that the store has yet to follow could let it run.
+func (l *Lane) mayRepeat(o *order.Order) bool {
+	linked := l.lineage.relate(l.head.BlockRef, l.chain.Cursor) == sameBranch
+	return o.Newest().Kind == order.Noop || o.Failure == nil && (linked || !restsOnStore(o))
+}
+
+// noteOthers takes whether nodes answered for another transaction, when they had not for this one. That shows only that they
+// validate. So if they refuse several lanes, and take nothing, just the first lane acts on it, and its no-op shows the rest.
+func (l *Lane) noteOthers(s *openSlot, answered bool) {
 	if s.singledOut++; !answered {
 		s.singledOut = 0
 	}
-	s.Ignored = answered && (s.Ignored || s.singledOut >= ignoredAfter)
+	singled := answered && (s.Ignored || s.singledOut >= ignoredAfter)
+	s.Ignored = singled && !l.view.Progress.Yields || l.overtaken(s) && (singled || !s.Hangs)
 }
 
-// limitTest asks whether gas limits that orders gave, and that a node has refused, are too low even to carry their data.
-// No bump changes such a limit, so if endpoints agree on that, the call gets its no-op at once.
-type limitTest struct {
-	// id is the Confirm in flight, which has one query for each of slots.
-	id     uint64
-	slots  []*openSlot
-	nextAt time.Duration
+// overtaken reports whether a transaction that was signed after nodes began to refuse a slot has been mined. Lanes' heads may be a block apart.
+func (l *Lane) overtaken(s *openSlot) bool {
+	taken := l.view.Progress.Taken
+	return s.refusedOn != 0 && (taken > s.refusedOn+1 || taken > s.refusedOn && l.cfg.Profile.SlowBlocks())
 }
+
+// noteAnswer takes what a node has just said of a slot's attempt.
+func (l *Lane) noteAnswer(s *openSlot) {
+	if s.Complaint == chain.Unanswered {
+		s.refusedOn = cmp.Or(s.refusedOn, l.head.Number)
+		return
+	}
+	s.AnsweredAt, s.refusedOn, s.Ignored = l.now, 0, false
+	if s.Complaint != chain.BadGas || s.Order.Spec.GasLimit == 0 || s.Attempt.Kind == order.Noop {
+		return
+	}
+	// No bump changes a limit that the order gave. One that is too low only for a rollup's charge may yet be enough.
+	l.testLimitsUntil = l.now + limitsTestedFor
+	if least := order.FloorGas(s.Order.Call().Data); s.Attempt.Fees.Gas < least {
+		s.Lapsed = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("its gas_limit is below the %d gas that nodes ask of any transaction with its data", least)}
+	}
+}
+
+// limitsTestedFor is how long after a refused gas limit the lane tests those of orders that are not simulated.
+const limitsTestedFor = 10 * time.Minute
 
 // nowhere has no code, so a call to it needs only the gas that any transaction with that data does.
 var nowhere = common.HexToAddress("0x000000000000000000000000000000000000dEaD")
 
-func (t *limitTest) step(l *Lane) {
-	if t.id != 0 || l.now < t.nextAt || !l.current {
-		return
+// planLimitTest returns the index of the answer that says whether an unsigned order's gas limit can carry its data, or -1.
+func (l *Lane) planLimitTest(plan *check.Plan, spec *order.Spec) int {
+	if !spec.SkipSimulate || spec.GasLimit == 0 || l.now >= l.testLimitsUntil {
+		return -1
 	}
-	var queries []chain.Query
-	for s := range l.unmined(l.broadcast.firstDue) {
-		if s.Complaint == chain.BadGas && s.Order.Spec.GasLimit != 0 && s.Attempt.Kind != order.Noop && !s.Stopping() && len(queries) < maxCrossChecked {
-			call := order.Call{To: nowhere, Data: s.Order.Call().Data}
-			t.slots, queries = append(t.slots, s), append(queries, chain.Query{Kind: chain.Call, From: l.state.ID.Signer, Call: call, Gas: s.Attempt.Fees.Gas})
-		}
-	}
-	if len(queries) > 0 {
-		t.id = l.nextID()
-		l.world.Confirm(t.id, l.head.BlockRef, queries)
-	}
-}
-
-func (t *limitTest) answered(l *Lane, answers []chain.Answer) {
-	for i, s := range t.slots {
-		if answer := &answers[i]; answer.Agreed && answer.Limit == chain.OutOfGas {
-			s.Lapsed = &order.Failure{Reason: order.Unincludable, Detail: "its gas_limit is too low for any transaction with its data: " + answer.Detail}
-			l.repair.hurry(l.now)
-		} else {
-			t.nextAt = l.now + testPeriod
-		}
-	}
-	t.id, t.slots = 0, nil
+	return plan.Add(chain.Query{Kind: chain.Call, From: l.state.ID.Signer, Call: order.Call{To: nowhere, Data: spec.Call.Data}, Append: spec.Append, Gas: spec.GasLimit})
 }

@@ -266,6 +266,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	if c.check != nil {
 		result = c.check.Result(answers)
 		passed = l.judgeRecheck(j, c, result) && l.mayRestOn(&result)
+		l.noteVerdict(s, &result)
 	}
 	if l.line.Refused(&s.Slot, l.before(s), view) {
 		l.repair.hurry(l.now)
@@ -297,9 +298,6 @@ func (l *Lane) before(s *openSlot) *slot.Slot {
 func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed bool) {
 	s, spec := c.openSlot, c.Order.Spec
 	gas, need := s.Attempt.Fees.Gas, l.gas(&j.head).Estimate(&result)
-	if result.Passed || result.Failure.Reason != order.Undecided {
-		s.unreadAt = 0
-	}
 	switch onWord := c.fired || c.Order.Dependency != order.Met; {
 	case onWord && !l.followed(s, j.head.BlockRef), result.Passed && l.stranded(s),
 		(c.fired || result.TriggerFalse) && c.fired != s.HasFired(&l.view, l.stamp.Interval()):
@@ -372,6 +370,8 @@ func (l *Lane) repairRefused(j *job, refusal *wire.Refusal) {
 			if j.price {
 				c.Barred.Reason = order.FeeLimit
 			}
+		} else if j.ruling != nil && !j.price { // The reason policy would take every signer's word.
+			c.Barred = &order.Failure{Reason: order.Unincludable, Detail: refusal.Signer + " refuses it, and no other signer signs it: " + refusal.Detail}
 		}
 	}
 }

@@ -38,3 +38,17 @@ func TestOpenBug47FullSlowBlocksHideNoCallPastThePromise(t *testing.T) {
 		t.Errorf("the gap lasted %s", took)
 	}
 }
+
+func TestACallThatCannotOfferMoreWaitsItsTurnInFullBlocks(t *testing.T) {
+	onEachPace(t, "at its max_fee", func(t *testing.T, r *rig) {
+		r.Head.GasUsed, r.Prices.Tip[order.Normal] = blockGas, gwei/10
+		s := r.open(withMaxFee(gwei / 4))
+		for r.Now < 3*promise {
+			r.Progress.Mined = r.Cursor + 1
+			r.block()
+		}
+		if isNoop(s.Order) {
+			t.Fatal(s.Order.Failure.Detail)
+		}
+	})
+}

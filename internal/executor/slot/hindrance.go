@@ -18,6 +18,12 @@ type hindrance struct {
 	waived, seenAt time.Duration
 }
 
+// inheritance is what a new holder was told of its first slot, which then had so many attempts.
+type inheritance struct {
+	lost            time.Duration
+	skips, attempts int
+}
+
 // watch brings the hindrance up to date. A no-op, or a call that is being stopped, has nothing to lose by the clock.
 func (l *Line) watch(v *View) {
 	h, s := &l.hindrance, l.first
@@ -30,6 +36,10 @@ func (l *Line) watch(v *View) {
 		h.ableAt = max(h.ableAt, s.AnsweredAt)
 	}
 	h.owes, h.attempts, h.seenAt, h.active = owes, len(s.Order.Attempts), v.Now, v.Now-h.ableAt > actsWithin
+	if h.active && l.inherited != nil && l.inherited.attempts == h.attempts {
+		// This holder has got nothing done, so the outage may be older than it. It takes back what it has counted.
+		l.lost, l.skips = l.inherited.lost, l.inherited.skips
+	}
 	if was || h.active {
 		h.until, h.waived = max(v.Head.Number, v.Cursor), h.waived+v.Now-since
 	}

@@ -43,6 +43,7 @@ type front struct {
 	resumed   bool
 	unseen    uint64
 	hindrance hindrance
+	inherited *inheritance
 	// idled is how long it has been Idle since it was last anything else.
 	idled time.Duration
 	// cursor is the last block judged, at a time that was interval after the one before.
@@ -119,6 +120,7 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 		l.skips, l.sinceAt, slots[0].Ignored = saved.Skips, v.Now-v.blockTimes(uint64(saved.Skips)), saved.Ignored
 		slots[0].Hangs = saved.Ignored
 	}
+	l.inherited = &inheritance{lost: l.lost, skips: l.skips, attempts: len(first.Attempts)}
 	l.resumed, l.unseen = true, min(above(v.Cursor, max(l.since, saved.Block)), uint64(max(takeover/v.Profile.BlockTime, 1)))
 }
 

@@ -21,6 +21,8 @@ type standstill struct {
 	total time.Duration
 	// healthyAt is total when the lane's signer last became healthy, or had a call mined.
 	healthyAt time.Duration
+	// ignored counts the no-ops since its last call that replaced calls while miners shunned some.
+	ignored int
 	// lowestCeiling is the lowest ceiling for calls that the lane has had.
 	lowestCeiling uint64
 }
@@ -42,10 +44,17 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 	for key := range k.w.keys {
 		id, clock := c.laneOf(key), &c.standstills[key]
 		// Slots that are only cleared by no-ops are one gap, however many they are. But only a block can show that miners ignore a
-		// call, so where blocks are few each such call has 60 s of its own.
-		ownTime := c.shunned != nil && c.BlockTime > time.Second
-		if c.head != before && slices.ContainsFunc(c.head.receipts, func(r *receipt) bool { return r.from == id.Signer && (!r.noop() || ownTime) }) {
-			clock.healthyAt = clock.total
+		// call, so one that comes after as many as the 60 s can try has 60 s of its own.
+		for _, mined := range c.head.receipts {
+			switch r := k.slots[order.Slot{Lane: id, Nonce: mined.nonce}]; {
+			case c.head == before || mined.from != id.Signer:
+			case !mined.noop():
+				clock.healthyAt, clock.ignored = clock.total, 0
+			case c.shunned != nil && r != nil && r.order().Failure != nil && r.order().Failure.Reason == order.Unincludable:
+				if clock.ignored++; time.Duration(clock.ignored+2)*2*c.BlockTime > gapLimit-15*time.Second {
+					clock.healthyAt = clock.total
+				}
+			}
 		}
 		r := k.slots[order.Slot{Lane: id, Nonce: c.head.nonces[key]}]
 		if r == nil {

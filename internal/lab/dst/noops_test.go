@@ -82,7 +82,7 @@ func TestALineOfShunnedSlotsIsClearedInTime(t *testing.T) {
 
 func TestShunnedCallsOnSlowBlocksCostNoOtherThroughTakeovers(t *testing.T) {
 	const window = 16
-	for _, shunned := range []order.Nonce{1, 2, 3, 7, window} {
+	for shunned := order.Nonce(1); shunned <= window; shunned++ {
 		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
 			t.Run(fmt.Sprint(shunned, "/takeovers every ", takeovers), func(t *testing.T) {
 				pacedScenario(t, publicPool, slowBlockTime, func(w *world, c *modelChain) {
@@ -211,7 +211,8 @@ func TestAnOrdersOwnMaxFee(t *testing.T) {
 				specs = append(specs, spec)
 			}
 			w.cancel(specs[1].Key)
-			w.fillsEach(c, 3, w.now)
+			w.fills(c, 2, w.now)
+			w.fills(c, 3, w.now-slowBlockTime) // The third has a trial of three blocks.
 		})
 	})
 	t.Run("nor behind a call that blocks until it is cancelled", func(t *testing.T) {
