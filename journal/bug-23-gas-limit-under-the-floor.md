@@ -14,7 +14,9 @@
 
 **Cost.** The floor is asked on chains that lack it too. Unused gas is not paid for there.
 
-**The fix in the lane.** Appended bytes, a rollup's charge for data, and orders saved earlier can still give a limit that nodes refuse. After such a refusal the lane asks the endpoints to run the same data and limit against an
-address with no code. If they agree that even that runs out of gas, no bump could help, and the call gets its no-op at once. One node's refusal is not enough, since a wrong node would then end sound orders.
-`TestAGasLimitThatNodesRefuseDoesNotHoldItsLane` failed first. On real processes, before the API refused them, 30 such orders were accepted and none of another team's 150 urgent orders waited; the control passed too.
-Each such order still costs a no-op, and so does each successor under `rearm`. The case with `rearm` was not run against the lane's fix alone. A limit that nodes refuse as too high still gets the usual 25 s, since a block's limit may rise.
+**The fix in the lane.** Appended bytes, a rollup's charge for data, and orders saved earlier can still give a limit that nodes refuse. If a node refuses one that is under the floor, the call gets its no-op at once.
+Any other keeps its 25 s, since a rollup's charge may fall. But for ten minutes the lane then runs each limit that it would not simulate against an address with no code, and an order that cannot even pay for that waits unsigned.
+`TestOnlyAGasLimitUnderTheFloorGetsItsNoopAtOnce` and `TestAfterARefusedGasLimitNoneAsLowIsSigned` failed first. On a rollup such orders can still hold each lane once for 25 s, and again after a takeover.
+
+**The first version (ce1eb33) was wrong.** It gave the no-op at once whenever endpoints agreed that the limit was too low. That passed the case above on real processes, before the API refused such orders.
+An independent tester, a model, then raised every transaction's cost for 5 s, and lost 4 of 4 sound orders. None is lost now. The jam itself was not run again on real processes against the second version, since the API now refuses its orders.

@@ -27,3 +27,24 @@ A sound call ahead of a cancelled one outlasted a pause, with blocks and without
 **Cost.** A gap lasts as long as the outage, and the lane shows `stuck`. An order that is cancelled behind a held call ends only after the resume. Calls that all share an unreadable check wait until it mends or they expire.
 
 **What went wrong on the way.** The second check first delayed a no-op, because a slot that rested from its checks rested from its no-op too. Those are now two timers.
+
+## What a tester found in the fix
+
+An independent tester, a model, broke the first version in five ways on real processes. Each new test failed first.
+
+| Find | Cause | Now | On real processes |
+|---|---|---|---|
+| An outage still counted through takeovers, and cost 4 of 4 | Each new holder counted about 5 s before it noticed. | A holder that has got nothing done takes back what it counted. `TestTakeoversCountNoTimeOfAnOutage` | None lost, with no signer and an election every 10 s |
+| A gap with no bound, when the one signer left forbade a bump | That was taken for an outage. | It is the call's obstacle. `TestACallThatTheOnlySignerLeftForbidsIsGivenUp` | 26 s |
+| The same, for a failed check that one endpoint would not confirm | The same | A verdict that lacks its second endpoint is compared with another call's too. `TestCallsWhoseContractAloneCannotBeCheckedAreGivenUp` | 24 s |
+| The same, for two unreadable calls in a row | The lane compared only with its own last and open calls. | It keeps a call that worked, and the leader gives a stuck lane the last that any lane signed. The same test | 27 s |
+| Nodes that validate but pass nothing on cost 4 of 4 | The test transaction is invalid, so its answer shows only that they validate. | If several lanes are refused and nothing is mined, only the first gives up its call. `TestOtherLanesShowWhetherARefusalIsACallsOwn` | **1 of 4 lost** |
+
+The tester also found three of my changed tests looser than they needed to be, and a case missing. The simulation's checker now gives an ignored call 60 s of its own only after about as many as the 60 s can try.
+
+## Still open
+
+- An outage of sends behind nodes that still validate costs the first refused lane its call. Only a valid transaction could tell it from a refusal of that call, and the lane's own no-op ends the order.
+  A probe from a free lane would narrow this, and I had no time for it. `TestOpenBug32NodesThatValidateAndPassNothingOnCostNoCall` is expected to fail.
+- Where the endpoints refuse the only contract that any recent order has called, the lane waits, where it used to give the call up after about 40 s. The tester's case of that still shows a gap of 100 s.
+  I left it so on purpose: every call shares that trouble, and giving them up is this bug.
