@@ -14,3 +14,8 @@ even though it is answered 409 for its other call. That covers a key which was a
 **Cost.** If the lost revision had left the set, its other members fail needlessly.
 
 On processes, the tester's case and its control passed.
+
+## Found in the first fix
+
+Another independent tester, a model, had both legs trade by another way. The key was adopted with its kept revision, and a later revision with the same call, replayed afterwards, named a set.
+That now wins its set too, unless the operator named the revision that ran. `TestARevisionThatIsReplayedAfterTheAdoptionWinsItsSetUnlessAnotherWasNamed` failed before this.

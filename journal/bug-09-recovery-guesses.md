@@ -13,6 +13,12 @@ The simulation's operator passes `AnyRevision`, so its checker still allows a me
 
 Counting any request of a token as its replay was rejected: a client that merely goes on trading would pass for heard.
 
+## Found in the first fix
+
+Another independent tester, a model, showed a key trading twice behind an `admin` token. Such a token was awaited only if the ledger had seen it submit,
+and that record goes back in time with the store. Now every token that may submit is awaited, and the record is gone. The test failed before this.
+So other operators' tokens need `--accept-unheard` too, which waives every token.
+
 ## Still open
 
 Clients that share a token count as one, and the operator's own token is not waited for. The stores cannot know how many processes hold a secret, and the lost history may have been

@@ -21,3 +21,9 @@
 **Limit.** A pause is still lost if every witness went back too, or if its lane or chain is newer than the kept state. The advice before `resume` says to check the modes.
 
 On processes, the tester's case of the stolen key and its control passed. The lost pause was run only in the simulation.
+
+## Found in the first fix
+
+Another independent tester, a model, had a signer that had long been away bring back a pause which was lifted before the backup. Any commit of an earlier generation had passed for lost.
+`Ledger.Lost` now takes only those that are newer than the kept state. `TestAWitnessThatWasAwayBringsBackNoPauseThatWasLifted` failed before this.
+A witness that left within the lost history can still bring back a pause that was lifted later in it.

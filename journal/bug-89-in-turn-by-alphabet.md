@@ -14,3 +14,13 @@ got a turn has no `not_before`, or if its own `not_before` is no later than thei
 **Cost.** Operators name more keys from their own records. Among slices that were due together with different `not_before`, the oldest is still taken, as the flag says.
 
 On processes the tester's two cases and a control passed. The match is now ambiguous, so the case was changed to have the operator name the key that ran.
+
+## Found in the first fix
+
+Another independent tester, a model, found two more guesses.
+
+- When every key had a transaction, the alphabet still decided which one had reverted. Keys whose transactions ended differently are now in turn only if each was mined before the next fell due.
+- A slice that had expired was ruled out, though a call that was signed in time can be mined later. An expiry now rules out nothing, so a TWAP with an earlier slice that never ran is `ambiguous`.
+  Two cases of the older test asserted that guess, and were changed.
+
+`TestEqualKeysThatEndedDifferentlyAreInTurnOnlyIfEachRanBeforeTheNextWasDue` and those two cases failed before this.

@@ -14,3 +14,8 @@ The recovery's claims would tell exactly which keys were replayed, but they are 
 **Cost and limit.** A new order that is sent already expired, with an expiry in that stretch, gets 202 and `expired` in place of 422. An entry that expires later than that, and is replayed later still, gets 422 as before.
 
 On processes, the tester's case and its control passed.
+
+## Found in the first fix
+
+Another independent tester, a model, showed that a lost *revision* which had expired still got 422, and left the kept order held for ever.
+It now replaces an order that is held for its client, and ends it as `expired`. `TestAReplayedRevisionThatHasExpiredEndsItsOrder` failed before this.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.By)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
@@ -42,6 +42,7 @@ func (z *Adoption) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, z.Start.Data)
 	}
 	o = msgp.AppendBool(o, z.Indexed)
+	o = msgp.AppendBool(o, z.Named)
 	return
 }
 
@@ -147,6 +148,14 @@ func (z *Adoption) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Named, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Named")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -167,7 +176,7 @@ func (z *Adoption) Msgsize() (s int) {
 	} else {
 		s += 1 + (*packedAddress)(&z.Start.To).Msgsize() + (*packedAmount)(&z.Start.Value).Msgsize() + msgp.BytesPrefixSize + len(z.Start.Data)
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

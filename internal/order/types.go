@@ -267,6 +267,8 @@ type Adoption struct {
 	Start *Call
 	// Indexed means that the disk finds the order by the transaction's hash.
 	Indexed bool
+	// Named means that the operator said which revision ran, from version 5.
+	Named bool
 }
 
 // LastCheck is a failed check that did not end its order.

@@ -100,9 +100,9 @@ type Recovery struct {
 	More        bool
 	// Generation tells one recovery of a shard from the next.
 	Generation uint64
-	// Submitters names the tokens that have ever submitted an order, and Heard those whose replay is complete. Both count only if CountsHeard.
-	Submitters, Heard []string
-	CountsHeard       bool
+	// Heard names the tokens whose replay is complete. It counts only if CountsHeard.
+	Heard       []string
+	CountsHeard bool
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.

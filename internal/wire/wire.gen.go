@@ -7969,8 +7969,8 @@ func (z *Recover) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendBool(o, z.Active)
 	o = msgp.AppendString(o, z.Cause)
 	o, err = z.BeganAt.MarshalMsg(o)
@@ -8014,13 +8014,9 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.More)
 	o = msgp.AppendUint64(o, z.Generation)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Submitters)))
-	for za0004 := range z.Submitters {
-		o = msgp.AppendString(o, z.Submitters[za0004])
-	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
-	for za0005 := range z.Heard {
-		o = msgp.AppendString(o, z.Heard[za0005])
+	for za0004 := range z.Heard {
+		o = msgp.AppendString(o, z.Heard[za0004])
 	}
 	o = msgp.AppendBool(o, z.CountsHeard)
 	return
@@ -8239,47 +8235,22 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0007 uint32
 		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Submitters")
+			err = msgp.WrapError(err, "Heard")
 			return
 		}
 		if zb0007 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Submitters) >= int(zb0007) {
-			z.Submitters = (z.Submitters)[:zb0007]
+		if cap(z.Heard) >= int(zb0007) {
+			z.Heard = (z.Heard)[:zb0007]
 		} else {
-			z.Submitters = make([]string, zb0007)
+			z.Heard = make([]string, zb0007)
 		}
-		for za0004 := range z.Submitters {
-			z.Submitters[za0004], bts, err = msgp.ReadStringBytes(bts)
+		for za0004 := range z.Heard {
+			z.Heard[za0004], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Submitters", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Heard")
-			return
-		}
-		if zb0008 > z120873c7limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Heard) >= int(zb0008) {
-			z.Heard = (z.Heard)[:zb0008]
-		} else {
-			z.Heard = make([]string, zb0008)
-		}
-		for za0005 := range z.Heard {
-			z.Heard[za0005], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Heard", za0005)
+				err = msgp.WrapError(err, "Heard", za0004)
 				return
 			}
 		}
@@ -8321,12 +8292,8 @@ func (z *Recovery) Msgsize() (s int) {
 		s += z.Suggestions[za0003].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.Uint64Size + msgp.ArrayHeaderSize
-	for za0004 := range z.Submitters {
-		s += msgp.StringPrefixSize + len(z.Submitters[za0004])
-	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Heard {
-		s += msgp.StringPrefixSize + len(z.Heard[za0005])
+	for za0004 := range z.Heard {
+		s += msgp.StringPrefixSize + len(z.Heard[za0004])
 	}
 	s += msgp.BoolSize
 	return

@@ -21,14 +21,12 @@ func (s *server) heard(x *exchange) *client.Problem {
 	return s.answerStep(x, s.changeShards, wire.Recover{Heard: input.Generations})
 }
 
-// unheard names the tokens whose replay some recovering shard lacks. An admin token counts only if it has ever submitted an order.
+// unheard names the tokens whose replay some recovering shard lacks. An admin token counts too, since its orders may all be lost.
 // The caller's own does not count: nobody but its holder can know whether all who use it have replayed.
 func (s *server) unheard(x *exchange, views []*wire.Recovery) (names []string) {
 	for _, token := range s.tokens.All() {
-		submits := token.Scope == tokens.Submit || token.Scope == tokens.Admin &&
-			slices.ContainsFunc(views, func(view *wire.Recovery) bool { return slices.Contains(view.Submitters, token.Name) })
 		lacking := slices.ContainsFunc(views, func(view *wire.Recovery) bool { return view.CountsHeard && !slices.Contains(view.Heard, token.Name) })
-		if submits && lacking && token.Name != x.token.Name {
+		if token.Scope.Allows(tokens.Submit) && lacking && token.Name != x.token.Name {
 			names = append(names, token.Name)
 		}
 	}

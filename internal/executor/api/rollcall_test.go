@@ -27,7 +27,7 @@ func TestNoMatchIsUniqueUntilEveryOtherTokenHasReplayed(t *testing.T) {
 		}
 		return &wire.Reply{Recovery: &wire.Recovery{
 			Active: true, Next: wire.StepAdopt, Generation: generation, CountsHeard: true, Heard: slices.Clone(heard[shard]),
-			Submitters: []string{"admin-token"}, Suggestions: []wire.Suggestion{{Keys: []string{"k"}, Unique: true}},
+			Suggestions: []wire.Suggestion{{Keys: []string{"k"}, Unique: true}},
 		}}
 	})
 	expect := func(scope tokens.Scope, unheard ...string) {

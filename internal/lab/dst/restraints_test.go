@@ -29,3 +29,28 @@ func TestAPauseOfTheLostHistoryOutlastsTheRecovery(t *testing.T) {
 		})
 	}
 }
+
+func TestAWitnessThatWasAwayBringsBackNoPauseThatWasLifted(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		mode := func() order.Mode { return w.leader().running.ledger.Chain(c.ID).Mode }
+		set := func(to order.Mode) {
+			w.configure(wire.Configure{Lane: order.WholeChain(c.ID), Mode: to})
+			w.await("the change", func() bool { return mode() == to })
+			w.run(100 * time.Millisecond)
+		}
+		set(order.Paused)
+		w.signers[0].kill()
+		set(order.Active)
+		m := w.mark()
+		w.confirms(w.submitPlain(c, 1)...)
+		c.halted = true // The recovery cannot end yet.
+		w.goBack(m, true)
+		w.await("the recovery", func() bool { return w.checker.recovering })
+		w.run(10 * time.Second)
+		w.restartStores()
+		w.startAll()
+		w.run(10 * time.Second)
+		require(mode() == order.Active, "the chain is %s", mode())
+		c.halted = false
+	}, smallWindow)
+}

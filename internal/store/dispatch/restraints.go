@@ -37,11 +37,11 @@ func (l *Leader) restraints() (restraints []wire.Restraint) {
 	return restraints
 }
 
-// lostRestraints returns the changes that bring back those of the newest commit of an earlier generation, but for what an operator has set since.
+// lostRestraints returns the changes that bring back those of the newest lost commit, but for what an operator has set since.
 func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []ledger.Op) {
 	newest := new(wire.Commit)
 	for i := range attestations {
-		if c := &attestations[i].Commit; c.Generation < l.ledger.Generation() && witness.Precedes(newest, c) {
+		if c := &attestations[i].Commit; l.ledger.Lost(c) && witness.Precedes(newest, c) {
 			newest = c
 		}
 	}

@@ -78,6 +78,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 		return wire.Resolution{Refused: refused}
 	}
 	adoption := &order.Adoption{By: by, Slot: tx.Slot, Call: tx.Call, Bare: specs == nil, Start: tx.Start, Indexed: a.Indexed && l.version >= 4}
+	adoption.Named = a.Revision != nil && l.version >= 5
 	adopted := order.Order{
 		Spec: cmp.Or(cmp.Or(specs...), &order.Spec{Key: a.Key, ChainID: tx.Slot.Lane.ChainID}), State: order.Confirmed,
 		Inclusion: new(tx.Inclusion), Adoption: adoption,
@@ -179,10 +180,12 @@ func (l *Ledger) settleOCO(state order.State, specs ...*order.Spec) {
 // any order that makes it is a repeat.
 func (l *Ledger) repeatAdopted(saved *order.Order, spec *order.Spec) wire.Result {
 	adoption := *saved.Adoption
-	if adoption.Bare && l.version >= 5 { // It tells the key's set, even if the revision that ran had another call.
+	makes := spec.ChainID == adoption.Slot.Lane.ChainID && spec.Makes(adoption.Call, adoption.Start)
+	// This revision may be the one that ran. If that one is lost, any other tells the key's set.
+	if l.version >= 5 && (adoption.Bare || makes && !adoption.Named && spec.OCO != saved.Spec.OCO) {
 		l.settleOCO(saved.State, spec)
 	}
-	switch makes := spec.ChainID == adoption.Slot.Lane.ChainID && spec.Makes(adoption.Call, adoption.Start); {
+	switch {
 	case !makes && spec.Revision == saved.Spec.Revision:
 		return wire.Result{Status: wire.Conflict, Order: order.Redact(saved)}
 	case !makes:

@@ -148,3 +148,36 @@ func TestTheOperatorSaysWhichRevisionsSetIsWon(t *testing.T) {
 		})
 	}
 }
+
+// The kept revision has no set. The one that comes after the adoption has, and makes the same call.
+func TestARevisionThatIsReplayedAfterTheAdoptionWinsItsSetUnlessAnotherWasNamed(t *testing.T) {
+	for named, profit := range map[*uint64]order.State{nil: order.Failed, new(uint64): order.Queued} {
+		run(t, func(r *rig) {
+			r.submit(spec("{a}stop"), wire.Saved)
+			r.restore()
+			hash := r.ranOutside(spec("{a}stop"))
+			r.fence()
+			r.adoptAs(wire.Adopt{Key: "{a}stop", Hash: hash, Revision: named}, "")
+			r.submit(spec("{a}stop", revisedOnce, inSet("exit")), wire.AlreadySaved)
+			r.endRecovery("")
+			if r.submit(spec("{a}profit", inSet("exit")), wire.Saved); r.Order("{a}profit").State != profit {
+				r.Errorf("the other member is %s", r.Order("{a}profit").State)
+			}
+		})
+	}
+}
+
+func TestARevisionWithoutASetDiffersFromOneWithASet(t *testing.T) {
+	run(t, func(r *rig) {
+		r.submit(spec("{a}profit", inSet("exit")), wire.Saved)
+		r.restore()
+		hash := r.ranOutside(spec("{a}stop"))
+		r.submit(spec("{a}stop", inSet("exit")), wire.Recovering)
+		r.submit(spec("{a}stop", revisedOnce), wire.Recovering)
+		r.fence()
+		r.adopt("{a}stop", hash, "--revision")
+		r.adoptAs(wire.Adopt{Key: "{a}stop", AnyRevision: true}, "")
+		r.endRecovery("")
+		r.expect("{a}profit", order.Failed, order.Superseded)
+	})
+}

@@ -65,9 +65,12 @@ func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
 	return wire.Result{Status: wire.Recovering}
 }
 
-// mayBeReplayed reports whether an order that has expired may have been accepted in the history that was last lost. It is then
+// mayBeReplayed reports whether an order or a revision that has expired may have been accepted in the history that was last lost. It is then
 // saved all the same, since it is owed an end, and others may wait for it.
-func (l *Ledger) mayBeReplayed(spec *order.Spec) bool {
+func (l *Ledger) mayBeReplayed(saved *order.Order, spec *order.Spec) bool {
+	if saved != nil {
+		return l.version >= 5 && saved.Hold == order.Unclaimed
+	}
 	r := &l.recovery
 	return r.EndedAt != 0 && r.KnownUntil <= spec.ExpiresAt && spec.ExpiresAt <= r.EndedAt.Add(replayGrace)
 }

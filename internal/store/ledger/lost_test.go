@@ -117,3 +117,35 @@ func TestAReplayedOrderThatHasExpiredEndsItsDependents(t *testing.T) {
 		r.submit(spec("new", func(s *order.Spec) { s.ExpiresAt = r.now.Add(-time.Second) }), wire.AlreadyExpired)
 	})
 }
+
+func TestEqualKeysThatEndedDifferentlyAreInTurnOnlyIfEachRanBeforeTheNextWasDue(t *testing.T) {
+	for gap, inTurn := range map[time.Duration]bool{0: false, time.Second: false, time.Minute: true} {
+		run(t, func(r *rig) {
+			r.restore()
+			for i, key := range []string{"buy-9", "buy-10"} {
+				due := r.now.Add(time.Duration(i) * gap)
+				r.submit(spec(key, calling(spec("buy")), func(s *order.Spec) { s.NotBefore = due }), wire.Recovering)
+				b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, order.Nonce(i), spec("buy").Call))
+				b.Time, b.Receipts[0].Reverted = uint64(due.Std().Unix()), i == 0
+				r.observe(wire.Observation{Blocks: []wire.Block{b}})
+			}
+			if page, _ := r.Suggest(&wire.ListOutside{Limit: 10}); page[0].InTurn != inTurn {
+				r.Errorf("%s apart, it suggests %+v", gap, page[0])
+			}
+		})
+	}
+}
+
+func TestAReplayedRevisionThatHasExpiredEndsItsOrder(t *testing.T) {
+	run(t, func(r *rig) {
+		entry := spec("{t}entry", revisedOnce, func(s *order.Spec) { s.ExpiresAt = r.now.Add(7 * time.Second) })
+		r.submit(spec(entry.Key), wire.Saved)
+		r.restore()
+		r.submit(entry, wire.Recovering)
+		r.pass(time.Minute)
+		r.fence()
+		r.endRecovery("")
+		r.submit(entry, wire.Saved)
+		r.expect(entry.Key, order.Failed, order.Expired)
+	})
+}

@@ -1251,8 +1251,8 @@ func (z *laneRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1281,13 +1281,9 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Submitters)))
-	for za0004 := range z.Submitters {
-		o = msgp.AppendString(o, z.Submitters[za0004])
-	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Superseding)))
-	for za0005 := range z.Superseding {
-		o = msgp.AppendString(o, z.Superseding[za0005])
+	for za0004 := range z.Superseding {
+		o = msgp.AppendString(o, z.Superseding[za0004])
 	}
 	return
 }
@@ -1398,39 +1394,18 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		var zb0005 uint32
 		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Submitters")
-			return
-		}
-		if cap(z.Submitters) >= int(zb0005) {
-			z.Submitters = (z.Submitters)[:zb0005]
-		} else {
-			z.Submitters = make([]string, zb0005)
-		}
-		for za0004 := range z.Submitters {
-			z.Submitters[za0004], bts, err = msgp.ReadStringBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Submitters", za0004)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
 			err = msgp.WrapError(err, "Superseding")
 			return
 		}
-		if cap(z.Superseding) >= int(zb0006) {
-			z.Superseding = (z.Superseding)[:zb0006]
+		if cap(z.Superseding) >= int(zb0005) {
+			z.Superseding = (z.Superseding)[:zb0005]
 		} else {
-			z.Superseding = make([]string, zb0006)
+			z.Superseding = make([]string, zb0005)
 		}
-		for za0005 := range z.Superseding {
-			z.Superseding[za0005], bts, err = msgp.ReadStringBytes(bts)
+		for za0004 := range z.Superseding {
+			z.Superseding[za0004], bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Superseding", za0005)
+				err = msgp.WrapError(err, "Superseding", za0004)
 				return
 			}
 		}
@@ -1460,12 +1435,8 @@ func (z *meta) Msgsize() (s int) {
 		s += z.Delivered[za0003].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
-	for za0004 := range z.Submitters {
-		s += msgp.StringPrefixSize + len(z.Submitters[za0004])
-	}
-	s += msgp.ArrayHeaderSize
-	for za0005 := range z.Superseding {
-		s += msgp.StringPrefixSize + len(z.Superseding[za0005])
+	for za0004 := range z.Superseding {
+		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
 	return
 }

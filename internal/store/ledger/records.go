@@ -30,8 +30,6 @@ type meta struct {
 	Ceded []wire.KeyPlace
 	// Delivered says how far each webhook has come.
 	Delivered []wire.Delivery
-	// Submitters names the tokens that have submitted an order, from version 5.
-	Submitters []string
 	// Superseding names the oco sets that are won, and have members that are not stopped yet.
 	Superseding []string
 }

@@ -38,6 +38,13 @@ func (l *Ledger) Recovering() bool { return l.recovery.Active }
 // SinceRecoveryBegan reports whether a record's time is later than the start of the last recovery.
 func (l *Ledger) SinceRecoveryBegan(at order.Time) bool { return at > l.recovery.BeganAt }
 
+// Lost reports whether a commit is of the history that the last rollback lost, and so newer than the state that was kept.
+// After a restore, the entry that begins the recovery counts towards the last term that was kept, so Lacks alone would miss that index.
+func (l *Ledger) Lost(c *wire.Commit) bool {
+	r := &l.recovery
+	return r.KeptGeneration <= c.Generation && c.Generation < l.Generation() && (c.Index >= r.BeganIn || l.Lacks(c.TermID, c.Index))
+}
+
 // Generation rises with each rollback. It is zero before the first.
 func (l *Ledger) Generation() uint64 { return l.recovery.Rollback.Generation }
 
@@ -129,6 +136,9 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	}
 	if unfinished.Active && l.version >= 4 { // Its newer orders are that recovery's own.
 		r.KnownUntil = min(r.KnownUntil, unfinished.KnownUntil)
+	}
+	if r.KeptGeneration, r.BeganIn = unfinished.KeptGeneration, unfinished.BeganIn; !unfinished.Active && l.version >= 5 {
+		r.KeptGeneration, r.BeganIn = unfinished.Rollback.Generation, l.meta.Applied
 	}
 	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
 	l.startSweep(holding, "")
@@ -251,7 +261,7 @@ func (l *Ledger) staysHalted(ln *lane) cause {
 func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	r := &l.recovery
 	view := wire.Recovery{Active: r.Active, Outside: l.outsideCount(), Replayed: len(r.claims), Next: wire.StepNone}
-	if view.Submitters = slices.Clone(l.meta.Submitters); view.Outside > 0 {
+	if view.Outside > 0 {
 		view.Next = wire.StepAdopt
 	}
 	if !r.Active {

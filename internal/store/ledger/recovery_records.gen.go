@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -72,6 +72,8 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "EndedAt")
 		return
 	}
+	o = msgp.AppendUint64(o, z.KeptGeneration)
+	o = msgp.AppendUint64(o, z.BeganIn)
 	return
 }
 
@@ -245,6 +247,22 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeptGeneration, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeptGeneration")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.BeganIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "BeganIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -279,7 +297,7 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0005 := range z.Heard {
 		s += msgp.StringPrefixSize + len(z.Heard[za0005])
 	}
-	s += z.EndedAt.Msgsize()
+	s += z.EndedAt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -34,6 +34,8 @@ type recoveryRecord struct {
 	Heard []string
 	// EndedAt is when the recovery ended, from version 5.
 	EndedAt order.Time
+	// KeptGeneration is that of the state which was kept, and BeganIn the index of the entry that began the recovery. Both count from version 5.
+	KeptGeneration, BeganIn uint64
 }
 
 // sweep has yet to visit the orders from Next to Last.

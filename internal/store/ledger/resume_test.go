@@ -81,12 +81,11 @@ func TestARecoveryLiftsOnlyTheHaltsThatTheLostHistoryExplains(t *testing.T) {
 
 func TestAReplayIsHeardOnlyForTheRollbackThatItAnswers(t *testing.T) {
 	run(t, func(r *rig) {
-		r.do(ledger.Op{Submit: []ledger.Submission{{Spec: spec("k")}}, By: "desk"})
 		for _, want := range [][]string{{"desk"}, nil} {
 			r.restore()
 			r.do(ledger.Op{Recover: &wire.Recover{Heard: []uint64{uint64(r.now.Std().UnixMilli())}, By: "desk"}})
-			if view := r.Recovery(fencedLanes); !slices.Equal(view.Heard, want) || !slices.Equal(view.Submitters, []string{"desk"}) {
-				r.Fatalf("it has heard %q, of %q", view.Heard, view.Submitters)
+			if view := r.Recovery(fencedLanes); !slices.Equal(view.Heard, want) {
+				r.Fatalf("it has heard %q", view.Heard)
 			}
 		}
 	})

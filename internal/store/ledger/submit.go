@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -22,9 +21,6 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	}
 	if !l.owns(spec.Key) {
 		return wire.Result{Status: wire.WrongShard}
-	}
-	if l.version >= 5 && l.by != "" && !slices.Contains(l.meta.Submitters, l.by) {
-		l.meta.Submitters = append(l.meta.Submitters, l.by)
 	}
 	return l.save(l.catchUp(l.Order(spec.Key)), s)
 }
@@ -69,7 +65,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	switch {
 	case s.Refusal == wire.Forbidden, s.Refusal != 0 && needsRoom(saved, spec):
 		return wire.Result{Status: s.Refusal}
-	case spec.ExpiresAt != 0 && l.time.Earliest > spec.ExpiresAt && (saved != nil || !l.mayBeReplayed(spec)):
+	case spec.ExpiresAt != 0 && l.time.Earliest > spec.ExpiresAt && !l.mayBeReplayed(saved, spec):
 		return wire.Result{Status: wire.AlreadyExpired}
 	case spec.Trigger != nil && !l.CanWatch(spec.ChainID, &spec.Trigger.Probe):
 		// The leader asked too, but before the submissions ahead of this one were applied.
@@ -77,16 +73,18 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	}
 	fresh := l.accept(spec)
 	if saved == nil {
-		if fresh = l.create(fresh); l.version >= 5 && fresh.ExpiredAt(l.time.Earliest) {
-			fresh = l.stop(fresh, fresh.Expiry())
+		fresh = l.create(fresh)
+	} else {
+		fresh.ID, fresh.AcceptedAt = saved.ID, saved.AcceptedAt
+		if l.version >= 5 && saved.Deadline != 0 && getsDefaultDeadline(saved) && getsDefaultDeadline(fresh) {
+			fresh.Deadline = saved.Deadline
 		}
-		return wire.Result{Status: wire.Saved, Order: order.Redact(fresh)}
+		fresh = l.put(saved, fresh)
 	}
-	fresh.ID, fresh.AcceptedAt = saved.ID, saved.AcceptedAt
-	if l.version >= 5 && saved.Deadline != 0 && getsDefaultDeadline(saved) && getsDefaultDeadline(fresh) {
-		fresh.Deadline = saved.Deadline
+	if l.version >= 5 && fresh.ExpiredAt(l.time.Earliest) {
+		fresh = l.stop(fresh, fresh.Expiry())
 	}
-	return wire.Result{Status: wire.Saved, Order: order.Redact(l.put(saved, fresh))}
+	return wire.Result{Status: wire.Saved, Order: order.Redact(fresh)}
 }
 
 // needsRoom is false for a revision that is no larger, so that a full store still lets a stop trail.

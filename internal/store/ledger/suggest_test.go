@@ -66,10 +66,10 @@ func TestEqualSlicesAreSuggestedInTheOrderInWhichTheyWereDue(t *testing.T) {
 	}{
 		"each in its period":                 {mined: []int{0, 1, 2}, want: []int{0, 1, 2}, inTurn: true},
 		"a backlog":                          {mined: []int{3, 3, 4}, want: []int{0, 1, 2}, inTurn: true},
-		"the first have expired":             {mined: []int{20, 20}, want: []int{16, 17}, inTurn: true},
+		"the first have expired":             {mined: []int{20, 20}, want: []int{16, 17}},
 		"a cancelled one was due as well":    {cancelled: []int{0}, mined: []int{1}, want: []int{1}},
 		"only a cancelled one was due":       {cancelled: []int{0}, mined: []int{0, 1}, want: []int{0, 1}, inTurn: true},
-		"mined after the last expiry":        {mined: []int{70}, want: []int{59}, inTurn: true},
+		"mined after the last expiry":        {mined: []int{70}, want: []int{59}},
 		"more transactions than were due":    {mined: []int{0, 0}, want: []int{0, 1}},
 		"keys that differ in more than time": {edit: func(i int, s *order.Spec) { s.MinBlock = uint64(i) }, mined: []int{0}, want: []int{0}},
 	} {

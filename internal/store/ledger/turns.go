@@ -79,7 +79,7 @@ func (m *match) offer(turns []turn, keys []candidate, chosen func(int) bool) {
 		// A signed call can be mined after its expiry, so the key that expired last comes after those that were due.
 		var likely []candidate
 		switch due := func(line []candidate) bool {
-			return len(line) > 0 && (tx.MinedAt == 0 || line[0].NotBefore <= tx.MinedAt.Add(blockTimeSlack))
+			return len(line) > 0 && (tx.MinedAt == 0 || line[0].dueBy(tx.MinedAt))
 		}; {
 		case due(open):
 			likely, open = open[:1:1], open[1:]
@@ -96,7 +96,7 @@ func (m *match) offer(turns []turn, keys []candidate, chosen func(int) bool) {
 }
 
 // inTurn reports whether the turns are no guess: every transaction has a key, the keys differ only in when they run,
-// and those times rule out each key that has none.
+// those times rule out each key that has none, and no key can have the wrong outcome.
 func (m *match) inTurn(turns []turn) bool {
 	taken, times := map[string]bool{}, make([]order.Time, len(turns))
 	for i, t := range turns {
@@ -113,15 +113,23 @@ func (m *match) inTurn(turns []turn) bool {
 			latest, untimed, open = max(latest, c.NotBefore), untimed || c.NotBefore == 0 || c.Trigger != nil, open || !c.stopped
 		}
 	}
+	// An expiry rules out no key, since a call that was signed in time can be mined at any time after.
 	mayHaveRun := func(c candidate) bool {
-		first, _ := slices.BinarySearch(times, c.NotBefore.Add(-blockTimeSlack))
-		if taken[c.Key] || first == len(times) {
+		return !taken[c.Key] && c.dueBy(times[len(times)-1]) && (untimed || c.NotBefore <= latest || c.stopped && open)
+	}
+	return !slices.ContainsFunc(m.keys, mayHaveRun) && m.alike() && (m.endAlike()(m.keys[0].Spec) || m.oneAtATime(times))
+}
+
+func (c candidate) dueBy(minedAt order.Time) bool { return c.NotBefore <= minedAt.Add(blockTimeSlack) }
+
+// oneAtATime reports whether each transaction was mined before the next key fell due, so that it can be no other's.
+func (m *match) oneAtATime(times []order.Time) bool {
+	for i, minedAt := range times {
+		if i+1 < len(m.keys) && m.keys[i+1].dueBy(minedAt) {
 			return false
 		}
-		live := c.ExpiresAt == 0 || times[first] <= c.ExpiresAt
-		return untimed || live && (c.NotBefore <= latest || c.stopped && open)
 	}
-	return !slices.ContainsFunc(m.keys, mayHaveRun) && m.alike()
+	return true
 }
 
 // alike reports whether the keys differ only in when they run, so that it matters how many ran, and not which.
