@@ -22,6 +22,6 @@ I tried to put them to the test: after a run of refusals that cuts did not end, 
 |---|---|---|
 | Today's | 0 | 23 |
 | After 3 s, lift the limit | 90 or more | 348 |
-| After 10 s, take the cuts back (LOSER) | 1 | 55 |
+| After 10 s, take the cuts back (commit 259cfa5) | 1 | 55 |
 
 Both fail `TestProcessesThatShareAQuotaUseMostOfItAndAreMostlyNotRefused`. The second also misses a rate that has fallen so low that refusals no longer form a run.
