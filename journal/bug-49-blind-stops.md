@@ -12,3 +12,5 @@
 A source must speak HTTP/1.1, and may get 512 connections from an executor.
 
 **On real processes** the stops were signed within 1.5 s, 1.1 s and 0.3 s of their price. The three controls pass.
+
+The client that posts webhooks had the same weakness, by reading, and now uses HTTP/1.1 too. `TestAReceiverIsNotOfferedHTTP2` fails without that. It was not tried on real processes with a dead connection.

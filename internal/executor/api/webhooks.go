@@ -69,6 +69,8 @@ func (s *server) keepDelivering(ctx context.Context) {
 // newWebhookClient follows no redirect, so only the configuration says where events go.
 func newWebhookClient() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
+	// With HTTP/1.1 a post that runs out of time closes its connection. With HTTP/2 all would go on using one that is dead.
+	transport.ForceAttemptHTTP2, transport.TLSClientConfig, transport.TLSNextProto = false, nil, nil
 	transport.MaxIdleConnsPerHost, transport.MaxConnsPerHost = postsAtOnce, postsAtOnce
 	return &http.Client{Transport: transport, Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
