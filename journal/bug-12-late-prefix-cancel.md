@@ -28,3 +28,6 @@ Both new clients cancelled 30 of 30 on a cluster of the last release, and so did
 
 - A request with no position, as released clients send. A late one is the same bytes as a fresh one, so the server cannot tell, and refusing it would break those clients. `TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders`.
 - A recovery's steps name no generation. A `begin` that is held up until after the `resume` halts the shard again, and by reading a held `resume` or `release` can act later than its call. There was no attempt yet. `TestOpenBug12ALateTryBeginsNoSecondRecovery`.
+
+**A position from before a restore.** Another independent tester, a model, sent one again after a recovery, and it cancelled a newer order, since IDs are used again. A position now has each shard's generation,
+and with another it cancels nothing and gets 504 `recovering`. `TestAPositionFromBeforeARestoreCancelsNothing` was written after the fix.

@@ -14,5 +14,9 @@
 
 **Cost.** "Cancel all" cannot succeed during a recovery. Cancelling by key does.
 
-**Still open.** Between the resume and a replay's last submission, usually under a second, the call succeeds and misses those orders. The store would have to keep its claims past the resume, and bar those under the prefix. There was no attempt yet.
-`TestOpenBug90ACancellationByPrefixReachesOrdersThatAreYetToBeReplayed`.
+**After the resume.** The first fix ended with the recovery, but lost orders come back only with each replay's last submission. Another independent tester, a model, had a caller that repeated its
+cancellation get 200 in between, and 20 of 20 stops traded. From version 5 the ledger keeps the claimed keys that have no order yet, and a listing is incomplete while one has its prefix.
+A key is let go when it is saved, cancelled or refused for good, or ten minutes after the resume. `TestACancellationByPrefixDoesNotSucceedWhileAnOrderIsYetToBeReplayed` was this part's expected failure, and now passes.
+`TestAListingMayLackAReplayedKeyUntilItIsBackOrLongOverdue` shows that the wait ends.
+
+So an order that got `recovering` and was then abandoned keeps its prefix's cancellations at 504 for those ten minutes, though they cancel all that is known. A client that first replays after the resume is not waited for.

@@ -71,7 +71,7 @@ type List struct {
 	Before order.ID
 }
 
-// Incomplete is the Detail of the answer to a List while the shard recovers, and so may lack orders. Builds of version 4 do not say it.
+// Incomplete is the Detail of the answer to a List that may lack orders, since the shard recovers or a replay has yet to bring them back. Builds of version 4 do not say it.
 const Incomplete = "incomplete"
 
 // Slots reads the orders of a lane's journal in nonce order.
@@ -134,6 +134,8 @@ type Reply struct {
 	Last string
 	// For is the request's By. It stays with the store.
 	For string `msg:"-"`
+	// Generation is the shard's, in the answer to a List. Orders' IDs are used again in the next.
+	Generation uint64
 }
 
 // Problem is why a whole request has no answer.

@@ -8628,8 +8628,8 @@ func (z *Replaced) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Problem))
 	o = msgp.AppendString(o, z.Detail)
@@ -8698,6 +8698,7 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.Last)
+	o = msgp.AppendUint64(o, z.Generation)
 	return
 }
 
@@ -8949,6 +8950,14 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8995,7 +9004,7 @@ func (z *Reply) Msgsize() (s int) {
 	} else {
 		s += z.Place.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.Last)
+	s += msgp.StringPrefixSize + len(z.Last) + msgp.Uint64Size
 	return
 }
 

@@ -68,8 +68,10 @@ func (s *server) lostItsBraces(x *exchange, key string) *client.Problem {
 
 // sweep is a cancellation by prefix in progress.
 type sweep struct {
-	x      *exchange
-	prefix string
+	// generations are those in which the position was taken, if there is one.
+	generations cursor
+	x           *exchange
+	prefix      string
 	// before holds an ID for each shard. Only the orders below it, and their successors, are cancelled.
 	before  cursor
 	mu      sync.Mutex
@@ -92,10 +94,13 @@ func (s *server) cancelPrefix(x *exchange) *client.Problem {
 		return refusal
 	}
 	var valid bool // Without a position, every ID is below it.
-	if w.before, valid = parseCursor(input.Position, s.positionSalt(w.prefix), len(s.Store.Shards)+1); !valid {
+	if w.before, valid = parseCursor(input.Position, s.positionSalt(w.prefix), 2*len(s.Store.Shards)+1); !valid {
 		return fieldProblem(client.CodeInvalidField, "position", "must be one that GET /v1/position gave for this prefix")
 	}
-	w.recovering.Store(input.Position != "" && w.before[len(s.Store.Shards)] != 0)
+	if input.Position != "" {
+		w.recovering.Store(w.before[len(s.Store.Shards)] != 0)
+		w.generations = w.before[len(s.Store.Shards)+1:]
+	}
 	ctx, done := s.whileServing(x)
 	defer done()
 	all, status := s.shardsWith(w.prefix), http.StatusOK
@@ -125,6 +130,9 @@ func (w *sweep) run(ctx context.Context, shard *storeclient.Shard) *client.Probl
 		}
 		if refusal != nil || len(page.Orders) == 0 {
 			return refusal
+		}
+		if w.generations != nil && w.generations[shard.Number] != page.Generation {
+			return problem(client.CodeRecovering, "the store has gone back in time since this position was taken, so it no longer tells old orders from new; cancel the prefix again")
 		}
 		orders := page.Page()
 		keys, refusal := w.reached(ctx, shard, orders)

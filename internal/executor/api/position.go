@@ -12,7 +12,7 @@ import (
 
 // A position is each shard's next order ID, or zero for a shard that it leaves out. A cancellation by prefix
 // that carries one has the same effect whenever it arrives, so it may be retried and hedged. One more number follows,
-// which is not zero if a shard was recovering: orders that it had lost come back after the position.
+// which is not zero if a shard was recovering: orders that it had lost come back after the position. Then come the shards' generations.
 
 func (s *server) positionSalt(prefix string) string { return s.Node.Cluster.ID + " position " + prefix }
 
@@ -26,7 +26,7 @@ func (s *server) position(x *exchange) *client.Problem {
 	if refusal := cmp.Or(badPrefix, badPartial); refusal != nil {
 		return refusal
 	}
-	next := make(cursor, len(s.Store.Shards))
+	next, generations := make(cursor, len(s.Store.Shards)), make(cursor, len(s.Store.Shards))
 	var recovering atomic.Uint64
 	refusals := onEach(s.shardsWith(prefix), func(shard *storeclient.Shard) *client.Problem {
 		const pastEveryKey = "\x7f" // The page is empty, so it takes no share of what may be read.
@@ -37,7 +37,7 @@ func (s *server) position(x *exchange) *client.Problem {
 		if incomplete(page) {
 			recovering.Store(1)
 		}
-		if next[shard.Number] = page.Cursor; page.Cursor == 0 {
+		if next[shard.Number], generations[shard.Number] = page.Cursor, page.Generation; page.Cursor == 0 {
 			return problem(client.CodeNeedsUpgrade, "the leader of shard %d has an older build, which gives no position; list the orders and cancel each by its key", shard.Number)
 		}
 		return nil
@@ -49,6 +49,6 @@ func (s *server) position(x *exchange) *client.Problem {
 	if refusal != nil && (!partial || !slices.Contains(refusals, nil)) {
 		return refusal
 	}
-	x.sendValue(client.Position{Position: slices.Concat(next, cursor{recovering.Load()}).encode(s.positionSalt(prefix)), Partial: refusal != nil})
+	x.sendValue(client.Position{Position: slices.Concat(next, cursor{recovering.Load()}, generations).encode(s.positionSalt(prefix)), Partial: refusal != nil})
 	return nil
 }

@@ -119,3 +119,18 @@ func TestACancellationByPrefixDuringARecoveryIsUnknown(t *testing.T) {
 		})
 	}
 }
+
+func TestAPositionFromBeforeARestoreCancelsNothing(t *testing.T) {
+	r := newRig(t, 1)
+	b := newBook(r, []string{"a"})
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		reply := b.answer(shard, request)
+		if request.List != nil && request.List.Limit > 1 {
+			reply.Generation = 7
+		}
+		return reply
+	})
+	if _, err := r.client().CancelPrefix(t.Context(), "a"); !errors.Is(err, client.ErrUnknown) || len(b.keys) != 1 {
+		t.Errorf("got %v, leaving %q", err, b.keys)
+	}
+}

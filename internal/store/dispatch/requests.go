@@ -134,7 +134,7 @@ func (l *Leader) read(s *session, r *wire.Request) {
 	case r.Events != nil:
 		l.events(s, r)
 	case r.List != nil:
-		l.host.Scan(lister{s.Peer, l.shower(), l.ledger.Recovering()}, r)
+		l.host.Scan(lister{s.Peer, l.shower(), l.ledger.MayLack(r.List.Prefix), l.ledger.Generation()}, r)
 	case r.Find != nil:
 		if o := l.ledger.Unmined(*r.Find); o != nil {
 			l.replyOrder(s, r, o)

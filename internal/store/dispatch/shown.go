@@ -73,10 +73,11 @@ type lister struct {
 	Peer
 	show       func(*order.Order) order.Redacted
 	recovering bool
+	generation uint64
 }
 
 func (p lister) Send(m *wire.Message) {
-	if p.recovering && m.Reply.Problem == 0 {
+	if m.Reply.Generation = p.generation; p.recovering && m.Reply.Problem == 0 {
 		m.Reply.Detail = wire.Incomplete
 	}
 	for i, o := range m.Reply.Orders {

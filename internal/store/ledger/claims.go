@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -13,7 +14,7 @@ const (
 	claimOverhead = 512
 )
 
-// tableRecovery holds the recovery's record under recoveryKey, and then: key → its claims' specs, one after another.
+// tableRecovery holds the recovery's record under recoveryKey, and then: key → its claims' specs, one after another. See also awaitedKey.
 const tableRecovery = 'r'
 
 var recoveryKey = []byte{tableRecovery}
@@ -81,15 +82,26 @@ func (cp *Checkpoint) takeRecovery(r *recovery) {
 		}
 		cp.set(append([]byte{tableRecovery, 0}, key...), value)
 	}
+	for key := range r.unsavedAwaited {
+		if r.awaited.Contains(key) {
+			cp.set(awaitedKey(key), []byte{})
+		} else {
+			cp.set(awaitedKey(key), nil)
+		}
+	}
 	clear(r.unsaved)
+	clear(r.unsavedAwaited)
 }
 
 func (r *recovery) load(disk Disk) {
-	r.claims, r.unsaved = map[string][]claim{}, map[string]struct{}{}
+	r.claims, r.unsaved, r.unsavedAwaited = map[string][]claim{}, map[string]struct{}{}, map[string]struct{}{}
 	for key, value := range scanTable(disk, tableRecovery) {
 		if len(key) == len(recoveryKey) {
 			mustDecode(value, &r.recoveryRecord)
 			continue
+		}
+		if name, awaited := bytes.CutPrefix(key, awaitedKey("")); awaited {
+			r.awaited.Insert(string(name))
 		}
 		for len(value) > 0 {
 			spec := new(order.Spec)

@@ -17,6 +17,7 @@ func (l *Ledger) Corrupt(key string, edit func(*order.Order)) { edit(l.Order(key
 // Records encodes all but the orders. The checksum leaves most of it out.
 func (l *Ledger) Records() []byte {
 	b := encode(encode(nil, &l.meta), &l.recovery.recoveryRecord)
+	b = fmt.Append(b, l.recovery.awaited.Keys())
 	for _, c := range l.sortedChains() {
 		b = fmt.Append(encode(encode(b, &c.Chain), &c.chainRecord), len(c.outside), len(c.triggers.watches))
 		for _, ln := range c.lanes {

@@ -62,6 +62,9 @@ func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
 	if l.Recovering() {
 		l.addClaim(spec)
 	}
+	if l.version >= 5 && saved == nil && l.recovery.claims[spec.Key] != nil {
+		l.recovery.setAwaited(spec.Key, true)
+	}
 	return wire.Result{Status: wire.Recovering}
 }
 

@@ -149,3 +149,25 @@ func TestAReplayedRevisionThatHasExpiredEndsItsOrder(t *testing.T) {
 		r.expect(entry.Key, order.Failed, order.Expired)
 	})
 }
+
+func TestAListingMayLackAReplayedKeyUntilItIsBackOrLongOverdue(t *testing.T) {
+	run(t, func(r *rig) {
+		r.restore()
+		for _, key := range []string{"{back}1", "{cancelled}1", "{abandoned}1"} {
+			r.submit(spec(key), wire.Recovering)
+		}
+		r.fence()
+		r.endRecovery("")
+		if !r.MayLack("{back}") || !r.MayLack("{cancelled}") || r.MayLack("{b}") {
+			r.Fatal("it does not await exactly the replayed keys")
+		}
+		r.submit(spec("{back}1"), wire.Saved)
+		r.cancel("{cancelled}1", wire.NeverExecutes)
+		if r.MayLack("{back}") || r.MayLack("{cancelled}") || !r.MayLack("{abandoned}") {
+			r.Fatal("it does not await exactly the key that is left")
+		}
+		if r.pass(11 * time.Minute); r.MayLack("") {
+			r.Fatal("it waits for ever")
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 // create saves a new order.
 func (l *Ledger) create(o *order.Order) *order.Order {
 	l.meta.LastOrder++
+	l.recovery.setAwaited(o.Spec.Key, false)
 	o.ID, o.AcceptedAt = l.meta.LastOrder, l.now
 	return l.put(nil, o)
 }

@@ -180,6 +180,7 @@ func (l *Ledger) haltForRecovery(begins bool) {
 // keepRecovering ends every command. It goes on with sweeps, halts chains that are new or have been resumed,
 // and moves the fences past what the chains have shown.
 func (l *Ledger) keepRecovering() {
+	l.forgetAwaited()
 	if l.runSweeps(); !l.Recovering() {
 		return
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -55,6 +56,9 @@ type recovery struct {
 	claimBytes, overheadBytes int
 	// unsaved are the keys whose claims have changed since the last checkpoint was taken.
 	unsaved map[string]struct{}
+	// awaited are the claimed keys that have no order yet, and unsavedAwaited those that have entered or left it since the last checkpoint.
+	awaited        btree.Set[string]
+	unsavedAwaited map[string]struct{}
 	// held counts the orders that await their clients.
 	held int
 }

@@ -22,7 +22,11 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	if !l.owns(spec.Key) {
 		return wire.Result{Status: wire.WrongShard}
 	}
-	return l.save(l.catchUp(l.Order(spec.Key)), s)
+	result := l.save(l.catchUp(l.Order(spec.Key)), s)
+	if result.Status == wire.Forbidden || result.Status == wire.AlreadyExpired { // Its client will not try again.
+		l.recovery.setAwaited(spec.Key, false)
+	}
+	return result
 }
 
 // takes reports whether a spec is one that a client can have, at the command's version.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
@@ -34,9 +33,8 @@ func TestACancellationByPrefixIsUnknownWhileARecoveryLasts(t *testing.T) {
 	}
 }
 
-func TestOpenBug90ACancellationByPrefixReachesOrdersThatAreYetToBeReplayed(t *testing.T) {
+func TestACancellationByPrefixDoesNotSucceedWhileAnOrderIsYetToBeReplayed(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, 90)
 	if cancelled, saved := acrossARecovery(t, true); cancelled == nil && saved == nil {
 		t.Error("the cancellation succeeded, and the replay then brought the stop back")
 	}
