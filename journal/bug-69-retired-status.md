@@ -13,3 +13,13 @@
 **On real processes.** `status` was healthy after retiring a key, after deleting a chain, and in the control.
 
 **Cost.** None was found.
+
+## A value that no signer could pay
+
+**Found by** an independent tester, a model. Eight such orders made lanes show `chain_unreachable`, in 343 of 952 samples of my run, and an urgent order waited 2.7 s.
+
+**Cause.** A node's "insufficient funds" is no verdict, and a check with nothing else in it looked like silence.
+
+**Fix.** The check of an order with a value also reads the lane's nonce, so a node that works always answers something. That costs one call a batch.
+
+**Test.** `TestAValueThatNoLaneCanPayIsNoOutage` failed first. On real processes no sample of 900 showed it, in the case or its control, and the urgent orders waited at most 14 ms.

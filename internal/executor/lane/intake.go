@@ -266,6 +266,9 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	}
 	in.limitTests = make([]int, len(items))
 	for i, item := range items {
+		if !item.Spec.Call.Value.IsZero() { // Nodes may refuse to simulate it for want of funds, which alone would look like their silence.
+			j.plan.Nonce(l.state.ID.Signer)
+		}
 		in.limitTests[i] = l.planLimitTest(&j.plan, item.Spec)
 		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
 		if j.plan.Reprice(&in.checks[i], item.Gas); item.Spec.GasLimit == 0 && l.now >= l.simulateAt {

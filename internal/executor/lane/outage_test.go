@@ -192,3 +192,16 @@ func TestCallsWhoseContractAloneCannotBeCheckedAreGivenUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAValueThatNoLaneCanPayIsNoOutage(t *testing.T) {
+	r := newRig(simulatedID)
+	r.alter = spoil("insufficient funds for gas * price + value", ofOrders)
+	spec := &order.Spec{ChainID: simulatedID, GasLimit: callGas}
+	spec.Call.Value.SetUint64(2 * params.Ether)
+	for range 10 {
+		r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{{Order: 1, Spec: spec}}}, r.clock)
+		if r.run(time.Second); r.ready.Health != wire.Healthy {
+			t.Fatalf("the lane says %+v", r.ready)
+		}
+	}
+}
