@@ -19,3 +19,5 @@ On processes, the tester's case and its control passed.
 
 Another independent tester, a model, had both legs trade by another way. The key was adopted with its kept revision, and a later revision with the same call, replayed afterwards, named a set.
 That now wins its set too, unless the operator named the revision that ran. `TestARevisionThatIsReplayedAfterTheAdoptionWinsItsSetUnlessAnotherWasNamed` failed before this.
+
+On processes, that last case and its control passed.

@@ -17,7 +17,7 @@ Counting any request of a token as its replay was rejected: a client that merely
 
 Another independent tester, a model, showed a key trading twice behind an `admin` token. Such a token was awaited only if the ledger had seen it submit,
 and that record goes back in time with the store. Now every token that may submit is awaited, and the record is gone. The test failed before this.
-So other operators' tokens need `--accept-unheard` too, which waives every token.
+So other operators' tokens need `--accept-unheard` too, which waives every token. On processes, that case and its control passed.
 
 ## Still open
 

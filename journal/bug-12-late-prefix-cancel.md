@@ -31,3 +31,5 @@ Both new clients cancelled 30 of 30 on a cluster of the last release, and so did
 
 **A position from before a restore.** Another independent tester, a model, sent one again after a recovery, and it cancelled a newer order, since IDs are used again. A position now has each shard's generation,
 and with another it cancels nothing and gets 504 `recovering`. `TestAPositionFromBeforeARestoreCancelsNothing` was written after the fix.
+
+On processes, that last case and its control passed.

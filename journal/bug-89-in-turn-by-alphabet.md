@@ -24,3 +24,4 @@ Another independent tester, a model, found two more guesses.
   Two cases of the older test asserted that guess, and were changed.
 
 `TestEqualKeysThatEndedDifferentlyAreInTurnOnlyIfEachRanBeforeTheNextWasDue` and those two cases failed before this.
+On processes both cases and their controls passed. The first is now ambiguous, so it was changed to have the operator give the hashes.

@@ -20,3 +20,5 @@ A key is let go when it is saved, cancelled or refused for good, or ten minutes 
 `TestAListingMayLackAReplayedKeyUntilItIsBackOrLongOverdue` shows that the wait ends.
 
 So an order that got `recovering` and was then abandoned keeps its prefix's cancellations at 504 for those ten minutes, though they cancel all that is known. A client that first replays after the resume is not waited for.
+
+On processes, that last case and its control passed.

@@ -19,3 +19,5 @@ On processes, the tester's case and its control passed.
 
 Another independent tester, a model, showed that a lost *revision* which had expired still got 422, and left the kept order held for ever.
 It now replaces an order that is held for its client, and ends it as `expired`. `TestAReplayedRevisionThatHasExpiredEndsItsOrder` failed before this.
+
+On processes, that last case and its control passed.
