@@ -18,3 +18,8 @@ The other team's order waited 0.1 s. Both controls passed.
 
 **Still open.** If an unconfined token gives `risk{a}stop` an `oco` name, the token `{a}` can join that set. Splitting sets by the text before the tag would let both legs of today's brackets trade, and refusing such keys would
 let a new token break other programs' stops. Neither was built. `TestOpenBug16AnOrderOutsideAPrefixIsInNoSetWithThoseInIt`.
+
+## A fault in the fix
+
+An independent tester, a model, found that the stricter rule for `oco` and `exclusive` ran before the key was looked up. After an upgrade, the retry of an order that had traded got 403, which says that nothing was saved.
+That rule now runs with the others that a saved order may break, so the retry gets 200.

@@ -15,3 +15,18 @@ Keeping the refused keys in the ledger would spare the repeats of a failover. It
 **Tests.** `TestAnEventThatIsRefusedHoldsBackOnlyItsOwnKey`, which failed first, and three on simulated time in `outbox_test.go`. The cluster tests of webhooks pass unchanged. A refused key was not run on real processes.
 
 **Cost.** While an event is refused, a failover or an election may repeat all that came after it, and new events wait behind those. Past 100,000 held events the courier stops reading. A dead receiver gets up to 50 posts a second from each shard, where it got one at a time.
+
+## The first fix was not enough, and made other receivers slower
+
+An independent tester, a model, ran it on real processes.
+
+| Receiver | What happened | Cause |
+|---|---|---|
+| Takes 6 s a post, and is down for 3 s once | 9 of 120 were posted. The release posted all. | A slow post never grew the window again. |
+| Fails 5% of posts at random | 1,562 of 4,000, and falling behind. The release kept up. | Every failure halved the window, which grew by one a round. |
+| Refuses a run of 1,000 keys, or hangs on two | No later event came. | Each turn gave up at the same place, and the next began again. |
+| Refuses one key in 20 | A third of the sound events were posted. | A key's retries counted against the receiver until it had taken nothing for 10 s. |
+
+Now the window grows by one for each post taken, shrinks by one for each refused, and halves only at a 429 or a missing answer. A key that fails twice with a success between is at fault itself.
+While the receiver fails, the newest untried key goes first, and a turn does not end while a receiver that answers has unread events to try.
+`TestSoundEventsAreTakenInTimeBesideAReceiversFaults` has these cases, and failed first. All five of the tester's runs now post every sound event. The cost is that a receiver which refuses only one executor, and answers it, waits for a backlog to be tried before another takes over.

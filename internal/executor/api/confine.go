@@ -24,15 +24,13 @@ func (x *exchange) confined(field string) *client.Problem {
 
 func (x *exchange) mayUse(key string) bool { return strings.HasPrefix(key, x.token.Prefix) }
 
-// mayOrder also keeps a token out of others' oco sets and exclusive turns, which go by the tag and not by the whole key.
+// mayOrder is asked before a key is looked up. Rules that a saved order may break belong in mayQueue, so that its retry still gets 200.
 func (x *exchange) mayOrder(spec *order.Spec) *client.Problem {
 	switch {
 	case !x.mayUse(spec.Key):
 		return x.confined("key")
 	case spec.After != "" && !x.mayUse(spec.After):
 		return x.confined("after")
-	case (spec.Exclusive || spec.OCO != "") && !x.mayUse(braced(spec.Key)):
-		return problem(client.CodeForbidden, "exclusive and oco act on every order of a tag, and the token %q does not cover every key that starts with %s", x.token.Name, braced(spec.Key))
 	}
 	return nil
 }
@@ -40,7 +38,11 @@ func (x *exchange) mayOrder(spec *order.Spec) *client.Problem {
 func braced(key string) string { return "{" + order.Tag(key) + "}" }
 
 // mayQueue refuses a tag that the token's holder chose freely. It could be another team's, and a tag's orders share a place in the queue.
+// It also keeps a token out of others' oco sets and exclusive turns, which go by the tag and not by the whole key.
 func (x *exchange) mayQueue(spec *order.Spec) *client.Problem {
+	if (spec.Exclusive || spec.OCO != "") && !x.mayUse(braced(spec.Key)) {
+		return problem(client.CodeForbidden, "exclusive and oco act on every order of a tag, and the token %q does not cover every key that starts with %s", x.token.Name, braced(spec.Key))
+	}
 	before, begun, _ := strings.Cut(x.token.Prefix, "{")
 	if before == "" || begun != "" || order.Tag(spec.Key) == "" {
 		return nil

@@ -19,8 +19,6 @@ const (
 	failureGap = 20 * time.Millisecond
 	// A receiver that has taken nothing for retryFor may be reached by another executor.
 	retryFor = 10 * time.Second
-	// slowPost is the time from which a post suggests that the receiver queues them.
-	slowPost = postTimeout / 3
 )
 
 // letter is one message, and the number of its event.
@@ -38,6 +36,8 @@ type line struct {
 	// failure is the first letter's last. own means that the receiver has since been shown to work.
 	failure error
 	own     bool
+	// takenThen is the outbox's count of letters taken, at that failure.
+	takenThen int
 	// apart means that it is being posted outside the window, since its post may hang.
 	apart bool
 }
@@ -47,7 +47,6 @@ type receipt struct {
 	letter
 	err        error
 	status     int
-	took       time.Duration
 	retryAfter time.Duration
 }
 
@@ -61,14 +60,19 @@ type outbox struct {
 	// fresh lines have a first letter that is untried, and failed ones are in the order in which they fall due. Neither is being posted.
 	fresh, failed []*line
 	retriedLast   bool
-	// posting of window posts are under way. The window halves at a failure, and grows by one when a whole one is taken.
-	posting, postingOwn int
-	window              float64
+	// posting of window posts are under way. The window grows by one with each letter that is taken, and shrinks by one with each that
+	// is refused. It halves at a sign of overload: a 429, or no answer.
+	posting, postingOwn, window int
+	takenCount                  int
+	// backlog is the end of the last page of events that was full, until a later event has been refused.
+	backlog uint64
 	// Nothing is posted before quietUntil, and nothing is retried before retryAt.
 	quietUntil, retryAt time.Time
 	// failure is the last that may be the receiver's, which has taken nothing since failingSince.
 	failure      error
 	failingSince time.Time
+	// status is that failure's, or zero if it had no answer.
+	status int
 	// lastTaken is the letter with the highest number that was taken. testing means that it is being posted again.
 	lastTaken letter
 	testing   bool
@@ -96,6 +100,9 @@ func (o *outbox) add(letters []letter, read uint64) {
 		}
 		o.lines[l.key].letters = append(o.lines[l.key].letters, l)
 	}
+	if read-o.read >= maxPage {
+		o.backlog = read
+	}
 	o.read, o.owed = read, o.owed+len(letters)
 }
 
@@ -104,7 +111,9 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	if o.hopeless || o.testing || now.Before(o.quietUntil) {
 		return l, false
 	}
-	if o.failure != nil && now.Sub(o.failingSince) >= retryFor {
+	// A receiver that answers may take the events that are still unread, and the next turn would only start again.
+	untried := o.backlog != 0 && o.status != 0 && len(o.fresh) > 0
+	if o.failure != nil && now.Sub(o.failingSince) >= retryFor && !untried {
 		// Another executor would repeat all that was taken beyond the cursor. So first see whether only some keys are refused.
 		through, _ := o.progress()
 		o.hopeless = o.lastTaken.number <= through
@@ -114,11 +123,14 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt)
 	var first *line
 	switch {
-	case o.posting == postsAtOnce || o.posting-o.postingOwn >= int(o.window):
+	case o.posting == postsAtOnce || o.posting-o.postingOwn >= o.window:
 		return l, false
 	case mayRetry && o.postingOwn < postsAtOnce/2 && (!o.retriedLast || len(o.fresh) == 0):
 		first, o.failed, o.retriedLast = o.failed[0], o.failed[1:], true
 		o.retryAt = now.Add(failureGap)
+	case len(o.fresh) > 0 && o.failure != nil && o.status != http.StatusTooManyRequests:
+		// Refused keys come in runs, so the newest is the likeliest to be taken.
+		first, o.fresh, o.retriedLast = o.fresh[len(o.fresh)-1], o.fresh[:len(o.fresh)-1], false
 	case len(o.fresh) > 0:
 		first, o.fresh, o.retriedLast = o.fresh[0], o.fresh[1:], false
 	default:
@@ -156,9 +168,7 @@ func (o *outbox) taken(l *line, r receipt) {
 	if o.failure, o.owed = nil, o.owed-1; l.failure != nil {
 		o.retryAt = time.Time{} // The receiver may have been mended.
 	}
-	if r.took < slowPost {
-		o.window = min(o.window+1/o.window, postsAtOnce)
-	}
+	o.window, o.takenCount = min(o.window+1, postsAtOnce), o.takenCount+1
 	if r.number > o.lastTaken.number && !o.testing {
 		o.lastTaken = r.letter
 	}
@@ -170,9 +180,14 @@ func (o *outbox) taken(l *line, r receipt) {
 }
 
 func (o *outbox) refused(l *line, r receipt, now time.Time) {
-	l.failure = fmt.Errorf("the event of %q: %w", r.key, r.err)
-	if l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff); r.status == http.StatusTooManyRequests {
-		l.backoff = min(l.backoff, time.Second/4) // That says little about this key.
+	if r.number > o.backlog {
+		o.backlog = 0
+	}
+	limited := r.status == http.StatusTooManyRequests // That says little about this key.
+	l.own = l.own || l.failure != nil && o.takenCount > l.takenThen && !limited
+	l.failure, l.takenThen = fmt.Errorf("the event of %q: %w", r.key, r.err), o.takenCount
+	if l.backoff = min(cmp.Or(2*l.backoff, retryPause), maxBackoff); limited {
+		l.backoff = min(l.backoff, time.Second/4)
 	}
 	l.due = now.Add(max(l.backoff, r.retryAfter))
 	at, _ := slices.BinarySearchFunc(o.failed, l.due.Add(1), func(other *line, due time.Time) int { return other.due.Compare(due) })
@@ -183,9 +198,11 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 	if o.failure == nil {
 		o.failingSince = now
 	}
-	o.failure, o.window = l.failure, max(o.window/2, 1)
+	if o.failure, o.status, o.window = l.failure, r.status, max(o.window-1, 1); limited || r.status == 0 {
+		o.window = max(o.window/2, 1)
+	}
 	rest := failureGap
-	if r.status == http.StatusTooManyRequests { // That speaks for every key.
+	if limited { // That speaks for every key.
 		rest = max(rest, r.retryAfter)
 	}
 	if until := now.Add(rest); until.After(o.quietUntil) && (o.window == 1 || rest > failureGap) {

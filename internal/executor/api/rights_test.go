@@ -47,6 +47,7 @@ func TestAConfinedTokenStaysOutOfOthersTags(t *testing.T) {
 		{"{a}bot-", orderJSON("{a}bot-1"), 202},
 		{"{a}bot-", orderJSON("{a}bot-1", oco), 403},
 		{"{a}bot-", orderJSON("{a}bot-1", exclusive), 403},
+		{"{a}bot-", orderJSON("{a}bot-saved", exclusive), 200},
 		{"{a}", orderJSON("{a}1", oco, exclusive), 202},
 		{"{a:", orderJSON("{a:1}1", oco, exclusive), 202},
 		{"b-", orderJSON("b-1"), 202},

@@ -262,7 +262,7 @@ func (c *courier) post(ctx context.Context, l letter) receipt {
 	}
 	_, _ = io.CopyN(io.Discard, response.Body, maxHeaderBytes) // Only so that the connection is kept.
 	_ = response.Body.Close()
-	r := receipt{letter: l, status: response.StatusCode, took: time.Since(now)}
+	r := receipt{letter: l, status: response.StatusCode}
 	if response.StatusCode/100 != 2 {
 		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 32) // Zero leaves it to our back-off.
 		r.err, r.retryAfter = fmt.Errorf("the receiver answered %d", response.StatusCode), min(time.Duration(seconds)*time.Second, maxRetryAfter)

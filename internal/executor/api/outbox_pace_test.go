@@ -1,0 +1,114 @@
+package api
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+)
+
+// timedReceiver says how a post that begins at a time is answered, and how much later. A status of zero is no answer.
+type timedReceiver func(l letter, at time.Duration) (status int, took time.Duration)
+
+// courierFor plays a courier on events that arrive at the given times. Each turn that gives up is followed by
+// another from its cursor. It returns the events that were taken.
+func courierFor(period time.Duration, arrivals []time.Duration, answer timedReceiver) map[uint64]bool {
+	type post struct {
+		receipt
+		ends time.Duration
+	}
+	var open []post
+	box, taken := newOutbox(0, false), map[uint64]bool{}
+	for at := time.Duration(0); at < period; at += 5 * time.Millisecond {
+		now := time.Unix(1e9, 0).Add(at)
+		if box.hopeless {
+			through, _ := box.progress()
+			box, open = newOutbox(through, true), nil
+		}
+		var page []letter
+		for n := box.read + 1; box.hasRoom() && len(page) < maxPage && n <= uint64(len(arrivals)) && arrivals[n-1] <= at; n++ {
+			page = append(page, letter{number: n, key: fmt.Sprint(n)})
+		}
+		if page != nil {
+			box.add(page, page[len(page)-1].number)
+		}
+		open = slices.DeleteFunc(open, func(p post) bool {
+			if p.ends <= at {
+				taken[p.number] = taken[p.number] || p.err == nil
+				box.note(p.receipt, now)
+			}
+			return p.ends <= at
+		})
+		for l, ok := box.next(now); ok; l, ok = box.next(now) {
+			status, took := answer(l, at)
+			p := post{receipt{letter: l, status: status}, at + took}
+			if status != http.StatusOK {
+				p.err = errors.New("refused")
+			}
+			open = append(open, p)
+		}
+	}
+	return taken
+}
+
+func steadily(count int, from, every time.Duration) (arrivals []time.Duration) {
+	for i := range count {
+		arrivals = append(arrivals, from+time.Duration(i)*every)
+	}
+	return arrivals
+}
+
+func TestSoundEventsAreTakenInTimeBesideAReceiversFaults(t *testing.T) {
+	const ms = time.Millisecond
+	posts := 0
+	runOf := func(refused int) []time.Duration {
+		return append(steadily(refused, 0, 0), steadily(20, 30*time.Second, 10*ms)...)
+	}
+	for name, c := range map[string]struct {
+		arrivals []time.Duration
+		within   time.Duration
+		// refused events always get status, after took. The others get answer.
+		refused func(number uint64) bool
+		status  int
+		took    time.Duration
+		answer  timedReceiver
+	}{
+		"slow, and down once": {arrivals: steadily(120, 0, 333*ms), within: 60 * time.Second, answer: func(_ letter, at time.Duration) (int, time.Duration) {
+			if at < 3*time.Second {
+				return http.StatusServiceUnavailable, ms
+			}
+			return http.StatusOK, 6 * time.Second
+		}},
+		"one post in 20 fails": {arrivals: steadily(4000, 0, 10*ms), within: 43 * time.Second, answer: func(letter, time.Duration) (int, time.Duration) {
+			if posts++; posts%20 == 0 {
+				return http.StatusInternalServerError, 200 * ms
+			}
+			return http.StatusOK, 200 * ms
+		}},
+		"one key in 20 is refused": {arrivals: steadily(8000, 0, 5*ms), within: 43 * time.Second, refused: func(n uint64) bool { return n%20 == 0 }, status: 500, took: 20 * ms},
+		"a run of 1,000":           {arrivals: runOf(1000), within: 45 * time.Second, refused: func(n uint64) bool { return n <= 1000 }, status: 500, took: ms},
+		"a run of 3,000":           {arrivals: runOf(3000), within: 150 * time.Second, refused: func(n uint64) bool { return n <= 3000 }, status: 500, took: ms},
+		"two keys hang":            {arrivals: runOf(2), within: 70 * time.Second, refused: func(n uint64) bool { return n <= 2 }, took: postTimeout},
+	} {
+		refused := func(n uint64) bool { return c.refused != nil && c.refused(n) }
+		taken := courierFor(c.within, c.arrivals, func(l letter, at time.Duration) (int, time.Duration) {
+			if refused(l.number) {
+				return c.status, c.took
+			} else if c.answer != nil {
+				return c.answer(l, at)
+			}
+			return http.StatusOK, 20 * ms
+		})
+		missing := 0
+		for i := range c.arrivals {
+			if n := uint64(i + 1); !taken[n] && !refused(n) {
+				missing++
+			}
+		}
+		if missing > 0 {
+			t.Errorf("%s: %d were not taken within %s", name, missing, c.within)
+		}
+	}
+}
