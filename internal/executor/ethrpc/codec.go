@@ -55,9 +55,7 @@ func (r *request) call(q *chain.Query) *request {
 	if q.Gas != 0 {
 		r.text(`,"gas":`).quantity(q.Gas)
 	}
-	if q.Price == atBaseFee {
-		r.text(`,"maxFeePerGas":"0x4000000000000000","maxPriorityFeePerGas":"0x0"`)
-	} else if q.Price != 0 {
+	if q.Price != 0 {
 		r.text(`,"gasPrice":`).quantity(q.Price)
 	}
 	return r.text(`}`)

@@ -61,8 +61,6 @@ var witnesses = []string{
 	`1 34 SHL GASPRICE LT @yes JUMPI 0 0 REVERT yes: ; reverts at a price of 2^34 wei`,
 	`0 BALANCE 0 MSTORE 32 0 RETURN`,
 	`CALLER ISZERO @yes JUMPI 0 0 REVERT yes: 32 0 RETURN ; serves only address zero`,
-	`BASEFEE ISZERO @yes JUMPI 0 0 REVERT yes: 32 0 RETURN`,
-	`0 BALANCE @yes JUMPI 0 0 REVERT yes: 32 0 RETURN`,
 }
 
 const (
@@ -75,8 +73,6 @@ const (
 	thrifty
 	burnt
 	oracle
-	needsNoBaseFee
-	needsBurnt
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }
@@ -150,7 +146,7 @@ func probeOf(contract int) chain.Query {
 
 func TestEachCallOfABatchSeesWhatAPlainCallDoes(t *testing.T) {
 	onEveryClient(t, func(t *testing.T, n *witnessNode) {
-		queries := []chain.Query{probeOf(codeSizes), probeOf(gasLeft), probeOf(burnt), probeOf(oracle)}
+		queries := []chain.Query{probeOf(whoCalls), probeOf(pricer), probeOf(codeSizes), probeOf(gasLeft), probeOf(burnt), probeOf(oracle)}
 		for _, contract := range []int{whoCalls, codeSizes, gasLeft} {
 			queries = append(queries, simulation(contract, 300_000, 0), simulation(contract, 300_000, 7))
 		}

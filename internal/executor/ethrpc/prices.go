@@ -16,7 +16,7 @@ import (
 // refuses one whose sender cannot pay, or whose price is under the block's base fee, and neither says anything of the call.
 // It gives one with no limit only the gas that the balance pays for, and a call whose inner call runs out of that reverts.
 func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	priced := func(q *chain.Query) bool { return q.Price != 0 && q.Price != atBaseFee }
+	priced := func(q *chain.Query) bool { return q.Price != 0 }
 	asked, balances := slices.Clip(queries), map[common.Address]int{}
 	for _, q := range queries {
 		if _, listed := balances[q.From]; priced(q) && q.Gas == 0 && !listed {

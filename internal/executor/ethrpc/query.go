@@ -10,9 +10,7 @@ import (
 func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool) {
 	switch q.Kind {
 	case chain.Call:
-		if r.method("eth_call").call(q).pin(at.Hash); q.Price == atBaseFee {
-			r.text(",{").hex(q.From[:]).text(`:{"balance":"0xffffffffffffffffffffffffffffffff"}}`)
-		}
+		r.method("eth_call").call(q).pin(at.Hash)
 	case chain.Estimate:
 		if r.method("eth_estimateGas").call(q); estimateByNumber {
 			r.text(",").quantity(at.Number)

@@ -143,13 +143,11 @@ func (r *refusal) allowance() (gas uint64) {
 // meaning translates the refusal of a query.
 func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
 	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
-	case q.Price == atBaseFee && !r.reverted() && (r.code == codeInvalidParams || r.class() == chain.NoFunds): // It has refused the override, or ignored it.
-		return chain.Unknown, chain.NoMethod
 	case r.code == codeNoMethod, q.Kind == chain.Simulate && r.says("method") && r.code != codeInternal && r.limit() == nil:
 		return chain.Unknown, chain.NoMethod
 	case runs && r.reverted(), q.Kind == chain.Estimate && r.allowance() >= cmp.Or(q.Gas, params.MaxTxGas):
 		return chain.Reverted, 0
-	case runs && r.outOfGas() && (q.From == common.Address{} || q.From == reader):
+	case runs && r.outOfGas() && (q.From == common.Address{}):
 		// A probe has all the gas that the node allows, so it is not worth trying there again.
 		return chain.Reverted, chain.OutOfGas
 	case runs && r.outOfGas(),
