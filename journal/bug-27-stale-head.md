@@ -36,3 +36,9 @@ With 250 ms blocks and polled endpoints, 40 orders took this long from submissio
 |---|---|---|---|---|
 | 100 ms | 114 ms | 220 ms | 254 ms | 370 ms |
 | 300 ms | 314 ms | 653 ms | 454 ms | 1,545 ms |
+
+**Open: beside an endpoint with a cached head.** Another independent tester, a model, had one endpoint of two cache its head for 2 s, and 6 of 12 orders traded on a false precondition. With three endpoints none did.
+The other's newer block is heard before the signature, and nothing is checked on it. `TestOpenBug27ACallIsCheckedOnABlockThatOnlyOneEndpointHas` shows it.
+
+I tried repeating a check when just one endpoint has a newer block. On real processes 5 and 1 of 12 still traded. My guess is that the repeat went to another executor, which was told only the lower number.
+It also took a stop beside a slow endpoint to 838 ms, past the limit of `TestAStopIsSentWithinThreeRoundTripsOfTheSlowerEndpoint`. So it was not kept. Left to try: carry the highest head to the repeat as a second number.

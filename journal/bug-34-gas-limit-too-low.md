@@ -29,3 +29,8 @@ On anvil with the method refused, 3 of 3 orders made no trade before, and none a
 **Cost.** An order without `gas_limit` costs two simulations on each endpoint, where a batch cost an eighth of one for each order. Without the method, a signer's balance,
 an order's `max_fee`, a node's cap on fees and the room in a block must all cover `max_gas`, or the order waits. A chain that charges for the limit and lacks the method charges all of it.
 When the method keeps failing, orders wait about 11 s and then go on.
+
+**Broken again, by one wrong endpoint.** Another independent tester, a model, had one endpoint ignore the limit in `eth_simulateV1`. 10 of 10 orders were confirmed with no trade, even beside two honest endpoints.
+The endpoints' runs were merged by taking the most gas, and a skipped trade uses less. One endpoint that reported all gas as used also held every order, for a chain that "charges for the whole limit".
+Each endpoint's two runs are now held against each other, and a difference on any raises the limit. An order waits for a `gas_limit` only if all report the whole limit as used.
+`TestEachEndpointsTwoRunsAreHeldAgainstEachOther` failed first. The tester's cases and control pass on real processes. The cost is that one wrong endpoint can raise a limit to `max_gas`, and is not named for it.

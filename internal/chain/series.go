@@ -15,6 +15,12 @@ type Run struct {
 	GasUsed   uint64
 }
 
+// Voice is one endpoint's run of a series' first call. Source tells the endpoints apart, and one endpoint's blocks.
+type Voice struct {
+	Source int
+	Run
+}
+
 // NextTime returns the timestamp to expect of the block after one with this timestamp.
 func (p *Profile) NextTime(timestamp uint64) uint64 {
 	return timestamp + uint64(max(p.BlockTime/time.Second, 1))

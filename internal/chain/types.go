@@ -171,7 +171,9 @@ type Answer struct {
 	Alone, Short bool
 	// Earlier, unless nil, is the answer at the newest block that a second endpoint has. A check must pass on both.
 	Earlier *Earlier
-	Runs    []Run
+	// Runs are the worst that any endpoint made, and Voices what each did.
+	Runs   []Run
+	Voices []Voice
 	// Limit, if set, is the node's limit that the query may have met.
 	Limit Limit
 	// FromSource means that a source gave this answer, or failed to, and no node was asked.

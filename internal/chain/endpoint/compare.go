@@ -51,8 +51,11 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 	answer.Agreed, answer.Alone, answer.Lowest = outcome.agreed(), outcome != seconded, answer.Number
 	answer.Short = quorum > 1 && !answer.Agreed
 	for _, v := range full {
-		if !v.by.wrong() {
-			takeWorse(q, &answer, v.value)
+		if v.by.wrong() {
+			continue
+		}
+		if takeWorse(q, &answer, v.value); len(v.value.Runs) > 0 {
+			answer.Voices = append(answer.Voices, chain.Voice{Source: v.by.Place, Run: v.value.Runs[0]})
 		}
 	}
 	return answer, outcome

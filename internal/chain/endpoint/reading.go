@@ -344,6 +344,9 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 			answers[i] = before
 		default:
 			takeWorse(&r.queries[i], &answers[i], &before)
+			for _, voice := range before.Voices {
+				answers[i].Voices = append(answers[i].Voices, chain.Voice{Source: ^voice.Source, Run: voice.Run})
+			}
 			answers[i].Earlier, answers[i].Alone, answers[i].Short = &chain.Earlier{Block: second.block, Answer: before}, before.Alone, before.Short
 		}
 	}

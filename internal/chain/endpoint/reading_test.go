@@ -254,7 +254,8 @@ func TestHonestDifferencesAreNoDispute(t *testing.T) {
 			runs(chain.Run{Succeeded: true, GasUsed: 30}, chain.Run{Succeeded: true, GasUsed: 50}, chain.Run{GasUsed: 10}),
 			runs(chain.Run{Succeeded: true, GasUsed: 70}, chain.Run{GasUsed: 40}, chain.Run{Succeeded: true, GasUsed: 20}),
 			func(a chain.Answer) bool {
-				return slices.Equal(a.Runs, []chain.Run{{Succeeded: true, GasUsed: 70}, {GasUsed: 50}, {GasUsed: 20}})
+				return slices.Equal(a.Runs, []chain.Run{{Succeeded: true, GasUsed: 70}, {GasUsed: 50}, {GasUsed: 20}}) &&
+					slices.Equal(a.Voices, []chain.Voice{{Run: chain.Run{Succeeded: true, GasUsed: 30}}, {Source: 1, Run: chain.Run{Succeeded: true, GasUsed: 70}}})
 			},
 		},
 	} {

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
 
@@ -168,4 +170,33 @@ func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
 	}
 	at := s.places[place]
 	t.Tried, t.Ample, t.Limited = min(t.Tried, s.ample()), run(at.ample), run(at.limited)
+	if t.Ample == nil || t.Limited == nil {
+		return
+	}
+	// A skipped trade uses less gas, so the worst of several endpoints' runs could hide it.
+	switch ample, limited := answers[at.ample].Voices, answers[at.limited].Voices; {
+	case unanimous(ample) && unanimous(limited) && len(ample) == len(limited):
+	case eachAlike(ample, limited):
+		t.Limited = t.Ample
+	default:
+		t.Limited = &chain.Run{}
+	}
+}
+
+func unanimous(voices []chain.Voice) bool {
+	return !slices.ContainsFunc(voices, func(v chain.Voice) bool { return v.Run != voices[0].Run })
+}
+
+// eachAlike reports whether every endpoint that made both runs made them alike, and those are all or at least two.
+func eachAlike(ample, limited []chain.Voice) bool {
+	pairs := 0
+	for _, a := range ample {
+		if i := slices.IndexFunc(limited, func(l chain.Voice) bool { return l.Source == a.Source }); i >= 0 {
+			if limited[i] != a {
+				return false
+			}
+			pairs++
+		}
+	}
+	return pairs >= min(max(len(ample), len(limited)), 2)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -63,5 +64,32 @@ func TestNoFeeBumpIsSignedOnABlockThatTheEndpointsHaveLeft(t *testing.T) {
 	}
 	if bump := r.orders[0].Newest(); bump.Kind != order.FeeBump || len(r.asked) < 2 || bump.Checked.Number < r.asked[len(r.asked)-2] {
 		t.Fatalf("the endpoints served %v, and it signed %+v", r.asked, bump)
+	}
+}
+
+// staleRig is a world in which one endpoint has a newer block when it is first asked, and the other's head stands still.
+type staleRig struct {
+	*rig
+	stale uint64
+}
+
+func (r *staleRig) AskServed(id uint64) {
+	r.replies = append(r.replies, func() {
+		r.head.Number = r.stale + 1
+		r.Served(id, r.stale, true, r.clock)
+	})
+}
+
+func TestOpenBug27ACallIsCheckedOnABlockThatOnlyOneEndpointHas(t *testing.T) {
+	knownbug.Expect(t, 27)
+	inner := newRig(ethereumID)
+	r := &staleRig{inner, inner.head.Number}
+	inner.world = r
+	if r.offer(1); len(r.orders) > 0 {
+		t.Fatalf("it is signed on block %d", r.orders[0].Attempts[0].Checked.Number)
+	}
+	r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{{Order: 1, Spec: &order.Spec{ChainID: ethereumID, GasLimit: callGas}, Served: r.stale}}}, r.clock)
+	if r.run(10 * tick); len(r.orders) != 1 || r.orders[0].Attempts[0].Checked.Number != r.stale+1 {
+		t.Fatalf("its second check signed %d", len(r.orders))
 	}
 }

@@ -134,7 +134,7 @@ func (t *trial) harmEndpoints(d dice, chainID uint64) {
 		simchain.EndpointFaults{FinalStuck: true, SuggestedTip: wildTip}, simchain.Provider(10_000),
 		// Kestrel signs no transaction that a chain without EIP-1559 would take.
 		simchain.EndpointFaults{Dialect: pick(d, slices.DeleteFunc(slices.Clone(simchain.Dialects), isLegacy)...), BatchLimit: pick(d, 0, 10)})
-	t.fault(onChain(chainID, endpoint == simchain.AllEndpoints || !t.hasSpareEndpoint(), "endpoint %d %s for %s", endpoint, describe(faults), span), func() {
+	t.fault(onChain(chainID, endpoint == simchain.AllEndpoints || t.mayHoldOrders(faults), "endpoint %d %s for %s", endpoint, describe(faults), span), func() {
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, endpoint, faults))
 		t.sleep(span)
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, endpoint, simchain.EndpointFaults{}))

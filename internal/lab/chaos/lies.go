@@ -15,14 +15,17 @@ const liar = 1
 
 // spoil gives the liar faults while during runs. Without a third endpoint, orders may wait for it.
 func (t *trial) spoil(chainID uint64, faults simchain.EndpointFaults, during func()) {
-	t.fault(onChain(chainID, !t.hasSpareEndpoint(), "endpoint %d %s", liar, describe(faults)), func() {
+	t.fault(onChain(chainID, t.mayHoldOrders(faults), "endpoint %d %s", liar, describe(faults)), func() {
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, liar, faults))
 		during()
 		t.check(t.chains[chainID].SetEndpointFaults(t.ctx, liar, simchain.EndpointFaults{}))
 	})
 }
 
-func (t *trial) hasSpareEndpoint() bool { return len(t.info.Chains[0].RPC) > 2 }
+// mayHoldOrders reports whether one endpoint's faults can leave the chain short of a second opinion, on which a fee bump waits too.
+func (t *trial) mayHoldOrders(f simchain.EndpointFaults) bool {
+	return len(t.info.Chains[0].RPC) < 3 && (f.Down || f.Paused || f.Lie != "" || f.RateLimit > 0 || f.Delay >= simchain.Duration(time.Second))
+}
 
 // lieAWhile may tell any lie, even while other tracks cut off the honest endpoints.
 func (t *trial) lieAWhile(d dice, chainID uint64, span time.Duration) {
