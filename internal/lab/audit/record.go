@@ -74,7 +74,7 @@ type Setup struct {
 	// Used means that the cluster had orders before the record began. Those are checked only for
 	// their slots.
 	Used bool `json:"used"`
-	// RecoveredAt is when a recovery ended, before the record began. The journals lack its lost transactions and begin
+	// RecoveredAt is when a recovery ended. The journals lack its lost transactions and begin
 	// its fence with no-ops, so nonces that were first used earlier are not held against them.
 	RecoveredAt int64 `json:"recovered_at,omitempty"`
 }
@@ -154,6 +154,11 @@ func (r *Record) Intend(key string, at time.Time) {
 
 // NoteFault notes a fault once it has been undone.
 func (r *Record) NoteFault(f Fault) { r.update(func(n *run) { n.Faults = append(n.Faults, f) }) }
+
+// NoteRecovery notes that a recovery ended during the record.
+func (r *Record) NoteRecovery(ended time.Time) {
+	r.update(func(n *run) { n.Setup.RecoveredAt = nanos(ended) })
+}
 
 func (r *Record) snapshot() run {
 	r.mu.Lock()

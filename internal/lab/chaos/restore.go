@@ -25,10 +25,11 @@ const (
 )
 
 // byLostHistory are the audit's rules that a recovery breaks, since the audit knows of no lost history, fence or
-// adoption, and does not wait for orders to end. The drill judges each key's end in their place.
+// adoption, and does not wait for orders to end. The drill judges each key's end in their place. The rules for
+// a slot's transactions are not among them: those hold for every nonce that is first used after the recovery.
 var byLostHistory = []string{
 	"lost", "never_ended", "confirmed_without_effect", "untrue_reason", "end_changed", "not_linearizable",
-	"second_slot", "not_journaled", "wrong_kind", "journal_changed", "stale_epoch", "unrequested",
+	"second_slot", "journal_changed", "unrequested",
 }
 
 func shortenFences(f *config.File) {
@@ -55,6 +56,7 @@ func (t *trial) drill(lose func()) {
 		cancel()
 	}
 	t.drilled = <-done
+	t.record.NoteRecovery(t.drilled.ResumedAt)
 	t.expect(len(t.drilled.Findings) == 0, "the drill failed")
 	t.expect(t.drilled.Adopted > 0 && t.drilled.LostCancellations > 0,
 		"the stores lost too little to show anything: %d adopted transactions and %d cancellations", t.drilled.Adopted, t.drilled.LostCancellations)

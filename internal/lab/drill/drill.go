@@ -57,8 +57,9 @@ type Result struct {
 	LostCancellations int `json:"lost_cancellations"`
 	Adopted           int `json:"adopted"`
 	// Seconds runs from the first sight of the recovery to its end.
-	Seconds  float64  `json:"seconds"`
-	Findings []string `json:"findings"`
+	Seconds   float64   `json:"seconds"`
+	ResumedAt time.Time `json:"resumed_at"`
+	Findings  []string  `json:"findings"`
 }
 
 func (r *Result) String() string {
@@ -108,7 +109,8 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err := d.recover(ctx); err != nil {
 		return nil, err
 	}
-	d.Seconds = time.Since(d.restoredAt).Seconds()
+	d.ResumedAt = time.Now()
+	d.Seconds = d.ResumedAt.Sub(d.restoredAt).Seconds()
 	d.expectGone(ctx, cursor)
 	d.logf("resumed: submitting every key again, and firing the stops")
 	if err := errors.Join(d.setPrice(ctx, crashPrice), d.finish(ctx)); err != nil {
