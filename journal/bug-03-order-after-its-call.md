@@ -17,3 +17,6 @@ The tester also saw that such an order lacked `held` in the API, because it shar
 **Cost.** One lookup for each new order, which ends at once while the chain has no outside transaction.
 
 On processes, the tester's case and its control passed.
+
+**Still open.** An order that is held on arrival does not hold its `oco` set, so another member is signed on another lane, and both legs can trade. An independent tester, a model, suspected it,
+and `TestOpenBug03AnOrderThatIsHeldOnArrivalHoldsItsOCOSet` shows it in the ledger. It was not run on processes. A fix must make a set wait while any member is suspect, and wake it when that is resolved. There was no time to try that.

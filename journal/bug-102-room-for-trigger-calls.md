@@ -11,3 +11,5 @@
 **Test.** `TestOneTagCannotTakeAllTheRoomForTriggerCalls` fails without the fix. On real processes the other team's stop gets 202, as in the control, and `status` warns.
 
 **Cost and limit.** One tag can have 9,000 distinct calls, not 10,000. A client that uses many tags can still fill the room, now under the warning.
+
+**Still open.** `TestOpenBug102OneTokenWithManyTagsLeavesRoomForTriggerCalls` is expected to fail. One token with a tag for each stop takes all 256 calls of 16 KiB, and another token's first stop is refused. A fix must count the room by token too. There was no time to try that.

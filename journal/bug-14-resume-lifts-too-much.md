@@ -29,3 +29,12 @@ Another independent tester, a model, had a signer that had long been away bring 
 A witness that left within the lost history can still bring back a pause that was lifted later in it.
 
 On processes, that last case and its control passed.
+
+## Still open
+
+Neither was run on processes, and there was no time to attempt a fix.
+
+| Part | Why | Test, expected to fail |
+|---|---|---|
+| The pause of a lane that is newer than the kept state is lost. | Pauses are put back once, before that lane is added again. | `TestOpenBug14ALostPauseOfALaneThatIsNewerThanTheKeptStateComesBack` |
+| If a thief only sent an empty transaction to the key's own address in the lost history, `resume` lifts the halt. An independent tester, a model, suspected it. | The ledger takes it for a lost no-op. Keeping the halt for each of those would leave lanes halted after ordinary recoveries. | `TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted` |

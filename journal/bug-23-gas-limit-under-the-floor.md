@@ -20,3 +20,5 @@ Any other keeps its 25 s, since a rollup's charge may fall. But for ten minutes 
 
 **The first version (ce1eb33) was wrong.** It gave the no-op at once whenever endpoints agreed that the limit was too low. That passed the case above on real processes, before the API refused such orders.
 An independent tester, a model, then raised every transaction's cost for 5 s, and lost 4 of 4 sound orders. None is lost now. The jam itself was not run again on real processes against the second version, since the API now refuses its orders.
+
+**Still open.** `TestOpenBug23AGasLimitThatARollupRefusesHoldsNoLane` is expected to fail. A limit over the floor that a rollup refuses holds its lane for 26 s. Trying every unsimulated limit before signing would prevent it, for one more call each. There was no time to try that.

@@ -35,3 +35,5 @@ With 1 it tells only the lies that a canary shows. So changed, it failed 5 of 30
 A call over one endpoint's gas cap waits, and only `orders_stalled` and its last check show that. Every simulation goes to every endpoint. I did not measure the benchmarks again. `T3` and `C5` now run on three endpoints.
 
 **What one wrong endpoint can still do.** While no other answers, it can have a signed call sent again, or refuse it until it gets a no-op. While the others are behind, it can hide a change in the blocks that they lack.
+
+Neither has a test. In the simulation, a call outlasted 90 s in which the only endpoint that answered acknowledged it and kept nothing. A refusal was not tried.

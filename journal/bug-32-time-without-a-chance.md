@@ -48,3 +48,5 @@ The tester also found three of my changed tests looser than they needed to be, a
   A probe from a free lane would narrow this, and I had no time for it. `TestOpenBug32NodesThatValidateAndPassNothingOnCostNoCall` is expected to fail.
 - Where the endpoints refuse the only contract that any recent order has called, the lane waits, where it used to give the call up after about 40 s. The tester's case of that still shows a gap of 100 s.
   I left it so on purpose: every call shares that trouble, and giving them up is this bug.
+
+`TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked` shows that gap, and is expected to fail.

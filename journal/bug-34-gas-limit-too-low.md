@@ -34,3 +34,5 @@ When the method keeps failing, orders wait about 11 s and then go on.
 The endpoints' runs were merged by taking the most gas, and a skipped trade uses less. One endpoint that reported all gas as used also held every order, for a chain that "charges for the whole limit".
 Each endpoint's two runs are now held against each other, and a difference on any raises the limit. An order waits for a `gas_limit` only if all report the whole limit as used.
 `TestEachEndpointsTwoRunsAreHeldAgainstEachOther` failed first. The tester's cases and control pass on real processes. The cost is that one wrong endpoint can raise a limit to `max_gas`, and is not named for it.
+
+**Still open.** `TestOpenBug34OneEndpointsRunsAloneLowerNoGasLimit` is expected to fail. Where only one of several endpoints has `eth_simulateV1`, its word lowers a limit from `max_gas` to the wide margin. The test shows the lower limit, and not a skipped trade. Giving such calls all of `max_gas` would close it, at the cost above. That was not tried.

@@ -35,3 +35,5 @@ The extra read moved the simulation's random stream, and one scenario on 12 s bl
 
 **Cost.** One more RPC call every 2 s for each chain and shard. A steady stream of short-lived orders keeps an echoed suggestion from falling. A true floor that rises again is learnt up to 15 s later, and meanwhile each call needs a raise.
 If miners want more than the endpoints suggest, an order that expires before a raise is still lost.
+
+**Still open.** `TestOpenBug35AShortLivedOrderIsMinedWhereMinersWantMoreThanNodesSuggest` is expected to fail. Where miners want 20 times the suggested tip, orders that live for 2 s teach no floor, and the eleventh in a row still expires. There was no time to attempt a fix.

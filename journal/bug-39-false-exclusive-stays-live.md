@@ -17,3 +17,5 @@ The two older tests of a reorg under such a failure pass unchanged.
 **Cost and limit.** The note is the leader's alone. After an election the order is checked again, and runs if it passes then. It is still `queued`, so no answer was untrue.
 
 **On real processes** each of the testers' cases passes, and so does its control.
+
+**Still open.** `TestOpenBug39AnExclusiveOrderThatHasFailedItsCheckDoesNotRunAfterAnElection` is expected to fail. After an election the order runs, though its last check had said that it would end. A fix must put the note in the log. There was no time to try that.

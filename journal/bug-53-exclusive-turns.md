@@ -24,3 +24,5 @@ A steady stream of those can still keep it waiting, and the manual says so.
 **Cost.** Plain exclusive orders now wait behind one that names another address, for up to one finality. One whose check cannot be read delays its tag once, by 5 s and two blocks.
 
 **On real processes** each of the testers' cases passes, and so does its control.
+
+**Still open.** `TestOpenBug53UrgentExclusiveOrdersDoNotStarveOneThatWaitsForFinality` is expected to fail. With an urgent exclusive order in each block, one that names another address is still queued after 240 blocks. Letting it go would hold the urgent ones for a finality, so no fix was tried.

@@ -19,3 +19,5 @@
 **On real processes.** The tester's case and its control pass.
 
 **Cost.** The shard is out for about a second. A read that hangs in a listing holds only the saver's lock, and still causes no hand-over. That was read in the code, and not run.
+
+**Still open.** `TestOpenBug59ALeaderWhoseListingHangsHasCauseToHandOver` is expected to fail. It holds the saver's lock for a minute, as a listing's read would, and the store gets neither a handicap nor a task to stall on. It runs no replica and no real listing. A fix must tell a hung read from a long checkpoint. There was no time to try that.

@@ -15,3 +15,5 @@ The second fix needed one more. The fence marks such a stop `fenced`, and a late
 **Limit.** If the stores ran on their old state until that no-op was final, the order has ended before the recovery begins. It is then `nonce_taken` with no successor.
 
 On processes, the tester's case and its control passed. The simulation's rule for successors then failed seed 5359 on the new successor. It now allows that one too: in a recovery, after the model chain has mined a no-op at the nonce.
+
+**Still open.** `TestOpenBug92AStopThatEndedBeforeTheRollbackWasNoticedComesBack` is expected to fail. It shows the limit above, in the ledger. A fix must give a successor to an order that has already ended. There was no time to try that.
