@@ -13,4 +13,7 @@
 
 **Test.** `TestOpenBug83TheCheckerNoticesAGapBeforeHealing` keeps a nonce unused for 120 s, with every node up, and the checker says nothing. Its control, `TestTheCheckerNoticesAGapAfterHealing`, plants the same gap in a healed world, where it is reported.
 
+**Tried, and not kept.** I asserted the limit whether or not the world had healed. Seven scripted tests then failed. The two that I read hold a bump on purpose, with one of two endpoints out, which the manual allows.
+The default seeds all passed, but that shows little, since most have faults for less than 60 s.
+
 **What a fix needs.** A lane's clock must stop only for a fault that touches that lane, so each fault must say which lanes it touches. That is not built, for lack of time.
