@@ -1,6 +1,7 @@
 package sources
 
 import (
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -79,4 +80,18 @@ func TestWatchedFeedsTakeTurnsAndLeaveRoomForChecks(t *testing.T) {
 			t.Fatal(answer.Detail)
 		}
 	}
+}
+
+func TestASourceIsReadAlthoughConnectingAndAnsweringTogetherTakeTooLong(t *testing.T) {
+	t.Parallel()
+	const patience, each = time.Second, 600 * time.Millisecond
+	c := serve(t, patience, func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(each)
+		_, _ = fmt.Fprint(w, "01")
+	})
+	c.link("prices").http.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		time.Sleep(each)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}
+	eventually(t, "a fetch finds an open connection", func() bool { return c.fetch(price("ETH")).Err == nil })
 }

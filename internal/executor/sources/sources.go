@@ -13,8 +13,10 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -124,30 +126,55 @@ func (c *Client) fetch(feed order.Feed) chain.Fetched {
 
 // try fetches a feed, and notes whether it was silent. Only its first silence counts against its source's other feeds.
 func (c *Client) try(feed order.Feed) chain.Fetched {
-	ctx, cancel := context.WithTimeout(c.life, c.patience)
-	defer cancel()
 	via := c.link(feed.Source).http
-	data, err := c.get(ctx, via, feed)
+	got, wasIdle := c.ask(via, feed)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	delete(c.onTrial, feed)
 	whole := order.Feed{Source: feed.Source}
-	if err == nil || ctx.Err() == nil {
+	if !errors.Is(got.Err, c.late) {
 		delete(c.silent, feed)
 		delete(c.silent, whole)
-		return chain.Fetched{Data: data, Err: err}
+		return got
 	}
 	if len(c.silent) >= maxSilent {
 		clear(c.silent)
 	}
-	if !c.isSilent(feed) && !c.isSilent(whole) { // What cut its connection may have cut the idle ones too.
+	if wasIdle && !c.isSilent(feed) && !c.isSilent(whole) { // What cut its connection may have cut the idle ones too.
 		c.tasks.Go(via.CloseIdleConnections)
 	}
 	if !c.isSilent(feed) || c.isSilent(whole) {
 		c.silent[whole] = time.Now()
 	}
 	c.silent[feed] = time.Now()
-	return chain.Fetched{Err: c.late}
+	return got
+}
+
+// ask waits for an answer for the client's patience, and reports whether it asked on a connection that had been idle.
+// The request's own time starts anew once it has a connection. Otherwise a far source would lose each one that it had just been given.
+func (c *Client) ask(via *http.Transport, feed order.Feed) (got chain.Fetched, wasIdle bool) {
+	ctx, cancel := context.WithCancel(c.life)
+	patience, idle, answer := c.patience, new(atomic.Bool), make(chan chain.Fetched, 1)
+	limit := time.AfterFunc(patience, cancel)
+	trace := &httptrace.ClientTrace{GotConn: func(conn httptrace.GotConnInfo) {
+		idle.Store(conn.WasIdle)
+		limit.Reset(patience)
+	}}
+	c.tasks.Go(func() {
+		defer cancel()
+		defer limit.Stop()
+		data, err := c.get(httptrace.WithClientTrace(ctx, trace), via, feed)
+		if err != nil && ctx.Err() != nil {
+			err = c.late
+		}
+		answer <- chain.Fetched{Data: data, Err: err}
+	})
+	select {
+	case got = <-answer:
+	case <-time.After(patience):
+		got.Err = c.late
+	}
+	return got, idle.Load()
 }
 
 func (c *Client) givesNothing(feed order.Feed) bool {
