@@ -11,9 +11,14 @@
 | One run each, on real processes | Calls | No-ops |
 |---|---|---|
 | Counting what is signed ahead | 37,443 | 2,681 |
-| With a margin of 750 ms too, as kept | 37,539 | 1,318 |
+| With a margin of 750 ms too | 37,539 | 1,318 |
+| With that margin, and whole blocks only, as kept | 37,472 | 2,198 |
 | Control, with no expiry | 37,542 | 0 |
 
 **Test.** `TestNoOrderIsSignedThatExpiresBehindWhatIsSignedAlready` fails without the fix.
 
-**Cost and limit.** In a backlog, some orders expire unsigned that would just have landed. The wait is an estimate, so 3% of the slots are still no-ops. The other chain models were not run.
+**Cost and limit.** In a backlog, some orders expire unsigned that would just have landed. The wait is an estimate, so 6% of the slots are still no-ops. The overload was not run on the other chain models.
+
+**A fault of the first fix.** An independent tester, a model, sent 600 orders that outlived Ethereum's next block by 2 s. 36 were mined, in a block that was 71% full, where the release mines 184.
+The wait counted fractions of a block, but a whole budget lands in the next one. Now only whole blocks count, which costs the no-ops in the table.
+`TestABurstThatJustOutlivesTheNextBlockIsSignedLikeOneThatDoesNotExpire` fails without that. On real processes 177 were mined in a full block, and 24 more were signed that missed it.

@@ -162,5 +162,6 @@ func (c *Chain) queueWait(p order.Priority, u usage) time.Duration {
 	if !c.backlog || !c.market.known() || p == order.Urgent {
 		return 0
 	}
-	return lead + time.Duration(u.gas/(c.meter.share*c.market.budget(order.Normal))*float64(c.profile.BlockTime))
+	// Only whole blocks count, since all of the first budget lands in the block that leastWait waits for.
+	return lead + time.Duration(u.gas/(c.meter.share*c.market.budget(order.Normal)))*c.profile.BlockTime
 }

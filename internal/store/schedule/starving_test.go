@@ -133,3 +133,12 @@ func TestNoOrderIsSignedThatExpiresBehindWhatIsSignedAlready(t *testing.T) {
 		t.Fatalf("%d are signed", signed)
 	}
 }
+
+func TestABurstThatJustOutlivesTheNextBlockIsSignedLikeOneThatDoesNotExpire(t *testing.T) {
+	lasting, brief := newRig(8), newRig(8)
+	lasting.flood("burst", 600, order.Spec{})
+	brief.flood("burst", 600, order.Spec{ExpiresAt: brief.clock.Wall.Add(brief.profile.BlockTime + 2*time.Second)})
+	if signed, room := len(brief.sign()), min(len(lasting.sign()), blockGas/orderGas); signed < room*9/10 {
+		t.Fatalf("%d are signed, and the next block has room for %d", signed, room)
+	}
+}
