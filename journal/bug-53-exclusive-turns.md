@@ -25,4 +25,8 @@ A steady stream of those can still keep it waiting, and the manual says so.
 
 **On real processes** each of the testers' cases passes, and so does its control.
 
+**A case that the fix missed.** An independent tester, a model, named a paused lane in one exclusive order. It held the row until each finality, so its tag ran one order for each.
+Such an order now waits for its lane, outside the row. `TestAnExclusiveOrderThatNamesAPausedLaneDoesNotHoldItsTag` fails without that. On real processes the 8 later orders went one in each block, not one in 12 s.
+If the lane is paused while the order already waits for finality, it still holds the row for that one finality.
+
 **Still open.** `TestOpenBug53UrgentExclusiveOrdersDoNotStarveOneThatWaitsForFinality` is expected to fail. With an urgent exclusive order in each block, one that names another address is still queued after 240 blocks. Letting it go would hold the urgent ones for a finality, so no fix was tried.

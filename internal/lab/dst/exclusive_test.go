@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func (w *world) exclusive(c *modelChain) *order.Spec {
@@ -149,4 +150,24 @@ func TestAnExclusiveOrderWithAfterGoesOnceItsPrerequisiteIsFinal(t *testing.T) {
 		require(w.order(stop).HasSlot(), "it is still %s", w.order(stop).State)
 		c.finality = finalityBlocks
 	}, threeKeys, goingEarly, finalByTag)
+}
+
+func TestAnExclusiveOrderThatNamesAPausedLaneDoesNotHoldItsTag(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 1000
+		first := w.twap(c, 1)[0]
+		w.awaitState(order.Sent, first)
+		pinned := w.elsewhere(c, first)
+		lane := order.LaneID{ChainID: c.ID, Signer: *pinned.Signer}
+		w.configure(wire.Configure{Lane: lane, Mode: order.Paused})
+		w.run(time.Second)
+		w.submit(pinned)
+		later := w.twap(c, 4)
+		require(w.until(10*time.Second, func() bool { return w.order(later[3]).HasSlot() }), "the last is still %s", w.order(later[3]).State)
+		w.configure(wire.Configure{Lane: lane, Mode: order.Active})
+		w.run(3 * time.Second)
+		require(!w.order(pinned).HasSlot(), "it went before its tag was final")
+		c.finality = finalityBlocks
+		w.confirms(append(later, pinned)...)
+	}, threeKeys, finalByTag)
 }
