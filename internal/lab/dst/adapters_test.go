@@ -27,3 +27,22 @@ func TestAnOrderThatNamesItsSignerRunsAlthoughTheAdapterBesideThatLaneIsDead(t *
 		require(w.until(10*time.Second, func() bool { return w.order(pinned).HasSlot() }), "it is still %s", w.order(pinned).State)
 	})
 }
+
+func TestASourceThatIsDownForAllDoesNotDelayTheMoveForAnother(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.source.gone = "others"
+		stopOn := func(source string) *order.Spec {
+			stop := w.newOrder(c, 0)
+			stop.Trigger = priceIs(order.Eq, 1)
+			stop.Trigger.Probe.Append = &order.Feed{Source: source, ID: "a"}
+			return stop
+		}
+		stop := stopOn("prices")
+		w.submit(stop, stopOn(c.source.gone))
+		w.run(70 * time.Second)
+		c.source.downFor = w.follower(c)
+		w.run(time.Second)
+		c.price = 1
+		require(w.until(10*time.Second, func() bool { return w.order(stop).HasSlot() }), "it is still %s", w.order(stop).State)
+	}, threeKeys)
+}

@@ -19,6 +19,8 @@ type source struct {
 	fetches int
 	// downFor, if set, is an executor whose own adapter is dead.
 	downFor *host
+	// gone, if set, names a source that is down for all.
+	gone string
 	// delay is added to each fetch.
 	delay time.Duration
 }
@@ -53,7 +55,7 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 	fetched := map[order.Feed]chain.Fetched{}
 	for _, feed := range chain.Feeds(queries) {
 		s.fetches++
-		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches)}); (s.down || asker == s.downFor) && !w.healed {
+		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches)}); (s.down || asker == s.downFor || feed.Source == s.gone) && !w.healed {
 			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
 			w.counts["failed fetches"]++
 		}

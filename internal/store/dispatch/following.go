@@ -48,10 +48,10 @@ func (l *Leader) reviewFollowing() {
 	for _, c := range l.chains {
 		l.reviewRestart(c)
 		l.reviewAdvance(c)
-		l.reviewSight(&c.lease, len(c.unreadable) > 0, func() bool { return l.blindToASource(c) })
+		l.reviewSight(&c.lease, len(c.unreadable) > 0, func() []string { return l.unreadSources(c) })
 		for _, ln := range c.lanes {
 			l.reviewHolder(ln)
-			l.reviewSight(&ln.lease, ln.queue.Unfed(l.now.Monotonic), func() bool { return true })
+			l.reviewSight(&ln.lease, ln.queue.Unfed(l.now.Monotonic), func() []string { return []string{anySource} })
 		}
 	}
 }
