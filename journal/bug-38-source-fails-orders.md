@@ -9,6 +9,8 @@ The oracle stopped, each executor's adapter repeated its own last price, and 40 
 Now only two different answers to one executor, for one part of the order, show that (`evidence/fetches.go`). Every other retry goes back to the first lane, so that an order's own revert still counts soon among many executors.
 `TestAdaptersThatFrozeOnDifferentPricesFailNoOrder` fails without the fix. On real processes 40 of 40 wait and then confirm, as in the control.
 
+That holds only where each executor has one adapter. A later tester, a model, put two behind one URL, frozen on different prices, and 20 of 20 sound orders failed, since any second answer counts as movement. That is open, and has no test or attempt yet.
+
 ## Open: new bytes that the contract refuses
 
 A source that gives ever new bad bytes still fails its due orders. So does one whose price is newer than the head, at a contract that refuses such a price. `TestOpenBug38EverNewBadBytesFailNoOrder` shows it.
