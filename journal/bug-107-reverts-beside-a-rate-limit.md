@@ -7,6 +7,6 @@ With 2 addresses, or 12 such orders a second, they waited about 125 ms. The rele
 
 **Cause,** from reading only. A lane simulates each revert from every address, 64 orders at a time, and nothing limits that work to a share of the endpoints' quota.
 
-**Test.** `TestOpenBug107RevertingOrdersBesideARateLimitDoNotStarveSoundOnes` is expected to fail. With 50 such orders a second, a sound one is unsigned after 5 s.
+**Test.** `TestOpenBug107RevertingOrdersBesideARateLimitDoNotStarveSoundOnes` is expected to fail. With 50 such orders a second, a sound one is unsigned after 5 s. With 2 addresses the same test passes.
 
 **Fix.** There was no time to try one. Those simulations could be given a share of the quota, behind the checks of other orders.
