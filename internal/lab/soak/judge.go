@@ -88,6 +88,8 @@ type court struct {
 	signed, noops map[slot]int64
 	// used holds when a canonical block used each slot.
 	used map[slot]int64
+	// voided holds the slots that a no-op used.
+	voided map[slot]bool
 	// guardLows holds the times at which a head had a low guard.
 	guardLows []Span
 }
@@ -103,6 +105,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 	for _, log := range logs {
 		c := &court{verdict: v, Record: record, chainLog: log, stories: make([]story, len(record.Orders))}
 		c.signed, c.noops, c.used = map[slot]int64{}, map[slot]int64{}, map[slot]int64{}
+		c.voided = map[slot]bool{}
 		c.judgeTransactions()
 		c.judgeBlocks()
 		for _, o := range record.Orders {
@@ -200,6 +203,7 @@ func (c *court) judgeBlocks() {
 					c.breaks("long_gap", "nonce %d of %s on chain %d was first from %s to %s", r.tx.nonce, r.tx.from, c.ID, clock(first), clock(b.Time))
 				}
 			}
+			c.voided[r.tx.slot] = r.tx.call == 0
 			if lastMined[r.tx.from], c.used[r.tx.slot] = b.Time, b.Time; r.tx.order != notOurs {
 				c.stories[r.tx.order].mined, lastOrder = append(c.stories[r.tx.order].mined, r), b.Time
 			}
@@ -338,9 +342,17 @@ func (c *court) judgeEnd(o *Order, e End) {
 		c.fails(o, "failed_with_effect", "it failed as %s at %s, and ran in block %d", e.Reason, clock(e.Seen), s.mined[0].block.Number)
 	case !c.isTrue(o, e):
 		c.fails(o, "untrue_reason", "it failed as %s at %s, with %d transactions%s", e.Reason, clock(e.Seen), len(s.calls), c.where(s))
-	case e.Rearmed && (!o.isStop() || e.Try >= 2 || !slices.Contains([]string{"precondition_failed", "unincludable", "nonce_taken"}, e.Reason)):
+	case e.Rearmed && (!o.isStop() || e.Try >= 2 || !c.allowsRearm(s, e)):
 		c.fails(o, "wrong_rearm", "%v", e)
 	}
+}
+
+// allowsRearm reports whether a stop may get a successor after an end. A taken nonce allows one only if a no-op took it.
+func (c *court) allowsRearm(s story, e End) bool {
+	if e.Reason == "nonce_taken" {
+		return slices.ContainsFunc(s.calls, func(t *tx) bool { return c.voided[t.slot] })
+	}
+	return e.Reason == "precondition_failed" || e.Reason == "unincludable"
 }
 
 func (c *court) where(s story) string {

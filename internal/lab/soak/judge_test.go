@@ -146,6 +146,12 @@ func (w *world) rearmed() *Order {
 	return o
 }
 
+// nonceTaken is a stop that is rearmed after a no-op which the stores had lost.
+func (w *world) nonceTaken() {
+	o := w.rearmed()
+	o.Replayed, o.Ends[0].Reason = true, "nonce_taken"
+}
+
 // pair makes an order, and then the one that it is after.
 func (w *world) pair(end, prerequisiteEnd string) (o, prerequisite *Order) {
 	return w.order(chained, ended(end, 20)), w.order(chained, ended(prerequisiteEnd, 20))
@@ -226,6 +232,8 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			w.order(plain, ended("policy", 5))
 		}},
 		{"signed against the policy", "against_policy", func(w *world) { w.Faults = []Fault{{Span: Span{at(-9), at(9)}, Forbids: true}}; w.run(plain) }},
+		{"a successor after a lost no-op", "", func(w *world) { w.nonceTaken() }},
+		{"a successor though no no-op took the nonce", "wrong_rearm", func(w *world) { w.nonceTaken(); w.mined[31] = nil }},
 		{"a successor that was not asked for", "wrong_rearm", func(w *world) { w.rearmed().Kind = plain }},
 		{"a false precondition", "false_check", func(w *world) { w.move(2, high, low); w.run(guarded) }},
 		{"a false trigger", "false_check", func(w *world) { w.run(stop) }},
