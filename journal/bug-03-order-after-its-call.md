@@ -18,5 +18,13 @@ The tester also saw that such an order lacked `held` in the API, because it shar
 
 On processes, the tester's case and its control passed.
 
-**Still open.** An order that is held on arrival does not hold its `oco` set, so another member is signed on another lane, and both legs can trade. An independent tester, a model, suspected it,
-and `TestOpenBug03AnOrderThatIsHeldOnArrivalHoldsItsOCOSet` shows it in the ledger. It was not run on processes. A fix must make a set wait while any member is suspect, and wake it when that is resolved. There was no time to try that.
+## The rest of the set
+
+An order that was held on arrival did not hold its `oco` set, so another member was signed on another lane, and both legs could trade. An independent tester, a model, suspected it.
+
+From version 5, no member of a set is signed while another is held because it may have run. The ledger indexes such members by set, so the check is one lookup. An adoption then supersedes the others,
+and a dismissal or a reorg lets them go on. Their `last_check` names the held order.
+
+`TestAnOrderThatIsHeldOnArrivalHoldsItsOCOSet` failed before this. On processes, the other leg waited, and then was superseded after `adopt`, or confirmed after `dismiss`.
+
+**Cost.** The other members wait for the operator too, even if the outside transaction reverted, and they can expire meanwhile. A member that was signed before the held one arrived is not stopped.

@@ -26,7 +26,8 @@ On processes, the tester's case of the stolen key and its control passed. The lo
 
 Another independent tester, a model, had a signer that had long been away bring back a pause which was lifted before the backup. Any commit of an earlier generation had passed for lost.
 `Ledger.Lost` now takes only those that are newer than the kept state. `TestAWitnessThatWasAwayBringsBackNoPauseThatWasLifted` failed before this.
-A witness that left within the lost history can still bring back a pause that was lifted later in it.
+A witness that left within the lost history can still bring back a pause that was lifted later in it. A third tester, a model, showed that on processes:
+the chain was paused again after a leader's restart, since `lostRestraints` does not remember the newest lost commit that an earlier leader saw.
 
 On processes, that last case and its control passed.
 

@@ -23,3 +23,14 @@ let a new token break other programs' stops. Neither was built. `TestOpenBug16An
 
 An independent tester, a model, found that the stricter rule for `oco` and `exclusive` ran before the key was looked up. After an upgrade, the retry of an order that had traded got 403, which says that nothing was saved.
 That rule now runs with the others that a saved order may break, so the retry gets 200.
+
+## A fault in that repair
+
+A third tester, a model, found that the refused order now reached a recovery's rules. The token `{a}bot-` submitted its adopted key again with `oco`, or replayed it so, and the set's stop-loss failed as `superseded`.
+
+The API now marks an order whose token may not use its set as `Confined`. From version 5 the ledger takes such an order to name no set, both as a replay and as the repeat of an adopted key, unless the saved order is in that set already.
+Ignoring the set of every refused order would have been shorter. But an order that a new policy forbids may have run in its set, and its other leg would then trade.
+
+`TestAnAdoptedKeyWinsNoSetThatItsTokenMayNotUse` failed before this. `TestTheStoreIsToldOfASetThatATokenMayNotUse` covers the mark. On processes the tester's two cases and their control passed.
+
+**Cost.** One byte for each submission, in requests and in the log. Entries of version 4 keep their effect, so the fault stays until the shard is at version 5.

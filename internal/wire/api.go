@@ -46,6 +46,8 @@ type Submission struct {
 	// Refused means that a rule forbids the order. The key is still looked up, since an earlier
 	// request may have saved it; only if it would be saved now is the answer Forbidden.
 	Refused bool
+	// Confined means that the order is refused, and that its token may not use the oco set that it names.
+	Confined bool
 }
 
 // Get reads one order.

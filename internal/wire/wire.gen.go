@@ -9212,18 +9212,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
-		// array header, size 2
-		o = append(o, 0x92)
-		if z.Submit[za0001].Spec == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Submit[za0001].Spec.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Submit", za0001, "Spec")
-				return
-			}
+		o, err = z.Submit[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Submit", za0001)
+			return
 		}
-		o = msgp.AppendBool(o, z.Submit[za0001].Refused)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Cancel)))
 	for za0002 := range z.Cancel {
@@ -9372,66 +9365,29 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Submit = make([]Submission, zb0002)
 		}
 		for za0001 := range z.Submit {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Submit[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Submit", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Submit[za0001].Spec = nil
-				} else {
-					if z.Submit[za0001].Spec == nil {
-						z.Submit[za0001].Spec = new(order.Spec)
-					}
-					bts, err = z.Submit[za0001].Spec.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Submit", za0001, "Spec")
-						return
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Submit[za0001].Refused, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Submit", za0001, "Refused")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Cancel")
 			return
 		}
-		if zb0004 > z120873c7limitArrays {
+		if zb0003 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Cancel) >= int(zb0004) {
-			z.Cancel = (z.Cancel)[:zb0004]
+		if cap(z.Cancel) >= int(zb0003) {
+			z.Cancel = (z.Cancel)[:zb0003]
 		} else {
-			z.Cancel = make([]string, zb0004)
+			z.Cancel = make([]string, zb0003)
 		}
 		for za0002 := range z.Cancel {
 			z.Cancel[za0002], bts, err = msgp.ReadStringBytes(bts)
@@ -9453,19 +9409,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Get == nil {
 				z.Get = new(Get)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Get")
 				return
 			}
-			for zb0005 > 0 {
+			for zb0004 > 0 {
 				z.Get.Key, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Get", "Key")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				bts, err = z.Get.Wait.UnmarshalMsg(bts)
@@ -9473,7 +9429,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Get", "Wait")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Get.Timeout, bts, err = msgp.ReadDurationBytes(bts)
@@ -9481,10 +9437,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Get", "Timeout")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -9525,19 +9481,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Slots == nil {
 				z.Slots = new(Slots)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Slots")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				bts, err = z.Slots.From.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Slots", "From")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.Slots.Limit, bts, err = msgp.ReadIntBytes(bts)
@@ -9545,10 +9501,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Slots", "Limit")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -9570,19 +9526,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Events == nil {
 				z.Events = new(Events)
 			}
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Events")
 				return
 			}
-			for zb0007 > 0 {
+			for zb0006 > 0 {
 				z.Events.After, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Events", "After")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				z.Events.Limit, bts, err = msgp.ReadIntBytes(bts)
@@ -9590,7 +9546,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Events", "Limit")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
 				z.Events.Timeout, bts, err = msgp.ReadDurationBytes(bts)
@@ -9598,10 +9554,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Events", "Timeout")
 					return
 				}
-				if zb0007--; zb0007 == 0 {
+				if zb0006--; zb0006 == 0 {
 					break
 				}
-				for ; zb0007 > 0; zb0007-- {
+				for ; zb0006 > 0; zb0006-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -9659,20 +9615,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Attempts")
 			return
 		}
-		if zb0008 > z120873c7limitArrays {
+		if zb0007 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Attempts) >= int(zb0008) {
-			z.Attempts = (z.Attempts)[:zb0008]
+		if cap(z.Attempts) >= int(zb0007) {
+			z.Attempts = (z.Attempts)[:zb0007]
 		} else {
-			z.Attempts = make([]order.Slot, zb0008)
+			z.Attempts = make([]order.Slot, zb0007)
 		}
 		for za0003 := range z.Attempts {
 			bts, err = z.Attempts[za0003].UnmarshalMsg(bts)
@@ -9713,19 +9669,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Upgrade == nil {
 				z.Upgrade = new(Upgrade)
 			}
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Upgrade")
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				z.Upgrade.To, bts, err = msgp.ReadUint8Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Upgrade", "To")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Upgrade.DryRun, bts, err = msgp.ReadBoolBytes(bts)
@@ -9733,10 +9689,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Upgrade", "DryRun")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -9818,13 +9774,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Request) Msgsize() (s int) {
 	s = 3 + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Submit {
-		s += 1
-		if z.Submit[za0001].Spec == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Submit[za0001].Spec.Msgsize()
-		}
-		s += msgp.BoolSize
+		s += z.Submit[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Cancel {
@@ -10989,8 +10939,8 @@ func (z *StoreView) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -11001,6 +10951,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Refused)
+	o = msgp.AppendBool(o, z.Confined)
 	return
 }
 
@@ -11040,6 +10991,14 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Confined, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confined")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11060,7 +11019,7 @@ func (z *Submission) Msgsize() (s int) {
 	} else {
 		s += z.Spec.Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

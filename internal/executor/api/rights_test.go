@@ -67,6 +67,21 @@ func TestAConfinedTokenStaysOutOfOthersTags(t *testing.T) {
 	}
 }
 
+func TestTheStoreIsToldOfASetThatATokenMayNotUse(t *testing.T) {
+	for prefix, confined := range map[string]bool{"{a}bot-": true, "{a}": false} {
+		r := confinedRig(t, prefix)
+		r.play(func(shard int, request *wire.Request) *wire.Reply {
+			for _, submission := range request.Submit {
+				if submission.Confined != confined {
+					t.Errorf("with the prefix %s, the store got %+v", prefix, submission)
+				}
+			}
+			return acceptAll(shard, request)
+		})
+		r.expect("POST /v1/orders", orderJSON("{a}bot-1", `"oco":"bracket"`), 202, "")
+	}
+}
+
 func TestAConfinedTokenIsNotToldWhoseOrderItWaitsFor(t *testing.T) {
 	for _, c := range []struct {
 		prefix, other string

@@ -113,7 +113,7 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 		} else {
 			e.refusal = cmp.Or(x.mayQueue(spec), underFloor(spec), forbids(cluster, spec))
 		}
-		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil}
+		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil, Confined: spec.OCO != "" && !x.mayUse(braced(spec.Key))}
 	}
 	var reply *wire.Reply
 	var unsure bool

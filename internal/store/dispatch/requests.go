@@ -68,7 +68,7 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submission, refused []wire.Result) {
 	out = make([]ledger.Submission, len(in))
 	for i, submission := range in {
-		out[i].Spec = submission.Spec
+		out[i].Spec, out[i].Confined = submission.Spec, submission.Confined
 	}
 	for i, submission := range in {
 		if i%prefetch.Run == 0 {

@@ -56,6 +56,8 @@ func (l *Leader) withSibling(o *order.Order) *order.Order {
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, which is ahead of it in its tag", l.schedule.Ahead(o.ID)))
 	case sibling == nil:
 		return o
+	case sibling.Hold != 0:
+		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, of its oco set, which is held because it may already have run", sibling.Spec.Key))
 	case !ofOCO && sibling.State == order.Included:
 		return delayed(o, l.now.Wall, fmt.Sprintf("it waits for %s, an exclusive order of its tag from another address, to be final", sibling.Spec.Key))
 	case !ofOCO:

@@ -227,20 +227,9 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
-		// array header, size 2
-		o = append(o, 0x92)
-		if z.Submit[za0001].Spec == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Submit[za0001].Spec.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Submit", za0001, "Spec")
-				return
-			}
-		}
-		o, err = z.Submit[za0001].Refusal.MarshalMsg(o)
+		o, err = z.Submit[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Submit", za0001, "Refusal")
+			err = msgp.WrapError(err, "Submit", za0001)
 			return
 		}
 	}
@@ -401,62 +390,25 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Submit = make([]Submission, zb0002)
 		}
 		for za0001 := range z.Submit {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Submit[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Submit", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				if msgp.IsNil(bts) {
-					bts, err = msgp.ReadNilBytes(bts)
-					if err != nil {
-						return
-					}
-					z.Submit[za0001].Spec = nil
-				} else {
-					if z.Submit[za0001].Spec == nil {
-						z.Submit[za0001].Spec = new(order.Spec)
-					}
-					bts, err = z.Submit[za0001].Spec.UnmarshalMsg(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Submit", za0001, "Spec")
-						return
-					}
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Submit[za0001].Refusal.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Submit", za0001, "Refusal")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Cancel")
 			return
 		}
-		if cap(z.Cancel) >= int(zb0004) {
-			z.Cancel = (z.Cancel)[:zb0004]
+		if cap(z.Cancel) >= int(zb0003) {
+			z.Cancel = (z.Cancel)[:zb0003]
 		} else {
-			z.Cancel = make([]string, zb0004)
+			z.Cancel = make([]string, zb0003)
 		}
 		for za0002 := range z.Cancel {
 			z.Cancel[za0002], bts, err = msgp.ReadStringBytes(bts)
@@ -525,16 +477,16 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "AddLanes")
 			return
 		}
-		if cap(z.AddLanes) >= int(zb0005) {
-			z.AddLanes = (z.AddLanes)[:zb0005]
+		if cap(z.AddLanes) >= int(zb0004) {
+			z.AddLanes = (z.AddLanes)[:zb0004]
 		} else {
-			z.AddLanes = make([]order.LaneID, zb0005)
+			z.AddLanes = make([]order.LaneID, zb0004)
 		}
 		for za0003 := range z.AddLanes {
 			bts, err = z.AddLanes[za0003].UnmarshalMsg(bts)
@@ -556,19 +508,19 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Grant == nil {
 				z.Grant = new(Grant)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Grant")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				bts, err = z.Grant.Lane.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Grant", "Lane")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.Grant.Holder, bts, err = msgp.ReadStringBytes(bts)
@@ -576,10 +528,10 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Grant", "Holder")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -591,16 +543,16 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Rulings")
 			return
 		}
-		if cap(z.Rulings) >= int(zb0007) {
-			z.Rulings = (z.Rulings)[:zb0007]
+		if cap(z.Rulings) >= int(zb0006) {
+			z.Rulings = (z.Rulings)[:zb0006]
 		} else {
-			z.Rulings = make([]Ruling, zb0007)
+			z.Rulings = make([]Ruling, zb0006)
 		}
 		for za0004 := range z.Rulings {
 			bts, err = z.Rulings[za0004].UnmarshalMsg(bts)
@@ -639,16 +591,16 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Cede")
 			return
 		}
-		if cap(z.Cede) >= int(zb0008) {
-			z.Cede = (z.Cede)[:zb0008]
+		if cap(z.Cede) >= int(zb0007) {
+			z.Cede = (z.Cede)[:zb0007]
 		} else {
-			z.Cede = make([]wire.KeyPlace, zb0008)
+			z.Cede = make([]wire.KeyPlace, zb0007)
 		}
 		for za0005 := range z.Cede {
 			bts, err = z.Cede[za0005].UnmarshalMsg(bts)
@@ -764,19 +716,19 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Stall == nil {
 				z.Stall = new(Stall)
 			}
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Stall")
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				bts, err = z.Stall.Lane.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Stall", "Lane")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				bts, err = z.Stall.Count.UnmarshalMsg(bts)
@@ -784,10 +736,10 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Stall", "Count")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -811,14 +763,14 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			}
 			var field []byte
 			_ = field
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AfterRule")
 				return
 			}
-			for zb0010 > 0 {
-				zb0010--
+			for zb0009 > 0 {
+				zb0009--
 				field, bts, err = msgp.ReadMapKeyZC(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "AfterRule")
@@ -865,13 +817,7 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Op) Msgsize() (s int) {
 	s = 3 + msgp.ArrayHeaderSize
 	for za0001 := range z.Submit {
-		s += 1
-		if z.Submit[za0001].Spec == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Submit[za0001].Spec.Msgsize()
-		}
-		s += z.Submit[za0001].Refusal.Msgsize()
+		s += z.Submit[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Cancel {
@@ -1093,8 +1039,8 @@ func (z *Stall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1109,6 +1055,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Refusal")
 		return
 	}
+	o = msgp.AppendBool(o, z.Confined)
 	return
 }
 
@@ -1148,6 +1095,14 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Confined, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Confined")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1168,6 +1123,6 @@ func (z *Submission) Msgsize() (s int) {
 	} else {
 		s += z.Spec.Msgsize()
 	}
-	s += z.Refusal.Msgsize()
+	s += z.Refusal.Msgsize() + msgp.BoolSize
 	return
 }

@@ -75,6 +75,8 @@ type Submission struct {
 	Spec *order.Spec
 	// Refusal, if set, is the answer should the order not be saved already.
 	Refusal wire.Status
+	// Confined means that the order's token may not use the oco set that it names. It counts from version 5.
+	Confined bool
 }
 
 // Grant gives a lane to an executor, or the following of a whole chain if the signer is zero.

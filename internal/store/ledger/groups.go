@@ -56,7 +56,7 @@ func (l *Ledger) Item(o *order.Order) (item wire.Item, blockedBy string) {
 	prerequisite := l.slotToFollow(o.Spec)
 	if o.Spec.OCO != "" {
 		// An included member may yet be reorged into its call, so only its end lets the next go.
-		if g := l.group(ocoGroup(o.Spec)); g.Won || len(l.notFinal(g.Slots)) > 0 {
+		if g := l.group(ocoGroup(o.Spec)); g.Won || len(l.notFinal(g.Slots)) > 0 || l.doubtedMember(ocoGroup(o.Spec)) != nil {
 			return item, ocoGroup(o.Spec)
 		}
 	}
@@ -98,6 +98,9 @@ func (l *Ledger) Sibling(o *order.Order) (sibling *order.Order, ofOCO bool) {
 		if holder := l.At(slot); holder != nil && (sibling == nil || holder.State == order.Sent) {
 			sibling = holder
 		}
+	}
+	if sibling == nil {
+		sibling = l.doubtedMember(name)
 	}
 	return sibling, name != tagGroup(o.Spec)
 }
@@ -186,23 +189,39 @@ func (l *Ledger) catchUp(o *order.Order) *order.Order {
 	return o
 }
 
-func (l *Ledger) joinOCO(o *order.Order) {
+// setIndex lists orders by their oco sets.
+type setIndex map[string]*btree.Set[order.ID]
+
+func (m setIndex) join(o *order.Order) {
 	if o.Spec.OCO == "" {
 		return
 	}
 	name := ocoGroup(o.Spec)
-	if l.ocoSets[name] == nil {
-		l.ocoSets[name] = new(btree.Set[order.ID])
+	if m[name] == nil {
+		m[name] = new(btree.Set[order.ID])
 	}
-	l.ocoSets[name].Insert(o.ID)
+	m[name].Insert(o.ID)
 }
 
-func (l *Ledger) leaveOCO(o *order.Order) {
+func (m setIndex) leave(o *order.Order) {
 	if o.Spec.OCO == "" {
 		return
 	}
 	name := ocoGroup(o.Spec)
-	if l.ocoSets[name].Delete(o.ID); l.ocoSets[name].Len() == 0 {
-		delete(l.ocoSets, name)
+	if m[name].Delete(o.ID); m[name].Len() == 0 {
+		delete(m, name)
 	}
+}
+
+// holdsSet reports whether an order may have won its set as an outside transaction. o may be nil.
+func holdsSet(o *order.Order) bool { return resident(o) && heldInDoubt(o) }
+
+// doubtedMember returns an order of a set that may have run as an outside transaction, or nil.
+func (l *Ledger) doubtedMember(name string) *order.Order {
+	set := l.ocoDoubts[name]
+	if set == nil || max(l.version, l.Version()) < 5 {
+		return nil
+	}
+	id, _ := set.Min()
+	return l.order(id)
 }

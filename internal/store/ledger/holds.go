@@ -54,13 +54,13 @@ func (l *Ledger) claimIfSignedInVain(o *order.Order) {
 
 // replay answers the submission of a key that may have run. Every call that the key is known with
 // is kept, to suggest the key for an outside transaction that made it.
-func (l *Ledger) replay(saved *order.Order, spec *order.Spec) wire.Result {
+func (l *Ledger) replay(saved *order.Order, spec, credited *order.Spec) wire.Result {
 	if saved != nil && saved.Failure == nil && compareSaved(saved, spec) == wire.AlreadySaved {
 		return wire.Result{Status: wire.AlreadySaved, Order: order.Redact(l.release(saved))}
 	}
 	// A revision waits too, since it is too late if the order has run.
 	if l.Recovering() {
-		l.addClaim(spec)
+		l.addClaim(credited)
 	}
 	if l.version >= 5 && saved == nil && l.recovery.claims[spec.Key] != nil {
 		l.recovery.setAwaited(spec.Key, true)
@@ -100,6 +100,9 @@ func (l *Ledger) endDoubt(o *order.Order) {
 			l.start(o)
 		default:
 			o.Hold = order.Unclaimed
+			if l.version >= 5 && o.Spec.ExpiresAt != 0 && l.recovery.revised(o.Spec) { // That revision may have a later expiry.
+				o.Deadline = max(o.Deadline, l.now.Add(replayGrace))
+			}
 		}
 	})
 }

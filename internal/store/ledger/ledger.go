@@ -49,7 +49,8 @@ type Ledger struct {
 
 	// These index the orders that are in memory for certain. Only reindex changes them.
 	timers     *btree.BTreeG[timer]
-	ocoSets    map[string]*btree.Set[order.ID]
+	ocoSets    setIndex
+	ocoDoubts  setIndex
 	dependents dependents
 	// unsettled means that some lane may have final slots whose orders have not ended.
 	unsettled bool

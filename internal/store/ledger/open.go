@@ -5,8 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -21,7 +19,8 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		orders:     orderCache{byID: entries{}},
 		groups:     map[string]*cachedGroup{},
 		timers:     NewTree(timer.before),
-		ocoSets:    map[string]*btree.Set[order.ID]{},
+		ocoSets:    setIndex{},
+		ocoDoubts:  setIndex{},
 		dependents: dependents{byPrerequisite: map[string]map[order.ID]struct{}{}, unagreed: map[order.ID]struct{}{}},
 	}
 	if value := disk.Get([]byte{tableMeta}); value != nil {

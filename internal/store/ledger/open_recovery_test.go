@@ -9,23 +9,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestOpenBug03AnOrderThatIsHeldOnArrivalHoldsItsOCOSet(t *testing.T) {
-	knownbug.Expect(t, 3)
-	r := newRig(t, ledger.Format, false)
-	stop, take := spec("{t}stop", oco), spec("{t}take", oco)
-	hash := r.ranOutside(stop)
-	r.finalize()
-	r.submit(stop, wire.Saved)
-	r.submit(take, wire.Saved)
-	r.expect(stop.Key, order.Waiting, "")
-	r.do(ledger.Op{Journal: r.write(laneB, take.Key, order.Original)})
-	if r.Order(take.Key).HasSlot() {
-		t.Error("the other leg is signed, though the stop may have run")
-	}
-	r.adopt(stop.Key, hash, "")
-	r.expect(take.Key, order.Failed, order.Superseded)
-}
-
 // To the ledger, this is the same as a no-op that the lost history signed.
 func TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted(t *testing.T) {
 	knownbug.Expect(t, 14)
@@ -53,5 +36,35 @@ func TestOpenBug92AStopThatEndedBeforeTheRollbackWasNoticedComesBack(t *testing.
 	r.endRecovery("")
 	if o := r.Order(stop.Key); o.Successor == "" {
 		t.Errorf("it is %s as %s, with no successor", o.State, o.Failure.Reason)
+	}
+}
+
+func TestOpenBug106AStopThatALostRevisionTookOutOfItsSetIsNotSuperseded(t *testing.T) {
+	knownbug.Expect(t, 106)
+	r := newRig(t, ledger.Format, false)
+	take := spec("{t}take", oco)
+	r.submit(spec("{t}stop", oco), wire.Saved)
+	r.submit(take, wire.Saved)
+	r.restore()
+	hash := r.ranOutside(take)
+	r.submit(spec("{t}stop", revisedOnce), wire.Recovering)
+	r.fence()
+	r.adopt(take.Key, hash, "")
+	r.endRecovery("")
+	r.submit(spec("{t}stop", revisedOnce), wire.Saved)
+}
+
+func TestOpenBug89EqualOrdersWithoutTimesAreNotGivenTransactionsByTheAlphabet(t *testing.T) {
+	knownbug.Expect(t, 89)
+	r := newRig(t, ledger.Format, false)
+	r.restore()
+	for i, key := range []string{"buy-9", "buy-10"} {
+		r.submit(spec(key, calling(spec("buy"))), wire.Recovering)
+		b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, order.Nonce(i), spec("buy").Call))
+		b.Time = uint64(r.now.Std().Unix()) + 6*uint64(i)
+		r.observe(wire.Observation{Blocks: []wire.Block{b}})
+	}
+	if page, _ := r.Suggest(&wire.ListOutside{Limit: 10}); page[0].InTurn && page[0].Keys[0] != "buy-9" {
+		t.Errorf("the first transaction is in turn for %s", page[0].Keys[0])
 	}
 }

@@ -86,14 +86,20 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 	l.rewatch(old, fresh)
 	l.dependents.changed(old, fresh)
 	l.recovery.countHeld(old, fresh)
+	if holdsSet(old) {
+		l.ocoDoubts.leave(old)
+	}
+	if holdsSet(fresh) {
+		l.ocoDoubts.join(fresh)
+	}
 	if resident(old) && resident(fresh) && old.Spec == fresh.Spec {
 		return
 	}
 	if resident(old) {
-		l.leaveOCO(old)
+		l.ocoSets.leave(old)
 	}
 	if resident(fresh) {
-		l.joinOCO(fresh)
+		l.ocoSets.join(fresh)
 	}
 }
 

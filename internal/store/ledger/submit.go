@@ -56,9 +56,9 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	case l.awaitsHold(saved):
 		return wire.Result{Status: wire.Overloaded}
 	case l.mayHaveRun(saved):
-		return l.replay(saved, spec)
+		return l.replay(saved, spec, l.credited(saved, s))
 	case saved != nil && saved.Adoption != nil:
-		return l.repeatAdopted(saved, spec)
+		return l.repeatAdopted(saved, l.credited(saved, s))
 	case saved != nil:
 		if status := compareSaved(saved, spec); status == wire.AlreadySaved {
 			return wire.Result{Status: status, Order: order.Redact(l.release(saved))}
@@ -89,6 +89,17 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 		fresh = l.stop(fresh, fresh.Expiry())
 	}
 	return wire.Result{Status: wire.Saved, Order: order.Redact(fresh)}
+}
+
+// credited returns the spec with which a submitted key may be taken to have run. It names no set that the token may not use,
+// since an adoption would end that set's other members.
+func (l *Ledger) credited(saved *order.Order, s Submission) *order.Spec {
+	if l.version < 5 || !s.Confined || saved != nil && saved.Spec.OCO == s.Spec.OCO {
+		return s.Spec
+	}
+	alone := *s.Spec
+	alone.OCO = ""
+	return &alone
 }
 
 // needsRoom is false for a revision that is no larger, so that a full store still lets a stop trail.
@@ -138,7 +149,7 @@ func (l *Ledger) start(o *order.Order) {
 	if _, o.Dependency = l.prerequisite(o.Spec); o.Dependency.Waits() || o.Spec.NotBefore > l.time.Earliest {
 		o.State, o.Scheduled = order.Waiting, true
 	}
-	if o.Dependency == order.Settling {
+	if o.Dependency == order.Settling || l.version >= 5 && o.Spec.ExpiresAt != 0 { // endDoubt may have put it off.
 		o.Deadline = o.Spec.ExpiresAt
 	}
 }

@@ -1,0 +1,23 @@
+# Bug 106: after a restore, a stop was ended by terms that a lost revision had replaced
+
+**Found by** an independent tester, a model. The last release has it too.
+
+**How it showed.** In both cases the client replayed its revision in time, and got 409 `too_late`.
+
+- The revision had put off the stop's expiry by a day. The old expiry passed during the recovery, and at `resume` the stop failed as `expired`.
+- The revision had taken the stop out of its `oco` set, whose other member then traded. Adopting that member failed the stop as `superseded`.
+
+**Cause.** A recovery only notes a replayed revision, which is saved when its client submits it again after the end. Until then the timers and `supersede` go by the kept terms.
+
+**Fix of the first,** from version 5. When a recovery ends, an order with an expiry and a later replayed revision stays held for at least ten minutes. If it is released under its old terms, it gets its old expiry back, so it is never signed late.
+
+**Test.** `TestAnExpiryThatALostRevisionPutOffEndsNothing` failed before the fix. On processes the tester's case and its control passed.
+
+**Cost.** If the client never returns, the order expires up to ten minutes late, and shows that later `deadline`.
+
+## Still open
+
+The second case, which `TestOpenBug106AStopThatALostRevisionTookOutOfItsSetIsNotSuperseded` shows. The ledger cannot tell a revision that the lost history accepted from one that was first sent after the other member had won.
+Believing the second kind would let both legs trade. A fix would have to ask the operator, and there was no time to try that.
+
+By reading, an order with the default deadline still expires by it, though a lost revision gave it a later `expires_at`. That was not run.
