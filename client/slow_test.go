@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -13,11 +14,13 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 // slowLink is a transport whose requests and replies all share one link of 2 Mbit/s, a packet at a time.
 type slowLink struct {
 	serve http.Handler
+	frame func(io.Reader) io.Reader
 	mu    sync.Mutex
 	free  time.Time
 }
@@ -48,12 +51,25 @@ func (l *slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	reply := httptest.NewRecorder()
 	l.serve.ServeHTTP(reply, httptest.NewRequestWithContext(r.Context(), r.Method, r.URL.String(), strings.NewReader(string(body))))
-	return &http.Response{StatusCode: reply.Code, Body: io.NopCloser(linkReader{l, reply.Body, r.Context()})}, nil
+	return &http.Response{StatusCode: reply.Code, Body: io.NopCloser(l.frame(linkReader{l, reply.Body, r.Context()}))}, nil
 }
 
-func overSlowLink(t *testing.T, serve http.HandlerFunc, use func(context.Context, *client.Client) error) {
+func plain(r io.Reader) io.Reader   { return r }
+func chunked(r io.Reader) io.Reader { return filling{r} }
+
+// filling is a body that returns only once the buffer is full, as a chunked one does.
+type filling struct{ io.Reader }
+
+func (f filling) Read(p []byte) (n int, err error) {
+	if n, err = io.ReadFull(f.Reader, p); errors.Is(err, io.ErrUnexpectedEOF) {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func overSlowLink(t *testing.T, frame func(io.Reader) io.Reader, serve http.HandlerFunc, use func(context.Context, *client.Client) error) {
 	synctest.Test(t, func(t *testing.T) {
-		c, _ := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c"}, Transport: &slowLink{serve: serve}})
+		c, _ := client.New(client.Config{URLs: []string{"http://a", "http://b", "http://c"}, Transport: &slowLink{serve: serve, frame: frame}})
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
 		if err := use(ctx, c); err != nil {
@@ -67,14 +83,21 @@ func TestABatchFinishesOnASlowLink(t *testing.T) {
 	for i := range orders {
 		orders[i] = client.Request{Key: fmt.Sprint(i), Data: make([]byte, 1000)}
 	}
-	overSlowLink(t, answerBatch(), func(ctx context.Context, c *client.Client) error {
+	overSlowLink(t, plain, answerBatch(), func(ctx context.Context, c *client.Client) error {
 		_, err := c.SubmitBatch(ctx, orders)
 		return err
 	})
 }
 
-func TestAPageFinishesOnASlowLink(t *testing.T) {
-	overSlowLink(t, page(200, "application/json", `{"orders":[]`+strings.Repeat(" ", 3<<20)+`}`), func(ctx context.Context, c *client.Client) (err error) {
+func TestAPageFinishesOnASlowLink(t *testing.T) { readPage(t, plain) }
+
+func TestOpenBug64AChunkedPageFinishesOnASlowLink(t *testing.T) {
+	knownbug.Expect(t, 64)
+	readPage(t, chunked)
+}
+
+func readPage(t *testing.T, frame func(io.Reader) io.Reader) {
+	overSlowLink(t, frame, page(200, "application/json", `{"orders":[]`+strings.Repeat(" ", 3<<20)+`}`), func(ctx context.Context, c *client.Client) (err error) {
 		for _, err = range c.Orders(ctx, "") {
 			break
 		}

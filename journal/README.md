@@ -106,6 +106,11 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [80](bug-80-beyond-the-fault-model.md) | Bug 80 (open): a reorg of a final block, a sole endpoint, and wrong clocks |
 | [81](bug-81-limits-of-security.md) | Limits of security |
 | [82](bug-82-real-chains-and-balancers.md) | Cases of real chains, and balancers with a node on a lost fork |
+| [83](bug-83-lenient-simulation.md) | The simulation was kinder than the world |
+| [84](bug-84-excused-gaps.md) | Bug 84 (open): the audit and `gap-promise` excuse too much |
+| [85](bug-85-lenient-soak.md) | The soak's judge excused failures that it had found |
+| [86](bug-86-unnoticed-safeguards.md) | Fault runs do not notice the loss of two safeguards |
+| [87](bug-87-model-chain-runs.md) | Runs on model chains fail or are eased, and CI makes none |
 | [88](bug-88-empty-manifest.md) | An idle store gave out a state with an empty manifest |
 | [89](bug-89-in-turn-by-alphabet.md) | `adopt --in-turn` chose among equal orders by the alphabet |
 | [90](bug-90-prefix-cancel-in-recovery.md) | During a recovery, a cancellation by prefix said that nothing would execute |
@@ -123,3 +128,6 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [102](bug-102-room-for-trigger-calls.md) | One tag could fill the room for trigger calls |
 | [103](bug-103-rate-limited-receiver.md) | A receiver behind a rate limit got mostly repeats |
 | [104](bug-104-warning-of-a-former-follower.md) | A former follower kept `endpoints_disagree` for good |
+| [105](bug-105-call-from-another-shard.md) | Bug 105 (open): a call that is sent by hand from another shard's address holds no order |
+| [106](bug-106-replaced-terms.md) | After a restore, a stop was ended by terms that a lost revision had replaced |
+| [107](bug-107-reverts-beside-a-rate-limit.md) | Beside a rate limit, reverting orders starve sound ones (open) |

@@ -42,6 +42,12 @@ An independent tester, a model, broke the first version in five ways on real pro
 
 The tester also found three of my changed tests looser than they needed to be, and a case missing. The simulation's checker now gives an ignored call 60 s of its own only after about as many as the 60 s can try.
 
+## What a second tester found
+
+Another independent tester, a model, showed that those changes give up sound orders. An executor whose sends all failed kept its lane and lost its call, and when 95% of all sends failed, 1 to 5 of 280 orders were lost.
+Another lane's mined transaction counts as proof against a call, even while the holder's own test goes unanswered. It shows only that some executor could send once.
+This is open, and `TestOpenBug32AHolderWhoseSendsAllFailGivesUpNoCallWhileOtherLanesAreMined` is expected to fail. Commit fe83f48, which is not merged, undoes that rule and lost no order in three runs.
+
 ## Still open
 
 - An outage of sends behind nodes that still validate costs the first refused lane its call. Only a valid transaction could tell it from a refusal of that call, and the lane's own no-op ends the order.

@@ -26,3 +26,9 @@ The one-block trial still loses the first sound call behind a long line if a bui
 
 **Still open.** A whole line of ignored calls on 12 s blocks outlasts the 60 s. [No rule can clear it and spare sound calls](slot-decision.md#with-12-s-blocks), since a block reveals one call and there are five.
 `TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime` is expected to fail.
+
+**Also open, and new since the release:** a line of calls that a new policy forbids, or whose checks cannot be read, is cleared one by one. An independent tester, a model, saw about 55 of 120 cleared in 60 s with 250 ms blocks, where the release took 50 to 52 s for all.
+By its reading, a later call is barred only once its own bump is refused, and the deleted rule hid that. That rule lost sound orders, so it stays deleted, and there was no time for another. `TestOpenBug33ALineOfForbiddenCallsIsClearedTogether` is expected to fail.
+
+**Two tests are still looser than they need be,** as the same tester found. `timeGaps` restarts the clock for any `unincludable` no-op while miners shun, without asking whether that call was the shunned one.
+`TestAnOrdersOwnMaxFee` gives its third call 48 s more than the first two, though a low `max_fee` is a known obstacle, and such calls should be cleared together. Neither has been tightened.

@@ -17,3 +17,6 @@ A 404 for every unknown key was rejected: released clients would take it for "no
 **Tests.** `TestCancellingAKeyThatNamesNoOrderSaysSo` and `TestAPrerequisiteThatStaysUnknownIsWarnedOf`. Both failed first. The command's words are checked on a real cluster in `TestOnARealCluster`. The other two were not run on real processes.
 
 **Cost.** A read for each of the key's characters when curl cancels an unknown key. An exit that is submitted over a minute before its entry makes `status` degraded. Any other typing slip still gets 200, and the caller must look at the field.
+
+**Still open.** An independent tester, a model, showed that curl without `-g` still gets 200, with `unknown_key` and a hint, if the tag is not at the start of the key or the order has ended.
+Trying every place for both braces would take thousands of reads. `TestOpenBug45CurlsCancellationOfAKeyWithALaterTagIsNoSuccess` shows it.

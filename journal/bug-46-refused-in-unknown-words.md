@@ -23,3 +23,6 @@ The lane now repeats its last stop again if its head is linked to the store's, a
 
 **Still open:** such nodes, at a first nonce or after a revert, with no traffic on any other lane. `TestOpenBug46ALoneCallIsClearedWhereADecoyGetsUnknownWordsToo` is expected to fail.
 The decoy also extends [an open part of bug 32](bug-32-time-without-a-chance.md#still-open) to first nonces.
+
+**Also open, and caused by the fix for bug 32:** a refused lane yields to an earlier one with no bound. An independent tester, a model, had nodes refuse everything from one address, and one call of a later lane, with no other traffic.
+That gap was open after 85 s, where it had taken 30 s. `TestOpenBug46ALaneDoesNotYieldForEver` is expected to fail. It shows the lane's half: a fix in the leader would need its test there.

@@ -33,3 +33,6 @@ All 41 now pass, and `TestABlockCountsAlthoughTheBumpThatItCausedIsStillOnItsWay
 | Recoveries of 61 to 128 s, on seven seeds | They fail at a40bbd0. At their limit, six had finished the recovery and had an ordinary call stuck, so two waits seem to add up. I did not trace them further. They pass now, but any change redraws a seed, so that shows nothing. | None: I have no case that repeats. |
 
 An idle chain with 12 s blocks is probed too slowly for the 60 s, by the rules' arithmetic. I did not run that.
+
+**A test that a probe broke.** On a very busy machine, the cascade on anvil made no block for 17 s, and its audit found a transaction that belonged to no order. A pause of 20 s with one call open showed a probe to be such a transaction.
+That audit now accepts one if the journal has it as `fenced`, and it is an empty transfer to its own sender.

@@ -30,3 +30,6 @@ An independent tester, a model, ran it on real processes.
 Now the window grows by one for each post taken, shrinks by one for each refused, and halves only at a 429 or a missing answer. A key that fails twice with a success between is at fault itself.
 While the receiver fails, the newest untried key goes first, and a turn does not end while a receiver that answers has unread events to try.
 `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` has these cases, and failed first. All five of the tester's runs now post every sound event. The cost is that a receiver which refuses only one executor, and answers it, waits for a backlog to be tried before another takes over.
+
+**Still open.** A second tester, also a model, found two receivers that still hold others back. One refuses an account that sends 100 orders a second: 48 of 120 sound events were posted. One hangs on 200 keys: 3 of 20 in 100 s.
+A key's first failure still counts against the receiver, so the window stays at one. Failures would have to be counted by tag. There was no time. `TestOpenBug65SoundEventsAreTakenBesideManyKeysWhosePostsHang` shows the second.

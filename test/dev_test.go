@@ -2,6 +2,7 @@ package test_test
 
 import (
 	"bytes"
+	"maps"
 	"math/big"
 	"os"
 	"os/exec"
@@ -161,11 +162,23 @@ func (d *dev) audit() {
 			paid.Add(paid, o.Value.Big())
 		}
 	}
+	maps.DeleteFunc(unexplained, d.probes)
 	fills, balance := d.fillsOn(d.node.Client), must.Get(d.node.BalanceAt(d.ctx(), payee, nil))
 	if len(unexplained) > 0 || trades != fills || paid.Cmp(balance) != 0 {
 		d.t.Fatalf("%d transactions belong to no order; %d trades confirmed and %d filled; %s wei confirmed and %s paid",
 			len(unexplained), trades, fills, paid, balance)
 	}
+}
+
+// probes reports whether a transaction is a journaled no-op with which a free lane tested a chain that made no block for a while.
+func (d *dev) probes(hash common.Hash, tx mined) bool {
+	o, err := d.api.Transaction(d.ctx(), hash)
+	return err == nil && o.Failure != nil && o.Failure.Reason == "fenced" &&
+		strings.Contains(o.Failure.Detail, "tests whether the chain makes blocks") && isNoop(tx)
+}
+
+func isNoop(tx mined) bool {
+	return *tx.To() == tx.from && tx.Value().Sign() == 0 && len(tx.Data()) == 0
 }
 
 func agrees(o *client.Order, tx mined) bool {
@@ -175,7 +188,7 @@ func agrees(o *client.Order, tx mined) bool {
 		return false
 	}
 	if o.Outcome == "noop" {
-		return o.State == client.Failed && *tx.To() == tx.from && tx.Value().Sign() == 0 && len(tx.Data()) == 0
+		return o.State == client.Failed && isNoop(tx)
 	}
 	sameCall := *tx.To() == o.To && tx.Value().Cmp(o.Value.Big()) == 0 && bytes.Equal(tx.Data(), o.Data)
 	return sameCall && (r.Status == types.ReceiptStatusSuccessful) == (o.State == client.Confirmed)

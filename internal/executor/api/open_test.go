@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -71,5 +72,24 @@ func TestOpenBug91ARestoreDuringAReplaysLastSubmissionGetsNoOldHistory(t *testin
 	c := must.Get(client.New(client.Config{URLs: []string{server.URL}, HedgeAfter: patience}))
 	if _, _ = c.Replay(t.Context(), client.History{Orders: []client.Request{{Key: "k"}}}); batches.Load() > 2 {
 		t.Error("the retry vouched for an order of the old history in the new recovery")
+	}
+}
+
+func TestOpenBug45CurlsCancellationOfAKeyWithALaterTagIsNoSuccess(t *testing.T) {
+	knownbug.Expect(t, 45)
+	r := newRig(t, 1)
+	r.play(func(_ int, request *wire.Request) *wire.Reply {
+		switch {
+		case request.Cancel != nil:
+			barred := &order.Order{Spec: order.Tombstone(request.Cancel[0]), State: order.Failed, Failure: &order.Failure{Reason: order.Cancelled}}
+			return &wire.Reply{Results: []wire.Result{{Status: wire.NeverExecutes, Order: order.Redact(barred)}}}
+		case request.Get.Key == "stop-{acct-17}":
+			return &wire.Reply{Orders: []order.Redacted{order.Redact(openOrder(request.Get.Key))}}
+		}
+		return &wire.Reply{}
+	})
+	request := r.request("POST /v1/orders/stop-acct-17/cancel", "")
+	if request.Header.Set("User-Agent", "curl/8.5.0"); r.send(request).status == http.StatusOK {
+		t.Error("it got 200, and the order that was meant is still live")
 	}
 }

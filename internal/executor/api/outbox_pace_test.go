@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 // timedReceiver says how a post that begins at a time is answered, and how much later. A status of zero is no answer.
@@ -109,6 +111,22 @@ func TestSoundEventsAreTakenInTimeBesideAReceiversFaults(t *testing.T) {
 		}
 		if missing > 0 {
 			t.Errorf("%s: %d were not taken within %s", name, missing, c.within)
+		}
+	}
+}
+
+func TestOpenBug65SoundEventsAreTakenBesideManyKeysWhosePostsHang(t *testing.T) {
+	knownbug.Expect(t, 65)
+	const hanging, sound = 200, 20
+	taken := courierFor(100*time.Second, append(steadily(hanging, 0, 0), steadily(sound, 30*time.Second, time.Second)...), func(l letter, _ time.Duration) (int, time.Duration) {
+		if l.number <= hanging {
+			return 0, postTimeout
+		}
+		return http.StatusOK, time.Millisecond
+	})
+	for n := uint64(hanging + 1); n <= hanging+sound; n++ {
+		if !taken[n] {
+			t.Fatalf("event %d was not taken within 100 s", n)
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -54,5 +56,36 @@ func TestOpenBug34OneEndpointsRunsAloneLowerNoGasLimit(t *testing.T) {
 		if gas, _ := r.limit(); gas != 0 && gas < r.cfg.Policy.MaxGas {
 			t.Fatalf("it is signed with %d gas, and would get %d without that endpoint", gas, r.cfg.Policy.MaxGas)
 		}
+	}
+}
+
+// The earlier lane's no-op is refused too, so the leader never ceases to say that this one yields.
+func TestOpenBug46ALaneDoesNotYieldForEver(t *testing.T) {
+	knownbug.Expect(t, 46)
+	r := newRig(simulatedID)
+	r.node, r.stranger = r.answering(chain.Unanswered), func(*types.Transaction) chain.Class { return chain.NoFunds }
+	r.offer(1)
+	r.state.Progress = &wire.Progress{Yields: true}
+	if r.run(time.Minute); !r.hasNoop(0) {
+		t.Error("it keeps its nonce")
+	}
+}
+
+func TestOpenBug33ALineOfForbiddenCallsIsClearedTogether(t *testing.T) {
+	knownbug.Expect(t, 33)
+	r := newRig(simulatedID)
+	r.mines = func(o *order.Order) bool { return o.Newest().Kind == order.Noop }
+	r.offer(120)
+	r.forbidsBumps = true
+	if r.run(time.Minute); r.state.Lane.Mined < r.state.Lane.Next {
+		t.Errorf("after 60 s, %d of %d are cleared", r.state.Lane.Mined, r.state.Lane.Next)
+	}
+}
+
+// Another lane's transaction may have gone through another executor, or by luck.
+func TestOpenBug32AHolderWhoseSendsAllFailGivesUpNoCallWhileOtherLanesAreMined(t *testing.T) {
+	knownbug.Expect(t, 32)
+	if refuses(chain.Unanswered, func(r *rig) wire.Progress { return wire.Progress{Taken: r.head.Number} }) {
+		t.Error("it is given up")
 	}
 }
