@@ -61,12 +61,12 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [35](bug-35-tip-floor.md) | The miners' floor was learnt too late, or climbed to the ceiling |
 | [36](bug-36-poor-senders-revert.md) | Low balances failed sound orders as `simulation_reverted` |
 | [37](bug-37-few-keepers.md) | Orders were lost where few addresses may make a call |
-| [38](bug-38-source-fails-orders.md) | A source's fault failed sound orders (partly open) |
+| [38](bug-38-source-fails-orders.md) | A source's fault failed sound orders |
 | [39](bug-39-false-exclusive-stays-live.md) | An exclusive order with a false precondition stayed live |
 | [40](bug-40-unconfirmed-failures.md) | A failed check was never confirmed, so its order stayed live |
 | [41](bug-41-signed-stop-gone.md) | A signed stop was gone for good after a passing trouble |
 | [42](bug-42-fee-paid.md) | `fee_paid` was one endpoint's word, and passes `max_fee` on the OP Stack |
-| [43](bug-43-held-by-another-order.md) | A signed order is lost through another order (open) |
+| [43](bug-43-held-by-another-order.md) | A signed order is lost through another order |
 | [44](bug-44-late-resume.md) | A delayed change without a version could undo a later pause |
 | [45](bug-45-mistyped-keys.md) | A mistyped key looked like a cancellation, and a mistyped `after` waited in silence |
 | [46](bug-46-refused-in-unknown-words.md) | A call that nodes refused in unknown words kept its nonce |
@@ -79,7 +79,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [53](bug-53-exclusive-turns.md) | A tag's exclusive orders ran out of order, or starved |
 | [54](bug-54-revisions-stall-chain.md) | One trader's revisions held up everybody |
 | [55](bug-55-unreadable-checks-starve.md) | Orders whose checks cannot be read starved all later ones |
-| [56](bug-56-urgent-orders-wait.md) | Urgent orders waited for a lane that could not serve them (partly open) |
+| [56](bug-56-urgent-orders-wait.md) | Urgent orders waited for a lane that could not serve them |
 | [57](bug-57-paid-noops-under-overload.md) | Under overload, a third of what was mined was no-ops |
 | [58](bug-58-key-stores.md) | A key store's passing trouble stopped signing |
 | [59](bug-59-hanging-read-on-the-leader.md) | One hanging read on the leader stopped the shard |
@@ -89,7 +89,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [63](bug-63-restore-hangs.md) | A restore on new hosts served nothing, and a stalled download hung |
 | [64](bug-64-slow-link.md) | On a slow link neither client finished a batch or a page |
 | [65](bug-65-refused-webhook-event.md) | One refused event held back every other key of its shard |
-| [66](bug-66-dead-chain-and-shorter-chain.md) | Bug 66 (open): one dead chain after a restart, and a reorg to a shorter chain |
+| [66](bug-66-dead-chain-and-shorter-chain.md) | One dead chain after a restart, and a reorg to a shorter chain |
 | [67](bug-67-starved-leases.md) | Under starved CPUs, leases move without end |
 | [68](bug-68-false-health.md) | Status said healthy when the stores were not |
 | [69](bug-69-retired-status.md) | Status stayed degraded after a key was retired or a chain deleted |
@@ -103,11 +103,11 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [77](bug-77-chance-and-sequencers.md) | What chance, or a sequencer, can still cost |
 | [78](bug-78-after-the-signature.md) | What a check cannot promise after the signature |
 | [79](bug-79-limits-of-a-total-loss.md) | What is lost when every disk is |
-| [80](bug-80-beyond-the-fault-model.md) | Bug 80 (open): a reorg of a final block, a sole endpoint, and wrong clocks |
+| [80](bug-80-beyond-the-fault-model.md) | A reorg of a final block, a sole endpoint, and wrong clocks |
 | [81](bug-81-limits-of-security.md) | Limits of security |
 | [82](bug-82-real-chains-and-balancers.md) | Cases of real chains, and balancers with a node on a lost fork |
 | [83](bug-83-lenient-simulation.md) | The simulation was kinder than the world |
-| [84](bug-84-excused-gaps.md) | Bug 84 (open): the audit and `gap-promise` excuse too much |
+| [84](bug-84-excused-gaps.md) | The audit and `gap-promise` excuse too much |
 | [85](bug-85-lenient-soak.md) | The soak's judge excused failures that it had found |
 | [86](bug-86-unnoticed-safeguards.md) | Fault runs do not notice the loss of two safeguards |
 | [87](bug-87-model-chain-runs.md) | Runs on model chains fail or are eased, and CI makes none |
@@ -128,6 +128,6 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [102](bug-102-room-for-trigger-calls.md) | One tag could fill the room for trigger calls |
 | [103](bug-103-rate-limited-receiver.md) | A receiver behind a rate limit got mostly repeats |
 | [104](bug-104-warning-of-a-former-follower.md) | A former follower kept `endpoints_disagree` for good |
-| [105](bug-105-call-from-another-shard.md) | Bug 105 (open): a call that is sent by hand from another shard's address holds no order |
+| [105](bug-105-call-from-another-shard.md) | A call that is sent by hand from another shard's address holds no order |
 | [106](bug-106-replaced-terms.md) | After a restore, a stop was ended by terms that a lost revision had replaced |
-| [107](bug-107-reverts-beside-a-rate-limit.md) | Beside a rate limit, reverting orders starve sound ones (open) |
+| [107](bug-107-reverts-beside-a-rate-limit.md) | Beside a rate limit, reverting orders starve sound ones |

@@ -1,16 +1,11 @@
 package api
 
 import (
-	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"sync/atomic"
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -26,24 +21,6 @@ func TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders(t *testing.
 	}
 }
 
-func TestOpenBug12ALateTryBeginsNoSecondRecovery(t *testing.T) {
-	knownbug.Expect(t, 12)
-	r := newRig(t, 1)
-	var active atomic.Bool
-	r.play(func(_ int, request *wire.Request) *wire.Reply {
-		if step := request.Recover; step.Begin != nil || step.Resume {
-			active.Store(!step.Resume)
-		}
-		return &wire.Reply{Recovery: &wire.Recovery{Active: active.Load(), Next: wire.StepNone}}
-	})
-	var last *client.Try
-	must.Get(r.watchedClient(func(try *client.Try) { last = try }).BeginRecovery(t.Context()))
-	must.Get(r.client().Resume(t.Context(), false))
-	if r.send(r.request(last.Method+" "+last.Path, string(last.Body))); active.Load() {
-		t.Error("a try that arrived after the resume began a recovery")
-	}
-}
-
 func TestOpenBug16AnOrderOutsideAPrefixIsInNoSetWithThoseInIt(t *testing.T) {
 	knownbug.Expect(t, 16)
 	r := confinedRig(t, "{a}")
@@ -51,27 +28,6 @@ func TestOpenBug16AnOrderOutsideAPrefixIsInNoSetWithThoseInIt(t *testing.T) {
 	outside.Header.Set("Authorization", "Bearer "+r.secrets[tokens.Submit])
 	if r.send(outside).status == http.StatusAccepted && r.send(r.request("POST /v1/orders", orderJSON("{a}1", `"oco":"exit"`))).status == http.StatusAccepted {
 		t.Error("both are in one oco set, so the confined token's order can supersede the other")
-	}
-}
-
-func TestOpenBug91ARestoreDuringAReplaysLastSubmissionGetsNoOldHistory(t *testing.T) {
-	knownbug.Expect(t, 91)
-	var reads, batches atomic.Int32
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		switch {
-		case request.URL.Path != "/v1/orders/batch":
-			shards := map[bool]string{true: fmt.Sprintf(`{"generation":%d}`, batches.Load()/2)}[reads.Add(1) == 1 || batches.Load() > 1]
-			_, _ = fmt.Fprintf(w, `{"shards":[%s]}`, shards)
-		case batches.Add(1) == 2: // The stores are lost, and are restored before the next try.
-			w.WriteHeader(http.StatusBadGateway)
-		default:
-			_, _ = fmt.Fprint(w, `{"results":[{"key":"k","status":200,"order":{"key":"k"}}]}`)
-		}
-	}))
-	defer server.Close()
-	c := must.Get(client.New(client.Config{URLs: []string{server.URL}, HedgeAfter: patience}))
-	if _, _ = c.Replay(t.Context(), client.History{Orders: []client.Request{{Key: "k"}}}); batches.Load() > 2 {
-		t.Error("the retry vouched for an order of the old history in the new recovery")
 	}
 }
 

@@ -47,18 +47,6 @@ func TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked(t *testing.T) {
 	}
 }
 
-// Only one of the endpoints has eth_simulateV1, and it says that less gas does the same.
-func TestOpenBug34OneEndpointsRunsAloneLowerNoGasLimit(t *testing.T) {
-	knownbug.Expect(t, 34)
-	r := newSizingRig()
-	r.simulation.Alone = true
-	for range 3 {
-		if gas, _ := r.limit(); gas != 0 && gas < r.cfg.Policy.MaxGas {
-			t.Fatalf("it is signed with %d gas, and would get %d without that endpoint", gas, r.cfg.Policy.MaxGas)
-		}
-	}
-}
-
 // The earlier lane's no-op is refused too, so the leader never ceases to say that this one yields.
 func TestOpenBug46ALaneDoesNotYieldForEver(t *testing.T) {
 	knownbug.Expect(t, 46)

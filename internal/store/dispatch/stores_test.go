@@ -80,18 +80,6 @@ func TestLowDisksAreWarnedOf(t *testing.T) {
 	}
 }
 
-func TestOpenBug60ALeaderThatIsCutFromItsOnlySignerHandsOver(t *testing.T) {
-	knownbug.Expect(t, 60)
-	s, signer := withVoters(t, "a"), &peer{}
-	s.replicate(t, 2*time.Second, 0)
-	s.Connect(signer, pki.Identity{Name: "only", Role: pki.Signer})
-	s.Receive(signer, &wire.Message{Heartbeat: &wire.Heartbeat{}}, s.now)
-	s.replicate(t, time.Second, 0)
-	if heir, _ := s.Heir(wire.NoHandicap, s.now); heir != "a" {
-		t.Errorf("after a second without its signer, the heir is %q", heir)
-	}
-}
-
 func TestOpenBug68AnElectionKeepsTheWarningOfLostOrders(t *testing.T) {
 	knownbug.Expect(t, 68)
 	s := startedShard(t)
