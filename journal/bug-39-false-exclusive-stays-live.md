@@ -14,8 +14,18 @@ Holding the whole tag until the order had ended would have been simpler. It was 
 **Tests.** `TestAFalseExclusiveOrderFailsWhileLaterOnesKeepComing` and `TestAFalseExclusiveOrderNeitherRunsNorHoldsItsTagWhileItWaitsForFinality` fail without the fix.
 The two older tests of a reorg under such a failure pass unchanged.
 
-**Cost and limit.** The note is the leader's alone. After an election the order is checked again, and runs if it passes then. It is still `queued`, so no answer was untrue.
-
 **On real processes** each of the testers' cases passes, and so does its control.
 
-**Still open.** `TestOpenBug39AnExclusiveOrderThatHasFailedItsCheckDoesNotRunAfterAnElection` is expected to fail. After an election the order runs, though its last check had said that it would end. A fix must put the note in the log. There was no time to try that.
+## After an election it ran
+
+The note was the leader's alone. The next leader checked the order again, and it ran although its last check had said that it would end.
+
+From version 5 the note is part of that last check, in the log: the failure, and each order that the check followed with the block that it was in. Whoever leads compares those with the ledger (`ledger/doom.go`), so a reorg between two terms counts too.
+A reorg that lifts the note now replaces the last check. Before, a signed order could still say that it was about to end.
+
+Slots would not do in place of orders: the ledger forgets whose a final slot was, and a new leader could not tell whether it had moved.
+
+`TestAnExclusiveOrderThatHasFailedItsCheckDoesNotRunAfterAnElection` and `TestAnExclusiveOrderThatHasFailedItsCheckStartsAfreshIfAReorgFollowsAnElection` fail without the fix.
+On real processes the leader was killed and the price then moved. The order failed once its tag was final, as with no election. The build before the fix traded it.
+
+**Cost.** One more field in a stored last check. At version 4 the note is still the leader's alone.

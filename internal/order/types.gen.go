@@ -1135,6 +1135,124 @@ func (z Dependency) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Doom) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, string(z.Failure.Reason))
+	o = msgp.AppendString(o, z.Failure.Detail)
+	o = msgp.AppendString(o, z.Failure.RevertData)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.After)))
+	for za0001 := range z.After {
+		o, err = z.After[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "After", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Doom) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		for zb0002 > 0 {
+			{
+				var zb0003 string
+				zb0003, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Failure", "Reason")
+					return
+				}
+				z.Failure.Reason = Reason(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Failure.Detail, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failure", "Detail")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Failure.RevertData, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Failure", "RevertData")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if cap(z.After) >= int(zb0004) {
+			z.After = (z.After)[:zb0004]
+		} else {
+			z.After = make([]Predecessor, zb0004)
+		}
+		for za0001 := range z.After {
+			bts, err = z.After[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "After", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Doom) Msgsize() (s int) {
+	s = 1 + 1 + msgp.StringPrefixSize + len(string(z.Failure.Reason)) + msgp.StringPrefixSize + len(z.Failure.Detail) + msgp.StringPrefixSize + len(z.Failure.RevertData) + msgp.ArrayHeaderSize
+	for za0001 := range z.After {
+		s += z.After[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Epoch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint64(o, uint64(z))
@@ -2106,8 +2224,8 @@ func (z *LaneID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LastCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendInt64(o, int64(z.At))
 	o, err = z.Failure.MarshalMsg(o)
@@ -2116,6 +2234,15 @@ func (z *LastCheck) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, int64(z.RestUntil))
+	if z.Doom == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Doom.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Doom")
+			return
+		}
+	}
 	return
 }
 
@@ -2168,6 +2295,25 @@ func (z *LastCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Doom = nil
+		} else {
+			if z.Doom == nil {
+				z.Doom = new(Doom)
+			}
+			bts, err = z.Doom.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doom")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2183,6 +2329,11 @@ func (z *LastCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LastCheck) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size + z.Failure.Msgsize() + msgp.Int64Size
+	if z.Doom == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Doom.Msgsize()
+	}
 	return
 }
 
@@ -2818,6 +2969,96 @@ func (z *Owner) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Owner) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Predecessor) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, uint64(z.Order))
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Block.Number)
+	o, err = (*packedHash)(&z.Block.Hash).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Block", "Hash")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Predecessor) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Order")
+				return
+			}
+			z.Order = ID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		for zb0003 > 0 {
+			z.Block.Number, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block", "Number")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = (*packedHash)(&z.Block.Hash).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Block", "Hash")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Predecessor) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + 1 + msgp.Uint64Size + (*packedHash)(&z.Block.Hash).Msgsize()
 	return
 }
 

@@ -21,7 +21,7 @@ import (
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
-//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed
+//msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor
 
 type (
 	packedAddress [20]byte
@@ -278,6 +278,20 @@ type LastCheck struct {
 	Failure Failure
 	// RestUntil is when the trigger may next fire the order, if its checks keep failing.
 	RestUntil Time
+	// Doom is set from version 5, if the order only waits to be ended.
+	Doom *Doom
+}
+
+// Doom is an exclusive order's failure that counts, but that a reorg of the orders before it could still take back.
+type Doom struct {
+	Failure Failure
+	After   []Predecessor
+}
+
+// Predecessor is an order that a check followed, and the block that it was in.
+type Predecessor struct {
+	Order ID
+	Block BlockRef
 }
 
 // Kind is what an attempt does with its slot.

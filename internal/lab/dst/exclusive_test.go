@@ -171,3 +171,43 @@ func TestAnExclusiveOrderThatNamesAPausedLaneDoesNotHoldItsTag(t *testing.T) {
 		w.confirms(append(later, pinned)...)
 	}, threeKeys, finalByTag)
 }
+
+func TestAnExclusiveOrderThatHasFailedItsCheckDoesNotRunAfterAnElection(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 1000
+		first, doomed := w.exclusive(c), w.exclusive(c)
+		doomed.Preconditions = []order.Condition{*priceIs(order.Eq, 1)}
+		w.submit(first, doomed)
+		w.run(5 * time.Second)
+		check := w.order(doomed).LastCheck
+		require(check != nil, "it has not been checked")
+		c.price = 1
+		w.leader().kill()
+		w.run(10 * time.Second)
+		require(!w.order(doomed).HasSlot(), "it is %s, after it had said: %s", w.order(doomed).State, check.Failure.Detail)
+		w.startAll()
+		c.finality = finalityBlocks
+		w.fails(order.PreconditionFailed, doomed)
+	}, threeKeys, finalByTag)
+}
+
+func TestAnExclusiveOrderThatHasFailedItsCheckStartsAfreshIfAReorgFollowsAnElection(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 1000
+		first, doomed := w.exclusive(c), w.exclusive(c)
+		doomed.Preconditions = []order.Condition{*priceIs(order.Eq, 1)}
+		w.submit(first, doomed)
+		w.run(5 * time.Second)
+		w.leader().kill()
+		c.price = 1
+		w.run(5 * time.Second)
+		require(!w.order(doomed).HasSlot(), "it went before the reorg")
+		w.startAll()
+		c.fork(w.order(first).Inclusion.Block.Number-1, false)
+		w.awaitState(order.Sent, doomed)
+		check := w.order(doomed).LastCheck
+		require(!strings.Contains(check.Failure.Detail, "final"), "it is signed, and still says: %s", check.Failure.Detail)
+		c.finality = finalityBlocks
+		w.confirms(first, doomed)
+	}, threeKeys, finalByTag)
+}

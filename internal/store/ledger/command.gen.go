@@ -890,8 +890,8 @@ func (z *Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -905,6 +905,15 @@ func (z *Ruling) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.TriggerFalse)
+	if z.Doom == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Doom.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Doom")
+			return
+		}
+	}
 	return
 }
 
@@ -957,6 +966,25 @@ func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Doom = nil
+		} else {
+			if z.Doom == nil {
+				z.Doom = new(order.Doom)
+			}
+			bts, err = z.Doom.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Doom")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -972,6 +1000,11 @@ func (z *Ruling) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Ruling) Msgsize() (s int) {
 	s = 1 + z.Order.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + z.Failure.Msgsize() + msgp.BoolSize
+	if z.Doom == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Doom.Msgsize()
+	}
 	return
 }
 

@@ -101,6 +101,8 @@ type Ruling struct {
 	Failure  order.Failure
 	// TriggerFalse means that it is the trigger that no longer holds, as after a brief move in price.
 	TriggerFalse bool
+	// Doom goes with a delay. It counts from version 5.
+	Doom *order.Doom
 }
 
 // Outcome is what came of one Op.

@@ -214,6 +214,9 @@ func (l *Ledger) rule(r *Ruling) {
 	}
 	mayPass := r.Failure.Reason == order.PreconditionFailed || r.Failure.Reason == order.SimulationReverted
 	check := &order.LastCheck{Block: r.Block, At: l.now, Failure: r.Failure}
+	if l.version >= 5 {
+		check.Doom = r.Doom
+	}
 	switch {
 	case r.Failure.Reason == order.Policy && l.version >= 4: // A policy holds an order, and never ends it.
 		check.Failure.Reason = order.Undecided

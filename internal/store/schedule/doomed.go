@@ -1,8 +1,6 @@
 package schedule
 
 import (
-	"slices"
-
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -11,10 +9,13 @@ import (
 // An exclusive order's check may fail because of an earlier order that a reorg can still undo. Once that failure counts, the
 // order is not checked again and holds up nobody. It ends when those orders are final, or starts afresh if one is undone.
 
-// doom is a failure that counts, and the slots that are yet to be final before it may end its order.
+// doomsFrom is the version from which the log holds a doom, so that it outlasts a term.
+const doomsFrom = 5
+
+// doom is such a failure, and the block of its check.
 type doom struct {
-	verdict wire.Verdict
-	after   []order.Slot
+	*order.Doom
+	block uint64
 }
 
 // undone reports whether a change takes an order out of the block that it was in.
@@ -23,32 +24,46 @@ func undone(old, o *order.Order) bool {
 }
 
 func (s *Scheduler) condemn(t *Ticket, verdict *wire.Verdict, after []order.Slot, r *rulings) {
-	s.sleep(t, nap{reason: wire.ForSibling, until: never, doom: &doom{*verdict, slices.Clone(after)}})
-	for _, slot := range after {
-		s.doomed[slot] = append(s.doomed[slot], t)
+	d := &order.Doom{Failure: verdict.Failure, After: s.ledger.Predecessors(after)}
+	s.sentence(t, &doom{d, verdict.Block})
+	ruling := r.add(t, verdict.Block, order.Failure{Detail: "its check has failed, and it ends once the earlier orders of its tag are final: " + verdict.Failure.Detail})
+	if s.ledger.Version() >= doomsFrom {
+		ruling.Doom = d
 	}
-	r.add(t, verdict.Block, order.Failure{Detail: "its check has failed, and it ends once the earlier orders of its tag are final: " + verdict.Failure.Detail})
 }
 
-// reviewDoomed takes a change of a signed order.
+// sentence keeps a ticket out of its line, and has its doom weighed.
+func (s *Scheduler) sentence(t *Ticket, d *doom) {
+	s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic, doom: d})
+}
+
+// reviewDoomed takes a change of an order, and has the dooms that rest on it weighed.
 func (s *Scheduler) reviewDoomed(old, o *order.Order) {
-	if len(s.doomed) == 0 || !old.HasSlot() || !undone(old, o) && o.State < order.Confirmed {
+	if len(s.doomed) == 0 || !undone(old, o) && !o.Ended() {
 		return
 	}
-	slot := old.Slot()
-	for _, t := range s.doomed[slot] {
-		switch d := t.nap.doom; {
-		case d == nil || !slices.Contains(d.after, slot):
-		case undone(old, o):
-			t.failures = evidence.Failures{}
-			s.enter(t, ready)
-		default:
-			if d.after = slices.DeleteFunc(d.after, func(other order.Slot) bool { return other == slot }); len(d.after) == 0 {
-				s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic, doom: d})
-			}
+	for _, t := range s.doomed[o.ID] {
+		if d := t.nap.doom; d != nil {
+			s.sentence(t, d)
 		}
 	}
-	delete(s.doomed, slot)
+	delete(s.doomed, o.ID)
+}
+
+func (s *Scheduler) weighDoom(t *Ticket, r *rulings) {
+	d := t.nap.doom
+	switch awaited, lifted := s.ledger.Fate(d.Doom); {
+	case lifted:
+		t.failures = evidence.Failures{}
+		s.rule(t, &wire.Verdict{Block: d.block, Failure: order.Failure{Detail: "a reorg has undone an order that its failed check followed, so it is checked again"}}, r)
+	case len(awaited) == 0:
+		s.rule(t, &wire.Verdict{Block: d.block, Failure: d.Failure}, r)
+	default:
+		for _, id := range awaited {
+			s.doomed[id] = append(s.doomed[id], t)
+		}
+		s.sleep(t, nap{reason: wire.ForSibling, until: never, doom: d})
+	}
 }
 
 // rule takes a ticket out of the queue until a ruling on it has been applied.

@@ -44,13 +44,15 @@ type rig struct {
 	estimates func(*order.Spec) uint64
 }
 
-func (*rig) Item(o *order.Order) (wire.Item, string)  { return wire.Item{Order: o.ID, Spec: o.Spec}, "" }
-func (*rig) InFlight(*order.Spec) bool                { return false }
-func (*rig) NextNonceFree(order.LaneID) bool          { return true }
-func (*rig) Waited(time.Duration)                     {}
-func (r *rig) Version() uint8                         { return r.version }
-func (r *rig) Hand(work *wire.Work)                   { r.handed = append(r.handed, work) }
-func (r *rig) Rule(rulings []ledger.Ruling, _ func()) { r.ruled = append(r.ruled, rulings...) }
+func (*rig) Item(o *order.Order) (wire.Item, string)       { return wire.Item{Order: o.ID, Spec: o.Spec}, "" }
+func (*rig) Predecessors([]order.Slot) []order.Predecessor { return nil }
+func (*rig) Fate(*order.Doom) ([]order.ID, bool)           { return nil, false }
+func (*rig) InFlight(*order.Spec) bool                     { return false }
+func (*rig) NextNonceFree(order.LaneID) bool               { return true }
+func (*rig) Waited(time.Duration)                          {}
+func (r *rig) Version() uint8                              { return r.version }
+func (r *rig) Hand(work *wire.Work)                        { r.handed = append(r.handed, work) }
+func (r *rig) Rule(rulings []ledger.Ruling, _ func())      { r.ruled = append(r.ruled, rulings...) }
 
 func newRig(lanes int) *rig {
 	r := &rig{state: order.Chain{ID: 1, Window: laneRoom}, limits: config.DefaultTuning(), orders: map[order.ID]*order.Order{}, version: 4}

@@ -41,6 +41,8 @@ func (c Clock) Interval() order.Interval { return c.Margin.Around(c.Wall) }
 // Ledger is what a Scheduler reads of the ledger.
 type Ledger interface {
 	Item(*order.Order) (item wire.Item, blockedBy string)
+	Predecessors([]order.Slot) []order.Predecessor
+	Fate(*order.Doom) (awaited []order.ID, lifted bool)
 	InFlight(*order.Spec) bool
 	NextNonceFree(order.LaneID) bool
 	Version() uint8
@@ -68,8 +70,8 @@ type Scheduler struct {
 	tickets map[order.ID]*Ticket
 	asleep  *btree.BTreeG[*Ticket]
 	groups  map[string]*group
-	// doomed lists the tickets that end once a slot is final, and some that no longer do.
-	doomed map[order.Slot][]*Ticket
+	// doomed lists the tickets that end once an order is final, and some that no longer do.
+	doomed map[order.ID][]*Ticket
 	// aliases and batches count those given out.
 	aliases order.ID
 	batches uint64
@@ -79,7 +81,7 @@ type Scheduler struct {
 func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*order.Order, now Clock) *Scheduler {
 	s := &Scheduler{
 		tuning: tuning, shards: shards, ledger: state, host: host, now: now,
-		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{}, doomed: map[order.Slot][]*Ticket{},
+		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{}, doomed: map[order.ID][]*Ticket{},
 		asleep: ledger.NewTree(by(func(t *Ticket) time.Duration { return t.nap.until })),
 	}
 	// An order from before version 4 has no date, and is older than any that has.
@@ -101,7 +103,11 @@ func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Tic
 	t.chain.hadUrgent = t.chain.hadUrgent || t.priority() == order.Urgent
 	t.line().join(t)
 	s.joinGroups(t)
-	s.enter(t, ready)
+	if check := o.LastCheck; check != nil && check.Doom != nil {
+		s.sentence(t, &doom{check.Doom, check.Block})
+	} else {
+		s.enter(t, ready)
+	}
 	return t
 }
 

@@ -100,7 +100,7 @@ type nap struct {
 	keepsTurn bool
 	// rationed means that many checks have given it no verdict.
 	rationed bool
-	// doom, if set, ends the order when the nap does.
+	// doom, if set, is weighed when the nap ends.
 	doom *doom
 }
 
@@ -201,7 +201,7 @@ func (s *Scheduler) Wake(now Clock) time.Duration {
 		case t.nap.until > now.Monotonic:
 			return t.nap.until
 		case t.nap.doom != nil:
-			s.rule(t, &t.nap.doom.verdict, &r)
+			s.weighDoom(t, &r)
 		case only != nil && s.stillTied(t, only):
 			s.tie(t, only)
 		default:
