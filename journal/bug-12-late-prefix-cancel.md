@@ -26,7 +26,9 @@ Both new clients cancelled 30 of 30 on a cluster of the last release, and so did
 
 **Still open.**
 
-- A request with no position, as released clients send. A late one is the same bytes as a fresh one, so the server cannot tell, and refusing it would break those clients. `TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders`.
+- A request with no position, as released clients send. No fix exists. Take a client that cancels, gets 200, places a stop, and then either cancels again or has its first call's other try arrive. Released clients send no time, number or key with a try,
+  and a proxy can deliver it on a new connection, so the executor gets the same bytes at the same moment in both histories. One needs the stop cancelled, and the other spared. Refusing the second request would leave a released client's deliberate cancellation undone, and its stop would trade.
+  `TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders`.
 - A recovery's steps name no generation. A `begin` that is held up until after the `resume` halts the shard again, and by reading a held `resume` or `release` can act later than its call. There was no attempt yet. `TestOpenBug12ALateTryBeginsNoSecondRecovery`.
 
 **A position from before a restore.** Another independent tester, a model, sent one again after a recovery, and it cancelled a newer order, since IDs are used again. A position now has each shard's generation,

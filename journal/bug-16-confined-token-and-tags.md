@@ -16,8 +16,23 @@ The other team's order waited 0.1 s. Both controls passed.
 
 **Cost.** Tokens with such prefixes lose those features. A prefix such as `{acct-17}bot-` still shares its tag's place in the queue, which its operator chose.
 
-**Still open.** If an unconfined token gives `risk{a}stop` an `oco` name, the token `{a}` can join that set. Splitting sets by the text before the tag would let both legs of today's brackets trade, and refusing such keys would
-let a new token break other programs' stops. Neither was built. `TestOpenBug16AnOrderOutsideAPrefixIsInNoSetWithThoseInIt`.
+## A key whose tag is not at its start
+
+If an unconfined token gave `risk{a}stop` an `oco` name, the token `{a}` could join that set and supersede it.
+
+| Option | Verdict |
+|---|---|
+| Split sets by the text before the tag | Both legs of today's brackets would trade. |
+| Refuse such keys where a confined token has the tag | A new token would break other programs' stops, and orders from before the token would stay exposed. |
+| Refuse only the order that would mix the two in one set | Chosen. The others were not built. |
+
+The API says whether an order's token has a prefix. From version 5 the ledger refuses such an order if its set has an open member that does not start with the tag, and otherwise marks the set.
+A marked set refuses such members. Both get 403. In a recovery the refused order counts as naming no set, as below.
+
+**Tests.** `TestAConfinedTokenSharesNoSetWithAKeyOutsideItsPrefix` and `TestAnAdoptedKeyOfAConfinedTokenEndsNoOrderOutsideItsPrefix` fail without the rule. They replace the open test, whose store was a script that accepts everything.
+On real processes the release superseded the stop. This build refused the second order in either sequence, and took both under different names.
+
+**Cost.** One more record for each set that a confined token uses. A team that uses a name first gets the outsider's order refused, which its client is told. A set that a team joined before version 5 has no mark.
 
 ## A fault in the fix
 

@@ -21,5 +21,14 @@
 
 **Cost.** A whole file that lacks its last line break loses that token, with a warning that says what to do. A cut line that an editor later finishes looks whole.
 
-**Still open.** A file cut just before its last webhook's `prefix` starts a node that posts every key. Other executors' files outvote it, unless they have the same cut. A table without `prefix` is the usual kind, so only an end marker could tell, and released files have none.
-`TestOpenBug17AFileThatIsCutBeforeAWebhooksPrefixPostsNoOtherKeys`.
+## A webhook's prefix
+
+A file that was cut just before its last webhook's `prefix` posted every key there, if most nodes had the same cut. Refusing such a file, as for `selectors`, would stop nearly every released cluster that has a webhook:
+the manual's own example ended so. So the stores remember that a name has had a prefix, as one more cursor, which needs no new format. The leader then gives no turn to a table that lacks the line, and `webhook_late` says why. `prefix = ""` widens it on purpose.
+
+`TestAWebhookWhoseTableHasLostItsPrefixGetsNoTurn` fails without that. On real processes every node restarted on the cut file. The release posted another team's event, and this build posted none, and went on when the line was back.
+
+**Cost.** Whoever deletes a `prefix` on purpose must write an empty one.
+
+**No fix exists for a table that no node has ever read whole.** Such a file is byte for byte one that the last release documents as asking for every key, and nothing else in the cluster differs. A node must treat both alike, so it can only refuse released files or take cut ones.
+The manual now puts `prefix` before the required keys, where a cut is refused. `TestOpenBug17AFileThatIsCutBeforeAWebhooksPrefixPostsNoOtherKeys` shows what is left.

@@ -18,5 +18,13 @@ A 404 for every unknown key was rejected: released clients would take it for "no
 
 **Cost.** A read for each of the key's characters when curl cancels an unknown key. An exit that is submitted over a minute before its entry makes `status` degraded. Any other typing slip still gets 200, and the caller must look at the field.
 
-**Still open.** An independent tester, a model, showed that curl without `-g` still gets 200, with `unknown_key` and a hint, if the tag is not at the start of the key or the order has ended.
-Trying every place for both braces would take thousands of reads. `TestOpenBug45CurlsCancellationOfAKeyWithALaterTagIsNoSuccess` shows it.
+## A tag anywhere in the key
+
+An independent tester, a model, showed that curl without `-g` still got 200 if the tag was not at the start of the key, or the order had confirmed. Trying every place for both braces from the executor would take thousands of requests.
+Now one request asks each shard to try them, and the store's filter of keys answers nearly all from memory. Any such order that has not failed gives 404.
+
+`TestAKeyIsFoundWithoutItsBraces` tests the search, and `TestCancellingAKeyThatNamesNoOrderSaysSo` has the open test's case. On real processes curl got 404 for an open `stop-{acct-17}` and a confirmed one, and 200 for a key that resembled none. The release gave 200 to all.
+
+**Cost.** A checkpoint in each shard when curl cancels an unknown key. A shard that is down, or whose leader is of version 4, is not searched, and nor are keys with two pairs of braces.
+
+**Other slips are no fault of the answer.** A mistyped key and the key of a submission that is still on its way are the same request. The second must be barred with a 200, which is true of the key that was named, and `unknown_key` says that there was no order.

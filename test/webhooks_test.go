@@ -111,7 +111,7 @@ func TestWebhooksBringEveryEventInOrderWhileNodesAreKilled(t *testing.T) {
 	flaky := newReceiver(t, "flaky", func(n int) int { return map[bool]int{true: http.StatusOK, false: http.StatusBadGateway}[n%10 != 0] })
 	flaky.States = &[]string{"waiting", "queued", "sent", "included", "confirmed", "failed"}
 	desk := newReceiver(t, "desk", nil)
-	desk.Prefix = "round-1"
+	desk.Prefix = new("round-1")
 	dead := newReceiver(t, "dead", func(int) int { return http.StatusTemporaryRedirect })
 	c := startCluster(t, devnet.Options{
 		Layout: devnet.Layout{Shards: 2, Keys: 2, Stores: 3, Executors: 2},
@@ -153,7 +153,7 @@ func TestWebhooksBringEveryEventInOrderWhileNodesAreKilled(t *testing.T) {
 			e.GasUsed != o.GasUsed || e.FeePaid != o.FeePaid || e.Outcome != "succeeded" {
 			t.Fatalf("%+v does not book %+v", e, o)
 		}
-		if strings.HasPrefix(key, desk.Prefix) && !same(desk.await(t, key), got[len(got)-1:]) {
+		if strings.HasPrefix(key, *desk.Prefix) && !same(desk.await(t, key), got[len(got)-1:]) {
 			t.Fatalf("the desk has %+v", desk.await(t, key))
 		}
 	}

@@ -38,7 +38,19 @@ type Request struct {
 	Find *common.Hash
 	// Patience, unless zero, is for how long the sender waits for the reply.
 	Patience time.Duration
+	// Audience goes with Deliver. Builds of version 4 do not say it.
+	Audience Audience
 }
+
+// Audience is what a webhook's table says of the keys that it gets.
+type Audience uint8
+
+// A table with an empty prefix has neither.
+const (
+	Prefixed Audience = iota + 1
+	// Unstated means that the table has no prefix, which is also what a file that is cut short gives.
+	Unstated
+)
 
 // Submission is an order to save.
 type Submission struct {
@@ -48,6 +60,8 @@ type Submission struct {
 	Refused bool
 	// Confined means that the order is refused, and that its token may not use the oco set that it names.
 	Confined bool
+	// ByTeam means that the order names an oco set, and that its token has a prefix.
+	ByTeam bool
 }
 
 // Get reads one order.
@@ -71,6 +85,8 @@ type List struct {
 	Reason order.Reason
 	// Before is above the ID of every ended order that is wanted.
 	Before order.ID
+	// Unbraced asks instead for the orders, in any state, whose keys are Prefix with braces around some part. Builds of version 4 ignore it.
+	Unbraced bool
 }
 
 // Incomplete is the Detail of the answer to a List that may lack orders, since the shard recovers or a replay has yet to bring them back. Builds of version 4 do not say it.
@@ -185,6 +201,8 @@ const (
 
 	// Recovering refuses a key that may have run in a history that the store has lost. It saved nothing, and will pass.
 	Recovering
+	// SetTaken refuses an order that would put a confined token's orders in one oco set with a key outside its prefix.
+	SetTaken
 )
 
 // Accepted reports whether a submission is saved as it was sent.

@@ -285,6 +285,34 @@ func (z *AgreedBlock) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Audience) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Audience) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Audience(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Audience) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Bid) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -3416,8 +3444,8 @@ func (z *Leap) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Prefix)
 	o = msgp.AppendString(o, z.After)
 	o = msgp.AppendInt(o, z.Limit)
@@ -3436,6 +3464,7 @@ func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Before")
 		return
 	}
+	o = msgp.AppendBool(o, z.Unbraced)
 	return
 }
 
@@ -3496,6 +3525,14 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unbraced, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unbraced")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3510,7 +3547,7 @@ func (z *List) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *List) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.After) + msgp.IntSize + z.State.Msgsize() + z.Reason.Msgsize() + z.Before.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Prefix) + msgp.StringPrefixSize + len(z.After) + msgp.IntSize + z.State.Msgsize() + z.Reason.Msgsize() + z.Before.Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -9207,8 +9244,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -9329,6 +9366,7 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.Patience)
+	o = msgp.AppendUint8(o, uint8(z.Audience))
 	return
 }
 
@@ -9758,6 +9796,18 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0009 uint8
+			zb0009, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Audience")
+				return
+			}
+			z.Audience = Audience(zb0009)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9836,7 +9886,7 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += (*packedHash)(z.Find).Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.Uint8Size
 	return
 }
 
@@ -10939,8 +10989,8 @@ func (z *StoreView) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -10952,6 +11002,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.Refused)
 	o = msgp.AppendBool(o, z.Confined)
+	o = msgp.AppendBool(o, z.ByTeam)
 	return
 }
 
@@ -10999,6 +11050,14 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByTeam, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByTeam")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11019,7 +11078,7 @@ func (z *Submission) Msgsize() (s int) {
 	} else {
 		s += z.Spec.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -34,37 +35,34 @@ func (s *server) cancel(x *exchange) *client.Problem {
 	return nil
 }
 
-// lostItsBraces refuses a key of curl's that names no order, if it would name an open one with braces around its start.
+// lostItsBraces refuses a key of curl's that names no order, if with braces around some part it names one that may run, or has.
+// A shard that is down must not keep a key from being barred, so it is taken to have none.
 func (s *server) lostItsBraces(x *exchange, key string) *client.Problem {
 	if x.bracesHint(key) == "" {
 		return nil
 	}
-	find := func(key string) *order.Order {
-		reply, refusal := read(x.request.Context(), s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}, By: x.token.Name})
-		if refusal != nil {
-			return nil // A shard that is down must not keep a key from being barred.
+	find := func(shard *storeclient.Shard, request wire.Request) []*order.Order {
+		request.By = x.token.Name
+		if reply, refusal := read(x.request.Context(), shard, request); refusal == nil {
+			return reply.Page()
 		}
-		return cmp.Or(reply.Page()...)
-	}
-	if o := find(key); o != nil && !o.CancelledInAdvance() {
 		return nil
 	}
-	meant := make([]string, len(key))
-	var reads sync.WaitGroup
-	for i := range len(key) {
-		if tagged := "{" + key[:i+1] + "}" + key[i+1:]; x.mayUse(tagged) {
-			reads.Go(func() {
-				if o := find(tagged); o != nil && (!o.Ended() || o.Successor != "") {
-					meant[i] = tagged
-				}
-			})
-		}
-	}
-	if reads.Wait(); cmp.Or(meant...) == "" {
+	if o := cmp.Or(find(s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}})...); o != nil && !o.CancelledInAdvance() {
 		return nil
 	}
-	return problem(client.CodeNotFound, "no order has the key %q, so nothing was cancelled; curl drops braces unless it is given -g, and there is an order %q", key, cmp.Or(meant...))
+	first := order.FirstKey(key)
+	return cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		for _, o := range find(shard, wire.Request{List: &wire.List{Prefix: first, Unbraced: true}}) {
+			if meant := o.Spec.Key; dropBraces.Replace(meant) == first && meant != first && x.mayUse(meant) && (o.State != order.Failed || o.Successor != "") {
+				return problem(client.CodeNotFound, "no order has the key %q, so nothing was cancelled; curl drops braces unless it is given -g, and there is an order %q", key, meant)
+			}
+		}
+		return nil
+	})...)
 }
+
+var dropBraces = strings.NewReplacer("{", "", "}", "")
 
 // sweep is a cancellation by prefix in progress.
 type sweep struct {

@@ -11,14 +11,14 @@ import (
 
 func TestCancellingAKeyThatNamesNoOrderSaysSo(t *testing.T) {
 	r := newRig(t, 2)
-	const live = "{acct-17}stop"
+	live := []string{"{acct-17}stop", "stop-{acct-17}"}
 	r.play(func(_ int, request *wire.Request) *wire.Reply {
 		switch {
 		case request.Cancel != nil:
 			barred := &order.Order{Spec: order.Tombstone(request.Cancel[0]), State: order.Failed, Failure: &order.Failure{Reason: order.Cancelled}}
 			return &wire.Reply{Results: []wire.Result{{Status: wire.NeverExecutes, Order: order.Redact(barred)}}}
-		case request.Get.Key == live:
-			return &wire.Reply{Orders: []order.Redacted{order.Redact(openOrder(live))}}
+		case request.List != nil && request.List.Unbraced:
+			return &wire.Reply{Orders: []order.Redacted{order.Redact(openOrder(live[0])), order.Redact(openOrder(live[1]))}}
 		}
 		return &wire.Reply{}
 	})
@@ -27,8 +27,10 @@ func TestCancellingAKeyThatNamesNoOrderSaysSo(t *testing.T) {
 		request.Header.Set("User-Agent", "curl/8.5.0")
 		return r.send(request)
 	}
-	if got := curl("acct-17stop"); got.status != 404 || !strings.Contains(got.problem.Detail, live) {
-		t.Errorf("a key without its braces got %d %s", got.status, got.body)
+	for i, typed := range []string{"acct-17stop", "stop-acct-17"} {
+		if got := curl(typed); got.status != 404 || !strings.Contains(got.problem.Detail, live[i]) {
+			t.Errorf("a key without its braces got %d %s", got.status, got.body)
+		}
 	}
 	if got := curl("other"); got.status != 200 || !strings.Contains(string(got.body), `"unknown_key":true`) {
 		t.Errorf("an unknown key got %d %s", got.status, got.body)

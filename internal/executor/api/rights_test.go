@@ -72,7 +72,7 @@ func TestTheStoreIsToldOfASetThatATokenMayNotUse(t *testing.T) {
 		r := confinedRig(t, prefix)
 		r.play(func(shard int, request *wire.Request) *wire.Reply {
 			for _, submission := range request.Submit {
-				if submission.Confined != confined {
+				if submission.Confined != confined || !submission.ByTeam {
 					t.Errorf("with the prefix %s, the store got %+v", prefix, submission)
 				}
 			}
@@ -161,4 +161,10 @@ func TestAGasLimitUnderTheCalldataFloorIsRefused(t *testing.T) {
 	}
 	r.expect("POST /v1/orders", with("k", floor), 202, "")
 	r.expect("POST /v1/orders", with("saved", floor-1), 200, "")
+}
+
+func TestASetThatIsAnothersIsForbidden(t *testing.T) {
+	r := confinedRig(t, "{a}")
+	r.always(wire.Reply{Results: []wire.Result{{Status: wire.SetTaken}}})
+	r.expect("POST /v1/orders", orderJSON("{a}1", `"oco":"exit"`), 403, "forbidden")
 }

@@ -114,6 +114,7 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 			e.refusal = cmp.Or(x.mayQueue(spec), underFloor(spec), forbids(cluster, spec))
 		}
 		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil, Confined: spec.OCO != "" && !x.mayUse(braced(spec.Key))}
+		submissions[i].ByTeam = spec.OCO != "" && x.token.Prefix != ""
 	}
 	var reply *wire.Reply
 	var unsure bool
@@ -215,6 +216,9 @@ func answerTo(result wire.Result, unsure bool) answer {
 	switch result.Status {
 	case wire.AlreadyExpired:
 		return answer{refusal: fieldProblem(client.CodeExpired, "expires_at", "has already passed")}
+	case wire.SetTaken:
+		return answer{refusal: fieldProblem(client.CodeForbidden, "oco", "names a set that would hold both a confined token's order and a key which does not start with the tag; "+
+			"use another name, or start every member's key with the tag")}
 	case wire.Overloaded:
 		return answer{refusal: problem(client.CodeOverloaded, "the store holds as many open orders, or distinct trigger calls, as it may, or is busy with the start of a recovery")}
 	case wire.DiskFull:

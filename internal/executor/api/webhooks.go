@@ -78,7 +78,7 @@ func newWebhookClient() *http.Client {
 func (c *courier) run(ctx context.Context) {
 	defer c.web.CloseIdleConnections()
 	for said := (wire.Delivery{Webhook: c.Name}); ctx.Err() == nil; {
-		turn, refusal := read(ctx, c.shard, wire.Request{Deliver: new(said)})
+		turn, refusal := read(ctx, c.shard, wire.Request{Deliver: new(said), Audience: c.Audience})
 		switch {
 		case said.Failure != "":
 			said.Failure = ""
@@ -180,7 +180,7 @@ func (c *courier) keepReporting(ctx context.Context, reports <-chan wire.Deliver
 		case <-ctx.Done():
 			return
 		case said := <-reports:
-			if reply, refusal := read(ctx, c.shard, wire.Request{Deliver: &said}); refusal == nil {
+			if reply, refusal := read(ctx, c.shard, wire.Request{Deliver: &said, Audience: c.Audience}); refusal == nil {
 				heard = time.Now()
 			} else if reply != nil && reply.Problem == wire.Denied {
 				return

@@ -7,6 +7,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func TestAFileThatIsCutAnywhereAllowsNoMoreAtAStart(t *testing.T) {
@@ -26,11 +27,12 @@ func TestAFileThatIsCutAnywhereAllowsNoMoreAtAStart(t *testing.T) {
 	}
 }
 
-func TestOpenBug17AFileThatIsCutBeforeAWebhooksPrefixPostsNoOtherKeys(t *testing.T) {
-	knownbug.Expect(t, 17)
+func TestAWebhooksMissingPrefixIsToldFromAnEmptyOne(t *testing.T) {
 	const upToThePrefix = twoShards + "[[webhook]]\nname = 'desk'\nurl = 'https://desk.example/'\nsecret = 'env:SECRET'\n"
-	if cluster, err := Parse("f", []byte(upToThePrefix)); err == nil && cluster.Webhooks[0].Prefix == "" {
-		t.Error("a node would start with it, and post every key's events")
+	for line, want := range map[string]wire.Audience{"": wire.Unstated, "prefix = ''": 0, "prefix = '{desk'": wire.Prefixed} {
+		if got := must.Get(Parse("f", []byte(upToThePrefix+line))).Webhooks[0].Audience; got != want {
+			t.Errorf("%q gives %d, want %d", line, got, want)
+		}
 	}
 }
 
@@ -80,5 +82,13 @@ func TestAFileThatHasGrownAtItsEndIsNotHeldBack(t *testing.T) {
 	before := strings.Repeat("# A comment that is long enough to outweigh a revocation.\n", 5) + twoShards
 	if err := cutShort([]byte(before), []byte(twoShards+"[[revoked]]\nserial = 'ab'\n"), false); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOpenBug17AFileThatIsCutBeforeAWebhooksPrefixPostsNoOtherKeys(t *testing.T) {
+	knownbug.Expect(t, 17)
+	const upToThePrefix = twoShards + "[[webhook]]\nname = 'desk'\nurl = 'https://desk.example/'\nsecret = 'env:SECRET'\n"
+	if cluster, err := Parse("f", []byte(upToThePrefix)); err == nil && cluster.Webhooks[0].Prefix == "" {
+		t.Error("a cluster that has never read the whole table would post every key's events")
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // minSecretBytes is the least that Standard Webhooks allows.
@@ -18,7 +19,7 @@ type WebhookFile struct {
 	Name   string    `toml:"name"`
 	URL    string    `toml:"url"`
 	Secret string    `toml:"secret"`
-	Prefix string    `toml:"prefix,omitempty"`
+	Prefix *string   `toml:"prefix,omitempty"`
 	States *[]string `toml:"states,omitempty"`
 }
 
@@ -31,11 +32,18 @@ type Webhook struct {
 	// It gets the events whose key has Prefix, and whose state is among States, which is sorted.
 	Prefix string
 	States []order.State
+	// Audience tells a prefix that is empty from one that is missing.
+	Audience wire.Audience
 }
 
 func (c *checker) webhook(index int, f WebhookFile) Webhook {
 	place := table("webhook", index, f.Name)
-	w := Webhook{Name: c.name(place, f.Name), URL: strings.TrimSpace(f.URL), Secret: strings.TrimSpace(f.Secret), Prefix: f.Prefix, States: []order.State{order.Confirmed, order.Failed}}
+	w := Webhook{Name: c.name(place, f.Name), URL: strings.TrimSpace(f.URL), Secret: strings.TrimSpace(f.Secret), States: []order.State{order.Confirmed, order.Failed}}
+	if f.Prefix == nil {
+		w.Audience = wire.Unstated
+	} else if w.Prefix = *f.Prefix; w.Prefix != "" {
+		w.Audience = wire.Prefixed
+	}
 	c.require(isIndirect(w.URL) || isWebURL(w.URL), place, `url: expected an http or https URL, "env:NAME" or "file:PATH"`)
 	c.require(isIndirect(w.Secret), place, `secret: expected "env:NAME" or "file:PATH", since every host has this file`)
 	if f.States != nil {

@@ -28,7 +28,12 @@ type webhook struct {
 	markedAt time.Duration
 	// begun means that its start has been proposed.
 	begun bool
+	// widened means that the last executor to ask had lost the prefix with which events were delivered.
+	widened bool
 }
+
+// prefixMark names a cursor that no webhook can have. The ledger knows it once this one has had a prefix.
+func (w *webhook) prefixMark() string { return w.name + " has had a prefix" }
 
 // trackWebhooks follows the standing. A webhook that is new to the ledger starts after the newest event.
 func (l *Leader) trackWebhooks() {
@@ -64,6 +69,15 @@ func (l *Leader) deliver(s *session, r *wire.Request) {
 		s.reply(r, &wire.Reply{Problem: wire.Denied})
 		return
 	}
+	_, hadPrefix := l.ledger.Delivered(w.prefixMark())
+	if w.widened = hadPrefix && r.Audience == wire.Unstated; w.widened {
+		w.holder = nil
+		s.reply(r, &wire.Reply{Problem: wire.Denied})
+		return
+	}
+	if r.Audience == wire.Prefixed && !hadPrefix {
+		l.propose(ledger.Op{Delivered: &wire.Delivery{Webhook: w.prefixMark()}}, func(ledger.Outcome) {})
+	}
 	if w.holder, w.refused = s, said.Refused; said.Failure != "" {
 		w.holder, w.failure = nil, s.Name+": "+said.Failure
 	} else if said.Through > through {
@@ -92,6 +106,8 @@ func (l *Leader) reviewWebhooks() {
 			l.propose(ledger.Op{Delivered: &wire.Delivery{Webhook: w.name, Through: w.mark}}, func(ledger.Outcome) {})
 		case known && through >= w.mark:
 			w.mark, w.markedAt = l.ledger.LastEvent(), l.now.Monotonic
+		case w.widened:
+			detail = `its table has lost its prefix, as in a file that is cut short, so its events wait: put the prefix back, or write prefix = "" for every key`
 		case w.refused != "" && l.mayDeliver(w.holder, w):
 			detail = fmt.Sprintf("in shard %d, %s", l.cfg.Shard, w.refused)
 		default:

@@ -1,6 +1,8 @@
 package dispatch_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,8 +16,12 @@ func (s *shard) joinWithWebhook(name string, digest uint64) node {
 
 // turn asks for the turn, and returns the cursor that comes with it, or -1.
 func (s *shard) turn(t *testing.T, n node, through uint64, failure string) int {
+	return s.askForTurn(t, n, &wire.Request{Deliver: &wire.Delivery{Webhook: "books", Through: through, Failure: failure}})
+}
+
+func (s *shard) askForTurn(t *testing.T, n node, request *wire.Request) int {
 	n.heard = nil
-	s.Receive(n.peer, &wire.Message{Request: &wire.Request{Deliver: &wire.Delivery{Webhook: "books", Through: through, Failure: failure}}}, s.now)
+	s.Receive(n.peer, &wire.Message{Request: request}, s.now)
 	s.pass(t, 50*time.Millisecond)
 	for _, m := range n.heard {
 		if m.Reply != nil && m.Reply.Problem == 0 {
@@ -75,5 +81,32 @@ func TestAWebhookWaitsForVersion4(t *testing.T) {
 	}
 	if _, known := s.ledger.Delivered("books"); known || s.turn(t, a, 0, "") != -1 || s.warned(wire.WebhookLate) == nil {
 		t.Errorf("at version %d the webhook runs, or nothing says that it does not", s.ledger.Version())
+	}
+}
+
+func TestAWebhookWhoseTableHasLostItsPrefixGetsNoTurn(t *testing.T) {
+	s := startedShard(t)
+	a := s.joinWithWebhook("a", 1)
+	getsTurn := func(audience wire.Audience) bool {
+		s.pass(t, time.Second)
+		return s.askForTurn(t, a, &wire.Request{Deliver: &wire.Delivery{Webhook: "books"}, Audience: audience}) >= 0
+	}
+	if !getsTurn(wire.Unstated) || !getsTurn(wire.Prefixed) {
+		t.Fatal("a webhook that has never had a prefix gets no turn")
+	}
+	s.save()
+	s.restart(t)
+	a = s.joinWithWebhook("a", 2)
+	s.submit("others", 3)
+	for range 18 {
+		if s.report(a); getsTurn(wire.Unstated) {
+			t.Fatal("it would get every key's events")
+		}
+	}
+	if late := s.Overview().Warnings; !strings.Contains(fmt.Sprint(late), "lost its prefix") {
+		t.Errorf("the warnings are %v", late)
+	}
+	if !getsTurn(wire.Prefixed) || !getsTurn(0) {
+		t.Error("it waits though its table has a prefix, or an empty one")
 	}
 }
