@@ -46,12 +46,29 @@ The tester also found three of my changed tests looser than they needed to be, a
 
 Another independent tester, a model, showed that those changes give up sound orders. An executor whose sends all failed kept its lane and lost its call, and when 95% of all sends failed, 1 to 5 of 280 orders were lost.
 Another lane's mined transaction counts as proof against a call, even while the holder's own test goes unanswered. It shows only that some executor could send once.
-This is open, and `TestOpenBug32AHolderWhoseSendsAllFailGivesUpNoCallWhileOtherLanesAreMined` is expected to fail. Commit fe83f48, which is not merged, undoes that rule and lost no order in three runs.
+
+## One rule for refusals
+
+By then four things could speak against a refused call: the answer for the lane's last transaction, that for a decoy, another lane's mined transaction, and a turn among refused lanes. Each showed something else than what mattered,
+which is whether nodes would take a valid transaction of this sender from this holder. So all four are gone, and the lane asks just that. It signs a no-op behind its last slot, and a refusal counts only while nodes take that probe (`lane/refusal.go`).
+
+| Option | |
+|---|---|
+| A probe from a free lane | Not built. It needs a second key and a move of that lane to the same holder, and says nothing of a sender that nodes refuse altogether. |
+| Any later call of the lane as the probe | Not built. A node that passes nothing on still says "already known" of one that it took before. |
+| **A no-op behind the lane's last slot** | It ends no order, works with one key, and needs nothing of the leader. |
+
+The call and the probe each go alone, since a gateway may refuse a whole request for one transaction. Then all go together, which finds a line of refused calls at once.
+
+**Tests.** `TestAnOutageOfSendsCostsOneProbeAndNoCall`, `TestAHolderWhoseSendsAllFailSaysSo`, and in the simulation `TestNodesThatValidateAndPassNothingOnCostNoCall`. They replace two pins, whose inputs no longer exist.
+
+**On real processes.** Behind nodes that validate and pass nothing on for 45 s, 1 of 4 orders was lost before, and none after. With 95% of sends failing, none of 280 was lost.
+
+**Cost.** An outage of sends alone that lasts 2 s costs each busy lane one no-op. Before version 5 the ledger takes no probe, so a refused call waits for its expiry until `kestrel upgrade` has run.
+**My first version** also signed a probe when the whole link was cut, which `TestATakeoverChecksAgainBeforeItResends` noticed. The 2 s now count only while reads are answered.
 
 ## Still open
 
-- An outage of sends behind nodes that still validate costs the first refused lane its call. Only a valid transaction could tell it from a refusal of that call, and the lane's own no-op ends the order.
-  A probe from a free lane would narrow this, and I had no time for it. `TestOpenBug32NodesThatValidateAndPassNothingOnCostNoCall` is expected to fail.
 - Where the endpoints refuse the only contract that any recent order has called, the lane waits, where it used to give the call up after about 40 s. The tester's case of that still shows a gap of 100 s.
   I left it so on purpose: every call shares that trouble, and giving them up is this bug.
 

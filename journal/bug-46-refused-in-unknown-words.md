@@ -6,7 +6,7 @@
 
 **Cause.** The lane tells a refusal from an outage by sending its last mined transaction again. In those cases it had none that it could send.
 
-**Fix.** It then sends a decoy: a well-formed transaction with a made-up signature, whose sender is nobody and has no balance. A node that takes sends at all refuses that in known words.
+**The first fix.** It then sends a decoy: a well-formed transaction with a made-up signature, whose sender is nobody and has no balance. A node that takes sends at all refuses that in known words.
 The decoy also stands in for a last call that rested on a trigger or a prerequisite, while a reorg that the store has yet to follow could let that run again.
 I did not let the no-op be the test, since signing it ends the order, and an outage of sends would then cost sound ones.
 
@@ -21,8 +21,12 @@ A halted sequencer may hold every real call and still refuse the decoy. So where
 **What a tester found in the fix.** An independent tester, a model, had nodes refuse the decoy in unknown words too. After a stop, where the old code had needed 28 s, the gap was then open after 100 s.
 The lane now repeats its last stop again if its head is linked to the store's, and that case takes 28 s. A later transaction of another lane that is mined now also proves the refusal to be the call's own.
 
-**Still open:** such nodes, at a first nonce or after a revert, with no traffic on any other lane. `TestOpenBug46ALoneCallIsClearedWhereADecoyGetsUnknownWordsToo` is expected to fail.
-The decoy also extends [an open part of bug 32](bug-32-time-without-a-chance.md#still-open) to first nonces.
+Such nodes still held a first nonce where no other lane had traffic. And the fix for bug 32 had a refused lane yield to an earlier one with no bound: an independent tester, a model, had nodes refuse
+everything from one address, and one call of a later lane. That gap was open after 85 s, where it had taken 30 s.
 
-**Also open, and caused by the fix for bug 32:** a refused lane yields to an earlier one with no bound. An independent tester, a model, had nodes refuse everything from one address, and one call of a later lane, with no other traffic.
-That gap was open after 85 s, where it had taken 30 s. `TestOpenBug46ALaneDoesNotYieldForEver` is expected to fail. It shows the lane's half: a fix in the leader would need its test there.
+**The fix now** is [one rule](bug-32-time-without-a-chance.md#one-rule-for-refusals): a probe behind the refused call, in its own lane. The decoy and the yielding are gone.
+`TestARefusedCallIsClearedWhateverOtherLanesMeet`, `TestALineOfRefusedCallsIsClearedTogether` and `TestACallThatSpoilsWholeSendsCostsNoOther` show it.
+On real processes, with nodes that refuse strangers in unknown words, a call at a first nonce was cleared in 30 s, as it was beside a banned address, whose own order was kept. A line of 60 took 31 s.
+
+**Still open:** nodes that refuse the call in unknown words, and also any transaction whose nonce is ahead. Every answer that the lane can get without ending the order is then the same as in an outage of sends,
+and the only other transaction for that nonce is the order's own no-op. So a rule that clears this gives up sound calls in that outage. `TestOpenBug46ACallIsClearedWhereNodesRefuseItsProbeToo` is expected to fail.

@@ -170,11 +170,11 @@ func (d *dev) audit() {
 	}
 }
 
-// probes reports whether a transaction is a journaled no-op with which a free lane tested a chain that made no block for a while.
+// probes reports whether a transaction is a journaled no-op with which a lane tested a chain that made no block for a while, or nodes that gave no answer.
 func (d *dev) probes(hash common.Hash, tx mined) bool {
 	o, err := d.api.Transaction(d.ctx(), hash)
 	return err == nil && o.Failure != nil && o.Failure.Reason == "fenced" &&
-		strings.Contains(o.Failure.Detail, "tests whether the chain makes blocks") && isNoop(tx)
+		strings.Contains(o.Failure.Detail, "a no-op that tests whether") && isNoop(tx)
 }
 
 func isNoop(tx mined) bool {

@@ -39,15 +39,6 @@ func FloorGas(data []byte) uint64 {
 	return params.TxGas + (zeros+(uint64(len(data))-zeros)*params.TxTokenPerNonZeroByte)*params.TxCostFloorPerToken
 }
 
-// Decoy returns a well-formed transaction with a made-up signature. That recovers to an address which is
-// nobody's and has no balance, so a node that takes sends at all refuses it in known words.
-func Decoy(chainID uint64, fees Fees) []byte {
-	var signature [65]byte
-	signature[31], signature[63] = 1, 1 // The curve has a point whose x is 1.
-	fees = Fees{Gas: params.TxGas, Tip: fees.Tip, Cap: max(fees.Cap, 1)}
-	return Tx{Slot: Slot{Lane: LaneID{ChainID: chainID}}, Fees: fees}.encode(&signature)
-}
-
 // Digest is the hash that the signer's key signs.
 func (t Tx) Digest() common.Hash { return crypto.Keccak256Hash(t.encode(nil)) }
 

@@ -27,10 +27,6 @@ type Progress struct {
 	Stall    *Stall
 	// Stranded are the slots of orders whose prerequisite a reorg has undone.
 	Stranded []order.Nonce
-	// Taken is the newest block on which an attempt of any lane was checked that has since been mined. Nodes took sends after it.
-	Taken uint64
-	// Yields means that nodes refuse an earlier lane's first slot too, for no known cause. That lane's no-op is to test whether they take any send.
-	Yields bool
 	// Sample is the call that the chain's lanes last signed. Only a stuck lane is told, to compare its own checks with.
 	Sample *order.Order
 }
@@ -45,7 +41,7 @@ type Stall struct {
 	Skips int
 	// Lost is the time for which the lane was skipped with that slot open, and Clearing that for which only no-ops have moved it.
 	Lost, Clearing time.Duration
-	// Ignored means that nodes gave no answer for that slot, and did for others.
+	// Ignored means that nodes gave no answer for that slot, and took a probe.
 	Ignored bool
 }
 

@@ -6729,8 +6729,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -6779,8 +6779,6 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Taken)
-	o = msgp.AppendBool(o, z.Yields)
 	if z.Sample == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -6951,22 +6949,6 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Taken, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Taken")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Yields, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Yields")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		if msgp.IsNil(bts) {
 			bts, err = msgp.ReadNilBytes(bts)
 			if err != nil {
@@ -7022,7 +7004,6 @@ func (z *Progress) Msgsize() (s int) {
 	for za0004 := range z.Stranded {
 		s += z.Stranded[za0004].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize
 	if z.Sample == nil {
 		s += msgp.NilSize
 	} else {

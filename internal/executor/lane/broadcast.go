@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -49,8 +50,6 @@ type broadcast struct {
 	// answering means that the last send that came back had reached a node.
 	answering bool
 	silence   silence
-	// testAt is when the first slot is next tested, should it still be unanswered.
-	testAt time.Duration
 
 	// pending is the chain's pending nonce, once probed. It is next read at probeAt, unless a send reads it first.
 	probed  bool
@@ -71,8 +70,6 @@ type send struct {
 	at       time.Duration
 	patience time.Duration
 	txs      []sentTx
-	// tested is the slot for which this sends a transaction that cannot be mined, or nil.
-	tested *openSlot
 }
 
 type sentTx struct {
@@ -129,7 +126,9 @@ func (l *Lane) stepBroadcast() {
 		b.overdue, b.window, b.probeAt = true, max(len(last.txs)/2, gapWindow), 0
 		if b.setbacks++; len(last.txs) > 0 {
 			b.silence.missed(l.now)
-			last.txs[0].tried, last.txs[0].Hangs = true, true
+			if s := last.txs[0]; s.Attempt == s.offered {
+				s.refusedAt = cmp.Or(s.refusedAt, l.now)
+			}
 		}
 	}
 	if l.now < b.nextAt || !l.state.Started {
@@ -137,7 +136,7 @@ func (l *Lane) stepBroadcast() {
 	}
 	next := &send{at: l.now}
 	var raws [][]byte
-	if next.tested, raws = l.test(); next.tested == nil && b.probed && !b.probesInstead() {
+	if b.probed && !b.probesInstead() {
 		next.txs, raws = l.dueSlots()
 	}
 	settled := b.probed && len(l.slots) == 0 && b.pending <= max(l.state.Next, l.state.Mined)
@@ -201,11 +200,15 @@ func (l *Lane) sendLimit() int { return min(l.broadcast.window, max(l.cfg.Profil
 // Sent takes the reply to a Send.
 func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	l.now = now
-	b := &l.broadcast
+	if c := l.comparison.send; c != nil && c.id == id {
+		l.compared(result.Classes)
+		return
+	}
+	b, first := &l.broadcast, l.slots[l.state.Mined]
 	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
+	ignored := first != nil && first.Ignored
 	if len(result.Classes) > 0 {
-		first := l.slots[l.state.Mined]
-		b.silence.note(heard || first != nil && first.Ignored, now)
+		b.silence.note(heard || ignored, now)
 	}
 	i := slices.IndexFunc(b.sends, func(s *send) bool { return s.id == id })
 	if i < 0 {
@@ -213,18 +216,12 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	}
 	sent, newest := b.sends[i], i == len(b.sends)-1
 	answered := heard || result.HasPending
-	if sent.tested != nil {
-		l.noteOthers(sent.tested, heard)
-	}
 	if !newest && !answered {
 		b.sends = slices.Delete(b.sends, i, i+1)
 		return
 	}
 	if b.sends = b.sends[i+1:]; answered || l.cfg.Profile.PendingNonce || len(sent.txs) == 0 {
-		b.answering = answered || sent.tested != nil && sent.tested.Ignored
-	}
-	if len(sent.txs) > 0 && heard {
-		l.noteOthers(sent.txs[0].openSlot, result.Classes[0] == chain.Unanswered)
+		b.answering = answered || ignored
 	}
 	refused := l.noteClasses(sent, &result)
 	if answered {
@@ -259,11 +256,9 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			refused = refused || !s.displacement.done
 			continue
 		}
-		s.Complaint, s.tried, s.Hangs = result.Classes[i], true, l.now-sent.at >= testPeriod
-		l.noteAnswer(s.openSlot)
-		switch s.Complaint {
+		switch l.noteClass(s.openSlot, result.Classes[i]); s.Complaint {
 		case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
-			s.Sent, s.takenAt, b.reached = true, l.now, max(b.reached, s.Order.Nonce+1)
+			b.reached = max(b.reached, s.Order.Nonce+1)
 			b.showsPool = b.showsPool || l.cfg.Profile.PendingNonce && s.Complaint == chain.Acknowledged && s.Order.Nonce < result.Pending
 		case chain.Cheap, chain.BadGas, chain.NodeLimit:
 			l.repair.hurry(l.now)
@@ -275,7 +270,7 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			l.world.Missed()
 		}
 	}
-	if len(sent.txs) > 0 && !sent.txs[0].Sent && b.setbacks > 1 {
+	if len(sent.txs) > 0 && !sent.txs[0].Sent && !sent.txs[0].Ignored && b.setbacks > 1 {
 		b.window = gapWindow
 	}
 	return refused

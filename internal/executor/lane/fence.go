@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// fence signs the no-ops that use up a lane's nonces after a rollback, and those that probe a chain. Once journaled, each is a slot like any other.
+// fence signs the no-ops that use up a lane's nonces after a rollback, and those that probe a chain or its nodes. Once journaled, each is a slot like any other.
 type fence struct {
 	job *job
 	// gas is the index of the estimate's answer.
@@ -23,7 +23,7 @@ type fence struct {
 
 // fenceRoom returns how many no-ops to sign now. The nonces of outside transactions must be final first.
 func (l *Lane) fenceRoom() int {
-	if l.now < l.fence.probeUntil && l.state.Mined == l.state.Next {
+	if l.now < l.fence.probeUntil && l.state.Mined == l.state.Next || l.wantsProbe() {
 		return 1
 	}
 	if l.state.Fence <= l.state.Next || l.state.Mined > l.state.Next || len(l.slots) < l.state.Unmined() {
@@ -45,17 +45,21 @@ func (f *fence) step(l *Lane) {
 	f.job = l.newJob(l.stamp, func() {
 		if f.job = nil; l.state.Next == from {
 			f.nextAt = l.now + reviewPeriod
+			l.putOffProbe()
 		} else {
 			f.refusal = ""
 		}
 	})
 	f.job.refused = func(refusal *wire.Refusal) { f.refusal = refusal.Detail }
+	f.job.plan.Nonce(signer) // Any node that is there answers this.
 	f.gas = f.job.plan.Add(chain.Query{Kind: chain.Estimate, From: signer, Call: order.Call{To: signer}})
 	l.world.Read(f.job.id, f.job.head.BlockRef, f.job.plan.Queries)
 }
 
 func (f *fence) priced(l *Lane, answers []chain.Answer) {
-	l.noteNoopGas(&answers[f.gas])
+	if l.noteNoopGas(&answers[f.gas]); l.reads.first != 0 {
+		l.putOffProbe()
+	}
 	var txs []wire.Unsigned
 	for budget, room := less(l.state.Balance, l.reserved), l.fenceRoom(); len(txs) < room; {
 		fees, ok := l.view.FirstNoop(l.forGas(budget, order.Call{}))

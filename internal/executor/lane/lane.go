@@ -109,6 +109,7 @@ type Lane struct {
 	intake      intake
 	repair      repair
 	broadcast   broadcast
+	comparison  comparison
 	crossChecks crossChecks
 	fence       fence
 	control     control
@@ -122,12 +123,9 @@ type openSlot struct {
 	cost uint256.Int
 	// offeredAt is when its attempt last went out, and takenAt when a node last took it.
 	offeredAt, takenAt time.Duration
-	// singledOut counts the times in a row that nodes answered for another transaction, and not for this.
+	// refusedAt, unless zero, is since when no node has given its attempt a known answer. singledOut counts the probes that they have taken in a row since.
+	refusedAt  time.Duration
 	singledOut int
-	// refusedOn, unless zero, is the head since which no node has given it a known answer.
-	refusedOn uint64
-	// tried means that it has been sent since its last test.
-	tried bool
 	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
 	unreadAt time.Duration
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
@@ -177,6 +175,7 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.look()
 	l.followLine()
 	l.stepBroadcast()
+	l.stepComparison()
 	l.stepSigning()
 	l.stepRepair()
 	l.fence.step(l)

@@ -45,8 +45,9 @@ type rig struct {
 	// stores, unless nil, keeps the lane's count.
 	stores       *wire.Stall
 	forbidsBumps bool
-	// stranger, unless nil, answers a transaction that the lane did not sign.
-	stranger func(*types.Transaction) chain.Class
+	// refuses, unless nil, picks the transactions that get no known answer, whatever node says. wholeSends then leaves none of their send answered.
+	refuses    func(*types.Transaction) bool
+	wholeSends bool
 	// noHead leaves the lane with no current head, and alter, unless nil, changes each answer.
 	noHead bool
 	// storeLags keeps the store's cursor where it is, and branch tells the hashes of a reorg's blocks from the others.
@@ -200,7 +201,7 @@ func (r *rig) Sign(request *wire.Sign, again bool, except []string) bool {
 	r.replies = append(r.replies, func() {
 		m := r.state
 		for _, tx := range request.Txs {
-			if tx.Kind == order.Original {
+			if tx.Nonce == r.state.Lane.Next {
 				r.orders = append(r.orders, &order.Order{ID: tx.Order, Nonce: tx.Nonce, State: order.Sent, Spec: &order.Spec{ChainID: r.cfg.Profile.ID, GasLimit: callGas}})
 				r.state.Lane.Next++
 			}
@@ -216,23 +217,24 @@ func (r *rig) Sign(request *wire.Sign, again bool, except []string) bool {
 
 func (r *rig) Send(id uint64, raws [][]byte, _ bool) {
 	var nonces []order.Nonce
-	for _, raw := range raws {
+	var refused []int
+	for i, raw := range raws {
 		var tx types.Transaction
-		must.Succeed(tx.UnmarshalBinary(raw))
-		if _, signed, _ := tx.RawSignatureValues(); signed.Sign() != 0 { // The rig's own signatures are zero.
-			sent := chain.Sent{Classes: make([]chain.Class, 1)}
-			if r.stranger != nil {
-				sent.Classes[0] = r.stranger(&tx)
-			}
-			r.replies = append(r.replies, func() { r.Sent(id, sent, r.clock) })
-			return
+		if must.Succeed(tx.UnmarshalBinary(raw)); r.refuses != nil && r.refuses(&tx) {
+			refused = append(refused, i)
+		} else {
+			nonces = append(nonces, order.Nonce(tx.Nonce()))
 		}
-		nonces = append(nonces, order.Nonce(tx.Nonce()))
 	}
 	if r.sends += len(raws); len(raws) == 0 {
 		r.probes++
 	}
-	if sent, hangs := r.node(nonces); !hangs {
+	if r.wholeSends && len(refused) > 0 {
+		r.replies = append(r.replies, func() { r.Sent(id, chain.Sent{Classes: make([]chain.Class, len(raws))}, r.clock) })
+	} else if sent, hangs := r.node(nonces); !hangs {
+		for _, i := range refused {
+			sent.Classes = slices.Insert(sent.Classes, i, chain.Unanswered)
+		}
 		r.replies = append(r.replies, func() { r.Sent(id, sent, r.clock) })
 	}
 }
@@ -289,29 +291,6 @@ func TestCallsThatANodeKeepsRefusingAreNotAllCheckedOverAndOver(t *testing.T) {
 	r.offer(200)
 	if r.run(20 * time.Second); r.simulations > 3*200 {
 		t.Fatalf("200 calls were simulated %d times", r.simulations)
-	}
-}
-
-func TestOnlyACallThatNodesSingleOutIsGivenUp(t *testing.T) {
-	for _, chainID := range []uint64{simulatedID, baseID} {
-		for name, others := range map[string]chain.Class{"every send fails": chain.Unanswered, "only its own does": chain.NonceLow} {
-			r := newRig(chainID)
-			r.mines = everything
-			r.offer(1)
-			r.run(3 * time.Second)
-			failing := r.answering(chain.Unanswered)
-			r.mines, r.node = func(*order.Order) bool { return false }, func(nonces []order.Nonce) (chain.Sent, bool) {
-				sent, _ := failing(nonces)
-				if slices.Equal(nonces, []order.Nonce{0}) {
-					sent.Classes[0] = others
-				}
-				return sent, false
-			}
-			r.offer(1)
-			if r.run(50 * time.Second); r.hasNoop(1) != (others != chain.Unanswered) {
-				t.Errorf("chain %d, %s: its attempts are %+v", chainID, name, r.orders[1].Attempts)
-			}
-		}
 	}
 }
 

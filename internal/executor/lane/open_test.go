@@ -4,8 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ethereum/go-ethereum/core/types"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -47,18 +45,6 @@ func TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked(t *testing.T) {
 	}
 }
 
-// The earlier lane's no-op is refused too, so the leader never ceases to say that this one yields.
-func TestOpenBug46ALaneDoesNotYieldForEver(t *testing.T) {
-	knownbug.Expect(t, 46)
-	r := newRig(simulatedID)
-	r.node, r.stranger = r.answering(chain.Unanswered), func(*types.Transaction) chain.Class { return chain.NoFunds }
-	r.offer(1)
-	r.state.Progress = &wire.Progress{Yields: true}
-	if r.run(time.Minute); !r.hasNoop(0) {
-		t.Error("it keeps its nonce")
-	}
-}
-
 func TestOpenBug33ALineOfForbiddenCallsIsClearedTogether(t *testing.T) {
 	knownbug.Expect(t, 33)
 	r := newRig(simulatedID)
@@ -67,13 +53,5 @@ func TestOpenBug33ALineOfForbiddenCallsIsClearedTogether(t *testing.T) {
 	r.forbidsBumps = true
 	if r.run(time.Minute); r.state.Lane.Mined < r.state.Lane.Next {
 		t.Errorf("after 60 s, %d of %d are cleared", r.state.Lane.Mined, r.state.Lane.Next)
-	}
-}
-
-// Another lane's transaction may have gone through another executor, or by luck.
-func TestOpenBug32AHolderWhoseSendsAllFailGivesUpNoCallWhileOtherLanesAreMined(t *testing.T) {
-	knownbug.Expect(t, 32)
-	if refuses(chain.Unanswered, func(r *rig) wire.Progress { return wire.Progress{Taken: r.head.Number} }) {
-		t.Error("it is given up")
 	}
 }

@@ -2,89 +2,178 @@ package lane
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// What a node says of a send settles nothing by itself. These tests find out whether a refusal is the call's own.
+// A call that gets no known answer may have met an outage, a rate limit, or a refusal in words that we do not know. One rule tells
+// them apart: the refusal is the call's own for as long as nodes take a probe, which is a no-op at the end of the same lane.
+// That has the call's sender, holder and endpoints, and is valid. Signing it ends no order.
 
-// A refused slot is tested every testPeriod. One without an answer counts as ignored after so many tests in a row.
-const testPeriod, ignoredAfter = time.Second, 2
+const (
+	// probeAfter is how long the first call goes unanswered before it is compared with a probe.
+	probeAfter = 2 * time.Second
+	// A comparison makes a send every comparePeriod, or every quickPeriod while the probe is taken.
+	comparePeriod, quickPeriod = time.Second, 250 * time.Millisecond
+	// hangsAfter is longer than a sequencer holds a transaction whose nonce is ahead.
+	hangsAfter = 2 * time.Second
+	// ignoredAfter is how many comparisons in a row must single a call out.
+	ignoredAfter = 2
+)
 
-// test returns the first slot and a transaction that cannot be mined, if it is time to send one. A slot without an answer may have
-// met an outage, a rate limit, or a refusal in words that we do not know. The answer for another transaction tells them apart.
-func (l *Lane) test() (*openSlot, [][]byte) {
-	b, first := &l.broadcast, l.slots[l.state.Mined]
-	if first == nil || first.Sent || first.Complaint != chain.Unanswered || first.Stopping() || l.view.Paused {
-		b.testAt = l.now + testPeriod
-		return nil, nil
-	}
-	if !first.tried || l.now < max(b.testAt, first.learntAt+testPeriod) {
-		return nil, nil
-	}
-	b.testAt, first.tried = l.now+testPeriod, false
-	// The lane's last is best, since some chains refuse strangers.
-	if o := l.line.Previous(); o != nil && o.Nonce < l.state.Mined && l.mayRepeat(o) {
-		return first, [][]byte{o.Raw(o.Newest())}
-	}
-	return first, [][]byte{order.Decoy(l.state.ID.ChainID, first.Attempt.Fees)}
+// pairing is what one send of a comparison carries. They take turns.
+type pairing uint8
+
+const (
+	// One transaction can spoil a whole request, so the first call and the probe each go alone.
+	callAlone pairing = iota
+	probeAlone
+	// together sends every waiting call before the probe, so that a line of refused ones is found at once.
+	together
+	pairings
+)
+
+// comparison has at most one send in flight, beside the broadcast's.
+type comparison struct {
+	send *send
+	turn pairing
+	// alone is the call that last went by itself.
+	alone  sentTx
+	nextAt time.Duration
 }
 
-// mayRepeat reports whether a mined slot may be sent again. A reorg that the store has yet to follow could let it run.
-func (l *Lane) mayRepeat(o *order.Order) bool {
-	linked := l.lineage.relate(l.head.BlockRef, l.chain.Cursor) == sameBranch
-	return o.Newest().Kind == order.Noop || o.Failure == nil && (linked || !restsOnStore(o))
-}
-
-// noteOthers takes whether nodes answered for another transaction, when they had not for this one. That shows only that they
-// validate. So if they refuse several lanes, and take nothing, just the first lane acts on it, and its no-op shows the rest.
-func (l *Lane) noteOthers(s *openSlot, answered bool) {
-	if s.singledOut++; !answered {
-		s.singledOut = 0
+// refusedCall returns the first slot, if it holds a call that has long gone unanswered.
+func (l *Lane) refusedCall() *openSlot {
+	s := l.slots[l.state.Mined]
+	if s == nil || s.Sent || s.refusedAt == 0 || l.now-s.refusedAt < probeAfter || s.Attempt.Kind == order.Noop || s.Stopping() || l.view.Paused {
+		return nil
 	}
-	singled := answered && (s.Ignored || s.singledOut >= ignoredAfter)
-	s.Ignored = singled && !l.view.Progress.Yields || l.overtaken(s) && (singled || !s.Hangs)
+	return s
 }
 
-// overtaken reports whether a transaction that was signed after nodes began to refuse a slot has been mined. Lanes' heads may be a block apart.
-func (l *Lane) overtaken(s *openSlot) bool {
-	taken := l.view.Progress.Taken
-	return s.refusedOn != 0 && (taken > s.refusedOn+1 || taken > s.refusedOn && l.cfg.Profile.SlowBlocks())
+// lastProbe returns the lane's last slot, if that was opened by a no-op.
+func (l *Lane) lastProbe() *openSlot {
+	if s := l.slots[l.state.Next-1]; s != nil && s.Order.FillsFence() {
+		return s
+	}
+	return nil
 }
 
-// noteAnswer takes what a node has just said of a slot's attempt.
-func (l *Lane) noteAnswer(s *openSlot) {
-	if s.Complaint == chain.Unanswered {
-		s.refusedOn = cmp.Or(s.refusedOn, l.head.Number)
+func (l *Lane) wantsProbe() bool {
+	s := l.refusedCall()
+	return s != nil && l.sendable(s) && l.lastProbe() == nil && len(l.slots) == l.state.Unmined() && l.intake.job == nil
+}
+
+// putOffProbe starts the wait for a probe afresh. While reads fail too the outage is plain, and worth no transaction.
+func (l *Lane) putOffProbe() {
+	if s := l.slots[l.state.Mined]; s != nil && l.lastProbe() == nil {
+		s.refusedAt = 0
+	}
+}
+
+func (l *Lane) stepComparison() {
+	c := &l.comparison
+	if !l.abreast {
+		l.putOffProbe()
+	}
+	if c.send != nil && l.now-c.send.at >= hangsAfter {
+		l.compared(nil)
+	}
+	if c.send != nil || l.now < c.nextAt {
 		return
 	}
-	s.AnsweredAt, s.refusedOn, s.Ignored = l.now, 0, false
-	if s.Complaint != chain.BadGas || s.Order.Spec.GasLimit == 0 || s.Attempt.Kind == order.Noop {
+	first, probe := l.refusedCall(), l.lastProbe()
+	if first == nil || probe == nil {
+		c.turn = callAlone
 		return
 	}
-	// No bump changes a limit that the order gave. One that is too low only for a rollup's charge may yet be enough.
-	l.testLimitsUntil = l.now + limitsTestedFor
-	if least := order.FloorGas(s.Order.Call().Data); s.Attempt.Fees.Gas < least {
-		s.Lapsed = &order.Failure{Reason: order.Unincludable, Detail: fmt.Sprintf("its gas_limit is below the %d gas that nodes ask of any transaction with its data", least)}
+	next, raws, size := &send{at: l.now}, [][]byte(nil), 0
+	add := func(s *openSlot) {
+		raw := s.Order.Raw(s.Attempt)
+		next.txs, raws, size = append(next.txs, sentTx{openSlot: s, offered: s.Attempt}), append(raws, raw), size+len(raw)
+	}
+	if c.turn != probeAlone {
+		if !l.sendable(first) {
+			l.repair.hurry(l.now)
+			return
+		}
+		add(first)
+	}
+	for s := range l.unmined(first.Order.Nonce + 1) {
+		if c.turn != together || len(raws)+1 >= l.sendLimit() || size > maxSendBytes {
+			break
+		}
+		if !s.Sent && s.Attempt.Kind != order.Noop && l.sendable(s) {
+			add(s)
+		}
+	}
+	if c.turn != callAlone {
+		add(probe)
+	}
+	next.id, c.send = l.nextID(), next
+	l.world.Send(next.id, raws, false)
+}
+
+// compared takes the answers to a comparison's send, or nil if it hangs.
+func (l *Lane) compared(classes []chain.Class) {
+	c, txs := &l.comparison, l.comparison.send.txs
+	hangs := len(classes) != len(txs)
+	if hangs {
+		classes = make([]chain.Class, len(txs))
+	}
+	for i, tx := range txs {
+		if tx.Attempt == tx.offered {
+			l.noteClass(tx.openSlot, classes[i])
+		}
+	}
+	last := classes[len(txs)-1]
+	taken := c.turn != callAlone && (last == chain.Acknowledged || last == chain.NonceGap)
+	switch {
+	case c.turn == callAlone:
+		c.alone, txs[0].Hangs = txs[0], hangs
+	case c.turn == probeAlone && !taken:
+		for s := range l.unmined(l.state.Mined) {
+			s.singledOut, s.Ignored = 0, false
+		}
+	case c.turn == probeAlone:
+		c.alone.singleOut()
+	case taken:
+		l.broadcast.window = maxWindow
+		for _, tx := range txs[:len(txs)-1] {
+			tx.singleOut()
+		}
+	}
+	if taken {
+		l.broadcast.answering, l.broadcast.silence = true, silence{}
+	}
+	if c.nextAt = c.send.at + comparePeriod; taken || txs[0].Ignored || c.turn == callAlone {
+		c.nextAt = c.send.at + quickPeriod
+	}
+	c.send, c.turn = nil, (c.turn+1)%pairings
+}
+
+// singleOut notes that nodes took the probe, if they have not answered for this transaction.
+func (tx sentTx) singleOut() {
+	if tx.Attempt == tx.offered && tx.refusedAt != 0 {
+		tx.singledOut++
+		tx.Ignored = tx.Ignored || tx.singledOut >= ignoredAfter
 	}
 }
 
-// limitsTestedFor is how long after a refused gas limit the lane tests those of orders that are not simulated.
-const limitsTestedFor = 10 * time.Minute
-
-// nowhere has no code, so a call to it needs only the gas that any transaction with that data does.
-var nowhere = common.HexToAddress("0x000000000000000000000000000000000000dEaD")
-
-// planLimitTest returns the index of the answer that says whether an unsigned order's gas limit can carry its data, or -1.
-func (l *Lane) planLimitTest(plan *check.Plan, spec *order.Spec) int {
-	if !spec.SkipSimulate || spec.GasLimit == 0 || l.now >= l.testLimitsUntil {
-		return -1
+// noteClass takes what a node has just said of a slot's attempt.
+func (l *Lane) noteClass(s *openSlot, class chain.Class) {
+	if s.Complaint = class; class == chain.Unanswered {
+		s.refusedAt = cmp.Or(s.refusedAt, l.now)
+		return
 	}
-	return plan.Add(chain.Query{Kind: chain.Call, From: l.state.ID.Signer, Call: order.Call{To: nowhere, Data: spec.Call.Data}, Append: spec.Append, Gas: spec.GasLimit})
+	s.AnsweredAt, s.refusedAt, s.singledOut, s.Ignored = l.now, 0, 0, false
+	switch class {
+	case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
+		s.Sent, s.takenAt = true, l.now
+	case chain.BadGas:
+		l.noteBadGas(s)
+	default:
+	}
 }

@@ -12,99 +12,98 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+func ofCalls(tx *types.Transaction) bool { return tx.Gas() == callGas }
+
+func onlyNoops(o *order.Order) bool { return o.Newest().Kind == order.Noop }
+
 func TestACallRefusedInUnknownWordsIsClearedWhateverCameBefore(t *testing.T) {
 	for name, before := range map[string]func(r *rig){
 		"nothing": func(*rig) {},
+		"a call":  func(r *rig) { r.offer(1) },
 		"a revert": func(r *rig) {
-			r.mines = everything
 			r.offer(1)
-			r.run(3 * time.Second)
-			r.orders[0].Failure, r.mines = &order.Failure{Reason: order.Reverted}, func(*order.Order) bool { return false }
+			r.orders[0].Failure = &order.Failure{Reason: order.Reverted}
 		},
 	} {
-		for _, outage := range []bool{false, true} {
-			r := newRig(baseID)
-			before(r)
-			r.node = r.answering(chain.Unanswered)
-			r.stranger = func(tx *types.Transaction) chain.Class {
-				if _, err := types.Sender(types.NewLondonSigner(tx.ChainId()), tx); err != nil || outage {
-					return chain.Unanswered
+		for _, chainID := range []uint64{simulatedID, baseID, ethereumID} {
+			for _, outage := range []bool{false, true} {
+				r := newRig(chainID)
+				r.mines = everything
+				before(r)
+				r.run(13 * time.Second)
+				nonce := r.state.Lane.Next
+				r.mines, r.refuses = func(*order.Order) bool { return false }, func(tx *types.Transaction) bool { return outage || ofCalls(tx) }
+				r.offer(1)
+				if r.run(40 * time.Second); r.hasNoop(nonce) == outage {
+					t.Errorf("on chain %d after %s, with outage %v, it has %d attempts", chainID, name, outage, len(r.orders[nonce].Attempts))
 				}
-				return chain.NoFunds
-			}
-			r.offer(1)
-			if r.run(40 * time.Second); r.hasNoop(r.state.Lane.Mined) == outage {
-				t.Errorf("after %s, with outage %v, it has %d attempts", name, outage, len(r.orders[r.state.Lane.Mined].Attempts))
 			}
 		}
 	}
 }
 
-func TestOnlyAGasLimitUnderTheFloorGetsItsNoopAtOnce(t *testing.T) {
-	for size, noop := range map[int]bool{100: false, callGas / 10: true} {
-		r := newRig(ethereumID)
-		refusing := r.answering(chain.BadGas)
-		r.node = r.answering(chain.Unanswered)
-		r.offer(1)
-		r.orders[0].Spec.Call.Data, r.node = make([]byte, size), refusing
-		if r.run(2 * time.Second); r.hasNoop(0) != noop {
-			t.Errorf("with %d bytes, it has %d attempts", size, len(r.orders[0].Attempts))
+func TestAnOutageOfSendsCostsOneProbeAndNoCall(t *testing.T) {
+	for name, refuses := range map[string]func(r *rig, tx *types.Transaction) bool{
+		"every send fails": func(*rig, *types.Transaction) bool { return true },
+		"nodes validate, and pass nothing on": func(r *rig, tx *types.Transaction) bool {
+			return order.Nonce(tx.Nonce()) >= r.state.Lane.Mined
+		},
+		"only the probe's first sends get through": func(r *rig, tx *types.Transaction) bool {
+			return ofCalls(tx) || r.clock > time.Hour+10*time.Second
+		},
+		"one send of the probe in twenty gets through": func(r *rig, tx *types.Transaction) bool {
+			return ofCalls(tx) || r.sends%20 != 0
+		},
+	} {
+		r := newRig(simulatedID)
+		r.refuses = func(tx *types.Transaction) bool { return refuses(r, tx) }
+		r.offer(3)
+		if r.run(2 * time.Minute); r.hasNoop(0) || len(r.orders) != 4 || r.ready.Room != 0 {
+			t.Errorf("%s: the first of %d slots has %d attempts, and the lane says %+v", name, len(r.orders), len(r.orders[0].Attempts), r.ready)
 		}
 	}
 }
 
-func TestAfterARefusedGasLimitNoneAsLowIsSigned(t *testing.T) {
+// The leader then gives the lane to another.
+func TestAHolderWhoseSendsAllFailSaysSo(t *testing.T) {
 	r := newRig(simulatedID)
-	r.node = r.answering(chain.BadGas)
+	r.node = r.answering(chain.Unanswered)
 	r.offer(1)
-	r.node, r.mines = r.answering(chain.Acknowledged), everything
-	r.run(2 * time.Second)
-	r.alter = func(q *chain.Query, a *chain.Answer) {
-		if q.Kind == chain.Call && q.Gas < callGas {
-			*a = chain.Answer{Limit: chain.OutOfGas}
-		}
-	}
-	for _, gas := range []uint64{callGas - 1, callGas} {
-		item := wire.Item{Order: 2, Spec: &order.Spec{ChainID: simulatedID, GasLimit: gas, SkipSimulate: true}}
-		r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{item}}, r.clock)
-		if r.run(10 * tick); (len(r.orders) == 2) != (gas == callGas) {
-			t.Errorf("with a limit of %d, %d are signed", gas, len(r.orders))
-		}
+	if r.run(10 * time.Second); r.ready.Health != wire.ChainUnreachable {
+		t.Errorf("it says %+v", r.ready)
 	}
 }
 
-// refuses has nodes refuse the lane's call in unknown words for 40 s, and say that of a stranger. It reports whether the call got a no-op.
-func refuses(stranger chain.Class, progress func(r *rig) wire.Progress) bool {
+func TestALineOfRefusedCallsIsClearedTogether(t *testing.T) {
 	r := newRig(simulatedID)
-	r.node, r.stranger = r.answering(chain.Unanswered), func(*types.Transaction) chain.Class { return stranger }
-	r.offer(1)
-	for range 40 {
-		r.state.Progress = new(progress(r))
-		r.run(time.Second)
-	}
-	return r.hasNoop(0)
-}
-
-func TestOtherLanesShowWhetherARefusalIsACallsOwn(t *testing.T) {
-	if !refuses(chain.Unanswered, func(r *rig) wire.Progress { return wire.Progress{Taken: r.head.Number, Yields: true} }) {
-		t.Error("it keeps its nonce while others are mined")
-	}
-	if refuses(chain.NoFunds, func(*rig) wire.Progress { return wire.Progress{Yields: true} }) {
-		t.Error("it is given up while another lane is refused too")
+	r.mines, r.refuses = onlyNoops, ofCalls
+	r.offer(200)
+	if r.run(time.Minute); r.state.Lane.Mined < r.state.Lane.Next {
+		t.Errorf("after 60 s, %d of %d are cleared", r.state.Lane.Mined, r.state.Lane.Next)
 	}
 }
 
-func TestOpenBug46ALoneCallIsClearedWhereADecoyGetsUnknownWordsToo(t *testing.T) {
+func TestACallThatSpoilsWholeSendsCostsNoOther(t *testing.T) {
+	r := newRig(simulatedID)
+	r.wholeSends, r.refuses = true, func(tx *types.Transaction) bool { return tx.Nonce() == 2 && ofCalls(tx) }
+	r.mines = func(o *order.Order) bool { return r.slots[o.Nonce].Sent }
+	r.offer(4)
+	r.run(time.Minute)
+	for nonce := range order.Nonce(4) {
+		if r.hasNoop(nonce) != (nonce == 2) || nonce >= r.state.Lane.Mined {
+			t.Errorf("nonce %d has %d attempts, and %d are mined", nonce, len(r.orders[nonce].Attempts), r.state.Lane.Mined)
+		}
+	}
+}
+
+// Nodes would take the call's own no-op, but they give a transaction whose nonce is ahead unknown words too.
+func TestOpenBug46ACallIsClearedWhereNodesRefuseItsProbeToo(t *testing.T) {
 	knownbug.Expect(t, 46)
-	if !refuses(chain.Unanswered, func(*rig) wire.Progress { return wire.Progress{} }) {
+	r := newRig(simulatedID)
+	r.refuses = func(tx *types.Transaction) bool { return ofCalls(tx) || order.Nonce(tx.Nonce()) > r.state.Lane.Mined }
+	r.offer(1)
+	if r.run(time.Minute); !r.hasNoop(0) {
 		t.Error("it keeps its nonce")
-	}
-}
-
-func TestOpenBug32NodesThatValidateAndPassNothingOnCostNoCall(t *testing.T) {
-	knownbug.Expect(t, 32)
-	if refuses(chain.NoFunds, func(*rig) wire.Progress { return wire.Progress{} }) {
-		t.Error("it is given up")
 	}
 }
 
@@ -112,12 +111,15 @@ func TestOnAChainThatMakesNoBlockOnlyARefusalCostsACall(t *testing.T) {
 	for _, halted := range []bool{false, true} {
 		r := newRig(arbitrumID)
 		r.cfg.Profile.Idling, r.blockAt = chain.MayIdle, r.blockAt+time.Hour
-		refusing := r.answering(chain.Unanswered)
+		ahead := r.answering(chain.NonceGap)
 		r.node = func(nonces []order.Nonce) (chain.Sent, bool) {
-			sent, _ := refusing(nonces)
-			return sent, halted && len(nonces) > 0
+			sent, _ := ahead(nonces)
+			if len(nonces) == 0 || nonces[0] > 0 {
+				return sent, false
+			}
+			sent.Classes[0] = chain.Unanswered
+			return sent, halted
 		}
-		r.stranger = func(*types.Transaction) chain.Class { return chain.NoFunds }
 		r.offer(1)
 		if r.run(55 * time.Second); r.hasNoop(0) == halted {
 			t.Errorf("with halted %v, it has %d attempts", halted, len(r.orders[0].Attempts))

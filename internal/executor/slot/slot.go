@@ -61,7 +61,7 @@ type Slot struct {
 	Complaint chain.Class
 	// AnsweredAt is when a node last said anything of one of its attempts.
 	AnsweredAt time.Duration
-	// Ignored means that nodes give no answer for Attempt, and do for others. Hangs means that they do not even reply with an error.
+	// Ignored means that nodes give no answer for Attempt, and take the lane's probe. Hangs means that they do not even reply with an error.
 	Ignored, Hangs bool
 	// Gas is the limit that the call needs now.
 	Gas uint64

@@ -179,6 +179,8 @@ type modelChain struct {
 	// halted makes no blocks, and shunned transactions are left out of those that are made.
 	halted  bool
 	shunned func(*transaction) bool
+	// refuses says which valid transactions nodes refuse in unknown words.
+	refuses func(*transaction) bool
 	// favoured picks among a slot's attempts, in the order seen, ahead of the pools. It may return nil.
 	favoured func([]*transaction) *transaction
 	// delegating keys lose a nonce in the next block, and delegated ones get one transaction in flight.
@@ -230,7 +232,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 func (c *modelChain) calm() {
 	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [...]uint64{usualFunds, usualFunds, usualFunds, usualFunds}}
 	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [maxKeys]bool{}, callFaults{}
-	c.suggestedTip = max(c.tipFloor, usualTip)
+	c.suggestedTip, c.refuses = max(c.tipFloor, usualTip), nil
 	for _, n := range c.nodes {
 		n.lag, n.delay, n.hangs = 0, 0, false
 		if n.frozen {

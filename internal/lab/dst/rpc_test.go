@@ -1,7 +1,6 @@
 package dst
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -113,10 +112,6 @@ func (n *node) send(signer common.Address, raws [][]byte) chain.Sent {
 			sent.Classes = append(sent.Classes, chain.Acknowledged)
 			continue
 		}
-		if n.chain.isDecoy(raw) {
-			sent.Classes = append(sent.Classes, chain.NoFunds)
-			continue
-		}
 		tx := n.chain.decode(raw)
 		class := n.accept(tx)
 		n.chain.w.logf("chain %d gets %x/%d %.4x: class %d", n.chain.ID, tx.from[0], tx.nonce, tx.hash[:], class)
@@ -127,13 +122,6 @@ func (n *node) send(signer common.Address, raws [][]byte) chain.Sent {
 	}
 	sent.Pending = n.reportedPending(keyOf(signer))
 	return sent
-}
-
-// isDecoy reports whether a transaction is exactly that of no key, with which a lane tests whether nodes take sends.
-func (c *modelChain) isDecoy(raw []byte) bool {
-	var decoded types.Transaction
-	must.Succeed(decoded.UnmarshalBinary(raw))
-	return bytes.Equal(raw, order.Decoy(c.ID, order.Fees{Tip: decoded.GasTipCap().Uint64(), Cap: decoded.GasFeeCap().Uint64()}))
 }
 
 // decode reads a transaction with go-ethereum, and holds it against the digest that was signed.
@@ -168,6 +156,8 @@ func (n *node) accept(tx *transaction) chain.Class {
 		return chain.BadGas
 	case tx.cost() > n.head.balance(key):
 		return chain.NoFunds
+	case c.refuses != nil && c.refuses(tx):
+		return chain.Unanswered
 	case c.sequencer && tx.nonce > pending:
 		return chain.NonceGap
 	case c.sequencer && tx.fees.Cap < c.feeAfter(c.head):

@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"slices"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -11,7 +9,6 @@ import (
 type progress struct {
 	mined  uint64
 	served [order.Priorities]uint64
-	taken  uint64
 	sample *order.Order
 	// earliest holds, for each tag with a call that blocks have left out, the block of the first such call's
 	// first check. It is as of the block earliestAt.
@@ -23,22 +20,9 @@ func (p *progress) note(o *order.Order) {
 	if o.Inclusion != nil {
 		p.mined = max(p.mined, o.Inclusion.Block.Number)
 		p.served[o.Spec.Priority] = max(p.served[o.Spec.Priority], o.Attempts[0].Checked.Number)
-		for i := range o.Attempts {
-			if a := &o.Attempts[i]; a.Hash == o.Inclusion.Hash {
-				p.taken = max(p.taken, a.Checked.Number)
-			}
-		}
 	} else if len(o.Attempts) == 1 && o.Failure == nil {
 		p.sample = o
 	}
-}
-
-// yields reports whether nodes refuse the first slot of a lane before this one, for no known cause.
-func (l *Leader) yields(ln *laneState) bool {
-	return slices.ContainsFunc(ln.chain.lanes[:slices.Index(ln.chain.lanes, ln)], func(other *laneState) bool {
-		stall := l.ledger.Stall(other.id)
-		return stall.Ignored && stall.Nonce == other.state.Mined && other.open()
-	})
 }
 
 // unmined visits a lane's unmined slots in order.
@@ -122,7 +106,7 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 	if ln.state.Unmined() == 0 || !ln.attached && ln.toldChain.Cursor == c.state.Cursor && ln.toldLane.Mined == ln.state.Mined {
 		return nil
 	}
-	p := &wire.Progress{Cursor: c.state.Cursor.Number, Mined: c.progress.mined, Served: c.progress.served, Taken: c.progress.taken, Yields: l.yields(ln)}
+	p := &wire.Progress{Cursor: c.state.Cursor.Number, Mined: c.progress.mined, Served: c.progress.served}
 	if ln.queue.Health == wire.Stuck {
 		p.Sample = c.progress.sample
 	}

@@ -108,13 +108,24 @@ func (l *Ledger) MayProbe(id order.LaneID) bool {
 	return slices.ContainsFunc(c.lanes, func(other *lane) bool { return other.Unmined() > 0 })
 }
 
+// mayProbeBehind reports whether a lane may put one no-op behind its open calls, to find out whether nodes take anything of it.
+func (l *Ledger) mayProbeBehind(ln *lane) bool {
+	if l.version < 5 || l.Recovering() || ln.Unmined() == 0 {
+		return false
+	}
+	last := l.At(order.Slot{Lane: ln.ID, Nonce: ln.Next - 1})
+	return last != nil && !last.FillsFence()
+}
+
 // fill journals a no-op of the fence, or a probe. It gets an order of its own, which has failed from the start,
 // so that its slot is sent, bumped and settled like any other.
 func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) error {
 	tx, spec := &signed.Tx, &order.Spec{ChainID: ln.ID.ChainID}
 	why := fenceNoop
 	if tx.Nonce >= ln.Fence {
-		why = probeNoop
+		if why = probeNoop; l.mayProbeBehind(ln) {
+			why = sendsNoop
+		}
 	}
 	switch {
 	case tx.Kind != order.Noop || why == probeNoop && !l.MayProbe(ln.ID):
@@ -139,4 +150,5 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 var (
 	fenceNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after the store went back in time"}
 	probeNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether the chain makes blocks"}
+	sendsNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether nodes take its lane's transactions"}
 )
