@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 // slowLink is a transport whose requests and replies all share one link of 2 Mbit/s, a packet at a time.
@@ -91,10 +90,7 @@ func TestABatchFinishesOnASlowLink(t *testing.T) {
 
 func TestAPageFinishesOnASlowLink(t *testing.T) { readPage(t, plain) }
 
-func TestOpenBug64AChunkedPageFinishesOnASlowLink(t *testing.T) {
-	knownbug.Expect(t, 64)
-	readPage(t, chunked)
-}
+func TestAChunkedPageFinishesOnASlowLink(t *testing.T) { readPage(t, chunked) }
 
 func readPage(t *testing.T, frame func(io.Reader) io.Reader) {
 	overSlowLink(t, frame, page(200, "application/json", `{"orders":[]`+strings.Repeat(" ", 3<<20)+`}`), func(ctx context.Context, c *client.Client) (err error) {

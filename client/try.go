@@ -99,8 +99,10 @@ type watchedBody struct {
 	moved func(bytes int)
 }
 
+// Read takes little at a time. A chunked body returns only once the buffer is full, so with a large one it would look silent.
 func (b watchedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
+	const most = 4 << 10
+	n, err := b.ReadCloser.Read(p[:min(len(p), most)])
 	b.moved(n)
 	return n, err
 }

@@ -16,4 +16,4 @@ So a batch goes in requests of 512 KiB, each gets one prompt hedge, and the two 
 **Cost.** A large upload on a slow link is still sent twice. If two executors hang together, a full request waits 8 s for the third. Large batches take more requests, whose effect on throughput was not measured.
 
 **A gap in the fix.** An independent tester, a model, found that `kestrel orders` still never finished a page at 1 Mbit/s. Go's reader of a chunked body returns only when the buffer is full, so a moving reply looked silent.
-This is open, and `TestOpenBug64AChunkedPageFinishesOnASlowLink` is expected to fail. A change that is not merged reads 4 KiB at a time, and with it the tester's page took 8.1 s.
+The client now reads 4 KiB at a time, and `TestAChunkedPageFinishesOnASlowLink` failed first. On real processes at 1 Mbit/s, a page of 1 MB took 8.2 s. Before, it failed after 40 s and 5 MB. The control passed.
