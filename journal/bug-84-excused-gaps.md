@@ -4,12 +4,15 @@
 
 | Excuse | Where | State |
 |---|---|---|
-| A sound call may be given up because a nonce ahead of it was stuck. | `internal/lab/audit/stuck.go`: `objectToGivingUp` | Open. Kestrel no longer does that ([bug 33](bug-33-no-trial-of-its-own.md)), but the audit would not notice if it did. |
+| A sound call may be given up because a nonce ahead of it was stuck. | `internal/lab/audit/stuck.go`: `objectToGivingUp` | Fixed. A block must have left out the call in its own turn, or it must have had an obstacle of its own. |
 | A call may be given up after 20 s, summed over several nonces. The manual says 25 s. | The same | Open. |
 | A gap's time leaves out three full blocks, even after they refused a very high tip, and every missed slot. Only its longest piece counts. | `internal/lab/audit/lane.go`: `unexcused` | Open. Kestrel itself needs 72 s behind full 12 s blocks ([bug 47](bug-47-gaps-without-a-bound.md)). |
 | On Ethereum's model, no block counts between a no-op's signing and its mining, so one that is unsent or underpriced passes. | `internal/lab/chaos/gaps.go`: `blocksToClear` | Open. |
+| With two endpoints, a fault of one excuses every gap on its chain, though only a call that needs a bump or a resend must wait. | `internal/lab/chaos/lies.go`: `mayHoldOrders` | Open. The twins with three endpoints have no such excuse. |
 | `gap-promise` let a lane of sound orders fail. | `internal/lab/chaos/gaps.go`: `shunned` | Fixed with bug 33. Only the nonces that the chain holds may fail. |
 
-**Test.** `TestOpenBug84TheAuditNoticesASoundCallThatIsGivenUpUntried` plants a call that gets a no-op before any block could have taken it. The audit calls it rightly failed.
+**Fix of the first row.** The audit knows four obstacles: nodes refused the call, it never reached them, a block asked more than it may pay, or its check did not surely pass.
+It cannot see that a check was unreadable, so it would object to a call that is rightly given up for that. No scenario makes one call's check alone unreadable.
 
-**Why it is open.** The first row needs the audit to know each obstacle that a call may have of its own, since those are rightly cleared together. It reads neither a call's refusals apart from its line's, nor whether its check could be read. There was no time for that.
+**Tests.** `TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn` failed first. It replaces a test that asserted the excuse.
+`TestOpenBug84TheAuditNoticesAGapThatFullBlocksOfCheaperGasHide` shows the third row, and is expected to fail.

@@ -8,18 +8,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
-func TestOpenBug84TheAuditNoticesASoundCallThatIsGivenUpUntried(t *testing.T) {
+func TestOpenBug84TheAuditNoticesAGapThatFullBlocksOfCheaperGasHide(t *testing.T) {
 	knownbug.Expect(t, 84)
-	w := new(world)
-	stuck, sound := w.accept("stuck", 2), w.accept("sound", 90, unguarded)
-	w.sign(stuck, original, 2)
-	w.sign(sound, original, 90)
-	for _, o := range []*fakeOrder{stuck, sound} {
-		w.sign(o, noop, 110)
-		o.mine(111, client.Failed, "unincludable")
-	}
-	if report := must.Get(Check(w.record(t))); report.ByRule[falseReason.name] != 1 {
-		t.Errorf("no block could have taken the second call, which had no obstacle of its own:\n%s", report)
+	w := &world{change: full(105)}
+	o := w.accept("k", 2, unguarded)
+	w.sign(o, original, 2)
+	o.mine(245, client.Confirmed, "")
+	if report := must.Get(Check(w.record(t))); report.ByRule[longGap.name] != 1 {
+		t.Errorf("the nonce stood for over 60 s, while blocks took gas that paid less:\n%s", report)
 	}
 }
 

@@ -18,7 +18,7 @@ const (
 )
 
 // objectToGivingUp returns why the chain gave no cause to replace a signed call by a no-op, or "". There was cause if
-// its nonce and those ahead of it held up the lane for long in all, and paying more was no remedy.
+// its nonce and those ahead of it held up the lane for long in all, paying more was no remedy, and it had a fault of its own.
 func (j *judge) objectToGivingUp(s *story) string {
 	if !s.signed() {
 		return "it was never signed"
@@ -49,18 +49,52 @@ func (j *judge) objectToGivingUp(s *story) string {
 			continue
 		}
 		limit := s.chain.Ceiling
-		if maxFee := s.spec.MaxFee.Big(); nonce == s.last.Nonce && maxFee.Sign() > 0 && maxFee.IsUint64() {
-			limit = min(limit, maxFee.Uint64()/max(1, s.gas()))
+		if nonce == s.last.Nonce {
+			limit = s.priceLimit()
 		}
 		if waited := time.Duration(until - from); s.chain.hopeless(lane.sent[nonce], limit, from, until) {
 			if stood += waited; stood >= leastStuck {
-				return ""
+				return unless(s.hadItsTurn(signed, gaveUp+j.slack(gaveUp)) || s.hadAnObstacle(signed-slack, gaveUp+slack),
+					"no block could have taken it, and it had no obstacle of its own")
 			}
 		} else if waited >= leastStuck {
 			objection = fmt.Sprintf("nonce %d was not sent, or was only outbid and could have paid more", nonce)
 		}
 	}
 	return objection
+}
+
+// priceLimit is the most that an order's call may pay for gas.
+func (s *story) priceLimit() uint64 {
+	if maxFee := s.spec.MaxFee.Big(); maxFee.Sign() > 0 && maxFee.IsUint64() {
+		return min(s.chain.Ceiling, maxFee.Uint64()/max(1, s.gas()))
+	}
+	return s.chain.Ceiling
+}
+
+// hadItsTurn reports whether a block within a span used every nonce before a signed order's, and left its own unused.
+func (s *story) hadItsTurn(from, until int64) bool {
+	for at := s.chain.headAt(from) + 1; at <= s.chain.headAt(until); at++ {
+		if s.chain.nonceAt(s.last.Signer, at) == s.last.Nonce {
+			return true
+		}
+	}
+	return false
+}
+
+// hadAnObstacle reports whether something that shows without a block's verdict kept a signed call back within a span:
+// nodes refused it or never got it, a block asked more than it may pay, or its check did not surely pass.
+func (s *story) hadAnObstacle(from, until int64) bool {
+	calls := slices.DeleteFunc(slices.Clone(s.sightings), func(seen sighting) bool { return seen.noop })
+	if len(calls) == 0 || slices.ContainsFunc(calls, func(seen sighting) bool { return !seen.kept }) {
+		return true
+	}
+	for at := s.chain.headAt(from); at <= s.chain.headAt(until); at++ {
+		if s.chain.blocks[at].least > s.priceLimit() || s.passes(at) != isTrue {
+			return true
+		}
+	}
+	return false
 }
 
 // openBetween returns a signer's lowest nonce that was unused at some time in a span, and when a reorg undid each that had been used at its start.

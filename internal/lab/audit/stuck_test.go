@@ -58,21 +58,31 @@ func TestACallIsGivenUpOnlyForACause(t *testing.T) {
 	}
 }
 
-func TestALineBehindAStuckNonceMayGoWithIt(t *testing.T) {
-	w := new(world)
-	first, second := w.accept("first", 2), w.accept("second", 90)
-	w.sign(first, original, 2)
-	w.sign(second, original, 90)
-	for _, o := range []*fakeOrder{first, second} {
-		w.sign(o, noop, 100)
-		o.mine(101, client.Failed, "unincludable")
-	}
-	if report := must.Get(Check(w.record(t))); !report.OK() {
-		t.Error(report)
+func TestACallBehindAStuckNonceGoesOnlyForAFaultOfItsOwn(t *testing.T) {
+	for name, c := range map[string]struct {
+		maxFee, noopIn uint64
+		excused        bool
+	}{
+		"no block could have taken it": {0, 100, false},
+		"a block then leaves it out":   {0, 103, true},
+		"its own max_fee is too low":   {1, 100, true},
+	} {
+		w := new(world)
+		first := w.accept("first", 2)
+		second := w.accept("second", 90, unguarded, func(q *client.Request) { q.MaxFee = client.Int(int64(c.maxFee * perps.OrderGas)) })
+		w.sign(first, original, 2)
+		w.sign(second, original, 90)
+		w.sign(first, noop, 100)
+		first.mine(101, client.Failed, "unincludable")
+		w.sign(second, noop, c.noopIn)
+		second.mine(c.noopIn+1, client.Failed, "unincludable")
+		if report := must.Get(Check(w.record(t))); report.OK() != c.excused || report.Violations != report.ByRule[falseReason.name] {
+			t.Errorf("%s, excused should be %t:\n%s", name, c.excused, report)
+		}
 	}
 }
 
-func TestALineMayGoWithANonceThatAReorgReopened(t *testing.T) {
+func TestAReopenedNonceHasStoodStillSinceItsReorg(t *testing.T) {
 	for name, c := range map[string]struct {
 		reorg   uint64
 		excused bool
@@ -81,9 +91,9 @@ func TestALineMayGoWithANonceThatAReorgReopened(t *testing.T) {
 		first, second := w.accept("first", 2), w.accept("second", c.reorg-1)
 		w.sign(first, original, 2)
 		w.sign(second, original, c.reorg-1)
-		for _, o := range []*fakeOrder{first, second} {
-			w.sign(o, noop, 100)
-			o.mine(101, client.Failed, "unincludable")
+		for i, o := range []*fakeOrder{first, second} {
+			w.sign(o, noop, uint64(100+3*i))
+			o.mine(uint64(101+3*i), client.Failed, "unincludable")
 		}
 		// Its nonce counts as used for a while, which is all that the audit reads of a reorg.
 		w.change = func(b *history.Block) {

@@ -21,7 +21,7 @@ type standstill struct {
 	total time.Duration
 	// healthyAt is total when the lane's signer last became healthy, or had a call mined.
 	healthyAt time.Duration
-	// ignored counts the no-ops since its last call that replaced calls while miners shunned some.
+	// ignored counts the no-ops since its last call that replaced calls which miners shunned.
 	ignored int
 	// lowestCeiling is the lowest ceiling for calls that the lane has had.
 	lowestCeiling uint64
@@ -39,6 +39,12 @@ func (k *checker) callCeiling(id order.LaneID) uint64 {
 	return k.w.policy.Ceilings.Lower(k.lane(order.LaneID{ChainID: id.ChainID}).Ceilings).Lower(k.lane(id).Ceilings).Call
 }
 
+// shuns reports whether miners leave a signed order's call out of their blocks.
+func (c *modelChain) shuns(o *order.Order) bool {
+	slot := o.Slot()
+	return c.shunned != nil && c.shunned(&transaction{from: slot.Lane.Signer, nonce: slot.Nonce, call: o.Spec.Call, fees: o.Attempts[0].Fees})
+}
+
 // timeGaps runs the lanes' clocks for one block time, which began at the block before.
 func (k *checker) timeGaps(c *modelChain, before *block) {
 	for key := range k.w.keys {
@@ -50,7 +56,7 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 			case c.head == before || mined.from != id.Signer:
 			case !mined.noop():
 				clock.healthyAt, clock.ignored = clock.total, 0
-			case c.shunned != nil && r != nil && r.order().Failure != nil && r.order().Failure.Reason == order.Unincludable:
+			case r != nil && c.shuns(r.order()) && r.order().Failure != nil && r.order().Failure.Reason == order.Unincludable:
 				if clock.ignored++; time.Duration(clock.ignored+2)*2*c.BlockTime > gapLimit-15*time.Second {
 					clock.healthyAt = clock.total
 				}
