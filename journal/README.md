@@ -128,6 +128,6 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [102](bug-102-room-for-trigger-calls.md) | One tag could fill the room for trigger calls |
 | [103](bug-103-rate-limited-receiver.md) | A receiver behind a rate limit got mostly repeats |
 | [104](bug-104-warning-of-a-former-follower.md) | A former follower kept `endpoints_disagree` for good |
-| [105](bug-105-call-from-another-shard.md) | A call that is sent by hand from another shard's address holds no order |
+| [105](bug-105-call-from-another-shard.md) | A call that was sent by hand from another shard's address held no order |
 | [106](bug-106-replaced-terms.md) | After a restore, a stop was ended by terms that a lost revision had replaced |
 | [107](bug-107-reverts-beside-a-rate-limit.md) | Beside a rate limit, reverting orders starve sound ones |

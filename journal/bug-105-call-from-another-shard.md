@@ -1,11 +1,27 @@
-# Bug 105 (open): a call that is sent by hand from another shard's address holds no order
+# Bug 105: a call that was sent by hand from another shard's address held no order
 
 **Found by** an independent tester, a model.
 
-**How it shows.** With two shards, a stop's call is sent from a signer address of the shard that does not own the stop's key. `kestrel recover list` shows it with no match. The stop is not held, cannot adopt the transaction, and trades again.
+**How it showed.** With two shards, a stop's call was sent from a signer address of the shard that does not own the stop's key. `kestrel recover list` showed it with no match. The stop was not held, could not adopt the transaction, and traded again.
 
-**Cause.** Only the shard that has an address follows it, and shards share no state. Kestrel itself never sends an order from another shard's address, so a recovery is not affected.
+**Cause.** Only the shard that has an address follows it, and shards shared no state.
 
-**No fix was tried,** for lack of time. Each shard would have to learn of the others' outside transactions through its own log, and an adoption would have to change two shards.
+**Fix,** from version 5. A leader tells its executors of its outside transactions that succeeded, and they tell the other leaders, which put that in their own logs.
+Those shards hold their orders as for a transaction of their own. The news is a state and not a change, and names its generation and index, so a repeat or a late one does nothing.
+A key adopts such a transaction by its hash. The executor then tells the shard that has the address, and a repeat of the command repeats that.
 
-**Test.** `TestOpenBug105ACallSentFromAnotherShardsAddressHoldsItsOrder`.
+| Choice | Why |
+|---|---|
+| The news has the newest 128 transactions of each chain. If there are more, or its shard is recovering, it only adds. | A recovery can list 500,000, and a restored shard has yet to see again what it once told. Neither may lift a hold. |
+| Other shards' transactions take no part in a recovery's matches, and do not keep it from ending. | Kestrel never sends an order from another shard's address. The order with that call stays held after the end. |
+| Every shard following every address was rejected. | It cannot tell another shard's orders from outside transactions without that shard's journal. |
+
+**Tests.** `TestACallSentFromAnotherShardsAddressHoldsItsOrder`, on real processes, failed before the fix. It now waits for the hold, since the news takes a moment, and goes on to adopt the transaction and fire the stop.
+`neighbours_test.go` has late news, a dismissal, a repeated adoption and both shards' recoveries. It was written with the fix.
+
+**Cost.** Nothing while there is no outside transaction. An order whose call equals that of another shard's lost order waits until that shard's recovery ends.
+
+## Still open
+
+Nothing holds the order while the shard that has the address is down, since nobody reads that address. The only cure is to stop every shard whenever one is down, which is what shards are there to avoid.
+`TestOpenBug105ACallFromTheAddressOfAShardThatIsDownHoldsItsOrder`. By reading, a restore that loses such an adoption does not find the transaction again either.

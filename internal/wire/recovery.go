@@ -36,6 +36,10 @@ type Recover struct {
 	HeldPrefix string
 	// Heard says that the client with the token By has replayed everything, for the recoveries of these generations. It counts from version 5.
 	Heard []uint64
+	// AdoptedElsewhere are outside transactions that keys of other shards have adopted. It counts from version 5.
+	AdoptedElsewhere []common.Hash
+	// Neighbour is what another shard has told. The leader sets it, from version 5.
+	Neighbour *OutsideNews
 }
 
 // Rollback says that a store has gone back in time.
@@ -103,6 +107,8 @@ type Recovery struct {
 	// Heard names the tokens whose replay is complete. It counts only if CountsHeard.
 	Heard       []string
 	CountsHeard bool
+	// Elsewhere goes with Suggestions. It has this shard's keys for other shards' transactions.
+	Elsewhere []Suggestion
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.
@@ -161,4 +167,6 @@ type Resolution struct {
 	Unknown bool
 	// Refused is why nothing was done otherwise.
 	Refused string
+	// Elsewhere, unless zero, is the adopted transaction, whose address is another shard's.
+	Elsewhere common.Hash
 }

@@ -3865,8 +3865,8 @@ func (z Member) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -4037,6 +4037,15 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Ask)
+	if z.OutsideNews == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.OutsideNews.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "OutsideNews")
+			return
+		}
+	}
 	return
 }
 
@@ -4561,6 +4570,25 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.OutsideNews = nil
+		} else {
+			if z.OutsideNews == nil {
+				z.OutsideNews = new(OutsideNews)
+			}
+			bts, err = z.OutsideNews.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "OutsideNews")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4668,6 +4696,11 @@ func (z *Message) Msgsize() (s int) {
 		s += z.Commit.Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.OutsideNews == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.OutsideNews.Msgsize()
+	}
 	return
 }
 
@@ -5807,6 +5840,113 @@ func (z *Obstacle) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Obstacle) Msgsize() (s int) {
 	s = msgp.StringPrefixSize + len(string(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *OutsideNews) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendInt(o, z.Shard)
+	o = msgp.AppendUint64(o, z.Generation)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendBool(o, z.Whole)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Txs)))
+	for za0001 := range z.Txs {
+		o, err = z.Txs[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Txs", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OutsideNews) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Shard, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Generation")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Whole, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Whole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Txs")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Txs) >= int(zb0002) {
+			z.Txs = (z.Txs)[:zb0002]
+		} else {
+			z.Txs = make([]SharedTx, zb0002)
+		}
+		for za0001 := range z.Txs {
+			bts, err = z.Txs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Txs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *OutsideNews) Msgsize() (s int) {
+	s = 1 + msgp.IntSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Txs {
+		s += z.Txs[za0001].Msgsize()
+	}
 	return
 }
 
@@ -7632,8 +7772,8 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 15
+	o = append(o, 0x9f)
 	if z.Begin == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -7693,6 +7833,23 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Heard)))
 	for za0004 := range z.Heard {
 		o = msgp.AppendUint64(o, z.Heard[za0004])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.AdoptedElsewhere)))
+	for za0005 := range z.AdoptedElsewhere {
+		o, err = (*packedHash)(&z.AdoptedElsewhere[za0005]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "AdoptedElsewhere", za0005)
+			return
+		}
+	}
+	if z.Neighbour == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Neighbour.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Neighbour")
+			return
+		}
 	}
 	return
 }
@@ -7937,6 +8094,50 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AdoptedElsewhere")
+			return
+		}
+		if zb0007 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.AdoptedElsewhere) >= int(zb0007) {
+			z.AdoptedElsewhere = (z.AdoptedElsewhere)[:zb0007]
+		} else {
+			z.AdoptedElsewhere = make([]common.Hash, zb0007)
+		}
+		for za0005 := range z.AdoptedElsewhere {
+			bts, err = (*packedHash)(&z.AdoptedElsewhere[za0005]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "AdoptedElsewhere", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Neighbour = nil
+		} else {
+			if z.Neighbour == nil {
+				z.Neighbour = new(OutsideNews)
+			}
+			bts, err = z.Neighbour.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Neighbour")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7980,15 +8181,23 @@ func (z *Recover) Msgsize() (s int) {
 	for za0003 := range z.Lanes {
 		s += 1 + z.Lanes[za0003].Lane.Msgsize() + msgp.Uint64Size
 	}
-	s += msgp.StringPrefixSize + len(z.By) + msgp.StringPrefixSize + len(z.HeldPrefix) + msgp.ArrayHeaderSize + (len(z.Heard) * (msgp.Uint64Size))
+	s += msgp.StringPrefixSize + len(z.By) + msgp.StringPrefixSize + len(z.HeldPrefix) + msgp.ArrayHeaderSize + (len(z.Heard) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0005 := range z.AdoptedElsewhere {
+		s += (*packedHash)(&z.AdoptedElsewhere[za0005]).Msgsize()
+	}
+	if z.Neighbour == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Neighbour.Msgsize()
+	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendBool(o, z.Active)
 	o = msgp.AppendString(o, z.Cause)
 	o, err = z.BeganAt.MarshalMsg(o)
@@ -8016,10 +8225,15 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Refused)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Resolutions)))
 	for za0002 := range z.Resolutions {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendBool(o, z.Resolutions[za0002].Unknown)
 		o = msgp.AppendString(o, z.Resolutions[za0002].Refused)
+		o, err = (*packedHash)(&z.Resolutions[za0002].Elsewhere).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Resolutions", za0002, "Elsewhere")
+			return
+		}
 	}
 	o = msgp.AppendInt(o, z.Released)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Suggestions)))
@@ -8037,6 +8251,14 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendString(o, z.Heard[za0004])
 	}
 	o = msgp.AppendBool(o, z.CountsHeard)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Elsewhere)))
+	for za0005 := range z.Elsewhere {
+		o, err = z.Elsewhere[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere", za0005)
+			return
+		}
+	}
 	return
 }
 
@@ -8189,6 +8411,14 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0005--; zb0005 == 0 {
 					break
 				}
+				bts, err = (*packedHash)(&z.Resolutions[za0002].Elsewhere).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Resolutions", za0002, "Elsewhere")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
 				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -8283,6 +8513,31 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere")
+			return
+		}
+		if zb0008 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Elsewhere) >= int(zb0008) {
+			z.Elsewhere = (z.Elsewhere)[:zb0008]
+		} else {
+			z.Elsewhere = make([]Suggestion, zb0008)
+		}
+		for za0005 := range z.Elsewhere {
+			bts, err = z.Elsewhere[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Elsewhere", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8303,7 +8558,7 @@ func (z *Recovery) Msgsize() (s int) {
 	}
 	s += msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Refused) + msgp.ArrayHeaderSize
 	for za0002 := range z.Resolutions {
-		s += 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Resolutions[za0002].Refused)
+		s += 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Resolutions[za0002].Refused) + (*packedHash)(&z.Resolutions[za0002].Elsewhere).Msgsize()
 	}
 	s += msgp.IntSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Suggestions {
@@ -8313,7 +8568,10 @@ func (z *Recovery) Msgsize() (s int) {
 	for za0004 := range z.Heard {
 		s += msgp.StringPrefixSize + len(z.Heard[za0004])
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Elsewhere {
+		s += z.Elsewhere[za0005].Msgsize()
+	}
 	return
 }
 
@@ -9872,12 +10130,17 @@ func (z *Request) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Resolution) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Resolution) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendBool(o, z.Unknown)
 	o = msgp.AppendString(o, z.Refused)
+	o, err = (*packedHash)(&z.Elsewhere).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Elsewhere")
+		return
+	}
 	return
 }
 
@@ -9906,6 +10169,14 @@ func (z *Resolution) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedHash)(&z.Elsewhere).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Elsewhere")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9919,8 +10190,8 @@ func (z *Resolution) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Resolution) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Refused)
+func (z *Resolution) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Refused) + (*packedHash)(&z.Elsewhere).Msgsize()
 	return
 }
 
@@ -10260,6 +10531,140 @@ func (z *Second) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Second) Msgsize() (s int) {
 	s = 1 + z.At.Msgsize() + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.DurationSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.Slot.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Slot")
+		return
+	}
+	o, err = z.Inclusion.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Inclusion")
+		return
+	}
+	o = msgp.AppendBool(o, z.Final)
+	o, err = (*packedHash)(&z.Call).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Call")
+		return
+	}
+	o = msgp.AppendUint32(o, z.Checksum)
+	o = msgp.AppendBool(o, z.Summed)
+	if z.Start == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Start.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SharedTx) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Slot.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slot")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Inclusion.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inclusion")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Final, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Final")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Call).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Call")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checksum, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Summed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Summed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Start = nil
+		} else {
+			if z.Start == nil {
+				z.Start = new(order.Call)
+			}
+			bts, err = z.Start.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Start")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SharedTx) Msgsize() (s int) {
+	s = 1 + z.Slot.Msgsize() + z.Inclusion.Msgsize() + msgp.BoolSize + (*packedHash)(&z.Call).Msgsize() + msgp.Uint32Size + msgp.BoolSize
+	if z.Start == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Start.Msgsize()
+	}
 	return
 }
 

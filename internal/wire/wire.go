@@ -65,6 +65,9 @@ type Message struct {
 
 	// From the leader to an executor, which answers with a Heartbeat at once, or from an executor to a signer, which answers with its Reach.
 	Ask bool
+
+	// From a leader to an executor, and from there to the other shards' leaders.
+	OutsideNews *OutsideNews
 }
 
 // Member is a voter of a shard.

@@ -173,6 +173,9 @@ func (s *server) adopt(x *exchange) *client.Problem {
 	step := wire.Recover{Adopt: convertEach(input.Adoptions, func(a *client.Adoption) wire.Adopt {
 		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall, Indexed: true, Revision: a.Revision, AnyRevision: a.AnyRevision}
 	})}
+	if refusal := s.sharedHash(step.Adopt); refusal != nil {
+		return refusal
+	}
 	return s.resolve(x, step, "the key's shard has no such outside transaction, or none that is sure to be this key's: give the hash", func(i int) client.Unresolved {
 		return client.Unresolved{Key: step.Adopt[i].Key, TxHash: step.Adopt[i].Hash}
 	})
@@ -188,11 +191,9 @@ func (s *server) dismiss(x *exchange) *client.Problem {
 		return refusal
 	}
 	risky := map[common.Hash]bool{}
-	for _, view := range views {
-		for _, tx := range view.Suggestions {
-			if s.risky(&tx) && slices.Contains(input.TxHashes, tx.Hash) {
-				risky[tx.Hash] = true
-			}
+	for _, tx := range suggestions(views) {
+		if s.risky(&tx) && slices.Contains(input.TxHashes, tx.Hash) {
+			risky[tx.Hash] = true
 		}
 	}
 	if len(risky) > 0 && uint64(len(risky)) != input.AcceptRisk {
@@ -215,6 +216,9 @@ func (s *server) risky(tx *wire.Suggestion) bool {
 // resolve reports for each transaction what the shard that knows it did.
 func (s *server) resolve(x *exchange, step wire.Recover, unknown string, item func(int) client.Unresolved) *client.Problem {
 	views, refusal := s.changeShards(x, step)
+	if refusal == nil {
+		refusal = s.tellOfAdoptions(x, step.Adopt, views)
+	}
 	if refusal != nil {
 		return refusal
 	}
@@ -256,11 +260,7 @@ func (s *server) outside(x *exchange) *client.Problem {
 		return refusal
 	}
 	early := !acceptUnheard && s.unheard(x, views) != nil
-	var all []wire.Suggestion
-	more := false
-	for _, view := range views {
-		all, more = append(all, view.Suggestions...), more || view.More
-	}
+	all, more := suggestions(views), slices.ContainsFunc(views, func(view *wire.Recovery) bool { return view.More })
 	slices.SortFunc(all, func(a, b wire.Suggestion) int {
 		return cmp.Or(a.Slot.Lane.Compare(b.Slot.Lane), cmp.Compare(a.Slot.Nonce, b.Slot.Nonce))
 	})

@@ -39,10 +39,11 @@ func New(node *config.Node, listen Listener) *Client {
 	if listen == nil {
 		listen = func(int, *wire.Message) {}
 	}
-	c := &Client{}
+	c, news := &Client{}, &relay{latest: map[int]*wire.OutsideNews{}}
 	for number := range node.Cluster.Shards {
-		c.Shards = append(c.Shards, newShard(node, number, listen))
+		c.Shards = append(c.Shards, newShard(node, number, news.before(listen)))
 	}
+	news.shards = c.Shards
 	return c
 }
 

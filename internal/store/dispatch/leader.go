@@ -117,6 +117,8 @@ type Leader struct {
 	warnings *warning.Board
 	files    files
 	webhooks []*webhook
+
+	neighbours neighbours
 }
 
 // session is one connected node.
@@ -206,6 +208,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.ready(s, m.Ready)
 	case m.Observation != nil && executor:
 		l.observation(s, m.Observation)
+	case m.OutsideNews != nil && executor:
+		l.hearNeighbour(m.OutsideNews)
 	}
 }
 
@@ -261,6 +265,7 @@ func (l *Leader) tick() {
 	l.reviewClocks()
 	l.reviewStores()
 	l.reviewWitnesses()
+	l.reviewNeighbours()
 	l.showCommit(false)
 	l.history.roll(l.now)
 }

@@ -28,7 +28,7 @@ func (l *Leader) streamChains() {
 // stepRecovery takes an operator's step, and answers with where the recovery then stands.
 func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	step := *r.Recover
-	step.Begin, step.List, step.Lanes, step.Adopt = nil, nil, nil, l.ledger.Pair(step.Adopt)
+	step.Begin, step.List, step.Lanes, step.Neighbour, step.Adopt = nil, nil, nil, nil, l.ledger.Pair(step.Adopt)
 	if r.Recover.Begin != nil && !l.ledger.Recovering() {
 		step.Begin = ledger.BeginRecovery("an operator found that the store has lost data", l.now.Wall, l.began.Wall).Recover.Begin
 	}
@@ -48,6 +48,7 @@ func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 		view.Refused, view.Resolutions, view.Released = out.Recovery.Refused, out.Recovery.Resolutions, out.Recovery.Released
 		if list := r.Recover.List; list != nil {
 			view.Suggestions, view.More = l.ledger.Suggest(list)
+			view.Elsewhere = l.ledger.SuggestElsewhere()
 		}
 		s.reply(r, &wire.Reply{Recovery: view})
 	})

@@ -56,16 +56,19 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	if !l.owns(a.Key) {
 		return wire.Resolution{Unknown: true}
 	}
-	saved, tx := l.newest(a.Key), l.findOutside(a.Hash)
+	saved := l.newest(a.Key)
+	tx, final := l.findAnywhere(a.Hash)
 	if a.Key = order.FirstKey(a.Key); saved != nil {
 		a.Key = saved.Spec.Key
 	}
 	switch {
+	case saved != nil && saved.Adoption != nil && saved.Inclusion.Hash == a.Hash && l.version >= 5:
+		return l.adopted(saved.Adoption.Slot, a.Hash) // The other shard may not have heard.
 	case saved != nil && saved.Ended() && callRan(saved) && saved.Inclusion.Hash == a.Hash:
 		return wire.Resolution{}
 	case tx == nil:
 		return wire.Resolution{Unknown: true}
-	case !l.isFinal(tx):
+	case !final:
 		return wire.Resolution{Refused: notFinal}
 	case saved != nil && callRan(saved):
 		return wire.Resolution{Refused: "the key has already run, as transaction " + saved.Inclusion.Hash.Hex()}
@@ -104,9 +107,14 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 		specs = known // The revision that ran is lost, and only these tell its set.
 	}
 	l.settleOCO(adopted.State, specs...)
-	l.explainHalt(tx)
-	l.dropOutside(tx.Slot.Lane.ChainID, a.Hash)
-	return wire.Resolution{}
+	return l.adopted(tx.Slot, a.Hash)
+}
+
+func (l *Ledger) adopted(slot order.Slot, hash common.Hash) (done wire.Resolution) {
+	if l.dropAdopted(slot, hash) {
+		done.Elsewhere = hash
+	}
+	return done
 }
 
 func callRan(o *order.Order) bool {

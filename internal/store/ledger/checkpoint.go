@@ -57,6 +57,7 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	cp.set([]byte{tableMeta}, encode([]byte{l.Version()}, &l.meta))
 	cp.set(lineageKey, encode(nil, &l.lineage))
 	cp.takeRecovery(&l.recovery)
+	cp.takeNeighbours(&l.neighbours)
 	for name, g := range l.groups {
 		cp.set(groupKey(name), encode(nil, &g.group))
 	}

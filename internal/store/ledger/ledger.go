@@ -43,7 +43,8 @@ type Ledger struct {
 	groups map[string]*cachedGroup
 	events eventLog
 	// recovery is zero unless the store has ever gone back in time.
-	recovery recovery
+	recovery   recovery
+	neighbours neighbours
 	// checkpoints counts those taken, and saved those written.
 	checkpoints, saved uint64
 

@@ -73,6 +73,7 @@ func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 		l.legally(func() { resolution = l.adopt(a, step.By) })
 		out.Resolutions = append(out.Resolutions, resolution)
 	}
+	l.dropAdoptedElsewhere(step.AdoptedElsewhere)
 	for _, hash := range step.Dismiss {
 		out.Resolutions = append(out.Resolutions, l.dismiss(hash))
 	}
@@ -83,6 +84,8 @@ func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	switch {
 	case step.Begin != nil:
 		l.beginRecovery(*step.Begin)
+	case step.Neighbour != nil:
+		l.hearNeighbour(step.Neighbour)
 	case step.Heard != nil:
 		l.noteHeard(step)
 	case (step.Fence || step.Resume) && !l.Recovering(): // A repeat, or another shard's trouble.

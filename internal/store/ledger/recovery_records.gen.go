@@ -3,10 +3,91 @@
 package ledger
 
 import (
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 	"github.com/tinylib/msgp/msgp"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *neighbour) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.News.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "News")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Adopted)))
+	for za0001 := range z.Adopted {
+		o, err = (*packedHash)(&z.Adopted[za0001]).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopted", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *neighbour) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.News.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "News")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopted")
+			return
+		}
+		if cap(z.Adopted) >= int(zb0002) {
+			z.Adopted = (z.Adopted)[:zb0002]
+		} else {
+			z.Adopted = make([]common.Hash, zb0002)
+		}
+		for za0001 := range z.Adopted {
+			bts, err = (*packedHash)(&z.Adopted[za0001]).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adopted", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *neighbour) Msgsize() (s int) {
+	s = 1 + z.News.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Adopted {
+		s += (*packedHash)(&z.Adopted[za0001]).Msgsize()
+	}
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {

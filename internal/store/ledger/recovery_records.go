@@ -9,7 +9,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported -o recovery_records.gen.go
-//msgp:vartuple recoveryRecord sweep
+//msgp:vartuple recoveryRecord sweep neighbour
+//msgp:replace common.Hash with:packedHash
 //msgp:replace sweepKind with:uint8
 //msgp:ignore recovery claim chainCall
 
@@ -37,6 +38,13 @@ type recoveryRecord struct {
 	EndedAt order.Time
 	// KeptGeneration is that of the state which was kept, and BeganIn the index of the entry that began the recovery. Both count from version 5.
 	KeptGeneration, BeganIn uint64
+}
+
+// neighbour is what is known of another shard's outside transactions.
+type neighbour struct {
+	News wire.OutsideNews
+	// Adopted are those of them that keys of this shard have adopted.
+	Adopted []common.Hash
 }
 
 // sweep has yet to visit the orders from Next to Last.

@@ -28,6 +28,7 @@ type rig struct {
 	*ledger.Ledger
 	disk     *memdisk.Disk
 	restarts bool
+	shards   int
 	now      order.Time
 	// blocks holds the canonical hashes, by number.
 	blocks map[uint64]common.Hash
@@ -44,7 +45,12 @@ func runAt(t *testing.T, version uint8, test func(*rig)) {
 }
 
 func newRig(t testing.TB, version uint8, restarts bool) *rig {
-	r := &rig{TB: t, disk: &memdisk.Disk{}, restarts: restarts, now: order.TimeOf(time.Unix(1e9, 0)), blocks: map[uint64]common.Hash{}}
+	return newRigOf(t, 1, version, restarts)
+}
+
+// newRigOf starts the first of some shards.
+func newRigOf(t testing.TB, shards int, version uint8, restarts bool) *rig {
+	r := &rig{TB: t, shards: shards, disk: &memdisk.Disk{}, restarts: restarts, now: order.TimeOf(time.Unix(1e9, 0)), blocks: map[uint64]common.Hash{}}
 	if r.reopen(); version > r.Version() {
 		r.do(ledger.Op{Raise: version})
 	}
@@ -62,7 +68,7 @@ func newRig(t testing.TB, version uint8, restarts bool) *rig {
 
 func (r *rig) reopen() {
 	var err error
-	if r.Ledger, err = ledger.Open(r.disk, 0, 1); err != nil {
+	if r.Ledger, err = ledger.Open(r.disk, 0, max(r.shards, 1)); err != nil {
 		r.Fatal(err)
 	}
 }

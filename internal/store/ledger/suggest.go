@@ -130,7 +130,7 @@ func (l *Ledger) match(chosen func(key string) bool) (matches map[*Outside]*matc
 		return matches, calls
 	}
 	// The transactions of a longer call are all among those of a shorter stem, or none are.
-	candidates := l.candidates(chosen)
+	candidates := l.candidates(func(spec *order.Spec) bool { return firstOf(l.making(spec)) != nil && chosen(spec.Key) })
 	reach := func(c candidate) int {
 		if c.Append == nil {
 			return math.MaxInt
@@ -191,17 +191,17 @@ func (m *match) bySigner() []*match {
 	return slices.Collect(maps.Values(parts))
 }
 
-func (l *Ledger) candidates(chosen func(key string) bool) (found []candidate) {
+func (l *Ledger) candidates(chosen func(*order.Spec) bool) (found []candidate) {
 	for o := range l.orders.byID.all {
 		// In a recovery, a key whose call is mined in its own slot had that slot in the history that was lost.
-		if resident(o) && (!callRan(o) || !l.Recovering()) && l.suspected(o.Spec) && chosen(o.Spec.Key) {
+		if resident(o) && (!callRan(o) || !l.Recovering()) && chosen(o.Spec) {
 			unheard := l.Recovering() && !o.HasSlot() && o.Hold != order.Wanted && l.recovery.claims[o.Spec.Key] == nil
 			found = append(found, candidate{Spec: o.Spec, stopped: o.Failure != nil, unheard: unheard})
 		}
 	}
 	for key, claims := range l.recovery.claims {
 		for _, c := range claims {
-			if !l.suspected(c.Spec) || !chosen(key) {
+			if !chosen(c.Spec) {
 				continue
 			}
 			if o := l.Order(key); l.mayHaveRun(o) || signedInVain(o) {

@@ -1,0 +1,60 @@
+package api
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A person may have sent a key's call from an address of another shard. The key's shard then adopts the transaction, and the other is told.
+
+// suggestions returns every shard's outside transactions, each with the keys of all shards.
+func suggestions(views []*wire.Recovery) (all []wire.Suggestion) {
+	elsewhere := map[common.Hash][]wire.Suggestion{}
+	for _, view := range views {
+		for _, tx := range view.Elsewhere {
+			elsewhere[tx.Hash] = append(elsewhere[tx.Hash], tx)
+		}
+	}
+	for _, view := range views {
+		for _, tx := range view.Suggestions {
+			for _, other := range elsewhere[tx.Hash] {
+				tx.Keys, tx.MoreKeys = append(tx.Keys, other.Keys...), tx.MoreKeys+other.MoreKeys
+				if !view.Active { // In a recovery, a key of its own shard explains it without any person.
+					tx.Unique, tx.InTurn, tx.SetsDiffer = false, false, false
+				}
+			}
+			all = append(all, tx)
+		}
+	}
+	return all
+}
+
+// sharedHash refuses a transaction that is named for keys of two shards, since each would adopt it.
+func (s *server) sharedHash(adoptions []wire.Adopt) *client.Problem {
+	keys := map[common.Hash]string{}
+	for _, a := range adoptions {
+		if other, named := keys[a.Hash]; named && a.Hash != (common.Hash{}) && s.Store.Owner(other) != s.Store.Owner(a.Key) {
+			return fieldProblem(client.CodeInvalidField, "adoptions", "transaction %s is named for both %s and %s", a.Hash, other, a.Key)
+		}
+		keys[a.Hash] = a.Key
+	}
+	return nil
+}
+
+// tellOfAdoptions has each shard forget its transactions that the others' keys have adopted.
+func (s *server) tellOfAdoptions(x *exchange, adoptions []wire.Adopt, views []*wire.Recovery) (refusal *client.Problem) {
+	var step wire.Recover
+	for _, view := range views {
+		for i := range adoptions {
+			if hash := view.Resolutions[i].Elsewhere; hash != (common.Hash{}) {
+				step.AdoptedElsewhere = append(step.AdoptedElsewhere, hash)
+			}
+		}
+	}
+	if step.AdoptedElsewhere != nil {
+		_, refusal = s.changeShards(x, step)
+	}
+	return refusal
+}

@@ -1,0 +1,120 @@
+package ledger_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// runBeside gives a test shard 0 of two, and a ledger that stands for shard 1. Its keys must have the tag.
+func runBeside(t *testing.T, test func(r, other *rig, tag string)) {
+	tag := "{0}"
+	for i := 0; order.ShardOf(tag, 2) != 0; i++ {
+		tag = fmt.Sprintf("{%d}", i)
+	}
+	for _, restarts := range []bool{false, true} {
+		test(newRigOf(t, 2, ledger.Format, restarts), newRig(t, ledger.Format, restarts), tag)
+	}
+}
+
+// news is the rig's as shard 1 would tell it, from addresses of its own.
+func (r *rig) news() *wire.OutsideNews {
+	news := r.OutsideNews()
+	news.Shard = 1
+	for i := range news.Txs {
+		news.Txs[i].Slot.Lane.Signer[1] = 1
+	}
+	return news
+}
+
+func (r *rig) hear(news *wire.OutsideNews) { r.step(wire.Recover{Neighbour: news}) }
+
+func TestAnotherShardsTransactionHoldsAnOrderUntilItIsDismissed(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		early := spec(tag + "early")
+		r.submit(early, wire.Saved)
+		none := other.news()
+		hash := other.ranOutside(early)
+		seen := other.news()
+		r.hear(seen)
+		r.hear(none) // A slow executor brings it.
+		r.submit(spec(tag+"late", calling(early)), wire.Saved)
+		for _, key := range []string{early.Key, tag + "late"} {
+			r.journal(r.write(laneB, key, order.Original), ledger.ErrOrder)
+		}
+		r.cancel(tag+"late", wire.MayExecute)
+		other.finalize()
+		other.step(wire.Recover{Dismiss: []common.Hash{hash}})
+		r.hear(other.news())
+		r.hear(seen)
+		r.expect(tag+"late", order.Failed, order.Cancelled)
+		r.sign(laneB, early.Key, order.Original)
+	})
+}
+
+func TestAKeyAdoptsAnotherShardsTransaction(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		stop, twin := spec(tag+"stop"), tag+"twin"
+		r.submit(stop, wire.Saved)
+		r.submit(spec(twin, calling(stop)), wire.Saved)
+		hash := other.ranOutside(stop)
+		r.hear(other.news())
+		if got := r.SuggestElsewhere(); len(got) != 1 || got[0].Hash != hash || !slices.Equal(got[0].Keys, []string{stop.Key, twin}) {
+			r.Fatalf("it suggests %+v", got)
+		}
+		r.adopt(stop.Key, hash, "not final")
+		other.finalize()
+		for range 2 { // The other shard has not heard of the first try.
+			r.hear(other.news())
+			if got := r.step(wire.Recover{Adopt: []wire.Adopt{{Key: stop.Key, Hash: hash}}}).Resolutions[0]; got != (wire.Resolution{Elsewhere: hash}) {
+				r.Fatalf("got %+v", got)
+			}
+			other.mine()
+		}
+		r.expect(stop.Key, order.Confirmed, "")
+		r.hear(other.news())
+		r.adopt(twin, hash, "unknown")
+		r.expect(twin, order.Queued, "")
+		if other.step(wire.Recover{AdoptedElsewhere: []common.Hash{hash}}); len(other.Outside(1)) > 0 {
+			r.Error("its own shard still lists it")
+		}
+	})
+}
+
+func TestNoRecoveryEndsTheHoldOfAnotherShardsTransaction(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		stop, restored := spec(tag+"stop"), newRig(t, ledger.Format, false)
+		r.submit(stop, wire.Saved)
+		other.ranOutside(stop)
+		r.hear(other.news())
+		restored.restore()
+		r.hear(restored.news())
+		r.restore()
+		r.submit(stop, wire.AlreadySaved)
+		r.fence()
+		r.endRecovery("")
+		r.expect(stop.Key, order.Waiting, "")
+		restored.fence()
+		restored.endRecovery("")
+		r.hear(restored.news())
+		r.expect(stop.Key, order.Queued, "")
+	})
+}
+
+// The shard that has the address is down, so no news comes.
+func TestOpenBug105ACallFromTheAddressOfAShardThatIsDownHoldsItsOrder(t *testing.T) {
+	knownbug.Expect(t, 105)
+	runBeside(t, func(r, _ *rig, tag string) {
+		stop := spec(tag + "stop")
+		r.submit(stop, wire.Saved)
+		r.mine(outsideTx(order.LaneID{ChainID: 1, Signer: common.Address{0xa, 1}}, 0, stop.Call))
+		r.journal(r.write(laneB, stop.Key, order.Original), ledger.ErrOrder)
+	})
+}
