@@ -1072,8 +1072,8 @@ func (z *Stall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -1089,6 +1089,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Confined)
+	o = msgp.AppendBool(o, z.ByTeam)
 	return
 }
 
@@ -1136,6 +1137,14 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ByTeam, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ByTeam")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1156,6 +1165,6 @@ func (z *Submission) Msgsize() (s int) {
 	} else {
 		s += z.Spec.Msgsize()
 	}
-	s += z.Refusal.Msgsize() + msgp.BoolSize
+	s += z.Refusal.Msgsize() + msgp.BoolSize + msgp.BoolSize
 	return
 }

@@ -77,6 +77,8 @@ type Submission struct {
 	Refusal wire.Status
 	// Confined means that the order's token may not use the oco set that it names. It counts from version 5.
 	Confined bool
+	// ByTeam means that the order's token has a prefix. It counts from version 5.
+	ByTeam bool
 }
 
 // Grant gives a lane to an executor, or the following of a whole chain if the signer is zero.

@@ -28,6 +28,8 @@ const (
 func Scan(view Disk, request *wire.Request) *wire.Reply {
 	reply := &wire.Reply{ID: request.ID}
 	switch {
+	case request.List != nil && request.List.Unbraced:
+		listUnbraced(view, request.List.Prefix, reply)
 	case request.List != nil && request.List.State >= order.Confirmed:
 		listEnded(view, request.List, reply)
 	case request.List != nil:

@@ -22,8 +22,8 @@ func (l *Ledger) submit(s Submission) wire.Result {
 	if !l.owns(spec.Key) {
 		return wire.Result{Status: wire.WrongShard}
 	}
-	result := l.save(l.catchUp(l.Order(spec.Key)), s)
-	if result.Status == wire.Forbidden || result.Status == wire.AlreadyExpired { // Its client will not try again.
+	result := l.saveApart(l.catchUp(l.Order(spec.Key)), s)
+	if result.Status == wire.Forbidden || result.Status == wire.SetTaken || result.Status == wire.AlreadyExpired { // Its client will not try again.
 		l.recovery.setAwaited(spec.Key, false)
 	}
 	return result

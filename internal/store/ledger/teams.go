@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A token that is confined to a tag does not cover a key that has the tag further on, such as risk{a}stop. In one oco set its
+// order could end that one. Splitting the set would let both legs of a bracket trade, so whichever comes second is refused.
+
+// teamMark names a group that no order is in. It is Won once a confined token has joined the set.
+func teamMark(spec *order.Spec) string { return "team " + ocoGroup(spec) }
+
+func startsWithItsTag(spec *order.Spec) bool { return strings.HasPrefix(spec.Key, "{") }
+
+// saveApart is save, with that rule.
+func (l *Ledger) saveApart(saved *order.Order, s Submission) wire.Result {
+	if l.version < 5 || s.Spec.OCO == "" || s.Confined || !s.ByTeam && startsWithItsTag(s.Spec) {
+		return l.save(saved, s)
+	}
+	mark, member := teamMark(s.Spec), saved != nil && saved.Spec.OCO == s.Spec.OCO
+	marked := l.group(mark).Won
+	if !member && (s.ByTeam && !marked && l.hasOutsider(ocoGroup(s.Spec)) || !s.ByTeam && marked) {
+		allowed := s.Refusal != wire.Forbidden
+		s.Refusal, s.Confined = wire.Forbidden, s.ByTeam
+		result := l.save(saved, s)
+		if allowed && result.Status == wire.Forbidden {
+			result.Status = wire.SetTaken
+		}
+		return result
+	}
+	result := l.save(saved, s)
+	if s.ByTeam && !marked && (result.Status.Accepted() || result.Status == wire.Recovering) {
+		l.putGroup(mark, group{Won: true})
+	}
+	return result
+}
+
+// hasOutsider reports whether a set has an open member whose key does not start with its tag.
+func (l *Ledger) hasOutsider(name string) (found bool) {
+	if set := l.ocoSets[name]; set != nil {
+		set.Scan(func(id order.ID) bool {
+			found = !startsWithItsTag(l.order(id).Spec)
+			return !found
+		})
+	}
+	return found
+}

@@ -1,0 +1,52 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestAConfinedTokenSharesNoSetWithAKeyOutsideItsPrefix(t *testing.T) {
+	byTeam := ledger.Submission{Spec: spec("{t}bot", oco), ByTeam: true}
+	outside, inside := ledger.Submission{Spec: spec("risk{t}stop", oco)}, ledger.Submission{Spec: spec("{t}stop", oco)}
+	for name, c := range map[string]struct {
+		first, second ledger.Submission
+		want          wire.Status
+	}{
+		"the team joins":            {outside, byTeam, wire.SetTaken},
+		"the outsider joins":        {byTeam, outside, wire.SetTaken},
+		"a key that the team has":   {byTeam, inside, wire.Saved},
+		"the team joins such a key": {inside, byTeam, wire.Saved},
+		"no team":                   {inside, outside, wire.Saved},
+	} {
+		run(t, func(r *rig) {
+			status := func(s ledger.Submission) wire.Status {
+				return r.do(ledger.Op{Submit: []ledger.Submission{s}}).Results[0].Status
+			}
+			status(c.first)
+			if got := status(c.second); got != c.want || (r.Order(c.second.Spec.Key) != nil) != c.want.Accepted() {
+				r.Errorf("%s: got %d, want %d", name, got, c.want)
+			}
+			if got := status(c.first); got != wire.AlreadySaved {
+				r.Errorf("%s: a retry of the first got %d", name, got)
+			}
+		})
+	}
+}
+
+func TestAnAdoptedKeyOfAConfinedTokenEndsNoOrderOutsideItsPrefix(t *testing.T) {
+	run(t, func(r *rig) {
+		stop, plain := spec("risk{t}stop", oco), spec("{t}bot")
+		r.submit(stop, wire.Saved)
+		r.restore()
+		hash := r.ranOutside(plain)
+		r.submit(stop, wire.AlreadySaved)
+		r.fence()
+		r.adopt(plain.Key, hash, "")
+		r.endRecovery("")
+		if r.do(ledger.Op{Submit: []ledger.Submission{{Spec: spec(plain.Key, oco, revisedOnce), ByTeam: true}}}); r.Order(stop.Key).Ended() {
+			r.Errorf("the stop is %s", r.Order(stop.Key).State)
+		}
+	})
+}
