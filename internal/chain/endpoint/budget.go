@@ -4,12 +4,12 @@ import "time"
 
 const (
 	// A refusal cuts a rate to a share of what got through, once in cutGap at most. Sends lose the less.
-	sendsKeep, readsKeep, cutGap = 0.92, 0.85, time.Second
+	sendsKeep, readsKeep, bulkKeep, cutGap = 0.92, 0.85, 0.5, time.Second
 	// While a rate is in full use it grows each second by this share for each second since it was cut. So it stays
 	// near a quota that it has just met, and soon takes up what another process has stopped using.
 	growth = 0.015
 	// The least rates, in calls a second.
-	minSends, minReads = 1, 30
+	minSends, minReads, minBulk = 1, 30, 15
 	// saved is how much unused time a rate saves up, and the most that it may owe.
 	saved = time.Second
 	// An endpoint that refuses everything is left alone for minRest, and twice as long at each repeat.
@@ -22,9 +22,12 @@ const (
 // that share a provider's quota each cut their rates when refused and raise them when not, and so divide it.
 //
 // Providers weigh methods differently, so sends and reads each have a rate. Of reads only checks wait their turn:
-// the rest are few, and nothing moves without them.
+// the rest are few, and nothing moves without them. Simulations that confirm failures are many and can wait, so they
+// also keep to the rate bulk, which gives way faster.
 type Budget struct {
-	sends, reads rate
+	sends, reads, bulk rate
+	// refused is when a read was last refused.
+	refused time.Time
 	// The rates were last cut at cut, and that of sends began at firstCut.
 	cut, firstCut time.Time
 	// It is sent nothing until restUntil, which was rest after the last refusal.
@@ -96,6 +99,9 @@ func (b *Budget) Rest(now time.Time) time.Duration { return max(b.restUntil.Sub(
 // Rationed reports whether the endpoint has lately refused a call for its rate.
 func (b *Budget) Rationed(now time.Time) bool { return now.Sub(b.cut) < limitLasts }
 
+// strained reports whether the endpoint is refusing reads about now, so that one more would only take another's place.
+func (b *Budget) strained(now time.Time) bool { return now.Sub(b.refused) < cutGap }
+
 // checkWait returns how long a check must wait for its turn.
 func (b *Budget) checkWait(now time.Time) time.Duration {
 	return max(b.reads.paid.Sub(now), b.Rest(now))
@@ -127,6 +133,9 @@ func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, 
 	} else {
 		b.reads.took(calls, now)
 		b.reads.spend(calls, now)
+		if b.bulk.took(calls, now); refused {
+			b.refused = now
+		}
 	}
 	if b.refusing = calls == 0 && (refused || b.refusing); !b.refusing {
 		b.rest = 0
@@ -142,6 +151,7 @@ func (b *Budget) Took(calls int, sends, refused bool, retryAfter time.Duration, 
 		b.cut = now
 		if !sends { // Checks follow the Room for sends, and one that waits its turn may come too late.
 			b.reads.cut(readsKeep, minReads, now)
+			b.bulk.cut(bulkKeep, minBulk, now)
 		}
 		if sends || now.Sub(b.sends.second) < 2*time.Second {
 			if !now.Before(b.sends.end) {

@@ -64,6 +64,8 @@ type Part struct {
 	// wanted and compared index the queries that are asked of one who leads, and of one who seconds.
 	wanted, compared []int
 	responses        []response
+	// queued are the endpoints whose budgets made a check wait.
+	queued panel
 }
 
 // response is an endpoint's answers, by query. Tested ones came with a canary.
@@ -88,6 +90,10 @@ func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, ma
 	// The rest of the time is for the signature and the journal.
 	s.checkLimit = cmp.Or(maxAge*3/4, s.checkLimit)
 	first := r.addPart(s, at, need, all, r.compared, maxAge*3/4, now)
+	if purpose == Check {
+		s.checks.begin(len(queries))
+		first.queued = s.all.those(func(e *Endpoint) bool { return first.turn(e, now) > near })
+	}
 	if need == needOne || need == needAgreed || disputed {
 		return r
 	}
@@ -275,12 +281,14 @@ func (p *Part) noteUnheard(now time.Time) {
 
 // Answers writes the answers, once every part is done or its time is up.
 func (r *Reading) Answers(answers []chain.Answer, now time.Time) {
-	if r.settles == nil {
-		r.conclude(answers, now)
-		return
+	calls := answers
+	if r.settles != nil {
+		calls = make([]chain.Answer, len(r.settles))
 	}
-	calls := make([]chain.Answer, len(r.settles))
-	r.conclude(calls, now)
+	if r.conclude(calls, now); r.purpose == Check {
+		first := r.Parts[0]
+		first.set.checks.end(len(calls), first.began, first.crowdedOut(calls, now), now)
+	}
 	for k, s := range r.settles {
 		if call := calls[k]; call.Agreed && call.Status == chain.Answered {
 			answers[s.index] = s.passing

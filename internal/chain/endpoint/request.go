@@ -211,7 +211,7 @@ func (r *Request) lead(now time.Time) {
 	e := r.set.all.best(func(e *Endpoint) bool { return r.mayAsk(e, true, now) }, func(a, b *Endpoint) int {
 		return cmp.Or(cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(a.pace(r.subject), b.pace(r.subject)))
 	})
-	if e == nil {
+	if e == nil || last != nil && last.Budget.strained(now) && e.Budget.strained(now) { // They may share the quota.
 		return
 	}
 	// Leaving a bad endpoint for a good one is not overload.

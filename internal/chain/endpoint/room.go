@@ -33,8 +33,12 @@ func (r reservation) held(now time.Time) int {
 	return r.count
 }
 
-// Room returns how many of a signer's calls are worth checking now. It is math.MaxInt unless every endpoint rations sends.
+// Room returns how many of a signer's calls are worth checking now. It is math.MaxInt unless rate limits stand in the way.
 func (s *Set) Room(signer common.Address, now time.Time) int {
+	return min(s.sendRoom(signer, now), s.checkRoom(signer, now))
+}
+
+func (s *Set) sendRoom(signer common.Address, now time.Time) int {
 	var room int
 	var perSecond float64
 	for _, e := range s.all {

@@ -24,6 +24,7 @@ type Set struct {
 	hedges   [subjects]hedge.Policy
 	routes   map[common.Address]*route
 	reserved map[common.Address]reservation
+	checks   checkWindow
 	// accountsSampled is when a spot check of accounts last began.
 	accountsSampled time.Time
 	// attested is the head's number when a quorum last served.
@@ -100,6 +101,11 @@ func (s *Set) blocksIn(span time.Duration) uint64 {
 
 // panel is some of a chain's endpoints.
 type panel []*Endpoint
+
+// those returns the ones that suit, in a list of their own.
+func (p panel) those(suits func(*Endpoint) bool) panel {
+	return slices.DeleteFunc(slices.Clone(p), func(e *Endpoint) bool { return !suits(e) })
+}
 
 // best returns the first in an order of those that suit and may be asked, or nil.
 func (p panel) best(suits func(*Endpoint) bool, order func(a, b *Endpoint) int) (best *Endpoint) {

@@ -15,8 +15,8 @@ const (
 	dueGap = 250 * time.Millisecond
 	// maxMissedHeads is how many new heads polls may find before the subscription counts as silent.
 	maxMissedHeads = 3
-	// examGap is the least time between tests of an endpoint.
-	examGap = 250 * time.Millisecond
+	// examGap is the least time between tests of an endpoint. A rate limit makes it late, and tests would add to the cause.
+	examGap, strainedExamGap = 250 * time.Millisecond, 2 * time.Second
 	// minDenial outlasts a load balancer whose nodes are a little behind the one that announces heads.
 	minDenial = 2 * time.Second
 )
@@ -256,7 +256,11 @@ func (s *Set) suspect(e *Endpoint, now time.Time) bool {
 
 // NextExam returns when e should next be tested, and false while there is no reason to.
 func (s *Set) NextExam(e *Endpoint) (time.Time, bool) {
-	return later(e.examined.Add(examGap), e.Budget.restUntil), e.exam == examWanted && e.reachable
+	gap := examGap
+	if e.Budget.strained(e.examined) {
+		gap = strainedExamGap
+	}
+	return later(e.examined.Add(gap), e.Budget.restUntil), e.exam == examWanted && e.reachable
 }
 
 // BeginExam must be followed by Examined.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -27,6 +28,20 @@ type asking struct {
 	cancels []func()
 	failure error
 	replied chan struct{}
+	// over means that nobody waits for the tries any more. They read it without the lock.
+	over atomic.Bool
+}
+
+// askingKey is that of a try's asking in its context.
+type askingKey struct{}
+
+// mayRepeat reports whether calls that met a rate limit go again, after so many requests in a row of which nothing got through.
+// What has got through is wasted if a read is given up halfway, and so is whatever is read for nobody.
+func mayRepeat(ctx context.Context, fruitless int) bool {
+	if a, is := ctx.Value(askingKey{}).(*asking); is {
+		return !a.over.Load() && fruitless < maxRationedAwaited
+	}
+	return fruitless < maxRationed
 }
 
 // run steps the request until it is done or ctx ends. Its error says why the replies may not be enough.
@@ -34,6 +49,7 @@ func (a *asking) run(ctx context.Context) (err error) {
 	a.replied = make(chan struct{}, 1)
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
+	defer a.over.Store(true)
 	for ended := ctx.Done(); ; {
 		var changed <-chan struct{}
 		a.locked(func(now time.Time) {
@@ -76,7 +92,7 @@ func (a *asking) finish(ctx context.Context) error {
 }
 
 func (a *asking) start(ctx context.Context, try *endpoint.Try) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	ctx, cancel := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), askingKey{}, a))
 	e, attempt := a.remoteOf(try.Endpoint), a.prepare(try)
 	if a.cancels = append(a.cancels, cancel); try.Hedges {
 		e.metrics.hedges.Inc()

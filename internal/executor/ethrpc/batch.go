@@ -25,7 +25,7 @@ const (
 	// requestTimeout outlasts the 12 s for which Arbitrum's sequencer may hold a send.
 	requestTimeout = 15 * time.Second
 	// maxRationed is how many requests of one exchange may meet a rate limit in a row with nothing getting through.
-	maxRationed = 3
+	maxRationed, maxRationedAwaited = 3, 8
 	// maxWait is the longest that a request waits for an endpoint that has asked to be left alone.
 	maxWait = time.Second
 	// wordingLasts is how long a refusal's words are taken for a rate limit.
@@ -112,10 +112,11 @@ func (c *Client) exchange(ctx context.Context, e *remote, b batch) (failure erro
 		case errors.Is(err, errRateLimited) && !b.sends:
 			if rationed++; len(again) < count {
 				rationed = 0
-			} else if rationed == maxRationed {
-				return err
 			} else if count > 2 {
 				most = count / 2 // A request that is larger than the quota's bucket would never get through.
+			}
+			if !mayRepeat(ctx, rationed) {
+				return err
 			}
 			calls = append(again, calls[count:]...)
 			continue

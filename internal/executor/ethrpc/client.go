@@ -31,6 +31,8 @@ type Client struct {
 	board    atomic.Pointer[warning.Board]
 	// limited means that an endpoint has met a rate limit at some time. Until then Room takes no lock.
 	limited atomic.Bool
+	// bulk is held by the one Confirm whose turn it is.
+	bulk chan struct{}
 	// headChanged wakes Run, which alone calls onHead.
 	headChanged chan struct{}
 
@@ -60,6 +62,7 @@ func New(profile chain.Profile, urls []string, log *slog.Logger, metrics prometh
 		registry:    metrics,
 		onHead:      onHead,
 		headChanged: make(chan struct{}, 1),
+		bulk:        make(chan struct{}, 1),
 		changed:     make(chan struct{}),
 	}
 	c.set = endpoint.NewSet(func(e *endpoint.Endpoint) {
