@@ -181,6 +181,105 @@ func (z *Adoption) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Amends) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendInt64(o, int64(z.Deadline))
+	o = msgp.AppendBool(o, z.MayRearm)
+	o = msgp.AppendBool(o, z.Undone)
+	if z.Anew == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Anew.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Anew")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Amends) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 int64
+			zb0002, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deadline")
+				return
+			}
+			z.Deadline = Time(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MayRearm, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MayRearm")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Undone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Anew = nil
+		} else {
+			if z.Anew == nil {
+				z.Anew = new(Inclusion)
+			}
+			bts, err = z.Anew.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Anew")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Amends) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize
+	if z.Anew == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Anew.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Attempt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 8
@@ -2486,8 +2585,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -2562,6 +2661,16 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint8(o, uint8(z.Dependency))
 	o = msgp.AppendString(o, z.SubmittedBy)
 	o = msgp.AppendString(o, z.CancelledBy)
+	if z.Amends == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Amends.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Amends")
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.Indexed)
 	return
 }
 
@@ -2866,6 +2975,33 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Amends = nil
+		} else {
+			if z.Amends == nil {
+				z.Amends = new(Amends)
+			}
+			bts, err = z.Amends.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Amends")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Indexed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Indexed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2913,6 +3049,12 @@ func (z *Order) Msgsize() (s int) {
 		s += z.Adoption.Msgsize()
 	}
 	s += msgp.Int64Size + msgp.StringPrefixSize + len(z.Successor) + msgp.StringPrefixSize + len(string(z.Disarmed)) + msgp.BytesPrefixSize + len(z.Appended) + msgp.Uint8Size + msgp.StringPrefixSize + len(z.SubmittedBy) + msgp.StringPrefixSize + len(z.CancelledBy)
+	if z.Amends == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Amends.Msgsize()
+	}
+	s += msgp.BoolSize
 	return
 }
 

@@ -20,7 +20,7 @@ import (
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
 //msgp:replace uint256.Int with:packedAmount
-//msgp:vartuple Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
+//msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor
 
 type (
@@ -218,6 +218,10 @@ type Order struct {
 	Dependency Dependency
 	// SubmittedBy and CancelledBy are the names of tokens. They are empty before version 4.
 	SubmittedBy, CancelledBy string
+	// Amends is set from version 5, on the few orders that need it.
+	Amends *Amends
+	// Indexed means that the disk finds the order by the hash of every attempt. It is set from version 5.
+	Indexed bool
 }
 
 // Dependency is how far an order's prerequisite has come.
@@ -493,3 +497,14 @@ const (
 	// OfFence is for the order that holds a no-op of a recovery's fence.
 	OfFence
 )
+
+// Amends is what a lost history, or the reorg of a final block, leaves an order to remember.
+type Amends struct {
+	// Deadline is the one that a recovery has put off.
+	Deadline Time
+	// MayRearm means that a no-op which the journal lacks took its nonce, and that a recovery may yet give it a successor.
+	MayRearm bool
+	// Undone means that the final block in which it ended is gone. Anew is what has used its nonce since, if anything has.
+	Undone bool
+	Anew   *Inclusion
+}

@@ -40,6 +40,8 @@ type Request struct {
 	Patience time.Duration
 	// Audience goes with Deliver. Builds of version 4 do not say it.
 	Audience Audience
+	// Generation, if set, is the only one in which Submit counts. It needs version 5.
+	Generation *uint64
 }
 
 // Audience is what a webhook's table says of the keys that it gets.

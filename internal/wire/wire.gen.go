@@ -9483,8 +9483,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -9606,6 +9606,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendDuration(o, z.Patience)
 	o = msgp.AppendUint8(o, uint8(z.Audience))
+	if z.Generation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.Generation)
+	}
 	return
 }
 
@@ -10047,6 +10052,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Generation = nil
+		} else {
+			if z.Generation == nil {
+				z.Generation = new(uint64)
+			}
+			*z.Generation, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Generation")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10126,6 +10150,11 @@ func (z *Request) Msgsize() (s int) {
 		s += (*packedHash)(z.Find).Msgsize()
 	}
 	s += msgp.DurationSize + msgp.Uint8Size
+	if z.Generation == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
 	return
 }
 

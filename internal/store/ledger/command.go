@@ -59,6 +59,8 @@ type Op struct {
 	Stall *Stall
 	// AfterRule counts from version 5.
 	AfterRule *AfterRule
+	// Generation, if set, is the only one in which Submit counts. It counts from version 5.
+	Generation *uint64
 
 	// proven may hold, for each transaction of Journal, the version of its order that it is known to sign. It is not in the log.
 	proven []*order.Order
