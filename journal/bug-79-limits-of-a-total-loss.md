@@ -5,19 +5,49 @@
 **Fixed.** Nothing warned of a cluster with no backup. Now `no_backup` does, unless every store is on loopback, as in `kestrel dev`. `TestADeployedShardWithoutABackupIsWarnedOf` tests the new function. It was not run on real processes.
 The cost is that a cluster with no backup is always `degraded`.
 
-**No fix exists for these.**
+## A signer that cannot write its file
+
+It went on signing under a warning, so a cluster could trade for months with nobody who would notice a rollback. It now withdraws, as a misplaced one does, until a write and a sync succeed. Other signers take its work.
+`TestASignerThatCannotKeepItsFileSignsNothingUntilItCan` runs on real processes. It replaces a test which demanded that such a signer sign.
+
+**Cost.** If no signer has a writable directory, orders wait. The released unit file gives each one. A write that hangs, and does not fail, is not noticed.
+
+## The newest objects are gone
+
+A target that has lost its newest objects is the same as that target a moment earlier, so only something outside it can tell.
+
+| Option | Verdict |
+|---|---|
+| A marker of the end, in the target | Whoever deletes the objects can put back the older marker. |
+| Compare with the witnesses' newest commit | The backup is always a little behind that, by no fixed number of entries. |
+| Witnesses remember how far the backup had said that it reached | Chosen |
+
+The leader adds that place to each commit that it shows. Witnesses dial every store all the time and begin with their last commit, so `restore` only has to listen at its store's address. A shelf that falls short is damaged, and needs `--partial`.
+With `--from` it is a notice, since a copy is rightly behind.
+
+`TestAWitnessShowsThatTheNewestObjectsAreGone`. On real processes, with three objects deleted, the release restored 121 of 180 keys without a word. This build refused, and its control restored all.
+
+**Cost.** 1.5 s for each restore. With no witness running, or only those of version 4, nothing can tell, and `restore` says so: `TestOpenBug79ARestoreThatHearsNoWitnessNoticesThatTheNewestObjectsAreGone`.
+
+## A drill's restore
+
+One greeting from a later generation stopped a store for good. A restored store now says in its greeting whether any gate has opened in its generation, and until then it is refused and stops nobody. It cannot open one while production's stores stand at its peers' addresses.
+
+`TestAGenerationThatHasNeverServedOutdatesNobody`. On real processes a restored store was started beside two running ones. The release answered 503 from then on, and this build accepted orders.
+
+A drill whose whole shard has served, and which then reaches production, still stops it. That must be so: it is exactly a real restore whose former stores come back, and both would sign with the same keys.
+
+## No fix exists for these
 
 | Limit | Why |
 |---|---|
-| A rollback of the stores and of every witness goes unnoticed | Every process then has exactly the state that it once rightly had, and must act as it did then. Only the chain differs, and a lost cancellation leaves no trace there. |
+| A rollback of the stores and of every witness goes unnoticed | Take two histories that are the same up to a snapshot of every disk. In one the power fails then. In the other a stop is cancelled, and all is put back. Every process starts with the same bytes, and the chain is the same, since a cancellation sends nothing. So both act alike, and the first must fire the stop. Only one more party that is not rolled back can tell, and that is a witness. |
 | `store open` beside an old disk can lose a commit | A commit is on three of five. With two away and the third rolled back, no running voter has it. Refusing is the default, and the command is how an operator overrules that. |
 
-**Open, with no time for an attempt.**
+## Not attempted
 
 | Limit | What a fix would take |
 |---|---|
 | The last second is lost with every disk | Waiting for the backup before each answer, which makes its target one more voter. |
-| A restore cannot see that the newest objects were deleted | Witnesses could give their newest index to `restore`. `TestOpenBug79ARestoreNoticesThatTheNewestObjectsAreGone` shows it. |
-| A signer that cannot write its witness file still signs, and a cancellation is answered before that file has it | Waiting for one signer's disk. |
+| A cancellation is answered before a signer's file has it | Waiting for one signer's disk, so that nothing could be cancelled while the signers are down. |
 | The fence is finite | A bound on how far a lane may sign past its final nonce. |
-| A drill's restore stops production if it reaches the real stores | A restore that takes another cluster ID. |

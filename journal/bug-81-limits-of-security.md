@@ -9,11 +9,28 @@
 
 `TestBehindAProxyMetricsNeedAToken` and `TestATargetWithoutCredentialsIsRefused` both failed first. Neither was run on real processes.
 
-**Open, with no time for an attempt.**
+## A backup was not authenticated
+
+The public key and the right to write were enough to forge one. Each object is now signed with the backup's certificate, in a zstd frame that older builds skip.
+
+| Question | Answer |
+|---|---|
+| Which key signs? | The certificate's. A key that is derived from the secret one would be one more file for the backup's host, and could not be revoked. |
+| What if the authority is lost with the stores? | `backup init` copies its certificate into the key file. |
+| What stops a forger from leaving the signature out? | That line of the key file, which is the one thing out of a forger's reach. |
+
+`TestARestoreRefusesABaseThatNoBackupWrote` has five forgers, and the first is the open test's. `TestOnlyAKeyFileThatInitHasSeenAsksForSignatures`.
+On real processes, a backup that the release wrote passed with its own key file, was refused once `backup init` had run again, and passed with `--unauthenticated`. The release read a signed backup.
+
+**Cost.** About 700 bytes and a SHA-256 for each object. After a backup's certificate is revoked, what it signed needs the flag.
+
+**No fix exists for a key file that version 4 made.** Its backups must still restore, and they hold nothing that a forger with the public key could not write. `verify` and `restore` say so each time, until `backup init` is run again.
+`TestOpenBug81AKeyFileOfVersion4RefusesABaseThatNoBackupWrote`.
+
+## Not attempted
 
 | Limit | What a fix would take |
 |---|---|
-| A backup is not authenticated: the public key and the right to write are enough to forge one | A signing key that is kept with the decrypting one. `TestOpenBug81ARestoreRefusesABaseThatNoBackupWrote` shows it. |
 | Signatures that the journal refused lie in the stores' logs | Encrypting them in the log, under a key that is not on that disk. |
 | One executor can report false outcomes | A second executor that confirms each end. |
 | A pool shares one certificate | A certificate for each member, issued as it joins. |

@@ -6,7 +6,7 @@
 
 **Cause.** Pebble's own lock comes after Kestrel has tidied the directory, and a restore took none.
 
-**Fix.** A store, `force-recover` and `restore` lock the directory itself before they change anything. A preview of a restore works in a directory of its own. A running store of version 4 holds no such lock.
+**Fix.** A store, `bootstrap`, `force-recover` and `restore` lock the directory itself before they change anything. A preview of a restore works in a directory of its own. A running store of version 4 holds no such lock.
 
 **Test.** `TestADataDirectoryServesOneProcess` failed first.
 

@@ -34,8 +34,8 @@ func TestVerifyPassesOnlyIfARestoreWould(t *testing.T) {
 		must.Do(t, os.WriteFile(base, sealed.Bytes(), 0o600))
 	}
 	scratch := t.TempDir()
-	b.expect(false, "", "restore", "--name", "store-1", "--data-dir", t.TempDir(), "--key-file", b.keyFile)
-	b.expect(false, "shard 0: ", "backup", "verify", "--key-file", b.keyFile, "--scratch-dir", scratch)
+	b.expect(false, "", "restore", "--name", "store-1", "--data-dir", t.TempDir(), "--key-file", b.keyFile, "--unauthenticated")
+	b.expect(false, "shard 0: ", "backup", "verify", "--key-file", b.keyFile, "--scratch-dir", scratch, "--unauthenticated")
 	if left := must.Get(os.ReadDir(scratch)); len(left) > 0 {
 		t.Errorf("it has left %v", left)
 	}

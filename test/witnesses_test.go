@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
@@ -149,13 +150,18 @@ func TestNeitherRestartsNorAnInventedCommitRaiseTheAlarm(t *testing.T) {
 	}
 }
 
-func TestASignerThatCannotKeepItsFileSignsAndIsNamed(t *testing.T) {
+func TestASignerThatCannotKeepItsFileSignsNothingUntilItCan(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, devnet.Options{})
+	c := startCluster(t, devnet.Options{Layout: devnet.Layout{Signers: 1}})
 	file := filepath.Join(c.Paths().Data("signer-1"), "witness-shard-0")
 	must.Do(t, cmp.Or(c.Kill("signer-1"), os.RemoveAll(file), os.Mkdir(file, 0o700), c.Restart("signer-1")))
-	c.confirm(c.trade("order"))
 	c.awaitStatus("it is named", func(s *client.Status) bool { return warns(s, wire.WitnessUnsaved, "signer-1") })
+	trade := c.trade("order")
+	c.submit(trade)
+	if time.Sleep(time.Second); len(c.order(trade.Key).Attempts) > 0 {
+		t.Error("it has signed")
+	}
 	must.Do(t, os.Remove(file))
+	c.confirm(trade)
 	c.awaitStatus("the warning ends", func(s *client.Status) bool { return !warns(s, wire.WitnessUnsaved, "signer-1") })
 }

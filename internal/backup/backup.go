@@ -69,7 +69,7 @@ func Run(ctx context.Context, node *config.Node, paths config.Paths) error {
 		for shard := range node.Cluster.Shards {
 			w := &writer{
 				shelf: ShelfOf(to.Target, node.Cluster.ID, shard), recipients: to.recipients, stores: &linkedStores{node: node, shard: shard}, host: host,
-				scratch: node.DataDir, keep: func() time.Duration { return node.Current().Backup.Keep }, log: node.Log.With("shard", shard),
+				author: &node.TLS.Certificates[0], scratch: node.DataDir, keep: func() time.Duration { return node.Current().Backup.Keep }, log: node.Log.With("shard", shard),
 			}
 			writers.Go(func() { w.run(writing) })
 		}

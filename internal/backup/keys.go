@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"filippo.io/age"
 	"github.com/pelletier/go-toml/v2"
@@ -18,7 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 )
 
-// RecipientsFile holds the public keys to which objects are encrypted. Whoever has one could forge an object,
+// RecipientsFile holds the public keys to which objects are encrypted. Whoever has one could forge an unsigned object,
 // so only the backup's host gets the file.
 func RecipientsFile(paths config.Paths) string { return paths.Resolve("backup/recipients") }
 
@@ -90,6 +91,10 @@ func Init(ctx context.Context, configFile, target, keyFile string) (sole bool, e
 		return false, err
 	}
 	if err := writeKeys(paths, keyFile); err != nil {
+		return false, err
+	}
+	// A key may be kept where it cannot be changed. Whatever reads with it then says that it checks no signature.
+	if err := askForSignatures(keyFile, cluster, paths); err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) {
 		return false, err
 	}
 	recipients, err := LoadRecipients(paths)

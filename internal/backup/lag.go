@@ -62,6 +62,13 @@ func (l *Lag) hear(p progress, store Standing) {
 	}
 }
 
+// Saved returns how far the backup last said that it reaches.
+func (l *Lag) Saved() wire.LogPlace {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return wire.LogPlace{Generation: l.progress.Generation, Index: l.progress.Saved}
+}
+
 // Behind returns the lag at the last sample, and false if the shard is not backed up.
 func (l *Lag) Behind() (lag time.Duration, expected bool) {
 	l.mu.Lock()

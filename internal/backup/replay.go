@@ -16,6 +16,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // readAhead is how many objects of the log are fetched at once.
@@ -38,6 +39,35 @@ type Reading struct {
 	Keys  []age.Identity
 	// Series names the series to read. Without it, a backup with several histories gives a *ForkError.
 	Series string
+	// Authors, unless nil, must have signed every object.
+	Authors *Authors
+	// Witnessed, unless zero, is a place that the shelf must reach.
+	Witnessed Witnessed
+}
+
+// Witnessed is how far a witness, By, was told that the backup reached.
+type Witnessed struct {
+	wire.LogPlace
+	By string
+}
+
+// Missing says what a witness knows to have gone from the end of the shelf, or nothing.
+func (r Reading) Missing(ctx context.Context) (string, error) {
+	found, err := r.Shelf.catalog(ctx)
+	if err != nil {
+		return "", err
+	}
+	return found.missing(r.Witnessed), nil
+}
+
+func (c *catalog) missing(w Witnessed) string {
+	reaches := func(s *series) bool {
+		return s.end() > 0 && !(wire.LogPlace{Generation: s.generation, Index: s.end()}).Before(w.LogPlace)
+	}
+	if w.Index == 0 || slices.ContainsFunc(c.series, reaches) {
+		return ""
+	}
+	return fmt.Sprintf("the newest objects are missing: %s saw the backup reach index %d of generation %d", w.By, w.Index, w.Generation)
 }
 
 // Reached says how far a backup could be read.
@@ -81,6 +111,8 @@ func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
 	reached.From = Point{chosen.number, chosen.generation, reached.At.Index}
 	if _, unfinished := found.histories(); r.Series == "" && len(unfinished) > 0 && unfinished[0].number > chosen.number {
 		reached.Damage = append(reached.Damage, fmt.Sprintf("series %d is newer, but its base is missing or was never finished", unfinished[0].number))
+	} else if missing := found.missing(r.Witnessed); missing != "" {
+		reached.Damage = append(reached.Damage, missing)
 	} else if reached.At.Index == chosen.end() {
 		return reached, nil
 	}
@@ -182,7 +214,7 @@ func (r Reading) read(ctx context.Context, o object, use func(io.Reader) error) 
 	}
 	defer func() { _ = stream.Close() }() // It was only read.
 	source := &watched{Reader: stream}
-	damage = unseal(source, o.Name, r.Keys, use)
+	damage = unseal(source, o.Name, r.Keys, r.Authors, use)
 	if _, local := errors.AsType[*fs.PathError](damage); local || source.err != nil || ctx.Err() != nil {
 		return nil, fmt.Errorf("reading %s: %w", o.Name, cmp.Or(ctx.Err(), source.err, errors.Unwrap(damage)))
 	}

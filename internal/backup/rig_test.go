@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +19,8 @@ import (
 	"filippo.io/age"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
@@ -89,19 +92,29 @@ type rig struct {
 	shard   *shard
 	target  *failing
 	key     *age.X25519Identity
+	author  *tls.Certificate
+	authors *Authors
 	upkeep  *upkeep
 	keep    time.Duration
 	logged  bytes.Buffer
 	commits int
 }
 
+var authority = must.Get(pki.NewAuthority("test"))
+
 func newRig(t *testing.T, target Target) *rig {
 	r := &rig{
 		T: t, shard: &shard{generation: 1, leader: "a", down: map[string]bool{}, reads: map[string]int{}},
 		target: &failing{Target: target}, key: must.Get(age.GenerateX25519Identity()), keep: time.Hour,
 	}
+	creds := issued(authority, config.BackupIdentity)
+	r.author, r.authors = &creds.Certificates[0], &Authors{creds.RootCAs, new(config.Cluster)}
 	r.restart()
 	return r
+}
+
+func issued(authority pki.Pair, id pki.Identity) *tls.Config {
+	return must.Get(pki.TLS(authority.Cert, must.Get(pki.Issue(authority, id))))
 }
 
 func inDirectory(t *testing.T) (*rig, directory) {
@@ -113,7 +126,7 @@ func (r *rig) shelf() Shelf { return ShelfOf(r.target, "test", 0) }
 
 func (r *rig) restart() {
 	r.upkeep = &upkeep{listAt: time.Now().Add(time.Hour), writer: &writer{
-		shelf: r.shelf(), recipients: []age.Recipient{r.key.Recipient()}, stores: r.shard, host: "a host", scratch: r.TempDir(),
+		shelf: r.shelf(), recipients: []age.Recipient{r.key.Recipient()}, author: r.author, stores: r.shard, host: "a host", scratch: r.TempDir(),
 		keep: func() time.Duration { return r.keep }, log: slog.New(slog.NewTextHandler(&r.logged, nil)),
 	}}
 	r.Cleanup(r.upkeep.dropBase)
@@ -190,7 +203,7 @@ func (s *textSink) Apply(_ uint64, entries []replica.Entry) error {
 
 func (r *rig) read(series uint64) (string, *Reached, error) {
 	var sink textSink
-	reached, err := Reading{Shelf: r.shelf(), Keys: []age.Identity{r.key}, Series: strings.TrimLeft(fmt.Sprint(series), "0")}.Replay(r.Context(), &sink)
+	reached, err := Reading{Shelf: r.shelf(), Keys: []age.Identity{r.key}, Authors: r.authors, Series: strings.TrimLeft(fmt.Sprint(series), "0")}.Replay(r.Context(), &sink)
 	return string(sink.text), reached, err
 }
 

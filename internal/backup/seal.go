@@ -2,6 +2,8 @@ package backup
 
 import (
 	"bufio"
+	"crypto/sha256"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,12 +18,12 @@ import (
 )
 
 // An object is an age file. Inside is a zstd stream: a line with the format and the object's own name,
-// and then a tar file of the state, or entries. The name shows an object that was moved or renamed.
+// and then a tar file of the state, or entries. The name shows an object that was moved or renamed. A signature of all that follows.
 const formatLine = "kestrel backup 1 "
 
 var errWrongKey = errors.New("it is encrypted to another key")
 
-func seal(to io.Writer, name string, recipients []age.Recipient, content io.Reader) error {
+func seal(to io.Writer, name string, recipients []age.Recipient, author *tls.Certificate, content io.Reader) error {
 	encrypted, err := age.Encrypt(to, recipients...)
 	if err != nil {
 		return err
@@ -30,24 +32,26 @@ func seal(to io.Writer, name string, recipients []age.Recipient, content io.Read
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(compressed, io.MultiReader(strings.NewReader(formatLine+name+"\n"), content))
-	return errors.Join(err, compressed.Close(), encrypted.Close())
+	digest := sha256.New()
+	_, err = io.Copy(io.MultiWriter(compressed, digest), io.MultiReader(strings.NewReader(formatLine+name+"\n"), content))
+	return errors.Join(err, compressed.Close(), sign(encrypted, author, digest.Sum(nil)), encrypted.Close())
 }
 
 // unseal gives use the content. Only if it returns nil was all of that authentic.
-func unseal(from io.Reader, name string, keys []age.Identity, use func(io.Reader) error) error {
+func unseal(from io.Reader, name string, keys []age.Identity, authors *Authors, use func(io.Reader) error) error {
 	decrypted, err := age.Decrypt(from, keys...)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return errWrongKey
 	} else if err != nil {
 		return fmt.Errorf("it is torn, or is no backup: %w", err)
 	}
-	decompressed, err := zstd.NewReader(decrypted, zstd.WithDecoderConcurrency(1))
+	end, digest := new(tail), sha256.New()
+	decompressed, err := zstd.NewReader(io.TeeReader(decrypted, end), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return err
 	}
 	defer decompressed.Close()
-	content := bufio.NewReader(decompressed)
+	content := bufio.NewReader(io.TeeReader(decompressed, digest))
 	line, err := content.ReadSlice('\n')
 	if err == nil {
 		switch written, known := strings.CutPrefix(strings.TrimSuffix(string(line), "\n"), formatLine); {
@@ -63,7 +67,7 @@ func unseal(from io.Reader, name string, keys []age.Identity, use func(io.Reader
 	if err != nil {
 		return fmt.Errorf("it is torn or altered: %w", err)
 	}
-	return nil
+	return authors.verify(*end, digest.Sum(nil))
 }
 
 // entryHeader is an index, a term and the length of the data.

@@ -150,7 +150,7 @@ func (u *upkeep) spool(ctx context.Context, store string, id seriesID, written u
 			return errors.New("its state is behind the backup's log")
 		}
 		u.base.object = object{series: id, base: true, last: a.Base}.named(u.shelf.prefix)
-		if err := seal(file, u.base.Name, u.recipients, state); err != nil {
+		if err := seal(file, u.base.Name, u.recipients, u.author, state); err != nil {
 			return err
 		}
 		u.base.Size, err = file.Seek(0, io.SeekCurrent)

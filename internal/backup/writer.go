@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -37,6 +38,7 @@ var (
 type writer struct {
 	shelf      Shelf
 	recipients []age.Recipient
+	author     *tls.Certificate
 	stores     stores
 	host       string
 	// scratch is a directory for a base on its way to the target.
@@ -303,7 +305,7 @@ func (w *writer) put(ctx context.Context, to *series, entries []replica.Entry) (
 	o := object{series: to.seriesID, first: entries[0].Index, last: last.Index, sum: sumOf(last)}.named(w.shelf.prefix)
 	content := appendEntries(nil, entries...)
 	var sealed bytes.Buffer
-	if err := seal(&sealed, o.Name, w.recipients, bytes.NewReader(content)); err != nil {
+	if err := seal(&sealed, o.Name, w.recipients, w.author, bytes.NewReader(content)); err != nil {
 		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)

@@ -85,12 +85,21 @@ type readingFlags struct {
 	KeyFile string `required:"" type:"path" placeholder:"FILE" help:"The secret key that 'kestrel backup init' wrote."`
 	From    string `placeholder:"DIR|URL" help:"Where the backup is (default: the target in the configuration)."`
 	Series  string `placeholder:"N" help:"Read this series of the backup. It is needed where histories fork."`
+
+	Unauthenticated bool `help:"Take objects that this cluster's backup has not signed, as from a build of version 4."`
 }
 
 func (f *readingFlags) reading(configFile string, cluster *config.Cluster, shard int) (backup.Reading, error) {
 	target, badTarget := backup.OpenTarget(cmp.Or(asTarget(f.From), cluster.Backup.Target), config.PathsOf(configFile))
 	keys, badKey := backup.LoadKeys(f.KeyFile)
-	return backup.Reading{Shelf: backup.ShelfOf(target, cluster.ID, shard), Keys: keys, Series: f.Series}, cmp.Or(badTarget, badKey)
+	reading, err := backup.Reading{Shelf: backup.ShelfOf(target, cluster.ID, shard), Keys: keys, Series: f.Series}, cmp.Or(badTarget, badKey)
+	if err != nil || f.Unauthenticated {
+		return reading, err
+	}
+	if reading.Authors, err = backup.LoadAuthors(f.KeyFile, cluster, config.PathsOf(configFile)); reading.Authors == nil && err == nil {
+		fmt.Printf("The key file does not name this cluster's authority, so a forged object of shard %d would not show. `kestrel backup init` adds that.\n", shard)
+	}
+	return reading, err
 }
 
 func printReached(shard int, reached *backup.Reached) {

@@ -61,7 +61,7 @@ func Run(ctx context.Context, node *config.Node, backend Backend) error {
 	group.Go(func() error { return ops.Serve(ctx, self.Ops, s.metrics.registry, s.ready) })
 	// Decrypting takes seconds for each new key and cannot be interrupted, so a stop does not wait for a reload.
 	go node.KeepReloading(ctx, s.keys.load)
-	group.Go(func() error { node.Watch(ctx, func(*config.Cluster) { s.tellPlacement() }); return nil })
+	group.Go(func() error { node.Watch(ctx, func(*config.Cluster) { s.tellFitness() }); return nil })
 	group.Go(func() error { s.stores.Run(ctx); return nil })
 	group.Go(func() error { s.beat(ctx); return nil })
 	link.Serve(ctx, s.log, listener, node.TLS, func(conn *link.Conn) { s.serve(ctx, conn) })
@@ -77,7 +77,7 @@ func newSigner(node *config.Node, backend Backend) (*signer, error) {
 			s.executors.setReach(shard, m.Leader.Term != 0)
 		} else if m.Standing != nil {
 			node.Heard(shard, m.Standing)
-			s.tellPlacement()
+			s.tellFitness()
 		}
 	})
 	s.metrics = newMetrics(s.executors)
@@ -93,16 +93,20 @@ func (s *signer) beat(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		s.tellFitness()
 		for _, shard := range s.stores.Shards {
 			shard.Beat(wire.Heartbeat{})
 		}
 	}
 }
 
-func (s *signer) ready() error { return cmp.Or(s.node.Misplaced(), s.stores.Ready()) }
+func (s *signer) ready() error { return cmp.Or(s.unfit(), s.stores.Ready()) }
 
-func (s *signer) tellPlacement() {
-	s.executors.withdraw(func() bool { return s.node.Misplaced() != nil })
+// unfit returns why this signer must sign nothing, or nil.
+func (s *signer) unfit() error { return cmp.Or(s.node.Misplaced(), s.stores.Forgetful()) }
+
+func (s *signer) tellFitness() {
+	s.executors.withdraw(func() bool { return s.unfit() != nil })
 }
 
 // rules returns nil for a chain that the configuration lacks.
@@ -146,7 +150,7 @@ func (s *signer) serve(ctx context.Context, conn *link.Conn) {
 func (s *signer) sign(ctx context.Context, conn *link.Conn, request *wire.Sign) {
 	failpoint.Reach(failpoint.BeforeSign)
 	began := time.Now()
-	if err := s.node.Misplaced(); err != nil {
+	if err := s.unfit(); err != nil {
 		s.refuse(conn, causeUnable, decline(request, err.Error()))
 		return
 	}

@@ -137,7 +137,7 @@ func run(ctx context.Context, node *config.Node) error {
 
 func open(node *config.Node, shard int) (s *store, err error) {
 	s = &store{node: node, shard: shard, began: time.Now().Add(-time.Second), peers: map[*peer]struct{}{}, inbox: newInbox(), notes: newNotes(node.Name)}
-	s.witnesses = newPanel(node, shard)
+	s.witnesses = s.newPanel()
 	s.saver.scans = make(chan scan, maxScans)
 	s.saver.sound, s.saver.fail = context.WithCancelCause(context.Background())
 	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })
@@ -218,6 +218,11 @@ func Bootstrap(node *config.Node) error {
 	if err != nil {
 		return err
 	}
+	release, err := claimDataDir(context.Background(), node.DataDir)
+	if err != nil {
+		return err
+	}
+	defer release()
 	return replica.Bootstrap(cfg)
 }
 

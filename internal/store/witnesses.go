@@ -17,9 +17,12 @@ func notaryOf(node *config.Node, shard int) witness.Notary {
 	return witness.Notary{Credentials: node.TLS, Cluster: node.Cluster.ID, Shard: shard}
 }
 
-func newPanel(node *config.Node, shard int) *witness.Panel {
-	panel := &witness.Panel{Nonce: rand.Uint64(), Sign: notaryOf(node, shard).Sign}
-	for _, id := range node.Cluster.Identities() {
+func (s *store) newPanel() *witness.Panel {
+	panel := &witness.Panel{Nonce: rand.Uint64(), Sign: func(c *wire.Commit) {
+		c.BackedUp = s.saver.backup.Saved()
+		notaryOf(s.node, s.shard).Sign(c)
+	}}
+	for _, id := range s.node.Cluster.Identities() {
 		if id.Role == pki.Executor || id.Role == pki.Signer {
 			panel.Expected = append(panel.Expected, id.Name)
 		}

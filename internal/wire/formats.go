@@ -2,7 +2,7 @@ package wire
 
 import "github.com/kestrel-perps/kestrel/internal/order"
 
-//msgp:vartuple Upgrade Versions NodeVersion Checksum Commit ChainWindow Restraint
+//msgp:vartuple Upgrade Versions NodeVersion Checksum Commit ChainWindow Restraint LogPlace
 
 // Upgrade raises a shard's version, for good. Only an operator's certificate may ask. It is answered
 // with Overview, or is Denied with the nodes that cannot follow.
@@ -45,6 +45,16 @@ type Commit struct {
 	Restraints []Restraint
 	// Starts has the first nonce of each lane that did not start at zero. It is empty before version 5.
 	Starts []order.Slot
+	// BackedUp is how far the backup had said that it reached. Builds of version 4 drop it, so it is not signed: a false one only makes a restore ask.
+	BackedUp LogPlace
+}
+
+// LogPlace is an index in the log of one generation of a shard's stores.
+type LogPlace struct{ Generation, Index uint64 }
+
+// Before reports whether another place is further on.
+func (p LogPlace) Before(other LogPlace) bool {
+	return p.Generation < other.Generation || p.Generation == other.Generation && p.Index < other.Index
 }
 
 // Restraint is what operators have set for a lane or a whole chain.

@@ -13,7 +13,6 @@ import (
 const retryPeriod = 5 * time.Second
 
 // keepWitness gives a signer back the commit that it was last shown, and keeps the newer ones on disk until ctx ends.
-// It signs without the file too: one read-only disk must not stop the cluster.
 func (s *Shard) keepWitness(ctx context.Context) {
 	name := fmt.Sprint("witness-shard-", s.Number)
 	path := filepath.Join(s.node.DataDir, name)
@@ -31,4 +30,15 @@ func (s *Shard) keepWitness(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// Forgetful returns why this signer cannot keep what it witnesses, or nil. It must then not sign, or a cluster
+// could trade for months with nobody who would notice a rollback.
+func (c *Client) Forgetful() error {
+	for _, shard := range c.Shards {
+		if err := shard.witness.Unsaved(); err != nil {
+			return fmt.Errorf("this signer cannot write its witness file: %w", err)
+		}
+	}
+	return nil
 }

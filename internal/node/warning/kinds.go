@@ -56,7 +56,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Advice: "Start it on an empty directory and add it with `kestrel store replace --new NAME`, or delete its table.",
 	},
 	wire.WitnessUnsaved: {
-		Why:    "A signer cannot write its file, so after a restart it would not notice stores that have gone back in time.",
+		Why:    "A signer cannot write its file, so after a restart it would not notice stores that have gone back in time. It signs nothing meanwhile.",
 		Advice: "Give it a writable directory with --data-dir.",
 	},
 	wire.AwaitingWitness: {

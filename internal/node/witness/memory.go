@@ -21,7 +21,8 @@ type Memory struct {
 	last    atomic.Pointer[wire.Commit]
 	changed chan struct{}
 	// shown means that last came from a leader, not from the disk.
-	shown bool
+	shown   bool
+	unsaved atomic.Pointer[error]
 }
 
 // Precedes reports whether a commit is older than another.
@@ -72,23 +73,29 @@ func (m *Memory) Load(path string) error {
 }
 
 // Keep writes each new commit to a file, until ctx ends or a write fails. Nothing waits for it.
-// opened is called once the file can be written.
+// opened is called once the file has what is known so far.
 //
 // It writes in place, since replacing the file would need a sync each time. A torn write spoils the
 // signature, and leaves a witness that knows nothing.
 func (m *Memory) Keep(ctx context.Context, path string, opened func()) (err error) {
+	defer func() { m.unsaved.Store(&err) }()
 	file, err := create(path)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	opened()
 	syncs := time.NewTicker(syncPeriod)
 	defer syncs.Stop()
-	write := func() error {
-		data, _ := m.Last().MarshalMsg(nil) // Encoding to memory cannot fail.
-		_, err := file.WriteAt(data, 0)
+	write := func() (err error) {
+		if last := m.Last(); last.Index != 0 {
+			data, _ := last.MarshalMsg(nil) // Encoding to memory cannot fail.
+			_, err = file.WriteAt(data, 0)
+		}
 		return err
+	}
+	if err = errors.Join(write(), file.Sync()); err == nil {
+		m.unsaved.Store(nil)
+		opened()
 	}
 	for err == nil {
 		select {
@@ -97,13 +104,18 @@ func (m *Memory) Keep(ctx context.Context, path string, opened func()) (err erro
 		case <-syncs.C:
 			err = file.Sync()
 		case <-ctx.Done():
-			if m.Last().Index != 0 {
-				err = write()
-			}
-			return errors.Join(err, file.Sync())
+			return errors.Join(write(), file.Sync())
 		}
 	}
 	return err
+}
+
+// Unsaved returns why the last Keep failed, until another has written the file.
+func (m *Memory) Unsaved() error {
+	if err := m.unsaved.Load(); err != nil {
+		return *err
+	}
+	return nil
 }
 
 func create(path string) (*os.File, error) {

@@ -1,12 +1,7 @@
 package witness
 
 import (
-	"crypto"
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
-	"errors"
 	"fmt"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
@@ -38,32 +33,11 @@ func (n Notary) statement(c *wire.Commit) []byte {
 // Sign fills in a commit's certificate and signature.
 func (n Notary) Sign(c *wire.Commit) {
 	own := &n.Credentials.Certificates[0]
-	key := own.PrivateKey.(crypto.Signer)
-	hash := crypto.SHA256
-	if _, signsWhole := key.Public().(ed25519.PublicKey); signsWhole {
-		hash = 0
-	}
-	c.Certificate = own.Certificate[0]
-	c.Signature, _ = crypto.SignMessage(key, rand.Reader, n.statement(c), hash) // The key is in memory.
+	c.Certificate, c.Signature = own.Certificate[0], pki.Sign(own, n.statement(c))
 }
 
 // Verify returns an error unless a store of this cluster signed the commit.
 func (n Notary) Verify(c *wire.Commit) error {
-	cert, err := x509.ParseCertificate(c.Certificate)
-	if err != nil {
-		return err
-	}
-	// What a store signed stays true after its certificate expires, and whatever this clock says.
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: n.Credentials.RootCAs, CurrentTime: cert.NotBefore}); err != nil {
-		return err
-	}
-	if pki.IdentityOf(cert).Role != pki.Store {
-		return errors.New("its certificate is not a store's")
-	}
-	return cert.CheckSignature(algorithms[cert.PublicKeyAlgorithm], n.statement(c), c.Signature)
-}
-
-// algorithms has the keys that TLS allows. `kestrel cert` issues only the first.
-var algorithms = map[x509.PublicKeyAlgorithm]x509.SignatureAlgorithm{
-	x509.Ed25519: x509.PureEd25519, x509.ECDSA: x509.ECDSAWithSHA256, x509.RSA: x509.SHA256WithRSA,
+	_, err := pki.VerifySigned(n.Credentials.RootCAs, pki.Store, c.Certificate, n.statement(c), c.Signature)
+	return err
 }

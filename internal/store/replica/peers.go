@@ -33,6 +33,8 @@ type hello struct {
 	Generation uint64
 	Boot       uint64
 	Errand     errand
+	// Untried means that no gate is known to have opened in this generation. A restore that was a drill may never get further.
+	Untried bool
 }
 
 // errand is the one thing that a connection was dialled for, if it is not for messages.
@@ -217,7 +219,7 @@ func (ours hello) exchange(c *link.Conn) (theirs hello, err error) {
 func (n *Node) greet(c *link.Conn, errand errand) (s *session, err error) {
 	ours := n.cfg.hello(errand)
 	n.mu.Lock()
-	ours.Boot, ours.Generation = n.core.Boot(), n.view.Generation
+	ours.Boot, ours.Generation, ours.Untried = n.core.Boot(), n.view.Generation, n.core.Untried()
 	n.mu.Unlock()
 	s = &session{Conn: c, id: consensus.IDOf(c.Peer.Name)}
 	switch s.hello, err = ours.exchange(c); {
@@ -225,7 +227,7 @@ func (n *Node) greet(c *link.Conn, errand errand) (s *session, err error) {
 	case (c.Peer.Name == n.cfg.Name) != (s.Errand == errandOpen):
 		err = errors.New("the peer has this node's own name, or gave a command in another's")
 	default:
-		if err = checkGeneration(ours.Generation, s.Generation); errors.Is(err, consensus.ErrOutdated) {
+		if err = checkGeneration(ours.Generation, s.Generation, s.Untried); errors.Is(err, consensus.ErrOutdated) {
 			n.with((*consensus.Core).Outdate)
 		}
 	}
@@ -242,10 +244,12 @@ func (n *Node) sayFarewell(c *link.Conn) {
 	_ = c.Drain(ctx) // The peer may be gone.
 }
 
-func checkGeneration(ours, theirs uint64) error {
+func checkGeneration(ours, theirs uint64, untried bool) error {
 	switch {
 	case ours == 0 || theirs == 0 || ours == theirs:
 		return nil
+	case ours < theirs && untried:
+		return errors.New("the peer was restored from a backup and has never served, so it is ignored; if it is to replace this shard, stop this store and empty its data directory")
 	case ours < theirs:
 		return consensus.ErrOutdated
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -174,6 +175,11 @@ func (c *Core) Outdate() {
 		c.obstacle = ErrOutdated
 		c.shutGate()
 	}
+}
+
+// Untried reports whether this node knows of no process that has passed a gate, as after a restore.
+func (c *Core) Untried() bool {
+	return !slices.ContainsFunc(c.log.Incarnations, func(i Incarnation) bool { return i.Standing != Starting })
 }
 
 // proposeBarrier appends an entry that names every incarnation. It fails while the leader hands over.
