@@ -9,14 +9,37 @@ The oracle stopped, each executor's adapter repeated its own last price, and 40 
 Now only two different answers to one executor, for one part of the order, show that (`evidence/fetches.go`). Every other retry goes back to the first lane, so that an order's own revert still counts soon among many executors.
 `TestAdaptersThatFrozeOnDifferentPricesFailNoOrder` fails without the fix. On real processes 40 of 40 wait and then confirm, as in the control.
 
-That holds only where each executor has one adapter. A later tester, a model, put two behind one URL, frozen on different prices, and 20 of 20 sound orders failed, since any second answer counts as movement. That is open, and has no test or attempt yet.
+That held only where each executor has one adapter. A later tester, a model, put two behind one URL, and 20 of 20 sound orders failed.
 
-## Open: new bytes that the contract refuses
+## Fixed: prices that are too new, bad signatures, and adapters behind one URL
 
-A source that gives ever new bad bytes still fails its due orders. So does one whose price is newer than the head, at a contract that refuses such a price. `TestOpenBug38EverNewBadBytesFailNoOrder` shows it.
+The leader sees the same for these as for an order past its own limit price: a revert with each of several answers. No rule on those verdicts can be right, so the lane that confirms such a revert now makes experiments first (`check/inquiry.go`).
 
-The leader sees the same for these as for an order past its own limit price: a revert with each of several answers. The `price-source` fault run requires that such an order fails, even when it is its feed's only one.
-So no rule on those verdicts alone can be right. Two ways to learn more were not tried:
+| Experiment | The source is to blame if |
+|---|---|
+| Run the very same bytes on later blocks, for 3 s and two blocks | They pass. |
+| Run the bytes with which the feed's last call was signed, as they are and with one bit changed | Only the changed ones give this revert. |
+| Ask the source 16 times at the start and 8 times at the end | It goes back to an earlier answer, and at the end still gives one from the start. |
 
-- Check the first failure's bytes again on a later block. That would pass a price that was only too new.
-- Run the call with spoilt bytes. The same revert would point at the source.
+The order then waits for its source, under `source_failing`, and is inquired into again. A condition that reverts with a source's bytes now gets a cross-check too, though two endpoints agree on it.
+
+My first plan was to spoil the failing bytes, and blame the source if the revert stayed the same. But it also stays the same when the contract reverts before it reads the price, as for a closed position, and such an order would have stayed live.
+Bytes that were once good tell the two apart.
+
+The leader used to drop a finding that came while the order was being checked again. An inquiry ends on a new block, just when that check begins, so the finding now waits for it.
+
+**Tests.** `TestARevertIsBlamedOnASourceThatCausesIt`, `TestAnOrderWhoseSourceIsToBlameWaitsUnderASteadyWarning` and `TestAFindingThatCrossesACheckStillCounts` are of the fix, and `TestAnOrdersOwnRevertIsConfirmedBesideASoundSource` guards the other side.
+The old pin gave the leader only verdicts, which an order's own revert gives too, so the first of these replaces it.
+
+**On real processes** each of the three faults lasted 30 s. 20 of 20 orders waited and then confirmed, where the build before failed all 20.
+
+**Cost.** An order with `append` that reverts for its own cause ends 3 s or two blocks later: after 5.1 s on the simulated chain, where it took 1.7 s. Each inquiry takes up to five more simulations, and 24 fetches that a lane's orders share.
+
+## Open: bytes that look just like an order's own fault
+
+- **Prices that move, and are all too old.** Fresh bytes revert, the same bytes revert later, and old good ones revert alike. An order that the contract refuses after it has checked the signature, and before the age, gives the same in every experiment.
+  `TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder` shows it. An adapter that answers 503 for an old price avoids it.
+- **Bad signatures with no good bytes to compare,** because the feed has never worked or the leader is new. A contract that always reverts gives the same answer to any bytes that Kestrel can make.
+- **A price that is over 3 s and two blocks ahead,** or frozen adapters behind a balancer that keeps each connection on one of them. The experiments do not last long enough to see those.
+
+For the first two, Kestrel can only end both orders or neither. Ending neither would keep every order for a closed position live until its deadline, which is [bug 39](bug-39-false-exclusive-stays-live.md)'s harm for a far commoner case.

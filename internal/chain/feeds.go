@@ -15,6 +15,9 @@ type Fetched struct {
 	Err  error
 }
 
+// HashFetched returns what stands for some bytes in an Answer.
+func HashFetched(data []byte) uint64 { return cmp.Or(xxhash.Sum64(data), 1) }
+
 // Feeds returns each feed that some queries need, once. A call in a Series must have a Fetch beside it.
 func Feeds(queries []Query) (feeds []order.Feed) {
 	var listed map[order.Feed]bool
@@ -44,7 +47,7 @@ func Complete(queries []Query, fetched map[order.Feed]Fetched) (asked []Query, m
 		case query.Kind == Fetch:
 			answers[i] = Answer{FromSource: true, Status: Answered, Data: got.Data}
 		case query.Append != nil:
-			answers[i].Fetched = cmp.Or(xxhash.Sum64(got.Data), 1)
+			answers[i].Fetched = HashFetched(got.Data)
 			fallthrough
 		default:
 			asked = append(asked, query.completed(fetched))

@@ -130,6 +130,8 @@ type Item struct {
 	Ahead bool
 	// Served, unless zero, is that of a verdict on this order a moment ago.
 	Served uint64
+	// Accepted, in a cross-check, is the bytes of Spec.Append with which a call was last signed, if any are known.
+	Accepted []byte
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

@@ -3,10 +3,20 @@ package evidence
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+// A cross-check of a revert with a source's bytes goes on for InquiryTime, and for InquiryBlocks. See check.Inquiry.
+const (
+	InquiryTime   = 3 * time.Second
+	InquiryBlocks = 2
+)
+
+// InquirySpan is the time by which that is usually over.
+func InquirySpan(blockTime time.Duration) time.Duration { return InquiryTime + InquiryBlocks*blockTime }
 
 // fetches tells whether a source has moved while the checks with its bytes failed. Each executor may have an adapter of its
 // own, and each part of an order a feed of its own, so only two answers to one executor for one part can show that.

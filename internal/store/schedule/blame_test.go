@@ -105,3 +105,24 @@ func TestARevertIsCrossCheckedFromEveryAddress(t *testing.T) {
 	}
 	t.Fatal("no cross-check was asked for")
 }
+
+func TestAFindingThatCrossesACheckStillCounts(t *testing.T) {
+	r := newRig(1)
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, BlockTime: time.Second}
+	}
+	id := r.submit(order.Spec{Key: "a", MinBlock: 1})
+	r.signFor(5)
+	r.pass(time.Second)
+	r.Wake(r.clock)
+	r.HandOut(r.queue, r.clock)
+	finding := *failure(order.SimulationReverted, "own", 0)
+	finding.Order = id
+	r.Ready(r.queue.lanes[0], &wire.Ready{Findings: []wire.Verdict{finding}}, r.clock)
+	if r.ended() {
+		t.Fatal("it has ended while a lane may be signing it")
+	}
+	if r.play(r.handed[0]); !r.ended() {
+		t.Fatal("the finding was dropped")
+	}
+}

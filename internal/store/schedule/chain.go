@@ -33,6 +33,7 @@ type Chain struct {
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt  time.Duration
 	unfed     unfed
+	accepted  accepted
 	functions functions
 
 	// Ceiling is the configured one for calls, or zero if that is not known.

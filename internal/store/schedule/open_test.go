@@ -8,20 +8,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// A price that is newer than the head looks the same: each fetch gives other bytes, and the call reverts with all of them.
-func TestOpenBug38EverNewBadBytesFailNoOrder(t *testing.T) {
-	knownbug.Expect(t, 38)
-	r, fetched := newRig(4), uint64(0)
-	r.verdict = func(*order.Spec) *wire.Verdict {
-		fetched++
-		return failure(order.SimulationReverted, "bad signature", fetched)
-	}
-	r.submit(pulled)
-	if r.signFor(10); r.ended() {
-		t.Fatal("it has failed for its source's fault")
-	}
-}
-
 func TestOpenBug56AFloodLeavesRoomUnderTheCeiling(t *testing.T) {
 	knownbug.Expect(t, 56)
 	r := newRig(16)

@@ -151,6 +151,7 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	if b := t.batch; b != nil && t == b.tickets[0] {
 		fetchTickets(b.tickets) // The others follow.
 	}
+	c.accepted.note(o)
 	t.tag.gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
 	if t.batch != nil {
 		t.batch.gas -= t.expected

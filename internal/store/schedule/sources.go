@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -15,6 +17,8 @@ const (
 	sourceNapEach = 500 * time.Microsecond
 	// The wait is the order's last check after sourceShownAfter, and a warning after sourcePatience.
 	sourceShownAfter, sourcePatience = 200 * time.Millisecond, 5 * time.Second
+	// acceptedFeeds is for how many feeds, at least, a chain remembers bytes that were good.
+	acceptedFeeds = 1024
 )
 
 // unfed is the latest sign that an order has waited long for its source.
@@ -33,9 +37,43 @@ func (s *Scheduler) awaitSource(t *Ticket, block uint64, why string, r *rulings)
 	if waited >= sourceShownAfter {
 		s.show(t, block, order.Failure{Detail: why}, r)
 	}
-	if waited >= sourcePatience {
-		t.chain.unfed = unfed{now, why}
+	t.noteUnfed(why, now, now)
+}
+
+// noteUnfed keeps the warning up until a time, if the order has waited long.
+func (t *Ticket) noteUnfed(why string, now, until time.Duration) {
+	if now-t.unfedAt >= sourcePatience {
+		t.chain.unfed = unfed{max(until, t.chain.unfed.at), why}
 	}
+}
+
+// accepted holds the bytes with which a call was last signed, for the feeds of the latest calls. An inquiry compares others with them.
+type accepted struct{ newer, older map[feedTo][]byte }
+
+type feedTo struct {
+	order.Feed
+	to common.Address
+}
+
+func (a *accepted) note(o *order.Order) {
+	if o.Spec.Append == nil || o.Spec.SkipSimulate {
+		return
+	}
+	if a.newer == nil || len(a.newer) >= acceptedFeeds {
+		a.newer, a.older = map[feedTo][]byte{}, a.newer
+	}
+	a.newer[feedTo{*o.Spec.Append, o.Spec.Call.To}] = o.Appended
+}
+
+func (a *accepted) of(spec *order.Spec) []byte {
+	if spec.Append == nil {
+		return nil
+	}
+	key := feedTo{*spec.Append, spec.Call.To}
+	if data := a.newer[key]; data != nil {
+		return data
+	}
+	return a.older[key]
 }
 
 // sourceMended wakes the orders that share a source with one that has waited for it, and has now gone through.

@@ -129,3 +129,32 @@ func TestALaneTakesOtherOrdersWhileSomeWaitInItForASource(t *testing.T) {
 		t.Errorf("%d were signed once the batch was taken back, and %d are out", len(got), r.queue.out)
 	}
 }
+
+func TestAnOrderWhoseSourceIsToBlameWaitsUnderASteadyWarning(t *testing.T) {
+	r, fetched, inquiries := newRig(4), uint64(0), 0
+	r.submit(pulled)
+	good := *r.orders[1]
+	good.Appended = []byte("good")
+	r.queue.accepted.note(&good)
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		fetched++
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, Fetched: fetched, BlockTime: r.profile.BlockTime}
+	}
+	for second := range 120 {
+		r.pass(time.Second)
+		r.Wake(r.clock)
+		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
+			if work := r.handed[0]; !work.CrossCheck {
+				r.play(work)
+			} else if inquiries++; string(work.Items[0].Accepted) == "good" {
+				r.Ready(r.queue.lane(work.Lane.Signer), &wire.Ready{Findings: []wire.Verdict{{Order: 1, Unfed: true, Failure: order.Failure{Detail: "bad bytes"}}}}, r.clock)
+			}
+		}
+		if why := r.queue.Unfed(r.clock.Monotonic); second > 40 && why != "bad bytes" || r.ended() {
+			t.Fatalf("after %d s the warning is %q, and the rulings are %+v", second, why, r.ruled)
+		}
+	}
+	if inquiries > 5 {
+		t.Errorf("it was inquired into %d times", inquiries)
+	}
+}

@@ -40,6 +40,9 @@ type Ticket struct {
 	// naps counts the checks that ended without a verdict.
 	naps     int
 	failures evidence.Failures
+	// finding is a cross-check's, which waits for the check that was out when it came.
+	finding     *wire.Verdict
+	findingFrom *Lane
 	// reverts holds the latest from each address that its simulation has failed from.
 	reverts []revert
 	// passedOn is a lane on which it has passed, and frozenOn the first on which it failed with bytes that may be stale.
@@ -62,6 +65,9 @@ type Ticket struct {
 	forbiddenAt time.Duration
 	// unfedAt, unless zero, is when it began to wait for a source.
 	unfedAt time.Duration
+	// blame is what the last inquiry found wrong with its source. Until inquiredUntil one may be going on.
+	blame         string
+	inquiredUntil time.Duration
 }
 
 // state says where a ticket is.

@@ -92,6 +92,10 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			s.enter(t, ready)
 		}
 		s.markOut(t, false)
+		if verdict != nil {
+			s.takeFinding(t, &r)
+		}
+		t.finding = nil
 	}
 	s.propose(ln, r)
 }
@@ -99,7 +103,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 // judge decides what a lane's verdict on an item means. Its check began no earlier than began.
 func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, began time.Duration, r *rulings) {
 	if !verdict.Unfed && verdict.Fetched == 0 {
-		t.unfedAt = 0
+		t.unfedAt, t.blame = 0, ""
 	}
 	switch reason := verdict.Failure.Reason; {
 	case verdict.Unfed:
@@ -187,20 +191,35 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 		if t.frozenOn = cmp.Or(t.frozenOn, ln); ln != t.frozenOn {
 			t.backTo = t.frozenOn
 		}
-		s.awaitSource(t, verdict.Block, "its check fails, but its source has given no new bytes since: "+verdict.Failure.Detail, r)
+		s.awaitSource(t, verdict.Block, cmp.Or(t.blame, "its check fails, but its source has given no new bytes since: "+verdict.Failure.Detail), r)
 		return false
 	case standing == evidence.Own:
 		return true
 	case standing >= evidence.Unconfirmed && verdict.Support == wire.OneView:
-		item := wire.Item{Order: t.order.ID, Spec: spec, Turn: item.Turn}
-		r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
+		s.askCrossCheck(t, item, verdict, r)
 		keepsTurn = t.mayKeepTurn(t.failures.RetryAt - now) // The finding is void if another of its tag is signed first.
 	}
-	if now-t.failures.Since > shownFor {
+	n := nap{reason: wire.ForCheck, until: t.failures.RetryAt, block: t.failures.RetryBlock, keepsTurn: keepsTurn}
+	if t.blame != "" {
+		n.reason = wire.ForSource
+		t.noteUnfed(t.blame, now, n.until)
+	} else if now-t.failures.Since > shownFor {
 		s.show(t, verdict.Block, order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}, r)
 	}
-	s.sleep(t, nap{reason: wire.ForCheck, until: t.failures.RetryAt, block: t.failures.RetryBlock, keepsTurn: keepsTurn})
+	s.sleep(t, n)
 	return false
+}
+
+// askCrossCheck has a failure confirmed, unless a lane may still be inquiring into its source.
+func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.Verdict, r *rulings) {
+	item := wire.Item{Order: t.order.ID, Spec: t.order.Spec, Turn: checked.Turn}
+	if verdict.Fetched != 0 {
+		if s.now.Monotonic < t.inquiredUntil {
+			return
+		}
+		t.inquiredUntil, item.Accepted = s.now.Monotonic+evidence.InquirySpan(verdict.BlockTime), t.chain.accepted.of(item.Spec)
+	}
+	r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
 }
 
 // unproven tells clients why a failed check has not ended their order.
@@ -239,19 +258,33 @@ func (t *Ticket) triesAnother() bool {
 	return len(t.reverts) == 1 || t.backTo != nil || t.order.Spec.Trigger != nil && t.chain.ready() < fullBatch
 }
 
-// heard takes the findings of a lane's cross-check. One for an order that has moved on meanwhile is dropped.
+// heard takes the findings of a lane's cross-check.
 func (s *Scheduler) heard(ln *Lane, findings []wire.Verdict) {
 	var r rulings
 	for i := range findings {
-		finding, t := &findings[i], s.tickets[findings[i].Order]
-		if t == nil || t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
-			continue
-		}
-		if item, blockedBy := s.ledger.Item(t.order); blockedBy == "" && item.Turn == finding.Turn {
-			s.judge(ln, t, &item, finding, s.now.Monotonic, &r)
+		if t := s.tickets[findings[i].Order]; t != nil {
+			t.finding, t.findingFrom = &findings[i], ln
+			s.takeFinding(t, &r)
 		}
 	}
 	s.propose(ln, r)
+}
+
+// takeFinding judges a ticket's finding, once no lane has the order. One for an order that has moved on meanwhile is dropped.
+func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
+	finding := t.finding
+	if finding == nil || t.state == inHand {
+		return
+	}
+	if t.finding = nil; t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {
+		return
+	}
+	if item, blockedBy := s.ledger.Item(t.order); blockedBy == "" && item.Turn == finding.Turn {
+		if finding.Unfed {
+			t.blame = finding.Failure.Detail
+		}
+		s.judge(t.findingFrom, t, &item, finding, s.now.Monotonic, r)
+	}
 }
 
 func (s *Scheduler) propose(ln *Lane, r rulings) {

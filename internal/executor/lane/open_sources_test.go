@@ -1,0 +1,15 @@
+package lane
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+)
+
+func TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder(t *testing.T) {
+	knownbug.Expect(t, 38)
+	r := &oracleRig{source: func(_ int, head uint64) (uint64, string) { return head - 35, publisher }}
+	if got := r.inquire(t, simulatedID, pulledCall); !got.Unfed {
+		t.Errorf("the finding is %+v", got)
+	}
+}
