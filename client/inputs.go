@@ -19,6 +19,8 @@ type CancelInput struct {
 type HeardInput struct {
 	// Generations are those of the shards that GET /v1/recovery listed before the replay began.
 	Generations []uint64 `json:"generations" jsonschema:"required,maxItems=1000"`
+	// Client tells apart the clients that share a token. Any name will do that no other of them has.
+	Client string `json:"client,omitzero" jsonschema:"format=name"`
 }
 
 // FenceInput is the body of POST /v1/recovery/fence.
@@ -44,7 +46,15 @@ type DismissInput struct {
 type ResumeInput struct {
 	// AcceptUnwatched resumes although some lanes are unwatched.
 	AcceptUnwatched bool `json:"accept_unwatched"`
+	// Revised says what becomes of the orders that a replayed revision takes out of an oco set which is won. It is needed if there are any.
+	Revised string `json:"revised,omitzero" jsonschema:"enum=keep,enum=fail"`
 }
+
+// The values of ResumeInput.Revised.
+const (
+	KeepRevised = "keep"
+	FailRevised = "fail"
+)
 
 // ReleaseInput is the body of POST /v1/recovery/release. Give either Prefix or All.
 type ReleaseInput struct {

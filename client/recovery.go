@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"time"
@@ -40,6 +41,11 @@ type Recovery struct {
 	Replayed int `json:"replayed"`
 	// Unheard names the other tokens whose clients have not finished their replay. Until they have, no match is unique or in turn.
 	Unheard []string `json:"unheard,omitzero"`
+	// Clients counts those that have finished their replay.
+	Clients int `json:"clients,omitzero"`
+	// History changes whenever a shard goes back in time, and Position also with each begin, resume and release. Both are set from version 5.
+	History  string `json:"history,omitzero"`
+	Position string `json:"position,omitzero"`
 	// Released is how many orders this request released.
 	Released int `json:"released,omitzero"`
 }
@@ -134,8 +140,17 @@ func (c *Client) Recovery(ctx context.Context) (*Recovery, error) {
 }
 
 // Outside returns a page of the outside transactions that are neither adopted nor dismissed. from is empty for the first.
+// In a recovery it calls no match unique or in turn: see OutsideOnceHeard.
 func (c *Client) Outside(ctx context.Context, from string) (*OutsidePage, error) {
 	return read[OutsidePage](ctx, c, request{path: "/v1/recovery/transactions?from=" + url.QueryEscape(from), patience: bulkPatience})
+}
+
+// OutsideOnceHeard is Outside for an operator who has so many clients. Matches are sure once all have replayed.
+func (c *Client) OutsideOnceHeard(ctx context.Context, from string, clients int) (*OutsidePage, error) {
+	if clients == 0 {
+		return c.Outside(ctx, from)
+	}
+	return read[OutsidePage](ctx, c, request{path: fmt.Sprintf("/v1/recovery/transactions?clients=%d&from=%s", clients, url.QueryEscape(from)), patience: bulkPatience})
 }
 
 // OutsideAsIfHeard is Outside without the wait for every client's replay. If one has not replayed, a match may name the wrong key.
@@ -146,7 +161,19 @@ func (c *Client) OutsideAsIfHeard(ctx context.Context, from string) (*OutsidePag
 // BeginRecovery declares that the stores have lost data, which a restore does by itself. It needs an
 // admin token, like the calls below.
 func (c *Client) BeginRecovery(ctx context.Context) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/begin", struct{}{})
+	return c.stepOnce(ctx, "/v1/recovery/begin", struct{}{})
+}
+
+// stepOnce takes a step at the recovery's present position, so that no try of it acts after another has been answered.
+func (c *Client) stepOnce(ctx context.Context, path string, input any) (*Recovery, error) {
+	r, err := c.Recovery(ctx)
+	if err != nil {
+		return nil, verdict(err, false)
+	}
+	if r.Position != "" {
+		path += "?position=" + url.QueryEscape(r.Position)
+	}
+	return change[Recovery](ctx, c, http.MethodPost, path, input)
 }
 
 // Fence starts the no-ops after which no lost signature can be mined. A window above
@@ -168,18 +195,23 @@ func (c *Client) Dismiss(ctx context.Context, hashes []common.Hash, acceptRisk i
 
 // Resume ends the recovery. The error is ErrConflict, with the reason, while that is not safe.
 func (c *Client) Resume(ctx context.Context, acceptUnwatched bool) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/resume", ResumeInput{AcceptUnwatched: acceptUnwatched})
+	return c.ResumeWith(ctx, ResumeInput{AcceptUnwatched: acceptUnwatched})
+}
+
+// ResumeWith is Resume with every choice that an operator may have to make.
+func (c *Client) ResumeWith(ctx context.Context, input ResumeInput) (*Recovery, error) {
+	return c.stepOnce(ctx, "/v1/recovery/resume", input)
 }
 
 // Release frees the held orders whose keys start with prefix, which must not be empty. Any of them may have
 // been cancelled in the lost history, so the error is ErrConflict unless acceptRisk is their number.
 func (c *Client) Release(ctx context.Context, prefix string, acceptRisk int) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", ReleaseInput{Prefix: &prefix, AcceptRisk: uint64(acceptRisk)})
+	return c.stepOnce(ctx, "/v1/recovery/release", ReleaseInput{Prefix: &prefix, AcceptRisk: uint64(acceptRisk)})
 }
 
 // ReleaseAll is Release for every held order.
 func (c *Client) ReleaseAll(ctx context.Context, acceptRisk int) (*Recovery, error) {
-	return change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/release", ReleaseInput{All: true, AcceptRisk: uint64(acceptRisk)})
+	return c.stepOnce(ctx, "/v1/recovery/release", ReleaseInput{All: true, AcceptRisk: uint64(acceptRisk)})
 }
 
 // recovering reports whether a problem will last until an operator ends a recovery. Asking again at

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -49,7 +51,8 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 			wanted = append(wanted, order)
 		}
 	}
-	now, err := c.recoveries(ctx)
+	r := &replay{Client: c}
+	now, err := r.recoveries(ctx)
 	for err == nil {
 		before := now
 		var cancels, submits []Result
@@ -57,15 +60,15 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 		if cancels, err = c.cancelAll(ctx, stopped); err != nil {
 			break
 		}
-		submits, _ = c.SubmitBatch(ctx, wanted)
+		submits = r.submit(ctx, wanted)
 		if err = unanswered(submits); err == nil && len(before) > 0 {
-			err = c.beHeard(ctx, unwanted, before, h.OnHeard)
+			err = r.beHeard(ctx, unwanted, before, h.OnHeard)
 		}
 		if err != nil {
 			break
 		}
 		// The stores may go back in time again at any moment, and then need everything once more.
-		if now, err = c.recoveries(ctx); err == nil && len(before)+len(now) == 0 && !slices.ContainsFunc(submits, Result.recovering) {
+		if now, err = r.recoveries(ctx); err == nil && len(before)+len(now) == 0 && !slices.ContainsFunc(submits, Result.recovering) {
 			return inOrder(h.Orders, stopped, cancels, submits), nil
 		}
 		for err == nil && slices.Equal(now, before) {
@@ -73,7 +76,7 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 			case <-time.After(replayPoll):
 			case <-ctx.Done():
 			}
-			if now, err = c.recoveries(ctx); len(before) == 0 {
+			if now, err = r.recoveries(ctx); len(before) == 0 {
 				break
 			}
 		}
@@ -84,15 +87,30 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 	return nil, fmt.Errorf("the replay has not finished: %w", err)
 }
 
+// replay is one call of Replay.
+type replay struct {
+	*Client
+	// history is the one in which it began, if the cluster names that. Its submissions count in no other.
+	history string
+}
+
+func (c *replay) submit(ctx context.Context, orders []Request) []Result {
+	tries := &call{Client: c.Client}
+	if c.history != "" {
+		tries.batchQuery = "?history=" + url.QueryEscape(c.history)
+	}
+	results, _ := tries.submitAll(ctx, encodeAll(orders))
+	return results
+}
+
 // beHeard ends what the recoveries of some generations need from this client, and tells them so.
-func (c *Client) beHeard(ctx context.Context, unwanted []Request, generations []uint64, onHeard func()) error {
+func (c *replay) beHeard(ctx context.Context, unwanted []Request, generations []uint64, onHeard func()) error {
 	// One of these may have been mined before its cancellation. They go last, so that none is taken for
 	// the only key with its call while a wanted one is unheard.
-	heard, _ := c.SubmitBatch(ctx, unwanted)
-	if err := unanswered(heard); err != nil {
+	if err := unanswered(c.submit(ctx, unwanted)); err != nil {
 		return err
 	}
-	_, err := change[Recovery](ctx, c, http.MethodPost, "/v1/recovery/heard", HeardInput{Generations: generations})
+	_, err := change[Recovery](ctx, c.Client, http.MethodPost, "/v1/recovery/heard", HeardInput{Generations: generations, Client: c.name})
 	if err != nil && !IsNotFound(err) { // An older cluster does not ask.
 		return err
 	}
@@ -114,10 +132,13 @@ func anyNew(now, before []uint64) bool {
 }
 
 // recoveries names those that are under way.
-func (c *Client) recoveries(ctx context.Context) (generations []uint64, err error) {
+func (c *replay) recoveries(ctx context.Context) (generations []uint64, err error) {
 	r, err := c.Recovery(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if c.history = cmp.Or(c.history, r.History); c.history != r.History {
+		return nil, ErrStaleHistory
 	}
 	for _, shard := range r.Shards {
 		generations = append(generations, shard.Generation)

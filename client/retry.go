@@ -91,6 +91,8 @@ type call struct {
 	failures, refusals int
 	// resume is the earliest time for the next try.
 	resume time.Time
+	// batchQuery follows the path of a batch.
+	batchQuery string
 }
 
 // pick prefers an executor that is healthy, then one that this call has not used, then the one

@@ -107,6 +107,10 @@ func verdict(cause error, unsure bool) error {
 // SubmitBatch saves any number of orders, each on its own merits, and retries only those that
 // need it. There is always one result for each order. The error is the first result's Err that is not nil.
 func (c *Client) SubmitBatch(ctx context.Context, orders []Request) ([]Result, error) {
+	return c.SubmitEncodedBatch(ctx, encodeAll(orders))
+}
+
+func encodeAll(orders []Request) []Encoded {
 	encoded := make([]Encoded, len(orders))
 	for i := range orders {
 		body, err := json.Marshal(&orders[i])
@@ -115,30 +119,34 @@ func (c *Client) SubmitBatch(ctx context.Context, orders []Request) ([]Result, e
 		}
 		encoded[i] = Encoded{Key: orders[i].Key, JSON: body}
 	}
-	return c.SubmitEncodedBatch(ctx, encoded)
+	return encoded
 }
 
 // SubmitEncodedBatch is SubmitBatch for orders that are already JSON.
 func (c *Client) SubmitEncodedBatch(ctx context.Context, orders []Encoded) ([]Result, error) {
+	return (&call{Client: c}).submitAll(ctx, orders)
+}
+
+func (c *call) submitAll(ctx context.Context, orders []Encoded) ([]Result, error) {
 	results := make([]Result, len(orders))
 	open := make([]*item, len(orders))
 	for i, order := range orders {
 		results[i].Key, open[i] = order.Key, &item{Encoded: order, result: &results[i]}
 	}
 	// Every order is sent before any is sent again, so that a lasting refusal keeps no other from being heard.
-	for retries := (&call{Client: c}); len(open) > 0; {
+	for len(open) > 0 {
 		var again []*item
 		var last *Try
 		for start, size, i := 0, 0, 0; i < len(open); i++ {
 			if size += len(open[i].JSON); i+1 == len(open) || i+1-start == MaxBatch || size+len(open[i+1].JSON) > maxBatchBytes {
-				left, answer := retries.sendPart(ctx, open[start:i+1])
+				left, answer := c.sendPart(ctx, open[start:i+1])
 				if again, start, size = append(again, left...), i+1, 0; len(left) > 0 {
 					last = answer
 				}
 			}
 		}
 		if open = again; last != nil {
-			retries.failed(last)
+			c.failed(last)
 		}
 	}
 	var first error
@@ -189,7 +197,9 @@ func (r *request) dropAbandoned() bool {
 }
 
 func (c *call) sendPart(ctx context.Context, items []*item) (again []*item, answer *Try) {
-	end := c.do(ctx, batchOf(items))
+	batch := batchOf(items)
+	batch.path += c.batchQuery
+	end := c.do(ctx, batch)
 	if end.answer != nil {
 		items = end.answer.items
 	}

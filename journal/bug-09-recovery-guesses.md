@@ -19,11 +19,15 @@ Another independent tester, a model, showed a key trading twice behind an `admin
 and that record goes back in time with the store. Now every token that may submit is awaited, and the record is gone. The test failed before this.
 So other operators' tokens need `--accept-unheard` too, which waives every token. On processes, that case and its control passed.
 
-## Still open
+## Clients that share a token
 
-Clients that share a token count as one, and the operator's own token is not waited for. The stores cannot know how many processes hold a secret, and the lost history may have been
-a client's first contact. A silent one is then the same to them as none, so no rule can wait for it and also ever end. Waiting for the operator's token would
-close the case in which it has one user who has not replayed yet. It would also stop every recovery on a cluster with only its first token, until that client had learnt the new request.
-`TestOpenBug09TwoClientsShareAToken` shows it.
+They counted as one, and the operator's own token was not waited for. The stores cannot know how many processes hold a secret, and the lost history may have been
+a client's first contact. A silent one is then the same to them as none, so no rule can wait for it and also ever end. Only the operator knows.
 
-**Cost.** A client that replays with plain requests must add one. A `submit` token without a client must be removed, or waived with the flag.
+So each client object now names itself when it is heard, and the recovery counts them. No match is `unique` or `in turn` until the operator has said how many there are, with `--clients N`, and that many have been heard.
+Waiting for the operator's own token was rejected: an operator who has a token only for that would always need `--accept-unheard`, which waives every client.
+
+`TestNoMatchIsUniqueUntilTheOperatorsCountOfClientsHasReplayed` failed before the fix. `TestEachClientOfATokenIsCountedOnce` and, on processes, `TestNoDefaultStepDoublesATradeOrRunsACancelledOrder` check the count.
+
+**Cost.** Every recovery needs one more flag. A client that restarts and replays again counts twice, and the operator must allow for that.
+A client that replays with plain requests must add one. A `submit` token without a client must be removed, or waived with the flag.

@@ -15,9 +15,19 @@
 
 **Cost.** If the client never returns, the order expires up to ten minutes late, and shows that later `deadline`.
 
-## Still open
+## The default deadline
 
-The second case, which `TestOpenBug106AStopThatALostRevisionTookOutOfItsSetIsNotSuperseded` shows. The ledger cannot tell a revision that the lost history accepted from one that was first sent after the other member had won.
-Believing the second kind would let both legs trade. A fix would have to ask the operator, and there was no time to try that.
+An order with no `expires_at` still expired by its default deadline, though a lost revision gave it longer. Now any deadline is put off if a later revision can have another.
+The order remembers the old one, and gets it back if it is released under its old terms. `TestADefaultDeadlineThatALostRevisionPutOffEndsNothing`.
 
-By reading, an order with the default deadline still expires by it, though a lost revision gave it a later `expires_at`. That was not run.
+## The set
+
+The ledger cannot tell a revision that the lost history accepted from one that was first sent after the other member had won. Believing the second kind would let both legs trade.
+So from version 5 `resume` is refused while there is such an order, and names the keys. The operator answers with `--revised keep` or `--revised fail`, and can cancel single keys first.
+A kept order waits for its revision. If it is released under its old terms, it is superseded.
+
+Asking at the adoption was my first plan. It misses a set that is won by a member with a slot of its own, which takes no step, and can come before any replay.
+
+`TestAStopThatALostRevisionTookOutOfItsSetIsNotSuperseded` failed before the fix, and now has the operator answer. `TestOnlyItsRevisionTakesAStopOutOfASetThatIsWon` has the other answers.
+
+**Cost.** One more question for the operator, only where there is such an order.

@@ -26,7 +26,9 @@ Another independent tester, a model, found two more guesses.
 `TestEqualKeysThatEndedDifferentlyAreInTurnOnlyIfEachRanBeforeTheNextWasDue` and those two cases failed before this.
 On processes both cases and their controls passed. The first is now ambiguous, so it was changed to have the operator give the hashes.
 
-## Still open
+## Found in the second fix
 
-A third tester, a model, found that equal orders with no times are still `in turn` if every one of them ran and all ended alike. The alphabet then gives out the transactions, so `buy-9` showed the hash and block of `buy-10`.
-No trade is lost or doubled. `TestOpenBug89EqualOrdersWithoutTimesAreNotGivenTransactionsByTheAlphabet` shows it. A fix would call that match `ambiguous`, and have the operator give every hash. It was not attempted, for lack of time.
+A third tester, a model, found that equal orders with no times were still `in turn` if every one of them ran and all ended alike. The alphabet then gave out the transactions, so `buy-9` showed the hash and block of `buy-10`.
+
+Keys that ran are now in turn only if their `not_before` puts them in an order, or each was mined before the next fell due. Otherwise the match is `ambiguous`.
+`TestEqualOrdersWithoutTimesAreNotGivenTransactionsByTheAlphabet` failed before this. One case of the first test asserted the guess, and was changed.

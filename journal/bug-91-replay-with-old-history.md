@@ -14,5 +14,11 @@
 
 **Cost.** A replay no longer starts again by itself.
 
-**Still open.** If the stores are lost while a replay is submitting, that submission's retries reach the next recovery before the replay notices. A submission would have to name its generation. There was no attempt yet.
-`TestOpenBug91ARestoreDuringAReplaysLastSubmissionGetsNoOldHistory`.
+## A submission that was under way
+
+If the stores were lost while a replay was submitting, that submission's retries reached the next recovery before the replay noticed.
+From version 5, `GET /v1/recovery` gives a `history`, which names every shard's generation, and both clients send it with each batch of a replay.
+A shard with another generation notes nothing and answers `recovering`. The ledger checks that, since the recovery's first entry can overtake a request.
+The clients also compare `history` each time they look, so they notice a recovery that began and ended in between.
+
+`TestARestoreDuringAReplaysLastSubmissionGetsNoOldHistory` failed before the fix. It had counted the retries at a scripted server. It now runs the real API and ledger, and checks that the order is not vouched for.

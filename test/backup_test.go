@@ -167,7 +167,7 @@ func TestEveryStoreIsDestroyedAndRestored(t *testing.T) {
 	}
 	must.Get(b.api.Fence(b.ctx(), 0))
 	eventually(t, "the lost transactions are final", func() bool { return must.Get(b.api.Recovery(b.ctx())).Next == client.StepAdopt })
-	for _, step := range [][]string{{"adopt", "--unique"}, {"resume"}} {
+	for _, step := range [][]string{{"adopt", "--unique", "--accept-unheard"}, {"resume"}} {
 		if output, err := exec.Command(b.info.Nodes[0].Argv[0], slices.Concat([]string{"recover"}, step, []string{"--dir", b.Dir()})...).CombinedOutput(); err != nil {
 			t.Fatalf("%q: %v\n%s", step, err, output)
 		}

@@ -1,6 +1,7 @@
 package test_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -58,6 +59,13 @@ func (c *cluster) step(ok bool, want string, args ...string) {
 	}
 }
 
+// sayReplayed ends a replay that was made of plain requests.
+func (c *cluster) sayReplayed() {
+	ctx, stop := context.WithCancel(c.ctx())
+	defer stop()
+	_, _ = c.api.Replay(ctx, client.History{OnHeard: stop}) // It would wait for the operator.
+}
+
 func (c *cluster) awaitAdvice(words string) {
 	c.t.Helper()
 	eventually(c.t, "kestrel recover says "+words, func() bool {
@@ -112,8 +120,9 @@ func TestAKeyThatRanAfterASnapshotDoesNotRunAgain(t *testing.T) {
 	c.step(false, "fence has not been started", "resume")
 	c.step(true, "Wait until", "fence")
 	c.awaitAdvice("adopt --unique")
-	c.step(true, "in turn", "list")
-	c.step(true, "20 done", "adopt", "--unique")
+	c.sayReplayed()
+	c.step(true, "ambiguous", "list")
+	c.step(true, "20 done", "adopt", "--unique", "--clients", "1")
 	c.step(true, "0 done", "dismiss", "--unmatched")
 	c.step(false, "no such outside transaction", "adopt", "typo", hashes[c.keys[0]])
 	file := filepath.Join(t.TempDir(), "records.csv")
@@ -222,7 +231,8 @@ func TestNoDefaultStepDoublesATradeOrRunsACancelledOrder(t *testing.T) {
 
 	c.awaitAdvice("Shard 1 is halted")
 	c.step(true, "adopt --unique", "fence", "--wait")
-	c.step(true, "0 done", "adopt", "--unique", "--in-turn")
+	c.step(false, "--clients N", "adopt", "--unique", "--in-turn")
+	c.step(true, "0 done", "adopt", "--unique", "--in-turn", "--accept-unheard")
 	c.step(false, "--accept-risk 8", "dismiss", "--unmatched")
 	c.step(false, "outside transactions", "resume")
 	c.step(false, "would run", "release", "--all")
@@ -239,7 +249,8 @@ func TestNoDefaultStepDoublesATradeOrRunsACancelledOrder(t *testing.T) {
 	}()
 	<-heard
 	c.step(true, "(and 52 more)", "list")
-	c.step(true, "8 done", "adopt", "--unique", "--in-turn")
+	c.step(false, "1 of your 2 clients", "adopt", "--unique", "--in-turn", "--clients", "2")
+	c.step(true, "8 done", "adopt", "--unique", "--in-turn", "--clients", "1")
 	c.step(true, "", "resume")
 	for i, result := range <-done {
 		if result.Err != nil || (result.Order.AdoptedBy != "") != (i < len(lost)) {

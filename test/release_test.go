@@ -151,7 +151,7 @@ func TestAnOrderOfVersion4RunsOnceThroughARollbackToVersion3(t *testing.T) {
 	c.step(true, "Wait until", "fence")
 	upgrade()
 	c.awaitAdvice("adopt --unique")
-	c.step(true, "1 done", "adopt", "--unique")
+	c.step(true, "1 done", "adopt", "--unique", "--accept-unheard")
 	c.step(true, "recover release", "resume")
 	if again := c.post(urgent); again.status != http.StatusOK {
 		t.Errorf("its repeat is answered %+v", again)

@@ -90,7 +90,7 @@ func TestAKeyWhosePriceWasLostWithItsJournalDoesNotRunAgain(t *testing.T) {
 	}
 	c.step(true, "", "fence")
 	c.awaitAdvice("adopt --unique")
-	c.step(true, "5 done", "adopt", "--unique")
+	c.step(true, "5 done", "adopt", "--unique", "--accept-unheard")
 	c.step(true, "nothing to recover", "resume")
 	if repeat := must.Get(c.api.Submit(c.ctx(), &lost[0])).Order; repeat.State != client.Confirmed || repeat.TxHash != ranAs {
 		t.Errorf("a repeat gets %+v", repeat)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,13 +86,14 @@ func plainly[T any](answer *T, err error) (*T, error) {
 }
 
 type recoverResumeCommand struct {
-	AcceptUnwatched bool `help:"Resume although some lanes' lost transactions cannot be listed. Their keys can then run twice, unless clients leave them out."`
+	AcceptUnwatched bool    `help:"Resume although some lanes' lost transactions cannot be listed. Their keys can then run twice, unless clients leave them out."`
+	Revised         *string `enum:"keep,fail" placeholder:"keep|fail" help:"What becomes of the orders that a replayed revision takes out of an oco set which is won."`
 	apiFlags
 }
 
 func (c *recoverResumeCommand) Run(ctx context.Context) error {
 	return askAPI(ctx, &c.apiFlags, tables.Recovery, func(ctx context.Context, api *client.Client) (*client.Recovery, error) {
-		return plainly(api.Resume(ctx, c.AcceptUnwatched))
+		return plainly(api.ResumeWith(ctx, client.ResumeInput{AcceptUnwatched: c.AcceptUnwatched, Revised: *cmp.Or(c.Revised, new(""))}))
 	})
 }
 
@@ -124,11 +126,27 @@ func listOutside(ctx context.Context, f *apiFlags, read func(context.Context, st
 	return all, nil
 }
 
+func onceHeard(api *client.Client, clients int) func(context.Context, string) (*client.OutsidePage, error) {
+	return func(ctx context.Context, from string) (*client.OutsidePage, error) {
+		return api.OutsideOnceHeard(ctx, from, clients)
+	}
+}
+
+func readRecovery(ctx context.Context, f *apiFlags, api *client.Client) (*client.Recovery, error) {
+	ctx, cancel := f.trying(ctx)
+	defer cancel()
+	return api.Recovery(ctx)
+}
+
 type recoverListCommand struct{ apiFlags }
 
 func (c *recoverListCommand) Run(ctx context.Context) error {
 	return c.withClient(func(api *client.Client) error {
-		all, err := listOutside(ctx, &c.apiFlags, api.Outside)
+		r, err := readRecovery(ctx, &c.apiFlags, api)
+		if err != nil {
+			return err
+		}
+		all, err := listOutside(ctx, &c.apiFlags, onceHeard(api, r.Clients))
 		if err != nil {
 			return err
 		}
@@ -160,6 +178,7 @@ type recoverAdoptCommand struct {
 	Unique        bool        `help:"Adopt every final transaction whose match is unique. Clients must first have replayed."`
 	InTurn        bool        `help:"Adopt for keys that differ only in their times, such as a TWAP's slices, in the order in which they were due. Slices that were due together may swap hashes."`
 	OtherCall     bool        `help:"Adopt even if the key is only known with another call, as when a lost revision ran, or with another signer."`
+	Clients       uint16      `placeholder:"N" help:"With --unique or --in-turn in a recovery: how many clients you have, each of which must have replayed. Count every process that shares a token."`
 	AcceptUnheard bool        `help:"With --unique or --in-turn, do not wait for every client's replay. A key of a client that has not replayed can then run twice."`
 	Revision      *uint64     `xor:"revision" placeholder:"N" help:"The revision that ran, if the key's revisions with that call name different oco sets."`
 	AnyRevision   bool        `xor:"revision" help:"If you cannot tell which of those ran, fail the other members of each set."`
@@ -194,7 +213,7 @@ func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client)
 		}
 		return adoptfile.Parse(text)
 	}
-	read := api.Outside
+	read := onceHeard(api, int(c.Clients))
 	if c.AcceptUnheard {
 		read = api.OutsideAsIfHeard
 	} else if err := c.allHeard(ctx, api); err != nil {
@@ -213,14 +232,20 @@ func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client)
 }
 
 func (c *recoverAdoptCommand) allHeard(ctx context.Context, api *client.Client) error {
-	ctx, cancel := c.trying(ctx)
-	defer cancel()
-	r, err := api.Recovery(ctx)
-	if err != nil || len(r.Unheard) == 0 {
+	const risk = "One of their keys may have made the same call as another's, and would then run twice. Have them call replay, or take the risk with --accept-unheard"
+	switch r, err := readRecovery(ctx, &c.apiFlags, api); {
+	case err != nil:
 		return err
+	case len(r.Unheard) > 0:
+		return fmt.Errorf("the clients with these tokens have not finished their replay: %s. %s", tables.Escape(strings.Join(r.Unheard, ", ")), risk)
+	case len(r.Shards) == 0 || r.Position == "": // Nothing is awaited, or the cluster's version does not count.
+	case c.Clients == 0:
+		return fmt.Errorf("%d clients have finished their replay, and Kestrel cannot tell whether others share their tokens, or yours. "+
+			"Say how many clients you have with --clients N, or do without their replays with --accept-unheard", r.Clients)
+	case r.Clients < int(c.Clients):
+		return fmt.Errorf("%d of your %d clients have not finished their replay. %s", int(c.Clients)-r.Clients, c.Clients, risk)
 	}
-	return fmt.Errorf("the clients with these tokens have not finished their replay: %s. One of their keys may have made the same call as another's, "+
-		"and would then run twice. Have them call replay, or take the risk with --accept-unheard", tables.Escape(strings.Join(r.Unheard, ", ")))
+	return nil
 }
 
 type recoverDismissCommand struct {

@@ -6,7 +6,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Recover Rollback LaneWindow Adopt ListOutside Recovery LaneRecovery Suggestion Resolution
+//msgp:vartuple Recover Rollback LaneWindow Adopt ListOutside Recovery LaneRecovery Suggestion Resolution RecoveryPosition
 
 // RecoveryHint ends the halt that only a recovery can clear.
 const RecoveryHint = ": run kestrel recover"
@@ -40,7 +40,28 @@ type Recover struct {
 	AdoptedElsewhere []common.Hash
 	// Neighbour is what another shard has told. The leader sets it, from version 5.
 	Neighbour *OutsideNews
+	// At, if set, is the only position at which the step counts. Taken or refused, it then moves the position on,
+	// so that no other try of it counts. All that follows counts from version 5.
+	At *RecoveryPosition
+	// Client goes with Heard, and tells apart the clients that share a token.
+	Client string
+	// Revised goes with Resume.
+	Revised Revised
 }
+
+// RecoveryPosition names the last rollback, and counts the steps since that named a position.
+type RecoveryPosition struct {
+	Generation, Steps uint64
+}
+
+// Revised is what becomes of the orders that a replayed revision takes out of an oco set which is won.
+type Revised uint8
+
+// With neither of these, such orders keep a recovery from ending.
+const (
+	KeepRevised Revised = iota + 1
+	FailRevised
+)
 
 // Rollback says that a store has gone back in time.
 type Rollback struct {
@@ -109,6 +130,9 @@ type Recovery struct {
 	CountsHeard bool
 	// Elsewhere goes with Suggestions. It has this shard's keys for other shards' transactions.
 	Elsewhere []Suggestion
+	// At is set from version 5. Replays counts the clients whose replay is complete.
+	At      *RecoveryPosition
+	Replays int
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.

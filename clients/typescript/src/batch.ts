@@ -41,12 +41,19 @@ function* split(items: Item[]): Generator<Item[]> {
  * Gives each item its result. Every item is sent before any is sent again, so that a lasting refusal keeps no other
  * from being heard. It gives up only after `timeoutMs` in which no item got a final answer.
  */
-export async function submitAll(executors: Executors, items: Item[], timeoutMs: number, signal?: AbortSignal) {
+export async function submitAll(
+  executors: Executors,
+  items: Item[],
+  timeoutMs: number,
+  signal?: AbortSignal,
+  history?: string,
+) {
+  const path = `/v1/orders/batch${history ? `?${new URLSearchParams({ history })}` : ""}`;
   const deadline = new Deadline(timeoutMs, signal);
   for (let failures = 1, open = items; open.length > 0; failures++) {
     const again: Item[] = [];
     for (const part of split(open)) {
-      const left = await submitPart(executors, part, deadline.signal);
+      const left = await submitPart(executors, path, part, deadline.signal);
       if (left.length < part.length) deadline.reset(timeoutMs);
       again.push(...left);
     }
@@ -58,9 +65,9 @@ export async function submitAll(executors: Executors, items: Item[], timeoutMs: 
 }
 
 /** Sends one request, and returns the items that must be sent again. */
-async function submitPart(executors: Executors, part: Item[], signal: AbortSignal): Promise<Item[]> {
+async function submitPart(executors: Executors, path: string, part: Item[], signal: AbortSignal): Promise<Item[]> {
   const body = `{"orders":[${part.map((item) => item.json).join()}]}`;
-  const ending = await executors.send<BatchReply>({ method: "POST", path: "/v1/orders/batch", body }, signal);
+  const ending = await executors.send<BatchReply>({ method: "POST", path, body }, signal);
   const answers = ending.reply?.results?.length === part.length ? ending.reply.results : undefined;
   return part.filter((item, i) => {
     const { order, error } = answers?.[i] ?? {};

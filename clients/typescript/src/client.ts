@@ -58,6 +58,8 @@ export interface Choice {
  * `NotSavedError`, `UnknownOutcomeError` or `ConflictError`.
  */
 export class Kestrel {
+  /** Tells a recovery this client from others with its token. */
+  readonly #name = Math.random().toString(36).slice(2);
   readonly #executors: Executors;
   readonly #timeoutMs: number;
 
@@ -91,13 +93,13 @@ export class Kestrel {
           const ending = await send<Recovery>({
             method: "POST",
             path: "/v1/recovery/heard",
-            body: encode({ generations }),
+            body: encode({ generations, client: this.#name }),
           });
           // An older cluster does not ask.
           if (ending.problem?.code !== "not_found") replyOf(ending);
         },
         cancel: async (key) => orderOf(key, await send<Order>({ method: "POST", path: `${orderPath(key)}/cancel` })),
-        submitBatch: (orders) => this.#submitBatch(orders, Infinity, signal),
+        submitBatch: (orders, began) => this.#submitBatch(orders, Infinity, signal, began),
       },
       history,
       signal,
@@ -224,9 +226,14 @@ export class Kestrel {
     return orderOf(key, await this.#send<Order>(request, options));
   }
 
-  async #submitBatch(orders: readonly NewOrder[], timeoutMs: number, signal?: AbortSignal): Promise<BatchResult[]> {
+  async #submitBatch(
+    orders: readonly NewOrder[],
+    timeoutMs: number,
+    signal?: AbortSignal,
+    history?: string,
+  ): Promise<BatchResult[]> {
     const items: Item[] = orders.map((order) => ({ key: order.key, json: encodeOrder(order) }));
-    await submitAll(this.#executors, items, timeoutMs, signal);
+    await submitAll(this.#executors, items, timeoutMs, signal, history);
     return items.flatMap((item) => item.result ?? []);
   }
 

@@ -26,7 +26,8 @@ export interface Calls {
   recovery(): Promise<Recovery>;
   heard(generations: readonly number[]): Promise<void>;
   cancel(key: string): Promise<Order>;
-  submitBatch(orders: readonly NewOrder[]): Promise<BatchResult[]>;
+  /** The orders count only in the stores' history that `began` names. */
+  submitBatch(orders: readonly NewOrder[], began?: string): Promise<BatchResult[]>;
 }
 
 export async function replay(calls: Calls, history: History, signal?: AbortSignal): Promise<BatchResult[]> {
@@ -39,8 +40,12 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
   const wanted = orders.filter(({ key }) => !stopped.has(key));
   const unwanted = orders.filter(({ key }) => stopped.has(key));
   let shards: Recovery["shards"] = [];
+  let began: string | undefined;
   const recoveries = async () => {
-    ({ shards } = await calls.recovery());
+    const recovery = await calls.recovery();
+    began ??= recovery.history;
+    if (began !== recovery.history) throw stale();
+    shards = recovery.shards;
     return shards.map((s) => `${s.shard}:${s.generation}`).join();
   };
 
@@ -48,11 +53,11 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
     const before = now;
     // Cancellations go first, since a held order is freed by its submission.
     const cancels = await cancelAll(calls, stopped);
-    const submits = answered(await calls.submitBatch(wanted));
+    const submits = answered(await calls.submitBatch(wanted, began));
     if (before) {
       // One of these may have been mined before its cancellation. They go last, so that none is taken for
       // the only key with its call while a wanted one is unheard.
-      answered(await calls.submitBatch(unwanted));
+      answered(await calls.submitBatch(unwanted, began));
       await calls.heard(shards.map((s) => s.generation));
       onHeard?.();
     }
@@ -68,11 +73,15 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
       if (!before) break;
     }
     if (now.split(",").some((recovery) => recovery && !before.split(",").includes(recovery))) {
-      // They may have lost cancellations that came after this history was taken.
-      const cause = "the stores have gone back in time again; replay a history that includes what was done since";
-      throw new UnknownOutcomeError({ cause });
+      throw stale();
     }
   }
+}
+
+/** The stores may have lost cancellations that came after this history was taken. */
+function stale() {
+  const cause = "the stores have gone back in time again; replay a history that includes what was done since";
+  return new UnknownOutcomeError({ cause });
 }
 
 export async function cancelAll(calls: Pick<Calls, "cancel">, keys: Set<string>): Promise<Map<string, BatchResult>> {

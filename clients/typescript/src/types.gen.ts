@@ -915,6 +915,15 @@ export interface Recovery {
    */
   unheard?: string[];
   /**
+   * `clients` counts those that have finished their replay.
+   */
+  clients?: number;
+  /**
+   * `history` changes whenever a shard goes back in time, and `position` also with each begin, resume and release. Both are set from version 5.
+   */
+  history?: string;
+  position?: string;
+  /**
    * `released` is how many orders this request released.
    */
   released?: number;

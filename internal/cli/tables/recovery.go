@@ -43,6 +43,9 @@ func Recovery(w io.Writer, r *client.Recovery) error {
 		if len(r.Shards) > 0 {
 			t.row("Keys sent again and refused", r.Replayed)
 		}
+		if r.Clients > 0 {
+			t.row("Clients that have replayed", r.Clients)
+		}
 		if len(r.Unheard) > 0 {
 			t.row("Tokens that have not replayed", strings.Join(r.Unheard, ", "))
 		}

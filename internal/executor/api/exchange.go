@@ -44,6 +44,8 @@ type exchange struct {
 	lapsed func() *client.Problem
 	query  url.Values
 	body   []byte
+	// generations, unless nil, has for each shard the only one in which the request's submissions count. position is the same for its step.
+	generations, position cursor
 	// charged is what the body has taken of limits.bodyBytes.
 	charged int
 	status  int

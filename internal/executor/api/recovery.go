@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -33,7 +34,7 @@ var steps = map[wire.RecoveryStep]struct {
 		"Run `kestrel recover fence --wait`: it sends no-ops until no lost signature can be mined."},
 	wire.StepSettle: {client.StepSettle, "Wait until every lane is final up to its fence. If one does not advance, check its balance and fee ceilings in `kestrel lanes`. " +
 		"Meanwhile, have every client call `replay`."},
-	wire.StepAdopt: {client.StepAdopt, "Once every client's `replay` has been heard, run `kestrel recover adopt --unique --in-turn`. `kestrel recover list` shows what is left. " +
+	wire.StepAdopt: {client.StepAdopt, "Once every client's `replay` has been heard, run `kestrel recover adopt --unique --in-turn --clients N`, where N is how many clients you have. `kestrel recover list` shows what is left. " +
 		"Name its keys with `kestrel recover adopt --file`, and use `kestrel recover dismiss` only for a transaction that was no order's."},
 	wire.StepResume: {client.StepResume, "No lost signature can be mined any more, and no outside transaction is left. " +
 		"Check the modes and ceilings in `kestrel lanes`, and run `kestrel recover resume`. An open order that nobody has replayed stays held."},
@@ -41,6 +42,8 @@ var steps = map[wire.RecoveryStep]struct {
 		"Have their clients call `replay`. `kestrel recover release` frees them without that, and then a cancelled one runs."},
 	wire.StepNone: {client.StepNone, "There is nothing to recover."},
 }
+
+var revised = map[string]wire.Revised{client.KeepRevised: wire.KeepRevised, client.FailRevised: wire.FailRevised}
 
 const outsideAdvice = "If the stores' disks may have been rolled back, run `kestrel recover begin`. Otherwise find out who used the keys; `kestrel recover list` shows the transactions. " +
 	"Before you resume a halted lane or chain, use `kestrel recover adopt KEY HASH` for each that ran an order, and `kestrel recover dismiss` for the others."
@@ -52,10 +55,14 @@ func recovering() *client.Problem {
 
 // stepShards takes a step on every shard. It fails if any does, since a part would pass for the whole.
 func (s *server) stepShards(x *exchange, step wire.Recover) ([]*wire.Recovery, *client.Problem) {
+	return s.stepShardsAt(x, step, nil)
+}
+
+func (s *server) stepShardsAt(x *exchange, step wire.Recover, position cursor) ([]*wire.Recovery, *client.Problem) {
 	step.By = x.token.Name
 	views := make([]*wire.Recovery, len(s.Store.Shards))
 	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		reply, refusal := read(x.request.Context(), shard, wire.Request{Recover: &step})
+		reply, refusal := read(x.request.Context(), shard, wire.Request{Recover: stepOn(position, shard.Number, step)})
 		if refusal == nil {
 			views[shard.Number] = reply.Recovery
 		}
@@ -67,7 +74,7 @@ func (s *server) stepShards(x *exchange, step wire.Recover) ([]*wire.Recovery, *
 // changeShards is stepShards for a step that changes something.
 func (s *server) changeShards(x *exchange, step wire.Recover) ([]*wire.Recovery, *client.Problem) {
 	s.Node.Log.Info("recovery step", "by", x.token.Name, "path", x.request.URL.Path, "body", excerpt(x.body))
-	views, refusal := s.stepShards(x, step)
+	views, refusal := s.stepShardsAt(x, step, x.position)
 	if refusal != nil {
 		return nil, problem(client.CodeOutcomeUnknown, "%s; the step may have been taken on some shards, so send the same request again", refusal.Detail)
 	}
@@ -83,8 +90,10 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 	var all client.Recovery
 	next := wire.StepNone
 	for shard, view := range views {
-		if view.Refused != "" {
+		if view.Refused != "" && step.Resume {
 			return problem(client.CodeConflict, "shard %d cannot resume: %s", shard, view.Refused)
+		} else if view.Refused != "" {
+			return problem(client.CodeConflict, "shard %d: %s", shard, view.Refused)
 		}
 		next = min(next, view.Next)
 		all.Outside, all.Held, all.Replayed, all.Released = all.Outside+view.Outside, all.Held+view.Held, all.Replayed+view.Replayed, all.Released+view.Released
@@ -99,6 +108,8 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 	if x.token.Prefix == "" {
 		all.Unheard = s.unheard(x, views)
 	}
+	all.Clients, _ = replays(views)
+	all.History, all.Position = s.nameStanding(views)
 	x.sendValue(all)
 	return nil
 }
@@ -138,7 +149,7 @@ func (s *server) resume(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	return s.answerStep(x, s.changeShards, wire.Recover{Resume: true, AcceptUnwatched: input.AcceptUnwatched})
+	return s.answerStep(x, s.changeShards, wire.Recover{Resume: true, AcceptUnwatched: input.AcceptUnwatched, Revised: revised[input.Revised]})
 }
 
 func (s *server) release(x *exchange) *client.Problem {
@@ -159,6 +170,9 @@ func (s *server) release(x *exchange) *client.Problem {
 		held += view.Held
 	}
 	if held > 0 && uint64(held) != input.AcceptRisk {
+		if _, refusal := s.changeShards(x, wire.Recover{}); refusal != nil { // No other try may count after this refusal.
+			return refusal
+		}
 		return problem(client.CodeConflict, "no client has replayed %d of these orders. Any that was cancelled in the lost history would run. "+
 			"Have their clients call replay, or take the risk with --accept-risk %[1]d (accept_risk in the API)", held)
 	}
@@ -255,11 +269,15 @@ func (s *server) outside(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
+	clients, err := strconv.ParseUint(cmp.Or(x.query.Get("clients"), "0"), 10, 31)
+	if err != nil {
+		return fieldProblem(client.CodeInvalidField, "clients", "must be how many clients you have")
+	}
 	views, refusal := s.stepShards(x, wire.Recover{List: &list})
 	if refusal != nil {
 		return refusal
 	}
-	early := !acceptUnheard && s.unheard(x, views) != nil
+	early := !acceptUnheard && !s.allHeard(x, views, int(clients))
 	all, more := suggestions(views), slices.ContainsFunc(views, func(view *wire.Recovery) bool { return view.More })
 	slices.SortFunc(all, func(a, b wire.Suggestion) int {
 		return cmp.Or(a.Slot.Lane.Compare(b.Slot.Lane), cmp.Compare(a.Slot.Nonce, b.Slot.Nonce))

@@ -10,6 +10,7 @@ import (
 
 // A transaction matches one key for certain only once every client has replayed: another's key may have the same call.
 // So each replay ends by saying that it is complete, and the recovery waits for every token that can have submitted an order.
+// Nothing shows how many clients hold a token, or whether any holds the operator's own. So the operator says how many there are.
 
 var heardRule = ruleFor[client.HeardInput]("HeardInput")
 
@@ -18,7 +19,7 @@ func (s *server) heard(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	return s.answerStep(x, s.changeShards, wire.Recover{Heard: input.Generations})
+	return s.answerStep(x, s.changeShards, wire.Recover{Heard: input.Generations, Client: input.Client})
 }
 
 // unheard names the tokens whose replay some recovering shard lacks. An admin token counts too, since its orders may all be lost.
@@ -32,4 +33,20 @@ func (s *server) unheard(x *exchange, views []*wire.Recovery) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+// replays returns how many clients every recovering shard has heard, and whether any counts them.
+func replays(views []*wire.Recovery) (heard int, counted bool) {
+	for _, view := range views {
+		if view.CountsHeard && (!counted || view.Replays < heard) {
+			heard, counted = view.Replays, true
+		}
+	}
+	return heard, counted
+}
+
+// allHeard reports whether no replay is missing, of as many clients as the operator has said. That is zero if they have not.
+func (s *server) allHeard(x *exchange, views []*wire.Recovery, clients int) bool {
+	heard, counted := replays(views)
+	return !counted || s.unheard(x, views) == nil && clients > 0 && heard >= clients
 }

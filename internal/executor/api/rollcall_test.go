@@ -9,7 +9,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -26,7 +25,7 @@ func TestNoMatchIsUniqueUntilEveryOtherTokenHasReplayed(t *testing.T) {
 			heard[shard] = append(heard[shard], step.By)
 		}
 		return &wire.Reply{Recovery: &wire.Recovery{
-			Active: true, Next: wire.StepAdopt, Generation: generation, CountsHeard: true, Heard: slices.Clone(heard[shard]),
+			Active: true, Next: wire.StepAdopt, Generation: generation, CountsHeard: true, Heard: slices.Clone(heard[shard]), Replays: len(heard[shard]),
 			Suggestions: []wire.Suggestion{{Keys: []string{"k"}, Unique: true}},
 		}}
 	})
@@ -36,7 +35,7 @@ func TestNoMatchIsUniqueUntilEveryOtherTokenHasReplayed(t *testing.T) {
 		if got := must.Get(api.Recovery(t.Context())).Unheard; !slices.Equal(got, unheard) {
 			t.Errorf("%q are unheard, want %q", got, unheard)
 		}
-		if tx := must.Get(api.Outside(t.Context(), "")).Transactions[0]; tx.Unique != (unheard == nil) || tx.Unreplayed == tx.Unique {
+		if tx := must.Get(api.OutsideOnceHeard(t.Context(), "", 1)).Transactions[0]; tx.Unique != (unheard == nil) || tx.Unreplayed == tx.Unique {
 			t.Errorf("with %q unheard, it suggests %+v", unheard, tx)
 		}
 		if tx := must.Get(api.OutsideAsIfHeard(t.Context(), "")).Transactions[0]; !tx.Unique {
@@ -61,16 +60,31 @@ func TestNoMatchIsUniqueUntilEveryOtherTokenHasReplayed(t *testing.T) {
 }
 
 // One of two clients with the submit token has replayed. The key that really ran may be the other's.
-func TestOpenBug09TwoClientsShareAToken(t *testing.T) {
-	knownbug.Expect(t, 9)
+func TestNoMatchIsUniqueUntilTheOperatorsCountOfClientsHasReplayed(t *testing.T) {
 	r := newRig(t, 1)
 	r.play(func(int, *wire.Request) *wire.Reply {
 		return &wire.Reply{Recovery: &wire.Recovery{
-			Active: true, Next: wire.StepAdopt, CountsHeard: true, Heard: []string{"submit-token"},
+			Active: true, Next: wire.StepAdopt, CountsHeard: true, Heard: []string{"submit-token"}, Replays: 1,
 			Suggestions: []wire.Suggestion{{Keys: []string{"the first client's"}, Unique: true}},
 		}}
 	})
-	if tx := as[client.OutsidePage](t, r.expect("GET /v1/recovery/transactions", "", http.StatusOK, "")).Transactions[0]; tx.Unique {
-		t.Errorf("before the second client has replayed, it suggests %+v", tx)
+	for query, unique := range map[string]bool{"": false, "?clients=2": false, "?clients=1": true} {
+		if tx := as[client.OutsidePage](t, r.expect("GET /v1/recovery/transactions"+query, "", http.StatusOK, "")).Transactions[0]; tx.Unique != unique {
+			t.Errorf("with %q, before the second client has replayed, it suggests %+v", query, tx)
+		}
+	}
+}
+
+func TestEachClientOfATokenIsCountedOnce(t *testing.T) {
+	r := newRig(t, 1)
+	r.playLedger()
+	first, second := r.client(), r.client()
+	must.Get(first.BeginRecovery(t.Context()))
+	for i, api := range []*client.Client{first, first, second} {
+		ctx, stop := context.WithCancel(t.Context())
+		_, _ = api.Replay(ctx, client.History{OnHeard: stop})
+		if got := must.Get(api.Recovery(t.Context())).Clients; got != max(i, 1) {
+			t.Errorf("after replay %d it counts %d clients", i+1, got)
+		}
 	}
 }

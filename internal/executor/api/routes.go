@@ -30,7 +30,7 @@ func (s *server) routes() []route {
 	l := s.limits
 	return []route{
 		{"POST /v1/orders", s.submit, tokens.Submit, &l.submits, maxOrderBody, nil},
-		{"POST /v1/orders/batch", s.submitBatch, tokens.Submit, &l.batches, maxBatchBody, nil},
+		{"POST /v1/orders/batch", s.inHistory(s.submitBatch), tokens.Submit, &l.batches, maxBatchBody, []string{"history"}},
 		{"POST /v1/orders/{key}/cancel", s.cancel, tokens.Submit, &l.cancels, 0, nil},
 		{"POST /v1/orders/cancel", s.cancelPrefix, tokens.Submit, &l.cancels, freeBody, nil},
 		{"GET /v1/position", s.position, tokens.Read, &l.positions, 0, []string{"prefix", "partial"}},
@@ -44,14 +44,14 @@ func (s *server) routes() []route {
 		{"GET /v1/chains/{chain_id}", s.chain, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/status", s.status, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/recovery", s.recovery, tokens.Read, &l.admin, 0, nil},
-		{"GET /v1/recovery/transactions", s.outside, tokens.Read, &l.admin, 0, []string{"from", "accept_unheard"}},
+		{"GET /v1/recovery/transactions", s.outside, tokens.Read, &l.admin, 0, []string{"from", "clients", "accept_unheard"}},
 		{"POST /v1/recovery/heard", s.heard, tokens.Submit, &l.admin, freeBody, nil},
-		{"POST /v1/recovery/begin", s.begin, tokens.Admin, &l.admin, 0, nil},
+		{"POST /v1/recovery/begin", s.atPosition(s.begin), tokens.Admin, &l.admin, 0, []string{"position"}},
 		{"POST /v1/recovery/fence", s.fence, tokens.Admin, &l.admin, freeBody, nil},
 		{"POST /v1/recovery/adopt", s.adopt, tokens.Admin, &l.admin, maxOrderBody, nil},
 		{"POST /v1/recovery/dismiss", s.dismiss, tokens.Admin, &l.admin, maxOrderBody, nil},
-		{"POST /v1/recovery/resume", s.resume, tokens.Admin, &l.admin, freeBody, nil},
-		{"POST /v1/recovery/release", s.release, tokens.Admin, &l.admin, freeBody, nil},
+		{"POST /v1/recovery/resume", s.atPosition(s.resume), tokens.Admin, &l.admin, freeBody, []string{"position"}},
+		{"POST /v1/recovery/release", s.atPosition(s.release), tokens.Admin, &l.admin, freeBody, []string{"position"}},
 		{"PATCH /v1/lanes/{chain_id}/{signer}", s.setLane, tokens.Admin, &l.admin, freeBody, nil},
 		{"PATCH /v1/chains/{chain_id}", s.setChain, tokens.Admin, &l.admin, freeBody, nil},
 	}

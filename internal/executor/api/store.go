@@ -52,7 +52,9 @@ func (x *exchange) change(shard *storeclient.Shard, request wire.Request) (reply
 	if refusal := x.lapsed(); refusal != nil {
 		return nil, false, refusal
 	}
-	request.By = x.token.Name
+	if request.By = x.token.Name; x.generations != nil {
+		request.Generation = &x.generations[shard.Number]
+	}
 	reply, unsure, refusal = ask(context.Background(), shard, 0, request)
 	if refusal != nil && unsure || refusal == nil && len(reply.Results) != len(request.Submit)+len(request.Cancel) {
 		refusal = outcomeUnknown()

@@ -26,7 +26,7 @@ func Operate(ctx context.Context, api *client.Client, logf func(string, ...any))
 		case client.StepFence:
 			_, err = api.Fence(ctx, 0)
 		case client.StepAdopt:
-			err = adoptUnique(ctx, api)
+			err = adoptUnique(ctx, api, r.Clients)
 		case client.StepResume:
 			_, err = api.Resume(ctx, false)
 		default:
@@ -40,8 +40,8 @@ func Operate(ctx context.Context, api *client.Client, logf func(string, ...any))
 	}
 }
 
-func adoptUnique(ctx context.Context, api *client.Client) error {
-	page, err := api.Outside(ctx, "")
+func adoptUnique(ctx context.Context, api *client.Client, clients int) error {
+	page, err := api.OutsideOnceHeard(ctx, "", clients)
 	if err != nil {
 		return err
 	}

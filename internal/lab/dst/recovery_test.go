@@ -130,7 +130,7 @@ func (w *world) nextStep(view *wire.Recovery) *wire.Recover {
 	case view.Next == wire.StepFence && w.chance(0.7):
 		return &wire.Recover{Fence: true}
 	case view.Next != wire.StepAdopt:
-		return &wire.Recover{Resume: true, AcceptUnwatched: explained} // It must be refused until it is safe.
+		return &wire.Recover{Resume: true, AcceptUnwatched: explained, Revised: wire.FailRevised} // It must be refused until it is safe.
 	}
 	var step wire.Recover
 	for _, tx := range view.Suggestions {

@@ -29,6 +29,10 @@ func (l *Leader) streamChains() {
 func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	step := *r.Recover
 	step.Begin, step.List, step.Lanes, step.Neighbour, step.Adopt = nil, nil, nil, nil, l.ledger.Pair(step.Adopt)
+	if step.At != nil && l.ledger.Version() < 5 { // The position is of a history that is lost, and this ledger cannot tell.
+		s.reply(r, &wire.Reply{Recovery: &wire.Recovery{Refused: ledger.MovedOn}})
+		return
+	}
 	if r.Recover.Begin != nil && !l.ledger.Recovering() {
 		step.Begin = ledger.BeginRecovery("an operator found that the store has lost data", l.now.Wall, l.began.Wall).Recover.Begin
 	}

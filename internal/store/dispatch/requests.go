@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -24,6 +26,8 @@ func (l *Leader) request(s *session, r *wire.Request) {
 		s.reply(r, &wire.Reply{Hashes: l.attempts(r.Attempts)})
 	case l.tooBusyFor(r):
 		s.reply(r, &wire.Reply{Problem: wire.Busy})
+	case len(r.Submit) > 0 && r.Generation != nil && *r.Generation != l.ledger.Generation(): // A restored ledger may be of a version that cannot tell.
+		s.reply(r, &wire.Reply{Results: slices.Repeat([]wire.Result{{Status: wire.Recovering}}, len(r.Submit))})
 	case len(r.Submit) > 0:
 		if submissions, refused := l.admit(r.Submit, r.By); refused != nil {
 			s.reply(r, &wire.Reply{Results: refused})
@@ -55,7 +59,7 @@ func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submis
 	for len(submissions) > 0 {
 		part := takeBytes(submissions, maxRequestBytes, func(s ledger.Submission) int { return s.Msgsize() })
 		submissions = submissions[len(part):]
-		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part, By: r.By}, l.queueEarly(part), func(out ledger.Outcome) {
+		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part, By: r.By, Generation: r.Generation}, l.queueEarly(part), func(out ledger.Outcome) {
 			if results = append(results, out.Results...); len(results) == len(r.Submit) {
 				s.reply(r, resultsReply(results))
 			}

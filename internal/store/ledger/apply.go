@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	build "github.com/kestrel-perps/kestrel/internal/version"
@@ -85,6 +86,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.by = op.By
 	}
 	switch {
+	case op.Submit != nil && op.Generation != nil && l.version >= 5 && *op.Generation != l.Generation():
+		out.Results = slices.Repeat([]wire.Result{{Status: wire.Recovering}}, len(op.Submit))
 	case op.Submit != nil:
 		out.Results = make([]wire.Result, len(op.Submit))
 		for i, submission := range op.Submit {

@@ -84,7 +84,7 @@ func (l *Ledger) release(o *order.Order) *order.Order {
 	case order.InDoubt:
 		return l.update(o, func(o *order.Order) { o.Hold = l.wanted() })
 	case order.Unclaimed:
-		return l.update(o, l.start)
+		return l.update(o, l.startUnrevised)
 	default:
 		return o
 	}
@@ -97,12 +97,10 @@ func (l *Ledger) endDoubt(o *order.Order) {
 		case o.Failure != nil:
 			o.State, o.Scheduled, o.Hold = order.Failed, false, 0
 		case o.Hold != order.InDoubt && !l.recovery.revised(o.Spec):
-			l.start(o)
+			l.startUnrevised(o)
 		default:
 			o.Hold = order.Unclaimed
-			if l.version >= 5 && o.Spec.ExpiresAt != 0 && l.recovery.revised(o.Spec) { // That revision may have a later expiry.
-				o.Deadline = max(o.Deadline, l.now.Add(replayGrace))
-			}
+			l.putOffDeadline(o)
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func TestEqualKeysAreInTurnOnlyIfTheirTimesDecide(t *testing.T) {
 		inTurn bool
 	}{
 		"no times":              {untimed, []int{0}, false},
-		"no times, but all ran": {untimed, all, true},
+		"no times, but all ran": {untimed, all, false},
 		"one time":              {func(i int, s *order.Spec) { s.NotBefore = s.NotBefore.Add(-time.Duration(i) * slicePeriod) }, []int{0}, false},
 		"stops":                 {func(_ int, s *order.Spec) { s.Trigger = &order.Condition{Op: order.Gt} }, []int{1}, false},
 		"one may be newer than the transaction": {func(i int, s *order.Spec) {
@@ -170,4 +171,18 @@ func TestAListingMayLackAReplayedKeyUntilItIsBackOrLongOverdue(t *testing.T) {
 			r.Fatal("it waits for ever")
 		}
 	})
+}
+
+func TestEqualOrdersWithoutTimesAreNotGivenTransactionsByTheAlphabet(t *testing.T) {
+	r := newRig(t, ledger.Format, false)
+	r.restore()
+	for i, key := range []string{"buy-9", "buy-10"} {
+		r.submit(spec(key, calling(spec("buy"))), wire.Recovering)
+		b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, order.Nonce(i), spec("buy").Call))
+		b.Time = uint64(r.now.Std().Unix()) + 6*uint64(i)
+		r.observe(wire.Observation{Blocks: []wire.Block{b}})
+	}
+	if page, _ := r.Suggest(&wire.ListOutside{Limit: 10}); page[0].InTurn && page[0].Keys[0] != "buy-9" {
+		t.Errorf("the first transaction is in turn for %s", page[0].Keys[0])
+	}
 }

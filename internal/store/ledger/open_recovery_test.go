@@ -38,33 +38,3 @@ func TestOpenBug92AStopThatEndedBeforeTheRollbackWasNoticedComesBack(t *testing.
 		t.Errorf("it is %s as %s, with no successor", o.State, o.Failure.Reason)
 	}
 }
-
-func TestOpenBug106AStopThatALostRevisionTookOutOfItsSetIsNotSuperseded(t *testing.T) {
-	knownbug.Expect(t, 106)
-	r := newRig(t, ledger.Format, false)
-	take := spec("{t}take", oco)
-	r.submit(spec("{t}stop", oco), wire.Saved)
-	r.submit(take, wire.Saved)
-	r.restore()
-	hash := r.ranOutside(take)
-	r.submit(spec("{t}stop", revisedOnce), wire.Recovering)
-	r.fence()
-	r.adopt(take.Key, hash, "")
-	r.endRecovery("")
-	r.submit(spec("{t}stop", revisedOnce), wire.Saved)
-}
-
-func TestOpenBug89EqualOrdersWithoutTimesAreNotGivenTransactionsByTheAlphabet(t *testing.T) {
-	knownbug.Expect(t, 89)
-	r := newRig(t, ledger.Format, false)
-	r.restore()
-	for i, key := range []string{"buy-9", "buy-10"} {
-		r.submit(spec(key, calling(spec("buy"))), wire.Recovering)
-		b := r.block(r.Chain(1).Cursor.Number+1, outsideTx(laneA, order.Nonce(i), spec("buy").Call))
-		b.Time = uint64(r.now.Std().Unix()) + 6*uint64(i)
-		r.observe(wire.Observation{Blocks: []wire.Block{b}})
-	}
-	if page, _ := r.Suggest(&wire.ListOutside{Limit: 10}); page[0].InTurn && page[0].Keys[0] != "buy-9" {
-		t.Errorf("the first transaction is in turn for %s", page[0].Keys[0])
-	}
-}

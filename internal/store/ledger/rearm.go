@@ -34,7 +34,8 @@ func (l *Ledger) mayDisarm(o *order.Order) bool {
 
 // disarm records that an order which is being stopped for another reason must not come back either.
 func (l *Ledger) disarm(o *order.Order, why order.Reason) *order.Order {
-	if !l.mayDisarm(o) || why == order.Fenced { // A recovery holds the successor instead.
+	mayComeBack := l.mayDisarm(o) || l.onlySuperseded(o) && why != order.Superseded
+	if !mayComeBack || why == order.Fenced { // A recovery holds the successor instead.
 		return o
 	}
 	return l.update(o, func(o *order.Order) { o.Disarmed = why })

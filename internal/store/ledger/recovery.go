@@ -82,6 +82,8 @@ func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 
 func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	switch {
+	case !l.passPosition(step.At):
+		out.Refused = l.refuseLate(step)
 	case step.Begin != nil:
 		l.beginRecovery(*step.Begin)
 	case step.Neighbour != nil:
@@ -100,10 +102,50 @@ func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	}
 }
 
+func (l *Ledger) position() wire.RecoveryPosition {
+	return wire.RecoveryPosition{Generation: l.Generation(), Steps: l.recovery.Steps}
+}
+
+// passPosition reports whether a step counts, and if so lets no other try of it count.
+func (l *Ledger) passPosition(at *wire.RecoveryPosition) bool {
+	if at == nil || l.version < 5 {
+		return true
+	}
+	counts := *at == l.position()
+	if counts && l.Generation() != 0 { // Before the first recovery only its beginning can act, and that moves the position.
+		l.recovery.Steps++
+	}
+	return counts
+}
+
+// MovedOn refuses a step whose position has passed.
+const MovedOn = "the recovery has moved on since this request was made, so it did nothing"
+
+// refuseLate answers a step that does not count. Another try of it may have done what it asks for, or been refused.
+func (l *Ledger) refuseLate(step *wire.Recover) string {
+	switch {
+	case step.Resume && l.Recovering():
+		return cmp.Or(l.barToResume(step), MovedOn)
+	case step.Begin != nil && !l.Recovering(), step.Release != nil && l.Held(*step.Release) > 0:
+		return MovedOn
+	}
+	return ""
+}
+
+// maxReplays bounds the clients that are counted.
+const maxReplays = 10_000
+
 // noteHeard takes a client's word that it has replayed everything, unless that was for an earlier rollback.
 func (l *Ledger) noteHeard(step *wire.Recover) {
-	if r := &l.recovery; l.version >= 5 && r.Active && slices.Contains(step.Heard, l.Generation()) && !slices.Contains(r.Heard, step.By) {
+	r := &l.recovery
+	if l.version < 5 || !r.Active || !slices.Contains(step.Heard, l.Generation()) {
+		return
+	}
+	if !slices.Contains(r.Heard, step.By) {
 		r.Heard = append(r.Heard, step.By)
+	}
+	if client := step.By + " " + step.Client; len(r.Replays) < maxReplays && !slices.Contains(r.Replays, client) {
+		r.Replays = append(r.Replays, client)
 	}
 }
 
@@ -191,8 +233,8 @@ func (l *Ledger) keepRecovering() {
 	l.extendFences()
 }
 
-// resume ends the recovery, or returns why that is not safe yet.
-func (l *Ledger) resume(step *wire.Recover) (refused string) {
+// barToResume returns why it is not safe to end the recovery yet, or "".
+func (l *Ledger) barToResume(step *wire.Recover) string {
 	view := l.progress(step.Lanes)
 	switch view.Next {
 	case wire.StepFence:
@@ -207,6 +249,17 @@ func (l *Ledger) resume(step *wire.Recover) (refused string) {
 		if ln.Unwatched != "" && !step.AcceptUnwatched {
 			return fmt.Sprintf("lane %s is unwatched: %s", ln.Lane, ln.Unwatched)
 		}
+	}
+	return l.askOfRevised(step.Revised)
+}
+
+// resume ends the recovery, or returns why not.
+func (l *Ledger) resume(step *wire.Recover) (refused string) {
+	if refused = l.barToResume(step); refused != "" {
+		return refused
+	}
+	if step.Revised == wire.KeepRevised {
+		l.keepRevised()
 	}
 	for _, c := range l.chains {
 		l.liftRecovery(c, step.By)
@@ -268,9 +321,13 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	if view.Outside > 0 {
 		view.Next = wire.StepAdopt
 	}
+	if l.Version() >= 5 {
+		view.At = new(l.position())
+	}
 	if !r.Active {
 		return view
 	}
+	view.Replays = len(r.Replays)
 	view.Generation, view.Heard, view.CountsHeard = l.Generation(), slices.Clone(r.Heard), l.Version() >= 5
 	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)
 	if l.sweeping(holding) {

@@ -92,8 +92,8 @@ func (z *neighbour) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -155,6 +155,11 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.KeptGeneration)
 	o = msgp.AppendUint64(o, z.BeganIn)
+	o = msgp.AppendUint64(o, z.Steps)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Replays)))
+	for za0006 := range z.Replays {
+		o = msgp.AppendString(o, z.Replays[za0006])
+	}
 	return
 }
 
@@ -344,6 +349,35 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Steps, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Steps")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replays")
+			return
+		}
+		if cap(z.Replays) >= int(zb0007) {
+			z.Replays = (z.Replays)[:zb0007]
+		} else {
+			z.Replays = make([]string, zb0007)
+		}
+		for za0006 := range z.Replays {
+			z.Replays[za0006], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replays", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -358,7 +392,7 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *recoveryRecord) Msgsize() (s int) {
-	s = 1 + z.Rollback.Msgsize() + msgp.BoolSize + z.BeganAt.Msgsize() + z.KnownUntil.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Rollback.Msgsize() + msgp.BoolSize + z.BeganAt.Msgsize() + z.KnownUntil.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Started {
 		s += z.Started[za0001].Msgsize()
 	}
@@ -378,7 +412,10 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0005 := range z.Heard {
 		s += msgp.StringPrefixSize + len(z.Heard[za0005])
 	}
-	s += z.EndedAt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
+	s += z.EndedAt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0006 := range z.Replays {
+		s += msgp.StringPrefixSize + len(z.Replays[za0006])
+	}
 	return
 }
 

@@ -38,6 +38,9 @@ type recoveryRecord struct {
 	EndedAt order.Time
 	// KeptGeneration is that of the state which was kept, and BeganIn the index of the entry that began the recovery. Both count from version 5.
 	KeptGeneration, BeganIn uint64
+	// Steps counts those that have named their position, and Replays names the clients behind Heard. Both count from version 5.
+	Steps   uint64
+	Replays []string
 }
 
 // neighbour is what is known of another shard's outside transactions.

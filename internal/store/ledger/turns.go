@@ -117,7 +117,18 @@ func (m *match) inTurn(turns []turn) bool {
 	mayHaveRun := func(c candidate) bool {
 		return !taken[c.Key] && c.dueBy(times[len(times)-1]) && (untimed || c.NotBefore <= latest || c.stopped && open)
 	}
-	return !slices.ContainsFunc(m.keys, mayHaveRun) && m.alike() && (m.endAlike()(m.keys[0].Spec) || m.oneAtATime(times))
+	return !slices.ContainsFunc(m.keys, mayHaveRun) && m.alike() && (m.ordered(taken) && m.endAlike()(m.keys[0].Spec) || m.oneAtATime(times))
+}
+
+// ordered reports whether their times, and not the alphabet, say which of the keys that ran came first.
+func (m *match) ordered(taken map[string]bool) bool {
+	ran := slices.DeleteFunc(slices.Clone(m.keys), func(c candidate) bool { return !taken[c.Key] })
+	for i := 1; i < len(ran); i++ {
+		if before := ran[i-1]; before.NotBefore == 0 || before.NotBefore == ran[i].NotBefore || before.Trigger != nil {
+			return false
+		}
+	}
+	return true
 }
 
 func (c candidate) dueBy(minedAt order.Time) bool { return c.NotBefore <= minedAt.Add(blockTimeSlack) }
