@@ -130,5 +130,5 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [104](bug-104-warning-of-a-former-follower.md) | A former follower kept `endpoints_disagree` for good |
 | [105](bug-105-call-from-another-shard.md) | A call that was sent by hand from another shard's address held no order |
 | [106](bug-106-replaced-terms.md) | After a restore, a stop was ended by terms that a lost revision had replaced |
-| [107](bug-107-reverts-beside-a-rate-limit.md) | Beside a rate limit, reverting orders starve sound ones |
+| [107](bug-107-reverts-beside-a-rate-limit.md) | Beside a rate limit, reverting orders starved sound ones |
 | [108](bug-108-checks-that-use-up-a-quota.md) | Checks that were too large for a quota used it all up |

@@ -20,6 +20,7 @@ I did not measure each of the four changes by itself.
 **Tests.** `TestChecksShrinkUntilTheyFitAQuota` passes no order of 40 with the window taken out. `TestAReadThatIsAwaitedOutlastsABurstOfRefusals` fails with the old count. The test that showed it is unchanged.
 
 **On real processes.** Under the race detector, six copies at once on busy cores, it took 43 to 84 s before. Five copies took 29 to 34 s after, on cores that were less busy. Side by side, with no collapse in the old one, both took about 55 s.
+With the fix it then passed 30 runs of 30, six at a time, in 25 to 45 s, at a load average of about 50 on 20 cores.
 
 **A wrong first version** took any check that began late on a rationed endpoint for crowded out, though it had only waited for the block. It also grew by one call at a time, and took 90 s.
 

@@ -12,6 +12,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
+// endlessGas is more than any chain gives a transaction.
+const endlessGas = 1 << 31
+
 // queryAtAnyPrice is query, but asks again without its price each simulation whose verdict that may have taken. A node
 // refuses one whose sender cannot pay, or whose price is under the block's base fee, and neither says anything of the call.
 // It gives one with no limit only the gas that the balance pays for, and a call whose inner call runs out of that reverts.
@@ -25,14 +28,17 @@ func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockR
 	}
 	answers, err := c.query(ctx, e, at, asked, canaries)
 	// Only a revert that may end an order is worth a round trip if the balance pays for as much as a transaction usually can have.
-	final := slices.Contains(canaries, passingCanary)
+	enough := params.MaxTxGas
+	if slices.Contains(canaries, passingCanary) {
+		enough = endlessGas
+	}
 	var free []*chain.Query
 	var places []int
 	for i, q := range queries {
 		switch a := &answers[i]; {
 		case !priced(q):
 		case a.Status == chain.Unknown && a.Detail != "" && (a.Limit == 0 || q.Gas == 0),
-			a.Status == chain.Reverted && q.Gas == 0 && (final || !paysFor(&answers[balances[q.From]], q, params.MaxTxGas)):
+			a.Status == chain.Reverted && q.Gas == 0 && !paysFor(&answers[balances[q.From]], q, enough):
 			free, places = append(free, new(*q)), append(places, i)
 			free[len(free)-1].Price = 0
 		}

@@ -1,9 +1,11 @@
 package ethrpc
 
 import (
+	"encoding/json"
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 )
@@ -22,5 +24,28 @@ func TestAReadThatIsAwaitedOutlastsABurstOfRefusals(t *testing.T) {
 	})
 	if a := c.Confirm(t.Context(), genesis, []chain.Query{{Kind: chain.Balance, From: testSigner}})[0]; a.Status != chain.Answered {
 		t.Errorf("%+v", a)
+	}
+}
+
+func TestSimulationsThatConfirmGoInPartsBehindALimit(t *testing.T) {
+	s := &script{reply: func(call scriptedCall) string {
+		var message struct{ Gas json.RawMessage }
+		_ = json.Unmarshal(call.Params[0], &message) // An empty result fails the test.
+		return `"result":` + string(message.Gas)
+	}}
+	c := startScripted(t, s)
+	c.limited.Store(true)
+	c.locked(func(now time.Time) { c.remotes[0].Budget.Took(400, false, true, 0, now) })
+	queries := make([]chain.Query, 50)
+	for i := range queries {
+		queries[i] = chain.Query{Kind: chain.Estimate, From: testSigner, Gas: uint64(i + 1)}
+	}
+	for i, a := range c.Confirm(t.Context(), genesis, queries) {
+		if !a.Agreed || a.Number.Uint64() != queries[i].Gas {
+			t.Fatalf("answer %d is %+v", i, a)
+		}
+	}
+	if requests := s.requests.Load(); requests < 4 {
+		t.Errorf("they took %d requests", requests)
 	}
 }

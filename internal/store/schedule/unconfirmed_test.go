@@ -1,0 +1,46 @@
+package schedule
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A quota lets 250 orders be checked in a second, and no cross-check ever ends.
+func TestRevertsThatAwaitTheirCrossCheckDoNotStarveOtherOrders(t *testing.T) {
+	r, lastChecked := newRig(4), time.Duration(0)
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if r.pass(4 * time.Millisecond); strings.HasPrefix(spec.Key, "sound") {
+			return nil
+		}
+		if spec.Key == "reverts 0 0" {
+			lastChecked = r.clock.Monotonic
+		}
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, BlockTime: 250 * time.Millisecond}
+	}
+	for second := range 90 {
+		for i := range 30 {
+			r.submit(order.Spec{Key: fmt.Sprint("reverts ", second, i), MinBlock: 1})
+		}
+		sound, end := r.submit(order.Spec{Key: fmt.Sprint("sound", second)}), r.clock.Monotonic+time.Second
+		for r.clock.Monotonic < end {
+			r.pass(10 * time.Millisecond)
+			r.Wake(r.clock)
+			for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
+				if !r.handed[0].CrossCheck {
+					r.play(r.handed[0])
+				}
+			}
+		}
+		if r.orders[sound].State == order.Queued {
+			t.Fatalf("the sound order of second %d has waited for over a second", second)
+		}
+		if r.clock.Monotonic-lastChecked > setAsideFor+5*time.Second {
+			t.Fatal("the first revert is no longer checked")
+		}
+	}
+}
