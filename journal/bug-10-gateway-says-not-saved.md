@@ -19,4 +19,7 @@ vouches for a final verdict. It does not for 408, 429 and 503, which a gateway g
 
 **On real processes.** 0 of 2 orders were reported as not saved, and the control passed. Against a cluster of the last release, both new clients still reported a 422 as not saved.
 
-**Cost.** A 429 or 503 from an executor of version 4, or through a gateway that strips the header, ends as unknown. A gateway that retries a `POST` by itself can still hide its first try behind Kestrel's refusal of the second. No client can see that, and the manual forbids it.
+**Cost.** A 429 or 503 from an executor of version 4, or through a gateway that strips the header, ends as unknown.
+
+**Still open.** A gateway that retries a `POST` by itself can hide its first try behind Kestrel's refusal of the second. The client gets the same bytes as if there had been one try, and an executor that has no leader cannot know of the other.
+So the only cure is never to believe a 429 or a 503, which would take "nothing was saved" from every client that has no such gateway. The manual forbids those retries. `TestOpenBug10AGatewaysOwnRetryHidesNoSavedOrder`.

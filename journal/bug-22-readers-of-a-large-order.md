@@ -26,4 +26,9 @@ The same tester then listed 1,000 orders of 15 KB, just under the first threshol
 
 **On real processes.** None of 300 urgent orders waited over 235 ms on four shared cores, or over 46 ms on 20. The control passed.
 
-**Cost.** A token that reads large orders that fast gets 503 for some. Several such tokens together can still fill a link. Executors of version 4 name no token for reads, so theirs share one rate.
+**Cost.** A token that reads large orders that fast gets 503 for some. Executors of version 4 name no token for reads, so until they are upgraded theirs count as one token's.
+
+## Several tokens together
+
+Each had the whole rate, so four could fill a link. Those that have asked in the last 2 s now share it equally, and one more limit spaces their first bursts. A modest reader stays within its share, and waits for nobody.
+`TestManyTokensTogetherFillNoLinkAndStarveNoOther` fails without that. It was not run on real processes. The cost is that two such readers each get half of what they did.

@@ -12,4 +12,7 @@
 
 **On real processes.** There was no case to rerun. The released `kestrel set` paused and resumed a chain on this build, and the new one did so on the release.
 
-**Cost.** A script that resumes with a bare `PATCH` must read the version first. One tester's load did so, and was changed. A late pause without a version can still stop what was resumed since.
+**Cost.** A script that resumes with a bare `PATCH` must read the version first. One tester's load did so, and was changed.
+
+**Still open.** A late pause without a version can stop what was resumed since. It is the same bytes as a fresh pause, so either both act or neither does, and an emergency pause by a released script must act. Orders wait, `status` shows the pause, and any that expire meanwhile fail.
+`TestOpenBug44ALatePauseWithoutAVersionStopsNothingThatWasResumed`.

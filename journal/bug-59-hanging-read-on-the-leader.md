@@ -18,6 +18,14 @@
 
 **On real processes.** The tester's case and its control pass.
 
-**Cost.** The shard is out for about a second. A read that hangs in a listing holds only the saver's lock, and still causes no hand-over. That was read in the code, and not run.
+**Cost.** The shard is out for about a second.
 
-**Still open.** `TestOpenBug59ALeaderWhoseListingHangsHasCauseToHandOver` is expected to fail. It holds the saver's lock for a minute, as a listing's read would, and the store gets neither a handicap nor a task to stall on. It runs no replica and no real listing. A fix must tell a hung read from a long checkpoint. There was no time to try that.
+## A read that hangs in a listing
+
+That holds only the saver's lock, so listings, events and checkpoints stopped while the leader went on. A hung read cannot be told from a long checkpoint, and need not be: a hand-over is harmless, and only goes to a voter that is better off.
+So any use of the disk that has lasted 10 s is now a handicap. The store reports itself as one that nobody reaches, which builds of version 4 understand.
+
+`TestALeaderWhoseListingHangsHasCauseToHandOver` was the open test. Its store now has an executor and a signer, since without them it had that handicap from the start.
+On real processes, with the leader's reads of its state files held for 40 s, listings came back after 12 s. The release had none in 34 s.
+
+**Cost.** Listings wait for about 12 s first.

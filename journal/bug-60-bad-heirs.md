@@ -1,6 +1,6 @@
 # Bug 60: a leader handed over to voters that could not lead
 
-**Partly fixed.** Found by an independent tester, a model. The partial cuts were found earlier, as [lost-links.md](lost-links.md) tells.
+**Found by** an independent tester, a model. The partial cuts were found earlier, as [lost-links.md](lost-links.md) tells.
 
 **How it showed.** With low disks, a store that was given a larger, empty one never rejoined: the leader handed over to it every 2.5 s, and each new term threw its snapshot away.
 A leader with a low disk kept choosing a follower whose disk hung. And replacing the leader could stop the shard for 2 s.
@@ -13,6 +13,13 @@ A leader with a low disk kept choosing a follower whose disk hung. And replacing
 
 **On real processes.** The three cases pass, and two controls. The third control passed 15 of its 16 rounds. Its script then asked to replace a store that had long exited, most likely because its process ID had been reused.
 
-**Still open.** A leader that is cut from its only signer or executor waits about 6 s, until the connection closes. Two stores that are cut from the executors together can pass the lead between them for 4.5 s.
-One silent node looks the same whether it or the link has failed, and followers hear no heartbeats by which to tell. The fix is for them to hear some. There was no time for it.
-`TestOpenBug60ALeaderThatIsCutFromItsOnlySignerHandsOver` shows the first.
+## Partial cuts
+
+A leader that was cut from its only signer or executor waited about 6 s, until the connection closed. Two stores that were cut off together passed the lead between them. One silent node looks the same whether it or the link has failed, and followers heard nothing by which to tell.
+
+Each heartbeat now also sends every other store a pulse. A follower that has had none from a role for three fifths of a lease reports that at once, which is before the leader gives up on it. So the leader may judge by a single node, and its heir is one that really hears.
+A single node must stay lost for one more lease, since one that wakes from a pause says at first that it hears nothing.
+
+`TestALeaderThatIsCutFromItsOnlySignerHandsOver` was the open test, and `TestAFollowerWhoseSignerFallsSilentSaysSoAtOnce` tests the other end. On real processes, an order was signed 0.9 s after the leader was cut from its only signer, and 0.5 s after two stores were cut from the executors. The release took 6.9 s and 6.0 s. Pauses of the only signer moved no leader.
+
+**Cost.** Ten small messages a second from each executor and signer to each follower. Builds of version 4 send none, so while the only signer is one, its pause can cause a needless hand-over.

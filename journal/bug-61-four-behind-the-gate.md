@@ -1,6 +1,6 @@
 # Bug 61: four sound stores stayed behind the gate
 
-**Partly fixed.** Found by independent testers, which were models.
+**Found by** independent testers, which were models.
 
 **How it showed.** One voter's log disk hung, and three others restarted. In 5 of 13 clusters the shard did not serve within 100 s, even after `store open`. It also stays shut with one voter dead and one link between two others down.
 
@@ -12,6 +12,13 @@
 
 **On real processes.** The tester's case and its control pass.
 
-**Still open: the dead link.** The tester guessed that it had the same cause. It does not. Each end of the link hears only three of five voters, and three reports are too few to rule out an old disk. The other two open, and are no majority.
-A fix must pass reports on through a third store. That changes the gate's protocol and needs its model checked again, and there was no time. `kestrel store open` is meant for this case.
-`TestOpenBug61FourOfFiveOpenBesideOneDeadLink` shows it.
+## The dead link
+
+The tester guessed that it had the same cause. It does not. Each end of the link hears only three of five voters, and three reports are too few to rule out an old disk. The other two open, and are no majority.
+
+While there is no leader, a waiting node now also asks each silent voter through each one that it hears, and the report comes back the same way. Both arrive unchanged, with their senders' incarnations, so to the gate they are messages that were slow. Its rules and its model stay as they were.
+Raft's own messages are not passed on.
+
+`TestFourOfFiveOpenBesideOneDeadLink` was the open test, and now runs 20 seeds. On real processes the tester's case served after 30 s, where it had not in 100 s.
+
+**Cost.** A few more messages while a gate waits. Stores of version 4 pass nothing on.

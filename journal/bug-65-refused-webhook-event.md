@@ -31,5 +31,14 @@ Now the window grows by one for each post taken, shrinks by one for each refused
 While the receiver fails, the newest untried key goes first, and a turn does not end while a receiver that answers has unread events to try.
 `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` has these cases, and failed first. All five of the tester's runs now post every sound event. The cost is that a receiver which refuses only one executor, and answers it, waits for a backlog to be tried before another takes over.
 
-**Still open.** A second tester, also a model, found two receivers that still hold others back. One refuses an account that sends 100 orders a second: 48 of 120 sound events were posted. One hangs on 200 keys: 3 of 20 in 100 s.
-A key's first failure still counts against the receiver, so the window stays at one. Failures would have to be counted by tag. There was no time. `TestOpenBug65SoundEventsAreTakenBesideManyKeysWhosePostsHang` shows the second.
+## Two more receivers
+
+A second tester, also a model, found two that still held others back. One refuses an account that sends 100 orders a second: 48 of 120 sound events were posted. One hangs on 200 keys: 3 of 20 in 100 s. A key's first failure counted against the receiver, so the window stayed at one.
+
+- A receiver that has taken something within 10 s is sent no less for a refusal, unless its status speaks of overload. First tries are no more than a sound receiver would get.
+- When the window has let no untried event through for a second, the newest is posted beside it, and the next newest at once if that is taken.
+
+`TestSoundEventsAreTakenBesideManyKeysWhosePostsHang` was the open test, and `TestSoundEventsAreTakenInTimeBesideAReceiversFaults` has the other case. On real processes, 45 of 45 sound events came beside 100 refused keys a second, and 20 of 20 beside 200 keys that hang.
+
+**Still open.** Keys whose posts hang, if they keep coming faster than 64 connections time out, which is four a second. So too a steady flood that gets 502 to 504. The second rule was tried on this, and the newest event is then nearly always one that hangs. Nothing tells a sound event before it is posted,
+unless the bad keys share a tag, and counting by tag was not built. `TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang`.

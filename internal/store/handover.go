@@ -6,6 +6,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const yieldPeriod = 50 * time.Millisecond
@@ -31,19 +32,26 @@ func (s *store) findHeir() (heir, why string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.turns.Add(1)
-	own := dispatch.HandicapOf(s.connected, s.DiskFull())
-	s.notes.mu.Lock()
-	s.notes.handicap = own
-	s.notes.mu.Unlock()
+	own, hangs := dispatch.HandicapOf(s.reaching, s.DiskFull()), s.saver.hangs()
+	if hangs { // Listings, events and cancellations by prefix all wait for the disk, so it serves no better than one that nobody reaches.
+		own = wire.Unreached
+	}
+	s.notes.setHandicap(own)
 	if s.leader == nil {
 		return "", ""
 	}
-	return s.leader.Heir(own, s.clock())
+	if heir, why = s.leader.Heir(own, s.clock()); hangs {
+		why = "the disk of its state does not answer"
+	}
+	return heir, why
 }
 
-func (s *store) connected(yield func(pki.Identity) bool) {
+// reaching yields the connected nodes, but for those whose pulses have stopped. A link that is cut takes seconds to close.
+// It gives up on one sooner than a leader does, so that a leader which is cut off knows by then who else is.
+func (s *store) reaching(yield func(pki.Identity) bool) {
+	patience := s.node.Cluster.Tuning.Lease * 3 / 5
 	for p := range s.peers {
-		if !yield(p.Peer) {
+		if (s.leader != nil || !p.silentFor(patience)) && !yield(p.Peer) {
 			return
 		}
 	}

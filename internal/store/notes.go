@@ -25,10 +25,24 @@ type notes struct {
 	// checksum and handicap are recent ones of this store's.
 	checksum wire.Checksum
 	handicap wire.Handicap
+	// news has the report sent before its time.
+	news chan struct{}
+}
+
+func (n *notes) setHandicap(handicap wire.Handicap) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if handicap != n.handicap {
+		n.handicap = handicap
+		select {
+		case n.news <- struct{}{}:
+		default:
+		}
+	}
 }
 
 func newNotes(self string) notes {
-	return notes{agreement: clock.New(self), reports: map[string]*wire.Report{}, unread: map[string]*wire.Report{}, handicap: wire.Unreached}
+	return notes{agreement: clock.New(self), reports: map[string]*wire.Report{}, unread: map[string]*wire.Report{}, handicap: wire.Unreached, news: make(chan struct{}, 1)}
 }
 
 func (s *store) clock() dispatch.Clock {
@@ -45,11 +59,12 @@ func (s *store) keepAsking(ctx context.Context) {
 	for {
 		select {
 		case <-timer.C:
-			s.ask()
-			timer.Reset(clock.AskAgainIn(s.clock().Margin))
+		case <-s.notes.news:
 		case <-ctx.Done():
 			return
 		}
+		s.ask()
+		timer.Reset(clock.AskAgainIn(s.clock().Margin))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
@@ -19,6 +20,19 @@ import (
 type peer struct {
 	*link.Conn
 	paces *paces
+	// pulsed is when it last sent a pulse or a heartbeat. It is nil until its first pulse, since builds of version 4 send none.
+	pulsed atomic.Pointer[time.Time]
+}
+
+func (p *peer) notePulse(m *wire.Message) {
+	if m.Ask || m.Heartbeat != nil && p.pulsed.Load() != nil {
+		p.pulsed.Store(new(time.Now()))
+	}
+}
+
+func (p *peer) silentFor(d time.Duration) bool {
+	pulsed := p.pulsed.Load()
+	return pulsed != nil && time.Since(*pulsed) > d
 }
 
 // Send encodes nothing, since the store's lock is what limits a shard's rate. It loses a message
@@ -53,7 +67,7 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 		s.serveBackup(ctx, conn)
 		return
 	}
-	p := &peer{conn, &s.paces}
+	p := &peer{Conn: conn, paces: &s.paces}
 	s.join(p)
 	defer s.part(p)
 	var replacing sync.WaitGroup
@@ -61,7 +75,8 @@ func (s *store) serve(ctx context.Context, conn *link.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	conn.ReceiveMessages(func(m *wire.Message) {
-		switch {
+		switch p.notePulse(m); {
+		case m.Ask:
 		case m.Request != nil && m.Request.Replace != nil && conn.Peer.Role == pki.Operator:
 			replacing.Go(func() { s.replace(ctx, p, m.Request) })
 		case m.Commit != nil:

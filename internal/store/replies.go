@@ -12,7 +12,7 @@ import (
 )
 
 // A small request can name a large order, and replies share their link with leases and work. So large
-// orders leave a store at a bounded rate for each token, and nothing else waits for them.
+// orders leave a store at a bounded rate, which tokens share equally, and nothing else waits for them.
 const (
 	// largeOrder is the size past which an order's bytes count.
 	largeOrder = 4 << 10
@@ -23,11 +23,47 @@ const (
 )
 
 // paces holds a rate for each token's writes, and for its reads. The zero value is ready, and it is safe for concurrent use.
-type paces struct{ byName sync.Map }
+type paces struct {
+	mu     sync.Mutex
+	byName map[string]*pace
+	// all keeps the bursts of many tokens from coming at once.
+	all *rate.Limiter
+}
 
-func (p *paces) of(name string) *rate.Limiter {
-	pace, _ := p.byName.LoadOrStore(name, rate.NewLimiter(largeRate, ledger.MaxReplyBytes))
-	return pace.(*rate.Limiter)
+type pace struct {
+	*rate.Limiter
+	askedAt time.Time
+}
+
+// reserve returns how long some bytes must wait, unless that is too long. Those who have asked lately share largeRate equally.
+func (p *paces) reserve(name string, size int, now time.Time) (delay time.Duration, granted bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.all == nil {
+		p.byName, p.all = map[string]*pace{}, rate.NewLimiter(largeRate, 2*ledger.MaxReplyBytes)
+	}
+	if p.byName[name] == nil {
+		p.byName[name] = &pace{Limiter: rate.NewLimiter(largeRate, ledger.MaxReplyBytes)}
+	}
+	own, asking := p.byName[name], 0
+	own.askedAt, size = now, min(size, own.Burst())
+	for _, other := range p.byName {
+		if now.Sub(other.askedAt) <= 2*largeDelay {
+			asking++
+		}
+	}
+	own.SetLimitAt(now, largeRate/rate.Limit(asking))
+	turn := own.ReserveN(now, size)
+	shared := turn
+	if turn.DelayFrom(now) == 0 { // One that waits is within its share.
+		shared = p.all.ReserveN(now, size)
+	}
+	if delay = shared.DelayFrom(now); delay > largeDelay {
+		if turn.CancelAt(now); shared != turn {
+			shared.CancelAt(now)
+		}
+	}
+	return delay, delay <= largeDelay
 }
 
 func largeBytes(o order.Redacted) int { return max(o.Msgsize()-largeOrder, 0) }
@@ -47,12 +83,9 @@ func (p *paces) paced(reply *wire.Reply, now time.Time) (*wire.Reply, time.Durat
 	if size == 0 {
 		return reply, 0
 	}
-	pace := p.of(reply.For)
-	turn := pace.ReserveN(now, min(size, pace.Burst()))
-	if delay := turn.DelayFrom(now); delay <= largeDelay {
+	if delay, granted := p.reserve(reply.For, size, now); granted {
 		return reply, delay
 	}
-	turn.CancelAt(now)
 	if reply.Results != nil {
 		return &wire.Reply{ID: reply.ID, Problem: wire.Indeterminate}, 0
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,25 @@ func TestAListingOfLargeOrdersIsSlowedAndNotRefused(t *testing.T) {
 		reply, delay := pace.paced(page, now)
 		if now = now.Add(delay); reply != page {
 			t.Fatalf("page %d was answered %+v", number, reply)
+		}
+	}
+}
+
+func TestManyTokensTogetherFillNoLinkAndStarveNoOther(t *testing.T) {
+	pace, began, large := new(paces), time.Now(), []order.Redacted{orderOf(1 << 20)}
+	var sent [32]int
+	for at := time.Duration(0); at < 30*time.Second; at += 10 * time.Millisecond {
+		for token := range 10 {
+			reply, delay := pace.paced(&wire.Reply{Orders: large, For: fmt.Sprint(token)}, began.Add(at))
+			sent[(at+delay)/time.Second] += len(reply.Orders)
+		}
+		if slices.Max(sent[:]) > 100 {
+			t.Fatalf("the MiB that leave in each second are %v", sent)
+		}
+		if at > 10*time.Second && at%time.Second == 0 {
+			if reply, delay := pace.paced(&wire.Reply{Orders: large, For: "modest"}, began.Add(at)); reply.Orders == nil || delay > 100*time.Millisecond {
+				t.Fatalf("after %s, a modest reader waits %s for %+v", at, delay, reply.Problem)
+			}
 		}
 	}
 }

@@ -25,6 +25,8 @@ const (
 	saverPoll  = 250 * time.Millisecond
 	// maxScans bounds the range reads that wait for a checkpoint.
 	maxScans = 1024
+	// diskPatience is how long one use of the disk may take before it counts as hanging. The largest checkpoint takes a few seconds.
+	diskPatience = 10 * time.Second
 )
 
 var errClosed = errors.New("the store's state could not be reopened")
@@ -33,6 +35,8 @@ var errClosed = errors.New("the store's state could not be reopened")
 type saver struct {
 	// mu is held while the disk is written or scanned, and is taken before the store's.
 	mu sync.Mutex
+	// usedSince is when the work under mu began, or nil.
+	usedSince atomic.Pointer[time.Time]
 	// written is the log index of the last checkpoint, and durable of the last that a crash would leave.
 	written uint64
 	durable atomic.Uint64
@@ -50,6 +54,8 @@ type saver struct {
 func (s *store) useDisk(work func() error) error {
 	s.saver.mu.Lock()
 	defer s.saver.mu.Unlock()
+	s.saver.usedSince.Store(new(time.Now()))
+	defer s.saver.usedSince.Store(nil)
 	if s.disk.closed {
 		s.saver.fail(errClosed)
 	}
@@ -59,6 +65,11 @@ func (s *store) useDisk(work func() error) error {
 		}
 	}
 	return context.Cause(s.saver.sound)
+}
+
+func (s *saver) hangs() bool {
+	since := s.usedSince.Load()
+	return since != nil && time.Since(*since) > diskPatience
 }
 
 type scan struct {

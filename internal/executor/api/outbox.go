@@ -19,7 +19,12 @@ const (
 	failureGap = 20 * time.Millisecond
 	// A receiver that has taken nothing for retryFor may be reached by another executor.
 	retryFor = 10 * time.Second
+	// scoutAfter is how long posts that hang may keep every untried letter from its turn.
+	scoutAfter = time.Second
 )
+
+// overloads are the statuses that may speak of the receiver and not of the letter. Zero is no answer.
+var overloads = []int{0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
 
 // letter is one message, and the number of its event.
 type letter struct {
@@ -40,6 +45,8 @@ type line struct {
 	takenThen int
 	// apart means that it is being posted outside the window, since its post may hang.
 	apart bool
+	// scout means that it was posted so because the window stood still.
+	scout bool
 }
 
 // receipt is what came of a post.
@@ -68,6 +75,8 @@ type outbox struct {
 	backlog uint64
 	// Nothing is posted before quietUntil, and nothing is retried before retryAt.
 	quietUntil, retryAt time.Time
+	// takenAt is when a letter was last taken, and scoutAt when the newest untried one may pass a full window.
+	takenAt, scoutAt time.Time
 	// failure is the last that may be the receiver's, which has taken nothing since failingSince.
 	failure      error
 	failingSince time.Time
@@ -123,8 +132,14 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	mayRetry := len(o.failed) > 0 && !now.Before(o.failed[0].due) && !now.Before(o.retryAt)
 	var first *line
 	switch {
-	case o.posting == postsAtOnce || o.posting-o.postingOwn >= o.window:
+	case o.posting == postsAtOnce:
 		return l, false
+	case o.posting-o.postingOwn >= o.window:
+		if len(o.fresh) == 0 || now.Before(o.scoutAt) || o.status == http.StatusTooManyRequests {
+			return l, false
+		}
+		first, o.fresh = o.fresh[len(o.fresh)-1], o.fresh[:len(o.fresh)-1]
+		first.scout = true
 	case mayRetry && o.postingOwn < postsAtOnce/2 && (!o.retriedLast || len(o.fresh) == 0):
 		first, o.failed, o.retriedLast = o.failed[0], o.failed[1:], true
 		o.retryAt = now.Add(failureGap)
@@ -136,7 +151,10 @@ func (o *outbox) next(now time.Time) (l letter, ok bool) {
 	default:
 		return l, false
 	}
-	if o.posting++; first.own {
+	if first.failure == nil || o.scoutAt.IsZero() {
+		o.scoutAt = now.Add(scoutAfter)
+	}
+	if o.posting++; first.own || first.scout {
 		o.postingOwn, first.apart = o.postingOwn+1, true
 	}
 	return first.letters[0], true
@@ -149,7 +167,7 @@ func (o *outbox) note(r receipt, now time.Time) {
 			for _, l := range o.lines {
 				l.own = l.failure != nil
 			}
-			o.failure = nil
+			o.failure, o.takenAt = nil, now
 		}
 		return
 	}
@@ -158,8 +176,12 @@ func (o *outbox) note(r receipt, now time.Time) {
 		o.postingOwn, l.apart = o.postingOwn-1, false
 	}
 	if r.err == nil {
+		if o.takenAt = now; l.scout {
+			o.scoutAt = now // The next newest is likely to be taken too.
+		}
 		o.taken(l, r)
 	} else {
+		l.scout = false
 		o.refused(l, r, now)
 	}
 }
@@ -197,6 +219,11 @@ func (o *outbox) refused(l *line, r receipt, now time.Time) {
 	}
 	if o.failure == nil {
 		o.failingSince = now
+	}
+	// A receiver that has just taken one letter, and refuses another with no sign of overload, is sent no less for it.
+	if now.Sub(o.takenAt) < retryFor && !slices.Contains(overloads, r.status) {
+		o.failure, o.status, o.window = l.failure, r.status, min(o.window+1, postsAtOnce)
+		return
 	}
 	if o.failure, o.status, o.window = l.failure, r.status, max(o.window-1, 1); limited || r.status == 0 {
 		o.window = max(o.window/2, 1)

@@ -89,10 +89,11 @@ func TestSoundEventsAreTakenInTimeBesideAReceiversFaults(t *testing.T) {
 			}
 			return http.StatusOK, 200 * ms
 		}},
-		"one key in 20 is refused": {arrivals: steadily(8000, 0, 5*ms), within: 43 * time.Second, refused: func(n uint64) bool { return n%20 == 0 }, status: 500, took: 20 * ms},
-		"a run of 1,000":           {arrivals: runOf(1000), within: 45 * time.Second, refused: func(n uint64) bool { return n <= 1000 }, status: 500, took: ms},
-		"a run of 3,000":           {arrivals: runOf(3000), within: 150 * time.Second, refused: func(n uint64) bool { return n <= 3000 }, status: 500, took: ms},
-		"two keys hang":            {arrivals: runOf(2), within: 70 * time.Second, refused: func(n uint64) bool { return n <= 2 }, took: postTimeout},
+		"one key in 20 is refused":      {arrivals: steadily(8000, 0, 5*ms), within: 43 * time.Second, refused: func(n uint64) bool { return n%20 == 0 }, status: 500, took: 20 * ms},
+		"a run of 1,000":                {arrivals: runOf(1000), within: 45 * time.Second, refused: func(n uint64) bool { return n <= 1000 }, status: 500, took: ms},
+		"a run of 3,000":                {arrivals: runOf(3000), within: 150 * time.Second, refused: func(n uint64) bool { return n <= 3000 }, status: 500, took: ms},
+		"100 keys a second are refused": {arrivals: steadily(12_000, 0, 10*ms), within: 125 * time.Second, refused: func(n uint64) bool { return n%100 != 0 }, status: 500, took: 20 * ms},
+		"two keys hang":                 {arrivals: runOf(2), within: 70 * time.Second, refused: func(n uint64) bool { return n <= 2 }, took: postTimeout},
 	} {
 		refused := func(n uint64) bool { return c.refused != nil && c.refused(n) }
 		taken := courierFor(c.within, c.arrivals, func(l letter, at time.Duration) (int, time.Duration) {
@@ -115,8 +116,7 @@ func TestSoundEventsAreTakenInTimeBesideAReceiversFaults(t *testing.T) {
 	}
 }
 
-func TestOpenBug65SoundEventsAreTakenBesideManyKeysWhosePostsHang(t *testing.T) {
-	knownbug.Expect(t, 65)
+func TestSoundEventsAreTakenBesideManyKeysWhosePostsHang(t *testing.T) {
 	const hanging, sound = 200, 20
 	taken := courierFor(100*time.Second, append(steadily(hanging, 0, 0), steadily(sound, 30*time.Second, time.Second)...), func(l letter, _ time.Duration) (int, time.Duration) {
 		if l.number <= hanging {
@@ -125,6 +125,21 @@ func TestOpenBug65SoundEventsAreTakenBesideManyKeysWhosePostsHang(t *testing.T) 
 		return http.StatusOK, time.Millisecond
 	})
 	for n := uint64(hanging + 1); n <= hanging+sound; n++ {
+		if !taken[n] {
+			t.Fatalf("event %d was not taken within 100 s", n)
+		}
+	}
+}
+
+func TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang(t *testing.T) {
+	knownbug.Expect(t, 65)
+	taken := courierFor(100*time.Second, steadily(3000, 0, 20*time.Millisecond), func(l letter, _ time.Duration) (int, time.Duration) {
+		if l.number%50 != 0 {
+			return 0, postTimeout
+		}
+		return http.StatusOK, time.Millisecond
+	})
+	for n := uint64(50); n <= 3000; n += 50 {
 		if !taken[n] {
 			t.Fatalf("event %d was not taken within 100 s", n)
 		}

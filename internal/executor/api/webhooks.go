@@ -124,7 +124,7 @@ func (c *courier) hold(ctx context.Context, turn *wire.Reply) (through uint64, e
 		if box.hopeless {
 			end(cmp.Or(box.failure, errors.New("the receiver refused an event that it had taken")))
 		}
-		if len(box.failed) > 0 {
+		if len(box.failed) > 0 || len(box.fresh) > 0 {
 			retryDue.Reset(failureGap / 4)
 		}
 		room := pages

@@ -39,6 +39,7 @@ type Shard struct {
 	members map[string]context.CancelFunc
 	// configured holds the addresses in the file that are being dialled.
 	configured map[string]string
+	conns      map[*link.Conn]struct{}
 	leader     *link.Conn
 	term       uint64
 	// changed is closed when leader changes, and since is when it last did.
@@ -54,7 +55,7 @@ func newShard(node *config.Node, number int, listen Listener) *Shard {
 	return &Shard{
 		Number: number, node: node, listen: listen, since: time.Now(), changed: make(chan struct{}),
 		role: pki.IdentityOf(node.TLS.Certificates[0].Leaf).Role, witness: witness.NewMemory(),
-		members: map[string]context.CancelFunc{}, configured: map[string]string{}, waiting: map[uint64]chan *wire.Reply{},
+		members: map[string]context.CancelFunc{}, configured: map[string]string{}, conns: map[*link.Conn]struct{}{}, waiting: map[uint64]chan *wire.Reply{},
 	}
 }
 
@@ -72,12 +73,31 @@ func (s *Shard) LeaderSince() time.Time {
 	return s.since
 }
 
-// Beat sends the leader a heartbeat, and fills in its Deaf.
+// Beat sends the leader a heartbeat, and fills in its Deaf. The other stores get a pulse, by which they know whether they would be better leaders.
 func (s *Shard) Beat(beat wire.Heartbeat) {
 	s.delivering.Lock()
 	beat.Deaf = time.Since(s.heardAt) > s.node.Cluster.Tuning.Lease
 	s.delivering.Unlock()
 	s.Send(&wire.Message{Heartbeat: &beat})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for conn := range s.conns {
+		if conn != s.leader && conn.Version >= 5 {
+			_ = conn.SendMessage(&wire.Message{Ask: true}) // A lost one is the news.
+		}
+	}
+}
+
+// track adds a connection to those that get pulses, until the returned function is called.
+func (s *Shard) track(conn *link.Conn) (forget func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conns[conn] = struct{}{}
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.conns, conn)
+	}
 }
 
 // Send queues a message for the leader, and reports whether there is one.
@@ -231,6 +251,7 @@ func (s *Shard) dial(ctx context.Context, member wire.Member) {
 		peer := pki.Identity{Name: member.Name, Role: pki.Store}
 		link.Maintain(dialing, s.node.Log, s.node.TLS, member.Address, peer, func(conn *link.Conn) {
 			s.testify(conn)
+			defer s.track(conn)()
 			conn.ReceiveMessages(func(m *wire.Message) { s.receive(ctx, conn, m) })
 			s.announce(ctx, conn, &wire.Leader{})
 		})

@@ -34,31 +34,33 @@ func HandicapOf(peers iter.Seq[pki.Identity], diskFull bool) wire.Handicap {
 	return wire.NoHandicap
 }
 
-// cutFrom reports whether several nodes of a role are connected, and each has been silent for a lease or cannot hear this
-// leader. It is then likely the leader that is cut off, and their connections would take seconds more to close.
-func (l *Leader) cutFrom(role pki.Role) bool {
-	lost, lease := 0, l.cfg.Tuning.Lease
+// cutFrom counts the connected nodes of a role, if each has been silent for a lease or cannot hear this leader. Their connections
+// would take seconds more to close. If they have failed themselves, the other voters have said that they do not hear them either.
+func (l *Leader) cutFrom(role pki.Role) (lost int) {
+	lease := l.cfg.Tuning.Lease
 	for _, s := range l.sessions {
 		if s.Role != role || s.pulse == nil {
 			continue
 		}
 		// A leader that has stood still said nothing, so nobody could hear it.
 		if deaf := s.pulse.Deaf && l.lastTick-l.wokeAt > lease; !deaf && l.lastTick-s.heard <= lease {
-			return false
+			return 0
 		}
 		lost++
 	}
-	return lost > 1
+	return lost
 }
 
 // Heir names the voter that should lead instead, and says why, or returns "". The host asks many times a
 // second. Leadership only ever moves to a lesser handicap, so voters that are as badly off do not pass it around.
 func (l *Leader) Heir(own wire.Handicap, now Clock) (heir, why string) {
-	if own != wire.Unreached {
+	lost := max(l.cutFrom(pki.Executor), l.cutFrom(pki.Signer))
+	if own != wire.Unreached && lost == 0 {
 		l.reachedAt = now.Monotonic
 	}
-	sure := own == wire.LowDisk || now.Monotonic-l.reachedAt >= handOverAfter
-	if l.cutFrom(pki.Executor) || l.cutFrom(pki.Signer) {
+	unreachedFor := now.Monotonic - l.reachedAt
+	sure := own == wire.LowDisk || unreachedFor >= handOverAfter
+	if lost > 1 || lost == 1 && unreachedFor >= l.cfg.Tuning.Lease { // One that wakes from a pause says at first that it hears nothing.
 		own, sure = wire.Unreached, true
 	}
 	if !sure || now.Monotonic-l.began.Monotonic < handOverAfter {

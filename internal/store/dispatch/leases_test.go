@@ -129,8 +129,12 @@ func TestALeaderThatHearsNoneOfItsExecutorsHandsOver(t *testing.T) {
 		name      string
 		executors int
 		oneSpeaks bool
+		follower  wire.Handicap
 		want      string
-	}{{"all are silent", 2, false, "fitter"}, {"one is heard", 2, true, ""}, {"the only one may be at fault", 1, false, ""}} {
+	}{
+		{"all are silent", 2, false, wire.NoHandicap, "fitter"}, {"one is heard", 2, true, wire.NoHandicap, ""},
+		{"the only one is at fault", 1, false, wire.Unreached, ""}, {"the only one reaches another", 1, false, wire.NoHandicap, "fitter"},
+	} {
 		fitter := wire.StoreView{Member: wire.Member{Name: "fitter"}, Healthy: true, Match: math.MaxUint64}
 		s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}, lease: 400 * time.Millisecond, stores: []wire.StoreView{fitter}}
 		s.restart(t)
@@ -144,7 +148,7 @@ func TestALeaderThatHearsNoneOfItsExecutorsHandsOver(t *testing.T) {
 				s.Receive(s.executor, beat, s.now)
 			}
 		}
-		s.Reported(pki.Identity{Name: "fitter", Role: pki.Store}, &wire.Report{Wall: s.now.Wall}, s.now)
+		s.Reported(pki.Identity{Name: "fitter", Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Handicap: c.follower}, s.now)
 		if heir, _ := s.Heir(wire.NoHandicap, s.now); heir != c.want {
 			t.Errorf("%s: the heir is %q, want %q", c.name, heir, c.want)
 		}
@@ -183,6 +187,7 @@ func TestALeaderThatIsCutFromItsSignersHandsOver(t *testing.T) {
 			}
 		}
 		s.pass(t, c.last)
+		s.Receive(s.executor, &wire.Message{Heartbeat: heard}, s.now)
 		s.Reported(pki.Identity{Name: "fitter", Role: pki.Store}, &wire.Report{Wall: s.now.Wall}, s.now)
 		if heir, _ := s.Heir(wire.NoHandicap, s.now); heir != c.want {
 			t.Errorf("%s: the heir is %q, want %q", c.name, heir, c.want)

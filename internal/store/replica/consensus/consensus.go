@@ -117,17 +117,21 @@ type Header struct {
 	Sender, Receiver Incarnation
 }
 
-// Message passes between two nodes. One of its last five fields is set.
+// Message passes between two nodes. One of its last six fields is set.
 type Message struct {
 	From, To ID
 	// Boot is for the sender's owner. If several processes of To are connected, it picks the one to send to.
 	Boot uint64
 	Header
+	// via is the node that passed it on, if one did.
+	via ID
 
 	Raft    *pb.Message
 	Ask     *Ask
 	Report  *Report
 	Backoff *Backoff
+	// Relayed is an Ask or a Report between two nodes that do not reach each other.
+	Relayed *Message `json:",omitempty"`
 	// NeedsSnapshot is for the sender's owner, who sends the machine's state to To: see DescribeSnapshot.
 	NeedsSnapshot bool
 }

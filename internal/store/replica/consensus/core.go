@@ -48,6 +48,7 @@ type conflict struct {
 
 type peer struct {
 	heardAt    int
+	relayedAt  int // when it was last heard through another node
 	answeredAt int // when it last replied to this node as its leader
 	// probe lets one empty append through. Raft finds lost messages that way.
 	probe      bool
@@ -118,12 +119,17 @@ func (c *Core) send(m Message) {
 	m.From = c.id
 	m.Header = Header{Generation: c.Roster().Generation, Sender: c.identity.self, Receiver: c.log.Incarnations.of(m.To)}
 	m.Boot = cmp.Or(m.Boot, m.Receiver.Boot)
+	if via := m.via; via != 0 {
+		m.via = 0
+		c.send(Message{To: via, Relayed: &m})
+		return
+	}
 	c.outbox = append(c.outbox, m)
 }
 
 // reply answers the very process that sent m.
 func (c *Core) reply(m Message, r *Report) {
-	c.send(Message{To: m.From, Boot: m.Sender.Boot, Report: r})
+	c.send(Message{To: m.From, Boot: m.Sender.Boot, via: m.via, Report: r})
 }
 
 // Tick advances time. The owner leaves out time spent descheduled, which says nothing about the leader.
@@ -156,8 +162,14 @@ func (c *Core) Receive(m Message) {
 	if c.advance(); !admitted {
 		return
 	}
-	c.peer(m.From).heardAt = c.now
+	if m.via == 0 {
+		c.peer(m.From).heardAt = c.now
+	} else {
+		c.peer(m.From).relayedAt = c.now
+	}
 	switch {
+	case m.Relayed != nil:
+		c.onRelayed(m.From, *m.Relayed)
 	case m.Report != nil:
 		c.onReport(m.Sender, m.Report)
 	case len(c.log.Roster.Removed) > 0 && c.log.Roster.removed(m.From):
@@ -169,8 +181,9 @@ func (c *Core) Receive(m Message) {
 	case m.Raft != nil && c.raft != nil && m.Raft.GetFrom() == m.From:
 		c.step(m.Raft)
 	}
-	c.advance()
-	c.hearDeposed(m.From)
+	if c.advance(); m.via == 0 {
+		c.hearDeposed(m.From)
+	}
 }
 
 func (c *Core) step(m *pb.Message) {
@@ -209,7 +222,7 @@ func (c *Core) step(m *pb.Message) {
 func (c *Core) peer(id ID) *peer {
 	p := c.peers[id]
 	if p == nil {
-		p = &peer{heardAt: -c.longestTimeout()}
+		p = &peer{heardAt: -c.longestTimeout(), relayedAt: -c.longestTimeout()}
 		c.peers[id] = p
 	}
 	return p

@@ -71,9 +71,10 @@ func (c *Core) shutGate() {
 	c.gate = gate{nonce: c.rand.Uint64() | 1, since: c.now, reports: map[ID]report{}, roster: roster}
 }
 
-func (c *Core) ask(id ID) {
-	ask := &Ask{Nonce: c.gate.nonce, Incarnations: c.log.Incarnations, Commit: c.log.committed(), Conflict: errors.Is(c.obstacle, ErrConflict)}
-	c.send(Message{To: id, Ask: ask})
+func (c *Core) ask(id ID) { c.send(Message{To: id, Ask: c.question()}) }
+
+func (c *Core) question() *Ask {
+	return &Ask{Nonce: c.gate.nonce, Incarnations: c.log.Incarnations, Commit: c.log.committed(), Conflict: errors.Is(c.obstacle, ErrConflict)}
 }
 
 func (c *Core) askAll() {
@@ -101,6 +102,7 @@ func (c *Core) tickGate() {
 		_, _ = c.leaveOutMissing(Absent) // With too few reports, the wait goes on.
 	}
 	c.askAll()
+	c.askAround()
 }
 
 func (c *Core) report(nonce uint64) *Report {

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 func TestAVoterWhoseDiskHangsDoesNotKeepFourOthersOut(t *testing.T) {
@@ -27,17 +25,18 @@ func TestAVoterWhoseDiskHangsDoesNotKeepFourOthersOut(t *testing.T) {
 	}
 }
 
-func TestOpenBug61FourOfFiveOpenBesideOneDeadLink(t *testing.T) {
-	knownbug.Expect(t, 61)
-	w, nodes := outage(t, 1)
-	start(nodes[1:]...)
-	a, b := nodes[1], nodes[2]
-	took := w.until(3*testAbsence, func() bool {
-		w.packets = slices.DeleteFunc(w.packets, func(p packet) bool { return p.from == a && p.to == b || p.from == b && p.to == a })
-		return w.leader() != nil
-	})
-	if took < 0 {
-		t.Error("no leader")
+func TestFourOfFiveOpenBesideOneDeadLink(t *testing.T) {
+	for seed := range uint64(20) {
+		w, nodes := outage(t, seed)
+		start(nodes[1:]...)
+		a, b := nodes[1], nodes[2]
+		took := w.until(3*testAbsence, func() bool {
+			w.packets = slices.DeleteFunc(w.packets, func(p packet) bool { return p.from == a && p.to == b || p.from == b && p.to == a })
+			return w.leader() != nil
+		})
+		if took < 0 {
+			t.Errorf("seed %d: no leader", seed)
+		}
 	}
 }
 

@@ -109,7 +109,7 @@ func (c *Core) leaveOutMissing(standing Standing) (absent []string, err error) {
 		case id == c.id:
 		case c.live(id) && reported && r.Leading:
 			return nil, fmt.Errorf("%s leads the shard", name)
-		case !c.live(id):
+		case !c.live(id) && !c.heardAround(id):
 			delete(c.gate.reports, id) // It could not report again.
 		}
 	}

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestOpenBug60ALeaderThatIsCutFromItsOnlySignerHandsOver(t *testing.T) {
-	knownbug.Expect(t, 60)
+func TestALeaderThatIsCutFromItsOnlySignerHandsOver(t *testing.T) {
 	s, signer := withVoters(t, "a"), &peer{}
 	s.replicate(t, 2*time.Second, 0)
 	s.Connect(signer, pki.Identity{Name: "only", Role: pki.Signer})
