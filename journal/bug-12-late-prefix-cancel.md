@@ -29,9 +29,17 @@ Both new clients cancelled 30 of 30 on a cluster of the last release, and so did
 - A request with no position, as released clients send. No fix exists. Take a client that cancels, gets 200, places a stop, and then either cancels again or has its first call's other try arrive. Released clients send no time, number or key with a try,
   and a proxy can deliver it on a new connection, so the executor gets the same bytes at the same moment in both histories. One needs the stop cancelled, and the other spared. Refusing the second request would leave a released client's deliberate cancellation undone, and its stop would trade.
   `TestOpenBug12ALateCancellationWithoutAPositionSparesLaterOrders`.
-- A recovery's steps name no generation. A `begin` that is held up until after the `resume` halts the shard again, and by reading a held `resume` or `release` can act later than its call. There was no attempt yet. `TestOpenBug12ALateTryBeginsNoSecondRecovery`.
 
 **A position from before a restore.** Another independent tester, a model, sent one again after a recovery, and it cancelled a newer order, since IDs are used again. A position now has each shard's generation,
 and with another it cancels nothing and gets 504 `recovering`. `TestAPositionFromBeforeARestoreCancelsNothing` was written after the fix.
 
 On processes, that last case and its control passed.
+
+## A recovery's steps
+
+A `begin` that was held up until after the `resume` halted the shard again, and a held `resume` or `release` could act later than its call.
+From version 5 the client first reads a position, which has each shard's generation and a count of steps, and sends it with every try. The first try that arrives moves the count, even if it is refused, so no other acts.
+The generation alone was not enough: a `begin` during a recovery does nothing, and its late try then finds the same generation after the end.
+
+`TestALateTryOfARecoverysStepDoesNothing` failed before the fix, against a scripted store, and now has a real ledger. `TestAReleaseThatWasRefusedDoesNotActLater` was written with the fix.
+**Cost.** One more round trip, for which every shard must answer. A plain request without a position is as before.
