@@ -34,6 +34,21 @@ The extra read moved the simulation's random stream, and one scenario on 12 s bl
 **On real processes.** All 200 short-lived orders confirm. Beside the blocks that take nothing, the tip rose from 0.002 to 0.0125 gwei at most, and the chain never stopped. Both controls pass.
 
 **Cost.** One more RPC call every 2 s for each chain and shard. A steady stream of short-lived orders keeps an echoed suggestion from falling. A true floor that rises again is learnt up to 15 s later, and meanwhile each call needs a raise.
-If miners want more than the endpoints suggest, an order that expires before a raise is still lost.
 
-**Still open.** `TestOpenBug35AShortLivedOrderIsMinedWhereMinersWantMoreThanNodesSuggest` is expected to fail. Where miners want 20 times the suggested tip, orders that live for 2 s teach no floor, and the eleventh in a row still expires. There was no time to attempt a fix.
+## Where miners want more than the endpoints suggest
+
+Orders that expired before their first raise taught no floor, so each was lost like the last.
+
+Now the leader raises the offer itself (`schedule/hurry.go`). If blocks with room take no call of ours for a quarter of a short-lived order's life, and for two blocks, the offer is multiplied by four, and lanes follow it as they follow any market.
+That is bounded at 64 times, since blocks that take nothing look the same. It falls again step by step.
+
+Two first versions lost orders. One refused to rise for 15 s after a first offer had been mined, and so lost an order whenever a learnt floor lapsed. Such a proof now only doubles the first wait.
+The other let the offer fall while a learnt floor hid that it was too low. It now falls only while there is no such floor, and four times as slowly after a fall that had to be undone.
+
+`TestAShortLivedOrderIsMinedWhereMinersWantMoreThanNodesSuggest` and `TestNoShortLivedOrderIsLostWhileTheMinersFloorIsLearntAndForgotten` fail without the fix. `TestAShortLivedOrdersTipIsBoundedWhileBlocksTakeNothingAndThenFalls` guards the other side.
+
+**On real processes** miners of chain 9003 wanted 30 times the suggestion, and orders lived for 4 s. The build before lost 30 of 30. In two runs of 60 this one lost 1 and 3: the first, and some that met a fall. The control lost none. The two earlier cases still pass.
+
+**Cost, and what stays open.** A short-lived order that waits by chance can pay up to 64 times the suggested tip, within its own limit, and so can others meanwhile.
+A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, or a new leader, which starts from the suggestion again.
+Offering the most at once would save them, and overpay on every chain whose endpoints are right. `TestOpenBug35TheFirstOrderToMeetAHiddenFloorIsMinedInAFewBlocks` shows it.

@@ -46,10 +46,7 @@ type Chain struct {
 	// offered are the prices for the next block. They have only risen since pricedAt.
 	offered  wire.Prices
 	pricedAt time.Duration
-	// suggested is the endpoints' tip. It counts until hurriedUntil, and hurried says whether that is still to come.
-	suggested    uint64
-	hurriedUntil time.Duration
-	hurried      bool
+	hurry    hurry
 	pacing
 }
 
@@ -93,11 +90,12 @@ func (c *Chain) ready() (count int) {
 func (c *Chain) Empty() bool { return c.ready()+c.out+c.forBlock.Len()+c.forPrice.Len() == 0 }
 
 // mined learns from a slot that a new block has used.
-func (c *Chain) mined(o *order.Order) {
+func (c *Chain) mined(o *order.Order, now time.Duration) {
 	c.meter.ownGas += float64(o.Inclusion.GasUsed)
 	if outcome := o.Inclusion.Outcome; outcome == order.CallSucceeded || outcome == order.CallReverted {
 		c.functions.mined(o)
 		c.floor.mined(o, &c.market)
+		c.hurry.mined(o, now)
 	}
 }
 
@@ -154,17 +152,10 @@ func (s *Scheduler) noteIdling(c *Chain) bool {
 }
 
 func (c *Chain) priceAnew(now time.Duration) {
-	c.offered, c.pricedAt, c.hurried = wire.Prices{}, now, now < c.hurriedUntil
+	c.offered, c.pricedAt = wire.Prices{}, now
+	c.hurry.review(&c.market, now)
 	c.floor.conclude(&c.market, now)
 	c.reprice(c.survey())
-}
-
-// noteHurry looks for a due order that would expire before a raise could show what miners want.
-func (c *Chain) noteHurry(now Clock) {
-	needed := timeToRaise(c.profile)
-	if first, ok := c.deadlines.Min(); ok && first.at.Sub(now.Wall) < needed {
-		c.hurriedUntil, c.hurried = now.Monotonic+needed, true
-	}
 }
 
 // reprice raises the tips to what the gas that we now want needs.
@@ -174,9 +165,7 @@ func (c *Chain) reprice(u usage) {
 	}
 	c.market.ceiling, c.market.spared = c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call, c.hadUrgent
 	prices := c.market.prices(c.inSight(u))
-	if c.hurried && (!c.market.full() || c.market.idle) { // A full block has shown the real tip.
-		prices.Suggested = c.suggested
-	}
+	prices.Suggested = c.hurry.offer(&c.market)
 	if prices.Tip[order.Normal] < c.offered.Tip[order.Normal] { // It has had to beat a bid.
 		prices.Enough = 0
 	}
@@ -192,7 +181,7 @@ func (c *Chain) inSight(u usage) float64 {
 }
 
 // Suggest takes the tip that the chain's endpoints suggest.
-func (c *Chain) Suggest(tip uint64) { c.suggested = tip }
+func (c *Chain) Suggest(tip uint64) { c.hurry.suggested = tip }
 
 // Prices returns what the chain's lanes are to offer.
 func (c *Chain) Prices() wire.Prices { return c.offered }

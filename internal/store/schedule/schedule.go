@@ -140,7 +140,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 		return
 	}
 	if old.State == order.Sent && o.State != order.Sent && o.Inclusion != nil && o.Adoption == nil {
-		s.Chain(o.Spec.ChainID).mined(o)
+		s.Chain(o.Spec.ChainID).mined(o, now.Monotonic)
 	}
 	s.reviewDoomed(old, o)
 	s.groupsChanged(old, o)
@@ -152,6 +152,7 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 		fetchTickets(b.tickets) // The others follow.
 	}
 	c.accepted.note(o)
+	c.hurry.signed(o, &c.market, s.now)
 	t.tag.gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
 	if t.batch != nil {
 		t.batch.gas -= t.expected
