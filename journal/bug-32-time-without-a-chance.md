@@ -67,9 +67,13 @@ The call and the probe each go alone, since a gateway may refuse a whole request
 **Cost.** An outage of sends alone that lasts 2 s costs each busy lane one no-op. Before version 5 the ledger takes no probe, so a refused call waits for its expiry until `kestrel upgrade` has run.
 **My first version** also signed a probe when the whole link was cut, which `TestATakeoverChecksAgainBeforeItResends` noticed. The 2 s now count only while reads are answered.
 
+## A contract that endpoints refuse to read
+
+Where they refused the only contract that signed orders had called, the lane took that for an outage. If every lane was stuck so, no other call was ever signed, and orders for other contracts waited for good.
+A stuck lane is now also given an unsigned order that has fallen due for another contract. `TestAnUnreadableContractHoldsNoOrderOfAnother` shows it.
+On real processes, with one key, such an order was still queued after 105 s before, and confirmed after 33 s now. A new leader knows only of the orders that fall due in its term.
+
 ## Still open
 
-- Where the endpoints refuse the only contract that any recent order has called, the lane waits, where it used to give the call up after about 40 s. The tester's case of that still shows a gap of 100 s.
-  I left it so on purpose: every call shares that trouble, and giving them up is this bug.
-
-`TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked` shows that gap, and is expected to fail.
+If no order for any other contract is at hand, the gap stays. No rule can close it and still lose no call to an outage: the lane gets exactly the answers of the case "no call can be run" in
+`TestTimeInWhichALaneCannotActCostsNoCall`, which must lose nothing. The gap then holds up only orders that could not be checked either. `TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked` is expected to fail.

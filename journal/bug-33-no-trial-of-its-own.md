@@ -27,8 +27,24 @@ The one-block trial still loses the first sound call behind a long line if a bui
 **Still open.** A whole line of ignored calls on 12 s blocks outlasts the 60 s. [No rule can clear it and spare sound calls](slot-decision.md#with-12-s-blocks), since a block reveals one call and there are five.
 `TestOpenBug33ALineOfIgnoredCallsOnSlowBlocksIsClearedInTime` is expected to fail.
 
-**Also open, and new since the release:** a line of calls that a new policy forbids, or whose checks cannot be read, is cleared one by one. An independent tester, a model, saw about 55 of 120 cleared in 60 s with 250 ms blocks, where the release took 50 to 52 s for all.
-By its reading, a later call is barred only once its own bump is refused, and the deleted rule hid that. That rule lost sound orders, so it stays deleted, and there was no time for another. `TestOpenBug33ALineOfForbiddenCallsIsClearedTogether` is expected to fail.
+## A line of forbidden or unreadable calls
+
+Deleting the rule made such a line slow. An independent tester, a model, saw about 55 of 120 cleared in 60 s with 250 ms blocks, where the release took 50 to 52 s for all.
+
+| Cause | Now |
+|---|---|
+| A call that needed no bump was first tried in its turn. | Once the first call has been shut out of a raise for 5 s, every call behind it is offered one. Those that signers or endpoints shut out too get their no-ops with it. |
+| A refused or unread call rested for a second, so the first four took every check. | They take turns, and one refusal bars every call of that function. |
+| A stuck lane got another lane's call to compare with only at the next block, which cost one of 12 s. | It gets it at once. |
+
+A call whose check merely fails before its turn is not cleared with them, since it may rest on a call ahead.
+`TestALineOfBarredCallsIsClearedTogether` failed first in 8 of 12 cases, as did `TestOneRefusalBarsEveryCallOfThatFunction` and `TestSoundCallsInALineOfBarredOnesRun`.
+On real processes, 120 unreadable calls took 33 s, and 120 forbidden ones 26 s. With one shunned call, the other 119 confirmed.
+
+**Cost.** Sound calls behind a shut one pay twice the market's tip. A shut call behind it is given up although a pool may hold it, and miners might have taken it.
+
+**Still open:** a line of calls whose checks each run out of time. A lane makes one check at a time, and needs two of each call alone, so 60 s clear about 22.
+Checks side by side would mend it, but they would slow the endpoint by which the lane tells an outage, and I did not build that. `TestOpenBug33ALineOfCallsWhoseChecksAllTimeOutIsClearedTogether` is expected to fail.
 
 **Two tests are still looser than they need be,** as the same tester found. `timeGaps` restarts the clock for any `unincludable` no-op while miners shun, without asking whether that call was the shunned one.
 `TestAnOrdersOwnMaxFee` gives its third call 48 s more than the first two, though a low `max_fee` is a known obstacle, and such calls should be cleared together. Neither has been tightened.

@@ -29,6 +29,8 @@ type Progress struct {
 	Stranded []order.Nonce
 	// Sample is the call that the chain's lanes last signed. Only a stuck lane is told, to compare its own checks with.
 	Sample *order.Order
+	// Due is an unsigned order for another contract than the lane's first slot calls, with the same use. Where every lane is stuck, none is signed.
+	Due *order.Order
 }
 
 // Stall is how long blocks have skipped a lane. The stores keep it, so that a takeover neither restarts

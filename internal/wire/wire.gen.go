@@ -6986,8 +6986,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -7042,6 +7042,15 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Sample.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Sample")
+			return
+		}
+	}
+	if z.Due == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Due.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Due")
 			return
 		}
 	}
@@ -7225,6 +7234,25 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Due = nil
+		} else {
+			if z.Due == nil {
+				z.Due = new(order.Order)
+			}
+			bts, err = z.Due.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Due")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7265,6 +7293,11 @@ func (z *Progress) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Sample.Msgsize()
+	}
+	if z.Due == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Due.Msgsize()
 	}
 	return
 }

@@ -14,10 +14,9 @@ import (
 // control checks another call when a signed call's check comes to nothing. Trouble that others
 // share is an outage, and is waited out. Trouble that they do not share is the call's own obstacle.
 type control struct {
-	// id is the read in flight, or zero. The last began at began, and worked means that all of it was answered in time.
-	id     uint64
-	began  time.Duration
-	worked bool
+	// id is the read in flight, or zero, which began at began. workedAt is when the last to end began, if all of it was answered in time, and otherwise zero.
+	id              uint64
+	began, workedAt time.Duration
 	// other is the call that it checks, for as long as that works. turn chooses the next.
 	other *order.Order
 	turn  int
@@ -37,8 +36,8 @@ func (l *Lane) noteUnread(s *openSlot, answers []chain.Answer, alone bool) {
 		s.unreadAt = 0
 		return
 	}
-	if s.unreadAt != 0 && c.worked && c.began >= s.unreadAt {
-		s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "the endpoints give no agreed verdict on its check, and do on other calls"}
+	if s.unreadAt != 0 && c.workedAt >= s.unreadAt {
+		s.Shut, s.Barred = true, &order.Failure{Reason: order.Unincludable, Detail: "the endpoints give no agreed verdict on its check, and do on other calls"}
 	}
 	if s.unreadAt = l.now; c.id == 0 && l.head.BlockRef != (order.BlockRef{}) { // The head may have ceased to be current meanwhile.
 		c.begin(l, s)
@@ -57,30 +56,35 @@ func (l *Lane) noteVerdict(s *openSlot, result *check.Result) {
 
 // begin reads the check of a call other than s, if the lane knows one, and simulates a no-op.
 func (c *control) begin(l *Lane, s *openSlot) {
-	others := []*order.Order{l.view.Progress.Sample, l.line.Previous()}
+	others := []*order.Order{l.view.Progress.Sample, l.view.Progress.Due, l.line.Previous()}
 	for open := range l.unmined(s.Order.Nonce + 1) {
 		if others = append(others, open.Order); len(others) == maxControls {
 			break
 		}
 	}
-	others = slices.DeleteFunc(others, func(o *order.Order) bool { return o == nil || o.ID == s.Order.ID || o.DearestCall() == nil })
-	if (!c.worked || c.other == nil || c.other.ID == s.Order.ID) && len(others) > 0 {
+	others = slices.DeleteFunc(others, func(o *order.Order) bool { return o == nil || o.ID == s.Order.ID || o.FillsFence() })
+	if (c.workedAt == 0 || c.other == nil || c.other.ID == s.Order.ID) && len(others) > 0 {
 		c.other, c.turn = others[c.turn%len(others)], c.turn+1
 	}
 	var plan check.Plan
 	signer := l.state.ID.Signer
 	plan.Order(&order.Spec{Call: order.Call{To: signer}}, signer, l.view.NoopGas, nil)
 	if c.other != nil {
-		spec := *asSigned(c.other)
+		spec, gas := *asSigned(c.other), c.other.Spec.GasLimit
+		if call := c.other.DearestCall(); call != nil {
+			gas = call.Fees.Gas
+		}
 		spec.SkipSimulate = false
-		plan.Order(&spec, signer, c.other.DearestCall().Fees.Gas, nil)
+		plan.Order(&spec, signer, gas, nil)
 	}
-	c.id, c.began, c.worked = l.nextID(), l.now, false
+	c.id, c.began = l.nextID(), l.now
 	l.world.Read(c.id, l.head.BlockRef, plan.Queries)
 }
 
 func (c *control) answered(l *Lane, answers []chain.Answer) {
 	unknown := slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown || a.Short })
 	// Endpoints that only just make the time would miss it for any call now and then.
-	c.id, c.worked = 0, !unknown && l.now-c.began < l.cfg.MaxCheckAge/2
+	if c.id, c.workedAt = 0, 0; !unknown && l.now-c.began < l.cfg.MaxCheckAge/2 {
+		c.workedAt = c.began
+	}
 }

@@ -45,13 +45,10 @@ func TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked(t *testing.T) {
 	}
 }
 
-func TestOpenBug33ALineOfForbiddenCallsIsClearedTogether(t *testing.T) {
+// Each check takes all the time that one may, and one is made at a time.
+func TestOpenBug33ALineOfCallsWhoseChecksAllTimeOutIsClearedTogether(t *testing.T) {
 	knownbug.Expect(t, 33)
-	r := newRig(simulatedID)
-	r.mines = func(o *order.Order) bool { return o.Newest().Kind == order.Noop }
-	r.offer(120)
-	r.forbidsBumps = true
-	if r.run(time.Minute); r.state.Lane.Mined < r.state.Lane.Next {
-		t.Errorf("after 60 s, %d of %d are cleared", r.state.Lane.Mined, r.state.Lane.Next)
-	}
+	r := lineOfOwnCalls(simulatedID, 400)
+	r.slowChecks, r.slowTo = true, &ownContract
+	r.clears(t)
 }

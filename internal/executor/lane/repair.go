@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	minReviewGap = 20 * time.Millisecond
 	// restPeriod is how long a slot goes unread after a recheck or a refusal that nothing could be done about.
 	restPeriod = time.Second
+	// longerRest is added for a line of calls that cannot be signed again, for as long as its first cannot.
+	longerRest = 4 * time.Second
 )
 
 // repair carries out what package slot decides: it reads what a decision needs, decides again, and has the result signed.
@@ -117,17 +120,32 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		l.settleLapse(s)
 		action := slot.Decide(&s.Slot, &l.line, &l.view)
 		switch c := (repairCase{openSlot: s, judged: s.Attempt}); {
-		case action.Verb == slot.Cancel && l.now < s.noopAt, action.Verb != slot.Cancel && l.now < s.restUntil:
+		case action.Verb == slot.Cancel && l.now < s.noopAt, action.Verb != slot.Cancel && l.rests(s):
 			continue
 		case action.Verb == slot.Cancel:
 			noops = append(noops, c)
-		case len(calls) < r.most && l.needsCheck(s, action.Verb, sendsEnd):
+		case l.needsCheck(s, action.Verb, sendsEnd):
 			c.routine = action.Verb == slot.Replace && s.Complaint == chain.Acknowledged
 			calls = append(calls, c)
 		}
 		raise = raise || action.Raise && action.Verb != slot.Wait
 	}
-	return noops, calls, raise
+	// Calls that came to nothing take turns behind the others, or the few at the front would have every check.
+	turn := func(c repairCase) time.Duration {
+		if c.Order.Nonce == from {
+			return 0
+		}
+		return c.restUntil
+	}
+	slices.SortStableFunc(calls, func(a, b repairCase) int { return cmp.Compare(turn(a), turn(b)) })
+	return noops, calls[:min(len(calls), r.most)], raise
+}
+
+func (l *Lane) rests(s *openSlot) bool {
+	if s.Barred != nil && s.Shut && l.slots[l.state.Mined] != s && l.line.Shut() {
+		return l.now < s.restUntil+longerRest
+	}
+	return l.now < s.restUntil
 }
 
 // needsCheck is given the first nonce that the next send cannot carry.
@@ -240,7 +258,9 @@ func (l *Lane) fitRechecks(answers []chain.Answer, served, late bool) {
 	switch result := first.check.Result(answers); {
 	case late || !served || !result.Passed && result.Failure.Reason == order.Undecided:
 		if r.most == 1 && (late || served) { // The trouble is its own, so those behind it get their turn.
-			first.restUntil = l.now + restPeriod
+			if first.restUntil = l.now + restPeriod; l.control.workedAt != 0 {
+				r.hurry(l.now)
+			}
 		}
 		l.noteUnread(first.openSlot, answers, len(r.cases) == 1)
 		r.most = max(len(r.cases)/2, 1)
@@ -322,7 +342,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		s.Barred = nil
 	}
 	if !c.resizing || need <= gas && gas <= j.head.GasLimit {
-		s.checkedAt, s.checkedOn, s.reverted, s.Gas = j.began, j.head.BlockRef, false, gas
+		s.checkedAt, s.checkedOn, s.reverted, s.Gas, s.restUntil = j.began, j.head.BlockRef, false, gas, 0
 		return true
 	}
 	if s.restUntil = l.now + restPeriod; need > min(j.head.GasLimit, l.cfg.Policy.MaxGas) {
@@ -336,7 +356,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 // putOff keeps a call back until another block, for a failed check that is no reason to stop it.
 func (l *Lane) putOff(s *openSlot, head *chain.Head, why string) {
 	s.checkedAt, s.checkedOn, s.waitsPast, s.wasBehind = 0, order.BlockRef{}, head.BlockRef, l.behind(s)
-	s.Barred = &order.Failure{Reason: order.Unincludable, Detail: why}
+	s.Shut, s.Barred = false, &order.Failure{Reason: order.Unincludable, Detail: why}
 }
 
 // settleLapse stops a call whose failed check counts, once the store has followed that block too. Only then
@@ -356,22 +376,35 @@ func (l *Lane) behind(s *openSlot) bool {
 	return found
 }
 
-// repairRefused rests a slot whose attempt the signers forbid, so that those behind it get their turn. The policy may
-// change back, so the call goes on waiting for as long as any other that blocks its lane.
+// repairRefused rests the slots whose attempts the signers forbid, so that those behind them get their turn. The policy may
+// change back, so a call goes on waiting for as long as any other that blocks its lane.
 func (l *Lane) repairRefused(j *job, refusal *wire.Refusal) {
-	for _, c := range l.repair.cases {
-		if c.Order.ID != refusal.Order {
+	var why *order.Failure
+	switch {
+	case j.unanimous && j.price:
+		why = &order.Failure{Reason: order.FeeLimit, Detail: refusal.Detail}
+	case j.unanimous:
+		why = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
+	case j.ruling != nil && !j.price: // The reason policy would take every signer's word.
+		why = &order.Failure{Reason: order.Unincludable, Detail: refusal.Signer + " refuses it, and no other signer signs it: " + refusal.Detail}
+	}
+	refused := &j.request.Txs[0]
+	for i := range j.request.Txs {
+		tx := &j.request.Txs[i]
+		s := l.slots[tx.Nonce]
+		if s == nil || i > 0 && (why == nil || !asksAsMuch(tx, refused, j.price)) {
 			continue
 		}
-		if c.restUntil = l.now + restPeriod; c.check == nil {
-			c.noopAt = c.restUntil
-		} else if j.unanimous {
-			c.Barred = &order.Failure{Reason: order.Policy, Detail: refusal.Detail}
-			if j.price {
-				c.Barred.Reason = order.FeeLimit
-			}
-		} else if j.ruling != nil && !j.price { // The reason policy would take every signer's word.
-			c.Barred = &order.Failure{Reason: order.Unincludable, Detail: refusal.Signer + " refuses it, and no other signer signs it: " + refusal.Detail}
+		if s.restUntil = l.now + restPeriod; tx.Kind == order.Noop {
+			s.noopAt = s.restUntil
+		} else if why != nil {
+			s.Shut, s.Barred = true, why
+			l.repair.hurry(l.now)
 		}
 	}
+}
+
+// asksAsMuch reports whether any policy that forbids one bump, for its price or not, forbids another too.
+func asksAsMuch(tx, refused *wire.Unsigned, price bool) bool {
+	return tx.Kind == order.FeeBump && alike(tx.Call, refused.Call) && tx.Fees.Gas >= refused.Fees.Gas && (!price || tx.Fees.Cap >= refused.Fees.Cap)
 }

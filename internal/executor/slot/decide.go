@@ -159,7 +159,7 @@ func (l *Line) slow(s *Slot, v *View) bool {
 	}
 	// A higher tip helps only a transaction that nodes have seen and could pay for.
 	seen := s.Sent || s.Complaint != chain.Unanswered && s.Complaint != chain.NoFunds
-	return seen && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.risesAhead(s, v) || l.doubts(s, v))
+	return seen && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.risesAhead(s, v) || l.triedAhead(s, v) || l.doubts(s, v))
 }
 
 // doubts reports whether full blocks have been the first slot's excuse for so long that it is to be tested, with a tip far above the market's.

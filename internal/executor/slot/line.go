@@ -27,6 +27,8 @@ type Line struct {
 	previous  *order.Order
 	noopsFrom order.Nonce
 	floor     floor
+	// shut means that the gap has had a call as its first that cannot be signed again. Those behind it may share its trouble.
+	shut bool
 	// saved is what the stores last had of these counts.
 	saved wire.Stall
 }
@@ -73,9 +75,12 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 // Mined takes the last slot that a block has mined.
 func (l *Line) Mined(o *order.Order) {
 	if l.previous = o; o.Newest().Kind != order.Noop {
-		l.noopsFrom, l.clearing = o.Nonce+1, 0
+		l.noopsFrom, l.clearing, l.shut = o.Nonce+1, 0, false
 	}
 }
+
+// Shut reports whether the gap has had a call as its first that cannot be signed again.
+func (l *Line) Shut() bool { return l.shut }
 
 // Previous returns the last slot that was mined, or nil.
 func (l *Line) Previous() *order.Order { return l.previous }
@@ -136,7 +141,9 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		return false, false
 	}
 	if first != nil {
-		l.watch(v)
+		if l.watch(v); first.isLive() {
+			l.shut = first.isShut() || l.shut && l.gapGoesOn(v)
+		}
 	}
 	l.cursor = min(l.cursor, v.Cursor)
 	blocks, elapsed := v.Cursor-l.cursor, v.Now-l.at
@@ -180,7 +187,7 @@ func (l *Line) move(first *Slot, v *View) bool {
 		l.learnFloor(l.previous, first, v)
 	}
 	if l.begin(first, v); before.first == nil || before.first.Order.Nonce < l.noopsFrom || !l.gapGoesOn(v) {
-		l.clearing = 0
+		l.clearing, l.shut = 0, false
 		return false
 	}
 	l.cursor, l.at = before.cursor, before.at

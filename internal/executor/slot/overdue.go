@@ -21,7 +21,7 @@ const (
 // overdue reports whether a call is to be given up for the promise's sake. Its lane must have been skipped for as long
 // as the promise allows, and something must show that this very call is in the way:
 //   - the first slot has failed its trial;
-//   - a later one has an obstacle, and so would block as soon as the no-op ahead is mined.
+//   - a later one has an obstacle, or is shut out of a raise as the one ahead was, and so would block as soon as that one's no-op is mined.
 func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
 	case l.first == nil || l.blocked(s, v) < v.inTime(patience):
@@ -29,7 +29,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	case s == l.first:
 		return l.Standing == Skipped && l.failedTrial(v)
 	}
-	return !l.first.isCall() && s.obstacle(v) != nil
+	return !l.first.isCall() && (s.obstacle(v) != nil || l.shut && s.isShut() && !v.Paused)
 }
 
 // failedTrial reports whether the first slot has been skipped often enough, after all that could be done for it.
@@ -68,6 +68,11 @@ func (l *Line) failedShortTrial(mayRise bool, v *View) bool {
 func (l *Line) risesAhead(s *Slot, v *View) bool {
 	return s.isCall() && !s.raised && !v.slowBlocks() && l.blocked(s, v) >= patience && l.gapGoesOn(v) && l.behindIgnored() && !l.first.isCall() &&
 		l.first.Order.Failure != nil && l.first.Order.Failure.Reason == order.Unincludable && s.Attempt.Checked.Number < l.first.Attempt.Checked.Number
+}
+
+// triedAhead reports whether a call is to have a raise before its turn, to find out whether it is shut out of one as the first was.
+func (l *Line) triedAhead(s *Slot, v *View) bool {
+	return l.shut && l.first != nil && s != l.first && s.isCall() && l.blocked(l.first, v) >= trial && s.Attempt.Fees.Tip/2 < v.tipAt(s.Order)
 }
 
 func (l *Line) behindNoop() bool {

@@ -67,6 +67,8 @@ type Slot struct {
 	Gas uint64
 	// Lapsed is a failed check that counts. Barred is why the call cannot be signed again for the present.
 	Lapsed, Barred *order.Failure
+	// Shut means that it is Barred by signers or endpoints, and not by the chain's state, which the calls ahead of it may change.
+	Shut bool
 
 	// signedAt is when the slot was opened, and lost the line's count then.
 	signedAt, lost time.Duration
@@ -107,6 +109,8 @@ func (s *Slot) State(v *View) State {
 
 // Stopping reports whether the slot holds a call that must not go out again.
 func (s *Slot) Stopping() bool { return s.isCall() && (s.Lapsed != nil || s.Order.Failure != nil) }
+
+func (s *Slot) isShut() bool { return s.Barred != nil && s.Shut }
 
 // isLive reports whether the slot holds a call that is still meant to run.
 func (s *Slot) isLive() bool { return s.isCall() && !s.Stopping() }

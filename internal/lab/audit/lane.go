@@ -14,6 +14,8 @@ type claim struct {
 	key      string
 	nonce    uint64
 	attempts []attempt
+	// probe means that it is shown as Kestrel's own no-op.
+	probe bool
 }
 
 // checkLane compares one lane's journal with all that its chain received from the signer.
@@ -33,7 +35,7 @@ func (j *judge) checkLane(lane Lane, claims []claim) {
 		}
 		journal[c.nonce] = c
 		if c.attempts[0].SignedAt >= j.Setup.RecoveredAt {
-			j.checkKinds(lane, c)
+			j.checkKinds(lane, c, j.mayProbe(lane, journal, c))
 		}
 	}
 	sent := chain.lanes[lane.Signer].sent
@@ -59,10 +61,10 @@ func (j *judge) checkNeighbours(lane Lane, before, after claim) {
 	}
 }
 
-// checkKinds checks that a slot is an original, then bumps, then no-ops, under epochs that never fall.
-func (j *judge) checkKinds(lane Lane, c claim) {
+// checkKinds checks that a slot is an original, then bumps, then no-ops, under epochs that never fall. A probe has only no-ops.
+func (j *judge) checkKinds(lane Lane, c claim, probe bool) {
 	for i, a := range c.attempts {
-		legal := a.Kind == original
+		legal := a.Kind == original || probe
 		if i > 0 {
 			previous := c.attempts[i-1]
 			legal = a.Kind == noop || a.Kind == feeBump && previous.Kind != noop
@@ -73,10 +75,10 @@ func (j *judge) checkKinds(lane Lane, c claim) {
 		if !legal {
 			j.violate(wrongKind, slotName(lane, c.nonce), "attempt %d of %s may not be a %s", i+1, c.key, a.Kind)
 		}
-		switch a.Kind {
-		case feeBump:
+		switch {
+		case a.Kind == feeBump:
 			j.Bumps++
-		case noop:
+		case a.Kind == noop && !probe:
 			j.Noops++
 		}
 	}

@@ -27,7 +27,7 @@ func (j *judge) claimSlots(s *story) {
 		if i > 0 {
 			j.violate(secondSlot, s.key, "it holds %s and %s", s.slots[0].View.slot(), v.slot())
 		}
-		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts})
+		j.claims[v.lane()] = append(j.claims[v.lane()], claim{s.key, v.Nonce, v.Attempts, s.isProbe()})
 	}
 }
 

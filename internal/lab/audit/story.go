@@ -137,7 +137,9 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	if s.effects > 1 {
 		j.violate(doubleEffect, s.key, "it took effect %d times", s.effects)
 	}
-	j.claimSlots(s)
+	if j.claimSlots(s); s.isProbe() {
+		return
+	}
 	facts, asked := j.tally(s)
 	if s.predecessor != nil && s.spec != nil {
 		facts.Meant, facts.ChainID, facts.Exclusive, facts.Triggered = s.sentAt, s.spec.ChainID, s.spec.Exclusive, s.spec.Trigger != nil

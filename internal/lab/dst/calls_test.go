@@ -15,7 +15,9 @@ type callFaults struct {
 	// gasCapped nodes give a call too little gas, and feeCapped refuses every send for its own cap.
 	gasCapped bool
 	feeCapped *node
-	source    source
+	// unreadable nodes refuse to run any trade.
+	unreadable bool
+	source     source
 }
 
 var verdictFaults = []fault{
@@ -61,6 +63,8 @@ func (h *heldLane) completeCalls(answers []chain.Answer, at order.BlockRef, quer
 			answers[i].Number.SetUint64(params.SstoreSetGas)
 		case q.Kind == chain.Simulate:
 			answers[i].Runs = b.simulate(q.Series.Calls)
+		case trades && h.chain.unreadable:
+			answers[i] = chain.Answer{Detail: "contract not allowed"}
 		case trades && h.chain.gasCapped:
 			answers[i] = chain.Answer{Detail: "out of gas", Limit: chain.OutOfGas}
 		case trades && b.conditions.denied[keyOf(q.From)]:

@@ -50,11 +50,16 @@ func TestField03ALostReplyGetsNoFreshNonce(t *testing.T) {
 		for sent := order.Nonce(1); w.counts["replies of nonce too low"] == 0; sent++ {
 			require(sent <= 20, "no retry is told that its nonce is too low")
 			w.rates.hungSend = 1
+			nonce := w.lane().Next
 			spec := w.send(c)
-			w.await("a block with it", func() bool { return c.head.nonces[0] == sent })
+			w.await("a block with it", func() bool { return c.head.nonces[0] > nonce })
 			w.rates.hungSend = 0
 			w.confirms(spec)
-			require(w.lane().Next == sent, "the order took a second nonce")
+			next := nonce + 1
+			if r := w.checker.slots[order.Slot{Lane: w.lanes[0], Nonce: next}]; r != nil && r.order().FillsFence() { // Its sends hung for long enough to be probed.
+				next++
+			}
+			require(w.order(spec).Nonce == nonce && w.lane().Next == next, "the order took a second nonce")
 		}
 	})
 }

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 )
 
 func sendOnLane(w *world, c *modelChain, key int) *order.Spec {
@@ -50,4 +53,28 @@ func TestNodesThatValidateAndPassNothingOnCostNoCall(t *testing.T) {
 		c.refuses = nil
 		w.runsWithoutNoop(specs...)
 	}, withKeys(2))
+}
+
+// The only lane is stuck, so no other call is signed with which it could compare its own.
+func TestAnUnreadableContractHoldsNoOrderOfAnother(t *testing.T) {
+	other := common.Address{0xdd}
+	for _, pace := range []time.Duration{blockTime, 12 * time.Second} {
+		t.Run(pace.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+				c.shunned = func(tx *transaction) bool { return tx.call.To == exchange }
+				specs := []*order.Spec{w.send(c), w.send(c)}
+				c.unreadable = true
+				w.run(time.Minute)
+				require(w.attempts(specs[0]) == 1, "it is given up in what may be an outage")
+				sound := w.newOrder(c, 0)
+				sound.Call.To = other
+				w.submit(sound)
+				w.fills(c, 2, w.now)
+				w.confirms(sound)
+			}, func(w *world) {
+				w.policy.Allow = append(w.policy.Allow, policy.Allow{To: other})
+				w.signerPolicy.Allow = append(w.signerPolicy.Allow, policy.Allow{To: other})
+			})
+		})
+	}
 }

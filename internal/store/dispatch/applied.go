@@ -29,9 +29,8 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 		l.history.count(change)
 		l.census.changed(change)
 		if c := l.chain(change.New.Spec.ChainID); c != nil {
-			if c.symptoms.count(change, now.Monotonic); change.New.HasSlot() {
-				c.progress.note(change.New)
-			}
+			c.symptoms.count(change, now.Monotonic)
+			c.progress.note(change.New)
 		}
 		l.schedule.Changed(change, now)
 		if change.New.HasSlot() && !mined(change) {

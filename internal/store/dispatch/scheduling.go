@@ -34,7 +34,10 @@ func (ln *laneState) open() bool {
 
 func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln := l.lanes[r.Lane]; ln != nil && ln.holder == s && ln.state.Epoch == r.Epoch {
-		l.schedule.Ready(ln.queue, r, l.now)
+		was := ln.queue.Health
+		if l.schedule.Ready(ln.queue, r, l.now); was != wire.Stuck && ln.queue.Health == wire.Stuck {
+			l.retell(ln)
+		}
 		if swamped := l.swamped(s, &ln.lease); ln.unread > 0 && !ln.granting {
 			if ln.settleUnread(); swamped {
 				l.reviewLeases()

@@ -1,0 +1,110 @@
+package lane
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+var ownContract = common.Address{1}
+
+// lineOfOwnCalls signs calls of ownContract, each of another function, that miners ignore. Another lane calls another contract.
+func lineOfOwnCalls(chainID uint64, count int) *rig {
+	r := newRig(chainID)
+	r.state.Lane.Balance.SetUint64(10 * params.Ether)
+	r.tell()
+	for r.mines = onlyNoops; len(r.orders) < count; {
+		r.offer(min(count-len(r.orders), maxBatch))
+	}
+	other := *r.orders[0]
+	other.ID, other.Spec = 9999, &order.Spec{Call: order.Call{To: common.Address{2}}}
+	r.state.Progress = &wire.Progress{Cursor: 1, Sample: &other}
+	r.tell()
+	for i, o := range r.orders {
+		o.Spec.Call = order.Call{To: ownContract, Data: []byte{byte(i), byte(i >> 8)}}
+	}
+	return r
+}
+
+func (r *rig) clears(t *testing.T) {
+	t.Helper()
+	if r.run(time.Minute - time.Second); r.state.Lane.Mined < r.state.Lane.Next {
+		t.Errorf("after 60 s, %d of %d are cleared", r.state.Lane.Mined, r.state.Lane.Next)
+	}
+}
+
+var bars = map[string]func(r *rig){
+	"forbidden": func(r *rig) { r.forbidsBumps = true },
+	"unreadable": func(r *rig) {
+		r.alter = spoil("refused", func(q *chain.Query) bool { return q.Call.To == ownContract })
+	},
+}
+
+func TestALineOfBarredCallsIsClearedTogether(t *testing.T) {
+	for name, bar := range bars {
+		for chainID, count := range map[uint64]int{simulatedID: 256, baseID: 64, ethereumID: 16} {
+			for _, feeRises := range []bool{false, true} {
+				t.Run(fmt.Sprint(name, "/", chainID, "/", feeRises), func(t *testing.T) {
+					r := lineOfOwnCalls(chainID, count)
+					if bar(r); feeRises {
+						r.head.BaseFee = r.orders[0].Newest().Fees.Cap * 11 / 10
+					}
+					r.clears(t)
+				})
+			}
+		}
+	}
+}
+
+func TestOneRefusalBarsEveryCallOfThatFunction(t *testing.T) {
+	r := lineOfOwnCalls(simulatedID, 1000)
+	for _, o := range r.orders {
+		o.Spec.Call.Data = nil
+	}
+	r.forbidsBumps = true
+	r.clears(t)
+}
+
+func TestSoundCallsInALineOfBarredOnesRun(t *testing.T) {
+	r := lineOfOwnCalls(simulatedID, 60)
+	sound := func(o *order.Order) bool { return o.Nonce%7 == 3 }
+	for _, o := range r.orders {
+		if sound(o) {
+			o.Spec.Call.To = common.Address{2}
+		}
+	}
+	bars["unreadable"](r)
+	r.mines = func(o *order.Order) bool { return sound(o) || onlyNoops(o) }
+	r.clears(t)
+	for _, o := range r.orders {
+		if sound(o) && onlyNoops(o) {
+			t.Errorf("nonce %d is given up", o.Nonce)
+		}
+	}
+}
+
+// The second call's check rests on the first's effect, so it cannot have its raise before its turn.
+func TestACallThatWaitsForAnotherIsNotClearedWithBarredOnes(t *testing.T) {
+	r := lineOfOwnCalls(simulatedID, 3)
+	waiter := common.Address{3}
+	r.orders[1].Spec.Call.To, r.orders[2].Spec.Call.To, r.state.Progress.Behind = common.Address{2}, waiter, []order.Nonce{2}
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		switch q.Call.To {
+		case ownContract:
+			*a = chain.Answer{Detail: "refused"}
+		case waiter:
+			a.Status = chain.Reverted
+		}
+	}
+	r.mines = func(o *order.Order) bool { return o.Nonce > 0 || onlyNoops(o) && r.clock > time.Hour+35*time.Second }
+	if r.clears(t); r.hasNoop(1) || r.hasNoop(2) {
+		t.Errorf("they have %d and %d attempts", len(r.orders[1].Attempts), len(r.orders[2].Attempts))
+	}
+}
