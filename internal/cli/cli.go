@@ -74,7 +74,7 @@ func Main(program, description string, commands []Command) {
 	command, err := parser.Parse(args)
 	parser.FatalIfErrorf(err)
 	if err := command.Run(); err != nil {
-		fmt.Fprintln(os.Stderr, program+":", err)
+		sayLast(os.Stderr, program, err)
 		os.Exit(1)
 	}
 }

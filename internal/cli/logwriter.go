@@ -12,6 +12,8 @@ const (
 	maxQueuedLines = 4096
 	// linePatience is how long a line is waited for, so that a node's last words are out before it exits.
 	linePatience = 100 * time.Millisecond
+	// exitPatience is how long the error that ends a process is waited for.
+	exitPatience = 5 * time.Second
 )
 
 // logWriter keeps a reader that has stalled, such as a system's journal, from stopping a node. Past a bounded queue it drops lines.
@@ -56,4 +58,17 @@ func (w *logWriter) Write(text []byte) (int, error) {
 		}
 	}
 	return len(text), nil
+}
+
+// sayLast prints why a process exits. It returns even if the reader has stalled, since a supervisor must see the exit.
+func sayLast(out io.Writer, program string, err error) {
+	said := make(chan struct{})
+	go func() {
+		_, _ = fmt.Fprintln(out, program+":", err) // There is nowhere to report a failure.
+		close(said)
+	}()
+	select {
+	case <-said:
+	case <-time.After(exitPatience):
+	}
 }

@@ -35,3 +35,14 @@ func TestAStalledReaderOfTheLogDelaysANodeOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAStalledReaderOfTheLogHoldsUpNoExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, pipe := io.Pipe()
+		sayLast(pipe, "kestrel", io.ErrShortWrite)
+		want := "kestrel: short write\n"
+		if text := must.Get(io.ReadAll(io.LimitReader(reader, int64(len(want))))); string(text) != want {
+			t.Errorf("it said %q", text)
+		}
+	})
+}

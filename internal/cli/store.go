@@ -68,7 +68,7 @@ func (c *storeRunCmd) Run(ctx context.Context) error {
 		runtime.GOMAXPROCS(minStoreThreads)
 	}
 	if err = c.Serve(storeSlackMiB, func() error { return store.Run(ctx, node) }); errors.Is(err, replica.ErrSuperseded) {
-		fmt.Fprintln(os.Stderr, "kestrel:", err)
+		sayLast(os.Stderr, "kestrel", err)
 		os.Exit(exitSuperseded)
 	}
 	return err

@@ -76,6 +76,13 @@ func (c *Core) Replace(old string, fresh Member) (done bool, err error) {
 		return false, err
 	}
 	defer c.advance()
+	// Whoever asks, a replacement that has only its removal left is finished first, since the roster remembers just one.
+	if leaving := roster.leaving(); leaving == c.cfg.Name {
+		c.resign("it is being replaced")
+		return false, ErrNotLeader
+	} else if leaving != "" {
+		return false, c.proposeRoster(pb.ConfChangeRemoveNode, leaving, roster.without(leaving))
+	}
 	for _, s := range roster.Seats {
 		switch {
 		case s.Voter || s.Name == fresh.Name:
@@ -83,12 +90,11 @@ func (c *Core) Replace(old string, fresh Member) (done bool, err error) {
 			return false, fmt.Errorf("%q is still joining this shard: finish that replacement first, or stop that store to give it up", s.Name)
 		default: // It has never voted, so its name may be tried again.
 			next := roster
-			next.Seats = roster.otherSeats(s.Name)
+			next.Seats, next.Replacing = roster.otherSeats(s.Name), ""
 			return false, c.proposeRoster(pb.ConfChangeRemoveNode, s.Name, next)
 		}
 	}
 	seat, seated := roster.seat(fresh.Name)
-	_, oldSeated := roster.seat(old)
 	switch {
 	case !seated, !seat.Voter && seat.Member != fresh:
 		next := roster.with(Seat{Member: fresh})
@@ -101,13 +107,8 @@ func (c *Core) Replace(old string, fresh Member) (done bool, err error) {
 		next := roster.with(Seat{Member: fresh, Voter: true})
 		next.Replacing = old
 		return false, c.proposeRoster(pb.ConfChangeAddNode, fresh.Name, next)
-	case !oldSeated:
-		return true, nil
-	case old == c.cfg.Name:
-		c.resign("it is being replaced")
-		return false, ErrNotLeader
 	}
-	return false, c.proposeRoster(pb.ConfChangeRemoveNode, old, roster.without(old))
+	return true, nil
 }
 
 func checkReplace(r Roster, old string, fresh Member) error {

@@ -49,6 +49,14 @@ func (r Roster) seat(name string) (Seat, bool) {
 	return r.Seats[i], true
 }
 
+// leaving names the voter whose replacement has its vote already, if there is one.
+func (r Roster) leaving() string {
+	if _, seated := r.seat(r.Replacing); !seated || len(r.voters()) < len(r.Seats) {
+		return ""
+	}
+	return r.Replacing
+}
+
 func (r Roster) removed(id ID) bool {
 	return slices.ContainsFunc(r.Removed, func(name string) bool { return IDOf(name) == id })
 }
