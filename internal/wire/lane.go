@@ -84,8 +84,8 @@ type Verdict struct {
 	Unfed   bool
 	Fetched uint64
 	// Served, unless zero, means that the order passed, and is to be checked again at once, on this block or a later one.
-	// It is the newest that the endpoints served when this check began.
-	Served uint64
+	// It is the newest that the endpoints served when this check began. Shown, unless zero, is a later one that one of them had.
+	Served, Shown uint64
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.
@@ -128,8 +128,8 @@ type Item struct {
 	OtherSender common.Address
 	// Ahead means that the order has no part in the flood that fills the blocks, and is to pass it.
 	Ahead bool
-	// Served, unless zero, is that of a verdict on this order a moment ago.
-	Served uint64
+	// Served, unless zero, and Shown are those of a verdict on this order a moment ago.
+	Served, Shown uint64
 	// Accepted, in a cross-check, is the bytes of Spec.Append with which a call was last signed, if any are known.
 	Accepted []byte
 }

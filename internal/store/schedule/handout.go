@@ -291,7 +291,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(spec))
 	}
 	if t.servedRevision == spec.Revision && s.now.Monotonic-t.servedAt <= s.tuning.MaxCheckAge {
-		item.Served, t.served = t.served, 0
+		item.Served, item.Shown, t.served, t.shown = t.served, t.shown, 0, 0
 	}
 	item.Ahead = c.backlog && t.sparse() && c.lines[order.Normal].flooded()
 	t.batch, t.expected, t.charged, t.backTo = &f.batch, c.functions.expected(t), charged, nil

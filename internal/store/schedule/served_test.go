@@ -17,8 +17,8 @@ func TestOnlyACheckThatFollowsAtOnceMayRestOnTheLastOnesBlock(t *testing.T) {
 			r.HandOut(r.queue, r.clock)
 		}
 		handOut(0)
-		r.tell(r.queue.lanes[0], wire.Ready{Batch: r.handed[0].Batch, Verdicts: []wire.Verdict{{Order: id, Served: 7}}})
-		if handOut(wait); len(r.handed) != 2 || r.handed[1].Items[0].Served != want {
+		r.tell(r.queue.lanes[0], wire.Ready{Batch: r.handed[0].Batch, Verdicts: []wire.Verdict{{Order: id, Served: 7, Shown: 14}}})
+		if handOut(wait); len(r.handed) != 2 || r.handed[1].Items[0].Served != want || r.handed[1].Items[0].Shown != 2*want {
 			t.Errorf("after %s it hands out %+v", wait, r.handed[len(r.handed)-1])
 		}
 	}

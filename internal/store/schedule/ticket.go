@@ -57,6 +57,8 @@ type Ticket struct {
 	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.
 	served, servedRevision uint64
 	servedAt               time.Duration
+	// shown is that verdict's Shown.
+	shown uint64
 	// company, unless zero, is the largest batch that the order may be in, since a larger ran out of time.
 	company int
 	// slow counts its checks in a row that ran out of time although it was alone.

@@ -77,7 +77,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			}
 		case verdict != nil && (verdict.Gas != 0 || verdict.Served != 0):
 			t.gasLimit, t.failures = cmp.Or(verdict.Gas, t.gasLimit), evidence.Failures{}
-			t.served, t.servedRevision, t.servedAt = verdict.Served, verdict.Revision, s.now.Monotonic
+			t.served, t.shown, t.servedRevision, t.servedAt = verdict.Served, verdict.Shown, verdict.Revision, s.now.Monotonic
 			t.passed(ln)
 			s.enter(t, ready)
 		case t.unsaved(): // No ruling can name it yet.
