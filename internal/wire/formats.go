@@ -62,6 +62,8 @@ type Restraint struct {
 	Lane     order.LaneID
 	Mode     order.Mode
 	Ceilings order.Ceilings
+	// Halt is why a lane is halted until an operator resumes it, if it is.
+	Halt string
 }
 
 // ChainWindow is the most unmined slots that each lane of a chain may have.

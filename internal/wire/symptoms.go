@@ -4,6 +4,7 @@ import "time"
 
 // The warnings about orders that do not move, or end badly.
 const (
+	EndsUndone         WarningKind = "ends_undone"
 	OrdersHeld         WarningKind = "orders_held"
 	OrdersStalled      WarningKind = "orders_stalled"
 	OrdersLost         WarningKind = "orders_lost"

@@ -1318,21 +1318,9 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Restraints)))
 	for za0002 := range z.Restraints {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Restraints[za0002].Lane.MarshalMsg(o)
+		o, err = z.Restraints[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Restraints", za0002, "Lane")
-			return
-		}
-		o, err = z.Restraints[za0002].Mode.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Restraints", za0002, "Mode")
-			return
-		}
-		o, err = z.Restraints[za0002].Ceilings.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Restraints", za0002, "Ceilings")
+			err = msgp.WrapError(err, "Restraints", za0002)
 			return
 		}
 	}
@@ -1507,63 +1495,29 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Restraints = make([]Restraint, zb0006)
 		}
 		for za0002 := range z.Restraints {
-			var zb0007 uint32
-			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Restraints[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Restraints", za0002)
 				return
-			}
-			for zb0007 > 0 {
-				bts, err = z.Restraints[za0002].Lane.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Restraints", za0002, "Lane")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				bts, err = z.Restraints[za0002].Mode.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Restraints", za0002, "Mode")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				bts, err = z.Restraints[za0002].Ceilings.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Restraints", za0002, "Ceilings")
-					return
-				}
-				if zb0007--; zb0007 == 0 {
-					break
-				}
-				for ; zb0007 > 0; zb0007-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Starts")
 			return
 		}
-		if zb0008 > z120873c7limitArrays {
+		if zb0007 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Starts) >= int(zb0008) {
-			z.Starts = (z.Starts)[:zb0008]
+		if cap(z.Starts) >= int(zb0007) {
+			z.Starts = (z.Starts)[:zb0007]
 		} else {
-			z.Starts = make([]order.Slot, zb0008)
+			z.Starts = make([]order.Slot, zb0007)
 		}
 		for za0003 := range z.Starts {
 			bts, err = z.Starts[za0003].UnmarshalMsg(bts)
@@ -1575,19 +1529,19 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "BackedUp")
 			return
 		}
-		for zb0009 > 0 {
+		for zb0008 > 0 {
 			z.BackedUp.Generation, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "BackedUp", "Generation")
 				return
 			}
-			if zb0009--; zb0009 == 0 {
+			if zb0008--; zb0008 == 0 {
 				break
 			}
 			z.BackedUp.Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1595,10 +1549,10 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "BackedUp", "Index")
 				return
 			}
-			if zb0009--; zb0009 == 0 {
+			if zb0008--; zb0008 == 0 {
 				break
 			}
-			for ; zb0009 > 0; zb0009-- {
+			for ; zb0008 > 0; zb0008-- {
 				bts, err = msgp.Skip(bts)
 				if err != nil {
 					err = msgp.WrapError(err)
@@ -1625,7 +1579,7 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Commit) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Certificate) + msgp.BytesPrefixSize + len(z.Signature) + msgp.ArrayHeaderSize + (len(z.Widest) * (16 + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Restraints {
-		s += 1 + z.Restraints[za0002].Lane.Msgsize() + z.Restraints[za0002].Mode.Msgsize() + z.Restraints[za0002].Ceilings.Msgsize()
+		s += z.Restraints[za0002].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0003 := range z.Starts {
@@ -10588,8 +10542,8 @@ func (z *Resolution) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Restraint) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -10605,6 +10559,7 @@ func (z *Restraint) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ceilings")
 		return
 	}
+	o = msgp.AppendString(o, z.Halt)
 	return
 }
 
@@ -10641,6 +10596,14 @@ func (z *Restraint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Halt, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Halt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10655,7 +10618,7 @@ func (z *Restraint) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Restraint) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Mode.Msgsize() + z.Ceilings.Msgsize()
+	s = 1 + z.Lane.Msgsize() + z.Mode.Msgsize() + z.Ceilings.Msgsize() + msgp.StringPrefixSize + len(z.Halt)
 	return
 }
 

@@ -127,6 +127,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Orders are due and lanes would take them, but none is being signed.",
 		Advice: "Read the last check of a queued order, with `kestrel order KEY`. It names the cause: often a call that the endpoints cannot answer, or a value that no signer can pay.",
 	},
+	wire.EndsUndone: {
+		Urgent: true,
+		Why:    "Orders had ended in a final block that was reorganised away. A confirmed one may not run again, and a failed one may.",
+		Advice: "Tell the exchange. Each keeps its end until its nonce is final again, and gets a new event if that changes it. The lane's journal lists them all.",
+	},
 	wire.OrdersLost: {
 		Urgent: true,
 		Why:    "Orders that were due have failed for want of time, of a high enough fee or of permission. Their positions may be unprotected.",
@@ -157,7 +162,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	},
 	wire.ClocksDisagree: {
 		Urgent: true,
-		Why:    "No majority of the stores agrees on the time, so orders with not_before or expires_at wait.",
+		Why:    "No majority of the stores agrees on the time, or their clocks have leapt away from the chains', so orders with not_before or expires_at wait.",
 		Advice: "Mend the time service on the stores' hosts.",
 	},
 }

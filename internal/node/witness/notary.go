@@ -23,6 +23,9 @@ func (n Notary) statement(c *wire.Commit) []byte {
 	}
 	for _, r := range c.Restraints {
 		text = fmt.Appendf(text, ", lane %d/%x mode %d ceilings %d/%d", r.Lane.ChainID, r.Lane.Signer[:], r.Mode, r.Ceilings.Call, r.Ceilings.Noop)
+		if r.Halt != "" {
+			text = fmt.Appendf(text, " halt %q", r.Halt)
+		}
 	}
 	for _, start := range c.Starts {
 		text = fmt.Appendf(text, ", lane %d/%x from %d", start.Lane.ChainID, start.Lane.Signer[:], start.Nonce)
