@@ -37,6 +37,15 @@ One greeting from a later generation stopped a store for good. A restored store 
 
 A drill whose whole shard has served, and which then reaches production, still stops it. That must be so: it is exactly a real restore whose former stores come back, and both would sign with the same keys.
 
+## The fence was finite
+
+It covered two windows from what the chain shows. After a reorg that removed more than one for good, later lost signatures lay beyond it. Each commit that witnesses are shown now has every lane's next nonce.
+A fence that is mined and ends less than a window past the highest of those asks for the step `fence` again, which `recover fence --wait` takes by itself. Judging it earlier would count every lost transaction twice, since the fence moves as they are found.
+
+`TestTheFenceReachesPastAReorgOfSeveralWindows` fails without it: a lost signature is mined after the recovery. On real processes, with a window of 4, a lost journal at nonce 16 and a reorg of 12, the release's fence ended at 8, and this build's at 20. The control needed no second step.
+
+**Cost.** About 35 bytes for each lane in each commit that is shown. With every witness lost too, or before version 5, the fence is as it was.
+
 ## No fix exists for these
 
 | Limit | Why |
@@ -50,4 +59,3 @@ A drill whose whole shard has served, and which then reaches production, still s
 |---|---|
 | The last second is lost with every disk | Waiting for the backup before each answer, which makes its target one more voter. |
 | A cancellation is answered before a signer's file has it | Waiting for one signer's disk, so that nothing could be cancelled while the signers are down. |
-| The fence is finite | A bound on how far a lane may sign past its final nonce. |

@@ -47,6 +47,8 @@ type Commit struct {
 	Starts []order.Slot
 	// BackedUp is how far the backup had said that it reached. Builds of version 4 drop it, so it is not signed: a false one only makes a restore ask.
 	BackedUp LogPlace
+	// Reached has the highest next nonce that each lane is known to have had, in this history or a lost one. It is empty before version 5.
+	Reached []order.Slot
 }
 
 // LogPlace is an index in the log of one generation of a shard's stores.

@@ -1301,8 +1301,8 @@ func (z *ClockReading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.TermID)
@@ -1336,6 +1336,14 @@ func (z *Commit) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.BackedUp.Generation)
 	o = msgp.AppendUint64(o, z.BackedUp.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Reached)))
+	for za0004 := range z.Reached {
+		o, err = z.Reached[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reached", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -1563,6 +1571,31 @@ func (z *Commit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reached")
+			return
+		}
+		if zb0009 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Reached) >= int(zb0009) {
+			z.Reached = (z.Reached)[:zb0009]
+		} else {
+			z.Reached = make([]order.Slot, zb0009)
+		}
+		for za0004 := range z.Reached {
+			bts, err = z.Reached[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reached", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1585,7 +1618,10 @@ func (z *Commit) Msgsize() (s int) {
 	for za0003 := range z.Starts {
 		s += z.Starts[za0003].Msgsize()
 	}
-	s += 1 + msgp.Uint64Size + msgp.Uint64Size
+	s += 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Reached {
+		s += z.Reached[za0004].Msgsize()
+	}
 	return
 }
 

@@ -30,6 +30,9 @@ func (n Notary) statement(c *wire.Commit) []byte {
 	for _, start := range c.Starts {
 		text = fmt.Appendf(text, ", lane %d/%x from %d", start.Lane.ChainID, start.Lane.Signer[:], start.Nonce)
 	}
+	for _, next := range c.Reached {
+		text = fmt.Appendf(text, ", lane %d/%x to %d", next.Lane.ChainID, next.Lane.Signer[:], next.Nonce)
+	}
 	return text
 }
 

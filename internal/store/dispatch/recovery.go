@@ -43,6 +43,7 @@ func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 			}
 		}
 	}
+	l.lengthenFences(&step)
 	l.proposeRequest(ledger.Op{Recover: &step}, func(out ledger.Outcome) {
 		l.streamChains()
 		view := l.ledger.Recovery(step.Lanes)
