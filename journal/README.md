@@ -132,3 +132,4 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [106](bug-106-replaced-terms.md) | After a restore, a stop was ended by terms that a lost revision had replaced |
 | [107](bug-107-reverts-beside-a-rate-limit.md) | Beside a rate limit, reverting orders starved sound ones |
 | [108](bug-108-checks-that-use-up-a-quota.md) | Checks that were too large for a quota used it all up |
+| [109](bug-109-base-in-the-wrong-series.md) | A base of another history spoilt a series |

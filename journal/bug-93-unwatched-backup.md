@@ -16,3 +16,10 @@ An older test counted one base across a restart, and now counts two.
 **On real processes.** Both of the tester's cases pass, and the first one's control.
 
 **Cost.** A full copy at each start of the backup. Until it is written, damage from the time between is not known.
+
+## A store that hangs
+
+Another independent tester, a model, had one follower's disk hang as it made a base. The read had no deadline and the link's pings kept it alive, so the upkeep stopped for good, and a target that lost its bases stayed `healthy`.
+
+A store that sends nothing of a base for 20 s is now given up, the target is checked, and the next store is asked. The time doubles whenever all have failed, so a very large state is still read in the end.
+`TestABaseThatHangsInOneStoreIsAskedOfAnother` failed first. The tester's case and its control pass. The base at each start also caused [bug 109](bug-109-base-in-the-wrong-series.md).

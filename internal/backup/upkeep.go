@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,8 @@ const (
 	// restFactor is how many times as long as a failed read of a base a store is left alone. The
 	// failure may last, as a full disk does, and each read is of the whole state.
 	restFactor = 4
+	// baseSilence is how long a store may send nothing of a base. It doubles once every store has failed, since a large state takes long to copy.
+	baseSilence, maxSilenceDoublings = 20 * time.Second, 5
 	// A listing finds lost objects and prunes old ones. It costs by the object, so a large shelf gets fewer.
 	listPeriod          = 5 * time.Second
 	listPeriodPerObject = time.Millisecond
@@ -63,7 +66,7 @@ func (u *upkeep) step(ctx context.Context) error {
 	if err := u.present(ctx, current); err != nil {
 		return err
 	}
-	if !wanted {
+	if !wanted || !u.hasKeysOf(current) { // The log's goroutine is about to begin a series for other keys.
 		return u.watch(ctx, current, chain)
 	}
 	if err := u.writeBase(ctx, current, written, sources); err != nil { // That may last, and the old base must stand meanwhile.
@@ -110,12 +113,17 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, written uint64, sour
 			return nil // The log's goroutine says why.
 		}
 		i, began := u.failures%len(sources), time.Now()
-		if err := u.spool(ctx, sources[i].name, to.seriesID, written); err != nil {
+		err := u.spool(ctx, sources[i].name, to.seriesID, written, baseSilence<<min(u.failures/len(sources), maxSilenceDoublings))
+		if err == nil {
+			err = u.stillFollows(ctx, to, sources)
+		}
+		if err != nil {
 			u.failures++
-			u.dropBase()
-			select {
-			case <-time.After(restFactor * time.Since(began)):
-			case <-ctx.Done():
+			if u.dropBase(); !errors.Is(err, errSilent) && !errors.Is(err, errOtherHistory) {
+				select {
+				case <-time.After(restFactor * time.Since(began)):
+				case <-ctx.Done():
+				}
 			}
 			return fmt.Errorf("reading a base from %s: %w", sources[i].name, err)
 		}
@@ -135,8 +143,44 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, written uint64, sour
 	return nil
 }
 
+var (
+	errSilent       = errors.New("it has fallen silent")
+	errOtherHistory = errors.New("the stores' log does not go on from the series")
+)
+
+// stillFollows returns nil if the stores hold the last entry of a series. Asked after a base was read, that shows the base to be of
+// the series' history: an index alone does not, since stores that have gone back in time soon pass it again.
+func (u *upkeep) stillFollows(ctx context.Context, s *series, sources []polled) error {
+	u.mu.Lock()
+	current, tip := u.series, u.tip
+	u.mu.Unlock()
+	if current != s {
+		return errOtherHistory
+	}
+	var failure error
+	for _, source := range sources { // One may not have that entry yet.
+		entries, err := u.fetchFrom(ctx, source.name, s.generation, tip.last)
+		if len(entries) > 0 && sumOf(entries[0]) == tip.sum {
+			return nil
+		}
+		failure = cmp.Or(failure, err)
+	}
+	return errors.Join(errOtherHistory, failure)
+}
+
+// alarmed puts an alarm off whenever its reader is asked for more.
+type alarmed struct {
+	io.Reader
+	putOff func()
+}
+
+func (a alarmed) Read(into []byte) (int, error) {
+	a.putOff()
+	return a.Reader.Read(into)
+}
+
 // spool reads a base that is no older than the log's end, so that the log goes on from it.
-func (u *upkeep) spool(ctx context.Context, store string, id seriesID, written uint64) error {
+func (u *upkeep) spool(ctx context.Context, store string, id seriesID, written uint64, patience time.Duration) error {
 	file, err := os.CreateTemp(u.scratch, "base-")
 	if err != nil {
 		return err
@@ -145,17 +189,25 @@ func (u *upkeep) spool(ctx context.Context, store string, id seriesID, written u
 	if err := os.Remove(file.Name()); err != nil {
 		return err
 	}
-	return u.stores.ask(ctx, store, request{Base: true, Progress: u.progress()}, func(a answer, state io.Reader) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
+	defer alarm.Stop()
+	err = u.stores.ask(ctx, store, request{Base: true, Progress: u.progress()}, func(a answer, state io.Reader) (err error) {
 		if a.Generation != id.generation || a.Base < written {
 			return errors.New("its state is behind the backup's log")
 		}
 		u.base.object = object{series: id, base: true, last: a.Base}.named(u.shelf.prefix)
-		if err := seal(file, u.base.Name, u.recipients, u.author, state); err != nil {
+		if err := seal(file, u.base.Name, u.recipients, u.author, alarmed{state, func() { alarm.Reset(patience) }}); err != nil {
 			return err
 		}
 		u.base.Size, err = file.Seek(0, io.SeekCurrent)
 		return err
 	})
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 // inspect forgets what the target has lost, which makes a base due. If it has lost nothing, it prunes.

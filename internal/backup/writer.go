@@ -243,7 +243,7 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	case errors.Is(err, errCompacted):
 	case len(entries) == 0:
 		return false, err
-	case w.series.label == nil || w.series.label.keys != digestOf(w.recipients):
+	case !w.hasKeysOf(w.series):
 		err, parent.Index = errKeys, max(parent.Index, w.series.end())
 	case len(entries) == 1:
 		return false, nil
@@ -276,20 +276,10 @@ func (w *writer) begin(ctx context.Context, found *catalog, store polled, parent
 }
 
 // fetch returns entries from the best store that has them. The error is errCompacted only if none has.
-func (w *writer) fetch(ctx context.Context, generation, from uint64) (entries []replica.Entry, failure error) {
+func (w *writer) fetch(ctx context.Context, generation, from uint64) (_ []replica.Entry, failure error) {
 	for _, store := range w.survey.ranked {
-		limited, cancel := context.WithTimeout(ctx, askTimeout)
-		err := w.stores.ask(limited, store.name, request{From: from, Progress: w.progress()}, func(a answer, rest io.Reader) (err error) {
-			switch {
-			case a.Generation != generation:
-				return errors.New("its generation has changed")
-			case a.Compacted:
-				return errCompacted
-			}
-			entries, err = readEntries(rest, from)
-			return err
-		})
-		if cancel(); err == nil {
+		entries, err := w.fetchFrom(ctx, store.name, generation, from)
+		if err == nil {
 			return entries, nil
 		}
 		if failure == nil || !errors.Is(err, errCompacted) {
@@ -297,6 +287,27 @@ func (w *writer) fetch(ctx context.Context, generation, from uint64) (entries []
 		}
 	}
 	return nil, failure
+}
+
+func (w *writer) fetchFrom(ctx context.Context, store string, generation, from uint64) (entries []replica.Entry, err error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	err = w.stores.ask(ctx, store, request{From: from, Progress: w.progress()}, func(a answer, rest io.Reader) (err error) {
+		switch {
+		case a.Generation != generation:
+			return errors.New("its generation has changed")
+		case a.Compacted:
+			return errCompacted
+		}
+		entries, err = readEntries(rest, from)
+		return err
+	})
+	return entries, err
+}
+
+// hasKeysOf reports whether a series is known to be encrypted to the present keys.
+func (w *writer) hasKeysOf(s *series) bool {
+	return s.label != nil && s.label.keys == digestOf(w.recipients)
 }
 
 // put reports whether the object was full.
