@@ -14,3 +14,6 @@ A queue that nobody waits for would lose the last words of a node that exits. Th
 **On real processes.** The tester's case and its control pass.
 
 **Cost.** Lines can be lost while the reader stalls. The line that says so is plain text, even in a JSON log.
+
+**A gap in the fix.** An independent tester, a model, found that a store which had to exit never did, since its last error went past the queue. That line is now waited for 5 s at most, in every command.
+`TestAStalledReaderOfTheLogHoldsUpNoExit` tests the new function, so it could not be run before it. The tester's case and its control pass.
