@@ -29,3 +29,10 @@ So any use of the disk that has lasted 10 s is now a handicap. The store reports
 On real processes, with the leader's reads of its state files held for 40 s, listings came back after 12 s. The release had none in 34 s.
 
 **Cost.** Listings wait for about 12 s first.
+
+## The former leader was healthy
+
+An independent tester, a model, showed that the store stays stuck in its read after it has handed over. It still stored entries, which is all that the leader judged it by, so `status` was `healthy`, `/readyz` gave 200 and `/metrics` hung. That is [bug 68](bug-68-false-health.md)'s kind.
+
+A store now reports that its lock has not been free for 5 s, or that its disk hangs. It then shows as down, is no heir and is not ready. `TestAVoterThatAppliesNothingIsNeitherHealthyNorAnHeir` and `TestAStoreWhoseLockIsNeverFreeIsStuckUntilItIs` test new code, and could not be run before it.
+In the tester's case `status` named the store, `/readyz` gave 503 and `/metrics` answered.

@@ -58,3 +58,20 @@ func TestAFollowerWhoseSignerFallsSilentSaysSoAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoreWhoseLockIsNeverFreeIsStuckUntilItIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := new(store)
+		go s.watchTurns(t.Context())
+		for _, step := range []struct {
+			turns uint64
+			after time.Duration
+			want  bool
+		}{{0, 4 * time.Second, false}, {0, 2 * time.Second, true}, {1, time.Second, false}} {
+			s.turns.Add(step.turns)
+			if time.Sleep(step.after); s.stuck() != step.want {
+				t.Errorf("after %+v it is not so", step)
+			}
+		}
+	})
+}

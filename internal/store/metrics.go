@@ -86,6 +86,9 @@ func (*metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	s := m.store
+	if s.locked.Load() { // The process's other metrics then show why.
+		return
+	}
 	s.mu.Lock()
 	counts, leads, view := s.ledger.Counts(), s.leader != nil, &wire.Overview{}
 	if leads {

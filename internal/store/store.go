@@ -53,6 +53,8 @@ type store struct {
 	warmFrom, warmTo atomic.Uint64
 	// turns counts the times that findHeir has had the lock.
 	turns atomic.Uint64
+	// locked means that it has not had it for stuckAfter.
+	locked atomic.Bool
 
 	mu        sync.Mutex
 	disk      *disk
@@ -126,6 +128,7 @@ func run(ctx context.Context, node *config.Node) error {
 	tasks.Go(func() error { s.keepAsking(life); return nil })
 	tasks.Go(func() error { s.keepYielding(life); return nil })
 	tasks.Go(func() error { s.watchRoster(life); return nil })
+	tasks.Go(func() error { s.watchTurns(life); return nil })
 	tasks.Go(func() error { watchLock(life, &s.turns, s.replica); return nil })
 	tasks.Go(func() error { return ops.Serve(life, self.Ops, registry, s.ready) })
 	tasks.Go(func() error {
@@ -171,6 +174,8 @@ func (s *store) ready() error {
 		return fmt.Errorf("the restart gate is not open: %s", status.Gate)
 	case status.Leader == "":
 		return errors.New("the shard has no leader")
+	case s.stuck():
+		return errors.New("its state does not answer, as when a read of its disk hangs")
 	}
 	return nil
 }

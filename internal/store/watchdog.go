@@ -35,3 +35,26 @@ func watchLock(ctx context.Context, turns *atomic.Uint64, log replicated) {
 		}
 	}
 }
+
+// stuckAfter is how long a store may apply nothing before it counts as down.
+const stuckAfter = 5 * time.Second
+
+// watchTurns counts periods and not time, so that a process which was paused does not blame its disk.
+func (s *store) watchTurns(ctx context.Context) {
+	ticker := time.NewTicker(watchdogPeriod)
+	defer ticker.Stop()
+	for last, still := s.turns.Load(), time.Duration(0); ; {
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		if still += watchdogPeriod; s.turns.Load() != last {
+			last, still = s.turns.Load(), 0
+		}
+		s.locked.Store(still >= stuckAfter)
+	}
+}
+
+// stuck needs no lock.
+func (s *store) stuck() bool { return s.locked.Load() || s.saver.hangs() }

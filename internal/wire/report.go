@@ -24,6 +24,8 @@ type Report struct {
 	Handicap Handicap
 	// A store's process has applied the commands of live leaders from the term WarmFrom to WarmTo.
 	WarmFrom, WarmTo uint64
+	// Stuck means that a store's state hangs, though its log may keep up.
+	Stuck bool
 }
 
 // Handicap is what would keep a store from serving if it led. A greater one is worse.

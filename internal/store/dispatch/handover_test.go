@@ -18,3 +18,14 @@ func TestALeaderThatIsCutFromItsOnlySignerHandsOver(t *testing.T) {
 		t.Errorf("after a second without its signer, the heir is %q", heir)
 	}
 }
+
+func TestAVoterThatAppliesNothingIsNeitherHealthyNorAnHeir(t *testing.T) {
+	s := withVoters(t, "a")
+	for _, stuck := range []bool{true, false} {
+		s.replicate(t, 3*time.Second, 0)
+		s.Reported(pki.Identity{Name: "a", Role: pki.Store}, &wire.Report{Wall: s.now.Wall, Stuck: stuck}, s.now)
+		if heir, _ := s.Heir(wire.LowDisk, s.now); s.Overview().Stores[0].Healthy == stuck || (heir == "") != stuck {
+			t.Errorf("stuck %t: the stores are %+v, and the heir is %q", stuck, s.Overview().Stores, heir)
+		}
+	}
+}

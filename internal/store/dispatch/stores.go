@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
@@ -35,10 +36,11 @@ func (l *Leader) lag(store *wire.StoreView) time.Duration {
 	return 0
 }
 
-// stores is the host's view of them, in which one that lags is not healthy.
+// stores is the host's view of them, in which one that lags or is stuck is not healthy.
 func (l *Leader) stores(most time.Duration) (views []wire.StoreView) {
 	for _, view := range l.host.Stores() {
-		view.Healthy = view.Healthy && l.lag(&view) < most
+		stuck := slices.ContainsFunc(l.reports, func(r *report) bool { return r.Name == view.Member.Name && r.Stuck })
+		view.Healthy = view.Healthy && l.lag(&view) < most && !stuck
 		views = append(views, view)
 	}
 	return views
