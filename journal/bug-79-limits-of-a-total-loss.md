@@ -52,10 +52,9 @@ A fence that is mined and ends less than a window past the highest of those asks
 |---|---|
 | A rollback of the stores and of every witness goes unnoticed | Take two histories that are the same up to a snapshot of every disk. In one the power fails then. In the other a stop is cancelled, and all is put back. Every process starts with the same bytes, and the chain is the same, since a cancellation sends nothing. So both act alike, and the first must fire the stop. Only one more party that is not rolled back can tell, and that is a witness. |
 | `store open` beside an old disk can lose a commit | A commit is on three of five. With two away and the third rolled back, no running voter has it. Refusing is the default, and the command is how an operator overrules that. |
+| The last second is lost with every disk | An order survives only if some disk that is left has it when it is accepted. Waiting for the backup would do that, but makes its target one more voter, without which nothing is accepted or cancelled, and whose loss is again "every disk". A store in another place does the same at no such cost. |
 
 ## Not attempted
 
-| Limit | What a fix would take |
-|---|---|
-| The last second is lost with every disk | Waiting for the backup before each answer, which makes its target one more voter. |
-| A cancellation is answered before a signer's file has it | Waiting for one signer's disk, so that nothing could be cancelled while the signers are down. |
+A cancellation is answered before a signer's file has it, and a power cut takes up to a second of that file. Following the chains commits all the time, so any rollback that goes further than that second is still noticed, and clients then replay.
+What is left takes a majority of stores that lose synced writes of just that second, while every executor restarts. Waiting for a signer's disk would close it, and nothing could then be cancelled while the signers are down.

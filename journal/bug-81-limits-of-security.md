@@ -27,11 +27,14 @@ On real processes, a backup that the release wrote passed with its own key file,
 **No fix exists for a key file that version 4 made.** Its backups must still restore, and they hold nothing that a forger with the public key could not write. `verify` and `restore` say so each time, until `backup init` is run again.
 `TestOpenBug81AKeyFileOfVersion4RefusesABaseThatNoBackupWrote`.
 
+## What Kestrel cannot mend by itself
+
+| Limit | Why |
+|---|---|
+| Signatures that the journal refused lie on the stores' disks | A signature must be on disk before anyone can know that it has committed, and a leader can be deposed in between. So some disk will hold one that never counts. Encryption helps only with a key that is not on that disk and that a store gets unattended, which is what an encrypted volume is. |
+| One executor can report false outcomes | A second executor could confirm each end for the stores. But the first also serves the API and posts webhooks, so it can tell its clients anything whatever the stores hold. Only clients that check the chain, or a store's signature, escape that, and released ones do neither. |
+| A pool shares one certificate | Its members start from the same files, with no operator. Whatever in those files gets a member a certificate of its own gets a thief one too, and revoking it cuts off all. Only an identity from the platform tells them apart. Executors with a table each have their own. |
+
 ## Not attempted
 
-| Limit | What a fix would take |
-|---|---|
-| Signatures that the journal refused lie in the stores' logs | Encrypting them in the log, under a key that is not on that disk. |
-| One executor can report false outcomes | A second executor that confirms each end. |
-| A pool shares one certificate | A certificate for each member, issued as it joins. |
-| A crash of a PKCS#11 module ends its signer | Running the module in a process of its own. Other signers take over today. |
+A crash of a PKCS#11 module ends its signer. Other signers take over, as after any crash. Running the module in a process of its own would spare only that signer's other keys the restart.
