@@ -130,7 +130,7 @@ const (
 // State is how far an order has come.
 type State string
 
-// The states, in order. Confirmed and Failed change only by an operator's adoption.
+// The states, in order. Confirmed and Failed change only by an operator's adoption, or after the reorg of a final block.
 const (
 	Waiting   State = "waiting"
 	Queued    State = "queued"
@@ -167,6 +167,8 @@ type Order struct {
 	// SubmittedBy is the token that submitted this revision, and CancelledBy the first that cancelled the order while it was open.
 	SubmittedBy string `json:"submitted_by,omitzero"`
 	CancelledBy string `json:"cancelled_by,omitzero"`
+	// Undone means that the final block in which it ended was reorganised away. Its end may change once its nonce is final again.
+	Undone bool `json:"undone,omitzero"`
 	// AdoptedBy is the token that recorded an outside transaction as this order's.
 	AdoptedBy string `json:"adopted_by,omitzero"`
 	// LastCheck is the check that last sent a triggered order back to rest, or why a queued one is Delayed.

@@ -18,7 +18,7 @@
 
 **Cost.** After a dismissal the operator must resume the lane by hand. So too if a lost no-op halted it before the recovery began.
 
-**Limit.** A pause is still lost if every witness went back too, or if its lane or chain is newer than the kept state. The advice before `resume` says to check the modes.
+**Limit.** A pause is still lost if every witness went back too. The advice before `resume` says to check the modes.
 
 On processes, the tester's case of the stolen key and its control passed. The lost pause was run only in the simulation.
 
@@ -31,11 +31,20 @@ the chain was paused again after a leader's restart, since `lostRestraints` does
 
 On processes, that last case and its control passed.
 
+## What the witnesses had forgotten
+
+Pauses were put back once, and the witnesses then got a new commit. From version 5 the ledger keeps the newest lost commit. So a lane or chain that is newer than the kept state gets its pause in the entry that adds it,
+and a later leader takes nothing from an older witness.
+
+The witnesses are now also shown each lane's lasting halt. A thief's empty transaction to the key's own address looks like a lost no-op, but it had halted its lane in the lost history, and that halt now outlasts the recovery.
+
+`TestALostPauseOfALaneThatIsNewerThanTheKeptStateComesBack` failed before the fix. `TestALaterLeaderTakesNoPauseFromAnOlderWitness` and `TestAHaltOfTheLostHistoryOutlastsTheRecovery` were written with it.
+
 ## Still open
 
-Neither was run on processes, and there was no time to attempt a fix.
+| Part | Why no rule can do it |
+|---|---|
+| A pause or a halt is lost if every witness went back too, and a pause that was lifted comes back if the witnesses that are heard first had all left before that. | Nothing that is left has the later change. A history with it and one without it leave the same disks and the same chain. |
+| A thief's empty transaction to the key's own address leaves no halt if no witness saw that halt, as when it was mined while the stores were down. | A thief can sign the very bytes of a lost no-op. Keeping the halt for each would stop lanes after ordinary recoveries, and the operator could not tell them apart either. |
 
-| Part | Why | Test, expected to fail |
-|---|---|---|
-| The pause of a lane that is newer than the kept state is lost. | Pauses are put back once, before that lane is added again. | `TestOpenBug14ALostPauseOfALaneThatIsNewerThanTheKeptStateComesBack` |
-| If a thief only sent an empty transaction to the key's own address in the lost history, `resume` lifts the halt. An independent tester, a model, suspected it. | The ledger takes it for a lost no-op. Keeping the halt for each of those would leave lanes halted after ordinary recoveries. | `TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted` |
+`TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted` shows the second.

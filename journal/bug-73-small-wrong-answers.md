@@ -14,5 +14,9 @@ Each test failed first. My first fix for the backup asked whether the target was
 
 **On real processes.** The cases of the revert, the wait and the fence's key passed, with their controls. The listing of two million orders and the emptied target were not rerun.
 
-**Still open.** An order's only attempt is not found by its hash once every node has pruned it. [An index of every hash](after.md) would cost each order a scattered write, and needs a mark in the order so that every replica indexes the same ones.
-There was no attempt yet. `TestOpenBug73AnOnlyAttemptIsFoundByItsHashWithoutTheChain`.
+## An only attempt
+
+An order's only attempt was not found by its hash once every node had pruned it. From version 5 the stores index every attempt. The order has a mark for that, so every replica indexes the same ones.
+`TestAnOnlyAttemptIsFoundByItsHashWithoutTheChain` failed before the fix.
+
+**Cost.** One scattered write of about 37 bytes for each signed order, which [was left out](after.md) for speed. Orders that were signed before version 5 still need the chain's nodes.

@@ -1,11 +1,34 @@
-# Bug 80 (open): a reorg of a final block, a sole endpoint, and wrong clocks
+# Bug 80 (open in part): a reorg of a final block, a sole endpoint, and wrong clocks
 
-**Found** in earlier work. The manual admits each. No fix was built, for lack of time.
+**Found** in earlier work. The manual admitted each.
+
+## Ends that a reorg had made untrue
+
+After a reorg of a final block, ended orders kept their ends, and nothing named them. The first answer cannot be prevented: until the reorg, the chain is the same as one that keeps the block.
+
+**Fix.** Once the operator accepts the fork, `ends_undone` names those orders. From version 5 each also shows `undone`, and ends again as its new final block says, with a new event if that differs.
+A failed order whose call has now run wins its `oco` set, and answers for its key in place of its successors.
+
+Reopening such an order was rejected. Nearly all are mined again as they were, and each would have sent its client a second `confirmed`.
+
+**Tests.** `TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` failed before the fix, and `undone_test.go` has two more. The simulation let no end change. It now lets one change only if the model chain undid it, and only to what that chain says.
+
+**Limits.** What an old end caused stays, such as a superseded member of its set. An adopted order is not corrected. A webhook's ID names a key and a state, so a receiver that drops repeats misses a change from one failure to another.
+
+## A majority of wrong clocks
+
+**Fix, in part.** Clocks that share a time service go wrong together, but the leap shows against the leader's monotonic clock. The leader takes a leap of over a minute as a dispute, so nothing expires or starts, and `clocks_disagree` says why.
+A block with the new time ends the dispute, and one with the old time prolongs it. With no block for two minutes the clocks are believed, or an idle chain would never trade again after a machine's sleep.
+
+My first plan was to compare the time with each new block's, in the ledger. That comes too late: the first entry after the leap has expired the orders before any block is seen.
+
+`TestALeapOfEveryClockIsBelievedOnlyIfNoChainContradictsIt` was written with the fix.
+
+## Still open
 
 | Fault | Test | What is known |
 |---|---|---|
-| After a reorg of a final block, ended orders keep ends that are untrue, and nothing names them. | `TestOpenBug80AnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` | The first answer cannot be prevented: until the reorg, the chain is the same as one that keeps the block. Naming the keys and sending a correcting event is possible. |
-| Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight now take 40 s, and thirty over a minute. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` | Giving them no-ops together would give up confirmed calls that might still be mined. |
+| Wrong clocks are believed by a leader that begins with them, if they drift slowly, or if no chain makes a block. | `TestOpenBug80ClocksThatAreADayAheadOfTheChainExpireNothing` | A new leader would have to hold every timer until it sees a block. On an idle chain that is two minutes after each election. |
+| Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. |
 | A sole endpoint is believed. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. |
-| A majority of wrong clocks expires orders. | `TestOpenBug80ClocksThatAreADayAheadOfTheChainExpireNothing` | Timers could stand still while the agreed time is far from the times of new blocks. |
-| A leader whose state has diverged answers until checksums are compared. | None | The fix of [bug 5](bug-05-restart-after-leap.md) cut that to one report period, a second. |
+| A leader whose state has diverged answers until checksums are compared, which is within a second. | None | Each answer would have to wait until a majority has applied its entry and sent its checksum. That was not tried. |

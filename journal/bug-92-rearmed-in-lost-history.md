@@ -12,8 +12,14 @@ The second fix needed one more. The fence marks such a stop `fenced`, and a late
 
 **Tests.** `TestAKeyWhoseSuccessorMayHaveRunIsNotCalledCancelled` and `TestAStopThatWasRearmedInTheLostHistoryComesBack`, which failed before the fix, and `TestAnAdoptedOrderShowsNoAppendedBytes`, written after it.
 
-**Limit.** If the stores ran on their old state until that no-op was final, the order has ended before the recovery begins. It is then `nonce_taken` with no successor.
-
 On processes, the tester's case and its control passed. The simulation's rule for successors then failed seed 5359 on the new successor. It now allows that one too: in a recovery, after the model chain has mined a no-op at the nonce.
 
-**Still open.** `TestOpenBug92AStopThatEndedBeforeTheRollbackWasNoticedComesBack` is expected to fail. It shows the limit above, in the ledger. A fix must give a successor to an order that has already ended. There was no time to try that.
+## If it had ended before the rollback was noticed
+
+If the stores ran on their old state until that no-op was final, the order ended as `nonce_taken`, with no successor. From version 5 such an order remembers that it may be owed one.
+It gets it when its client replays the key in a recovery of stores that had served their old state. A cancellation clears the mark, before the recovery or in it, since `replay` also submits the keys that it has cancelled.
+
+Giving a successor for every no-op that the journal lacks was rejected: outside a recovery nothing holds that successor, and the lost history may have run it.
+
+`TestAStopThatEndedBeforeTheRollbackWasNoticedComesBack` failed before the fix. `TestALateSuccessorIsOnlyForAStopThatIsStillWanted` was written with it.
+**Cost.** The order's `failed` event comes a second time, now with its successor.

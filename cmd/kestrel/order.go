@@ -60,7 +60,7 @@ func (c *orderCommand) find(ctx context.Context, api *client.Client) (*client.Or
 // awaitOrder counts an order that fails as an error, unless that is what was waited for. It goes on with any successor.
 func awaitOrder(ctx context.Context, api *client.Client, key string, state client.State) (*client.Order, error) {
 	order, err := api.Wait(ctx, key, state)
-	if err == nil && order.Successor != "" && state != client.Failed {
+	if err == nil && order.State == client.Failed && order.Successor != "" && state != client.Failed {
 		return awaitOrder(ctx, api, order.Successor, state)
 	}
 	switch {

@@ -47,6 +47,8 @@ type Recover struct {
 	Client string
 	// Revised goes with Resume.
 	Revised Revised
+	// Lost is a newer commit of the lost history than the ledger knows of. The leader sets it.
+	Lost *Commit
 }
 
 // RecoveryPosition names the last rollback, and counts the steps since that named a position.

@@ -7921,8 +7921,8 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	if z.Begin == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -8010,6 +8010,15 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendUint8(o, uint8(z.Revised))
+	if z.Lost == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lost.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lost")
+			return
+		}
+	}
 	return
 }
 
@@ -8362,6 +8371,25 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lost = nil
+		} else {
+			if z.Lost == nil {
+				z.Lost = new(Commit)
+			}
+			bts, err = z.Lost.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lost")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8420,6 +8448,11 @@ func (z *Recover) Msgsize() (s int) {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size
 	}
 	s += msgp.StringPrefixSize + len(z.Client) + msgp.Uint8Size
+	if z.Lost == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lost.Msgsize()
+	}
 	return
 }
 

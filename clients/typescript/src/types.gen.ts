@@ -361,6 +361,10 @@ export interface Order {
   submittedBy?: string;
   cancelledBy?: string;
   /**
+   * `undone` means that the final block in which it ended was reorganised away. Its end may change once its nonce is final again.
+   */
+  undone?: boolean;
+  /**
    * `adoptedBy` is the token that recorded an outside transaction as this order's.
    */
   adoptedBy?: string;

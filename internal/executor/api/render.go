@@ -92,6 +92,9 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	if saved.Failure == nil && saved.Hold != 0 && saved.Hold != order.Wanted {
 		o.raw("held", "true")
 	}
+	if saved.Amends != nil && saved.Amends.Undone {
+		o.raw("undone", "true")
+	}
 	if saved.Dependency == order.OutOfTurn {
 		o.raw("out_of_turn", "true")
 	}

@@ -131,7 +131,8 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.w.counts["triggers fired"]++
 	}
 	if old.Ended() {
-		require(o.State == old.State && (o.Failure == nil || *o.Failure == *old.Failure), "%s changes its end", r.key)
+		c, same := k.w.chain(o.Spec.ChainID), o.State == old.State && (o.Failure == nil || *o.Failure == *old.Failure)
+		require(same || o.HasSlot() && c.undid(old) && faultOfEnd(o, c.head) == "", "%s changes its end", r.key)
 	} else if o.Ended() {
 		k.open--
 		k.auditEnd(r, now)
@@ -140,7 +141,8 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 }
 
 func isEvent(old, o *order.Order) bool {
-	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision || old.Adoption != nil && old.Adoption.Bare && !o.Adoption.Bare
+	return old == nil || old.State != o.State || old.Spec.Revision != o.Spec.Revision || old.Adoption != nil && old.Adoption.Bare && !o.Adoption.Bare ||
+		old.Ended() && old.HasSlot() && o.Adoption == nil && (old.Inclusion.Outcome != o.Inclusion.Outcome || old.Successor != o.Successor)
 }
 
 func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {

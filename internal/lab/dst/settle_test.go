@@ -227,7 +227,10 @@ func (k *checker) auditEffects() {
 // may be wrong, and only on a chain that halted to say so.
 func (k *checker) endUndone(r *record) bool {
 	o := r.order()
-	if o == nil || !o.HasSlot() || faultOfEnd(o, k.w.chain(o.Spec.ChainID).head) == "" || !k.w.chain(o.Spec.ChainID).undid(o) {
+	if !slices.ContainsFunc(r.versions, func(was *order.Order) bool {
+		return was.HasSlot() && was.Ended() && (was == o || was.Inclusion.Outcome != o.Inclusion.Outcome && o.Adoption == nil) &&
+			faultOfEnd(was, k.w.chain(o.Spec.ChainID).head) != "" && k.w.chain(o.Spec.ChainID).undid(was)
+	}) {
 		return false
 	}
 	k.w.counts["ends undone"]++

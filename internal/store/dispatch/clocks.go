@@ -41,7 +41,10 @@ func (l *Leader) reviewClocks() {
 		l.agreedAt = l.now.Monotonic
 	}
 	var warnings []wire.Warning
-	if l.now.Monotonic-l.agreedAt >= clockPatience {
+	if lasting := l.now.Monotonic-l.agreedAt >= clockPatience; lasting && l.leap.by != 0 {
+		warnings = append(warnings, wire.Warning{Kind: wire.ClocksDisagree, Detail: fmt.Sprintf(
+			"the clocks of shard %d's stores have leapt by %s, and no chain's blocks bear that out, so not_before, expiry and orders with expires_at wait", l.cfg.Shard, l.leap.by.Round(time.Second))})
+	} else if lasting {
 		warnings = append(warnings, wire.Warning{Kind: wire.ClocksDisagree, Detail: fmt.Sprintf(
 			"no majority of shard %d's stores agrees on the time, so not_before, expiry and orders with expires_at wait", l.cfg.Shard)})
 	}

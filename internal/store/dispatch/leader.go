@@ -119,6 +119,9 @@ type Leader struct {
 	webhooks []*webhook
 
 	neighbours neighbours
+	leap       leap
+	// undoneAt is when undone orders are next looked for.
+	undoneAt time.Duration
 }
 
 // session is one connected node.
@@ -183,8 +186,12 @@ func (l *Leader) Disconnect(peer Peer, now Clock) {
 
 // Receive handles one message. One that the peer's role may not send is ignored.
 func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
-	l.now = now
 	s := l.byPeer[peer]
+	if m.Observation != nil && s.Role == pki.Executor {
+		l.leap.weigh(m.Observation.Blocks, now)
+	}
+	now = l.leap.judge(now)
+	l.now = now
 	l.hear(s) // Under load, a heartbeat may be far back in the line.
 	m = l.screen(s, m)
 	switch executor := s.Role == pki.Executor; {
@@ -216,6 +223,7 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 // Step does whatever has become possible. Call it after any other method, and again by the time
 // on the monotonic clock that it returns.
 func (l *Leader) Step(now Clock) time.Duration {
+	now = l.leap.judge(now)
 	l.now = now
 	l.stepWitnessing()
 	if now.Monotonic >= l.lastTick+tickPeriod {
@@ -266,11 +274,12 @@ func (l *Leader) tick() {
 	l.reviewStores()
 	l.reviewWitnesses()
 	l.reviewNeighbours()
+	l.reviewUndone()
 	l.showCommit(false)
 	l.history.roll(l.now)
 }
 
 func (l *Leader) stamp() wire.Stamp {
-	now := l.now.Interval()
+	now := l.leap.judge(l.now).Interval()
 	return wire.Stamp{Term: l.term, Monotonic: l.now.Monotonic, Wall: now.Earliest, Latest: now.Latest}
 }

@@ -13,6 +13,7 @@ const windowsFenced = 2
 func (l *Leader) beginRecovery(lost *wire.Commit, cause string, then func()) {
 	op := ledger.BeginRecovery(cause, l.now.Wall, l.began.Wall)
 	op.Recover.Begin.Generation, op.Recover.Begin.Starts = max(op.Recover.Begin.Generation, lost.Generation+1), lost.Starts
+	op.Recover.Lost = new(*lost)
 	l.propose(op, func(ledger.Outcome) {
 		l.streamChains()
 		then()
@@ -28,7 +29,7 @@ func (l *Leader) streamChains() {
 // stepRecovery takes an operator's step, and answers with where the recovery then stands.
 func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	step := *r.Recover
-	step.Begin, step.List, step.Lanes, step.Neighbour, step.Adopt = nil, nil, nil, nil, l.ledger.Pair(step.Adopt)
+	step.Begin, step.List, step.Lanes, step.Neighbour, step.Lost, step.Adopt = nil, nil, nil, nil, nil, l.ledger.Pair(step.Adopt)
 	if step.At != nil && l.ledger.Version() < 5 { // The position is of a history that is lost, and this ledger cannot tell.
 		s.reply(r, &wire.Reply{Recovery: &wire.Recovery{Refused: ledger.MovedOn}})
 		return

@@ -10,11 +10,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// No client can replay a pause, a draining mode or a ceiling that an operator set in a history that is lost.
+// No client can replay a pause, a draining mode or a ceiling that an operator set in a history that is lost, nor a halt.
 // So the witnesses are shown them with each commit, and a recovery puts them back. It never lifts one.
-
-// restraintsBy stands for the token in the record of such a change.
-const restraintsBy = "the recovery"
 
 // eachSetting visits every chain and lane of the ledger, since witnesses are heard before the leader has its own list.
 func (l *Leader) eachSetting(visit func(order.LaneID, order.Settings)) {
@@ -30,8 +27,8 @@ func (l *Leader) eachSetting(visit func(order.LaneID, order.Settings)) {
 // restraints is what witnesses are shown. A store of an older version could not check a commit that has any.
 func (l *Leader) restraints() (restraints []wire.Restraint) {
 	l.eachSetting(func(id order.LaneID, s order.Settings) {
-		if l.ledger.Version() >= 5 && (s.Mode != order.Active || s.Ceilings != order.Ceilings{}) {
-			restraints = append(restraints, wire.Restraint{Lane: id, Mode: s.Mode, Ceilings: s.Ceilings})
+		if halt := l.ledger.LastingHalt(id); l.ledger.Version() >= 5 && (halt != "" || s.Mode != order.Active || s.Ceilings != order.Ceilings{}) {
+			restraints = append(restraints, wire.Restraint{Lane: id, Mode: s.Mode, Ceilings: s.Ceilings, Halt: halt})
 		}
 	})
 	return restraints
@@ -39,11 +36,14 @@ func (l *Leader) restraints() (restraints []wire.Restraint) {
 
 // lostRestraints returns the changes that bring back those of the newest lost commit, but for what an operator has set since.
 func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []ledger.Op) {
-	newest := new(wire.Commit)
+	newest := l.ledger.NewestLost()
 	for i := range attestations {
 		if c := &attestations[i].Commit; l.ledger.Lost(c) && witness.Precedes(newest, c) {
 			newest = c
 		}
+	}
+	if newest != l.ledger.NewestLost() && l.ledger.Recovering() && l.ledger.Version() >= 5 {
+		changes = append(changes, ledger.Op{Recover: &wire.Recover{Lost: new(*newest)}})
 	}
 	l.eachSetting(func(id order.LaneID, s order.Settings) {
 		i := slices.IndexFunc(newest.Restraints, func(r wire.Restraint) bool { return r.Lane == id })
@@ -52,7 +52,7 @@ func (l *Leader) lostRestraints(attestations []witness.Attestation) (changes []l
 		}
 		lost := newest.Restraints[i]
 		ceilings := s.Ceilings.Lower(lost.Ceilings)
-		change := &wire.Configure{Lane: id, CallCeiling: &ceilings.Call, NoopCeiling: &ceilings.Noop, By: restraintsBy, Version: &s.Version}
+		change := &wire.Configure{Lane: id, CallCeiling: &ceilings.Call, NoopCeiling: &ceilings.Noop, By: ledger.RestraintsBy, Version: &s.Version}
 		if lost.Mode > s.Mode {
 			change.Mode = lost.Mode
 		}

@@ -101,6 +101,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 		adopted.ID, adopted.AcceptedAt = saved.ID, saved.AcceptedAt
 		adopted.SubmittedBy, adopted.CancelledBy, adopted.DueAt = saved.SubmittedBy, saved.CancelledBy, saved.DueAt
 		adopted.Signer, adopted.Nonce, adopted.Attempts, adopted.Appended = saved.Signer, saved.Nonce, saved.Attempts, saved.Appended
+		adopted.Indexed = saved.Indexed
 		l.put(saved, &adopted)
 	}
 	if adoption.Bare && l.version >= 5 {

@@ -94,13 +94,13 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 			if i%prefetch.Run == 0 {
 				l.Fetch(op.Submit[i:])
 			}
-			out.Results[i] = l.answer(func() wire.Result { return l.submit(submission) })
+			out.Results[i] = l.answer(func() wire.Result { l.rearmLate(submission.Spec); return l.submit(submission) })
 		}
 	case op.Cancel != nil:
 		out.Results = make([]wire.Result, len(op.Cancel))
 		for i, key := range op.Cancel {
 			if out.Results[i].Status = op.CancelRefusal; op.CancelRefusal == 0 || l.Order(key) != nil {
-				out.Results[i] = l.answer(func() wire.Result { return l.cancel(key) })
+				out.Results[i] = l.answer(func() wire.Result { l.forgoRearm(key); return l.cancel(key) })
 			}
 		}
 	case op.Configure != nil:

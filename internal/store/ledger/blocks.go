@@ -149,8 +149,7 @@ func (l *Ledger) settleLane(ln *lane, budget int) (used int) {
 		if o := l.order(ln.orderAt(ln.Final)); o != nil && !o.Ended() {
 			l.end(o)
 		} else if o != nil {
-			// A reorg of a final block had reopened its slot, and its oco set has waited again.
-			l.report(o, o)
+			l.endAgain(o)
 		}
 		ln.Final++
 	}
@@ -176,13 +175,12 @@ func (l *Ledger) end(o *order.Order) {
 		case order.CallReverted:
 			o.Failure = in.Failure()
 		case order.TakenByOutsideTx:
-			if l.lostItsNoop(o) {
+			if lost := l.lostItsNoop(o); lost && l.Recovering() {
 				o.Successor = order.SuccessorKey(o.Spec.Key)
+			} else if lost {
+				amend(o, func(a *order.Amends) { a.MayRearm = true })
 			}
-			o.Failure = &order.Failure{Reason: order.NonceTaken, Detail: "its nonce was used without a transaction from the signer"}
-			if in.Hash != (common.Hash{}) {
-				o.Failure.Detail = "its nonce was used by outside transaction " + in.Hash.Hex()
-			}
+			o.Failure = nonceTaken(in)
 		case order.NoopMined: // The failure was recorded with the first no-op.
 			l.nameSuccessor(o)
 		}
@@ -194,6 +192,13 @@ func (l *Ledger) end(o *order.Order) {
 	if o.State == order.Confirmed && o.Spec.OCO != "" {
 		l.winOCO(o)
 	}
+}
+
+func nonceTaken(in *order.Inclusion) *order.Failure {
+	if in.Hash == (common.Hash{}) {
+		return &order.Failure{Reason: order.NonceTaken, Detail: "its nonce was used without a transaction from the signer"}
+	}
+	return &order.Failure{Reason: order.NonceTaken, Detail: "its nonce was used by outside transaction " + in.Hash.Hex()}
 }
 
 // forgetOldBlocks drops long-final blocks, and their slots, from memory.

@@ -8,7 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Nearly every order has one attempt, which is mined, and the chain's nodes index that. So the ledger finds only the others by hash.
+// From version 5 the ledger finds every attempt by its hash, since the chain's nodes prune their index. Before that it left to them an only attempt that was mined.
 
 func attemptKey(hash common.Hash) []byte { return append([]byte{tableAttempt}, hash[:]...) }
 
@@ -18,7 +18,7 @@ func indexedAttempts(o *order.Order) []order.Attempt {
 	if o != nil && o.Adoption != nil && o.Adoption.Indexed { // No slot leads from an outside transaction to its order.
 		return append(slices.Clip(o.Attempts), order.Attempt{Hash: o.Inclusion.Hash})
 	}
-	if o != nil && o.DueAt != 0 && (len(o.Attempts) > 1 || o.HasSlot() && o.Ended() && o.Inclusion.Hash != o.Attempts[0].Hash) {
+	if o != nil && (o.Indexed || o.DueAt != 0 && (len(o.Attempts) > 1 || o.HasSlot() && o.Ended() && o.Inclusion.Hash != o.Attempts[0].Hash)) {
 		return o.Attempts
 	}
 	return nil

@@ -148,6 +148,7 @@ func (l *Ledger) record(ln *lane, o *order.Order, signed *wire.Signed, checked o
 		o.Attempts = append(slices.Clip(o.Attempts), attempt)
 		if tx.Kind == order.Original {
 			o.State, o.Signer, o.Nonce, o.Appended = order.Sent, ln.ID.Signer, tx.Nonce, tx.Appended
+			o.Indexed = l.version >= 5
 		}
 		if tx.Kind == order.Noop && o.Failure == nil && !o.Ended() {
 			if o.Failure = tx.Why; o.Failure == nil {

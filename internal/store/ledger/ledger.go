@@ -6,7 +6,7 @@
 //  2. A slot carries one call, for ever, or no-ops. After a no-op come only no-ops.
 //  3. A nonce is allocated by the write that journals its transaction, and in no other way.
 //  4. Every write for a lane or chain carries its current epoch.
-//  5. Only a final block ends an order that has a slot, and only an adoption changes an order's end.
+//  5. Only a final block ends an order that has a slot, and only an adoption, or the reorg of that block, changes an order's end.
 //
 // For 5 it takes the follower's word on which blocks are agreed and final. It also keeps a lane from signing a call
 // beyond its chain's window of unmined nonces, which a recovery's fence rests on.

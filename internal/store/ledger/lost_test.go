@@ -186,3 +186,46 @@ func TestEqualOrdersWithoutTimesAreNotGivenTransactionsByTheAlphabet(t *testing.
 		t.Errorf("the first transaction is in turn for %s", page[0].Keys[0])
 	}
 }
+
+func TestAStopThatEndedBeforeTheRollbackWasNoticedComesBack(t *testing.T) {
+	r := newRig(t, ledger.Format, false)
+	stop, servedSince := spec("stop", rearms(1)), r.now
+	r.submit(stop, wire.Saved)
+	r.sign(laneB, stop.Key, order.Original)
+	r.mine(outsideTx(laneB, 0, order.Call{To: laneB.Signer}))
+	r.finalize()
+	r.do(ledger.BeginRecovery("noticed", r.now, servedSince))
+	r.submit(stop, wire.AlreadySaved)
+	r.fence()
+	r.endRecovery("")
+	if o := r.Order(stop.Key); o.Successor == "" {
+		t.Errorf("it is %s as %s, with no successor", o.State, o.Failure.Reason)
+	}
+}
+
+func TestALateSuccessorIsOnlyForAStopThatIsStillWanted(t *testing.T) {
+	for _, when := range []string{"never", "before the recovery", "before the replay", "after the replay"} {
+		run(t, func(r *rig) {
+			stop, servedSince := spec("stop", rearms(1)), r.now
+			cancelIf := func(now string, want wire.Status) {
+				if when == now {
+					r.cancel(stop.Key, want)
+				}
+			}
+			r.submit(stop, wire.Saved)
+			r.sign(laneB, stop.Key, order.Original)
+			r.mine(outsideTx(laneB, 0, order.Call{To: laneB.Signer}))
+			r.finalize()
+			cancelIf("before the recovery", wire.NeverExecutes)
+			r.do(ledger.BeginRecovery("noticed", r.now, servedSince))
+			cancelIf("before the replay", wire.MayExecute)
+			r.submit(stop, wire.AlreadySaved)
+			cancelIf("after the replay", wire.MayExecute)
+			r.fence()
+			r.endRecovery("")
+			if next := r.Order(order.SuccessorKey(stop.Key)); (next != nil && next.State == order.Queued) != (when == "never") {
+				r.Errorf("cancelled %s, its successor is %+v", when, next)
+			}
+		})
+	}
+}

@@ -21,20 +21,3 @@ func TestOpenBug14AStrangersSelfSendInTheLostHistoryKeepsItsLaneHalted(t *testin
 		t.Error("the lane is resumed, and nobody was asked about the transaction")
 	}
 }
-
-func TestOpenBug92AStopThatEndedBeforeTheRollbackWasNoticedComesBack(t *testing.T) {
-	knownbug.Expect(t, 92)
-	r := newRig(t, ledger.Format, false)
-	stop, servedSince := spec("stop", rearms(1)), r.now
-	r.submit(stop, wire.Saved)
-	r.sign(laneB, stop.Key, order.Original)
-	r.mine(outsideTx(laneB, 0, order.Call{To: laneB.Signer}))
-	r.finalize()
-	r.do(ledger.BeginRecovery("noticed", r.now, servedSince))
-	r.submit(stop, wire.AlreadySaved)
-	r.fence()
-	r.endRecovery("")
-	if o := r.Order(stop.Key); o.Successor == "" {
-		t.Errorf("it is %s as %s, with no successor", o.State, o.Failure.Reason)
-	}
-}

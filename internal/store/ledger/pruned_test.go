@@ -3,14 +3,12 @@ package ledger_test
 import (
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestOpenBug73AnOnlyAttemptIsFoundByItsHashWithoutTheChain(t *testing.T) {
-	knownbug.Expect(t, 73)
+func TestAnOnlyAttemptIsFoundByItsHashWithoutTheChain(t *testing.T) {
 	r := newRig(t, ledger.Format, false)
 	r.submit(spec("k"), wire.Saved)
 	receipt := r.sign(laneA, "k", order.Original)

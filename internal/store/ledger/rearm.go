@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A key never gets a second slot. So an order that may try again does so as a successor, under a key of its own.
@@ -71,12 +72,32 @@ func (l *Ledger) nameSuccessor(o *order.Order) {
 	}
 }
 
-// lostItsNoop reports whether an order that may try again has lost its nonce to a no-op of the history that is being recovered.
-// That history may have given it a successor. Only no-ops are not recorded as outside transactions.
+// lostItsNoop reports whether an order that may try again has lost its nonce to a no-op that the journal lacks.
+// A lost history may have signed that, and given it a successor. Only no-ops are not recorded as outside transactions.
 func (l *Ledger) lostItsNoop(o *order.Order) bool {
 	hash := o.Inclusion.Hash
-	return l.version >= 5 && l.Recovering() && o.Spec.Rearm > 0 && (o.Failure == nil || o.Failure.Reason == order.Fenced || wantsSuccessor(o)) &&
+	return l.version >= 5 && o.Spec.Rearm > 0 && (o.Failure == nil || o.Failure.Reason == order.Fenced || wantsSuccessor(o)) &&
 		hash != (common.Hash{}) && l.OutsideByHash(o.Spec.ChainID, hash) == nil
+}
+
+// rearmLate gives a replayed order the successor that it missed, because it lost its no-op before the rollback was noticed.
+func (l *Ledger) rearmLate(spec *order.Spec) {
+	if !l.Recovering() || l.recovery.Rollback.ServedSince == 0 || !l.takes(spec) {
+		return
+	}
+	if o := l.newest(spec.Key); amends(o).MayRearm && compareSaved(l.Order(spec.Key), spec) == wire.AlreadySaved {
+		l.createSuccessor(l.update(o, func(o *order.Order) {
+			o.Successor = order.SuccessorKey(o.Spec.Key)
+			amend(o, func(a *order.Amends) { a.MayRearm = false })
+		}))
+	}
+}
+
+// forgoRearm keeps a key that its client cancels from getting such a successor.
+func (l *Ledger) forgoRearm(key string) {
+	if o := l.newest(key); amends(o).MayRearm {
+		l.update(o, func(o *order.Order) { amend(o, func(a *order.Amends) { a.MayRearm = false }) })
+	}
 }
 
 func (l *Ledger) createSuccessor(ended *order.Order) {
@@ -102,7 +123,7 @@ func (l *Ledger) createSuccessor(ended *order.Order) {
 // newest returns the last order of the line that a key belongs to, or nil. Whatever is asked of any key in a line is asked of that one.
 func (l *Ledger) newest(key string) *order.Order {
 	o := l.Order(order.FirstKey(key))
-	for o != nil && o.Successor != "" {
+	for o != nil && o.Successor != "" && o.State != order.Confirmed { // The reorg of a final no-op can let its call run.
 		o = l.Order(o.Successor)
 	}
 	return o

@@ -163,11 +163,10 @@ func (l *Ledger) include(ln *lane, nonce order.Nonce, inclusion *order.Inclusion
 		return
 	}
 	if o.Ended() {
-		// Only a reorg of a final block comes here. The order stays as it ended, but its holder
-		// must learn that the slot needs filling again.
+		// Only a reorg of a final block comes here. Its holder must learn that the slot needs filling again.
 		l.reopenTurn(o)
 		l.stopSuccessors(o)
-		l.report(o, o)
+		l.noteUndone(o, inclusion)
 		return
 	}
 	state := order.Sent

@@ -85,7 +85,11 @@ func (l *Ledger) moveRecovery(step *wire.Recover, out *wire.Recovery) {
 	case !l.passPosition(step.At):
 		out.Refused = l.refuseLate(step)
 	case step.Begin != nil:
-		l.beginRecovery(*step.Begin)
+		if l.beginRecovery(*step.Begin); step.Lost != nil {
+			l.noteLost(step.Lost)
+		}
+	case step.Lost != nil:
+		l.noteLost(step.Lost)
 	case step.Neighbour != nil:
 		l.hearNeighbour(step.Neighbour)
 	case step.Heard != nil:
@@ -184,6 +188,9 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	}
 	if r.KeptGeneration, r.BeganIn = unfinished.KeptGeneration, unfinished.BeganIn; !unfinished.Active && l.version >= 5 {
 		r.KeptGeneration, r.BeganIn = unfinished.Rollback.Generation, l.meta.Applied
+	}
+	if unfinished.Active {
+		r.NewestLost = unfinished.NewestLost
 	}
 	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
 	l.startSweep(holding, "")

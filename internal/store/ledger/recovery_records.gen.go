@@ -92,8 +92,8 @@ func (z *neighbour) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -159,6 +159,11 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Replays)))
 	for za0006 := range z.Replays {
 		o = msgp.AppendString(o, z.Replays[za0006])
+	}
+	o, err = z.NewestLost.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "NewestLost")
+		return
 	}
 	return
 }
@@ -378,6 +383,14 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.NewestLost.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NewestLost")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -416,6 +429,7 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0006 := range z.Replays {
 		s += msgp.StringPrefixSize + len(z.Replays[za0006])
 	}
+	s += z.NewestLost.Msgsize()
 	return
 }
 

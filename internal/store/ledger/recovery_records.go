@@ -41,6 +41,8 @@ type recoveryRecord struct {
 	// Steps counts those that have named their position, and Replays names the clients behind Heard. Both count from version 5.
 	Steps   uint64
 	Replays []string
+	// NewestLost is the newest lost commit that a witness has told of, from version 5.
+	NewestLost wire.Commit
 }
 
 // neighbour is what is known of another shard's outside transactions.

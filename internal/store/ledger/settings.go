@@ -12,6 +12,7 @@ func (l *Ledger) addLanes(ids []order.LaneID) {
 		c := l.chain(id.ChainID)
 		if i, exists := c.findLane(id.Signer); !exists {
 			c.lanes = slices.Insert(c.lanes, i, &lane{laneRecord: laneRecord{Lane: order.Lane{ID: id, Mode: order.Active}}})
+			l.restrainNew(c, c.lanes[i])
 		}
 	}
 }

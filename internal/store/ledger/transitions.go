@@ -59,6 +59,9 @@ func mayMove(old, fresh *order.Order) bool {
 		// An outside transaction ends a key whose own call has not run, and never will.
 		return fresh.Ended() && !callRan(old) && (old.Ended() || !old.HasSlot())
 	}
+	if amends(old).Undone { // Its slot is final once more.
+		return fresh.Ended() && fresh.Inclusion == old.Amends.Anew && (fresh.State == order.Confirmed) == (fresh.Inclusion.Outcome == order.CallSucceeded)
+	}
 	switch fresh.State {
 	case order.Waiting, order.Queued:
 		return old.State <= order.Queued

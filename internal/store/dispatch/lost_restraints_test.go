@@ -1,0 +1,66 @@
+package dispatch_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestALostPauseOfALaneThatIsNewerThanTheKeptStateComesBack(t *testing.T) {
+	newer := order.LaneID{ChainID: lane.ChainID, Signer: common.Address{0xee}}
+	s := startedShard(t)
+	s.save()
+	s.witnesses = &witness.Panel{Expected: []string{"signer"}, Sign: func(*wire.Commit) {}}
+	s.restart(t)
+	lost := wire.Commit{TermID: 9, Index: 900, Restraints: []wire.Restraint{{Lane: lane, Mode: order.Paused}, {Lane: newer, Mode: order.Paused}}}
+	s.witnesses.Hear(pki.Identity{Name: "signer", Role: pki.Signer}, lost, s.now.Monotonic)
+	for range 3 {
+		s.pass(t, time.Second)
+	}
+	// A leader proposes this once it has compared the nodes' files.
+	s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Time: s.now.Wall, Ops: []ledger.Op{{AddLanes: []order.LaneID{newer}}}})
+	for range 3 {
+		s.pass(t, time.Second)
+	}
+	for _, ln := range s.ledger.Lanes() {
+		if ln.Mode != order.Paused {
+			t.Errorf("lane %s is %s", ln.ID, ln.Mode)
+		}
+	}
+}
+
+// wentBack restarts the store, whose signer then tells of a commit that it lacks.
+func (s *shard) wentBack(t *testing.T, lost wire.Commit) {
+	s.save()
+	s.witnesses = &witness.Panel{Expected: []string{"signer"}, Nonce: uint64(s.now.Monotonic), Sign: func(*wire.Commit) {}}
+	s.restart(t)
+	s.witnesses.Hear(pki.Identity{Name: "signer", Role: pki.Signer}, lost, s.now.Monotonic)
+	for range 3 {
+		s.pass(t, time.Second)
+	}
+}
+
+func TestALaterLeaderTakesNoPauseFromAnOlderWitness(t *testing.T) {
+	s := startedShard(t)
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 900})
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 800, Restraints: []wire.Restraint{{Lane: lane, Mode: order.Paused}}})
+	if mode := s.ledger.Lanes()[0].Mode; mode != order.Active {
+		t.Errorf("the lane is %s", mode)
+	}
+}
+
+func TestAHaltOfTheLostHistoryOutlastsTheRecovery(t *testing.T) {
+	s := startedShard(t)
+	s.wentBack(t, wire.Commit{TermID: 9, Index: 900, Restraints: []wire.Restraint{{Lane: lane, Mode: order.Active, Halt: "a thief"}}})
+	s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{Recover: &wire.Recover{Resume: true, AcceptUnwatched: true}}}})
+	if halt := s.ledger.Lanes()[0].Halt; s.ledger.Recovering() || halt != "a thief" {
+		t.Errorf("the lane's halt is %q", halt)
+	}
+}
