@@ -16,6 +16,6 @@ The leader puts off the next check of an order that awaits its cross-check while
 **Tests.** `TestRevertsThatAwaitTheirCrossCheckDoNotStarveOtherOrders` fails without the leader's part. `TestConfirmationsOfFailuresLeaveRoomForChecks` and `TestSimulationsThatConfirmGoInPartsBehindALimit` came with the rest.
 They replace the test on processes that pinned the bug, whose limit of 5 s needs a quiet machine.
 
-**On real processes.** That test, with 50 reverting orders a second for 20 s, failed before and passes. The sound orders waited 36 ms at the median, and 824 ms at most. The last of the 1,000 reverts had failed 62 s after the load ended.
+**On real processes.** That test, with 50 reverting orders a second for 20 s, failed before and passes. The sound orders waited 33 ms at the median, and 824 ms at most. The last of the 1,000 reverts had failed 62 s after the load ended.
 
 **Cost.** Behind a limit, reverting orders end late. While over 16 orders wait for a check, one whose failure is unconfirmed is checked again up to 15 s later, and in a queue up to a minute later.
