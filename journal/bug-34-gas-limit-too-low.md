@@ -12,7 +12,6 @@
 | No endpoint has the method | A margin over the estimate was signed. | The call gets all of `max_gas`. |
 
 All four ended in one fallback, the margin over the estimate. The rule is now that a call gets less than all the gas only if its own two runs show that less does the same.
-Where one of several endpoints makes the runs, the limit is at least that wide margin. So one wrong endpoint can still hide a skipped trade there, if it is the only one with the method.
 
 | For endpoints without the method | Verdict |
 |---|---|
@@ -35,4 +34,5 @@ The endpoints' runs were merged by taking the most gas, and a skipped trade uses
 Each endpoint's two runs are now held against each other, and a difference on any raises the limit. An order waits for a `gas_limit` only if all report the whole limit as used.
 `TestEachEndpointsTwoRunsAreHeldAgainstEachOther` failed first. The tester's cases and control pass on real processes. The cost is that one wrong endpoint can raise a limit to `max_gas`, and is not named for it.
 
-**Still open.** `TestOpenBug34OneEndpointsRunsAloneLowerNoGasLimit` is expected to fail. Where only one of several endpoints has `eth_simulateV1`, its word lowers a limit from `max_gas` to the wide margin. The test shows the lower limit, and not a skipped trade. Giving such calls all of `max_gas` would close it, at the cost above. That was not tried.
+**Where only one of several endpoints has the method,** its word still lowered a limit from `max_gas` to a wide margin, so it could hide a skipped trade. Such a call now gets all of `max_gas`, at the cost above.
+`TestOneEndpointsRunsAloneLowerNoGasLimit` failed first. Its runs are still read, since they show a chain that charges for the limit.

@@ -105,8 +105,8 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 		return max(g.ample(), t.Estimate), true
 	case g.usedAll(t) && least < g.ample() && (t.Tried == 0 || t.Tried == g.ample() && !t.Own): // The chain may charge for it all.
 		return least, false
-	case t.Lone: // One endpoint's word may raise a limit, and never lower it.
-		least = g.Wide(t.Estimate, t.Data, t.HasMaxFee)
+	case t.Lone: // One endpoint's word never lowers a limit.
+		return max(g.ample(), t.Estimate), true
 	}
 	need := max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
 	margin := g.Margin(need, t.Data)
@@ -123,8 +123,6 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 		t.Tried < margin-(margin-need)/4, // It may have less than the whole margin, or it would chase small changes.
 		!t.Own && (t.Tried > maxSlack*limit || t.HasMaxFee && t.Tried > limit):
 		return limit, false
-	case t.Lone:
-		return max(t.Tried, least), true
 	}
 	return t.Tried, true
 }

@@ -33,8 +33,8 @@ func TestGasLimits(t *testing.T) {
 		"it fails in the coming block": {Trial{Tried: 140_000, Ample: &chain.Run{}, Limited: &chain.Run{}}, ample, true},
 		"it needs over half the gas":   {Trial{Tried: 140_000, Ample: used(6_000_000), Limited: usual}, 7_540_000, false},
 		"the chain may charge it all":  {Trial{Ample: used(ample)}, 140_000, false},
-		"one endpoint alone simulates": {Trial{Tried: 140_000, Lone: true, Ample: usual, Limited: usual}, 340_000, true},
-		"and sees a dearer call":       {Trial{Tried: 340_000, Lone: true, Ample: used(400_000), Limited: usual}, 540_000, false},
+		"one endpoint alone simulates": {Trial{Tried: 140_000, Lone: true, Ample: usual, Limited: usual}, ample, true},
+		"and sees a dearer call":       {Trial{Tried: 340_000, Lone: true, Ample: used(400_000), Limited: usual}, ample, true},
 	} {
 		c.Data, c.Estimate = []byte{1}, 80_000
 		if limit, sign := (Gas{Head: &chain.Head{GasLimit: 3 * ample}, Most: ample}).Limit(c.Trial); limit != c.limit || sign != c.sign {

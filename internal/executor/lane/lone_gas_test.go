@@ -1,14 +1,9 @@
 package lane
 
-import (
-	"testing"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
-)
+import "testing"
 
 // Only one of the endpoints has eth_simulateV1, and it says that less gas does the same.
-func TestOpenBug34OneEndpointsRunsAloneLowerNoGasLimit(t *testing.T) {
-	knownbug.Expect(t, 34)
+func TestOneEndpointsRunsAloneLowerNoGasLimit(t *testing.T) {
 	r := newSizingRig()
 	r.simulation.Alone = true
 	for range 3 {
