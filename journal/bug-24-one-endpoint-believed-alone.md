@@ -32,7 +32,10 @@ With 1 it tells only the lies that a canary shows. So changed, it failed 5 of 30
 **On real processes.** Both of the tester's cases and their controls pass: no stop trades, and 50 of 50 orders confirm.
 
 **Cost.** With two endpoints, an outage of either holds triggers, new calls, fee bumps and ends, and orders can expire meanwhile. So does one that is slower than three quarters of `max_check_age`.
-A call over one endpoint's gas cap waits, and only `orders_stalled` and its last check show that. Every simulation goes to every endpoint. I did not measure the benchmarks again. `T3` and `C5` now run on three endpoints.
+A call over one endpoint's gas cap waits. Every simulation goes to every endpoint. I did not measure the benchmarks again. `T3` and `C5` now run on three endpoints.
+
+**Two endpoints went unnamed,** and two tests had been eased for it: one whose cap on gas leaves a call with one opinion, and one of three that has no receipts. The first now raises `endpoints_too_few`.
+The second is asked for the missing block again every 2 s, and raises `degraded` after 10 s. Both tests demand the name again, and `lacks_test.go` has the rules.
 
 **What one wrong endpoint can still do.** While no other answers, it can have a signed call sent again, or refuse it until it gets a no-op. While the others are behind, it can hide a change in the blocks that they lack.
 

@@ -188,7 +188,7 @@ func TestOrdersEndBesideASilentEndpoint(t *testing.T) {
 			c.submit(untrue)
 			c.confirm(c.trades("during", 20)...)
 			c.fails("untrue", "precondition_failed")
-			if faults.NullReceipts == 0 && !c.logged("executor-1", "RPC endpoint 0 has given no") { // Nobody waits for its receipts.
+			if !c.logged("executor-1", "RPC endpoint 0 has given no") {
 				c.awaitEndpointWarning("degraded")
 			}
 		})

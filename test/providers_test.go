@@ -224,9 +224,6 @@ func TestOrdersWaitForAFaultyProviderThatIsOneOfTwo(t *testing.T) {
 			keys := d.submit(d.trades("during", 10)...)
 			eventually(t, "status shows the wait", func() bool {
 				return slices.ContainsFunc(must.Get(d.api.Status(d.ctx())).Warnings, func(w client.Warning) bool {
-					if name == "caps gas" { // It answers all else, so only the orders that need more gas wait.
-						return w.Kind == "orders_stalled"
-					}
 					return w.Urgent && (strings.Contains(w.Detail, "RPC endpoint 0") || strings.Contains(w.Detail, "[0 1]"))
 				})
 			})

@@ -41,6 +41,13 @@ func (s *Set) Blocks(from, last uint64, strict bool, now time.Time) *Ballot[[]Bl
 		return Counted{}, false, progress{wanting: true, contested: len(lists) > 0}
 	})
 	b.block.Number = height
+	b.onEnd = func(t *Try) {
+		var list []Block
+		if i := slices.IndexFunc(b.votes, func(v vote[[]Block]) bool { return v.by == t.Endpoint }); i >= 0 {
+			list = b.votes[i].value
+		}
+		t.noteUnread(list, from, last, t.result, t.ended)
+	}
 	// Only what somebody waits for makes an endpoint silent, and only receipts, or the very block that it missed,
 	// show that it is no longer. An empty block may be all that it can give.
 	b.keepsSilence = func(t *Try) bool {

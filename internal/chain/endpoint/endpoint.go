@@ -72,6 +72,7 @@ type Endpoint struct {
 	records [subjects]record
 	// unheard is for how long triggers and checks have lacked a quorum and its answer. Its canaries may pass all the same.
 	unheard silence
+	lacks
 	view
 	watch
 	finals

@@ -331,6 +331,7 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 	first := r.Parts[0]
 	owed := first.owed(now)
 	r.Parts[len(r.Parts)-1].noteUnheard(now)
+	r.Parts[len(r.Parts)-1].noteCapped(now)
 	for _, i := range first.wanted {
 		if answers[i] = first.answer(i, owed, now); answers[i].Status == chain.Unknown && r.queries[i].Kind == chain.Estimate {
 			if passing, isSplit := first.passing(i); isSplit {

@@ -79,6 +79,8 @@ type Request struct {
 	tally func(now time.Time) progress
 	// keepsSilence says whether a try's end may change its endpoint's silence. Nil means yes.
 	keepsSilence func(*Try) bool
+	// onEnd, if set, is told of each try's end.
+	onEnd func(*Try)
 
 	began time.Time
 	tries []*Try
@@ -381,6 +383,9 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 	t.running, t.result, t.ended = false, result, now
 	if record.sampling = record.sampling && !t.sample; result <= Lacks {
 		e.answered, e.overtaken = now, false
+	}
+	if r.onEnd != nil {
+		r.onEnd(t)
 	}
 	counts := r.keepsSilence == nil || r.keepsSilence(t)
 	switch {

@@ -44,6 +44,8 @@ type node struct {
 	hangs bool
 	// declines means that it refuses every read, though it passes its exams.
 	declines bool
+	// noReceipts means that it fails exams of those.
+	noReceipts bool
 	// price answers every call. It is 1 if nil.
 	price func(block uint64) byte
 	// canaries counts the reads that came with them.
@@ -132,7 +134,7 @@ func (r *rig) tick() {
 		if at, wanted := r.NextExam(e); wanted && !at.After(r.now) {
 			x := r.BeginExam(e, r.now)
 			r.call(e, func(result Result, _ uint64) {
-				found := Findings{Canaries: result}
+				found := Findings{Canaries: result, NoReceipts: n.noReceipts}
 				for _, number := range x.Numbers {
 					found.Blocks = append(found.Blocks, block(number).BlockRef)
 				}

@@ -77,6 +77,7 @@ func (s *Set) Review(now time.Time) {
 			e.records[i].lapse(now)
 		}
 		e.unheard.lapse(now)
+		e.capped.lapse(now)
 		if s.suspect(e, now) && e.exam == examRests {
 			s.examine(e)
 		}

@@ -30,6 +30,10 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		} else if trouble != "" && len(s.all) > 1 {
 			warn(wire.Degraded, "RPC endpoint %d %s%s", e.Place, trouble, s.without(e, now))
 		}
+		if e.capped.long() {
+			warn(wire.EndpointsTooFew, "RPC endpoint %d runs out of gas on calls that another endpoint runs. That leaves one opinion on them, so their orders wait. "+
+				"Raise its cap on gas, or add another endpoint to rpc", e.Place)
+		}
 	}
 	if subject, short := s.shortage(now); short {
 		warn(wire.EndpointsTooFew, "%s. That leaves one opinion, on which no trigger fires, no call is signed and no order ends. "+
@@ -69,6 +73,8 @@ func (s *Set) trouble(e *Endpoint, now time.Time) string {
 		return "is too slow for max_check_age, so checks do not wait for it"
 	case e.unheard.long():
 		return fmt.Sprint("has left triggers or checks unanswered for ", chain.SilenceLimit)
+	case e.lacksReceipts():
+		return fmt.Sprintf("has given no receipts of block %d for %s", e.unread, chain.SilenceLimit)
 	case e.losesSends(now):
 		return "loses or refuses transactions that another endpoint gets mined, so it is sent none"
 	}

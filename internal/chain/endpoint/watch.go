@@ -232,6 +232,8 @@ type Exam struct {
 	Numbers []uint64
 	// Name means that it is to be asked for its software's name.
 	Name bool
+	// Receipts, unless zero, is the number of a block to ask it for with its receipts.
+	Receipts uint64
 
 	began time.Time
 	lower []order.BlockRef
@@ -244,6 +246,8 @@ type Findings struct {
 	Blocks []order.BlockRef
 	// Named means that it was asked its name, and MinesOnDemand that it is a development node.
 	Named, MinesOnDemand bool
+	// NoReceipts means that it did not give those that the exam asked for.
+	NoReceipts bool
 }
 
 // suspect reports whether anything speaks against an endpoint.
@@ -251,7 +255,7 @@ func (s *Set) suspect(e *Endpoint, now time.Time) bool {
 	q := &e.records[Queries]
 	leadsFar := s.unproved(e, s.blocksIn(time.Second)) || s.unproved(e, unprovedLead/4)
 	return e.wrong() || e.disputing(now) || q.late || q.owing || leadsFar || len(e.disowned) > 0 || !e.deniedSince.IsZero() ||
-		s.quorum() > 1 && e.alwaysTooSlow(s.checkLimit)
+		e.receiptsDue(now) || s.quorum() > 1 && e.alwaysTooSlow(s.checkLimit)
 }
 
 // NextExam returns when e should next be tested, and false while there is no reason to.
@@ -267,6 +271,9 @@ func (s *Set) NextExam(e *Endpoint) (time.Time, bool) {
 func (s *Set) BeginExam(e *Endpoint, now time.Time) *Exam {
 	e.exam = examRuns
 	x := &Exam{Head: e.last.BlockRef, Name: !e.named && !s.profile.EmptyBlocks && s.profile.Idling != chain.Idles, began: now}
+	if e.receiptsDue(now) {
+		x.Receipts = e.unread
+	}
 	rival, found := s.highestBut(e)
 	if e.deniedSince.IsZero() || e.lone > e.highest.Number || e.lone <= rival {
 		e.lone, e.deniedSince = e.highest.Number, time.Time{}
@@ -290,12 +297,17 @@ func (s *Set) Examined(e *Endpoint, x *Exam, found Findings, now time.Time) {
 	if e.examined = now; e.exam == examRuns {
 		e.exam = examRests
 	}
+	if x.Receipts != 0 {
+		e.noteReread(x.Receipts, found.NoReceipts, now)
+	}
 	if found.Named {
 		e.named, e.minesOnDemand = true, found.MinesOnDemand
 	}
 	q := &e.records[Queries]
 	if found.Canaries == Answered {
-		q.times.add(x.began, now)
+		if x.Receipts == 0 { // Those take longer than any query.
+			q.times.add(x.began, now)
+		}
 		q.late, e.answered = false, now
 		if q.heard(now); e.roundTrip() > now.Sub(x.began)+near {
 			s.poll(e) // It has become quicker.

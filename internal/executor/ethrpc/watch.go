@@ -122,6 +122,12 @@ func (c *Client) examine(ctx context.Context, e *remote, exam *endpoint.Exam) (f
 	if exam.Name {
 		asks.Go(func() { found.Named, found.MinesOnDemand = c.askName(limited, e) })
 	}
+	if exam.Receipts != 0 {
+		asks.Go(func() {
+			_, err := scanner{Client: c, e: e}.blocks(limited, exam.Receipts, 1, true)
+			found.NoReceipts = err != nil && !errors.Is(err, errRateLimited)
+		})
+	}
 	blocks, errs := make([]order.BlockRef, len(exam.Numbers)), make([]error, len(exam.Numbers))
 	for i, number := range exam.Numbers {
 		asks.Go(func() { blocks[i], errs[i] = c.blockNumbered(limited, e, number) })

@@ -1,0 +1,66 @@
+package endpoint
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
+
+// An endpoint may answer nearly everything, and lack one thing that no silence shows. These records decide nothing. They name it in a warning.
+
+// receiptsExamGap is the least time between tests of receipts, which are dear.
+const receiptsExamGap = 2 * time.Second
+
+// lacks is what an endpoint has failed to give.
+type lacks struct {
+	// unread, unless zero, is a block that it has, and has not given with its receipts from unreadSince to unreadAt.
+	// Beside two sound endpoints nobody asks again, and later blocks may be empty. So exams do.
+	unread                uint64
+	unreadSince, unreadAt time.Time
+	// capped is for how long reads have lacked a quorum because they met a limit of its own.
+	capped silence
+}
+
+func (l *lacks) lacksReceipts() bool {
+	return l.unread != 0 && l.unreadAt.Sub(l.unreadSince) >= chain.SilenceLimit
+}
+
+func (l *lacks) receiptsDue(now time.Time) bool {
+	return l.unread != 0 && now.Sub(l.unreadAt) >= receiptsExamGap
+}
+
+// noteUnread takes the end of a try that gave a list of blocks, of those from one number to another.
+func (e *Endpoint) noteUnread(list []Block, from, last uint64, result Result, now time.Time) {
+	switch next := from + uint64(len(list)); {
+	case next > last && slices.ContainsFunc(list, func(b Block) bool { return len(b.Receipts) > 0 }):
+		e.unread = 0
+	case e.unread == 0 && next <= min(last, e.highest.Number) && result != Limited && result != Abandoned:
+		e.unread, e.unreadSince, e.unreadAt = next, now, now
+	}
+}
+
+// noteReread takes the end of an exam that asked for a block with its receipts.
+func (e *Endpoint) noteReread(number uint64, failed bool, now time.Time) {
+	if number != e.unread {
+		return
+	}
+	if e.unreadAt = now; !failed || number > e.highest.Number {
+		e.unread = 0
+	}
+}
+
+// noteCapped counts the part against each endpoint whose own limit left a query with one answer, where two are needed.
+func (p *Part) noteCapped(now time.Time) {
+	for _, o := range p.responses {
+		if slices.ContainsFunc(p.compared, func(i int) bool {
+			if o.answers[i].Limit != chain.OutOfGas {
+				return false
+			}
+			a, _ := p.count(i, now)
+			return a.Short && a.Limit == 0
+		}) {
+			o.by.capped.missed(p.began, now)
+		}
+	}
+}

@@ -1,0 +1,48 @@
+package endpoint
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
+
+func TestAnEndpointWhoseCapOnGasHoldsOrdersIsNamed(t *testing.T) {
+	for size, named := range map[int]bool{2: true, 3: false} {
+		r := newRig(t, []*node{{trip: ms}, {trip: ms}, {trip: ms}}[:size]...)
+		for range 12 {
+			r.pass(time.Second)
+			reading := r.Read(Check, r.head.BlockRef, []chain.Query{{Kind: chain.Estimate}}, maxAge, r.now)
+			for _, e := range r.all {
+				answer := chain.Answer{Status: chain.Answered}
+				if e.Place == 0 {
+					answer = chain.Answer{Limit: chain.OutOfGas}
+				}
+				reading.Parts[0].Enter(&Try{Endpoint: e, Leads: true}, []int{0}, []chain.Answer{answer}, r.now)
+			}
+			reading.Answers(make([]chain.Answer, 1), r.now)
+		}
+		if r.tooFew() != named || r.warns("RPC endpoint 0 runs out of gas") != named || r.Attested() != r.head.Number {
+			t.Errorf("of %d endpoints, the warnings are %v", size, r.Warnings(r.now))
+		}
+		if r.pass(3 * chain.SilenceLimit); r.tooFew() {
+			t.Error("the warning outlasts its cause")
+		}
+	}
+}
+
+func TestAnEndpointThatKeepsLackingABlocksReceiptsIsNamed(t *testing.T) {
+	for _, lasts := range []bool{true, false} {
+		r := newRig(t, &node{trip: ms, noReceipts: lasts}, &node{trip: 5 * ms}, &node{trip: 5 * ms})
+		b := r.Blocks(r.head.Number-1, r.head.Number-1, false, r.now)
+		tries, _, _ := b.Step(r.now)
+		b.End(tries[0], Declined, r.now)
+		if r.pass(chain.SilenceLimit + 2*receiptsExamGap); r.warns("RPC endpoint 0 has given no receipts") != lasts {
+			t.Errorf("its fault lasts: %v, and the warnings are %v", lasts, r.Warnings(r.now))
+		}
+		r.nodes[0].noReceipts = false
+		if r.pass(2 * receiptsExamGap); len(r.Warnings(r.now)) > 0 {
+			t.Errorf("once it is mended, the warnings are %v", r.Warnings(r.now))
+		}
+	}
+}
