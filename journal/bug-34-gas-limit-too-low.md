@@ -36,3 +36,8 @@ Each endpoint's two runs are now held against each other, and a difference on an
 
 **Where only one of several endpoints has the method,** its word still lowered a limit from `max_gas` to a wide margin, so it could hide a skipped trade. Such a call now gets all of `max_gas`, at the cost above.
 `TestOneEndpointsRunsAloneLowerNoGasLimit` failed first. Its runs are still read, since they show a chain that charges for the limit.
+
+**Broken again, by the calldata floor.** A third independent tester, a model, gave the call 1,300 bytes, as a signed price has. With honest endpoints, 10 of 10 orders were confirmed with no trade, on the simulator and on anvil.
+Under EIP-7623 both runs were charged the floor, so they looked alike. A call whose run with all the gas is charged exactly the floor, on any endpoint, now gets all of `max_gas`. Amsterdam's floor counts too.
+Comparing the runs' logs would miss a trade that logs nothing. An access list would lift both runs off today's floor, but Amsterdam's floor charges for that list. Neither was built.
+`TestRunsAtTheCalldataFloorLowerNoLimit` failed first, and takes its floors from go-ethereum. The tester's case now trades 10 of 10 on both chains, as does its control. Such calls bear the cost of `max_gas` above.

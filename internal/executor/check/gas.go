@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -62,6 +63,7 @@ func (g Gas) Wide(estimate uint64, data []byte, hasMaxFee bool) uint64 {
 
 // Trial is what is known of one call's gas.
 type Trial struct {
+	// Data is the whole of the call's, with what is appended.
 	Data      []byte
 	Estimate  uint64
 	HasMaxFee bool
@@ -74,6 +76,8 @@ type Trial struct {
 	Ample, Limited *chain.Run
 	// Lone means that only one of several endpoints made them.
 	Lone bool
+	// Floored means that the call is charged for its data alone, so its runs use the same gas whatever they do.
+	Floored bool
 	// Unanswered, unless nil, is the answer that should have held a run.
 	Unanswered *chain.Answer
 }
@@ -105,7 +109,7 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 		return max(g.ample(), t.Estimate), true
 	case g.usedAll(t) && least < g.ample() && (t.Tried == 0 || t.Tried == g.ample() && !t.Own): // The chain may charge for it all.
 		return least, false
-	case t.Lone: // One endpoint's word never lowers a limit.
+	case t.Lone, t.Floored: // Neither shows that less does the same.
 		return max(g.ample(), t.Estimate), true
 	}
 	need := max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
@@ -168,6 +172,8 @@ func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
 	}
 	at := s.places[place]
 	t.Tried, t.Ample, t.Limited = min(t.Tried, s.ample()), run(at.ample), run(at.limited)
+	floored := func(v chain.Voice) bool { return atFloor(v.Run.GasUsed, t.Data) }
+	t.Floored = t.Ample != nil && (atFloor(t.Ample.GasUsed, t.Data) || slices.ContainsFunc(answers[at.ample].Voices, floored))
 	if t.Ample == nil || t.Limited == nil {
 		return
 	}
@@ -179,6 +185,17 @@ func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
 	default:
 		t.Limited = &chain.Run{}
 	}
+}
+
+// atFloor reports whether so much gas is the least that a chain may charge for a transaction with some data.
+func atFloor(used uint64, data []byte) bool {
+	size, zeros := uint64(len(data)), uint64(bytes.Count(data, []byte{0}))
+	if used == params.TxGas+params.TxCostFloorPerToken*(zeros+params.TxTokenPerNonZeroByte*(size-zeros)) { // EIP-7623
+		return true
+	}
+	// Under Amsterdam all bytes cost alike, and the base is a round number that depends on the call's value and recipient.
+	base := used - min(used, params.TxCostFloorPerToken7976*params.TxTokenPerNonZeroByte*size)
+	return base >= params.TxBaseCost2780 && base <= params.TxGas && base%1000 == 0
 }
 
 func unanimous(voices []chain.Voice) bool {

@@ -48,7 +48,7 @@ func (g *gasFacts) noteSlotPrice(answer *chain.Answer, now time.Duration) {
 func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again bool) {
 	in := &l.intake
 	item := &in.items[i]
-	trial := check.Trial{Data: item.Spec.Call.Data, Estimate: in.sizing.Estimate(result), HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
+	trial := check.Trial{Data: item.Spec.Call.Extended(result.Appended).Data, Estimate: in.sizing.Estimate(result), HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
 	if in.places[i] >= 0 {
 		if in.sizing.Fill(&trial, in.places[i], &in.checks[i], answers); trial.Unanswered == nil {
 			l.simulated, l.firstMiss, l.simulateAt = true, 0, 0
