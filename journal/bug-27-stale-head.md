@@ -37,8 +37,15 @@ With 250 ms blocks and polled endpoints, 40 orders took this long from submissio
 | 100 ms | 114 ms | 220 ms | 254 ms | 370 ms |
 | 300 ms | 314 ms | 653 ms | 454 ms | 1,545 ms |
 
-**Open: beside an endpoint with a cached head.** Another independent tester, a model, had one endpoint of two cache its head for 2 s, and 6 of 12 orders traded on a false precondition. With three endpoints none did.
-The other's newer block is heard before the signature, and nothing is checked on it. `TestOpenBug27ACallIsCheckedOnABlockThatOnlyOneEndpointHas` shows it.
+**Broken again, beside an endpoint with a cached head.** Another independent tester, a model, had one endpoint of two cache its head for 2 s, and 6 of 12 orders traded on a false precondition. With three endpoints none did.
+The other's newer block was heard before the signature, and nothing was checked on it.
 
 I tried repeating a check when just one endpoint has a newer block. On real processes 5 and 1 of 12 still traded. My guess is that the repeat went to another executor, which was told only the lower number.
-It also took a stop beside a slow endpoint to 838 ms, past the limit of `TestAStopIsSentWithinThreeRoundTripsOfTheSlowerEndpoint`. So it was not kept. Left to try: carry the highest head to the repeat as a second number.
+It also took a stop beside a slow endpoint to 838 ms, past the limit of `TestAStopIsSentWithinThreeRoundTripsOfTheSlowerEndpoint`. So it was not kept.
+
+What was kept carries the higher head to the repeat as a second number, which that executor's own head must reach. No second endpoint is waited for at that block, so a lagging one stalls nothing.
+It applies where no endpoint is spare, and both are then waited for, as the check does anyway. A block does not count if the other endpoint has it by then and usually shows blocks promptly:
+it was made during the check. That keeps the stop within its three round trips. It also leaves a gap of 200 ms: an endpoint that is no later than that is not taken for stale.
+
+`TestACallIsCheckedOnABlockThatOnlyOneEndpointHas` failed first, and now also gives the repeat to another executor. On real processes, with one head cached for 2 s, 3 of 12 orders traded before. None did in two runs after, nor in the control.
+The cost is a second check for some orders beside an endpoint that lags, and another try whenever one of two endpoints fails to give its head.

@@ -36,6 +36,7 @@ Each endpoint's two runs are now held against each other, and a difference on an
 
 **Where only one of several endpoints has the method,** its word still lowered a limit from `max_gas` to a wide margin, so it could hide a skipped trade. Such a call now gets all of `max_gas`, at the cost above.
 `TestOneEndpointsRunsAloneLowerNoGasLimit` failed first. Its runs are still read, since they show a chain that charges for the limit.
+The simulation's seed 156 then failed: during a passing fault, `max_gas` put an order past its `max_fee`, and it slept for a minute until fees should fall. Such an order is now tried again as after any unanswered check, and says why it waits.
 
 **Broken again, by the calldata floor.** A third independent tester, a model, gave the call 1,300 bytes, as a signed price has. With honest endpoints, 10 of 10 orders were confirmed with no trade, on the simulator and on anvil.
 Under EIP-7623 both runs were charged the floor, so they looked alike. A call whose run with all the gas is charged exactly the floor, on any endpoint, now gets all of `max_gas`. Amsterdam's floor counts too.

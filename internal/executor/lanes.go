@@ -139,8 +139,8 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 func (h *heldLane) AskServed(id uint64) {
 	maxAge := h.executor.node.Cluster.Tuning.MaxCheckAge
 	h.call(maxAge, func(ctx context.Context) {
-		block, err := h.chain.Served(ctx, maxAge)
-		h.do(func(now time.Duration) { h.core.Served(id, block, err == nil, now) })
+		served, err := h.chain.Served(ctx, maxAge)
+		h.do(func(now time.Duration) { h.core.Served(id, served, err == nil, now) })
 	})
 }
 

@@ -4,24 +4,25 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
 )
 
-// Served asks the endpoints for their heads, beside a check that must be made within maxAge. Its result is the number of the
-// newest block that a quorum serves, or a higher one while some have not said. No signature may rest on an older block.
-// Each try must call Showed.
+// Served asks the endpoints for their heads, beside a check that must be made within maxAge. Each try must call Showed.
 //
 // The head that was last pushed or polled is not enough: a poll can be a second old, and a subscription can silently stop.
-func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, uint64] {
+func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, chain.Served] {
 	// Only those that the check waits for can make up its quorum.
 	check := s.newRequest(Queries, needSound, nil, now)
 	check.limit = maxAge * 3 / 4
+	awaited := func(now time.Time) panel {
+		return s.all.those(func(e *Endpoint) bool { return e.counts() && check.waitsFor(e, needSound, now) })
+	}
 	// newest returns the height that a quorum of those reaches.
 	newest := func(height func(*Endpoint) uint64, now time.Time) uint64 {
 		var heights []uint64
-		for _, e := range s.all {
-			if e.counts() && check.waitsFor(e, needSound, now) {
-				heights = append(heights, height(e))
-			}
+		for _, e := range awaited(now) {
+			heights = append(heights, height(e))
 		}
 		if slices.Sort(heights); len(heights) == 0 {
 			return math.MaxUint64
@@ -29,7 +30,8 @@ func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, uint64
 		return heights[max(len(heights)-s.quorum(), 0)]
 	}
 	known := newest(func(e *Endpoint) uint64 { return e.highest.Number }, now)
-	b := newBallot(s, Heads, needSound, now, func(votes []vote[uint64], now time.Time) (highest uint64, heard bool, _ progress) {
+	b := newBallot(s, Heads, needSound, now, func(votes []vote[uint64], now time.Time) (_ chain.Served, heard bool, _ progress) {
+		var highest uint64
 		for _, v := range votes {
 			if !v.by.wrong() {
 				highest, heard = max(highest, v.value), true
@@ -44,10 +46,26 @@ func (s *Set) Served(maxAge time.Duration, now time.Time) *Ballot[uint64, uint64
 			}, now)
 		}
 		most := supposing(math.MaxUint64)
-		return min(most, highest), heard, progress{wanting: most > max(supposing(0), known)}
+		served := chain.Served{Block: min(most, highest)}
+		all := awaited(now)
+		if len(all) != s.quorum() || len(all) < 2 {
+			return served, heard, progress{wanting: most > max(supposing(0), known)}
+		}
+		// With no endpoint to spare, one whose head is stale sets the quorum's. The check waits for all of these anyway.
+		votes = slices.DeleteFunc(slices.Clone(votes), func(v vote[uint64]) bool { return !slices.Contains(all, v.by) })
+		if slices.ContainsFunc(votes, func(v vote[uint64]) bool { return v.value < highest && !v.by.gotPromptly(highest) }) {
+			served.Shown = highest
+		}
+		return served, len(votes) == len(all), progress{wanting: len(votes) < len(all)}
 	})
 	b.limit, b.keepsSilence = check.limit, func(*Try) bool { return false } // Polls decide that.
 	return b
+}
+
+// gotPromptly reports whether e has a block by now, and is not given to showing blocks late. If it lacked that block when it
+// was asked, the block is no older than the question.
+func (e *Endpoint) gotPromptly(number uint64) bool {
+	return e.highest.Number >= number && e.lags.high() <= grace && e.lags.latest[0] <= grace
 }
 
 // Showed takes a head that e gave to Served, and reports whether it was news.

@@ -8,7 +8,7 @@ import (
 )
 
 // served holds that ballot, and returns how long it took.
-func (r *rig) served() (number uint64, known bool, took time.Duration) {
+func (r *rig) served() (served chain.Served, known bool, took time.Duration) {
 	began, b := r.now, r.Served(maxAge, r.now)
 	for done := false; !done && r.now.Sub(began) < maxAge; r.tick() {
 		var tries []*Try
@@ -23,8 +23,8 @@ func (r *rig) served() (number uint64, known bool, took time.Duration) {
 			})
 		}
 	}
-	number, known = b.Result(r.now)
-	return number, known, r.now.Sub(began)
+	served, known = b.Result(r.now)
+	return served, known, r.now.Sub(began)
 }
 
 func TestServedIsTheNewestBlockOfAQuorum(t *testing.T) {
@@ -33,12 +33,15 @@ func TestServedIsTheNewestBlockOfAQuorum(t *testing.T) {
 		leads  []uint64
 		quorum int
 		want   uint64
+		// shown, unless zero, is the lead of the block that a call must also pass on.
+		shown uint64
 	}{
-		"nothing is new":           {[]uint64{0, 0}, 2, 0},
-		"both have moved on":       {[]uint64{2, 2}, 2, 2},
-		"one has":                  {[]uint64{2, 0}, 2, 0},
-		"one has, which is enough": {[]uint64{0, 2}, 1, 2},
-		"two of three have":        {[]uint64{0, 3, 2}, 2, 2},
+		"nothing is new":           {[]uint64{0, 0}, 2, 0, 0},
+		"both have moved on":       {[]uint64{2, 2}, 2, 2, 0},
+		"one has":                  {[]uint64{2, 0}, 2, 0, 2},
+		"the slower has":           {[]uint64{0, 2}, 2, 0, 2},
+		"one has, which is enough": {[]uint64{0, 2}, 1, 2, 0},
+		"two of three have":        {[]uint64{0, 3, 2}, 2, 2, 0},
 	} {
 		var nodes []*node
 		for i := range c.leads {
@@ -52,8 +55,9 @@ func TestServedIsTheNewestBlockOfAQuorum(t *testing.T) {
 		for i, lead := range c.leads {
 			nodes[i].lead, r.pushedUpTo[i] = lead, before+100
 		}
-		if number, known, _ := r.served(); !known || number != before+c.want || r.head.Number < number {
-			t.Errorf("%s: after block %d, it gives %d and %v, and the head is %d", name, before, number, known, r.head.Number)
+		served, known, _ := r.served()
+		if !known || served.Block != before+c.want || max(served.Shown, before) != before+c.shown || r.head.Number < max(served.Block, served.Shown) {
+			t.Errorf("%s: after block %d, it gives %d and %v, and the head is %d", name, before, served, known, r.head.Number)
 		}
 	}
 }
@@ -61,8 +65,19 @@ func TestServedIsTheNewestBlockOfAQuorum(t *testing.T) {
 func TestServedWaitsForNoEndpointThatCannotChangeIt(t *testing.T) {
 	r := newRig(t, &node{trip: 10 * ms}, &node{trip: 10 * ms}, &node{trip: 300 * ms})
 	r.nextBlock()
-	if number, known, took := r.served(); !known || number != r.head.Number || took > 20*ms {
-		t.Errorf("it gives %d and %v after %s", number, known, took)
+	if served, known, took := r.served(); !known || served.Block != r.head.Number || took > 20*ms {
+		t.Errorf("it gives %d and %v after %s", served, known, took)
+	}
+}
+
+func TestABlockThatIsMadeDuringACheckDoesNotRepeatIt(t *testing.T) {
+	r := newRig(t, &node{trip: 10 * ms}, &node{trip: 300 * ms})
+	for range 20 {
+		r.pass(37 * ms)
+		before := r.head.Number
+		if served, known, _ := r.served(); !known || served.Shown > before+1 || served.Shown > before && r.all[1].highest.Number >= served.Shown {
+			t.Fatalf("after block %d it gives %+v and %v", before, served, known)
+		}
 	}
 }
 

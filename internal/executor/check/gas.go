@@ -35,6 +35,9 @@ type Gas struct {
 
 func (g Gas) ample() uint64 { return min(g.Most, g.Head.GasLimit) }
 
+// IsAll reports whether a limit is all the gas there is.
+func (g Gas) IsAll(limit uint64) bool { return limit >= g.ample() }
+
 // Estimate returns the gas that a passed check's call needs. One endpoint's high estimate does not put it past what is allowed.
 func (g Gas) Estimate(result *Result) uint64 { return min(result.Gas, max(g.ample(), result.LeastGas)) }
 
@@ -172,7 +175,7 @@ func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
 	}
 	at := s.places[place]
 	t.Tried, t.Ample, t.Limited = min(t.Tried, s.ample()), run(at.ample), run(at.limited)
-	floored := func(v chain.Voice) bool { return atFloor(v.Run.GasUsed, t.Data) }
+	floored := func(v chain.Voice) bool { return atFloor(v.GasUsed, t.Data) }
 	t.Floored = t.Ample != nil && (atFloor(t.Ample.GasUsed, t.Data) || slices.ContainsFunc(answers[at.ample].Voices, floored))
 	if t.Ample == nil || t.Limited == nil {
 		return

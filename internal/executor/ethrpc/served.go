@@ -4,14 +4,15 @@ import (
 	"context"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
 )
 
-// Served returns the number of the newest block that enough endpoints serve, for a check that must be made within
+// Served returns how far the endpoints have got, for a check that must be made within
 // maxAge of now. By then Current knows of it.
-func (c *Client) Served(ctx context.Context, maxAge time.Duration) (uint64, error) {
-	open := func(now time.Time) *endpoint.Ballot[uint64, uint64] { return c.set.Served(maxAge, now) }
+func (c *Client) Served(ctx context.Context, maxAge time.Duration) (chain.Served, error) {
+	open := func(now time.Time) *endpoint.Ballot[uint64, chain.Served] { return c.set.Served(maxAge, now) }
 	return hold(ctx, c, open, whole(func(ctx context.Context, e *remote) (uint64, error) {
 		header, err := c.askHead(ctx, e, false)
 		c.locked(func(now time.Time) {

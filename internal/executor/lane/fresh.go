@@ -21,7 +21,7 @@ type freshness struct {
 	asking bool
 	resume func()
 	// served is their answer, if known.
-	served uint64
+	served chain.Served
 	known  bool
 }
 
@@ -43,38 +43,44 @@ func (f *freshness) onceServed(then func()) {
 }
 
 // Served takes the answer to AskServed.
-func (l *Lane) Served(id, block uint64, known bool, now time.Duration) {
+func (l *Lane) Served(id uint64, served chain.Served, known bool, now time.Duration) {
 	l.now = now
 	for _, j := range []*job{l.intake.job, l.repair.job} {
 		if j != nil && j.id == id {
-			if j.asking, j.served, j.known = false, block, known; j.resume != nil {
+			if j.asking, j.served, j.known = false, served, known; j.resume != nil {
 				j.resume()
 			}
 		}
 	}
 }
 
-// staleness says why no call may be signed on a check that has passed, or is empty. told, unless zero, is the block
-// that was served when the check before it began, a moment ago.
-func (l *Lane) staleness(j *job, c *check.Check, result *check.Result, told uint64) string {
+// staleness says why no call may be signed on a check that has passed, or is empty. told, unless zero, is what
+// was served when the check before it began, a moment ago.
+func (l *Lane) staleness(j *job, c *check.Check, result *check.Result, told chain.Served) string {
 	checked := j.head.BlockRef
 	if l.cfg.Profile.MinEndpoints != 1 {
 		checked = cmp.Or(result.Agreed, checked)
 	}
 	switch served := cmp.Or(told, j.served); {
 	case c.ReadsNothing():
-	case told == 0 && !j.known:
+	case told.Block == 0 && !j.known:
 		return "no RPC endpoint said in time which block is its newest"
-	case checked.Number < served:
-		return fmt.Sprintf("it passed on block %d, and the endpoints already had block %d", checked.Number, served)
+	case checked.Number < served.Block:
+		return fmt.Sprintf("it passed on block %d, and the endpoints already had block %d", checked.Number, served.Block)
+	case j.head.Number < served.Shown:
+		return fmt.Sprintf("it passed on block %d, and one endpoint already had block %d", j.head.Number, served.Shown)
 	}
 	return ""
 }
 
 // again is the verdict on an order that is to be checked once more.
 func (j *job) again(item *wire.Item, gas uint64, why string) wire.Verdict {
+	var told chain.Served
+	if j.known {
+		told = j.served
+	}
 	return wire.Verdict{
-		Order: item.Order, Revision: item.Spec.Revision, Block: j.head.Number, Gas: gas, Served: j.served,
+		Order: item.Order, Revision: item.Spec.Revision, Block: j.head.Number, Gas: gas, Served: told.Block, Shown: told.Shown,
 		Failure: order.Failure{Reason: order.Undecided, Detail: why},
 	}
 }
@@ -82,10 +88,10 @@ func (j *job) again(item *wire.Item, gas uint64, why string) wire.Verdict {
 // mayBump reports whether a recheck is of a block that is new enough to sign on. If not, the next follows at once.
 func (l *Lane) mayBump(j *job, c *check.Check, result *check.Result) bool {
 	r := &l.repair
-	if l.staleness(j, c, result, r.told) == "" {
+	if l.staleness(j, c, result, chain.Served{Block: r.told}) == "" { // This lane's head has reached whatever was Shown.
 		return true
 	}
-	r.served, r.servedAt = j.served, l.now
+	r.served, r.servedAt = j.served.Block, l.now
 	r.hurry(l.now)
 	return false
 }

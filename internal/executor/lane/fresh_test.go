@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func (r *rig) AskServed(id uint64) {
-	r.replies = append(r.replies, func() { r.Served(id, r.head.Number, true, r.clock) })
+	r.replies = append(r.replies, func() { r.Served(id, chain.Served{Block: r.head.Number}, true, r.clock) })
 }
 
 // behindRig is a world whose endpoints have a newer block than the lane knows of, whenever they are asked.
@@ -31,7 +31,7 @@ func (r *behindRig) AskServed(id uint64) {
 	r.replies = append(r.replies, func() {
 		r.head.Number++
 		r.asked = append(r.asked, r.head.Number)
-		r.Served(id, r.head.Number, !r.mute, r.clock)
+		r.Served(id, chain.Served{Block: r.head.Number}, !r.mute, r.clock)
 	})
 }
 
@@ -76,19 +76,25 @@ type staleRig struct {
 func (r *staleRig) AskServed(id uint64) {
 	r.replies = append(r.replies, func() {
 		r.head.Number = r.stale + 1
-		r.Served(id, r.stale, true, r.clock)
+		r.Served(id, chain.Served{Block: r.stale, Shown: r.head.Number}, true, r.clock)
 	})
 }
 
-func TestOpenBug27ACallIsCheckedOnABlockThatOnlyOneEndpointHas(t *testing.T) {
-	knownbug.Expect(t, 27)
+func TestACallIsCheckedOnABlockThatOnlyOneEndpointHas(t *testing.T) {
 	inner := newRig(ethereumID)
 	r := &staleRig{inner, inner.head.Number}
 	inner.world = r
 	if r.offer(1); len(r.orders) > 0 {
 		t.Fatalf("it is signed on block %d", r.orders[0].Attempts[0].Checked.Number)
 	}
-	r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{{Order: 1, Spec: &order.Spec{ChainID: ethereumID, GasLimit: callGas}, Served: r.stale}}}, r.clock)
+	told := r.ready.Verdicts[0]
+	repeat := wire.Item{Order: 1, Spec: &order.Spec{ChainID: ethereumID, GasLimit: callGas}, Served: told.Served, Shown: told.Shown}
+	other := newRig(ethereumID)
+	other.Work(&wire.Work{Batch: other.ready.Batch + 1, Items: []wire.Item{repeat}}, other.clock)
+	if other.run(10 * tick); len(other.orders) > 0 {
+		t.Fatal("an executor that has not seen the newer block signs it")
+	}
+	r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{repeat}}, r.clock)
 	if r.run(10 * tick); len(r.orders) != 1 || r.orders[0].Attempts[0].Checked.Number != r.stale+1 {
 		t.Fatalf("its second check signed %d", len(r.orders))
 	}

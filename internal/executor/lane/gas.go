@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
@@ -63,6 +64,14 @@ func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again 
 	limit, sign := in.sizing.Limit(trial)
 	result.Gas = limit
 	return !sign
+}
+
+// doubtPrice keeps an order that is priced out only with all the gas there is from sleeping until prices fall. A lower limit may be shown to do first.
+func (in *intake) doubtPrice(verdict *wire.Verdict, item *wire.Item, gas uint64) {
+	if verdict.Needs != 0 && item.Spec.GasLimit == 0 && in.sizing.IsAll(gas) {
+		verdict.Needs = 0
+		verdict.Failure.Detail = "nothing shows that less gas than max_gas is enough, so give gas_limit or a higher max_fee: " + verdict.Failure.Detail
+	}
 }
 
 // missSimulation notes one that gave no runs. lacking means that the endpoints say they have no such method, which

@@ -348,7 +348,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			in.active.verdicts = append(in.active.verdicts, l.verdictOn(item, &result, &j.head))
 			continue
 		}
-		if why := l.staleness(j, &in.checks[i], &result, item.Served); why != "" {
+		if why := l.staleness(j, &in.checks[i], &result, chain.Served{Block: item.Served, Shown: item.Shown}); why != "" {
 			in.active.verdicts = append(in.active.verdicts, j.again(item, 0, why))
 			continue
 		}
@@ -362,6 +362,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 			result.Failure = order.Failure{Reason: order.Undecided, Detail: delay.Detail}
 			verdict := l.verdictOn(item, &result, &j.head)
 			verdict.Needs = delay.Needs
+			in.doubtPrice(&verdict, item, result.Gas)
 			in.active.verdicts = append(in.active.verdicts, verdict)
 			continue
 		}

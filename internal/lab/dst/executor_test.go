@@ -271,8 +271,8 @@ func (h *heldLane) AskServed(id uint64) {
 			}
 			return header.Number, n != r.hidden
 		}
-	}, func(block uint64, known bool) {
-		h.step(func(now time.Duration) { h.core.Served(id, block, known, now) })
+	}, func(served chain.Served, known bool) {
+		h.step(func(now time.Duration) { h.core.Served(id, served, known, now) })
 	})
 }
 
