@@ -22,5 +22,16 @@
 
 **On real processes,** with `after_included`, without which the cases of `after` prove nothing: none of 12 traded in each of the five cases, which are a bump and a send of a stop and of an exit, and an exit's first signature. The three controls that I ran passed too.
 
-**Cost and limits.** After a reorg these calls wait until the store has followed it. A lane that always misses a head between the cursor and its own can link nothing. There an exit waits until its prerequisite is final,
-and a stop's bump needs its trigger until the block that fired it is. I did not measure how fast a polled chain must be for that. A send that leaves before any endpoint shows the reorg cannot be stopped.
+**Cost.** After a reorg these calls wait until the store has followed it. A send that leaves before any endpoint shows the reorg cannot be stopped, which is [bug 78](bug-78-after-the-signature.md).
+
+## A lane that misses heads
+
+A lane that always missed a head between the cursor and its own could link nothing, so an exit waited until its prerequisite was final. That is easy to meet:
+on anvil with 50 blocks a second, behind 60 ms of delay, none of 8 exits was signed within 15 s of its entry.
+
+Such a check now also calls the history contract of EIP-2935, on the checked block, for the hash of the block on which the reason held. A match proves descent, and anything else proves nothing, so a chain without the contract is as safe as before.
+Unlike a read of the ancestor's header, it is pinned to one block, so honest endpoints agree on it. The 8 exits then waited 108 to 240 ms. `TestALaneThatMissesHeadsAsksTheChainForTheLink` failed first.
+It costs one more call in those checks, and on a chain without the contract one wasted check in 2 s.
+
+**Still open:** a chain without that contract. Reading the missing headers by hash would link them there, at a round trip for each, which a chain that outruns the heads would outrun too. I did not build it.
+`TestOpenBug30ALaneThatMissesHeadsLinksThemOnAChainWithoutHistory` is expected to fail.

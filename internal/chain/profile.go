@@ -43,7 +43,7 @@ var (
 	// There is no pool, only the sequencer's queue of 1,024, and no block without a transaction. Yet it is never idle.
 	arbitrum = preset{Profile{
 		BlockTime: 250 * time.Millisecond, Idling: NeverIdles, MaxHeadAge: 10 * time.Second, InclusionBlocks: 4,
-		MaxInFlight: 900, MaxInFlightPerSigner: 64, MaxBatch: providerBatch, FeeHeadroom: 100, MaxFeeLift: 64,
+		MaxInFlight: 900, MaxInFlightPerSigner: 64, MaxBatch: providerBatch, FeeHeadroom: 100, MaxFeeLift: 64, DataCostsGas: true,
 	}, gwei(20, 50)}
 	polygon = preset{Profile{
 		BlockTime: 2 * time.Second, EmptyBlocks: true, Replacement: true, PendingNonce: true,
@@ -67,7 +67,7 @@ var (
 	generic = preset{Profile{
 		BlockTime: time.Second, Replacement: true, PendingNonce: true,
 		MaxHeadAge: 30 * time.Second, InclusionBlocks: 3, MaxInFlight: 2048, MaxInFlightPerSigner: 64,
-		MaxBatch: providerBatch, MinTip: params.GWei / 1000, FeeHeadroom: 8,
+		MaxBatch: providerBatch, MinTip: params.GWei / 1000, FeeHeadroom: 8, DataCostsGas: true,
 	}, gwei(200, 400)}
 
 	presets = map[uint64]preset{

@@ -58,6 +58,8 @@ type Profile struct {
 	FeeHeadroom uint64
 	// L1FeeReserve is the wei set aside for each transaction's L1 fee, on rollups that add one.
 	L1FeeReserve uint64
+	// DataCostsGas means that a transaction's data may cost more gas than on Ethereum, as on rollups that charge for L1 so.
+	DataCostsGas bool `json:"-"`
 
 	// Version 3 lacks the fields below. They are left out of the JSON while zero, so that its builds and later ones can compare profiles.
 

@@ -1,8 +1,14 @@
 package lane
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -14,6 +20,9 @@ import (
 
 // headsKept bounds how far apart two blocks may be and still be compared.
 const headsKept = 128
+
+// historyRest is how long a chain that gave no link is not asked for one.
+const historyRest = 2 * time.Second
 
 // lineage holds the latest heads, for their parents.
 type lineage []chain.Head
@@ -66,10 +75,45 @@ func (g *lineage) relate(a, b order.BlockRef) kinship {
 
 func restsOnStore(o *order.Order) bool { return o.Spec.Trigger != nil || o.Dependency != order.Met }
 
-// followed reports whether the store's word on a slot holds at a block. No reorg can remove what was final when the slot was opened or since.
-func (l *Lane) followed(s *openSlot, block order.BlockRef) bool {
-	kin := l.lineage.relate(block, l.chain.Cursor)
-	return kin == sameBranch || kin == unlinked && s.Order.Attempts[0].Checked.Number <= l.final
+// link is a question, in a job's plan, of whether its block descends from an earlier one. A chain that keeps its blocks' hashes
+// in a contract, by EIP-2935, answers it where the lane has missed a head.
+type link struct {
+	to     order.BlockRef
+	answer int
+	holds  bool
+}
+
+func (j *job) descendsFrom(block order.BlockRef) bool {
+	return slices.ContainsFunc(j.links, func(k link) bool { return k.to == block && k.holds })
+}
+
+// askLink asks for a link to a block, if the job's own has none to the store's cursor. It reports whether it has asked.
+func (l *Lane) askLink(j *job, cursor, to order.BlockRef) bool {
+	if l.now < l.historyAt || to.Hash == (common.Hash{}) || to.Number >= j.head.Number || l.lineage.relate(j.head.BlockRef, cursor) != unlinked {
+		return false
+	}
+	if !slices.ContainsFunc(j.links, func(k link) bool { return k.to == to }) {
+		number := uint256.NewInt(to.Number).Bytes32()
+		j.links = append(j.links, link{to: to, answer: j.plan.Probe(&order.Probe{To: params.HistoryStorageAddress, Data: number[:]})})
+	}
+	return true
+}
+
+// noteLinks takes a job's answers. If no link holds, checks do without for a while, and so read their triggers again.
+func (l *Lane) noteLinks(j *job, answers []chain.Answer) {
+	for i := range j.links {
+		k, answer := &j.links[i], &answers[j.links[i].answer]
+		k.holds = answer.Status == chain.Answered && !answer.Short && bytes.Equal(answer.Data, k.to.Hash[:])
+	}
+	if len(j.links) > 0 && !slices.ContainsFunc(j.links, func(k link) bool { return k.holds }) {
+		l.historyAt = l.now + historyRest
+	}
+}
+
+// followed reports whether the store's word on a slot holds at a job's block. It held where the slot was opened, and no reorg can remove what is final.
+func (l *Lane) followed(s *openSlot, j *job) bool {
+	kin, opened := l.lineage.relate(j.head.BlockRef, l.chain.Cursor), s.Order.Attempts[0].Checked
+	return kin == sameBranch || kin == unlinked && (opened.Number <= l.final || j.descendsFrom(opened))
 }
 
 // stillOnBranch reports whether a call that rests on the store's word may go out on its last check. Where the lane

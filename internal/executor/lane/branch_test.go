@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -86,5 +88,69 @@ func TestAnOrderIsSignedOnlyOnTheBranchOnWhichItsPrerequisiteSucceeded(t *testin
 		if r.run(10 * tick); (len(r.orders) == 1) != reorg {
 			t.Errorf("with reorg %v, %d orders are signed", reorg, len(r.orders))
 		}
+	}
+}
+
+// skipping has the lane see every third head, and the store follow one that lies between.
+func (r *rig) skipping(d time.Duration) {
+	r.storeLags, r.blockAt = true, r.clock+time.Hour
+	for end := r.clock + d; r.clock < end; r.run(r.cfg.Profile.BlockTime) {
+		r.skip()
+	}
+}
+
+func (r *rig) skip() {
+	r.extend()
+	r.state.Chain.Cursor = r.head.BlockRef
+	r.extend()
+	r.extend()
+	r.tell()
+}
+
+// keepsHistory has the chain answer for earlier blocks as EIP-2935 does, with a hash on this branch.
+func (r *rig) keepsHistory(branch byte) {
+	alter := r.alter
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if q.Call.To == params.HistoryStorageAddress {
+			hash := common.Hash{q.Call.Data[31], q.Call.Data[30], branch}
+			a.Data = hash[:]
+		} else if alter != nil {
+			alter(q, a)
+		}
+	}
+}
+
+func bumpedWhileSkipping(depend func(*rig), history func(*rig)) bool {
+	r := newRig(simulatedID)
+	r.offer(1)
+	depend(r)
+	history(r)
+	r.storeLags = true
+	r.skip()
+	r.head.BaseFee = r.orders[0].Newest().Fees.Cap + 1
+	r.skipping(2 * time.Second)
+	return len(r.orders[0].Attempts) > 1
+}
+
+func TestALaneThatMissesHeadsAsksTheChainForTheLink(t *testing.T) {
+	for branch := range byte(2) {
+		for name, depend := range dependents {
+			if bumped := bumpedWhileSkipping(depend, func(r *rig) { r.keepsHistory(branch) }); bumped != (branch == 0) {
+				t.Errorf("%s: on branch %d, bumped is %v", name, branch, bumped)
+			}
+		}
+	}
+}
+
+func TestWithoutHistoryAStopWhoseTriggerHoldsIsStillBumped(t *testing.T) {
+	if !bumpedWhileSkipping(dependents["a stop"], func(r *rig) { r.orders[0].Spec.Trigger.Op = order.Eq }) {
+		t.Error("it is not bumped")
+	}
+}
+
+func TestOpenBug30ALaneThatMissesHeadsLinksThemOnAChainWithoutHistory(t *testing.T) {
+	knownbug.Expect(t, 30)
+	if !bumpedWhileSkipping(dependents["an exit"], func(*rig) {}) {
+		t.Error("it is not bumped")
 	}
 }

@@ -83,6 +83,8 @@ type Lane struct {
 	chain   order.Chain
 	head    chain.Head
 	lineage lineage
+	// historyAt is when the chain is next asked for a link, after it gave none.
+	historyAt time.Duration
 	// current means that head is current, and not behind a block that the store has seen.
 	current bool
 	floor   uint64
@@ -327,6 +329,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	if j := l.intake.job; j != nil && j.id == id {
 		j.onceServed(func() { l.checked(j, answers) })
 	} else if j := l.repair.job; j != nil && j.id == id {
+		l.noteLinks(j, answers)
 		j.onceServed(func() { l.rechecked(j, answers) })
 	} else if j := l.fence.job; j != nil && j.id == id {
 		l.fence.priced(l, answers)

@@ -45,6 +45,8 @@ type rig struct {
 	// stores, unless nil, keeps the lane's count.
 	stores       *wire.Stall
 	forbidsBumps bool
+	// confirms has cross-checks answered.
+	confirms bool
 	// refuses, unless nil, picks the transactions that get no known answer, whatever node says. wholeSends then leaves none of their send answered.
 	refuses    func(*types.Transaction) bool
 	wholeSends bool
@@ -58,6 +60,8 @@ type rig struct {
 	ready                      wire.Ready
 	sends, probes, simulations int
 	missed                     bool
+	// whys are the reasons for which no-ops were signed.
+	whys map[order.Nonce]order.Reason
 }
 
 func newRig(chainID uint64) *rig {
@@ -65,7 +69,7 @@ func newRig(chainID uint64) *rig {
 	r := &rig{clock: time.Hour, blockAt: time.Hour, head: chain.Head{BlockRef: order.BlockRef{Number: 1, Hash: common.Hash{1}}, BaseFee: params.GWei / 200, GasLimit: 30_000_000}}
 	r.node, r.mines = r.answering(chain.Acknowledged), func(*order.Order) bool { return false }
 	r.state.Lane = order.Lane{ID: order.LaneID{ChainID: chainID}, Started: true, Balance: uint256.Int{params.Ether}}
-	r.state.Chain.Cursor = r.head.BlockRef
+	r.state.Chain.Cursor, r.whys = r.head.BlockRef, map[order.Nonce]order.Reason{}
 	r.Lane = New(Config{Profile: profile, Policy: &policy.Rules{Ceilings: ceilings, MaxGas: 1 << 20}, MaxCheckAge: time.Second / 2}, r)
 	r.tell()
 	r.run(2 * tick)
@@ -145,7 +149,11 @@ func (*rig) SendRoom() int               { return maxWindow }
 func (*rig) ReserveSends(int)            {}
 func (r *rig) Missed()                   { r.missed = true }
 
-func (*rig) Confirm(uint64, order.BlockRef, []chain.Query) {}
+func (r *rig) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
+	if r.confirms {
+		r.Read(id, at, queries)
+	}
+}
 
 func (r *rig) Ready(ready *wire.Ready) {
 	if r.ready = *ready; ready.Stall != nil && r.stores != nil {
@@ -204,6 +212,9 @@ func (r *rig) Sign(request *wire.Sign, again bool, except []string) bool {
 			if tx.Nonce == r.state.Lane.Next {
 				r.orders = append(r.orders, &order.Order{ID: tx.Order, Nonce: tx.Nonce, State: order.Sent, Spec: &order.Spec{ChainID: r.cfg.Profile.ID, GasLimit: callGas}})
 				r.state.Lane.Next++
+			}
+			if tx.Why != nil {
+				r.whys[tx.Nonce] = tx.Why.Reason
 			}
 			o := *r.orders[tx.Nonce]
 			o.Attempts = append(slices.Clone(o.Attempts), order.Attempt{Kind: tx.Kind, Fees: tx.Fees, Hash: common.Hash{byte(tx.Position)}, Checked: request.Checked})

@@ -23,7 +23,7 @@ func (l *Lane) noteBadGas(s *openSlot) {
 	}
 }
 
-// limitsTestedFor is how long after a refused gas limit the lane tests those of orders that are not simulated.
+// limitsTestedFor is how long after a refused gas limit the lane tests those of orders that are not simulated, on a chain where that is not always done.
 const limitsTestedFor = 10 * time.Minute
 
 // nowhere has no code, so a call to it needs only the gas that any transaction with that data does.
@@ -31,7 +31,7 @@ var nowhere = common.HexToAddress("0x000000000000000000000000000000000000dEaD")
 
 // planLimitTest returns the index of the answer that says whether an unsigned order's gas limit can carry its data, or -1.
 func (l *Lane) planLimitTest(plan *check.Plan, spec *order.Spec) int {
-	if !spec.SkipSimulate || spec.GasLimit == 0 || l.now >= l.testLimitsUntil {
+	if !spec.SkipSimulate || spec.GasLimit == 0 || !l.cfg.Profile.DataCostsGas && l.now >= l.testLimitsUntil {
 		return -1
 	}
 	return plan.Add(chain.Query{Kind: chain.Call, From: l.state.ID.Signer, Call: order.Call{To: nowhere, Data: spec.Call.Data}, Append: spec.Append, Gas: spec.GasLimit})

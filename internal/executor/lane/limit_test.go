@@ -41,3 +41,23 @@ func TestAfterARefusedGasLimitNoneAsLowIsSigned(t *testing.T) {
 		}
 	}
 }
+
+// The limit is over the floor, and under the rollup's charge for data.
+func TestAGasLimitThatARollupRefusesHoldsNoLane(t *testing.T) {
+	r := newRig(arbitrumID)
+	r.node, r.mines = r.answering(chain.BadGas), func(o *order.Order) bool { return o.Newest().Kind == order.Noop }
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if q.Kind == chain.Call && ofOrders(q) {
+			*a = chain.Answer{Limit: chain.OutOfGas}
+		}
+	}
+	item := wire.Item{Order: 1, Spec: &order.Spec{ChainID: arbitrumID, GasLimit: callGas, SkipSimulate: true}}
+	r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{item}}, r.clock)
+	began := r.clock
+	for r.run(time.Second); r.state.Lane.Mined < r.state.Lane.Next && !r.hasNoop(0) && r.clock-began < time.Minute; {
+		r.run(time.Second)
+	}
+	if held := r.clock - began; held > 5*time.Second {
+		t.Errorf("it held its lane for %s", held)
+	}
+}

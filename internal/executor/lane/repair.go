@@ -57,7 +57,8 @@ type repairCase struct {
 	// routine means that the call is only to be bumped, and that a node took its last attempt.
 	routine bool
 	// fired means that check leaves out the trigger.
-	fired bool
+	fired  bool
+	pinned *pinnedCheck
 }
 
 func (r *repair) hurry(now time.Duration) { r.nextAt = min(r.nextAt, max(now, r.lastAt+minReviewGap)) }
@@ -100,7 +101,7 @@ func (l *Lane) stepRepair() {
 	}
 	l.world.ReserveSends(min(len(calls), l.world.SendRoom()))
 	for i := range calls {
-		l.planRecheck(&j.plan, &calls[i])
+		l.planRecheck(j, &calls[i])
 	}
 	l.beginRecheck()
 	l.readFresh(j, j.plan.Queries)
@@ -171,15 +172,18 @@ func (l *Lane) missized(s *openSlot) bool {
 	return s.Order.Spec.GasLimit == 0 && (s.reverted || s.Complaint == chain.BadGas || s.Attempt.Fees.Gas > l.head.GasLimit)
 }
 
-func (l *Lane) planRecheck(plan *check.Plan, c *repairCase) {
-	spec, gas := asSigned(c.Order), c.Attempt.Fees.Gas
-	if c.fired = spec.Trigger != nil && c.HasFired(&l.view, l.stamp.Interval()) && l.followed(c.openSlot, l.head.BlockRef); c.fired {
+func (l *Lane) planRecheck(j *job, c *repairCase) {
+	plan, spec, gas := &j.plan, asSigned(c.Order), c.Attempt.Fees.Gas
+	fired := spec.Trigger != nil && c.HasFired(&l.view, l.stamp.Interval())
+	followed := (fired || c.Order.Dependency != order.Met) && (l.followed(c.openSlot, j) || l.askLink(j, l.chain.Cursor, c.Order.Attempts[0].Checked))
+	if c.fired = fired && followed; c.fired {
 		spec = withoutTrigger(spec)
 	}
 	if c.resizing = l.missized(c.openSlot); c.resizing {
 		gas = 0
 	}
 	c.check = new(plan.Order(spec, l.state.ID.Signer, gas, nil))
+	l.planPinned(plan, c, spec, gas)
 }
 
 // asSigned returns an order's spec with the journaled bytes in place of its call's feed. A condition on
@@ -284,7 +288,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	var passed bool
 	var result check.Result
 	if c.check != nil {
-		result = c.check.Result(answers)
+		result = c.result(answers)
 		passed = l.judgeRecheck(j, c, result) && l.mayRestOn(&result)
 		l.noteVerdict(s, &result)
 	}
@@ -319,7 +323,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	s, spec := c.openSlot, c.Order.Spec
 	gas, need := s.Attempt.Fees.Gas, l.gas(&j.head).Estimate(&result)
 	switch onWord := c.fired || c.Order.Dependency != order.Met; {
-	case onWord && !l.followed(s, j.head.BlockRef), result.Passed && l.stranded(s),
+	case onWord && !l.followed(s, j), result.Passed && l.stranded(s),
 		(c.fired || result.TriggerFalse) && c.fired != s.HasFired(&l.view, l.stamp.Interval()):
 		// Only the store can say what a reorg has left of its reason to run, and it soon will.
 		s.checkedAt, s.checkedOn = 0, order.BlockRef{}
