@@ -133,4 +133,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [107](bug-107-reverts-beside-a-rate-limit.md) | Beside a rate limit, reverting orders starved sound ones |
 | [108](bug-108-checks-that-use-up-a-quota.md) | Checks that were too large for a quota used it all up |
 | [109](bug-109-base-in-the-wrong-series.md) | A base of another history spoilt a series |
+| [110](bug-110-a-failed-source-starves-others.md) | Orders that waited for a source starved all others |
+| [111](bug-111-stops-behind-a-stale-source.md) | A stale source blocked fired stops under `healthy` |
 | [112](bug-112-aged-trigger.md) | A stop whose pinned price had aged blocked its lane for 25 s |
+| [113](bug-113-a-stale-source-blames-an-address.md) | A stale source raised `address_lacks_rights` |

@@ -25,4 +25,13 @@ Now the caller still gives up after 250 ms, but the request has 250 ms from gett
 
 **A mistyped `id` delayed the move for another source.** If it is its source's only one, it does move the lease, and the lease had one patience for all sources. A stop beside a dead adapter was then signed after 25.6 s.
 Each source now has its own patience. `TestASourceThatIsDownForAllDoesNotDelayTheMoveForAnother` fails without that. On real processes the stop was signed 0.1 s after its price.
-The leader cannot tell such an `id` from a dead adapter, so it still sends the lease round, in the end once a minute. A lane's lease still has one patience for all sources.
+
+That left two cases. A wrong `id` still used up the patience for a later, sound one of the same source, and a lane had one patience for all sources. Patience is now kept for each source and `id`, for followers and lanes alike.
+`TestAWrongIDDoesNotDelayTheMoveForALaterOneOfItsSource` fails without that. It was not run on real processes.
+A wrong `id` that is its source's only one still sends the lease round, in the end once a minute. That is the only way to find an adapter that has it.
+
+## A frozen adapter beside a lane
+
+An independent tester, a model, froze the adapter beside the lane that a stop named. It was unsigned after 60 s, under `healthy`.
+Only a source that gave nothing counted against a lane's holder. Now so do bytes that have failed, and stayed the same, for 2 s. The stop also needed [bug 111](bug-111-stops-behind-a-stale-source.md)'s fix.
+`TestALaneIsStarvedWhileItsOwnOrderHasStaleBytes` fails without it. On real processes the lease moved, and the stop was signed 7.9 s after its price.

@@ -27,6 +27,16 @@ A steady stream of those can still keep it waiting, and the manual says so.
 
 **A case that the fix missed.** An independent tester, a model, named a paused lane in one exclusive order. It held the row until each finality, so its tag ran one order for each.
 Such an order now waits for its lane, outside the row. `TestAnExclusiveOrderThatNamesAPausedLaneDoesNotHoldItsTag` fails without that. On real processes the 8 later orders went one in each block, not one in 12 s.
-If the lane is paused while the order already waits for finality, it still holds the row for that one finality.
+If the lane was paused while the order already waited for finality, nothing looked at it again. The leader now does so once a second (`schedule/named.go`), as `TestAnExclusiveOrderWhoseLaneIsPausedWhileItWaitsForFinalityLetsItsTagGo` shows.
 
-**Still open.** `TestOpenBug53UrgentExclusiveOrdersDoNotStarveOneThatWaitsForFinality` is expected to fail. With an urgent exclusive order in each block, one that names another address is still queued after 240 blocks. Letting it go would hold the urgent ones for a finality, so no fix was tried.
+**A stall of the signers.** An independent tester, a model, stopped both for 2 s, and up to 6 of 36 orders ran before an older one. After two late batches an order was quarantined as slow, which took it out of its row.
+It now keeps its turn for the same 5 s and two blocks as with any check that gives no verdict. `TestAnExclusiveOrderKeepsItsTurnThroughAFewLateBatches` fails without that. On real processes 0 of 36 ran out of order.
+
+**Starving behind urgent orders.** An order that names another address needs a whole finality in which nothing of its tag is signed. So either it waits for ever, or some urgent order waits once.
+After it has been passed for two finalities it now stands among the urgent ones, and they wait. Stops still pass it, and so do urgent orders that might expire meanwhile.
+`TestUrgentExclusiveOrdersDoNotStarveOneThatWaitsForFinality` and `TestAnOverdueExclusiveOrderHoldsNoStopAndNoOrderThatWouldExpire` fail without the fix.
+On real processes, beside an urgent order each second, it was signed after 13 s, where it was unsigned after 40 s. The paused lane let its tag go too.
+The cost is that such urgent orders wait for one finality. A new leader counts the two finalities afresh.
+
+**Still open.** Stops, or short-lived urgent orders, that come more often than finality takes still keep it waiting, as `TestOpenBug53ExclusiveStopsDoNotStarveOneThatWaitsForFinality` shows.
+No fix exists that keeps both promises. Only a later nonce of the same address stays behind an order in a reorg, so the change of address needs that quiet finality, and a stop that fires in it would wait: 13 minutes on Ethereum. The stop is preferred.

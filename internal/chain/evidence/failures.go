@@ -3,6 +3,8 @@
 package evidence
 
 import (
+	"fmt"
+	"math"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -67,24 +69,57 @@ type Failures struct {
 	// The order should be checked again at RetryAt, or when the chain reaches RetryBlock if that is set.
 	RetryAt    time.Duration
 	RetryBlock uint64
-	// Since is when the first failed check began, and block what it checked.
+	// Since is when the part that failed last began to fail.
 	Since time.Duration
-	block uint64
-	// plain means that one of them has rested on no appended bytes.
-	plain   bool
+	// runs has each part that has failed, and has not been seen to hold since.
+	runs    []run
 	fetches fetches
 }
 
-// Weigh is the one rule for when a failed check counts: it has repeated on a later block, that block
+// run is when a part first failed, and on which block.
+type run struct {
+	part  part
+	since time.Duration
+	block uint64
+}
+
+// part is a precondition's index, the trigger or the call. A check names the first that fails.
+type part int
+
+const (
+	trigger part = math.MaxInt32 - 1 + iota
+	call
+)
+
+func partOf(failure *order.Failure) (p part) {
+	if failure.Reason != order.PreconditionFailed {
+		return call
+	}
+	if _, err := fmt.Sscanf(failure.Detail, "preconditions[%d]", &p); err != nil {
+		return trigger
+	}
+	return p
+}
+
+// runOf notes a failure, which shows that the parts before it held, and returns the run that it belongs to.
+func (f *Failures) runOf(v *wire.Verdict, began time.Duration) run {
+	failed := partOf(&v.Failure)
+	for len(f.runs) > 0 && f.runs[0].part < failed {
+		f.runs = f.runs[1:]
+	}
+	if len(f.runs) == 0 || f.runs[0].part != failed {
+		f.runs = append([]run{{failed, began, v.Block}}, f.runs...)
+	}
+	return f.runs[0]
+}
+
+// Weigh is the one rule for when a failed check counts: the same part has failed again on a later block, that block
 // was made after the order fell due, any appended bytes have changed, and a cross-check has confirmed it.
 // Where no block comes, the same one a block time later is a later one. began is no later than the start of the check.
 func (f *Failures) Weigh(v *wire.Verdict, due Due, began, now time.Duration) Strength {
-	if f.Strength == 0 || v.Fetched == 0 && !f.plain { // What may be a source's doing is no first time for anything else.
-		f.Since, f.block = began, v.Block
-	}
-	f.plain = f.plain || v.Fetched == 0
-	switch {
-	case v.Block <= f.block && began < f.Since+v.BlockTime:
+	first := f.runOf(v, began)
+	switch f.Since = first.since; {
+	case v.Block <= first.block && began < f.Since+v.BlockTime:
 		f.Strength = Lone
 	case !due.precedes(v, began):
 		f.Strength = Old

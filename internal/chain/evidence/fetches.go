@@ -21,25 +21,23 @@ func InquirySpan(blockTime time.Duration) time.Duration { return InquiryTime + I
 // fetches tells whether a source has moved while the checks with its bytes failed. Each executor may have an adapter of its
 // own, and each part of an order a feed of its own, so only two answers to one executor for one part can show that.
 type fetches struct {
-	// firsts are the first such answers. moved names the part that has since had another.
+	// firsts are the first such answers. moved, if set, is the part that has since had another.
 	firsts []fetch
-	moved  string
+	moved  *part
 	// frozen means that the latest failure rests on bytes that are not known to have moved.
 	frozen bool
 }
 
 type fetch struct {
-	executor, part string
-	hash           uint64
+	executor string
+	part     part
+	hash     uint64
 }
 
-// partOf names the call or the condition that failed.
-func partOf(failure *order.Failure) string {
-	if failure.Reason != order.PreconditionFailed {
-		return "call"
-	}
-	name, _, _ := strings.Cut(failure.Detail, ":")
-	return "condition " + name
+// RevertsWithBytes reports whether a failure may be a source's doing. A condition that is only false has taken its bytes.
+func RevertsWithBytes(failure *order.Failure, fetched uint64) bool {
+	return fetched != 0 && (failure.Reason == order.SimulationReverted ||
+		failure.Reason == order.PreconditionFailed && strings.Contains(failure.Detail, ": its call reverted"))
 }
 
 // Fetched notes the bytes with which an executor's check failed. It comes before Weigh, unless the owner cannot wait for a source.
@@ -51,7 +49,7 @@ func (f *Failures) Fetched(v *wire.Verdict, executor string) {
 	if i := slices.IndexFunc(seen.firsts, func(first fetch) bool { return first.executor == executor && first.part == now.part }); i < 0 {
 		seen.firsts = append(seen.firsts, now)
 	} else if seen.firsts[i] != now {
-		seen.moved = now.part
+		seen.moved = &now.part
 	}
-	seen.frozen = seen.moved != now.part
+	seen.frozen = seen.moved == nil || *seen.moved != now.part
 }

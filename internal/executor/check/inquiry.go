@@ -62,11 +62,8 @@ func (p *Plan) fetch(feed order.Feed) int {
 	return p.share(sharedRead{kind: chain.Fetch, feed: feed}, chain.Query{Kind: chain.Fetch, Append: &feed})
 }
 
-// RevertsWithBytes reports whether a failure may be a source's doing. A condition that is only false has taken its bytes.
-func (r *Result) RevertsWithBytes() bool {
-	return r.Fetched != 0 && (r.Failure.Reason == order.SimulationReverted ||
-		r.Failure.Reason == order.PreconditionFailed && strings.Contains(r.Failure.Detail, ": its call reverted"))
-}
+// RevertsWithBytes reports whether its failure may be a source's doing.
+func (r *Result) RevertsWithBytes() bool { return evidence.RevertsWithBytes(&r.Failure, r.Fetched) }
 
 // Inquire begins an inquiry into a cross-check's finding at a block. fetches are from that check's plan.
 func Inquire(item *wire.Item, signer common.Address, finding Result, fetches map[order.Feed]int, answers []chain.Answer, block uint64, now time.Duration) *Inquiry {

@@ -46,3 +46,28 @@ func TestASourceThatIsDownForAllDoesNotDelayTheMoveForAnother(t *testing.T) {
 		require(w.until(10*time.Second, func() bool { return w.order(stop).HasSlot() }), "it is still %s", w.order(stop).State)
 	}, threeKeys)
 }
+
+func TestAWrongIDDoesNotDelayTheMoveForALaterOneOfItsSource(t *testing.T) {
+	for name, edit := range map[string]func(*world, *order.Spec, *order.Feed){
+		"a trigger": func(_ *world, spec *order.Spec, feed *order.Feed) {
+			spec.Trigger = priceIs(order.Eq, 0)
+			spec.Trigger.Probe.Append = feed
+		},
+		"a lane's own order": func(w *world, spec *order.Spec, feed *order.Feed) {
+			spec.Signer, spec.Append = &w.lanes[0].Signer, feed
+		},
+	} {
+		variant(t, name, func(w *world, c *modelChain) {
+			wrong, sound := w.newOrder(c, 0), w.newOrder(c, 0)
+			edit(w, wrong, &order.Feed{Source: "prices", ID: unknownID})
+			edit(w, sound, &order.Feed{Source: "prices", ID: "a"})
+			w.submit(wrong)
+			w.run(80 * time.Second)
+			if c.source.downFor = w.holder(); sound.Trigger != nil {
+				c.source.downFor = w.follower(c)
+			}
+			w.submit(sound)
+			require(w.until(10*time.Second, func() bool { return w.order(sound).HasSlot() }), "it is still %s", w.order(sound).State)
+		})
+	}
+}

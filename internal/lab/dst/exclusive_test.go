@@ -211,3 +211,64 @@ func TestAnExclusiveOrderThatHasFailedItsCheckStartsAfreshIfAReorgFollowsAnElect
 		w.confirms(first, doomed)
 	}, threeKeys, finalByTag)
 }
+
+func TestAnExclusiveOrderWhoseLaneIsPausedWhileItWaitsForFinalityLetsItsTagGo(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 1000
+		first := w.twap(c, 1)[0]
+		w.awaitState(order.Included, first)
+		pinned := w.elsewhere(c, first)
+		w.submit(pinned)
+		later := w.twap(c, 4)
+		lane := order.LaneID{ChainID: c.ID, Signer: *pinned.Signer}
+		w.configure(wire.Configure{Lane: lane, Mode: order.Paused})
+		require(w.until(10*time.Second, func() bool { return w.order(later[3]).HasSlot() }), "the last is still %s", w.order(later[3]).State)
+		w.configure(wire.Configure{Lane: lane, Mode: order.Active})
+		c.finality = finalityBlocks
+		w.confirms(append(later, pinned)...)
+	}, threeKeys, finalByTag)
+}
+
+func TestAnOverdueExclusiveOrderHoldsNoStopAndNoOrderThatWouldExpire(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.finality = 40
+		w.run(50 * blockTime)
+		first := w.twap(c, 1)[0]
+		w.awaitState(order.Sent, first)
+		pinned := w.elsewhere(c, first)
+		w.submit(pinned)
+		urgent := func(edit func(*order.Spec)) (passed bool) {
+			spec := w.exclusive(c)
+			spec.Priority = order.Urgent
+			edit(spec)
+			w.submit(spec)
+			w.run(8 * blockTime)
+			return w.order(spec).HasSlot()
+		}
+		passes := 0
+		for ; urgent(func(*order.Spec) {}); passes++ {
+			require(passes < 20, "urgent orders pass it for ever")
+		}
+		require(passes >= 8 && !w.order(pinned).HasSlot(), "%d passed it, and it is %s", passes, w.order(pinned).State)
+		require(urgent(func(s *order.Spec) { s.Priority, s.Trigger = order.Normal, priceIs(order.Eq, 0) }), "a stop waits")
+		require(urgent(func(s *order.Spec) { s.ExpiresAt = w.wall().Add(5 * time.Second) }), "an order waits that would expire")
+		w.confirms(pinned)
+		c.finality = finalityBlocks
+	}, threeKeys, finalByTag)
+}
+
+func TestUrgentExclusiveOrdersDoNotStarveOneThatWaitsForFinality(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		first := w.twap(c, 1)[0]
+		w.awaitState(order.Sent, first)
+		pinned := w.elsewhere(c, first)
+		w.submit(pinned)
+		for range 240 {
+			urgent := w.exclusive(c)
+			urgent.Priority = order.Urgent
+			w.submit(urgent)
+			w.run(blockTime)
+		}
+		require(w.order(pinned).HasSlot(), "after 240 blocks it is still %s", w.order(pinned).State)
+	}, threeKeys)
+}

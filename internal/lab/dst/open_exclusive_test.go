@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-func TestOpenBug53UrgentExclusiveOrdersDoNotStarveOneThatWaitsForFinality(t *testing.T) {
+func TestOpenBug53ExclusiveStopsDoNotStarveOneThatWaitsForFinality(t *testing.T) {
 	knownbug.Expect(t, 53)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		first := w.twap(c, 1)[0]
@@ -15,9 +15,9 @@ func TestOpenBug53UrgentExclusiveOrdersDoNotStarveOneThatWaitsForFinality(t *tes
 		pinned := w.elsewhere(c, first)
 		w.submit(pinned)
 		for range 240 {
-			urgent := w.exclusive(c)
-			urgent.Priority = order.Urgent
-			w.submit(urgent)
+			stop := w.exclusive(c)
+			stop.Trigger = priceIs(order.Eq, 0)
+			w.submit(stop)
 			w.run(blockTime)
 		}
 		require(w.order(pinned).HasSlot(), "after 240 blocks it is still %s", w.order(pinned).State)

@@ -13,6 +13,9 @@ import (
 // fetchMark begins the bytes of every fetch. The contract ignores them, and no two are equal.
 const fetchMark = "+fetch"
 
+// unknownID is one that no source has.
+const unknownID = "mistyped"
+
 // source is where a chain's orders get the bytes that they append.
 type source struct {
 	down    bool
@@ -55,7 +58,7 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 	fetched := map[order.Feed]chain.Fetched{}
 	for _, feed := range chain.Feeds(queries) {
 		s.fetches++
-		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches)}); (s.down || asker == s.downFor || feed.Source == s.gone) && !w.healed {
+		if fetched[feed] = (chain.Fetched{Data: fmt.Append(nil, fetchMark, s.fetches)}); (s.down || asker == s.downFor || feed.Source == s.gone || feed.ID == unknownID) && !w.healed {
 			fetched[feed] = chain.Fetched{Err: errors.New("it is down")}
 			w.counts["failed fetches"]++
 		}

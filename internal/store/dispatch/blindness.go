@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // leastBlindness is how long a holder may at first lack a source before another executor is tried.
@@ -15,18 +17,15 @@ const leastBlindness = 2 * time.Second
 type blindness struct {
 	// since is when the holder became blind, or zero. lookedAt is when it was last asked to which sources.
 	since, lookedAt time.Duration
-	// moves are kept by source, so that one that is down for all does not delay the move for another.
-	moves map[string]blindMove
+	// moves are kept by feed, so that a source that is down for all, or a wrong id, does not delay the move for another.
+	moves map[order.Feed]blindMove
 }
 
 // blindMove is when the lease last moved for a source, and how long the next holder has.
 type blindMove struct{ at, patience time.Duration }
 
-// anySource stands for all of a lane's sources, which are not told apart.
-const anySource = ""
-
-// reviewSight moves a lease once its holder has been blind to a source for long enough. blindTo may be costly, and is asked only now and then while suspected holds.
-func (l *Leader) reviewSight(ls *lease, suspected bool, blindTo func() []string) {
+// reviewSight moves a lease once its holder has been blind to a feed for long enough. blindTo may be costly, and is asked only now and then while suspected holds.
+func (l *Leader) reviewSight(ls *lease, suspected bool, blindTo func() []order.Feed) {
 	b, now := &ls.blindness, l.now.Monotonic
 	if !suspected || ls.holder == nil || ls.granting {
 		b.since = 0
@@ -36,33 +35,34 @@ func (l *Leader) reviewSight(ls *lease, suspected bool, blindTo func() []string)
 		return
 	}
 	b.lookedAt = now
-	maps.DeleteFunc(b.moves, func(_ string, m blindMove) bool { return b.since-m.at > stayFor })
-	sources := blindTo()
-	if len(sources) == 0 {
+	maps.DeleteFunc(b.moves, func(_ order.Feed, m blindMove) bool { return b.since-m.at > stayFor })
+	feeds := blindTo()
+	if len(feeds) == 0 {
 		b.since = 0
 	}
-	if sources = slices.DeleteFunc(sources, func(source string) bool { return now-b.since < b.moves[source].patience }); len(sources) == 0 {
+	if feeds = slices.DeleteFunc(feeds, func(feed order.Feed) bool { return now-b.since < b.moves[feed].patience }); len(feeds) == 0 {
 		return
 	}
 	if b.since = 0; !l.passOn(ls, func(s *session) bool { return l.fit(s, ls) && !l.lags(s, ls.id.ChainID) }) {
 		return
 	}
 	if b.moves == nil {
-		b.moves = map[string]blindMove{}
+		b.moves = map[order.Feed]blindMove{}
 	}
-	for _, source := range sources {
-		b.moves[source] = blindMove{now, min(2*max(b.moves[source].patience, leastBlindness), mostPatience)}
+	for _, feed := range feeds {
+		if last := b.moves[feed]; last.at != now { // Several triggers may name it.
+			b.moves[feed] = blindMove{now, min(2*max(last.patience, leastBlindness), mostPatience)}
+		}
 	}
 }
 
-// unreadSources lists the sources of whose triggers a chain's follower can read none.
-func (l *Leader) unreadSources(c *chainState) []string {
+// unreadFeeds lists the feeds of the sources of whose triggers a chain's follower can read none.
+func (l *Leader) unreadFeeds(c *chainState) (feeds []order.Feed) {
 	readsAny := map[string]bool{}
 	for _, probe := range l.ledger.ListProbes(c.state.ID) {
 		if feed := probe.Append; feed != nil {
-			readsAny[feed.Source] = readsAny[feed.Source] || c.unreadable[probe.Digest()] == nil
+			readsAny[feed.Source], feeds = readsAny[feed.Source] || c.unreadable[probe.Digest()] == nil, append(feeds, *feed)
 		}
 	}
-	maps.DeleteFunc(readsAny, func(_ string, reads bool) bool { return reads })
-	return slices.Sorted(maps.Keys(readsAny))
+	return slices.DeleteFunc(feeds, func(feed order.Feed) bool { return readsAny[feed.Source] })
 }

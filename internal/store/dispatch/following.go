@@ -48,10 +48,11 @@ func (l *Leader) reviewFollowing() {
 	for _, c := range l.chains {
 		l.reviewRestart(c)
 		l.reviewAdvance(c)
-		l.reviewSight(&c.lease, len(c.unreadable) > 0, func() []string { return l.unreadSources(c) })
+		l.reviewSight(&c.lease, len(c.unreadable) > 0, func() []order.Feed { return l.unreadFeeds(c) })
+		l.schedule.ReviewNamed(c.queue, l.now)
 		for _, ln := range c.lanes {
 			l.reviewHolder(ln)
-			l.reviewSight(&ln.lease, ln.queue.Unfed(l.now.Monotonic), func() []string { return []string{anySource} })
+			l.reviewSight(&ln.lease, ln.queue.Starved(l.now.Monotonic), func() []order.Feed { return slices.Collect(ln.queue.Unfed()) })
 		}
 	}
 }

@@ -11,6 +11,24 @@ import (
 // Orders that append a source's bytes go to a lane as a batch of their own, which it puts aside until those have come.
 // Meanwhile it takes other batches, so nobody waits for a source that they do not name.
 
+// maxAsides is how many such batches a lane gets for one set of sources. It checks them one after another, so more would run out of time,
+// and their orders would come back in ever smaller batches.
+const maxAsides = 2
+
+// swamped reports whether an order that fetches must find another lane, or wait.
+func (ln *Lane) swamped(spec *order.Spec) bool {
+	if len(ln.aside) < maxAsides || !spec.Fetches() {
+		return false
+	}
+	name, count := sourcesOf(spec), 0
+	for _, b := range ln.aside {
+		if sourcesOf(b.items[0].Spec) == name {
+			count++
+		}
+	}
+	return count >= maxAsides
+}
+
 // splitOff moves the orders that fetch into new batches, one for each set of sources.
 func (b *batch) splitOff() (asides []*batch) {
 	kept := 0

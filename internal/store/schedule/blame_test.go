@@ -126,3 +126,72 @@ func TestAFindingThatCrossesACheckStillCounts(t *testing.T) {
 		t.Fatal("the finding was dropped")
 	}
 }
+
+func TestSeparateBlipsOfAConditionFailNoOrderBesideAStaleSource(t *testing.T) {
+	r, checks := newRig(1), 0
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		if checks++; checks%4 == 0 {
+			return failure(order.PreconditionFailed, "preconditions[0]: read 1", 0)
+		}
+		return failure(order.SimulationReverted, "too old", 1)
+	}
+	r.submit(pulled)
+	if r.signFor(30); r.ended() || checks < 12 {
+		t.Errorf("%d checks gave %+v", checks, r.ruled)
+	}
+}
+
+func TestACallThatAlwaysRevertsFailsBesideAConditionThatFlickers(t *testing.T) {
+	r, checks := newRig(1), 0
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		if checks++; checks%2 == 0 {
+			return failure(order.PreconditionFailed, "preconditions[0]: read 1", 0)
+		}
+		return failure(order.SimulationReverted, "own", 0)
+	}
+	r.submit(order.Spec{Key: "a", MinBlock: 1})
+	if r.signFor(5); !r.ended() {
+		t.Error("it stays live")
+	}
+}
+
+func TestAFiredStopWaitsForAStaleSourceUnderAWarning(t *testing.T) {
+	r, price, stop := newRig(4), uint64(1), pulled
+	r.verdict = func(*order.Spec) *wire.Verdict { return failure(order.SimulationReverted, "too old", price) }
+	stop.Trigger = &order.Condition{}
+	r.submit(stop)
+	if r.signFor(10); r.ended() || r.queue.Unfed(r.clock.Monotonic) == "" {
+		t.Fatalf("nothing warns, after %+v", r.ruled)
+	}
+	price++
+	if r.signFor(3); !r.ended() {
+		t.Fatal("it does not rest, though it has failed with new bytes")
+	}
+}
+
+func TestAStaleSourceBlamesNoAddress(t *testing.T) {
+	r := newRig(4)
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		verdict := failure(order.SimulationReverted, "too old", 1)
+		verdict.Block = 0 // The rig signs at that block.
+		return verdict
+	}
+	r.submit(pulled)
+	r.signFor(8)
+	r.verdict = nil
+	if signed := r.signFor(3); signed != 1 || r.queue.LackingRights(r.clock.Monotonic) != nil {
+		t.Errorf("%d were signed, and the warnings are %v", signed, r.queue.LackingRights(r.clock.Monotonic))
+	}
+}
+
+func TestALaneIsStarvedWhileItsOwnOrderHasStaleBytes(t *testing.T) {
+	for _, trigger := range []*order.Condition{nil, {}} {
+		r, spec := newRig(2), pulled
+		r.verdict = func(*order.Spec) *wire.Verdict { return failure(order.SimulationReverted, "too old", 1) }
+		spec.Signer, spec.Trigger = &r.lanes[1].ID.Signer, trigger
+		r.submit(spec)
+		if r.signFor(6); !r.queue.lanes[1].Starved(r.clock.Monotonic) || r.queue.lanes[0].Starved(r.clock.Monotonic) {
+			t.Errorf("with trigger %v, nothing would move its lane", trigger)
+		}
+	}
+}

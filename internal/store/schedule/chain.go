@@ -25,14 +25,19 @@ type Chain struct {
 	// deadlines holds the ready tickets that have one. forBlock and forPrice hold sleepers.
 	deadlines          *btree.BTreeG[deadline]
 	forBlock, forPrice *btree.BTreeG[*Ticket]
-	sleeping           map[wire.Obstacle]int
-	quarantine         quarantine
+	// named holds the exclusive orders that name their signer. They are next looked at when it is namedAt.
+	named      *tickets
+	namedAt    time.Duration
+	sleeping   map[wire.Obstacle]int
+	quarantine quarantine
 	// rationed counts the sleepers whose naps are. They are not woken together again before wakeRationedAt.
 	rationed       int
 	wakeRationedAt time.Duration
 	// mendedAt is when the orders of a source that had mended were last woken.
-	mendedAt  time.Duration
-	unfed     unfed
+	mendedAt time.Duration
+	unfed    unfed
+	// unfedOf counts the sleepers for each set of sources.
+	unfedOf   map[string]int
 	accepted  accepted
 	functions functions
 
@@ -55,7 +60,8 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 	c := s.chains[id]
 	if c == nil {
 		c = &Chain{
-			id: id, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, pacing: pacing{window: firstWindow},
+			id: id, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: map[string]int{}, pacing: pacing{window: firstWindow},
+			named:     ledger.NewTree((*Ticket).older),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
 			forPrice:  ledger.NewTree(by(func(t *Ticket) uint64 { return ^t.nap.price })),

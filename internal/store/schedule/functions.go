@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -95,6 +96,8 @@ type revert struct {
 	from  common.Address
 	block uint64
 	at    time.Duration
+	// fetched, unless zero, is the hash of the bytes that it had from a source.
+	fetched uint64
 }
 
 // signed learns from an order's first signature, and from the reverts that came before it. It returns the gas that the call will likely use.
@@ -118,8 +121,10 @@ func (f *functions) signed(o *order.Order, reverts []revert, now time.Duration) 
 	known.signedAt[o.Signer] = now
 	delete(f.suspects, caller{id, o.Signer})
 	for _, r := range reverts {
-		if known.signedAt[r.from] < r.at {
-			f.suspect(id, r, r.block == attempt.Checked.Number)
+		// Other bytes, or the same on another block, may be all the difference.
+		sameBlock := r.block == attempt.Checked.Number
+		if known.signedAt[r.from] < r.at && (r.fetched == 0 || sameBlock && r.fetched == chain.HashFetched(o.Appended)) {
+			f.suspect(id, r, sameBlock)
 		}
 	}
 	return gas

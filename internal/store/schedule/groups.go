@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -31,6 +32,9 @@ type group struct {
 	rows map[uint64]*row
 	// kept is how long sleepers have kept the turn since one of its orders was signed.
 	kept time.Duration
+	// last is the ticket that was last signed, and lastFrom its address.
+	last     *Ticket
+	lastFrom common.Address
 	// undoneAt is when a reorg last undid one of its orders.
 	undoneAt time.Duration
 }
@@ -47,7 +51,19 @@ type seat struct {
 	in *tickets
 }
 
-// servedSooner orders the tickets of one group, or for one lane.
+// aheadInRow orders the tickets of one group. One that is overdue stands among the urgent ones.
+func (t *Ticket) aheadInRow(u *Ticket) bool {
+	if front := t.inFront(); front != u.inFront() {
+		return front
+	} else if front {
+		return t.older(u)
+	}
+	return t.servedSooner(u)
+}
+
+func (t *Ticket) inFront() bool { return t.overdue || t.priority() == order.Urgent }
+
+// servedSooner orders tickets by priority, and then by age.
 func (t *Ticket) servedSooner(u *Ticket) bool {
 	if t.priority() != u.priority() {
 		return t.outranks(u)
@@ -61,9 +77,10 @@ func (t *Ticket) outranks(u *Ticket) bool {
 
 // staysBehind reports whether a ticket must wait with one that is stayed. Each order that passes that one begins its wait
 // anew, so only those may that cannot bear so long a wait themselves.
-func (t *Ticket) staysBehind(u *Ticket) bool {
-	pressing := t.priority() == order.Urgent || t.order.Spec.Trigger != nil
-	return u.outranks(t) || u.servedSooner(t) && !pressing
+func (t *Ticket) staysBehind(u *Ticket, now order.Time) bool {
+	expires := t.order.Deadline != 0 && t.order.Deadline.Sub(now) < overdueAfter*t.chain.finalityTime()
+	pressing := t.order.Spec.Trigger != nil || t.priority() == order.Urgent && (!u.overdue || expires)
+	return u.aheadInRow(t) && (u.outranks(t) || !pressing)
 }
 
 // joinGroups gives a new ticket its seats. That of its oco set is first, so that it does not hold its tag while it waits for the set.
@@ -75,10 +92,13 @@ func (s *Scheduler) joinGroups(t *Ticket) {
 			s.groups[name] = g
 		}
 		if g.rows[t.chain.id] == nil {
-			g.rows[t.chain.id] = &row{ledger.NewTree((*Ticket).servedSooner), ledger.NewTree((*Ticket).servedSooner)}
+			g.rows[t.chain.id] = &row{ledger.NewTree((*Ticket).aheadInRow), ledger.NewTree((*Ticket).aheadInRow)}
 		}
 		g.tickets++
 		t.seats = append(t.seats, seat{group: g, row: g.rows[t.chain.id]})
+	}
+	if t.named() {
+		t.chain.named.Set(t)
 	}
 }
 
@@ -178,11 +198,11 @@ func (s *Scheduler) turnOf(t *Ticket) (item wire.Item, at *seat, waits state) {
 		at = &t.seats[i]
 		next, blocked := first(at.waiting), blockedBy == at.name
 		switch {
-		case at.out, next != nil && next.servedSooner(t):
+		case at.out, next != nil && next.aheadInRow(t):
 			return item, at, parked
 		case blocked && (t.order.Spec.OCO != "" && i == 0 || s.ledger.InFlight(t.order.Spec)):
 			return item, at, parked
-		case blocked, at.stayed.Len() > 0 && t.staysBehind(first(at.stayed)):
+		case blocked, at.stayed.Len() > 0 && t.staysBehind(first(at.stayed), s.now.Wall):
 			return item, at, stayed
 		}
 	}

@@ -38,8 +38,8 @@ type Lane struct {
 	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.
 	expected []slotGas
 	gas      [order.Priorities]float64
-	// unfedUntil is a little after the next try of an order that only it may send, and for which its source gave it nothing.
-	unfedUntil time.Duration
+	// unfed has the feeds of the orders that only it may send and that wait for their source, until a little after their next tries.
+	unfed map[order.Feed]time.Duration
 	// slowUntil is the nonce after its last order that is not urgent.
 	slowUntil order.Nonce
 }
@@ -53,7 +53,7 @@ type slotGas struct {
 
 // AddLane tracks a lane of the chain. unmined lists the orders in its unmined slots.
 func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() bool) *Lane {
-	ln := &Lane{state: state, chain: c, open: open, tied: ledger.NewTree((*Ticket).servedSooner)}
+	ln := &Lane{state: state, chain: c, open: open, unfed: map[order.Feed]time.Duration{}, tied: ledger.NewTree((*Ticket).servedSooner)}
 	for _, o := range unmined {
 		ln.signed(o, float64(o.Attempts[0].Fees.Gas), c.pricedAt)
 	}
@@ -195,8 +195,11 @@ func (s *Scheduler) prospect(ln *Lane, t *Ticket) prospect {
 	return suited
 }
 
-// betterLane returns a working lane that suits an order better, a free one if it can, or nil.
+// betterLane returns a working lane that suits an order better, a free one if it can, or nil. A lane that is swamped is itself better later.
 func (s *Scheduler) betterLane(ln *Lane, t *Ticket) (better *Lane) {
+	if t.order.Spec.Signer == nil && ln.swamped(t.order.Spec) {
+		return ln
+	}
 	own := s.prospect(ln, t)
 	if own == suited || t.order.Spec.Signer != nil {
 		return nil

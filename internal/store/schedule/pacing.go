@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A check must reach the journal within max_check_age. Two things keep it so. A window on the orders in
@@ -84,6 +85,10 @@ func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
 	if t.company != 1 {
 		t.company = max(batchSize/lateSplit, 1)
 		s.enter(t, ready)
+		return
+	}
+	if rest := slowSpacing * s.tuning.MaxCheckAge; t.mayKeepTurn(s.tuning.MaxCheckAge + rest) { // The cause may be a signer, and no later order would fare better.
+		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + rest, keepsTurn: true})
 		return
 	}
 	q := &t.chain.quarantine

@@ -151,7 +151,10 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	if b := t.batch; b != nil && t == b.tickets[0] {
 		fetchTickets(b.tickets) // The others follow.
 	}
-	c.accepted.note(o)
+	for _, at := range t.seats {
+		at.last, at.lastFrom = t, o.Signer
+	}
+	c.accepted.note(o, s.now.Monotonic)
 	c.hurry.signed(o, &c.market, s.now)
 	t.tag.gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
 	if t.batch != nil {
@@ -163,7 +166,9 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	if ln := c.lane(o.Signer); ln != nil {
 		ln.signed(o, t.tag.gas, s.now.Monotonic)
 		if t.unfedAt != 0 {
-			ln.unfedUntil = 0
+			for feed := range o.Spec.Feeds() {
+				delete(ln.unfed, feed)
+			}
 		}
 	}
 	s.host.Waited(s.now.Monotonic - t.due)

@@ -2,10 +2,13 @@ package schedule
 
 import (
 	"cmp"
+	"iter"
+	"maps"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -13,8 +16,10 @@ import (
 const (
 	// An order that waits for its source is tried again after a share of the time that it has waited, within bounds.
 	sourceNapShare, maxSourceNap = 2, time.Second
-	// Where many wait, each adds sourceNapEach to the others' naps, so that their tries do not crowd out other orders.
-	sourceNapEach = 500 * time.Microsecond
+	// Where many wait for one source, each adds sourceNapEach to the others' naps, so that their tries do not crowd out other orders.
+	sourceNapEach = 2 * time.Millisecond
+	// adapterPatience is how long bytes may stay the same before the adapter beside an order's only lane is suspected.
+	adapterPatience = 2 * time.Second
 	// The wait is the order's last check after sourceShownAfter, and a warning after sourcePatience.
 	sourceShownAfter, sourcePatience = 200 * time.Millisecond, 5 * time.Second
 	// acceptedFeeds is for how many feeds, at least, a chain remembers bytes that were good.
@@ -28,50 +33,71 @@ type unfed struct {
 }
 
 // awaitSource sets an order aside whose source gives no bytes, or no new ones.
-func (s *Scheduler) awaitSource(t *Ticket, block uint64, why string, r *rulings) {
+func (s *Scheduler) awaitSource(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Verdict, why string, r *rulings) {
 	now := s.now.Monotonic
 	t.unfedAt = cmp.Or(t.unfedAt, now)
 	waited := now - t.unfedAt
-	span := max(min(waited/sourceNapShare, maxSourceNap), firstNap, time.Duration(t.chain.sleeping[wire.ForSource])*sourceNapEach, t.tagNap())
-	s.sleep(t, nap{reason: wire.ForSource, until: now + span})
+	s.sleepForSource(t, nap{until: now + max(min(waited/sourceNapShare, maxSourceNap), firstNap, t.tagNap())}, why)
 	if waited >= sourceShownAfter {
-		s.show(t, block, order.Failure{Detail: why}, r)
+		s.show(t, verdict.Block, order.Failure{Detail: why}, r)
 	}
-	t.noteUnfed(why, now, now)
+	if t.chain.tiedTo(t.order.Spec, item) != nil && (verdict.Unfed || waited >= adapterPatience) {
+		for feed := range t.order.Spec.Feeds() {
+			ln.unfed[feed] = max(ln.unfed[feed], t.nap.until+maxSourceNap)
+		}
+	}
 }
 
-// noteUnfed keeps the warning up until a time, if the order has waited long.
-func (t *Ticket) noteUnfed(why string, now, until time.Duration) {
-	if now-t.unfedAt >= sourcePatience {
-		t.chain.unfed = unfed{max(until, t.chain.unfed.at), why}
+// sleepForSource lengthens a nap where many wait. They then wake together, since each batch costs a lane a round trip however small it is.
+func (s *Scheduler) sleepForSource(t *Ticket, n nap, why string) {
+	c, now := t.chain, s.now.Monotonic
+	if n.reason, n.sources = wire.ForSource, sourcesOf(t.order.Spec); c.sleeping[wire.ForSource] >= cheapBatch {
+		until := max(n.until-maxSourceNap, now+time.Duration(c.unfedOf[n.sources])*sourceNapEach)
+		n.until, n.block = until.Truncate(maxSourceNap)+maxSourceNap, 0
 	}
+	if s.sleep(t, n); now-t.unfedAt >= sourcePatience {
+		c.unfed = unfed{max(min(n.until, now+c.profile.BlockTime), c.unfed.at), why}
+	}
+}
+
+// mayBeItsSource reports whether a stop's failure is worth looking into. It is not if its feed has just served another order, on any lane that would do.
+func (s *Scheduler) mayBeItsSource(t *Ticket, item *wire.Item, verdict *wire.Verdict) bool {
+	spec := t.order.Spec
+	good := t.chain.accepted.of(spec)
+	return evidence.RevertsWithBytes(&verdict.Failure, verdict.Fetched) &&
+		(good.at == 0 || s.now.Monotonic-good.at > adapterPatience || t.chain.tiedTo(spec, item) != nil)
 }
 
 // accepted holds the bytes with which a call was last signed, for the feeds of the latest calls. An inquiry compares others with them.
-type accepted struct{ newer, older map[feedTo][]byte }
+type accepted struct{ newer, older map[feedTo]goodBytes }
+
+type goodBytes struct {
+	data []byte
+	at   time.Duration
+}
 
 type feedTo struct {
 	order.Feed
 	to common.Address
 }
 
-func (a *accepted) note(o *order.Order) {
+func (a *accepted) note(o *order.Order, now time.Duration) {
 	if o.Spec.Append == nil || o.Spec.SkipSimulate {
 		return
 	}
 	if a.newer == nil || len(a.newer) >= acceptedFeeds {
-		a.newer, a.older = map[feedTo][]byte{}, a.newer
+		a.newer, a.older = map[feedTo]goodBytes{}, a.newer
 	}
-	a.newer[feedTo{*o.Spec.Append, o.Spec.Call.To}] = o.Appended
+	a.newer[feedTo{*o.Spec.Append, o.Spec.Call.To}] = goodBytes{o.Appended, now}
 }
 
-func (a *accepted) of(spec *order.Spec) []byte {
+func (a *accepted) of(spec *order.Spec) goodBytes {
 	if spec.Append == nil {
-		return nil
+		return goodBytes{}
 	}
 	key := feedTo{*spec.Append, spec.Call.To}
-	if data := a.newer[key]; data != nil {
-		return data
+	if good, known := a.newer[key]; known {
+		return good
 	}
 	return a.older[key]
 }
@@ -104,5 +130,11 @@ func (c *Chain) Unfed(now time.Duration) string {
 	return c.unfed.why
 }
 
-// Unfed reports whether an order that only this lane may send is waiting for its source.
-func (ln *Lane) Unfed(now time.Duration) bool { return now < ln.unfedUntil }
+// Unfed lists the feeds of the orders that only this lane may send, and that are waiting for their source.
+func (ln *Lane) Unfed() iter.Seq[order.Feed] { return maps.Keys(ln.unfed) }
+
+// Starved brings those up to date, and reports whether there are any.
+func (ln *Lane) Starved(now time.Duration) bool {
+	maps.DeleteFunc(ln.unfed, func(_ order.Feed, until time.Duration) bool { return now >= until })
+	return len(ln.unfed) > 0
+}

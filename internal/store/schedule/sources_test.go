@@ -135,7 +135,7 @@ func TestAnOrderWhoseSourceIsToBlameWaitsUnderASteadyWarning(t *testing.T) {
 	r.submit(pulled)
 	good := *r.orders[1]
 	good.Appended = []byte("good")
-	r.queue.accepted.note(&good)
+	r.queue.accepted.note(&good, r.clock.Monotonic)
 	r.verdict = func(*order.Spec) *wire.Verdict {
 		fetched++
 		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, Fetched: fetched, BlockTime: r.profile.BlockTime}

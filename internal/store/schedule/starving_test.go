@@ -142,3 +142,69 @@ func TestABurstThatJustOutlivesTheNextBlockIsSignedLikeOneThatDoesNotExpire(t *t
 		t.Fatalf("%d are signed, and the next block has room for %d", signed, room)
 	}
 }
+
+func TestOrdersThatWaitForASourceAreTriedInFewBatches(t *testing.T) {
+	r := newRig(4)
+	r.verdict = func(*order.Spec) *wire.Verdict { return &wire.Verdict{Unfed: true} }
+	batches := 0
+	for step := range 2000 {
+		if step < 300 {
+			r.flood(fmt.Sprint(step), 2, pulled)
+		}
+		r.pass(10 * time.Millisecond)
+		r.Wake(r.clock)
+		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
+			if r.play(r.handed[0]); step >= 1000 {
+				batches++
+			}
+		}
+	}
+	// Each costs its lane a round trip, and four lanes have time for 400 of 100 ms.
+	if batches == 0 || batches > 100 {
+		t.Errorf("they took %d batches in 10 s", batches)
+	}
+}
+
+func TestAnExclusiveOrderKeepsItsTurnThroughAFewLateBatches(t *testing.T) {
+	r := newRig(2)
+	r.flood("tag", 2, order.Spec{Exclusive: true})
+	for range 30 { // No lane answers for 3 s.
+		for _, work := range r.round() {
+			if key := work.Items[0].Spec.Key; key != "{tag}0" {
+				t.Fatalf("%s has passed it", key)
+			}
+		}
+		r.Tick(r.queue, r.clock)
+		for _, ln := range r.queue.lanes {
+			r.tell(ln, wire.Ready{})
+		}
+	}
+	for range 600 {
+		r.Tick(r.queue, r.clock)
+		for _, ln := range r.queue.lanes {
+			r.tell(ln, wire.Ready{})
+		}
+		if handed := r.round(); len(handed) > 0 && handed[0].Items[0].Spec.Key == "{tag}1" {
+			return
+		}
+	}
+	t.Fatal("it holds its tag for ever")
+}
+
+func TestALaneGetsNoMoreBatchesOfOneSourceThanItCanCheckInTime(t *testing.T) {
+	r := newRig(1)
+	var handed []*wire.Work
+	for i := range 4 {
+		r.flood(fmt.Sprint(i), 1, pulled)
+		handed = append(handed, r.round()...)
+		r.tell(r.queue.lanes[0], wire.Ready{})
+	}
+	r.submit(order.Spec{Key: "plain"})
+	if handed = append(handed, r.round()...); len(handed) != 3 || handed[2].Aside {
+		t.Fatalf("it has %d batches", len(handed))
+	}
+	r.play(handed[2])
+	if r.play(handed[0]); len(r.round()[0].Items) != 2 {
+		t.Fatal("those that waited do not go together")
+	}
+}

@@ -36,6 +36,9 @@ type Ticket struct {
 	// seats are its places in groups, and kept is how long it has kept its tag's turn while asleep.
 	seats []seat
 	kept  time.Duration
+	// passedAt, unless zero, is the block since which later orders of its tag have passed it from another address. overdue means that this has lasted too long.
+	passedAt uint64
+	overdue  bool
 
 	// naps counts the checks that ended without a verdict.
 	naps     int
@@ -108,6 +111,8 @@ type nap struct {
 	keepsTurn bool
 	// rationed means that many checks have given it no verdict.
 	rationed bool
+	// sources names those that it waits for.
+	sources string
 	// doom, if set, is weighed when the nap ends.
 	doom *doom
 }
@@ -156,6 +161,9 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		if c.sleeping[t.nap.reason]--; t.nap.rationed {
 			c.rationed--
 		}
+		if t.nap.sources != "" {
+			c.unfedOf[t.nap.sources]--
+		}
 		if t.nap.lane != nil {
 			t.nap.lane.tied.Delete(t)
 		}
@@ -172,6 +180,9 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		}
 	case gone:
 		t.line().leave(t)
+		if t.named() {
+			c.named.Delete(t)
+		}
 		delete(s.tickets, t.order.ID)
 		for _, at := range t.seats {
 			at.tickets--
@@ -186,6 +197,9 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.asleep.Set(t)
 	if t.chain.sleeping[n.reason]++; n.rationed {
 		t.chain.rationed++
+	}
+	if n.sources != "" {
+		t.chain.unfedOf[n.sources]++
 	}
 	if n.block != 0 {
 		t.chain.forBlock.Set(t)

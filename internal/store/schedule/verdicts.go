@@ -83,7 +83,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)
 			s.enter(t, ready)
-		case late && (verdict == nil || verdict.Failure.Reason == order.Undecided):
+		case late && (verdict == nil || verdict.Failure.Reason == order.Undecided && !verdict.Unfed):
 			s.ranOutOfTime(t, len(b.tickets), &r)
 		case verdict != nil:
 			t.company = 0
@@ -108,10 +108,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	switch reason := verdict.Failure.Reason; {
 	case verdict.Unfed:
 		t.failures = evidence.Failures{}
-		s.awaitSource(t, verdict.Block, verdict.Failure.Detail, r)
-		if t.chain.tiedTo(t.order.Spec, item) != nil {
-			ln.unfedUntil = max(ln.unfedUntil, t.nap.until+maxSourceNap)
-		}
+		s.awaitSource(ln, t, item, verdict, verdict.Failure.Detail, r)
 		return
 	case reason == order.Undecided:
 		t.failures = evidence.Failures{}
@@ -184,26 +181,27 @@ func (s *Scheduler) counts(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.V
 	case retry && standing != evidence.Own && len(item.After) == 0 && s.betterLane(ln, t) != nil:
 		s.enter(t, ready)
 		return false
-	case spec.Trigger != nil: // It only goes back to rest.
+	case spec.Trigger != nil && !s.mayBeItsSource(t, item, verdict): // It only goes back to rest.
 		return true
 	case standing == evidence.Frozen:
 		// Only one executor's answers can show that the source moves, and only another's adapter may be sound. So they take turns.
 		if t.frozenOn = cmp.Or(t.frozenOn, ln); ln != t.frozenOn {
 			t.backTo = t.frozenOn
 		}
-		s.awaitSource(t, verdict.Block, cmp.Or(t.blame, "its check fails, but its source has given no new bytes since: "+verdict.Failure.Detail), r)
+		s.awaitSource(ln, t, item, verdict, cmp.Or(t.blame, "its check fails, but its source has given no new bytes since: "+verdict.Failure.Detail), r)
 		return false
 	case standing == evidence.Own:
 		return true
 	case standing >= evidence.Unconfirmed && verdict.Support == wire.OneView:
 		s.askCrossCheck(t, item, verdict, r)
-		keepsTurn = t.mayKeepTurn(t.failures.RetryAt - now) // The finding is void if another of its tag is signed first.
+		keepsTurn = spec.Trigger == nil && t.mayKeepTurn(t.failures.RetryAt-now) // The finding is void if another of its tag is signed first.
 	}
 	n := nap{reason: wire.ForCheck, until: t.failures.RetryAt, block: t.failures.RetryBlock, keepsTurn: keepsTurn}
 	if t.blame != "" {
-		n.reason = wire.ForSource
-		t.noteUnfed(t.blame, now, n.until)
-	} else if now-t.failures.Since > shownFor {
+		s.sleepForSource(t, n, t.blame)
+		return false
+	}
+	if now-t.failures.Since > shownFor {
 		s.show(t, verdict.Block, order.Failure{Detail: unproven[standing] + verdict.Failure.Detail}, r)
 	}
 	s.sleep(t, n)
@@ -217,7 +215,7 @@ func (s *Scheduler) askCrossCheck(t *Ticket, checked *wire.Item, verdict *wire.V
 		if s.now.Monotonic < t.inquiredUntil {
 			return
 		}
-		t.inquiredUntil, item.Accepted = s.now.Monotonic+evidence.InquirySpan(verdict.BlockTime), t.chain.accepted.of(item.Spec)
+		t.inquiredUntil, item.Accepted = s.now.Monotonic+evidence.InquirySpan(verdict.BlockTime), t.chain.accepted.of(item.Spec).data
 	}
 	r.crossCheck.MinBlock, r.crossCheck.Items = verdict.Block, append(r.crossCheck.Items, item)
 }
@@ -241,7 +239,7 @@ func (s *Scheduler) noteRevert(ln *Lane, t *Ticket, verdict *wire.Verdict) bool 
 	t.backTo = t.passedOn
 	from := ln.state.ID.Signer
 	t.reverts = slices.DeleteFunc(t.reverts, func(r revert) bool { return r.from == from })
-	t.reverts = append(t.reverts, revert{from: from, block: verdict.Block, at: s.now.Monotonic})
+	t.reverts = append(t.reverts, revert{from: from, block: verdict.Block, at: s.now.Monotonic, fetched: verdict.Fetched})
 	return true
 }
 

@@ -1,0 +1,69 @@
+package schedule
+
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// An exclusive order that names another address than its tag has been using needs a whole finality in which none of the tag is signed.
+
+const (
+	namedPeriod = time.Second
+	// It is overdue once later orders have passed it for overdueAfter finalities.
+	overdueAfter = 2
+)
+
+func (t *Ticket) named() bool { return t.order.Spec.Exclusive && t.order.Spec.Signer != nil }
+
+// finalityBlocks is how far the final block is behind.
+func (c *Chain) finalityBlocks() uint64 {
+	return c.state.Cursor.Number - min(c.state.Final, c.state.Cursor.Number)
+}
+
+func (c *Chain) finalityTime() time.Duration {
+	return time.Duration(c.finalityBlocks()) * c.profile.BlockTime
+}
+
+// ReviewNamed keeps such an order from holding its tag for a lane that takes no orders, and from being passed for ever.
+func (s *Scheduler) ReviewNamed(c *Chain, now Clock) {
+	if s.now = now; now.Monotonic < c.namedAt {
+		return
+	}
+	c.namedAt = s.now.Monotonic + namedPeriod
+	for _, t := range c.named.Items() {
+		at, signer := t.tagSeat(), *t.order.Spec.Signer
+		switch ln := c.lane(signer); {
+		case ln == nil || !ln.working():
+			if t.state == stayed {
+				s.enter(t, ready)
+			}
+		case t.overdue || at.in == nil || at.last == nil || at.lastFrom == signer || at.last.older(t):
+		case t.passedAt == 0:
+			t.passedAt = c.state.Cursor.Number
+		case c.state.Cursor.Number > t.passedAt+overdueAfter*c.finalityBlocks() && t.leadsItsPriority():
+			s.promote(t)
+		}
+	}
+}
+
+// leadsItsPriority reports whether only urgent orders are ahead of it in its tag's row.
+func (t *Ticket) leadsItsPriority() bool {
+	leads, at := true, t.tagSeat()
+	for _, part := range []*tickets{at.waiting, at.stayed} {
+		part.Descend(t, func(u *Ticket) bool {
+			leads = leads && (u == t || u.priority() == order.Urgent)
+			return u == t
+		})
+	}
+	return leads
+}
+
+// promote gives a ticket its new place, which it must be out of its rows for.
+func (s *Scheduler) promote(t *Ticket) {
+	if t.state == parked || t.state == stayed {
+		s.enter(t, ruled)
+		t.overdue = true
+		s.enter(t, ready)
+	}
+}

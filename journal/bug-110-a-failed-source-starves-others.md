@@ -1,0 +1,21 @@
+# Bug 110: orders that waited for a source starved all others
+
+**Found** by an independent tester, a model.
+
+**How it showed.** With endpoints 100 ms away, 600 orders waited for a dead or stale source. Plain orders were then unsigned after 24 s, on an empty chain.
+
+**Cause.** Each order was tried again on its own timer, and a lane took any number of such batches. It checks them one after another, so they ran out of time. Their orders were blamed for that and came back in smaller batches, which took longer still.
+
+**Fix.**
+
+- A lane gets at most two batches for one source. Other orders of that source go to another lane, or wait and then go together.
+- Where 16 or more wait, they wake together on the second, and each source's are tried at 500 a second.
+- A source's failure is a verdict even if it comes late.
+
+I began with the last two. They mended the dead source, and the stale one starved plain orders as before.
+
+**Tests.** `TestALaneGetsNoMoreBatchesOfOneSourceThanItCanCheckInTime` and `TestOrdersThatWaitForASourceAreTriedInFewBatches` fail without the fix.
+
+**On real processes** plain orders waited about 105 ms, as in the control: beside 600 orders of a dead or a stale source, and beside 1,500 of a stale one at 50 ms. Once it mended, all had ended within 5 s, where it took 28 s.
+
+**Cost.** Over 500 orders of one source are tried less often than once a second, where that began at 2,000. The first that goes through still wakes the rest.
