@@ -129,7 +129,8 @@ func (l *Lane) stillOnBranch(s *openSlot) bool {
 	return kin == sameBranch || kin == unlinked && s.offeredAt < s.checkedAt
 }
 
-// followsPrerequisite reports whether a block is on the branch on which an unsigned order's prerequisite has succeeded.
-func (l *Lane) followsPrerequisite(item *wire.Item, work *wire.Work, block order.BlockRef) bool {
-	return item.Spec.After == "" || len(item.After) == 0 || l.lineage.relate(block, cmp.Or(work.Cursor, l.chain.Cursor)) == sameBranch
+// followsPrerequisite reports whether a job's block is on the branch on which an unsigned order's prerequisite has succeeded.
+func (l *Lane) followsPrerequisite(item *wire.Item, work *wire.Work, j *job) bool {
+	return item.Spec.After == "" || len(item.After) == 0 || j.descendsFrom(work.Cursor) ||
+		l.lineage.relate(j.head.BlockRef, cmp.Or(work.Cursor, l.chain.Cursor)) == sameBranch
 }

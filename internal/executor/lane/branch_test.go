@@ -139,6 +139,19 @@ func TestALaneThatMissesHeadsAsksTheChainForTheLink(t *testing.T) {
 				t.Errorf("%s: on branch %d, bumped is %v", name, branch, bumped)
 			}
 		}
+		r := newRig(simulatedID)
+		r.mines = everything
+		r.offer(1)
+		r.run(time.Second)
+		r.keepsHistory(branch)
+		r.storeLags = true
+		r.skip()
+		entry, cursor := order.Slot{Lane: r.state.Lane.ID}, r.state.Chain.Cursor
+		exit := wire.Item{Order: 2, Spec: &order.Spec{ChainID: simulatedID, GasLimit: callGas, After: "entry"}, After: []order.Slot{entry}}
+		r.Work(&wire.Work{Batch: 2, MinBlock: cursor.Number, Cursor: cursor, Items: []wire.Item{exit}}, r.clock)
+		if r.run(10 * tick); (len(r.orders) == 2) != (branch == 0) {
+			t.Errorf("on branch %d, %d orders are signed", branch, len(r.orders))
+		}
 	}
 }
 

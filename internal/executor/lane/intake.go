@@ -269,6 +269,9 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 		if !item.Spec.Call.Value.IsZero() { // Nodes may refuse to simulate it for want of funds, which alone would look like their silence.
 			j.plan.Nonce(l.state.ID.Signer)
 		}
+		if !l.followsPrerequisite(&item, b.Work, j) {
+			l.askLink(j, b.Cursor, b.Cursor)
+		}
 		in.limitTests[i] = l.planLimitTest(&j.plan, item.Spec)
 		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
 		if j.plan.Reprice(&in.checks[i], item.Gas); item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
@@ -318,7 +321,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	if in.merge != nil {
 		answers = in.merge(answers)
 	}
-	if in.slotPrice >= 0 {
+	if l.noteLinks(j, answers); in.slotPrice >= 0 {
 		l.noteSlotPrice(&answers[in.slotPrice], l.now)
 		in.sizing.SlotPrice = l.slotPrice
 	}
@@ -331,7 +334,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		if result.Passed && !l.mayRestOn(&result) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "only one RPC endpoint answers, and min_endpoints asks for two"}}
 		}
-		if result.Passed && !l.followsPrerequisite(item, in.active.Work, j.head.BlockRef) {
+		if result.Passed && !l.followsPrerequisite(item, in.active.Work, j) {
 			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: "the checked block is not known to be on the branch on which its prerequisite succeeded"}}
 		}
 		if at := in.limitTests[i]; result.Passed && at >= 0 && answers[at].Limit == chain.OutOfGas {
