@@ -31,7 +31,7 @@ func (l *Ledger) outsideCount() (count int) {
 }
 
 func (l *Ledger) isFinal(tx *Outside) bool {
-	return tx.Inclusion.Block.Number <= l.chains[tx.Slot.Lane.ChainID].Final
+	return !tx.Undone && tx.Inclusion.Block.Number <= l.chains[tx.Slot.Lane.ChainID].Final
 }
 
 const notFinal = "its block is not final yet"
@@ -41,7 +41,7 @@ func (l *Ledger) dismiss(hash common.Hash) wire.Resolution {
 	switch {
 	case tx == nil:
 		return wire.Resolution{Unknown: true}
-	case !l.isFinal(tx):
+	case !l.isFinal(tx) && !tx.Undone: // Nothing may ever use the nonce of that one.
 		return wire.Resolution{Refused: notFinal}
 	}
 	if _, ln := l.lane(tx.Slot.Lane); l.Recovering() || ln.Halts.Proved != none { // Somebody else has used the key.

@@ -115,6 +115,7 @@ func (l *Ledger) finalize(c *chain, final uint64) {
 		}
 	}
 	c.Final = max(c.Final, final)
+	l.dropReplaced(c)
 }
 
 // settle ends some of the orders whose slots are final, and more than the command has created.

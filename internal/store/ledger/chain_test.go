@@ -153,6 +153,13 @@ func outsideTx(id order.LaneID, nonce order.Nonce, call order.Call) wire.Receipt
 	return wire.Receipt{Signer: id.Signer, Hash: tx.Hash, Tx: tx.Summary(id.Signer)}
 }
 
+// noopOutside is an outside no-op, which may take the place of another outside transaction.
+func noopOutside(id order.LaneID, nonce order.Nonce) wire.Receipt {
+	receipt := outsideTx(id, nonce, order.Call{To: id.Signer})
+	receipt.Hash[31] = 1
+	return receipt
+}
+
 func (r *rig) mineOutsideTx(id order.LaneID, call order.Call) {
 	hash := outsideTx(id, 0, call).Hash
 	seen := wire.Observation{Blocks: []wire.Block{r.block(r.Chain(1).Cursor.Number+1, wire.Receipt{Signer: id.Signer, Hash: hash})}}
@@ -234,7 +241,7 @@ func TestAnOrderThatAWalletSpedUpEndsByThatTransaction(t *testing.T) {
 	})
 }
 
-func TestOutsideTransactionsAreRecordedUntilAReorgUndoesThem(t *testing.T) {
+func TestOutsideTransactionsAreRecordedUntilTheyCanNoLongerBeMined(t *testing.T) {
 	run(t, func(r *rig) {
 		call := spec("forgotten").Call
 		r.mine(outsideTx(laneA, 0, call), outsideTx(laneA, 1, order.Call{To: laneA.Signer}))
@@ -243,6 +250,11 @@ func TestOutsideTransactionsAreRecordedUntilAReorgUndoesThem(t *testing.T) {
 			r.Fatalf("%+v", got)
 		}
 		r.mineAt(firstBlock + 2)
+		if got := r.Outside(1); len(got) != 2 || got[0].Undone || !got[1].Undone {
+			r.Fatalf("%+v", got)
+		}
+		r.mine(noopOutside(laneA, 2))
+		r.finalize()
 		if got := r.Outside(1); len(got) != 1 || got[0].Slot.Nonce != 0 {
 			r.Fatalf("%+v", got)
 		}

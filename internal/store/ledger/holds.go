@@ -10,7 +10,7 @@ import (
 
 // An order that was open when its store went back in time may since have run, or been cancelled.
 // The chain shows the first, and only its client knows the second. An order whose call an outside
-// transaction has made may have run too, until that is adopted, dismissed or reorganised away.
+// transaction has made may have run too, until that is adopted or dismissed, or can no longer be mined.
 
 // replayGrace is how long after a recovery its clients may take to submit their orders again.
 const replayGrace = 10 * time.Minute

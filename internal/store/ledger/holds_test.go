@@ -76,3 +76,42 @@ func TestAnOrderThatWouldFailAtOnceIsHeldIfItsCallWasMade(t *testing.T) {
 		r.expect(stop.Key, order.Failed, order.DependencyFailed)
 	})
 }
+
+func TestAnUndoneOutsideTransactionHoldsItsOrderWhileItCanBeMined(t *testing.T) {
+	for name, end := range map[string]func(*rig, wire.Receipt) order.State{
+		"mined again": func(r *rig, byHand wire.Receipt) order.State {
+			r.mine(byHand)
+			r.finalize()
+			r.adopt("stop", byHand.Hash, "")
+			return order.Confirmed
+		},
+		"its nonce is used": func(r *rig, _ wire.Receipt) order.State {
+			r.mine(noopOutside(laneA, 0))
+			r.expect("stop", order.Waiting, "")
+			r.finalize()
+			return order.Queued
+		},
+		"dismissed": func(r *rig, byHand wire.Receipt) order.State {
+			r.step(wire.Recover{Dismiss: []common.Hash{byHand.Hash}})
+			return order.Queued
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, func(r *rig) {
+				byHand := outsideTx(laneA, 0, spec("stop").Call)
+				r.mine(byHand)
+				r.submit(spec("stop"), wire.Saved)
+				r.mineAt(firstBlock + 1)
+				r.finalize()
+				r.expect("stop", order.Waiting, "")
+				r.adopt("stop", byHand.Hash, "not final")
+				if news := r.OutsideNews(); len(news.Txs) != 1 || news.Txs[0].Final {
+					r.Errorf("other shards are told %+v", news)
+				}
+				if r.expect("stop", end(r, byHand), ""); len(r.Outside(1)) > 0 {
+					r.Error("it is still listed")
+				}
+			})
+		})
+	}
+}

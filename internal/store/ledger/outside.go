@@ -21,6 +21,8 @@ type following struct {
 	chainRecord
 	outside map[common.Hash]*Outside
 	calls   callIndex
+	// undone are those of outside that are in no block.
+	undone map[common.Hash]*Outside
 	// unsavedOutside are the hashes that have entered or left outside since the last checkpoint.
 	unsavedOutside map[common.Hash]struct{}
 }
@@ -56,7 +58,8 @@ func (l *Ledger) Unrecorded(chainID uint64) uint64 {
 }
 
 func (c *chain) recordOutside(tx *Outside) {
-	if len(c.outside) >= maxOutside {
+	tx.Again = c.undone[tx.Inclusion.Hash] != nil
+	if len(c.outside) >= maxOutside && !tx.Again {
 		c.Unrecorded++
 		return
 	}
@@ -68,10 +71,31 @@ func (l *Ledger) dropOutside(chainID uint64, hash common.Hash) {
 	l.outsideResolved = true
 }
 
-// undoOutside forgets the outside transactions of every block from a number on.
+// undoOutside takes the outside transactions out of every block from a number on. One that a single endpoint has shown may never
+// have been signed. Any other can be mined again, so it is kept until its nonce is used in a final block.
 func (l *Ledger) undoOutside(c *chain, from uint64) {
 	for hash, tx := range c.outside {
-		if tx.Inclusion.Block.Number >= from {
+		switch number := tx.Inclusion.Block.Number; {
+		case number < from || tx.Undone:
+		case l.version < 5 || c.tentative(number) && !tx.Again:
+			l.dropOutside(c.ID, hash)
+		default:
+			undone := *tx
+			undone.Undone = true
+			c.setOutside(hash, &undone)
+		}
+	}
+}
+
+// tentative reports whether only one endpoint has shown a remembered block, which may lack parts.
+func (c *chain) tentative(number uint64) bool {
+	return slices.ContainsFunc(c.unfinal(), func(b block) bool { return b.Ref.Number == number && b.Tentative })
+}
+
+// dropReplaced forgets the undone transactions that can no longer be mined.
+func (l *Ledger) dropReplaced(c *chain) {
+	for hash, tx := range c.undone {
+		if tx.Slot.Nonce < c.lane(tx.sender()).SettleTo {
 			l.dropOutside(c.ID, hash)
 		}
 	}
@@ -81,18 +105,25 @@ func (c *chain) setOutside(hash common.Hash, tx *Outside) {
 	if c.unsavedOutside == nil {
 		c.unsavedOutside = map[common.Hash]struct{}{}
 	}
-	if c.outside == nil {
-		c.outside = map[common.Hash]*Outside{}
-	}
 	c.unsavedOutside[hash] = struct{}{}
 	if old := c.outside[hash]; old != nil {
 		c.calls.remove(old)
 		delete(c.outside, hash)
+		delete(c.undone, hash)
 	}
 	if tx != nil {
-		c.outside[hash] = tx
-		c.calls.add(tx)
+		c.addOutside(tx)
 	}
+}
+
+func (c *chain) addOutside(tx *Outside) {
+	if c.outside == nil {
+		c.outside, c.undone = map[common.Hash]*Outside{}, map[common.Hash]*Outside{}
+	}
+	if c.outside[tx.Inclusion.Hash] = tx; tx.Undone {
+		c.undone[tx.Inclusion.Hash] = tx
+	}
+	c.calls.add(tx)
 }
 
 func (cp *Checkpoint) takeFollowing(c *chain) {
@@ -109,7 +140,6 @@ func (cp *Checkpoint) takeFollowing(c *chain) {
 
 func (l *Ledger) loadFollowing(c *chain) {
 	first := numberKey(tableFollowing, c.ID)
-	c.outside = map[common.Hash]*Outside{}
 	for key, value := range l.disk.Scan(first, append(slices.Clip(first), bytes.Repeat([]byte{0xff}, common.HashLength+1)...)) {
 		if len(key) == len(first) {
 			mustDecode(value, &c.chainRecord)
@@ -117,8 +147,7 @@ func (l *Ledger) loadFollowing(c *chain) {
 		}
 		tx := new(Outside)
 		mustDecode(value, tx)
-		c.outside[tx.Inclusion.Hash] = tx
-		c.calls.add(tx)
+		c.addOutside(tx)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -49,6 +49,8 @@ func (z *Outside) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Undone)
+	o = msgp.AppendBool(o, z.Again)
 	return
 }
 
@@ -136,6 +138,22 @@ func (z *Outside) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Undone, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Undone")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Again, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Again")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -156,6 +174,7 @@ func (z *Outside) Msgsize() (s int) {
 	} else {
 		s += z.Start.Msgsize()
 	}
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -73,6 +73,8 @@ type Outside struct {
 	Summed   bool
 	// Start is the start of its call, by which an order that appends bytes is matched. It is nil before version 4.
 	Start *order.Call
+	// Undone means that a reorg has taken it out of its block, and that it can be mined again. Again means that it has been. Both count from version 5.
+	Undone, Again bool
 }
 
 // halts holds why a lane or a chain may be halted.

@@ -362,7 +362,8 @@ func TestAnOrderWhoseCallAnOutsideTransactionMadeDoesNotEndUntilThatIsResolved(t
 
 		r.ranOutside(undone)
 		r.expect("undone", order.Waiting, "")
-		r.mineAt(r.Chain(1).Cursor.Number)
+		r.mineAt(r.Chain(1).Cursor.Number, noopOutside(laneA, 2))
+		r.finalize()
 		r.expect("undone", order.Queued, "")
 
 		r.pass(2 * time.Hour)
