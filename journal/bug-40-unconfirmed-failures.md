@@ -1,6 +1,6 @@
 # Bug 40: a failed check was never confirmed, so its order stayed live
 
-**Found by** independent testers, which were models. **Partly fixed.**
+**Found by** independent testers, which were models.
 
 | Case | Cause | Now |
 |---|---|---|
@@ -15,8 +15,20 @@ The nodes' words there come from mocks.
 **An endpoint that refuses the venue's contract** is now named in an urgent warning, and counts as missing. With two endpoints the order can then neither fail nor be signed, as in any
 outage of one. In the tester's case it stayed `queued` after the price had moved. Once the endpoint is mended, it is judged on the state of that time.
 
-## What is open
+## "Internal error"
 
-**"Internal error".** Hardhat 3.1.9 words every revert so, and Besu an estimate that meets an invalid opcode. A node in trouble uses the same code and words, and `TestAnInternalErrorFailsOnlyAnOrderWhoseLimitIsTooLow`
-demands that such trouble fails no order. So no rule on the words can do both. Running the call inside other code would tell them apart, but changes its sender, and was not tried.
-`TestOpenBug40ARevertThatIsCalledAnInternalErrorIsConfirmed` shows it.
+Hardhat 3.1.9 words every revert so, and Besu an estimate that meets an invalid opcode. A node in trouble uses the same code and words, and `TestAnInternalErrorFailsOnlyAnOrderWhoseLimitIsTooLow`
+demands that such trouble fails no order. So no rule on the words can do both.
+
+**Fix.** Such a call is run again by code that a state override puts at its own sender, and that returns whether the call succeeded. A node in trouble cannot give that result.
+A contract can see that code, so the run never passes a call. It only turns the error into a revert, which then needs the usual repeats and cross-check. A run that uses up a node's low cap on gas shows nothing.
+
+I also thought of believing the words wherever the failing canary gets the same. That would fail an order on a node that has trouble with only that contract's state, and was not built.
+
+**Tests.** `TestARevertThatIsCalledAnInternalErrorIsConfirmed` puts go-ethereum behind a gateway that rewords its errors, and fails without the fix. The earlier pin had a mock that gave the error for every call.
+That is a node in trouble, and `TestAnInternalErrorForEveryCallIsNoRevert` now demands the opposite of it.
+
+**On real processes,** with Hardhat 3.1.9: a revert with and without `gas_limit`, an invalid opcode and a precondition that reverts all stayed `queued` before, and all fail now. A sound order confirms.
+My first version missed the precondition, because Hardhat has its own default sender. Besu has not been run.
+
+**Cost.** One more request for such calls. On a node with those words and no state overrides, the order still waits. I know of none.

@@ -97,6 +97,7 @@ func (c *Client) tryPart(part *endpoint.Part, try *endpoint.Try) attempt {
 			canaries = canariesFor(queries, part.Strict)
 		}
 		answers, err := c.queryAtAnyPrice(ctx, e, part.Block(), queries, canaries)
+		c.unveil(ctx, e, part.Block(), queries, answers)
 		if errors.Is(err, errNoBlock) || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown || a.Limit != 0 }) {
 			return nil, err
 		}

@@ -39,6 +39,8 @@ const (
 	codeExecution     = -32015
 	codeInvalidParams = -32602
 	codeInternal      = -32603
+	// internalError is all that some nodes say of a call that fails.
+	internalError = "internal error"
 	// maxDetail bounds the bytes of text that are passed on from an endpoint or a contract.
 	maxDetail = 256
 )
@@ -152,7 +154,7 @@ func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
 		return chain.Reverted, chain.OutOfGas
 	case runs && r.outOfGas(),
 		// Besu has no other words for it. No order fails on that until an estimate shows that its limit is too low.
-		q.Kind == chain.Call && q.Gas != 0 && r.text == "internal error":
+		q.Kind == chain.Call && q.Gas != 0 && r.text == internalError:
 		return chain.Unknown, chain.OutOfGas
 	}
 	return chain.Unknown, 0

@@ -2,10 +2,20 @@ package ethrpc
 
 import (
 	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
 	"testing"
 
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 func TestNethermindsAndHardhatsRevertsAreRecognised(t *testing.T) {
@@ -45,11 +55,68 @@ func TestARevertIsConfirmedWhereEstimatesNeedASender(t *testing.T) {
 	}
 }
 
-// Hardhat 3.1 words every revert so, and Besu an estimate that meets an invalid opcode. A node in trouble uses the same words.
-func TestOpenBug40ARevertThatIsCalledAnInternalErrorIsConfirmed(t *testing.T) {
-	knownbug.Expect(t, 40)
+// startVeiled is go-ethereum behind a gateway that gives every error of a call as "Internal error", as Hardhat 3.1 does.
+// While troubled, it also gives that for sound calls, unless they are relayed.
+func startVeiled(t *testing.T, troubled *atomic.Bool) *witnessNode {
+	node := startGeth(t)
+	upstream := node.url
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body) // A broken request is passed on.
+		response, err := http.Post(upstream, "application/json", bytes.NewReader(body))
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer func() { _ = response.Body.Close() }()
+		reply, _ := io.ReadAll(response.Body) // What is cut short is passed on so.
+		var calls []scriptedCall
+		var replies []map[string]any
+		if json.Unmarshal(body, &calls) == nil && json.Unmarshal(reply, &replies) == nil {
+			for i, call := range calls {
+				runs := call.Method == "eth_call" || call.Method == "eth_estimateGas"
+				if runs && (replies[i]["error"] != nil || troubled.Load() && call.canary() == "" && len(call.Params) == 2) {
+					replies[i] = map[string]any{"id": call.ID, "error": map[string]any{"code": codeInternal, "message": "Internal error"}}
+				}
+			}
+			reply = must.Get(json.Marshal(replies))
+		}
+		_, _ = w.Write(reply) // The caller may have gone.
+	}))
+	t.Cleanup(gateway.Close)
+	node.url = gateway.URL
+	return newWitnessNode(t, node)
+}
+
+func TestARevertThatIsCalledAnInternalErrorIsConfirmed(t *testing.T) {
+	var troubled atomic.Bool
+	n := startVeiled(t, &troubled)
+	estimate := func(contract int) chain.Query {
+		return chain.Query{Kind: chain.Estimate, From: testSigner, Call: order.Call{To: witness(contract)}}
+	}
+	for _, q := range []chain.Query{estimate(oracle), simulation(oracle, 100_000, 0)} {
+		if a := n.Confirm(t.Context(), n.head, []chain.Query{q})[0]; a.Status != chain.Reverted || !a.Agreed {
+			t.Errorf("a query of kind %d gives %+v", q.Kind, a)
+		}
+	}
+	troubled.Store(true)
+	for _, q := range []chain.Query{estimate(hungry), probeOf(oracle)} {
+		if a := n.Confirm(t.Context(), n.head, []chain.Query{q})[0]; a.Status != chain.Unknown {
+			t.Errorf("from a node in trouble, a sound query of kind %d gives %+v", q.Kind, a)
+		}
+	}
+}
+
+func TestAnInternalErrorForEveryCallIsNoRevert(t *testing.T) {
 	c := startScripted(t, &script{reply: func(scriptedCall) string { return `"error":{"code":-32603,"message":"Internal error"}` }})
-	if a := c.Confirm(t.Context(), genesis, []chain.Query{{Kind: chain.Estimate, From: testSigner}})[0]; a.Status != chain.Reverted {
+	if a := c.Confirm(t.Context(), genesis, []chain.Query{{Kind: chain.Estimate, From: testSigner}})[0]; a.Status != chain.Unknown {
 		t.Errorf("%+v", a)
+	}
+}
+
+func TestARelayedCallThatUsesUpANodesLowCapHasNotFailed(t *testing.T) {
+	for gas, want := range map[uint64]bool{1_000_000: false, params.MaxTxGas: true} {
+		before, after := uint256.NewInt(gas).Bytes32(), uint256.NewInt(gas/64).Bytes32()
+		if got := relayFailed(slices.Concat(make([]byte, 32), before[:], after[:])); got != want {
+			t.Errorf("with %d gas: %v", gas, got)
+		}
 	}
 }
