@@ -128,8 +128,6 @@ type openSlot struct {
 	// refusedAt, unless zero, is since when no node has given its attempt a known answer. singledOut counts the probes that they have taken in a row since.
 	refusedAt  time.Duration
 	singledOut int
-	// unfiredAt, unless zero, is since when its trigger has kept it back.
-	unfiredAt time.Duration
 	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
 	unreadAt time.Duration
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.

@@ -59,20 +59,3 @@ func TestAStopWhosePinnedPriceHasAgedDoesNotWaitForItsTrigger(t *testing.T) {
 		}
 	}
 }
-
-func TestAStopThatIsNotSentAgainGivesWayOnlyToAnAppendedPrice(t *testing.T) {
-	for _, appends := range []bool{false, true} {
-		for _, returns := range []bool{false, true} {
-			r := unfiredStop(chain.Answered, chain.Answered)
-			if appends {
-				r.orders[1].Spec.Append = &priceFeed
-			}
-			if r.run(stopGrace - time.Second); returns {
-				r.orders[0].Spec.Trigger.Op = order.Eq
-			}
-			if r.run(10 * time.Second); r.hasNoop(0) != (appends && !returns) || r.hasNoop(1) {
-				t.Errorf("with appends %v and returns %v, the no-ops are %v", appends, returns, r.whys)
-			}
-		}
-	}
-}

@@ -330,7 +330,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 		return false
 	case result.TriggerFalse:
 		s.failures = evidence.Failures{}
-		l.noteUnfired(s, &result, &j.head)
+		l.putOff(s, &j.head, "it cannot be sent again while its "+result.Failure.Detail)
 		return false
 	case result.Failure.Reason == order.SimulationReverted && spec.GasLimit == 0 && !c.resizing:
 		s.reverted, s.checkedAt, s.checkedOn = true, 0, order.BlockRef{}
@@ -342,7 +342,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	case !result.Passed:
 		return false
 	}
-	if s.failures, s.unfiredAt = (evidence.Failures{}), 0; s.Barred != nil && s.Barred.Reason == order.Unincludable {
+	if s.failures = (evidence.Failures{}); s.Barred != nil && s.Barred.Reason == order.Unincludable {
 		s.Barred = nil
 	}
 	if !c.resizing || need <= gas && gas <= j.head.GasLimit {

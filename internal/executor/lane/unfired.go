@@ -1,12 +1,9 @@
 package lane
 
 import (
-	"cmp"
-
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A signed stop whose trigger no longer counts as fired waits for it to hold again. Appended bytes only grow older meanwhile,
@@ -43,21 +40,4 @@ func (c *repairCase) result(answers []chain.Answer) check.Result {
 	}
 	result.TriggerFalse = c.pinned.trigger < 0 || answers[c.pinned.trigger].Status != chain.Reverted
 	return result
-}
-
-// noteUnfired takes a signed stop's trigger that is false.
-func (l *Lane) noteUnfired(s *openSlot, result *check.Result, head *chain.Head) {
-	why := "it cannot be sent again while its " + result.Failure.Detail
-	l.putOff(s, head, why)
-	s.unfiredAt = cmp.Or(s.unfiredAt, l.now)
-	if l.now-s.unfiredAt < stopGrace || s.Sent || l.view.Paused || result.Support != wire.Confirmed {
-		return
-	}
-	for later := range l.unmined(s.Order.Nonce + 1) {
-		if later.Order.Spec.Append != nil && later.Attempt.Kind != order.Noop && !later.Stopping() && later.unfiredAt == 0 {
-			s.Lapsed = &order.Failure{Reason: order.Unincludable, Detail: "it held up a call whose appended bytes were growing old, and " + why}
-			l.repair.hurry(l.now)
-			return
-		}
-	}
 }
