@@ -176,7 +176,7 @@ func (l *Lane) planRecheck(j *job, c *repairCase) {
 	plan, spec, gas := &j.plan, asSigned(c.Order), c.Attempt.Fees.Gas
 	fired := spec.Trigger != nil && c.HasFired(&l.view, l.stamp.Interval())
 	followed := (fired || c.Order.Dependency != order.Met) && (l.followed(c.openSlot, j) || l.askLink(j, l.chain.Cursor, c.Order.Attempts[0].Checked))
-	if c.fired = fired && followed && !c.routine; c.fired {
+	if c.fired = fired && followed; c.fired {
 		spec = withoutTrigger(spec)
 	}
 	if c.resizing = l.missized(c.openSlot); c.resizing {
@@ -324,7 +324,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	gas, need := s.Attempt.Fees.Gas, l.gas(&j.head).Estimate(&result)
 	switch onWord := c.fired || c.Order.Dependency != order.Met; {
 	case onWord && !l.followed(s, j), result.Passed && l.stranded(s),
-		(c.fired || result.TriggerFalse && !c.routine) && c.fired != s.HasFired(&l.view, l.stamp.Interval()):
+		(c.fired || result.TriggerFalse) && c.fired != s.HasFired(&l.view, l.stamp.Interval()):
 		// Only the store can say what a reorg has left of its reason to run, and it soon will.
 		s.checkedAt, s.checkedOn = 0, order.BlockRef{}
 		return false
