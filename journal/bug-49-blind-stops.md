@@ -35,3 +35,9 @@ A wrong `id` that is its source's only one still sends the lease round, in the e
 An independent tester, a model, froze the adapter beside the lane that a stop named. It was unsigned after 60 s, under `healthy`.
 Only a source that gave nothing counted against a lane's holder. Now so do bytes that have failed, and stayed the same, for 2 s. The stop also needed [bug 111](bug-111-stops-behind-a-stale-source.md)'s fix.
 `TestALaneIsStarvedWhileItsOwnOrderHasStaleBytes` fails without it. On real processes the lease moved, and the stop was signed 7.9 s after its price.
+
+## Every lane beside one bad adapter
+
+Another tester, a model, found that one executor often holds all of a chain's lanes. With its adapter dead, orders that named no signer went round those lanes, none moved, and 10 of 10 expired.
+Now, once such an order has waited for 2 s, the chain's first working lane goes round the executors and gets every other try. Moving every lane would disturb all other orders whenever a source is down for everyone.
+`TestAnOrderRunsAlthoughEveryLaneThatTakesOrdersIsBesideADeadAdapter` fails without it. On real processes 10 of 10 confirm, beside a dead adapter or a frozen one.

@@ -17,3 +17,6 @@ Each test failed first. The last four are unit tests, and were not looked at in 
 **On real processes.** With 1,000 urgent, 7,000 normal and 1,000 low orders on Base's model, `status` said 45 s at first and 29 s five seconds later. The queue had drained after 45 s. That was one run.
 
 **Cost.** None was found.
+
+**A fault of that fix.** A later tester, a model, saw a base fee of 0 for up to 12 s after an election, since a new leader has seen no block. Until it has, it shows the fee that the last leader expected for the next block.
+`TestTheViewKeepsItsBaseFeeThroughAnElection` fails without that, and the tester's case passes on real processes.

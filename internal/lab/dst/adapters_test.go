@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func TestAStopFiresAlthoughTheAdapterBesideTheFollowerIsDead(t *testing.T) {
@@ -70,4 +71,20 @@ func TestAWrongIDDoesNotDelayTheMoveForALaterOneOfItsSource(t *testing.T) {
 			require(w.until(10*time.Second, func() bool { return w.order(sound).HasSlot() }), "it is still %s", w.order(sound).State)
 		})
 	}
+}
+
+func TestAnOrderRunsAlthoughEveryLaneThatTakesOrdersIsBesideADeadAdapter(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.source.downFor = w.holder()
+		for _, lane := range w.lanes[1:] {
+			w.configure(wire.Configure{Lane: lane, Mode: order.Paused})
+		}
+		spec := w.newOrder(c, 0)
+		spec.Append = &order.Feed{Source: "prices", ID: "a"}
+		w.submit(spec)
+		require(w.until(10*time.Second, func() bool { return w.order(spec).HasSlot() }), "it is still %s", w.order(spec).State)
+		for _, lane := range w.lanes[1:] {
+			w.configure(wire.Configure{Lane: lane, Mode: order.Active})
+		}
+	}, threeKeys)
 }

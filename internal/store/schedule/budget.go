@@ -131,10 +131,18 @@ func (m *market) blocksFor(gas float64, p order.Priority) float64 {
 	return max(gas/m.Limit, (gas-max(m.headroom(p), 0))/m.level())
 }
 
+// shownFee is the newest block's base fee. Until a term has seen a block, it is the one that the last term expected next.
+func (m *market) shownFee() uint64 {
+	if m.last.Block == 0 {
+		return m.BaseFee
+	}
+	return m.last.BaseFee
+}
+
 // ownFee is the part of the newest block's base fee that our debt accounts for.
 func (m *market) ownFee() uint64 {
 	if m.Gas == 0 {
 		return 0
 	}
-	return uint64(float64(m.last.BaseFee) * -math.Expm1(-float64(m.Gas)/m.Fold))
+	return uint64(float64(m.shownFee()) * -math.Expm1(-float64(m.Gas)/m.Fold))
 }

@@ -38,7 +38,7 @@ type Lane struct {
 	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.
 	expected []slotGas
 	gas      [order.Priorities]float64
-	// unfed has the feeds of the orders that only it may send and that wait for their source, until a little after their next tries.
+	// unfed has the feeds for which it should try another executor, until a little after their orders' next tries.
 	unfed map[order.Feed]time.Duration
 	// slowUntil is the nonce after its last order that is not urgent.
 	slowUntil order.Nonce

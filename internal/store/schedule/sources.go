@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -18,7 +19,7 @@ const (
 	sourceNapShare, maxSourceNap = 2, time.Second
 	// Where many wait for one source, each adds sourceNapEach to the others' naps, so that their tries do not crowd out other orders.
 	sourceNapEach = 2 * time.Millisecond
-	// adapterPatience is how long bytes may stay the same before the adapter beside an order's only lane is suspected.
+	// adapterPatience is how long an order waits before the adapters beside its lanes are suspected.
 	adapterPatience = 2 * time.Second
 	// The wait is the order's last check after sourceShownAfter, and a warning after sourcePatience.
 	sourceShownAfter, sourcePatience = 200 * time.Millisecond, 5 * time.Second
@@ -41,11 +42,27 @@ func (s *Scheduler) awaitSource(ln *Lane, t *Ticket, item *wire.Item, verdict *w
 	if waited >= sourceShownAfter {
 		s.show(t, verdict.Block, order.Failure{Detail: why}, r)
 	}
-	if t.chain.tiedTo(t.order.Spec, item) != nil && (verdict.Unfed || waited >= adapterPatience) {
-		for feed := range t.order.Spec.Feeds() {
-			ln.unfed[feed] = max(ln.unfed[feed], t.nap.until+maxSourceNap)
+	// Every lane that it may use can be beside a bad adapter. So one of them is to go round the executors, and gets every other try.
+	scout := t.chain.tiedTo(t.order.Spec, item)
+	if waited < adapterPatience && (scout == nil || !verdict.Unfed) {
+		return
+	}
+	if scout == nil {
+		scout = t.chain.firstWorking(ln)
+		if scout != ln && t.chain.unfedOf[t.nap.sources] < cheapBatch { // Of many, some reach it anyway.
+			t.backTo, t.frozenOn = scout, scout
 		}
 	}
+	for feed := range t.order.Spec.Feeds() {
+		scout.unfed[feed] = max(scout.unfed[feed], t.nap.until+maxSourceNap)
+	}
+}
+
+func (c *Chain) firstWorking(otherwise *Lane) *Lane {
+	if i := slices.IndexFunc(c.lanes, (*Lane).working); i >= 0 {
+		return c.lanes[i]
+	}
+	return otherwise
 }
 
 // sleepForSource lengthens a nap where many wait. They then wake together, since each batch costs a lane a round trip however small it is.
@@ -130,7 +147,7 @@ func (c *Chain) Unfed(now time.Duration) string {
 	return c.unfed.why
 }
 
-// Unfed lists the feeds of the orders that only this lane may send, and that are waiting for their source.
+// Unfed lists the feeds for which the lane should try another executor's adapter.
 func (ln *Lane) Unfed() iter.Seq[order.Feed] { return maps.Keys(ln.unfed) }
 
 // Starved brings those up to date, and reports whether there are any.

@@ -90,7 +90,7 @@ func (c *Chain) View() wire.QueueView {
 		}
 	}
 	if m.known() {
-		view.BaseFee, view.OwnFee, view.Tip = m.last.BaseFee, m.ownFee(), c.offered.Tip[order.Normal]
+		view.BaseFee, view.OwnFee, view.Tip = m.shownFee(), m.ownFee(), c.offered.Tip[order.Normal]
 		view.Budget, view.GasLimit = uint64(m.budget(order.Normal)), uint64(m.Limit)
 	}
 	return view

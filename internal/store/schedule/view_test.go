@@ -31,3 +31,10 @@ func TestOneLowOrderAddsLittleToTheTimeToDrain(t *testing.T) {
 		t.Errorf("from %s to %s", before, r.queue.View().Drain)
 	}
 }
+
+func TestTheViewKeepsItsBaseFeeThroughAnElection(t *testing.T) {
+	r := newRig(1)
+	if r.elect(); r.queue.View().BaseFee != baseFee {
+		t.Errorf("it is %d", r.queue.View().BaseFee)
+	}
+}
