@@ -113,7 +113,7 @@ type Adoption struct {
 	Key string `json:"key" jsonschema:"required,format=key"`
 	// TxHash may be left out. The key then gets a transaction that made its call while it was due.
 	TxHash common.Hash `json:"tx_hash,omitzero"`
-	// OtherCall allows it although the key is only known with other calls, or with another signer.
+	// OtherCall allows it although the key is only known with other calls, or with another signer, or is not known and looks mistyped.
 	OtherCall bool `json:"other_call,omitzero"`
 	// Revision is the one that ran. It is needed if the key's revisions with that call name different oco sets.
 	Revision *uint64 `json:"revision,omitzero"`

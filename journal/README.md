@@ -137,3 +137,5 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [111](bug-111-stops-behind-a-stale-source.md) | A stale source blocked fired stops under `healthy` |
 | [112](bug-112-aged-trigger.md) | A stop whose pinned price had aged blocked its lane for 25 s |
 | [113](bug-113-a-stale-source-blames-an-address.md) | A stale source raised `address_lacks_rights` |
+| [114](bug-114-key-without-a-lane.md) | A recovery ignored a key for which the restored ledger had no lane |
+| [115](bug-115-mistyped-adoption.md) | A mistyped key in an adoption made the right key trade twice |

@@ -177,7 +177,7 @@ type recoverAdoptCommand struct {
 	File          string      `type:"existingfile" placeholder:"CSV" help:"Adopt from your own records: on each line a key that ran, and its transaction's hash if you have it."`
 	Unique        bool        `help:"Adopt every final transaction whose match is unique. Clients must first have replayed."`
 	InTurn        bool        `help:"Adopt for keys that differ only in their times, such as a TWAP's slices, in the order in which they were due. Slices that were due together may swap hashes."`
-	OtherCall     bool        `help:"Adopt even if the key is only known with another call, as when a lost revision ran, or with another signer."`
+	OtherCall     bool        `help:"Adopt even if the key is only known with another call, as when a lost revision ran, or with another signer. Also adopt for a key that is not known, where it looks mistyped."`
 	Clients       uint16      `placeholder:"N" help:"With --unique or --in-turn in a recovery: how many clients you have, each of which must have replayed. Count every process that shares a token."`
 	AcceptUnheard bool        `help:"With --unique or --in-turn, do not wait for every client's replay. A key of a client that has not replayed can then run twice."`
 	Revision      *uint64     `xor:"revision" placeholder:"N" help:"The revision that ran, if the key's revisions with that call name different oco sets."`

@@ -1,6 +1,8 @@
 package dispatch_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -62,5 +64,32 @@ func TestAHaltOfTheLostHistoryOutlastsTheRecovery(t *testing.T) {
 	s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{Recover: &wire.Recover{Resume: true, AcceptUnwatched: true}}}})
 	if halt := s.ledger.Lanes()[0].Halt; s.ledger.Recovering() || halt != "a thief" {
 		t.Errorf("the lane's halt is %q", halt)
+	}
+}
+
+func TestARecoveryDoesNotEndPastAKeyThatHasNoLane(t *testing.T) {
+	newer := order.LaneID{ChainID: lane.ChainID, Signer: common.Address{0xee}}
+	for name, tell := range map[string]func(*shard){
+		"a witness saw it": func(s *shard) { s.wentBack(t, wire.Commit{TermID: 9, Index: 900, Starts: []order.Slot{{Lane: newer}}}) },
+		"one node lists it": func(s *shard) {
+			s.wentBack(t, wire.Commit{TermID: 9, Index: 900})
+			n := s.join(pki.Identity{Name: "executor-2", Role: pki.Executor})
+			n.file = &wire.Configuration{Placement: wire.Placement{Shards: 1, Keys: []wire.KeyPlace{{Address: newer.Signer}}}, Chains: []wire.ChainRules{{ID: newer.ChainID}}}
+			s.report(n)
+		},
+	} {
+		s := startedShard(t)
+		tell(s)
+		s.receive(t, &wire.Message{Request: &wire.Request{Recover: &wire.Recover{Resume: true}}})
+		s.pass(t, time.Second)
+		var view *wire.Recovery
+		for _, m := range s.executor.heard {
+			if m.Reply != nil {
+				view = m.Reply.Recovery
+			}
+		}
+		if !strings.Contains(view.Refused, newer.String()) || !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Lane == newer && ln.Unwatched != "" }) {
+			t.Errorf("%s: the recovery is %+v", name, view)
+		}
 	}
 }

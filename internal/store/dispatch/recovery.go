@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"cmp"
+
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -45,13 +47,15 @@ func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 		}
 	}
 	l.lengthenFences(&step)
+	barred := l.barLaneless(&step)
 	l.proposeRequest(ledger.Op{Recover: &step}, func(out ledger.Outcome) {
 		l.streamChains()
 		view := l.ledger.Recovery(step.Lanes)
 		if step.HeldPrefix != "" {
 			view.Held = l.ledger.Held(step.HeldPrefix)
 		}
-		view.Refused, view.Resolutions, view.Released = out.Recovery.Refused, out.Recovery.Resolutions, out.Recovery.Released
+		view.Refused, view.Resolutions, view.Released = cmp.Or(out.Recovery.Refused, barred), out.Recovery.Resolutions, out.Recovery.Released
+		view.Lanes = append(view.Lanes, l.laneless()...)
 		if list := r.Recover.List; list != nil {
 			view.Suggestions, view.More = l.ledger.Suggest(list)
 			view.Elsewhere = l.ledger.SuggestElsewhere()

@@ -52,7 +52,7 @@ func (l *Ledger) dismiss(hash common.Hash) wire.Resolution {
 }
 
 // adopt ends a key's order as an outside transaction did. A repeat changes nothing.
-func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
+func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution {
 	if !l.owns(a.Key) {
 		return wire.Resolution{Unknown: true}
 	}
@@ -77,6 +77,9 @@ func (l *Ledger) adopt(a wire.Adopt, by string) wire.Resolution {
 	}
 	known := l.specsOf(a.Key, saved)
 	specs, refused := l.specsThatRan(a, known, tx)
+	if known == nil && !a.OtherCall && l.version >= 5 {
+		refused = cmp.Or(l.mistyped(a.Key, tx, others), refused)
+	}
 	if refused != "" {
 		return wire.Resolution{Refused: refused}
 	}

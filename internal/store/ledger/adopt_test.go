@@ -181,3 +181,21 @@ func TestARevisionWithoutASetDiffersFromOneWithASet(t *testing.T) {
 		r.expect("{a}profit", order.Failed, order.Superseded)
 	})
 }
+
+func TestAMistypedKeyTakesNoTransactionWithoutAFlag(t *testing.T) {
+	run(t, func(r *rig) {
+		r.submit(spec("kept"), wire.Saved)
+		r.restore()
+		kept, replayed, twin, unheard := r.ranOutside(spec("kept")), r.ranOutside(spec("replayed")), r.ranOutside(spec("replayed")), r.ranOutside(spec("unheard"))
+		r.submit(spec("replayed"), wire.Recovering)
+		r.finalize()
+		r.adopt("kpet", kept, `"kept"`)
+		r.adopt("replayed ", replayed, `"replayed"`)
+		r.adopt("unheard ", unheard, "space")
+		r.adopt("unheard", unheard, "")
+		both := r.step(wire.Recover{Adopt: []wire.Adopt{{Key: "replayed", Hash: replayed}, {Key: "its twin", Hash: twin}, {Key: "kpet", Hash: kept, OtherCall: true}}})
+		for _, got := range both.Resolutions {
+			r.says(got.Refused, "")
+		}
+	})
+}

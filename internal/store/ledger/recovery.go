@@ -68,9 +68,10 @@ func (l *Ledger) takeStep(step *wire.Recover) *wire.Recovery {
 	if !l.legally(func() { l.moveRecovery(step, out) }) {
 		out.Refused = ErrIllegal.Error()
 	}
+	var others rivals
 	for _, a := range step.Adopt {
 		resolution := wire.Resolution{Refused: ErrIllegal.Error()}
-		l.legally(func() { resolution = l.adopt(a, step.By) })
+		l.legally(func() { resolution = l.adopt(a, step.By, &others) })
 		out.Resolutions = append(out.Resolutions, resolution)
 	}
 	l.dropAdoptedElsewhere(step.AdoptedElsewhere)
@@ -203,11 +204,16 @@ func (l *Ledger) startedBefore(ln *lane, rollback *wire.Rollback) bool {
 	return ln.Started && (l.version < 5 || rollback.ServedSince == 0 || slices.Contains(rollback.Starts, order.Slot{Lane: ln.ID, Nonce: ln.First}))
 }
 
-// Starts returns what witnesses must remember for startedBefore. A store of an older version could not check a commit that has any.
+// Starts returns what witnesses must remember for startedBefore and LostLanes. A store of an older version could not check a commit that has any.
 func (l *Ledger) Starts() (starts []order.Slot) {
 	for _, ln := range l.Lanes() {
-		if l.Version() >= 5 && ln.First > 0 && (!l.Recovering() || slices.Contains(l.recovery.Started, ln.ID)) {
+		if l.Version() >= 5 && (!l.Recovering() || slices.Contains(l.recovery.Started, ln.ID)) {
 			starts = append(starts, order.Slot{Lane: ln.ID, Nonce: ln.First})
+		}
+	}
+	for _, id := range l.LostLanes() { // The next rollback must hear of them too. Nonce zero vouches for no later start.
+		if l.Recovering() && !slices.Contains(l.recovery.Started, id) {
+			starts = append(starts, order.Slot{Lane: id})
 		}
 	}
 	return starts

@@ -60,3 +60,11 @@ func (l *Ledger) restrainNew(c *chain, ln *lane) {
 		}
 	}
 }
+
+// LostLanes returns the lanes that the newest lost commit is known to have had.
+func (l *Ledger) LostLanes() (ids []order.LaneID) {
+	for _, start := range l.recovery.NewestLost.Starts {
+		ids = append(ids, start.Lane)
+	}
+	return ids
+}

@@ -1,0 +1,47 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The lost history may have used a key or a chain that is newer than the kept state. Until the ledger has that lane
+// again, nothing reads its transactions or fences its nonces. One witness or one node's file is enough to tell of it.
+
+const whyLaneless = "the lost history may have used it, and the stores have no such lane: put its key and chain in every node's configuration, and start every shard"
+
+// laneless returns the lanes that a recovery's ledger lacks.
+func (l *Leader) laneless() (lanes []wire.LaneRecovery) {
+	if !l.ledger.Recovering() {
+		return nil
+	}
+	ids := slices.Concat(l.cfg.Lanes, l.ledger.LostLanes())
+	for _, node := range l.files.byName {
+		for _, key := range node.Placement.Keys {
+			for _, rules := range node.Chains {
+				if key.Shard == l.cfg.Shard && node.misplaced == nil {
+					ids = append(ids, order.LaneID{ChainID: rules.ID, Signer: key.Address})
+				}
+			}
+		}
+	}
+	slices.SortFunc(ids, order.LaneID.Compare)
+	for _, id := range slices.Compact(ids) {
+		if l.lanes[id] == nil {
+			lanes = append(lanes, wire.LaneRecovery{Lane: id, Unwatched: whyLaneless})
+		}
+	}
+	return lanes
+}
+
+// barLaneless keeps a step from ending the recovery past such a lane, and returns why.
+func (l *Leader) barLaneless(step *wire.Recover) (refused string) {
+	if lanes := l.laneless(); step.Resume && !step.AcceptUnwatched && lanes != nil {
+		step.Resume = false
+		return fmt.Sprintf("lane %s is unwatched: %s", lanes[0].Lane, whyLaneless)
+	}
+	return ""
+}

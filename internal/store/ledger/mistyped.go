@@ -1,0 +1,54 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// An adoption may name a key that the ledger has never heard of, from the operator's own records. But if that is a slip,
+// the key that was meant runs again. So from version 5 it takes a flag wherever a slip is the likelier cause.
+
+// rivals finds the known keys that make outside transactions' calls. It is filled when it is first asked, and lasts for one step.
+type rivals struct {
+	byCall map[chainCall][]string
+	stems  []*order.Spec
+}
+
+func (l *Ledger) findRivals() rivals {
+	found := rivals{byCall: map[chainCall][]string{}}
+	for _, c := range l.candidates(l.suspected) {
+		if c.Append != nil {
+			found.stems = append(found.stems, c.Spec)
+		} else {
+			found.byCall[callOf(c.Spec)] = append(found.byCall[callOf(c.Spec)], c.Key)
+		}
+	}
+	return found
+}
+
+// mistyped returns why a key that is not known should not have a transaction, or "".
+func (l *Ledger) mistyped(key string, tx *Outside, known *rivals) string {
+	if known.byCall == nil {
+		*known = l.findRivals()
+	}
+	chainID := tx.Slot.Lane.ChainID
+	keys := slices.Clip(known.byCall[chainCall{chainID: chainID, digest: tx.Call}])
+	for _, spec := range known.stems {
+		if spec.ChainID == chainID && spec.Makes(tx.Call, tx.Start) {
+			keys = append(keys, spec.Key)
+		}
+	}
+	const remedy = "mend the key, or add --other-call if it is right"
+	for _, rival := range keys {
+		if o := l.newest(rival); o == nil || !callRan(o) {
+			return fmt.Sprintf("no order is known under %q, and %q makes this call and would run again: %s", key, rival, remedy)
+		}
+	}
+	if key != strings.TrimSpace(key) {
+		return fmt.Sprintf("no order is known under %q, which begins or ends with a space: %s", key, remedy)
+	}
+	return ""
+}
