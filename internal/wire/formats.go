@@ -43,7 +43,7 @@ type Commit struct {
 	Widest []ChainWindow
 	// Restraints has each lane and chain that is not active, or has a ceiling. It is empty before version 5.
 	Restraints []Restraint
-	// Starts has the first nonce of each lane that did not start at zero. It is empty before version 5.
+	// Starts has every lane, with its first nonce. It is empty before version 5.
 	Starts []order.Slot
 	// BackedUp is how far the backup had said that it reached. Builds of version 4 drop it, so it is not signed: a false one only makes a restore ask.
 	BackedUp LogPlace

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -81,7 +82,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 	} else {
 		fresh.ID, fresh.AcceptedAt = saved.ID, saved.AcceptedAt
 		if l.version >= 5 && saved.Deadline != 0 && getsDefaultDeadline(saved) && getsDefaultDeadline(fresh) {
-			fresh.Deadline = saved.Deadline
+			fresh.Deadline = cmp.Or(amends(saved).Deadline, saved.Deadline)
 		}
 		fresh = l.put(saved, fresh)
 	}
@@ -149,7 +150,7 @@ func (l *Ledger) start(o *order.Order) {
 	if _, o.Dependency = l.prerequisite(o.Spec); o.Dependency.Waits() || o.Spec.NotBefore > l.time.Earliest {
 		o.State, o.Scheduled = order.Waiting, true
 	}
-	if o.Dependency == order.Settling || l.version >= 5 && o.Spec.ExpiresAt != 0 { // endDoubt may have put it off.
+	if o.Dependency == order.Settling {
 		o.Deadline = o.Spec.ExpiresAt
 	}
 }
