@@ -13,4 +13,7 @@ since a wider net would otherwise garble the words that are matched. A failed po
 
 **On real processes.** 0 pairs, and 0 in the control.
 
-**Cost.** A webhook's failure says less. A provider that encodes a key in some other way still shows it. Giving clients only a class of error would close that, but would take contracts' revert reasons with it, so it was not built.
+**Cost.** A webhook's failure says less.
+
+**Other encodings.** A key that was echoed in hex, in base64 or percent-encoded still showed. Those are now blanked too, wherever the encoded text begins, and `TestNoCommonEncodingOfACredentialIsRepeated` failed first. That was not run on real processes.
+No rule can do so for every encoding. A provider that wants to publish the key can spell it in revert data, which clients must get whole. It holds the key already, so that is its leak and not Kestrel's.

@@ -37,6 +37,12 @@ A call over one endpoint's gas cap waits. Every simulation goes to every endpoin
 **Two endpoints went unnamed,** and two tests had been eased for it: one whose cap on gas leaves a call with one opinion, and one of three that has no receipts. The first now raises `endpoints_too_few`.
 The second is asked for the missing block again every 2 s, and raises `degraded` after 10 s. Both tests demand the name again, and `lacks_test.go` has the rules.
 
-**What one wrong endpoint can still do.** While no other answers, it can have a signed call sent again, or refuse it until it gets a no-op. While the others are behind, it can hide a change in the blocks that they lack.
+**A lone endpoint could refuse a call until it got a no-op.** With the other out, a sound order failed as `unincludable`. A refusal now counts only while the call's checks have a quorum, so the call waits with the rest of the chain.
+`TestTheOnlyEndpointThatAnswersCannotHaveACallGivenUp` failed first. It was not run on real processes.
 
-Neither has a test. In the simulation, a call outlasted 90 s in which the only endpoint that answered acknowledged it and kept nothing. A refusal was not tried.
+**What one wrong endpoint can still do,** and why that stays.
+
+- While no other answers, it can have a signed call sent again. It could as well send the copy that it was given, so no rule of Kestrel's can stop that.
+- While the others are behind, it can hide a change in the blocks that they lack. Only it has those blocks, and it could as well keep quiet about them. The endpoints then look exactly like honest ones that all lag. No fix exists, and `max_head_age` and `min_block` bound it.
+
+`TestOpenBug24NoChangeIsHiddenWhileTheOtherEndpointIsBehind` shows the second, and is expected to fail.

@@ -29,3 +29,6 @@ Conditions are plain calls again, and the fix's tests went with it. `TestEachCal
 
 **What is open.** On nodes like go-ethereum a condition reads a base fee of zero. `TestOpenBug29AConditionSeesItsBlocksBaseFee` shows it. A true base fee takes a price, which a view can see.
 Left to try: ask from address zero both free and funded, and wait where the two values differ. That doubles the calls, and such a condition would never run.
+
+go-ethereum 1.17 sets the base fee to zero whenever the price is zero, after any block override (`internal/ethapi/api.go`), so no `eth_call` there shows both as a plain call should.
+Also untried: two runs of `eth_simulateV1` that differ only in the block's base fee would show exactly which conditions read it. That triples their calls, and runs them in the next block.

@@ -25,3 +25,8 @@ I tried to put them to the test: after a run of refusals that cuts did not end, 
 | After 10 s, take the cuts back (commit 259cfa5) | 1 | 55 |
 
 Both fail `TestProcessesThatShareAQuotaUseMostOfItAndAreMostlyNotRefused`. The second also misses a rate that has fallen so low that refusals no longer form a run.
+
+A third rule cut the rate only while over 60% of the last 64 sends were refused. It got 101 of 200 through in the open test, but beside a true quota of 40 it had 69 to 89 refused a second, and beside one of 250 about 400. It fails the same test, and was not kept.
+
+No rule inside one process can do both. To one of many that share a quota, refusals come at a steady share whatever its own rate is, which is just what random ones do. It must cut in the first case and not in the second.
+Left to try: let the leader compare the share of refusals with the rate of all executors together.

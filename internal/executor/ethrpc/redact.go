@@ -2,6 +2,8 @@ package ethrpc
 
 import (
 	"encoding/base64"
+	"encoding/hex"
+	"fmt"
 	"net/url"
 	"slices"
 	"strings"
@@ -33,6 +35,7 @@ func newRedactor(u *url.URL) *redactor {
 		for _, secret := range secrets {
 			for start, run := 0, min(len(secret), minRun); len(secret) >= least && start+run <= len(secret); start++ {
 				r.pieces = append(r.pieces, lowerASCII(secret[start:start+run]))
+				r.pieces = append(r.pieces, encodings([]byte(secret[start:start+run]))...)
 			}
 		}
 	}
@@ -48,7 +51,22 @@ func newRedactor(u *url.URL) *redactor {
 	if len(u.Hostname()) >= minRun {
 		r.pieces = append(r.pieces, lowerASCII(u.Hostname()))
 	}
+	slices.Sort(r.pieces)
+	r.pieces = slices.Compact(r.pieces)
 	return r
+}
+
+// encodings returns a piece in hex, in percent-encoding and in both kinds of base64. Pieces begin at every place of their
+// secret, so some line up with base64's groups wherever the encoded text begins.
+func encodings(piece []byte) []string {
+	groups := piece[:len(piece)/3*3]
+	if len(groups) < 6 { // A shorter one would match ordinary words.
+		groups = piece
+	}
+	return []string{
+		hex.EncodeToString(piece), "%" + strings.ReplaceAll(fmt.Sprintf("% x", piece), " ", "%"),
+		lowerASCII(base64.StdEncoding.EncodeToString(groups)), lowerASCII(base64.URLEncoding.EncodeToString(groups)),
+	}
 }
 
 // Replace returns the start of a text, with each stretch that the pieces cover blanked. No more than that is ever shown.

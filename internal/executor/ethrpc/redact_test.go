@@ -2,8 +2,10 @@ package ethrpc
 
 import (
 	"encoding/base64"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"net/url"
 	"strings"
 	"testing"
 
@@ -29,6 +31,23 @@ func TestNoFormOfACredentialIsRepeated(t *testing.T) {
 				if err.Error() != "key [redacted] is not valid" {
 					t.Errorf("%s: %v", url, err)
 				}
+			}
+		}
+	}
+}
+
+func TestNoCommonEncodingOfACredentialIsRepeated(t *testing.T) {
+	const key = "K9a8b7c6d5e4f3a2?1c0~9e8"
+	address := "https://rpc.example/v2/" + url.PathEscape(key)
+	transport := must.Get(newTransport(address))
+	for name, encode := range map[string]func([]byte) string{
+		"hex": hex.EncodeToString, "base64": base64.StdEncoding.EncodeToString, "base64url": base64.URLEncoding.EncodeToString,
+		"percent": func(b []byte) string { return "%" + strings.ReplaceAll(fmt.Sprintf("% X", b), " ", "%") },
+	} {
+		for _, before := range []string{"", "/", "v2/", "k="} {
+			encoded := encode([]byte(before + key))
+			if shown := transport.redact.Replace(encoded); len(strings.ReplaceAll(shown, "[redacted]", "")) > len(encode([]byte(before)))+8 {
+				t.Errorf("in %s after %q, it shows %s", name, before, shown)
 			}
 		}
 	}
