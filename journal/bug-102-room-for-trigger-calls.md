@@ -10,6 +10,7 @@
 
 **Test.** `TestOneTagCannotTakeAllTheRoomForTriggerCalls` fails without the fix. On real processes the other team's stop gets 202, as in the control, and `status` warns.
 
-**Cost and limit.** One tag can have 9,000 distinct calls, not 10,000. A client that uses many tags can still fill the room, now under the warning.
+**Cost and limit.** One tag can have 9,000 distinct calls, not 10,000.
 
-**Still open.** `TestOpenBug102OneTokenWithManyTagsLeavesRoomForTriggerCalls` is expected to fail. One token with a tag for each stop takes all 256 calls of 16 KiB, and another token's first stop is refused. A fix must count the room by token too. There was no time to try that.
+**One token with many tags** still took all of it. Calls are now counted by token too, and a token stops once the room that is used, plus a twentieth of its own, is the whole. So whoever has less than the largest still has room.
+`TestOneTokenWithManyTagsLeavesRoomForTriggerCalls` fails without that. On real processes one token got 244 calls of 16 KiB, and another's stop got 202, where it had got 429. A cluster with one token now has about 9,500 distinct calls, not 10,000.

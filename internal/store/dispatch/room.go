@@ -24,7 +24,7 @@ func (l *Leader) room(spec *order.Spec, token string) wire.Status {
 	case l.host.DiskFull():
 		return wire.DiskFull
 	case !rests && !l.schedule.HasRoom(spec), // An order with after may be due at once.
-		spec.Trigger != nil && !l.mayWatch(spec),
+		spec.Trigger != nil && !l.mayWatch(spec, token),
 		!l.ration.Take(spec, used, l.now.Monotonic):
 		return wire.Overloaded
 	}
@@ -34,10 +34,15 @@ func (l *Leader) room(spec *order.Spec, token string) wire.Status {
 // watchShare is the part of a chain's room for trigger calls with which a tag gets none of the reserve.
 const watchShare = 0.01
 
-// mayWatch keeps the end of that room for the tags that have little of it.
-func (l *Leader) mayWatch(spec *order.Spec) bool {
-	return l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe) &&
-		(l.ledger.Watched(spec.ChainID) < schedule.ReserveFrom || l.ledger.WatchedForTag(spec) < watchShare)
+// tokenReserve is the part of that room that a token leaves to others, for all that it has itself.
+const tokenReserve = 0.05
+
+// mayWatch keeps the end of that room for the tags and the tokens that have little of it.
+func (l *Leader) mayWatch(spec *order.Spec, token string) bool {
+	used := l.ledger.Watched(spec.ChainID)
+	byTag, byToken := l.ledger.WatchedFor(spec, token)
+	return l.ledger.CanWatch(spec.ChainID, &spec.Trigger.Probe) && (used < schedule.ReserveFrom || byTag < watchShare) &&
+		(byToken == 0 || used+tokenReserve*byToken < 1)
 }
 
 // used returns how much of the bounds on memory and on waiting orders is used, for a token with this share.

@@ -43,11 +43,14 @@ type triggers struct {
 	bytes int
 	// taken is the room that each tag's orders were the first to need. It may differ between replicas, so only a leader may act on it.
 	taken map[order.TagHash]watchRoom
+	// takenBy is the same for each token.
+	takenBy map[string]watchRoom
 }
 
 type watch struct {
 	probe order.Probe
 	owner order.TagHash
+	token string
 	// users counts the unsigned orders with this probe, and orders holds those that rest.
 	users  int
 	orders *btree.BTreeG[threshold]
@@ -98,9 +101,9 @@ func (t *triggers) add(o *order.Order) {
 	w := t.watches[name]
 	if w == nil {
 		if t.watches == nil {
-			t.watches, t.taken = map[common.Hash]*watch{}, map[order.TagHash]watchRoom{}
+			t.watches, t.taken, t.takenBy = map[common.Hash]*watch{}, map[order.TagHash]watchRoom{}, map[string]watchRoom{}
 		}
-		w = &watch{probe: o.Spec.Trigger.Probe, owner: watchOwner(o.Spec), orders: NewTree(threshold.before)}
+		w = &watch{probe: o.Spec.Trigger.Probe, owner: watchOwner(o.Spec), token: o.SubmittedBy, orders: NewTree(threshold.before)}
 		t.watches[name] = w
 		t.count(w, 1)
 	}

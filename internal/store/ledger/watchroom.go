@@ -19,10 +19,16 @@ func watchOwner(spec *order.Spec) order.TagHash {
 
 // count adds a watch to the totals, or with a sign of -1 takes it off.
 func (t *triggers) count(w *watch, sign int) {
-	size, own := sign*probeSize(&w.probe), t.taken[w.owner]
+	size := sign * probeSize(&w.probe)
 	t.bytes += size
-	if t.taken[w.owner] = (watchRoom{own.probes + sign, own.bytes + size}); own.probes+sign == 0 {
-		delete(t.taken, w.owner)
+	addRoom(t.taken, w.owner, sign, size)
+	addRoom(t.takenBy, w.token, sign, size)
+}
+
+func addRoom[K comparable](taken map[K]watchRoom, owner K, probes, bytes int) {
+	own := taken[owner]
+	if taken[owner] = (watchRoom{own.probes + probes, own.bytes + bytes}); own.probes+probes == 0 {
+		delete(taken, owner)
 	}
 }
 
@@ -34,10 +40,10 @@ func (l *Ledger) Watched(chainID uint64) float64 {
 	return 0
 }
 
-// WatchedForTag returns the part of that room that an order's tag has taken, or zero if its trigger's call needs no more.
-func (l *Ledger) WatchedForTag(spec *order.Spec) float64 {
+// WatchedFor returns the parts of that room that an order's tag and its token have taken, or zero if its trigger's call needs no more.
+func (l *Ledger) WatchedFor(spec *order.Spec, token string) (byTag, byToken float64) {
 	if c := l.chains[spec.ChainID]; c != nil && c.triggers.watches[spec.Trigger.Probe.Digest()] == nil {
-		return c.triggers.taken[watchOwner(spec)].part()
+		return c.triggers.taken[watchOwner(spec)].part(), c.triggers.takenBy[token].part()
 	}
-	return 0
+	return 0, 0
 }

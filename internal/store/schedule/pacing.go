@@ -78,6 +78,8 @@ func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
 type quarantine struct {
 	line   []*Ticket
 	nextAt time.Duration
+	// count leaves out those of the line that have gone.
+	count int
 }
 
 // ranOutOfTime deals with an order whose batch came too late.

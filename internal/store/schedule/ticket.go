@@ -170,6 +170,8 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		t.nap = nap{}
 	case parked, stayed:
 		t.parkedAt = nil
+	case quarantined:
+		c.quarantine.count--
 	default:
 	}
 	switch t.state = next; next {
@@ -178,6 +180,8 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		if t.deadline = t.order.Deadline; t.deadline != 0 {
 			c.deadlines.Load(deadline{t.deadline, t.rank, t})
 		}
+	case quarantined:
+		c.quarantine.count++
 	case gone:
 		t.line().leave(t)
 		if t.named() {

@@ -18,7 +18,7 @@ func (c *Chain) Queued() (count int) {
 
 // Movable returns how many of them wait for nothing but room, a lane or a check.
 func (c *Chain) Movable() int {
-	return c.ready() + c.sleeping[wire.ForLane] + c.sleeping[wire.ForCheck]
+	return c.ready() + c.out + c.quarantine.count + c.sleeping[wire.ForLane] + c.sleeping[wire.ForCheck]
 }
 
 // SetAside returns how many queued orders wait for the policy or for a source. They count against max_waiting, not max_queued.

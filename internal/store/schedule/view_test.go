@@ -38,3 +38,15 @@ func TestTheViewKeepsItsBaseFeeThroughAnElection(t *testing.T) {
 		t.Errorf("it is %d", r.queue.View().BaseFee)
 	}
 }
+
+func TestAnOrderThatIsAlwaysTooSlowIsAlwaysDue(t *testing.T) {
+	r := newRig(1)
+	r.submit(order.Spec{Key: "slow"})
+	for round := range 100 {
+		if r.round(); r.queue.Movable() != 1 {
+			t.Fatalf("in round %d, %d are due", round, r.queue.Movable())
+		}
+		r.Tick(r.queue, r.clock)
+		r.tell(r.queue.lanes[0], wire.Ready{})
+	}
+}
