@@ -291,6 +291,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 		result = c.result(answers)
 		passed = l.judgeRecheck(j, c, result) && l.mayRestOn(&result)
 		l.noteVerdict(s, &result)
+		s.OneOpinion = result.Passed && result.Alone
 	}
 	if l.line.Refused(&s.Slot, l.before(s), view) {
 		l.repair.hurry(l.now)

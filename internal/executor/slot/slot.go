@@ -63,6 +63,8 @@ type Slot struct {
 	AnsweredAt time.Duration
 	// Ignored means that nodes give no answer for Attempt, and take the lane's probe. Hangs means that they do not even reply with an error.
 	Ignored, Hangs bool
+	// OneOpinion means that only one endpoint answered its last check, where two are needed.
+	OneOpinion bool
 	// Gas is the limit that the call needs now.
 	Gas uint64
 	// Lapsed is a failed check that counts. Barred is why the call cannot be signed again for the present.

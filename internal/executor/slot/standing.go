@@ -38,7 +38,7 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 	switch state := s.State(v); {
 	case v.Paused && s.isLive() && !s.Order.Ended():
 		return Paused
-	case !v.Answering:
+	case !v.Answering, s.refusedByOne(v):
 		return Unreachable
 	case s.pricedOut(v):
 		return PricedOut
@@ -60,6 +60,11 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return Outbid
 	}
 	return Skipped
+}
+
+// refusedByOne reports whether a live call has not been taken by the only endpoint that answers. Its word ends no order.
+func (s *Slot) refusedByOne(v *View) bool {
+	return s.OneOpinion && s.State(v) == Unsent && s.isLive() && !s.Order.Ended()
 }
 
 // answersBlock reports whether the slot's attempt was signed only after the newest block, which left out an earlier one that nodes had.
