@@ -90,7 +90,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [64](bug-64-slow-link.md) | On a slow link neither client finished a batch or a page |
 | [65](bug-65-refused-webhook-event.md) | One refused event held back every other key of its shard |
 | [66](bug-66-dead-chain-and-shorter-chain.md) | One dead chain after a restart, and a reorg to a shorter chain |
-| [67](bug-67-starved-leases.md) | Under starved CPUs, leases move without end |
+| [67](bug-67-starved-leases.md) | Under starved CPUs, leases moved without end |
 | [68](bug-68-false-health.md) | Status said healthy when the stores were not |
 | [69](bug-69-retired-status.md) | Status stayed degraded after a key was retired or a chain deleted |
 | [70](bug-70-two-replacements.md) | Two replacements at once barred a new store's name |

@@ -138,7 +138,7 @@ func (l *Leader) adopt(s *session) {
 }
 
 func (l *Leader) alive(s *session) bool {
-	return s != nil && !s.closed && !s.mute && s.beat != nil && l.now.Monotonic-s.heard <= l.cfg.Tuning.Lease
+	return s != nil && !s.closed && !s.mute && s.beat != nil && l.now.Monotonic-s.heard <= l.leaseOf(s)
 }
 
 // fit reports whether an executor can serve a lease. Following a chain needs no signer.
@@ -154,11 +154,18 @@ func (l *Leader) candidate(ls *lease, fitFor time.Duration) (best *session) {
 		if l.now.Monotonic-s.heard > l.cfg.Tuning.Lease/2 {
 			continue
 		}
-		if (best == nil || s.leases < best.leases) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) && !l.swamped(s, ls) && (fitFor == 0 || !l.lags(s, ls.id.ChainID)) {
+		if (best == nil || s.lessBurdened(best)) && l.now.Monotonic-s.steady >= fitFor && l.fit(s, ls) && !l.swamped(s, ls) && (fitFor == 0 || !l.lags(s, ls.id.ChainID)) {
 			best = s
 		}
 	}
 	return best
+}
+
+func (s *session) lessBurdened(other *session) bool {
+	if starved := s.naps.starved(); starved != other.naps.starved() {
+		return !starved
+	}
+	return s.leases < other.leases
 }
 
 func (l *Leader) swamped(s *session, ls *lease) bool {
@@ -207,8 +214,12 @@ func (l *Leader) review(ls *lease, fewest int) {
 		}
 	default:
 		ls.unfitSince = 0
-		if ls.holder.leases > fewest+1 && !ls.user.busy() && now >= ls.settledAt {
-			if next := l.candidate(ls, settleIn); next != nil && ls.holder.leases > next.leases+1 {
+		if ls.holder.naps.starved() { // It is waited for only while all others are as badly off.
+			if next := l.candidate(ls, settleIn); next != nil && next.naps.count == 0 {
+				l.grant(ls, next)
+			}
+		} else if ls.holder.leases > fewest+1 && !ls.user.busy() && now >= ls.settledAt {
+			if next := l.candidate(ls, settleIn); next != nil && ls.holder.leases > next.leases+1 && !next.naps.starved() {
 				l.grant(ls, next)
 			}
 		}

@@ -22,6 +22,9 @@ const (
 	moveCost = time.Millisecond
 	// echoFade is how long the slowest answer takes to be forgotten, by a factor of e.
 	echoFade = 30 * time.Second
+	// An executor is starved once it has come back from starvedAfter silences of more than a lease, none longer than longestNap leases,
+	// each within starvedFor of the last. Its leases then outlast its longest by half.
+	starvedAfter, longestNap, starvedFor = 3, 8, 30 * time.Second
 	// answersFrom is the version from which every executor answers.
 	answersFrom = 4
 )
@@ -32,6 +35,32 @@ type silence struct {
 	askedAt time.Duration
 	// mute means that its answer is overdue.
 	mute bool
+	naps naps
+}
+
+// naps are the silences of an executor that only lacked CPU. Moving its leases for each would take more of that than waiting.
+type naps struct {
+	count       int
+	longest, at time.Duration
+}
+
+func (n *naps) note(silence, lease, now time.Duration) {
+	if now-n.at > starvedFor {
+		*n = naps{}
+	}
+	if silence > lease && silence <= longestNap*lease {
+		*n = naps{n.count + 1, max(n.longest, silence), now}
+	}
+}
+
+func (n *naps) starved() bool { return n.count >= starvedAfter }
+
+// leaseOf returns for how long an executor may be silent.
+func (l *Leader) leaseOf(s *session) time.Duration {
+	if s.naps.starved() {
+		return s.naps.longest * 3 / 2
+	}
+	return l.cfg.Tuning.Lease
 }
 
 func (l *Leader) ask(s *session) {
@@ -46,7 +75,8 @@ func (l *Leader) hear(s *session) {
 	if echo := l.now.Monotonic - s.askedAt; s.askedAt != 0 && echo <= l.cfg.Tuning.Lease {
 		l.slowestEcho = max(l.slowestEcho, echo)
 	}
-	s.heard, s.silence = l.now.Monotonic, silence{}
+	s.naps.note(l.now.Monotonic-s.heard, l.cfg.Tuning.Lease, l.now.Monotonic)
+	s.heard, s.askedAt, s.mute = l.now.Monotonic, 0, false
 }
 
 func (l *Leader) reviewSilences() {
@@ -56,7 +86,7 @@ func (l *Leader) reviewSilences() {
 		patience := max(leastEchoWait, echoMargin*l.slowestEcho, cycleMargin*c.queue.Cycle())
 		for _, ln := range c.lanes {
 			switch s := ln.holder; {
-			case s == nil || s.mute:
+			case s == nil || s.mute || s.naps.starved():
 			case s.askedAt == 0 && ln.queue.Late(now) && now-s.heard >= askAfter:
 				l.ask(s)
 			case s.askedAt != 0 && now-s.askedAt >= patience+time.Duration(s.leases)*moveCost:
