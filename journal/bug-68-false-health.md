@@ -1,6 +1,6 @@
 # Bug 68: status said healthy when the stores were not
 
-**Partly fixed.** Found by independent testers, which were models. The forgotten warnings were found earlier, as [judging-health.md](judging-health.md) tells.
+**Found** by independent testers, which were models. The forgotten warnings were found earlier, as [judging-health.md](judging-health.md) tells.
 
 **How it showed.** `status` was `healthy` while a voter stored nothing, while one disk held the shard after `force-recover`, and while every order got `disk_full`.
 
@@ -15,5 +15,8 @@
 
 **Cost.** `status` is `degraded` from when a new store's table is added until it votes, and while a store receives a long snapshot.
 
-**Still open.** `orders_lost` and `orders_reverting` are counted in the leader's memory, so an election ends them up to two minutes early. Followers could keep the same counts. There was no time.
-`TestOpenBug68AnElectionKeepsTheWarningOfLostOrders` shows it.
+**An election ended `orders_lost` and `orders_reverting`,** since they were counted in the leader's memory. Every store now counts as it applies the log (`ledger/tallies.go`), and from version 5 saves the counts.
+`TestAnElectionKeepsTheWarningOfLostOrders` fails without that. On real processes the warning outlasted the leader's death, and ended after its minute.
+
+**`orders_stalled` came and went while its cause lasted.** Its 15 s began again whenever the due orders were all in a lane's hand or set aside as slow, and whenever the chain's health flickered. Those orders now count as due, and the warning ends only when an order is signed or none is due.
+`TestTheWarningOfStalledOrdersLastsAsLongAsItsCause` and `TestAnOrderThatIsAlwaysTooSlowIsAlwaysDue` fail without that. On real processes a 4 s pause of the signers had ended it for 15 s, and now does not.

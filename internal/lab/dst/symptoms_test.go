@@ -55,3 +55,20 @@ func TestFinalityThatStandsStillRaisesAWarning(t *testing.T) {
 		w.await("its end", func() bool { return !w.warns(wire.FinalityStalled) })
 	}, byTag)
 }
+
+func TestTheWarningOfStalledOrdersLastsAsLongAsItsCause(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.gasCapped = true
+		spec := w.submitPlain(c, 1)[0]
+		w.await("a warning", func() bool { return w.warns(wire.OrdersStalled) })
+		for second := range 120 {
+			if c.baseFee = usualBaseFee; second%20 == 10 { // The chain's health flickers too.
+				c.baseFee = 1000 * gwei
+			}
+			require(!w.until(time.Second, func() bool { return !w.warns(wire.OrdersStalled) }), "it has ended after %d s", second)
+		}
+		c.gasCapped = false
+		w.confirms(spec)
+		w.await("its end", func() bool { return !w.warns(wire.OrdersStalled) })
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
@@ -80,8 +79,7 @@ func TestLowDisksAreWarnedOf(t *testing.T) {
 	}
 }
 
-func TestOpenBug68AnElectionKeepsTheWarningOfLostOrders(t *testing.T) {
-	knownbug.Expect(t, 68)
+func TestAnElectionKeepsTheWarningOfLostOrders(t *testing.T) {
 	s := startedShard(t)
 	warns := func() bool {
 		s.pass(t, 2*time.Second)

@@ -18,8 +18,6 @@ import (
 
 const (
 	symptomsPeriod = time.Second
-	// Outcomes are counted in tallies of tallySpan. A loss is shown for the last two, and reverts for all.
-	tallySpan, tallies = 30 * time.Second, 4
 	// A run of reverts is more than fewReverts calls, and more than one in revertShare of those mined.
 	fewReverts, revertShare = 10, 20
 	// A run of failed simulations is more than fewRefused, and more than were mined. Traders cause some, and they cost no gas.
@@ -30,22 +28,10 @@ const (
 	finalityPatience           = 30 * time.Second
 )
 
-// lossReasons end an order that its client still wanted, and whose checks had not failed.
-var lossReasons = [...]order.Reason{order.Expired, order.FeeLimit, order.Policy, order.Unincludable}
-
-type tally struct {
-	lost            [len(lossReasons)]int
-	mined, reverted int
-	// refused counts the orders that failed their simulation.
-	refused int
-}
-
 type symptoms struct {
-	// tallies begin with the newest, which began at talliedAt.
-	tallies   [tallies]tally
-	talliedAt time.Duration
 	// readableAt is when every trigger last had a value, and flowingAt when an order was last signed or none could be.
 	readableAt, flowingAt time.Duration
+	stalled               bool
 	// fedAt is when every trigger's source last answered.
 	fedAt time.Duration
 	// final became the final block at finalAt, with the cursor at finalCursor.
@@ -54,25 +40,8 @@ type symptoms struct {
 }
 
 func (s *symptoms) count(change ledger.Change, now time.Duration) {
-	old, o, t := change.Old, change.New, &s.tallies[0]
-	if old == nil || old.Ended() {
-		return
-	}
-	if o.HasSlot() && !old.HasSlot() {
+	if old, o := change.Old, change.New; old != nil && o.HasSlot() && !old.HasSlot() {
 		s.flowingAt = now
-	}
-	if o.Inclusion != nil && old.Inclusion == nil {
-		if t.mined++; o.Inclusion.Outcome == order.CallReverted {
-			t.reverted++
-		}
-	}
-	// A resting order that reaches its expiry has done as it was told.
-	if o.State == order.Failed && old.State != order.Waiting && o.Successor == "" {
-		if i := slices.Index(lossReasons[:], o.Failure.Reason); i >= 0 {
-			t.lost[i]++
-		} else if o.Failure.Reason == order.SimulationReverted {
-			t.refused++
-		}
 	}
 }
 
@@ -83,16 +52,12 @@ func (l *Leader) reviewSymptoms() {
 	l.symptomsAt = l.now.Monotonic + symptomsPeriod
 	var warnings []wire.Warning
 	for _, c := range l.chains {
-		s, now := &c.symptoms, l.now.Monotonic
-		if now-s.talliedAt >= tallySpan {
-			copy(s.tallies[1:], s.tallies[:])
-			s.tallies[0], s.talliedAt = tally{}, now
-		}
+		tallies, now := l.ledger.Tallies(c.state.ID, l.now.Wall), l.now.Monotonic
 		for _, w := range []wire.Warning{
 			{Kind: wire.OrdersHeld, Detail: l.heldOrders(c)},
 			{Kind: wire.OrdersStalled, Detail: l.stalledOrders(c)},
-			{Kind: wire.OrdersLost, Detail: s.losses()},
-			{Kind: wire.OrdersReverting, Detail: s.reverts()},
+			{Kind: wire.OrdersLost, Detail: losses(&tallies)},
+			{Kind: wire.OrdersReverting, Detail: reverts(&tallies)},
 			{Kind: wire.TriggersUnreadable, Detail: c.unreadableCalls(now)},
 			{Kind: wire.SourceFailing, Detail: c.unfedOrders(now)},
 			{Kind: wire.FinalityStalled, Detail: c.stalledFinality(now)},
@@ -116,22 +81,23 @@ func (l *Leader) heldOrders(c *chainState) string {
 	return ""
 }
 
-// stalledOrders is silent while the chain's health names a cause.
+// stalledOrders does not begin while the chain's health names a cause. It ends only once an order is signed, or none is due.
 func (l *Leader) stalledOrders(c *chainState) string {
 	s, now, movable := &c.symptoms, l.now.Monotonic, c.queue.Movable()
-	if s.flowingAt == 0 || movable == 0 || l.chainHealth(c) != wire.Healthy {
+	if s.flowingAt == 0 || movable == 0 || !s.stalled && l.chainHealth(c) != wire.Healthy {
 		s.flowingAt = now
 	}
-	if now-s.flowingAt < max(stallPatience, stallBlocks*c.profile.BlockTime) {
+	if s.stalled = now-s.flowingAt >= max(stallPatience, stallBlocks*c.profile.BlockTime); !s.stalled {
 		return ""
 	}
 	return fmt.Sprintf("no order has been signed for %s, with %d due", (now - s.flowingAt).Round(time.Second), movable)
 }
 
-func (s *symptoms) losses() string {
+// losses is of the newest two tallies, and reverts of all.
+func losses(tallies *ledger.Tallies) string {
 	var parts []string
-	for i, reason := range lossReasons {
-		if count := s.tallies[0].lost[i] + s.tallies[1].lost[i]; count > 0 {
+	for i, reason := range ledger.LossReasons {
+		if count := tallies[0].Lost[i] + tallies[1].Lost[i]; count > 0 {
 			parts = append(parts, fmt.Sprintf("%d as %s", count, reason))
 		}
 	}
@@ -141,10 +107,10 @@ func (s *symptoms) losses() string {
 	return "in the last minute, due orders failed: " + strings.Join(parts, ", ")
 }
 
-func (s *symptoms) reverts() string {
+func reverts(tallies *ledger.Tallies) string {
 	var mined, reverted, refused int
-	for _, t := range s.tallies {
-		mined, reverted, refused = mined+t.mined, reverted+t.reverted, refused+t.refused
+	for _, t := range tallies {
+		mined, reverted, refused = mined+t.Mined, reverted+t.Reverted, refused+t.Refused
 	}
 	switch {
 	case reverted > max(fewReverts, mined/revertShare):

@@ -1,19 +1,23 @@
 package dispatch
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+)
 
 func TestOnlyARunOfRevertsIsWarnedOf(t *testing.T) {
 	for name, c := range map[string]struct {
-		tally
+		ledger.Tally
 		warns bool
 	}{
-		"a run":                   {tally{mined: 100, reverted: 11}, true},
-		"a trickle in a cascade":  {tally{mined: 10_000, reverted: 500}, false},
-		"a paused contract":       {tally{mined: 50, refused: 300}, true},
-		"limits that were missed": {tally{mined: 1000, refused: 300}, false},
-		"a few on a quiet day":    {tally{mined: 10, reverted: 10}, false},
+		"a run":                   {ledger.Tally{Mined: 100, Reverted: 11}, true},
+		"a trickle in a cascade":  {ledger.Tally{Mined: 10_000, Reverted: 500}, false},
+		"a paused contract":       {ledger.Tally{Mined: 50, Refused: 300}, true},
+		"limits that were missed": {ledger.Tally{Mined: 1000, Refused: 300}, false},
+		"a few on a quiet day":    {ledger.Tally{Mined: 10, Reverted: 10}, false},
 	} {
-		if got := (&symptoms{tallies: [tallies]tally{2: c.tally}}).reverts(); (got != "") != c.warns {
+		if got := reverts(&ledger.Tallies{2: c.Tally}); (got != "") != c.warns {
 			t.Errorf("%s: %q", name, got)
 		}
 	}

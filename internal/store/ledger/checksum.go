@@ -34,6 +34,7 @@ func (l *Ledger) ChecksumAt(index uint64) (sum uint64, known bool) {
 // report lists a change for Apply to return. What it adds to the checksum is written down now, while the order is in the processor's cache,
 // after room for the sum of all before it.
 func (l *Ledger) report(old, fresh *order.Order) {
+	l.tally(old, fresh)
 	s := &l.sums
 	if s.changes = s.changes.numbers(0).order(fresh); l.version >= 4 {
 		s.changes = s.changes.orderSince4(fresh)

@@ -19,8 +19,10 @@ const (
 // following is what the ledger knows of a chain besides its blocks and lanes.
 type following struct {
 	chainRecord
-	outside map[common.Hash]*Outside
-	calls   callIndex
+	// unsavedTallied stands in for Tallied before version 5.
+	unsavedTallied Tallied
+	outside        map[common.Hash]*Outside
+	calls          callIndex
 	// undone are those of outside that are in no block.
 	undone map[common.Hash]*Outside
 	// unsavedOutside are the hashes that have entered or left outside since the last checkpoint.

@@ -58,6 +58,8 @@ type chainRecord struct {
 	AcceptedFork cause
 	// RestartedIn is the term that set Restarted, or zero.
 	RestartedIn uint64
+	// Tallied is kept from version 5.
+	Tallied Tallied
 }
 
 // Outside is a mined transaction from one of our keys that belongs to no order in the journal.
