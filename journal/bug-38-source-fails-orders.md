@@ -35,6 +35,9 @@ The old pin gave the leader only verdicts, which an order's own revert gives too
 
 **Cost.** An order with `append` that reverts for its own cause ends 3 s or two blocks later: after 5.1 s on the simulated chain, where it took 1.7 s. Each inquiry takes up to five more simulations, and 24 fetches that a lane's orders share.
 
+**A fault of that fix.** An independent tester, a model, gave a sound source a rate limit, or stray errors. An order past its limit price then never ended, and traded later: one sample that failed threw the whole inquiry away.
+Such a sample is now only left out, and a failed fetch for the order's next check no longer voids an inquiry that is under way. A case of `TestAnOrdersOwnRevertIsConfirmedBesideASoundSource`, and `TestAFailedFetchDoesNotVoidAnInquiry`, fail without that. On real processes it fails after 5 to 6 s in both cases.
+
 ## Open: bytes that look just like an order's own fault
 
 - **Prices that move, and are all too old.** Fresh bytes revert, the same bytes revert later, and old good ones revert alike. An order that the contract refuses after it has checked the signature, and before the age, gives the same in every experiment.

@@ -41,7 +41,8 @@ type Inquiry struct {
 	first, last  uint64
 	since, ranAt time.Duration
 	// waited means that it has been run for the last time.
-	waited  bool
+	waited bool
+	// samples are hashes. One that the source did not answer is zero, and says nothing: the inquiry itself may have met a rate limit.
 	samples []uint64
 
 	// These are the reads that are out. sample is -1, and a check nil, if it is not among them.
@@ -120,11 +121,11 @@ func (q *Inquiry) Heard(answers []chain.Answer) (result Result, over bool) {
 		}
 	}
 	if q.sample >= 0 {
-		answer := &answers[q.sample]
-		if answer.Status != chain.Answered {
-			return unknown("%s", answer.Detail).with(answer), true
+		var hash uint64
+		if answer := &answers[q.sample]; answer.Status == chain.Answered {
+			hash = chain.HashFetched(answer.Data)
 		}
-		q.samples = append(q.samples, chain.HashFetched(answer.Data))
+		q.samples = append(q.samples, hash)
 	}
 	switch {
 	case len(q.samples) < earlySamples+lateSamples:
@@ -145,8 +146,10 @@ func (q *Inquiry) blame(fault string) Result {
 
 // goesRound reports whether a source has gone back to an earlier answer, and still gives one that it gave at first.
 func goesRound(samples []uint64) bool {
-	changes, distinct := len(slices.Compact(slices.Clone(samples))), len(slices.Compact(slices.Sorted(slices.Values(samples))))
-	return changes > distinct && slices.ContainsFunc(samples[earlySamples:], func(hash uint64) bool { return slices.Contains(samples[:earlySamples], hash) })
+	answered := slices.DeleteFunc(slices.Clone(samples), func(hash uint64) bool { return hash == 0 })
+	distinct := len(slices.Compact(slices.Sorted(slices.Values(answered))))
+	return len(slices.Compact(answered)) > distinct &&
+		slices.ContainsFunc(samples[earlySamples:], func(hash uint64) bool { return hash != 0 && slices.Contains(samples[:earlySamples], hash) })
 }
 
 // sameRevert compares custom errors by their selectors, since their arguments may come from the bytes.

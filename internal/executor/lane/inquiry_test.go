@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -20,8 +21,10 @@ type oracleRig struct {
 	source func(fetch int, head uint64) (uint64, string)
 	// before and after are the order's own reverts, on either side of the contract's look at the price.
 	before, after string
-	fetches       int
-	findings      []wire.Verdict
+	// refuses, unless zero, has the source fail every so many fetches.
+	refuses  int
+	fetches  int
+	findings []wire.Verdict
 }
 
 func (r *oracleRig) Ready(ready *wire.Ready) { r.findings = append(r.findings, ready.Findings...) }
@@ -48,6 +51,9 @@ func (r *oracleRig) Confirm(id uint64, _ order.BlockRef, queries []chain.Query) 
 		r.fetches++
 		made, signature := r.source(r.fetches, r.head.Number)
 		fetched[feed] = chain.Fetched{Data: fmt.Append(nil, made, " ", signature)}
+		if r.refuses != 0 && r.fetches%r.refuses == 0 {
+			fetched[feed] = chain.Fetched{Err: errors.New("too many requests")}
+		}
 	}
 	whole, merge := chain.Complete(queries, fetched)
 	answers := make([]chain.Answer, len(whole))
@@ -107,6 +113,7 @@ func TestAnOrdersOwnRevertIsConfirmedBesideASoundSource(t *testing.T) {
 		"before the price is looked at": {source: sound, before: "own"},
 		"after that":                    {source: sound, after: "own"},
 		"beside two adapters":           {source: func(fetch int, head uint64) (uint64, string) { return head - uint64(fetch%2), publisher }, after: "own"},
+		"beside stray errors":           {source: sound, after: "own", refuses: 3},
 		"beside a slow source":          {source: func(int, uint64) (uint64, string) { return 40, publisher }, after: "own"},
 	} {
 		if got := r.inquire(t, simulatedID, pulledCall); got.Support != wire.Confirmed || got.Failure.Detail != "own" {

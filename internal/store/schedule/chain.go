@@ -187,7 +187,7 @@ func (c *Chain) inSight(u usage) float64 {
 }
 
 // Suggest takes the tip that the chain's endpoints suggest.
-func (c *Chain) Suggest(tip uint64) { c.hurry.suggested = tip }
+func (c *Chain) Suggest(tip uint64) { c.hurry.suggest(tip) }
 
 // Prices returns what the chain's lanes are to offer.
 func (c *Chain) Prices() wire.Prices { return c.offered }

@@ -87,3 +87,24 @@ func TestAnOrderWithNoTimeForARaiseOffersTheSuggestedTip(t *testing.T) {
 		}
 	}
 }
+
+func TestAMultipliedOfferIsNotMultipliedAgainByItsEcho(t *testing.T) {
+	const usual = 20_000_000
+	r := newRig(1)
+	r.queue.Suggest(usual)
+	for block := range 100 {
+		id := r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(4 * r.profile.BlockTime)})
+		r.sign()
+		offer := r.queue.Prices().Suggested
+		if offer > maxHurry*usual || block == 8 && offer == usual || block == 99 && offer != usual {
+			t.Fatalf("at block %d the offer is %d", block, offer)
+		}
+		if block >= 10 { // Until then blocks take nothing.
+			r.change(id, func(o *order.Order) {
+				o.State, o.Inclusion = order.Included, &order.Inclusion{Outcome: order.CallSucceeded}
+			})
+		}
+		r.queue.Suggest(offer)
+		r.block(wire.Load{BaseFee: baseFee / 10})
+	}
+}

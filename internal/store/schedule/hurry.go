@@ -21,6 +21,8 @@ type hurry struct {
 	suggested uint64
 	until     time.Duration
 	active    bool
+	// Until echoesUntil, unless that is zero, a higher suggestion may only be an echo of our multiplied offer.
+	echoesUntil time.Duration
 	// steps is how often the offer has been multiplied. One is taken back at fallsAt, which is life after the last change.
 	// worked means that a call has been mined since, and fell that it was a fall from an offer that had worked.
 	steps         int
@@ -44,6 +46,16 @@ func (c *Chain) noteHurry(now Clock) {
 	needed := timeToRaise(c.profile)
 	if first, ok := c.deadlines.Min(); ok && first.at.Sub(now.Wall) < needed {
 		c.hurry.until, c.hurry.active = now.Monotonic+needed, true
+	}
+}
+
+// suggest takes no echo, which would be multiplied again, and then hold the tip up for ever.
+func (h *hurry) suggest(tip uint64) {
+	if h.echoesUntil != 0 && h.suggested != 0 && tip > h.suggested {
+		return
+	}
+	if h.suggested = tip; h.steps == 0 {
+		h.echoesUntil = 0
 	}
 }
 
@@ -72,6 +84,11 @@ func (h *hurry) review(m *market, now time.Duration) {
 	default:
 		h.life, h.fell = 0, false
 	}
+	if h.steps > 0 {
+		h.echoesUntil = now + maxFloorLife
+	} else if now >= h.echoesUntil {
+		h.echoesUntil = 0
+	}
 	switch call := h.waiting; {
 	case call == nil:
 	case m.full() || m.firstCome():
@@ -92,6 +109,7 @@ func (h *hurry) rise(m *market, now time.Duration) {
 		h.life = min(h.life*floorLifeGrowth, maxFloorLife)
 	}
 	h.steps, h.fallsAt, h.fell, h.worked = h.steps+1, now+h.life, false, false
+	h.echoesUntil = now + maxFloorLife
 }
 
 func (h *hurry) factor() float64 {

@@ -158,3 +158,19 @@ func TestAnOrderWhoseSourceIsToBlameWaitsUnderASteadyWarning(t *testing.T) {
 		t.Errorf("it was inquired into %d times", inquiries)
 	}
 }
+
+func TestAFailedFetchDoesNotVoidAnInquiry(t *testing.T) {
+	r, fetched := newRig(1), uint64(0)
+	r.verdict = func(*order.Spec) *wire.Verdict {
+		fetched++
+		return &wire.Verdict{Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, Fetched: fetched, BlockTime: time.Second}
+	}
+	finding := *failure(order.SimulationReverted, "own", 1000)
+	finding.Order = r.submit(pulled)
+	r.signFor(3)
+	r.verdict = func(*order.Spec) *wire.Verdict { return &wire.Verdict{Unfed: true} }
+	r.signFor(2)
+	if r.Ready(r.queue.lanes[0], &wire.Ready{Findings: []wire.Verdict{finding}}, r.clock); !r.ended() {
+		t.Fatal("the finding was dropped")
+	}
+}

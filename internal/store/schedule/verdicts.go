@@ -107,7 +107,9 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	}
 	switch reason := verdict.Failure.Reason; {
 	case verdict.Unfed:
-		t.failures = evidence.Failures{}
+		if s.now.Monotonic >= t.inquiredUntil+maxSourceNap { // One fetch that fails must not void an inquiry.
+			t.failures = evidence.Failures{}
+		}
 		s.awaitSource(ln, t, item, verdict, verdict.Failure.Detail, r)
 		return
 	case reason == order.Undecided:
@@ -279,7 +281,7 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 	}
 	if item, blockedBy := s.ledger.Item(t.order); blockedBy == "" && item.Turn == finding.Turn {
 		if finding.Unfed {
-			t.blame = finding.Failure.Detail
+			t.blame, t.failures = finding.Failure.Detail, evidence.Failures{}
 		}
 		s.judge(t.findingFrom, t, &item, finding, s.now.Monotonic, r)
 	}
