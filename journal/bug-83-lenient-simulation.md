@@ -7,13 +7,16 @@
 | It deleted the lies that would pass, and always drew `min_endpoints = 1`. | Fixed with [bug 24](bug-24-one-endpoint-believed-alone.md). |
 | Its disk took keys that the real one refuses. | Fixed with [bug 6](bug-06-repeated-attempt.md). |
 | No random run leapt. | Fixed for the ledger with [bug 5](bug-05-restart-after-leap.md). The whole cluster leaps in the scripted cases of `leap_test.go`. |
-| It asserts no gap while faults are on, and healing restarts the 60 s. | Open. Only the seeds with one lasting fault, or with a market, are judged during it. |
+| It asserts no gap while faults are on, and healing restarts the 60 s. | Mostly fixed. A gap is now timed while faults are on, unless one hampers its lane. Healing still restarts the 60 s. |
 | A reorg of a final block excuses gaps and `after` on its whole chain. Healing also shows the miners' hidden tip floor. | Open. |
 | It has one shard and at most four keys. It has no real disk, JSON-RPC adapter, forced recovery or drifting monotonic clock. | Open. |
 
-**Test.** `TestOpenBug83TheCheckerNoticesAGapBeforeHealing` keeps a nonce unused for 120 s, with every node up, and the checker says nothing. Its control, `TestTheCheckerNoticesAGapAfterHealing`, plants the same gap in a healed world, where it is reported.
+**Fix of the fourth row.** `hampers` in `hampered_test.go` says whether a lane lacks something that it needs: a majority of stores, a signer, an executor, two sound endpoints, funds, or leave to act.
+It looks at the faults that were injected, and never at whether Kestrel has noticed, so a slow election or takeover counts in full. Most random runs end their faults within 60 s,
+so `TestGapsFillAmidFaults` keeps killing and pausing nodes, and making one endpoint of three lie, until a line of shunned calls is cleared.
 
-**Tried, and not kept.** I asserted the limit whether or not the world had healed. Seven scripted tests then failed. The two that I read hold a bump on purpose, with one of two endpoints out, which the manual allows.
-The default seeds all passed, but that shows little, since most have faults for less than 60 s.
+**Tests.** `TestTheCheckerNoticesAGapUnlessAFaultHampersItsLane` plants a gap of 120 s with no fault, a dead signer and a dead leader. The old checker said nothing of the first, which was this bug's open test.
+`TestOpenBug83TheCheckerNoticesAGapBesideACutThatHarmsNobody` shows what is left: both ends of any cut link count as unsound, so a cut between one follower and the signers excuses a gap.
 
-**What a fix needs.** A lane's clock must stop only for a fault that touches that lane, so each fault must say which lanes it touches. That is not built, for lack of time.
+**Tried, and not kept.** Asserting the limit whatever the faults failed seven scripted tests. The first `hampers` failed three: in one no check can be read, in one no key signs,
+and in one miners take not even a no-op for five minutes. The first two are now part of the rule, and the third says so itself.

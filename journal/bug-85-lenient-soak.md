@@ -7,13 +7,19 @@
 - A stop that a wick cancelled during the upgrade passed, on any executor. The release that did so is no longer the one that a soak upgrades from: a40bbd0 keeps a fired stop at either of its versions.
 - A sound call behind shunned ones could be given up after 48 s. Kestrel no longer does that ([bug 33](bug-33-no-trial-of-its-own.md)).
 
-`TestTheJudgeFindsEachPlantedViolationAndNothingElse` plants both, and failed on both before the change. **No soak has run under the stricter judge.**
+`TestTheJudgeFindsEachPlantedViolationAndNothingElse` plants both, and failed on both before the change.
+
+**Fixed: an idle drain.** No rule asked that an unsigned order is ever signed before the run's last minutes. Now `left_waiting` in `waits.go` gives an order that nothing holds back 60 s,
+during trading and after it. It counts blocks that have room and no blocking fault. On the full chain, whose queue may rightly be long, it counts only those that hold none of our orders.
+`TestTheJudgeNoticesAnIdleDrain` plants a wait on each side of the limit. Its first case was this bug's open test, which the old judge passed.
+
+A soak of 4 minutes at 150 orders/s, from a40bbd0 through an upgrade and a restore, passed both judges. Its record also passes the new rule, which was written while it ran: the longest such wait was 1.3 s.
+So light a load builds no long queue, and says little of how the rule fares at 3,000 orders/s.
 
 **Open.**
 
-- After trading ends, orders have 3 minutes to end, and on the full chain up to the run's length more. No rule asks that an unsigned order is signed meanwhile. A fee over the ceiling is excused even if Kestrel's own load caused it.
+- On the full chain, one order in each block is enough, until the run's last limit: 3 minutes, and the part of the fee target that blocks used. A fee over the ceiling is excused even if Kestrel's own load caused it.
+  `TestOpenBug85TheJudgeNoticesATrickleOnTheFullChain` shows the first.
+- The judge lets an order with `after` be signed once its prerequisite has run, and does not ask for finality. The simulation does.
 - No soak of 30 minutes has passed its judge as that stood when the run began.
 - The soak has one shard, no 12 s blocks and no pools, and rests its load during the recovery.
-
-**Test.** `TestOpenBug85TheJudgeNoticesAnIdleDrain` plants a plain order that waits unsigned for 107 s beside empty blocks. The judge finds nothing.
-A fix would bound the drain by the time that the ideal sender needs. Its limits need whole soaks to try them, and there was no time for one.

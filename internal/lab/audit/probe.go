@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A probe follows a call that has waited for leastRefused, or a chain that has made no block for leastIdle.
+	// A probe follows a call that has waited for leastRefused, or a chain that has made no block for leastIdle past its slot.
 	leastRefused, leastIdle = 2 * time.Second, 3 * time.Second
 )
 
@@ -26,7 +26,7 @@ func (j *judge) mayProbe(lane Lane, journal map[uint64]claim, c claim) bool {
 	}
 	chain, at := j.chains[lane.ChainID], c.attempts[0].SignedAt
 	slack := j.slack(at)
-	if chain.blocks[chain.headAt(at-slack)].made <= at+slack-int64(leastIdle) {
+	if chain.blocks[chain.headAt(at-slack)].made <= at+slack-int64(leastIdle+chain.Slot) {
 		return true
 	}
 	// Kestrel may hear of a block as late as of any.

@@ -4,15 +4,16 @@
 // gate, the lanes, the followers, the endpoint core and signer.Decide. The shells around them (store, replica,
 // storeclient, executor, signer and ethrpc.Client) have stand-ins here, which must change when they do.
 //
-// Seeds tell three kinds of story. The checker (checker_test.go, rules_test.go, gaps_test.go) judges every step of each.
+// Seeds tell four kinds of story. The checker (checker_test.go, rules_test.go, gaps_test.go) judges every step of each.
 //
 //   - TestSeeds draws the cluster's shape, its chains, the rates of everyday trouble, a deck of faults and the
 //     clients' work. Then all faults end. Every gap must fill within 60 simulated seconds, and every order end
 //     within that and the time that a full chain needs for its queue (settle_test.go).
 //   - TestMarkets runs a cascade into a full chain, with at most one failure. No order may be lost or get a no-op.
 //   - TestLastingFaults breaks one part for good. Within 20 s orders must go through as if it were not there.
+//   - TestGapsFillAmidFaults has miners shun calls, while parts that have a spare fail in turn. None stops the 60 s.
 //
-// -seeds sets the number for the first. The second takes a tenth of it, and the third a hundredth for each fault.
+// -seeds sets the number for the first. The second takes a tenth of it, the third a hundredth for each fault, and the fourth a twentieth.
 //
 //	go test ./internal/lab/dst                                        the scenarios and a fixed set of seeds
 //	go test ./internal/lab/dst -run TestSeeds -v -seeds 10000         more seeds, and what they exercised

@@ -276,7 +276,7 @@ func TestField15FeesDoNotRunAway(t *testing.T) {
 		w.confirms(specs...)
 	})
 	variant(t, "empty blocks", func(w *world, c *modelChain) {
-		specs := hold(w, c, func() { c.shunned = everything })
+		specs := hold(w, c, func() { c.shunned, w.beyondRemedy = everything, true })
 		first := w.order(specs[0])
 		require(len(first.Attempts) < order.MaxCallAttempts && first.Newest().Fees.Cap <= w.policy.Ceilings.Noop, "the blocking slot has %d attempts", len(first.Attempts))
 		c.shunned = nil

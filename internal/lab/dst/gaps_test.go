@@ -72,12 +72,12 @@ func (k *checker) timeGaps(c *modelChain, before *block) {
 			continue
 		}
 		// A nonce that an outsider has used without a transaction takes the stores several blocks to believe.
-		if clock.total += c.BlockTime; k.doubting() || c.meddled && k.lane(id).Mined < c.head.nonces[key] {
+		if clock.total += c.BlockTime; k.doubting() || k.w.hampers(c, key) || c.meddled && k.lane(id).Mined < c.head.nonces[key] {
 			clock.healthyAt = clock.total
 		}
 		// The slot may have been journaled at the very end of the first block time that counted.
 		stood := min(k.stoodStill(r.order()), clock.total-clock.healthyAt) - c.BlockTime
-		require(stood < gapLimit || !k.w.healed || c.finalReorged(), "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
+		require(stood < gapLimit || c.finalReorged(), "%s leaves a gap for %s:%s", r.key, stood, lazy(k.w.describe))
 	}
 }
 

@@ -92,6 +92,8 @@ type world struct {
 	// healed means that no fault is to come, and that the promises of progress hold. They have since healedAt.
 	healed   bool
 	healedAt time.Duration
+	// beyondRemedy means that a script has miners take no transaction at all, so that nothing could fill a gap.
+	beyondRemedy bool
 	// pace stretches outages and the orders' times, to suit slow blocks.
 	pace int
 	// timeError is the most by which a majority of the stores' clocks may have been wrong.

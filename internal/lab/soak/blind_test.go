@@ -6,11 +6,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-func TestOpenBug85TheJudgeNoticesAnIdleDrain(t *testing.T) {
+func TestOpenBug85TheJudgeNoticesATrickleOnTheFullChain(t *testing.T) {
 	knownbug.Expect(t, 85)
 	w := newWorld()
-	w.sign(w.order(plain, ended("", 115)), 0, 108, 109)
+	w.chain.ID = fullChain
+	for n := range 100 {
+		w.sign(w.order(plain, ended("", 115)), uint64(n), 2+n, 3+n)
+	}
 	if len(w.judge()) == 0 {
-		t.Error("a plain order waited unsigned for 107 s beside empty blocks, with no fault, and no rule is broken")
+		t.Error("a queue drained at one order a block, into blocks that were all but empty, and no rule is broken")
 	}
 }

@@ -66,8 +66,8 @@ func (v *verdict) breaks(rule, format string, args ...any) {
 	}
 }
 
-func (v *verdict) measure(name string, from, to int64) {
-	v.longest[name] = max(v.longest[name], time.Duration(to-from))
+func (v *verdict) measure(name string, span time.Duration) {
+	v.longest[name] = max(v.longest[name], span)
 }
 
 // story is what one chain knows of one order.
@@ -114,6 +114,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 			}
 		}
 		c.judgeUrgent()
+		c.judgeWaits()
 	}
 	return v
 }
@@ -191,7 +192,7 @@ func (c *court) judgeBlocks() {
 		}
 		if b.Time < c.Trading.To && b.Time-lastOrder > int64(time.Second) {
 			idle := c.owed(lastOrder, b)
-			if c.measure(fmt.Sprint("longest standstill on ", c.ID), 0, int64(idle)); idle > standstill {
+			if c.measure(fmt.Sprint("longest standstill on ", c.ID), idle); idle > standstill {
 				c.breaks("standstill", "chain %d mined no order from %s to %s", c.ID, clock(lastOrder), clock(b.Time))
 				lastOrder = b.Time
 			}
@@ -199,7 +200,7 @@ func (c *court) judgeBlocks() {
 		for _, r := range b.mined {
 			if first := max(lastMined[r.tx.from], c.signed[r.tx.slot]); b.Time-first > int64(5*time.Second) {
 				gap := c.owed(first, b)
-				if c.measure("longest gap", 0, int64(gap)); gap > gapLimit {
+				if c.measure("longest gap", gap); gap > gapLimit {
 					c.breaks("long_gap", "nonce %d of %s on chain %d was first from %s to %s", r.tx.nonce, r.tx.from, c.ID, clock(first), clock(b.Time))
 				}
 			}
@@ -469,7 +470,7 @@ func (c *court) judgeUrgent() {
 	}
 	for k, name := range map[kind]string{urgent: "median wait when urgent", lapsing: "median wait in the flood"} {
 		if slices.Sort(waits[k]); len(waits[k]) > 0 {
-			c.measure(name, 0, waits[k][len(waits[k])/2])
+			c.measure(name, time.Duration(waits[k][len(waits[k])/2]))
 		}
 	}
 }

@@ -1,0 +1,96 @@
+package dst
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// hampers reports whether a fault leaves a lane without something that it needs to fill a gap. The 60 s begin when none does.
+// A part that has a sound spare is no such thing, nor is a fault of another chain or key.
+func (w *world) hampers(c *modelChain, key int) bool {
+	if w.healed || w.beyondRemedy {
+		return !w.healed
+	}
+	id := c.laneOf(key)
+	for _, lane := range []*laneRecord{w.checker.lane(id), w.checker.lane(order.LaneID{ChainID: c.ID})} {
+		if lane.Halt != "" || max(lane.mode, lane.Mode) == order.Paused || lane.Ceilings != (order.Ceilings{}) {
+			return true
+		}
+	}
+	unfunded := c.funds[key] != usualFunds
+	return unfunded || c.halted || c.gasLimit != c.capacity || c.lacksEndpoints() || w.lacksNodes(c)
+}
+
+func (c *modelChain) lacksEndpoints() bool {
+	sound := count(c.nodes, func(n *node) bool {
+		return n.lie == "" && n.lag == 0 && n.delay == 0 && !n.hangs && !n.frozen && !n.swallows && n != c.feeCapped &&
+			!slices.ContainsFunc(c.clients, func(r *rpcClient) bool { return r.hidden == n })
+	})
+	return sound < min(2, len(c.nodes)) || c.gasCapped || c.unreadable || c.w.rates.hungSend == 1 || c.w.rates.droppedSend == 1
+}
+
+func (w *world) lacksNodes(c *modelChain) bool {
+	sound := func(h *host) bool {
+		return h.awake() && h.defects == defects{} && h.skew.Abs() < time.Second && !c.cutFrom[h] && !h.cutFrom[c.host] &&
+			!slices.ContainsFunc(w.hosts, func(other *host) bool { return h.cutFrom[other] || other.cutFrom[h] })
+	}
+	stores := count(w.stores, func(s *storeHost) bool {
+		return sound(s.host) && !s.full && s.stalledUntil <= w.now && s.damagedUntil == 0
+	})
+	return stores <= len(w.stores)/2 || count(w.signers, sound) == 0 || w.rates.keyFailure == 1 || count(w.executorHosts(), sound) == 0
+}
+
+func count[T any](among []T, is func(T) bool) (n int) {
+	for _, one := range among {
+		if is(one) {
+			n++
+		}
+	}
+	return n
+}
+
+// sparedFaults each take a part that has a spare for a while.
+var sparedFaults = []fault{
+	{name: "a node is down", strike: func(w *world) {
+		h := w.anyHost()
+		pick(w, h.kill, h.powerOff)()
+		w.run(w.outage())
+		h.start()
+	}},
+	{name: "a node is paused", strike: func(w *world) {
+		span := w.outage()
+		w.anyHost().pause(span)
+		w.run(span)
+	}},
+	{name: "an endpoint is wrong", strike: func(w *world) {
+		n := w.chains[0].nodes[0]
+		n.tell(pick(w, allLies...))
+		w.run(w.outage())
+		n.tell("")
+	}},
+	{name: "the pools are emptied", strike: func(w *world) { w.chains[0].emptyPools() }},
+}
+
+// Most of TestSeeds' faults end within 60 s. These go on until a line of shunned calls is cleared.
+func TestGapsFillAmidFaults(t *testing.T) {
+	t.Parallel()
+	sweep(t, *seedCount/20, func(w *world) {
+		w.keys, w.executorCount, w.gossip = 1+w.rand.IntN(2), pick(w, 2, 3), w.chance(0.5)
+		w.addChain(publicPool, pick(w, blockTime, 2*time.Second), 3, w.chance(0.5))
+		c := w.chains[0]
+		w.found()
+		w.confirms(w.flow(c, 4, time.Second)...)
+		first, length := c.head.nonces[0], order.Nonce(1+w.rand.IntN(3))
+		c.shunned = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce < first+length && calls(tx) }
+		w.submitPlain(c, 8)
+		for end := w.now + 2*gapLimit; w.now < end && (w.checker.open > 0 || w.clients.unanswered > 0); w.run(time.Second + w.upTo(3*time.Second)) {
+			f := pick(w, sparedFaults...)
+			w.logf("fault: %s", f.name)
+			f.strike(w)
+		}
+		w.settle()
+	})
+}
