@@ -12,7 +12,7 @@ A key adopts such a transaction by its hash. The executor then tells the shard t
 
 | Choice | Why |
 |---|---|
-| The news has the newest 128 transactions of each chain. If there are more, or its shard is recovering, it only adds. | A recovery can list 500,000, and a restored shard has yet to see again what it once told. Neither may lift a hold. |
+| A recovering shard tells of only the newest 128 transactions of each chain, and its news only adds. | A recovery can list 500,000, and a restored shard has yet to see again what it once told. Neither may lift a hold. |
 | Other shards' transactions take no part in a recovery's matches, and do not keep it from ending. | Kestrel never sends an order from another shard's address. The order with that call stays held after the end. |
 | Every shard following every address was rejected. | It cannot tell another shard's orders from outside transactions without that shard's journal. |
 
@@ -21,7 +21,20 @@ A key adopts such a transaction by its hash. The executor then tells the shard t
 
 **Cost.** Nothing while there is no outside transaction. An order whose call equals that of another shard's lost order waits until that shard's recovery ends.
 
+## Found in the first fix
+
+Another independent tester, a model, broke it in three ways.
+
+| How it showed | Fix | Test, which failed first |
+|---|---|---|
+| Of 200 calls in one block, 72 traded twice, since any news had only 128. | Outside a recovery the news has about 2 MiB of them. Past that, the other shards hold every unsigned order of that chain until the operator has resolved enough. | `TestEveryCallOfAnotherShardsAddressHoldsItsOrderHoweverMany` |
+| A restore lost such an adoption, and the key traded again. | The shard that has the address keeps the last 1,024 with their keys, and goes on telling of them. A shard that lacks one adopts it again. | `TestAShardThatLosesAnAdoptionIsToldOfItAgain` |
+| A stop that was still held at `resume` lost its replayed revision, and expired. That undid the fix of [bug 106](bug-106-replaced-terms.md). | An order that stays held keeps what was replayed of it. | `TestARevisionOutlastsAHoldThatOutlastsTheRecovery` |
+
+On processes the three cases and their controls passed.
+
 ## Still open
 
 Nothing holds the order while the shard that has the address is down, since nobody reads that address. The only cure is to stop every shard whenever one is down, which is what shards are there to avoid.
-`TestOpenBug105ACallFromTheAddressOfAShardThatIsDownHoldsItsOrder`. By reading, a restore that loses such an adoption does not find the transaction again either.
+`TestOpenBug105ACallFromTheAddressOfAShardThatIsDownHoldsItsOrder`.
+By reading, neither does a call that is not among the newest 128 of a shard that is recovering.

@@ -31,3 +31,5 @@ Asking at the adoption was my first plan. It misses a set that is won by a membe
 `TestAStopThatALostRevisionTookOutOfItsSetIsNotSuperseded` failed before the fix, and now has the operator answer. `TestOnlyItsRevisionTakesAStopOutOfASetThatIsWon` has the other answers.
 
 **Cost.** One more question for the operator, only where there is such an order.
+
+On processes the case of the set and its control passed. The default deadline was run only in the ledger.

@@ -39,6 +39,7 @@ and a later leader takes nothing from an older witness.
 The witnesses are now also shown each lane's lasting halt. A thief's empty transaction to the key's own address looks like a lost no-op, but it had halted its lane in the lost history, and that halt now outlasts the recovery.
 
 `TestALostPauseOfALaneThatIsNewerThanTheKeptStateComesBack` failed before the fix. `TestALaterLeaderTakesNoPauseFromAnOlderWitness` and `TestAHaltOfTheLostHistoryOutlastsTheRecovery` were written with it.
+On processes the case of the thief and its control passed. The newer lane was not run there.
 
 ## Still open
 

@@ -17,6 +17,6 @@ Each test failed first. My first fix for the backup asked whether the target was
 ## An only attempt
 
 An order's only attempt was not found by its hash once every node had pruned it. From version 5 the stores index every attempt. The order has a mark for that, so every replica indexes the same ones.
-`TestAnOnlyAttemptIsFoundByItsHashWithoutTheChain` failed before the fix.
+`TestAnOnlyAttemptIsFoundByItsHashWithoutTheChain` failed before the fix. On processes the hash was found behind endpoints that denied knowing it.
 
 **Cost.** One scattered write of about 37 bytes for each signed order, which [was left out](after.md) for speed. Orders that were signed before version 5 still need the chain's nodes.

@@ -13,6 +13,8 @@ Reopening such an order was rejected. Nearly all are mined again as they were, a
 
 **Tests.** `TestAnOrderWhoseFinalBlockWasUndoneIsNotConfirmed` failed before the fix, and `undone_test.go` has two more. The simulation let no end change. It now lets one change only if the model chain undid it, and only to what that chain says.
 
+On processes, an undone order showed `undone` and then failed or confirmed, as the new fork said.
+
 **Limits.** What an old end caused stays, such as a superseded member of its set. An adopted order is not corrected. A webhook's ID names a key and a state, so a receiver that drops repeats misses a change from one failure to another.
 
 ## A majority of wrong clocks
@@ -22,7 +24,8 @@ A block with the new time ends the dispute, and one with the old time prolongs i
 
 My first plan was to compare the time with each new block's, in the ledger. That comes too late: the first entry after the leap has expired the orders before any block is seen.
 
-`TestALeapOfEveryClockIsBelievedOnlyIfNoChainContradictsIt` was written with the fix.
+`TestALeapOfEveryClockIsBelievedOnlyIfNoChainContradictsIt` was written with the fix. On processes, a stop outlasted 140 s with every store a day ahead.
+With the executors ahead too it first expired after two minutes, since they followed no block. The two minutes now run only while some executor takes a chain for current.
 
 ## Still open
 

@@ -22,3 +22,5 @@ A shard with another generation notes nothing and answers `recovering`. The ledg
 The clients also compare `history` each time they look, so they notice a recovery that began and ended in between.
 
 `TestARestoreDuringAReplaysLastSubmissionGetsNoOldHistory` failed before the fix. It had counted the retries at a scripted server. It now runs the real API and ledger, and checks that the order is not vouched for.
+
+On processes, a batch with the old `history` left its order held, and one with the new freed it.

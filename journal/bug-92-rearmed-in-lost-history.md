@@ -23,3 +23,5 @@ Giving a successor for every no-op that the journal lacks was rejected: outside 
 
 `TestAStopThatEndedBeforeTheRollbackWasNoticedComesBack` failed before the fix. `TestALateSuccessorIsOnlyForAStopThatIsStillWanted` was written with it.
 **Cost.** The order's `failed` event comes a second time, now with its successor.
+
+On processes the stop got its successor and traded once, and did not if it was listed as failed.

@@ -17,6 +17,8 @@ type OutsideNews struct {
 	// Whole means that a transaction which is not in Txs has been adopted, dismissed or undone.
 	Whole bool
 	Txs   []SharedTx
+	// Untold are the chains that have more than fit, outside a recovery.
+	Untold []uint64
 }
 
 // SharedTx is an outside transaction that succeeded.
@@ -29,6 +31,8 @@ type SharedTx struct {
 	Checksum uint32
 	Summed   bool
 	Start    *order.Call
+	// For is the key of another shard that has adopted it, if one has.
+	For string
 }
 
 // Follows reports whether the news is later than other news of its shard, which may be nil.

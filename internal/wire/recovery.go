@@ -37,7 +37,7 @@ type Recover struct {
 	// Heard says that the client with the token By has replayed everything, for the recoveries of these generations. It counts from version 5.
 	Heard []uint64
 	// AdoptedElsewhere are outside transactions that keys of other shards have adopted. It counts from version 5.
-	AdoptedElsewhere []common.Hash
+	AdoptedElsewhere []Adopt
 	// Neighbour is what another shard has told. The leader sets it, from version 5.
 	Neighbour *OutsideNews
 	// At, if set, is the only position at which the step counts. Taken or refused, it then moves the position on,

@@ -5962,8 +5962,8 @@ func (z Obstacle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OutsideNews) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Index)
@@ -5975,6 +5975,10 @@ func (z *OutsideNews) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Txs", za0001)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Untold)))
+	for za0002 := range z.Untold {
+		o = msgp.AppendUint64(o, z.Untold[za0002])
 	}
 	return
 }
@@ -6045,6 +6049,31 @@ func (z *OutsideNews) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Untold")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Untold) >= int(zb0003) {
+			z.Untold = (z.Untold)[:zb0003]
+		} else {
+			z.Untold = make([]uint64, zb0003)
+		}
+		for za0002 := range z.Untold {
+			z.Untold[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Untold", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6063,6 +6092,7 @@ func (z *OutsideNews) Msgsize() (s int) {
 	for za0001 := range z.Txs {
 		s += z.Txs[za0001].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Untold) * (msgp.Uint64Size))
 	return
 }
 
@@ -7985,7 +8015,7 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.AdoptedElsewhere)))
 	for za0005 := range z.AdoptedElsewhere {
-		o, err = (*packedHash)(&z.AdoptedElsewhere[za0005]).MarshalMsg(o)
+		o, err = z.AdoptedElsewhere[za0005].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "AdoptedElsewhere", za0005)
 			return
@@ -8275,10 +8305,10 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.AdoptedElsewhere) >= int(zb0007) {
 			z.AdoptedElsewhere = (z.AdoptedElsewhere)[:zb0007]
 		} else {
-			z.AdoptedElsewhere = make([]common.Hash, zb0007)
+			z.AdoptedElsewhere = make([]Adopt, zb0007)
 		}
 		for za0005 := range z.AdoptedElsewhere {
-			bts, err = (*packedHash)(&z.AdoptedElsewhere[za0005]).UnmarshalMsg(bts)
+			bts, err = z.AdoptedElsewhere[za0005].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "AdoptedElsewhere", za0005)
 				return
@@ -8435,7 +8465,7 @@ func (z *Recover) Msgsize() (s int) {
 	}
 	s += msgp.StringPrefixSize + len(z.By) + msgp.StringPrefixSize + len(z.HeldPrefix) + msgp.ArrayHeaderSize + (len(z.Heard) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0005 := range z.AdoptedElsewhere {
-		s += (*packedHash)(&z.AdoptedElsewhere[za0005]).Msgsize()
+		s += z.AdoptedElsewhere[za0005].Msgsize()
 	}
 	if z.Neighbour == nil {
 		s += msgp.NilSize
@@ -10996,8 +11026,8 @@ func (z *Second) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -11025,6 +11055,7 @@ func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendString(o, z.For)
 	return
 }
 
@@ -11104,6 +11135,14 @@ func (z *SharedTx) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.For, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "For")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11124,6 +11163,7 @@ func (z *SharedTx) Msgsize() (s int) {
 	} else {
 		s += z.Start.Msgsize()
 	}
+	s += msgp.StringPrefixSize + len(z.For)
 	return
 }
 

@@ -49,7 +49,7 @@ func (s *server) tellOfAdoptions(x *exchange, adoptions []wire.Adopt, views []*w
 	for _, view := range views {
 		for i := range adoptions {
 			if hash := view.Resolutions[i].Elsewhere; hash != (common.Hash{}) {
-				step.AdoptedElsewhere = append(step.AdoptedElsewhere, hash)
+				step.AdoptedElsewhere = append(step.AdoptedElsewhere, wire.Adopt{Key: adoptions[i].Key, Hash: hash})
 			}
 		}
 	}

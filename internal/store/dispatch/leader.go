@@ -270,6 +270,7 @@ func (l *Leader) tick() {
 	l.reviewOrphans()
 	l.reviewSymptoms()
 	l.reviewWebhooks()
+	l.reviewLeap()
 	l.reviewClocks()
 	l.reviewStores()
 	l.reviewWitnesses()

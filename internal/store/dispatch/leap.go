@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -56,5 +57,12 @@ func (p *leap) weigh(blocks []wire.Block, now Clock) {
 		p.believe(now)
 	case offOld <= leapSize:
 		p.heldAt = now.Monotonic
+	}
+}
+
+// reviewLeap prolongs a doubt while no executor takes any chain for current, as none does whose clock is wrong too.
+func (l *Leader) reviewLeap() {
+	if l.leap.by != 0 && !slices.ContainsFunc(l.sessions, func(s *session) bool { return s.beat != nil && len(s.beat.Chains) > 0 }) {
+		l.leap.heldAt = l.now.Monotonic
 	}
 }

@@ -15,6 +15,7 @@ const maxNewsBytes = 3 << 20
 // neighbours is a leader's exchange of outside transactions with the other shards. Every executor carries all of it.
 type neighbours struct {
 	own  *wire.OutsideNews
+	mark [3]uint64
 	told map[*session]bool
 	// heard is the latest of each other shard, and learning means that one of those is on its way to the ledger.
 	heard    map[int]*wire.OutsideNews
@@ -48,8 +49,11 @@ func (l *Leader) reviewNeighbours() {
 	}
 	l.learnOfNeighbours()
 	n := &l.neighbours
-	if news := l.ledger.OutsideNews(); n.own == nil || news.Whole != n.own.Whole || !slices.Equal(news.Txs, n.own.Txs) {
-		n.own, n.told = news, map[*session]bool{}
+	if mark := l.ledger.NewsMark(); n.own == nil || mark != n.mark {
+		news := l.ledger.OutsideNews()
+		if n.mark = mark; n.own == nil || news.Whole != n.own.Whole || !slices.Equal(news.Txs, n.own.Txs) || !slices.Equal(news.Untold, n.own.Untold) {
+			n.own, n.told = news, map[*session]bool{}
+		}
 	}
 	maps.DeleteFunc(n.told, func(s *session, _ bool) bool { return s.closed })
 	for _, s := range l.sessions {

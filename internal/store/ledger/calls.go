@@ -108,7 +108,7 @@ func (l *Ledger) making(spec *order.Spec) iter.Seq[*Outside] {
 
 // suspected reports whether an order may have run as an outside transaction. Its signer does not clear it, since a person may use any address.
 func (l *Ledger) suspected(spec *order.Spec) bool {
-	return firstOf(l.making(spec)) != nil || firstOf(l.neighbours.making(spec)) != nil
+	return firstOf(l.making(spec)) != nil || l.neighbours.suspect(spec)
 }
 
 func firstOf(transactions iter.Seq[*Outside]) *Outside {

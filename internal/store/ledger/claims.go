@@ -62,6 +62,23 @@ func (r *recovery) revised(spec *order.Spec) bool {
 	return slices.ContainsFunc(r.claims[spec.Key], func(c claim) bool { return c.Revision > spec.Revision })
 }
 
+// dropSettledClaims follows the end of a recovery. From version 5, an order that is still held keeps its claims, which tell of its revisions.
+func (l *Ledger) dropSettledClaims() {
+	r, kept := &l.recovery, map[string][]claim{}
+	if len(r.claims) > 0 && l.version >= 5 {
+		for _, o := range l.residents(func(o *order.Order) bool { return heldInDoubt(o) && r.revised(o.Spec) }) {
+			kept[o.Spec.Key] = r.claims[o.Spec.Key]
+		}
+	}
+	r.dropClaims()
+	for key, claims := range kept {
+		r.claims[key] = claims
+		for _, c := range claims {
+			r.count(c.Spec, 1)
+		}
+	}
+}
+
 func (r *recovery) dropClaims() {
 	for key := range r.claims {
 		r.unsaved[key] = struct{}{}

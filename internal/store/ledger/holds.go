@@ -129,6 +129,9 @@ func (l *Ledger) clearSuspects() {
 			l.endDoubt(o)
 		}
 	}
+	if l.version >= 5 && !l.sweeping(endingDoubt) {
+		l.dropSettledClaims()
+	}
 }
 
 // holdLateSuspects holds the orders that a version before 5 accepted after an outside transaction had made their call.

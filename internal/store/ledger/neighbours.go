@@ -17,43 +17,71 @@ import (
 // Those transactions take no part in their recoveries, since Kestrel never sends an order from another shard's address.
 
 const (
-	// sharedPerChain is how many of a chain's transactions one piece of news has. They are the newest, since
-	// a recovery can have very many, and what a person sends during it comes after those.
-	sharedPerChain = 128
-	// maxShared bounds the transactions that are kept of one other shard.
-	maxShared = 4096
+	// sharedInRecovery is how many of a chain's transactions a recovering shard tells of. They are the newest, since
+	// it can have very many, and what a person sends during the recovery comes after those.
+	sharedInRecovery = 128
+	// maxShared bounds the transactions that are told or kept of one shard, and maxSharedBytes the size of those that are told.
+	maxShared      = 4096
+	maxSharedBytes = 2 << 20
+	// maxGiven is how many transactions a shard remembers that other shards' keys have adopted.
+	maxGiven = 1024
 )
 
 // neighbours is what other shards have told this one.
 type neighbours struct {
 	byShard map[int]*neighbour
+	// given has this shard's transactions that their keys have adopted. It tells of those too, in case they lose that.
+	given   wire.OutsideNews
 	unsaved bool
 	// open has their transactions that no key of this shard has adopted, and calls the same by chain.
 	open  map[common.Hash]*wire.SharedTx
 	calls map[uint64]*callIndex
+	// untold are the chains on which some of them have more than they can tell.
+	untold []uint64
 }
 
 var neighboursKey = []byte{tableMeta, 'n'}
 
+// NewsMark changes whenever OutsideNews may.
+func (l *Ledger) NewsMark() (mark [3]uint64) {
+	for _, c := range l.chains {
+		if mark[0] += c.outsideChanges; len(c.outside) > 0 {
+			mark[1] += c.Final
+		}
+	}
+	if l.Recovering() {
+		mark[2] = l.Generation()
+	}
+	return mark
+}
+
 // OutsideNews returns what other shards must know of this one's outside transactions.
 func (l *Ledger) OutsideNews() *wire.OutsideNews {
 	// A shard that has gone back in time has yet to see again what it once told.
-	news := &wire.OutsideNews{Shard: l.shard, Generation: l.Generation(), Index: l.meta.Applied, Whole: !l.Recovering()}
+	news := &wire.OutsideNews{Shard: l.shard, Generation: l.Generation(), Index: l.meta.Applied, Whole: !l.Recovering(), Txs: slices.Clone(l.neighbours.given.Txs)}
+	size := news.Msgsize()
 	for _, c := range l.sortedChains() {
 		if c.calls.successes == nil {
 			continue
 		}
-		left := sharedPerChain
+		told := 0
 		c.calls.successes.Reverse(func(tx *Outside) bool {
-			news.Txs = append(news.Txs, wire.SharedTx{
-				Slot: tx.Slot, Inclusion: tx.Inclusion, Final: l.isFinal(tx), Call: tx.Call, Checksum: tx.Checksum, Summed: tx.Summed, Start: tx.Start,
-			})
-			left--
-			return left > 0
+			shared := l.shared(tx)
+			if size+shared.Msgsize() > maxSharedBytes || len(news.Txs) == maxShared || l.Recovering() && told == sharedInRecovery {
+				return false
+			}
+			news.Txs, size, told = append(news.Txs, shared), size+shared.Msgsize(), told+1
+			return true
 		})
-		news.Whole = news.Whole && c.calls.successes.Len() <= sharedPerChain
+		if told < c.calls.successes.Len() && !l.Recovering() {
+			news.Whole, news.Untold = false, append(news.Untold, c.ID)
+		}
 	}
 	return news
+}
+
+func (l *Ledger) shared(tx *Outside) wire.SharedTx {
+	return wire.SharedTx{Slot: tx.Slot, Inclusion: tx.Inclusion, Final: l.isFinal(tx), Call: tx.Call, Checksum: tx.Checksum, Summed: tx.Summed, Start: tx.Start}
 }
 
 // Learns reports whether another shard's news would tell the ledger anything.
@@ -62,7 +90,7 @@ func (l *Ledger) Learns(news *wire.OutsideNews) bool {
 		return false
 	}
 	if known := l.neighbours.byShard[news.Shard]; known != nil {
-		return news.Follows(&known.News) && len(news.Txs)+len(known.News.Txs) > 0
+		return news.Follows(&known.News) && len(news.Txs)+len(known.News.Txs)+len(known.News.Untold) > 0
 	}
 	return len(news.Txs) > 0
 }
@@ -78,11 +106,11 @@ func (l *Ledger) hearNeighbour(news *wire.OutsideNews) {
 	if fresh.News.Txs = nil; !news.Whole {
 		told = slices.Concat(told, old.News.Txs)
 	}
-	added := false
 	for _, tx := range told {
-		if hash := tx.Inclusion.Hash; !listed[hash] && len(listed) < maxShared {
-			listed[hash], fresh.News.Txs, added = true, append(fresh.News.Txs, tx), added || n.open[hash] == nil
+		if !listed[tx.Inclusion.Hash] && len(fresh.News.Txs) < maxShared && (tx.For == "" || l.owns(tx.For)) {
+			fresh.News.Txs = append(fresh.News.Txs, tx)
 		}
+		listed[tx.Inclusion.Hash] = true
 	}
 	for _, hash := range old.Adopted {
 		if listed[hash] {
@@ -92,18 +120,38 @@ func (l *Ledger) hearNeighbour(news *wire.OutsideNews) {
 	before := n.open
 	n.byShard[news.Shard], n.unsaved = fresh, true
 	n.index()
-	for hash := range before {
-		l.outsideResolved = l.outsideResolved || n.open[hash] == nil
+	for _, tx := range fresh.News.Txs { // An operator has said so, in a history that this shard has lost.
+		if tx.For != "" && n.open[tx.Inclusion.Hash] != nil {
+			l.adopt(wire.Adopt{Key: tx.For, Hash: tx.Inclusion.Hash, OtherCall: true, AnyRevision: true, Indexed: true}, RestraintsBy, nil)
+		}
 	}
-	if added && !l.Recovering() { // A recovery holds every order.
-		l.holdSuspects(l.residents(func(o *order.Order) bool { return firstOf(n.making(o.Spec)) != nil }))
+	changed := !slices.Equal(old.News.Untold, news.Untold)
+	l.outsideResolved = l.outsideResolved || changed || hasMore(before, n.open)
+	if (changed || hasMore(n.open, before)) && !l.Recovering() { // A recovery holds every order.
+		l.holdSuspects(l.residents(func(o *order.Order) bool { return n.suspect(o.Spec) }))
 	}
 }
 
+// hasMore reports whether a set has a transaction that another lacks.
+func hasMore(set, other map[common.Hash]*wire.SharedTx) bool {
+	for hash := range set {
+		if other[hash] == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// suspect reports whether another shard's transaction may have made a spec's call. Any may have, where they are too many to tell.
+func (n *neighbours) suspect(spec *order.Spec) bool {
+	return slices.Contains(n.untold, spec.ChainID) || firstOf(n.making(spec)) != nil
+}
+
 func (n *neighbours) index() {
-	n.open, n.calls = map[common.Hash]*wire.SharedTx{}, map[uint64]*callIndex{}
+	n.open, n.calls, n.untold = map[common.Hash]*wire.SharedTx{}, map[uint64]*callIndex{}, nil
 	for _, shard := range slices.Sorted(maps.Keys(n.byShard)) {
 		known := n.byShard[shard]
+		n.untold = append(n.untold, known.News.Untold...)
 		for i := range known.News.Txs {
 			n.open[known.News.Txs[i].Inclusion.Hash] = &known.News.Txs[i]
 		}
@@ -163,10 +211,13 @@ func (l *Ledger) dropAdopted(slot order.Slot, hash common.Hash) (elsewhere bool)
 }
 
 // dropAdoptedElsewhere takes the word that keys of other shards have adopted some transactions.
-func (l *Ledger) dropAdoptedElsewhere(hashes []common.Hash) {
-	for _, hash := range hashes {
-		if tx := l.findOutside(hash); tx != nil && l.version >= 5 {
-			l.dropAdopted(tx.Slot, hash)
+func (l *Ledger) dropAdoptedElsewhere(adoptions []wire.Adopt) {
+	for _, a := range adoptions {
+		if tx := l.findOutside(a.Hash); tx != nil && l.version >= 5 {
+			n, given := &l.neighbours, l.shared(tx)
+			given.For = a.Key
+			n.given.Txs, n.unsaved = append(n.given.Txs[max(len(n.given.Txs)+1-maxGiven, 0):], given), true
+			l.dropAdopted(tx.Slot, a.Hash)
 		}
 	}
 }
@@ -196,7 +247,7 @@ func (cp *Checkpoint) takeNeighbours(n *neighbours) {
 	if !n.unsaved {
 		return
 	}
-	var value []byte
+	value := encode(nil, &n.given)
 	for _, shard := range slices.Sorted(maps.Keys(n.byShard)) {
 		value = encode(value, n.byShard[shard])
 	}
@@ -206,7 +257,11 @@ func (cp *Checkpoint) takeNeighbours(n *neighbours) {
 
 func (n *neighbours) load(disk Disk) {
 	n.byShard = map[int]*neighbour{}
-	for value := disk.Get(neighboursKey); len(value) > 0; {
+	value := disk.Get(neighboursKey)
+	if value != nil {
+		value = mustDecode(value, &n.given)
+	}
+	for len(value) > 0 {
 		known := new(neighbour)
 		value = mustDecode(value, known)
 		n.byShard[known.News.Shard] = known

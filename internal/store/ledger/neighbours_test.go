@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -82,7 +83,7 @@ func TestAKeyAdoptsAnotherShardsTransaction(t *testing.T) {
 		r.hear(other.news())
 		r.adopt(twin, hash, "unknown")
 		r.expect(twin, order.Queued, "")
-		if other.step(wire.Recover{AdoptedElsewhere: []common.Hash{hash}}); len(other.Outside(1)) > 0 {
+		if other.step(wire.Recover{AdoptedElsewhere: []wire.Adopt{{Key: stop.Key, Hash: hash}}}); len(other.Outside(1)) > 0 {
 			r.Error("its own shard still lists it")
 		}
 	})
@@ -116,5 +117,70 @@ func TestOpenBug105ACallFromTheAddressOfAShardThatIsDownHoldsItsOrder(t *testing
 		r.submit(stop, wire.Saved)
 		r.mine(outsideTx(order.LaneID{ChainID: 1, Signer: common.Address{0xa, 1}}, 0, stop.Call))
 		r.journal(r.write(laneB, stop.Key, order.Original), ledger.ErrOrder)
+	})
+}
+
+func TestEveryCallOfAnotherShardsAddressHoldsItsOrderHoweverMany(t *testing.T) {
+	for count, othersWait := range map[int]bool{200: false, 5000: true} {
+		runBeside(t, func(r, other *rig, tag string) {
+			var receipts []wire.Receipt
+			var hashes []common.Hash
+			for i := range count {
+				receipt := outsideTx(laneA, order.Nonce(i), spec(fmt.Sprint(tag, i)).Call)
+				receipt.Hash[3] = byte(i >> 8)
+				receipts, hashes = append(receipts, receipt), append(hashes, receipt.Hash)
+			}
+			oldest := spec(fmt.Sprint(tag, 0))
+			r.submit(oldest, wire.Saved)
+			other.mine(receipts[0])
+			other.mine(receipts[1:]...)
+			r.hear(other.news())
+			r.expect(oldest.Key, order.Waiting, "")
+			if r.submit(spec(tag+"sound"), wire.Saved); (r.Order(tag+"sound").Hold != 0) != othersWait {
+				r.Errorf("beside %d transactions another order is %+v", count, r.Order(tag+"sound"))
+			}
+			other.finalize()
+			other.step(wire.Recover{Dismiss: hashes[1:]})
+			r.hear(other.news())
+			r.expect(oldest.Key, order.Waiting, "")
+			r.expect(tag+"sound", order.Queued, "")
+		})
+	}
+}
+
+func TestAShardThatLosesAnAdoptionIsToldOfItAgain(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		kept, lost := spec(tag+"kept"), spec(tag+"lost")
+		r.submit(kept, wire.Saved)
+		given := []wire.Adopt{{Key: kept.Key, Hash: other.ranOutside(kept)}, {Key: lost.Key, Hash: other.ranOutside(lost)}}
+		other.finalize()
+		other.step(wire.Recover{AdoptedElsewhere: given})
+		r.restore()
+		r.hear(other.news())
+		for _, s := range []*order.Spec{kept, lost} {
+			r.submit(s, wire.AlreadySaved)
+			r.expect(s.Key, order.Confirmed, "")
+		}
+	})
+}
+
+func TestARevisionOutlastsAHoldThatOutlastsTheRecovery(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		stop := spec(tag+"stop", func(s *order.Spec) { s.ExpiresAt = r.now.Add(time.Minute) })
+		revised := spec(stop.Key, revisedOnce, func(s *order.Spec) { s.ExpiresAt = r.now.Add(24 * time.Hour) })
+		r.submit(stop, wire.Saved)
+		r.restore()
+		hash := other.ranOutside(stop)
+		r.hear(other.news())
+		r.submit(revised, wire.Recovering)
+		r.fence()
+		r.endRecovery("")
+		r.pass(time.Hour)
+		other.finalize()
+		other.step(wire.Recover{Dismiss: []common.Hash{hash}})
+		r.hear(other.news())
+		if r.submit(revised, wire.Saved); r.Recovery(nil).Replayed != 0 {
+			r.Error("its claim is kept")
+		}
 	})
 }

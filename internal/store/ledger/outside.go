@@ -25,6 +25,8 @@ type following struct {
 	calls          callIndex
 	// undone are those of outside that are in no block.
 	undone map[common.Hash]*Outside
+	// outsideChanges counts those of this process.
+	outsideChanges uint64
 	// unsavedOutside are the hashes that have entered or left outside since the last checkpoint.
 	unsavedOutside map[common.Hash]struct{}
 }
@@ -108,6 +110,7 @@ func (c *chain) setOutside(hash common.Hash, tx *Outside) {
 		c.unsavedOutside = map[common.Hash]struct{}{}
 	}
 	c.unsavedOutside[hash] = struct{}{}
+	c.outsideChanges++
 	if old := c.outside[hash]; old != nil {
 		c.calls.remove(old)
 		delete(c.outside, hash)

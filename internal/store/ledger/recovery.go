@@ -173,7 +173,7 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 			}
 		}
 	}
-	if l.sweeping(endingDoubt) {
+	if l.sweeping(endingDoubt) || !r.Active && l.version >= 5 {
 		r.dropClaims()
 	}
 	unfinished := r.recoveryRecord

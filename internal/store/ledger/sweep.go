@@ -59,7 +59,7 @@ func (l *Ledger) runSweeps() {
 			}
 		}
 		if s.Kind == endingDoubt {
-			r.dropClaims()
+			l.dropSettledClaims()
 		}
 		r.Sweeps = r.Sweeps[1:]
 	}
