@@ -11,17 +11,28 @@ An urgent order now remembers the lanes that could not pay for it, and ranks the
 On real processes, with 12 s blocks, the order beside the poor lane was signed after 8 s, where it had been unsigned after 120 s. In the control it was signed at once. It then waits behind its lane's slower orders.
 Beside a refused key, five urgent orders waited 2.2 s at most, and in the control 16 ms. Until the lane shows `slow_checks` it still gets them, and their last check blames `max_check_age`.
 
-## Open
+## Fixed: a flood lifted the base fee past the ceiling
 
-- A flood can lift the base fee past the ceiling, and urgent orders then wait until it falls. The brake applies only once the leader has seen an urgent order, and never to the quarter of the target that is always Kestrel's.
-  `TestOpenBug56AFloodLeavesRoomUnderTheCeiling` shows it. The attempts are below.
-- [Limits in a cascade](limits-in-a-cascade.md) tells of a shunned urgent call that blocks its lane, and other sweeps of urgent orders that wait where a pool keeps fewer than the window. Those seeds were not run again, and have no test of their own.
+The brake applied only once the leader had seen an urgent order, and never to the quarter of the target that is always Kestrel's.
 
-Two rules were tried in that test's market, after one urgent order. Each cut the quarter to what others leave of the target, once the fee passed seven eighths of the ceiling. Neither was kept.
+Two rules were first tried in a market where others use the whole target, after one urgent order. Each cut the quarter to what others leave of the target, once the fee passed seven eighths of the ceiling. Neither was kept.
 
 | The cut applies | Result |
 |---|---|
 | While our own gas accounts for some of the fee | The fee still passed the ceiling, at block 49. |
 | Always | After 100 blocks the fee was at 93% of the ceiling, and still creeping up. Normal orders went at one a block, as they would whenever others hold the fee there. That swaps one stall for another. |
 
-A higher ceiling for urgent orders would need neither rule. It changes the signers' policy, and was not tried.
+The second was turned down too soon. Where others use the whole target, any gas of ours lifts the fee for good, so normal orders stall either at the ceiling or just under it. Only the latter lets urgent ones go.
+It crept because a spent budget still let one order through, and lent a quarter to newcomers.
+
+Now normal and low orders get at most what others left of the last block's target, plus a third of the gas that would lift the fee to 96% of the ceiling. Near there nothing is lent. An order that would miss its deadline still goes.
+`TestAFloodLeavesRoomUnderTheCeiling` fails without the fix, and `TestNearTheCeilingOrdersStillGetWhatOthersLeaveOfTheTarget` guards the other side.
+On real processes a flood of 4,800 orders took the fee to 0.96 of the ceiling, where it had reached 1.10.
+
+**Cost.** While others hold the fee in the last 4% under the ceiling and use the whole target, normal orders wait although they could pay. The rule does not apply on Arbitrum, whose fee follows no single block.
+
+## Open
+
+An urgent order that is signed behind one that miners shun waits until that nonce is cleared, as `TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun` shows. It cannot move to another lane without a second nonce for its key.
+Giving each urgent order a lane of its own was not tried, and would fail once there are more of them than lanes.
+[Limits in a cascade](limits-in-a-cascade.md) also tells of urgent orders that wait where a pool keeps fewer than the window. Those seeds were not run again, and have no test of their own.

@@ -20,6 +20,8 @@ const (
 	debtLifetime = time.Hour
 	// liftsTo is the part of the ceiling to which the budget lifts the base fee. The rest is for urgent orders, which it would otherwise lock out.
 	liftsTo = 0.875
+	// stopsAt is the part past which even our own share is only what others leave of the target.
+	stopsAt = 0.96
 	// A signed order may wait so many blocks, or so long if that is more, through no fault of its own.
 	foresightBlocks, foresight = 3, 3 * time.Second
 )
@@ -116,7 +118,16 @@ func (m *market) budget(p order.Priority) float64 {
 	if m.Gas == 0 {
 		budget = max(budget, m.level())
 	}
-	return min(max(budget, ownShare*m.Target), m.Limit)
+	return min(max(budget, ownShare*m.Target), m.Limit, max(m.leeway(p), 1))
+}
+
+// leeway is the gas that a priority may put in the next block, and still leave room under the ceiling for urgent orders. Past the
+// ceiling it would get none either. It takes a third of the way there, since a block may be on its way that has not been seen.
+func (m *market) leeway(p order.Priority) float64 {
+	if p == order.Urgent || m.ceiling == 0 || m.BaseFee == 0 || m.idle || m.firstCome() {
+		return math.Inf(1)
+	}
+	return max(m.Target-m.othersGas(), 0) + m.gasUntil(stopsAt*float64(m.ceiling))/3
 }
 
 // level is the gas that we can go on using without moving the fee, or our share if that is more.

@@ -3,13 +3,11 @@ package schedule
 import (
 	"testing"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestOpenBug56AFloodLeavesRoomUnderTheCeiling(t *testing.T) {
-	knownbug.Expect(t, 56)
+func TestAFloodLeavesRoomUnderTheCeiling(t *testing.T) {
 	r := newRig(16)
 	r.queue.Ceiling = 4 * baseFee
 	r.flood("flood", 10_000, order.Spec{})
@@ -20,5 +18,20 @@ func TestOpenBug56AFloodLeavesRoomUnderTheCeiling(t *testing.T) {
 		if r.queue.market.BaseFee > r.queue.Ceiling {
 			t.Fatalf("our own gas has lifted the base fee past the ceiling by block %d, so no urgent order can be sent", r.state.Cursor.Number)
 		}
+	}
+}
+
+func TestNearTheCeilingOrdersStillGetWhatOthersLeaveOfTheTarget(t *testing.T) {
+	r := newRig(16)
+	r.queue.Ceiling = baseFee + baseFee/50
+	r.flood("flood", 1000, order.Spec{})
+	r.sign()
+	r.block(wire.Load{BaseFee: baseFee, GasUsed: blockGas / 2})
+	r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
+	if signed := r.sign(); len(signed) != 1 {
+		t.Fatalf("%d are signed while others use the whole target", len(signed))
+	}
+	if r.block(wire.Load{BaseFee: baseFee, GasUsed: blockGas / 4}); len(r.sign()) < 25 {
+		t.Fatal("they still wait once others use half")
 	}
 }
