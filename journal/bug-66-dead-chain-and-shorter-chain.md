@@ -1,12 +1,31 @@
-# Bug 66 (open): one dead chain after a restart, and a reorg to a shorter chain
+# Bug 66: one dead chain after a restart, and a reorg to a shorter chain (partly open)
 
-**Found** in earlier work. The manual admits both. No fix was built, for lack of time.
+**Found** in earlier work.
 
-**After every store restarts, a chain that is down stops signing on all others,** until it returns or an operator pauses it. An urgent warning says so.
-The wait is deliberate: that chain may hold the only sign that the disks went back in time. A signer's word cannot replace it, since its file may have gone back too.
-An executor that ran through the restart could vouch, but none does in a power cut, which is the usual case.
-`TestOpenBug66ADeadChainStopsNoOtherAfterEveryStoreRestarts` shows it.
+## Fixed: a reorg to a shorter chain
 
-**After a reorg to a shorter chain, undone orders show as `included`** until the chain regains its height. No order ends wrongly, since those blocks never become final.
-The follower takes a head below the store's cursor for an endpoint that lags. It would have to report one that two endpoints agree on, and whose hash differs from the store's.
-`TestOpenBug66AReorgToAShorterChainUndoesAnInclusion` shows it.
+Undone orders showed as `included` until the chain regained its height. The follower took a head below the store's cursor for endpoints that lag.
+
+It now shows the ledger that block once a second, if the endpoints agree on it and it is past the final one (`follow/shorter.go`). The same hash changes nothing, and another is a reorg like any other.
+That alone did not pass the test. An executor forgot a higher block only for a lower one with a later timestamp, so it had no head at all. It now also forgets it once every endpoint has gone to a new, lower block that replaces one that it had seen.
+
+`TestAReorgToAShorterChainUndoesAnInclusion` fails without the fix. On real processes, with anvil rolled back by eight blocks, the order went back to `sent` and later confirmed. The build before left it `included`.
+
+A chain that is only cut back, with no new block, looks just like lag, and is followed from its first new block. The cost is one read a second while a follower's endpoints are behind.
+
+## Fixed: a dead chain after the stores alone restart
+
+After every store restarted, a chain that was down stopped signing on all others, since it might hold the only sign that the disks had gone back in time.
+
+The others now go on if every configured executor and signer remembers a commit from before the restart, and the ledger has them all. An executor keeps that only in memory, so it was not rolled back with the disks.
+The dead chain is still compared before it signs. A later leader of the same outage hears only newer commits, so it waits as before, and so does a cluster with a pool.
+
+`TestADeadChainStopsNoOtherAfterEveryStoreRestarts` fails without the fix. On real processes an order was signed beside a dead chain, where it had waited.
+`TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused` demanded the wait in that very case, so it now restarts the executors too.
+
+## Open: the same after a power cut
+
+If the executors restart too, all chains still wait, under an urgent warning, until the dead one returns or is paused. `TestOpenBug66ADeadChainStopsNoOtherAfterAPowerCut` shows it.
+
+No safe fix exists. Take a power cut, and a rollback of every disk whose lost history signed only on the dead chain. Every disk, every memory and every live chain is the same in both.
+Going on in the first is going on in the second, with lost cancellations undone. Only the dead chain or an operator can tell them apart.

@@ -288,7 +288,7 @@ func (s *Set) retracted(e *Endpoint, now time.Time) bool {
 	if now.Sub(top.seen) < max(4*s.profile.BlockTime, time.Second) {
 		return false
 	}
-	return slices.ContainsFunc(s.all, func(w *Endpoint) bool {
+	return s.allLeft(top) || slices.ContainsFunc(s.all, func(w *Endpoint) bool {
 		if !w.counts() || w.last.Number >= top.Number {
 			return false
 		}
@@ -296,4 +296,14 @@ func (s *Set) retracted(e *Endpoint, now time.Time) bool {
 		absurd := top.Number-w.last.Number > absurdLead && (s.profile.EmptyBlocks || w == e)
 		return absurd || w.last.Time > top.Time
 	})
+}
+
+// allLeft reports whether every endpoint that counts has gone from a block to a lower one, which is new and has replaced another.
+// A shorter branch need not have later timestamps.
+func (s *Set) allLeft(top *sighting) bool {
+	stays := func(w *Endpoint) bool {
+		replaced := func(old sighting) bool { return old.Number == w.last.Number && old.Hash != w.last.Hash }
+		return w.counts() && (w.last.Number >= top.Number || !w.last.seen.After(top.seen) || !slices.ContainsFunc(s.recent, replaced))
+	}
+	return slices.ContainsFunc(s.all, (*Endpoint).counts) && !slices.ContainsFunc(s.all, stays)
 }

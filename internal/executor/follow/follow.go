@@ -118,7 +118,7 @@ func (f *Follower) FinalError() error { return f.finality.err }
 func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	cursor := f.state.Chain.Cursor
 	if head.Number < cursor.Number {
-		return false // These endpoints are behind those of the last follower.
+		return f.mayBeShorter(head, now)
 	}
 	if f.waiting && head.BlockRef == f.observed && now-f.observedAt < f.profile.BlockTime {
 		if gathered := len(f.skippable(head)); gathered > 0 && f.mayGather(gathered+1) {
@@ -133,6 +133,9 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 
 // Observe reads the chain up to head, or part of the way.
 func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Duration) (*wire.Observation, error) {
+	if head.Number < f.state.Chain.Cursor.Number {
+		return f.observeShorter(ctx, head, now)
+	}
 	headers := f.worthSkipping(head)
 	if len(headers) > 0 {
 		head = headers[len(headers)-1]
@@ -249,7 +252,7 @@ func (f *Follower) nextBlocks(ctx context.Context, source Source, head chain.Hea
 		if blocks, err = source.ConfirmBlocks(ctx, head.Number, 1, f.signers); err == nil {
 			blocks[0].Receipts = nil // No lane has started.
 		}
-	case f.state.Confirm:
+	case f.state.Confirm || head.Number < f.state.Chain.Cursor.Number:
 		if blocks, err = source.ConfirmBlocks(ctx, from, 1, f.signers); err != nil {
 			return nil, fmt.Errorf("%w: %w", errUnconfirmed, err)
 		}

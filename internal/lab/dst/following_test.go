@@ -87,6 +87,7 @@ func TestAfterATotalRestartEveryChainWaitsForEachThatIsNotPaused(t *testing.T) {
 		dead := w.chains[1]
 		w.cutOff(dead)
 		w.restartStores()
+		w.restartExecutors()
 		spec := w.submitPlain(c, 1)[0]
 		w.run(5 * time.Second)
 		w.leader().kill() // The next leader must know of the restart too.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -159,11 +160,11 @@ func (l *Leader) reviewRestart(c *chainState) {
 }
 
 // reviewComparisons lets chains sign. After every store has restarted, any chain may hold the only
-// sign that the journal has lost data, so all wait for each that an operator has not paused.
+// sign that the journal has lost data, so all wait for each that an operator has not paused, unless the witnesses vouch for it.
 func (l *Leader) reviewComparisons() {
 	var awaited []wire.Warning
 	for _, c := range l.chains {
-		if l.ledger.Restarted(c.state.ID) && c.state.Mode != order.Paused && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
+		if l.ledger.Restarted(c.state.ID) && c.state.Mode != order.Paused && !l.vouchedFor(c) && slices.ContainsFunc(c.lanes, func(ln *laneState) bool { return ln.configured }) {
 			awaited = append(awaited, wire.Warning{
 				Kind: wire.ChainNotCompared, ChainID: c.state.ID,
 				Detail: fmt.Sprintf("Every store has restarted, and no chain signs until chain %d has been compared with the journal.", c.state.ID),
@@ -177,6 +178,22 @@ func (l *Leader) reviewComparisons() {
 		awaited = nil
 	}
 	l.warnings.Set("comparisons", awaited...)
+}
+
+// vouchedFor reports whether every executor and signer remembers a commit from before the stores restarted, and the ledger has them all.
+// An executor forgets as it stops, so they have all run throughout. The chain itself is still compared before it signs.
+func (l *Leader) vouchedFor(c *chainState) bool {
+	panel := l.cfg.Witnesses
+	if panel == nil || len(panel.Expected) == 0 || !l.witnessesAgree() || l.ledger.Recovering() {
+		return false
+	}
+	attestations, _ := panel.Attestations()
+	return !slices.ContainsFunc(panel.Expected, func(name string) bool {
+		return !slices.ContainsFunc(attestations, func(a witness.Attestation) bool {
+			seen := &a.Commit
+			return a.Name == name && seen.Index != 0 && seen.Generation == l.ledger.Generation() && !l.lacks(seen) && l.ledger.RestartedAfter(c.state.ID, seen.Term)
+		})
+	})
 }
 
 func (c *chainState) noteUnreadable(seen *wire.Observation, now order.Time) {
