@@ -34,6 +34,9 @@ On real processes the release superseded the stop. This build refused the second
 
 **Cost.** One more record for each set that a confined token uses. A team that uses a name first gets the outsider's order refused, which its client is told. A set that a team joined before version 5 has no mark.
 
+An independent tester, a model, then showed that a confined token could revise a member that an unconfined one had put in such a set, and so supersede the outsider. Members were exempt from the rule.
+Now only their retries are. `TestAConfinedTokenRevisesNoMemberOfASetWithAKeyOutsideItsPrefix` failed first, and the tester's case and its control pass.
+
 ## A fault in the fix
 
 An independent tester, a model, found that the stricter rule for `oco` and `exclusive` ran before the key was looked up. After an upgrade, the retry of an order that had traded got 403, which says that nothing was saved.

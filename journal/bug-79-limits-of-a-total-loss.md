@@ -58,3 +58,8 @@ A fence that is mined and ends less than a window past the highest of those asks
 
 A cancellation is answered before a signer's file has it, and a power cut takes up to a second of that file. Following the chains commits all the time, so any rollback that goes further than that second is still noticed, and clients then replay.
 What is left takes a majority of stores that lose synced writes of just that second, while every executor restarts. Waiting for a signer's disk would close it, and nothing could then be cancelled while the signers are down.
+
+## Witnesses forgot how far the backup had reached
+
+An independent tester, a model, restarted the stores in turn while the backup was down. The new leader showed the witnesses a reach of zero, so a restore of a cut backup only gave a notice.
+A leader now shows the furthest that it or any witness knows. `TestAStoreThatHasNotHeardTheBackupLetsNoWitnessForgetItsReach` tests the new function, so it could not be run before it. The tester's case and its control pass.

@@ -18,16 +18,29 @@ func notaryOf(node *config.Node, shard int) witness.Notary {
 }
 
 func (s *store) newPanel() *witness.Panel {
-	panel := &witness.Panel{Nonce: rand.Uint64(), Sign: func(c *wire.Commit) {
-		c.BackedUp = s.saver.backup.Saved()
+	panel := &witness.Panel{Nonce: rand.Uint64()}
+	panel.Sign = func(c *wire.Commit) {
+		heard, _ := panel.Attestations()
+		c.BackedUp = backedUp(s.saver.backup.Saved(), heard)
 		notaryOf(s.node, s.shard).Sign(c)
-	}}
+	}
 	for _, id := range s.node.Cluster.Identities() {
 		if id.Role == pki.Executor || id.Role == pki.Signer {
 			panel.Expected = append(panel.Expected, id.Name)
 		}
 	}
 	return panel
+}
+
+// backedUp is the furthest that the backup is known to have reached. What witnesses are shown takes the place of what
+// they remembered, and a store that has restarted knows nothing until the backup next reports.
+func backedUp(reported wire.LogPlace, heard []witness.Attestation) wire.LogPlace {
+	for i := range heard {
+		if remembered := heard[i].Commit.BackedUp; reported.Before(remembered) {
+			reported = remembered
+		}
+	}
+	return reported
 }
 
 // hear takes a witness's attestation. It waits for the lock, so a leader has judged it before the

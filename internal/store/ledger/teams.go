@@ -22,7 +22,7 @@ func (l *Ledger) saveApart(saved *order.Order, s Submission) wire.Result {
 	}
 	mark, member := teamMark(s.Spec), saved != nil && saved.Spec.OCO == s.Spec.OCO
 	marked := l.group(mark).Won
-	if !member && (s.ByTeam && !marked && l.hasOutsider(ocoGroup(s.Spec)) || !s.ByTeam && marked) {
+	if s.ByTeam && !marked && l.hasOutsider(ocoGroup(s.Spec)) || !s.ByTeam && !member && marked {
 		allowed := s.Refusal != wire.Forbidden
 		s.Refusal, s.Confined = wire.Forbidden, s.ByTeam
 		result := l.save(saved, s)

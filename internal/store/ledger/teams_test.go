@@ -50,3 +50,16 @@ func TestAnAdoptedKeyOfAConfinedTokenEndsNoOrderOutsideItsPrefix(t *testing.T) {
 		}
 	})
 }
+
+func TestAConfinedTokenRevisesNoMemberOfASetWithAKeyOutsideItsPrefix(t *testing.T) {
+	run(t, func(r *rig) {
+		r.submit(spec("risk{t}stop", oco), wire.Saved)
+		r.submit(spec("{t}stop", oco), wire.Saved)
+		results := r.do(ledger.Op{Submit: []ledger.Submission{
+			{Spec: spec("{t}stop", oco), ByTeam: true}, {Spec: spec("{t}stop", oco, revisedOnce), ByTeam: true},
+		}}).Results
+		if results[0].Status != wire.AlreadySaved || results[1].Status != wire.SetTaken {
+			r.Errorf("a retry got %d, and a revision %d", results[0].Status, results[1].Status)
+		}
+	})
+}
