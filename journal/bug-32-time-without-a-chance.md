@@ -67,6 +67,17 @@ The call and the probe each go alone, since a gateway may refuse a whole request
 **Cost.** An outage of sends alone that lasts 2 s costs each busy lane one no-op. Before version 5 the ledger takes no probe, so a refused call waits for its expiry until `kestrel upgrade` has run.
 **My first version** also signed a probe when the whole link was cut, which `TestATakeoverChecksAgainBeforeItResends` noticed. The 2 s now count only while reads are answered.
 
+**An independent tester, a model, broke it in three ways** on real processes. Each new test failed first.
+
+| Find | Cause | Now | On real processes |
+|---|---|---|---|
+| Nodes that check the nonce and cannot forward cost 4 of 4 first calls | "Nonce too high" counted as taken. I had assumed that only a sequencer says it. | It counts once another lane's later transaction is mined. `TestANonceGapShowsNothingUntilAnotherLaneIsMined` | None lost |
+| With 1% of sends getting through, 5 of 180 were lost | A probe that slipped in was "already known" for ever. | A pool must take three new attempts in a row. A case of `TestAnOutageOfSendsCostsOneProbeAndNoCall` | None of 60 lost, with 2% |
+| An outage cost 23 probes on 4 lanes | Each new holder signed orders behind the probe. | It takes none while the call ahead of a probe is unsent. `TestANewHolderSignsNothingBehindAProbeWhileItsCallIsUnsent` | 4 probes |
+
+A refused call now takes 32 s to clear, where it took 30. Nodes that check nonces and also pass on a rare send can still, by luck, cost a call, since one mined transaction is all that the lane asks for.
+`TestOpenBug32OneLuckySendOfAnotherLaneCostsNoCall` is expected to fail.
+
 ## A contract that endpoints refuse to read
 
 Where they refused the only contract that signed orders had called, the lane took that for an outage. If every lane was stuck so, no other call was ever signed, and orders for other contracts waited for good.

@@ -41,9 +41,13 @@ A call whose check merely fails before its turn is not cleared with them, since 
 `TestALineOfBarredCallsIsClearedTogether` failed first in 8 of 12 cases, as did `TestOneRefusalBarsEveryCallOfThatFunction` and `TestSoundCallsInALineOfBarredOnesRun`.
 On real processes, 120 unreadable calls took 33 s, and 120 forbidden ones 26 s. With one shunned call, the other 119 confirmed.
 
+**My first version lost sound calls.** An independent tester, a model, made one read in ten slow, and 7 of 60 pooled calls behind an unreadable one were given up: two checks that timed out had shut them.
+That now takes four in a row, and two more for each of the last 16 controls that failed. My first mending still barred a later call after two, and lost one on 6 of 400 seeds of `TestChecksThatFailByChanceClearNoSoundCall`.
+The original lost one on 2, and the present rule on none. The test keeps those seeds. Two runs of the tester's case lost none.
+
 **Cost.** Sound calls behind a shut one pay twice the market's tip. A shut call behind it is given up although a pool may hold it, and miners might have taken it.
 
-**Still open:** a line of calls whose checks each run out of time. A lane makes one check at a time, and needs two of each call alone, so 60 s clear about 22.
+**Still open:** a line of calls whose checks each run out of time. A lane makes one check at a time, and needs several of each call alone, so 60 s clear about 22.
 Checks side by side would mend it, but they would slow the endpoint by which the lane tells an outage, and I did not build that. `TestOpenBug33ALineOfCallsWhoseChecksAllTimeOutIsClearedTogether` is expected to fail.
 
 **Two tests are still looser than they need be,** as the same tester found. `timeGaps` restarts the clock for any `unincludable` no-op while miners shun, without asking whether that call was the shunned one.

@@ -21,4 +21,7 @@ It cannot be the default, since a client that places the failed stop again would
 |---|---|
 | A precondition or simulation that fails for over 5 s | `TestOpenBug41ASignedStopOutlastsAFalsePrecondition` |
 | A fee past its `max_fee` for 25 s | `TestOpenBug41ASignedStopOutlastsAFeePastItsLimit` |
-| A revert on chain, as on a price that has aged. Even `rearm` gives no successor, since the manual calls a new key safe after `reverted`. It would need a new option, which I did not try. | `TestOpenBug41AStopThatRevertsOnChainIsTriedAgain` |
+| A revert on chain, as on a price that has aged. Even `rearm` gives no successor, since the manual calls a new key safe after `reverted`. A client that follows it would trade twice beside a successor, so this needs a new option, which I did not try. | `TestOpenBug41AStopThatRevertsOnChainIsTriedAgain` |
+
+No length of wait mends the first two. A trouble may outlast the 60 s, and until then the lane cannot tell it from one that is about to end. A longer grace also leaves a pooled copy minable on a false precondition for longer.
+One design could mend them: once the no-op is final, return the same key to rest and show no failure, so that no client places it again. That gives a key a second nonce, which the ledger, the recovery, the API and every judge rule out. **It has not been tried.**

@@ -30,3 +30,6 @@ On real processes, with nodes that refuse strangers in unknown words, a call at 
 
 **Still open:** nodes that refuse the call in unknown words, and also any transaction whose nonce is ahead. Every answer that the lane can get without ending the order is then the same as in an outage of sends,
 and the only other transaction for that nonce is the order's own no-op. So a rule that clears this gives up sound calls in that outage. `TestOpenBug46ACallIsClearedWhereNodesRefuseItsProbeToo` is expected to fail.
+
+The same holds for a sequencer's "nonce too high", which a node in front of it can say too. It counts only once another lane is mined, so a lone lane now waits where the release cleared the call, and lost it in an outage.
+`TestOpenBug46ALoneLaneClearsACallThatASequencerRefuses` is expected to fail.

@@ -19,6 +19,17 @@ Each bump that followed the market gave the call a new turn, so no later order e
 `TestFullBlocksHideAnIgnoredCallOnlyForAWhile` failed first, with gaps that lasted its whole three minutes. In 60 markets of each case and chain of the sweep, no order got a no-op before or after.
 On Ethereum the median cost of C1 and C2 stayed at 1.04 and 0.97 times the ideal's. I did not run this part on real processes.
 
+With 12 s blocks that took 72 s: two blocks raised the doubt, three were the trial, and one mined the no-op. The doubt now comes early enough for the rest to fit, which there is after one block.
+The same test, with 60 s for those blocks too, failed first. So a first call that misses one full block pays five times the tip. In the sweep's markets on Ethereum no order got a no-op, no median cost moved, and the worst rose by 1%. I did not run this on real processes.
+
+## Seven slow recoveries
+
+Seven seeds took 61 to 128 s to settle at a40bbd0, and I traced each there. All end alike. A raised tip floor outlasts the healing, since it is only the market, and an order whose `max_fee` is under it is signed when the recovery ends.
+It offers its whole limit as its tip, blocks its lane for its 25 s, and gets a no-op. In six seeds that wait, or two of them, comes on top of the recovery's own time. In seed 9600640 successors by `rearm` each do it again, for four waits in a row.
+
+So the simulation's limit, that every order ends within 60 s of the healing, was passed by waits that are each allowed. None of these calls held its nonce for over 30 s, and the check of gaps did not fail. I changed nothing for it.
+Such an order ends as `unincludable` and not as `fee_limit`, since a block with room does not show what tip it wanted.
+
 ## A block that was taken for an outage
 
 A lane that bumped on a block before the store told of it had an unsent attempt when the news came, and did not count that block. With 12 s blocks a `max_fee` then held its lane past 60 s, on 6 of 41 seeds of one scenario.
@@ -29,10 +40,9 @@ All 41 now pass, and `TestABlockCountsAlthoughTheBumpThatItCausedIsStillOnItsWay
 | Part | Why | Test, expected to fail |
 |---|---|---|
 | An idle chain with no free lane | With no block and no other sender, nothing tells a halt from an ignored call. Its own no-op would, but signing that ends the order. | `TestOpenBug47ALoneLaneClearsACallThatAnIdleChainIgnores` |
-| Full 12 s blocks take 72 s | Two blocks raise the doubt, three are the trial, and one mines the no-op. To save one, every call that missed a single full block would pay five times the tip. | `TestOpenBug47FullSlowBlocksHideNoCallPastThePromise` |
-| Recoveries of 61 to 128 s, on seven seeds | They fail at a40bbd0. At their limit, six had finished the recovery and had an ordinary call stuck, so two waits seem to add up. I did not trace them further. They pass now, but any change redraws a seed, so that shows nothing. | None: I have no case that repeats. |
 
-An idle chain with 12 s blocks is probed too slowly for the 60 s, by the rules' arithmetic. I did not run that.
+An idle chain with 12 s blocks is probed too slowly for the 60 s, as `TestOpenBug47AnotherLaneShowsInTimeThatAnIdleChainOfSlowBlocksIgnoresACall` shows. It is expected to fail.
+A missing block is noticed only after 24 s, and three probes' blocks and the no-op's take 48 s more. No preset is like that, and I tried nothing for it.
 
 **A test that a probe broke.** On a very busy machine, the cascade on anvil made no block for 17 s, and its audit found a transaction that belonged to no order. A pause of 20 s with one call open showed a probe to be such a transaction.
 That audit now accepts one if the journal has it as `fenced`, and it is an empty transfer to its own sender.

@@ -364,8 +364,11 @@ func (l *Lane) trackPooled() {
 	b.pooled = pooled
 }
 
-// unsent reports whether a slot has stayed out of the pool for too long.
+// unsent reports whether a slot has stayed out of the pool for too long. A probe shows a new holder that the first has.
 func (l *Lane) unsent() bool {
 	b := &l.broadcast
+	if first, probe := l.slots[l.state.Mined], l.lastProbe(); first != nil && probe != nil && first.Attempt.Kind != order.Noop && !first.Sent {
+		return true
+	}
 	return b.pooledAt != 0 && l.now-b.pooledAt > max(unsentPatience, 2*b.hedge.Delay(0))
 }

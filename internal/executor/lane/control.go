@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -17,6 +18,8 @@ type control struct {
 	// id is the read in flight, or zero, which began at began. workedAt is when the last to end began, if all of it was answered in time, and otherwise zero.
 	id              uint64
 	began, workedAt time.Duration
+	// misses has a bit for each of the latest that did not work.
+	misses uint16
 	// other is the call that it checks, for as long as that works. turn chooses the next.
 	other *order.Order
 	turn  int
@@ -24,6 +27,13 @@ type control struct {
 
 // maxControls is how many other calls take turns.
 const maxControls = 8
+
+// shutAfter returns how many checks in a row must single a call out before it is cleared with others, with no trial of its own.
+// The longer a line, the likelier that some call meets a run of bad luck, and the more so where controls fail too.
+func (c *control) shutAfter() int {
+	const least, perMiss = 3, 2
+	return least + perMiss*bits.OnesCount16(c.misses)
+}
 
 // noteUnread takes a recheck that gave no verdict on a call. alone means that no other call was in it.
 func (l *Lane) noteUnread(s *openSlot, answers []chain.Answer, alone bool) {
@@ -37,7 +47,13 @@ func (l *Lane) noteUnread(s *openSlot, answers []chain.Answer, alone bool) {
 		return
 	}
 	if s.unreadAt != 0 && c.workedAt >= s.unreadAt {
-		s.Shut, s.Barred = true, &order.Failure{Reason: order.Unincludable, Detail: "the endpoints give no agreed verdict on its check, and do on other calls"}
+		s.unreads++
+		// The first call of a gap has its whole trial in which to pass. Any other may be given up at once.
+		before := l.line.Previous()
+		onTrial := s.Order.Nonce == l.state.Mined && (before == nil || before.Newest().Kind != order.Noop)
+		if s.Shut = s.unreads >= c.shutAfter(); s.Shut || onTrial {
+			s.Barred = &order.Failure{Reason: order.Unincludable, Detail: "the endpoints give no agreed verdict on its check, and do on other calls"}
+		}
 	}
 	if s.unreadAt = l.now; c.id == 0 && l.head.BlockRef != (order.BlockRef{}) { // The head may have ceased to be current meanwhile.
 		c.begin(l, s)
@@ -50,7 +66,7 @@ func (l *Lane) noteVerdict(s *openSlot, result *check.Result) {
 	case result.Passed && !l.mayRestOn(result), result.Failure.Reason != order.Undecided && s.failures.Strength == evidence.Unconfirmed:
 		l.noteUnread(s, nil, true)
 	case result.Passed || result.Failure.Reason != order.Undecided:
-		s.unreadAt = 0
+		s.unreadAt, s.unreads = 0, 0
 	}
 }
 
@@ -86,5 +102,8 @@ func (c *control) answered(l *Lane, answers []chain.Answer) {
 	// Endpoints that only just make the time would miss it for any call now and then.
 	if c.id, c.workedAt = 0, 0; !unknown && l.now-c.began < l.cfg.MaxCheckAge/2 {
 		c.workedAt = c.began
+	}
+	if c.misses <<= 1; c.workedAt == 0 {
+		c.misses++
 	}
 }

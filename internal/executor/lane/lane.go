@@ -130,6 +130,8 @@ type openSlot struct {
 	singledOut int
 	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
 	unreadAt time.Duration
+	// unreads counts those since its last verdict beside which another call's worked.
+	unreads int
 	// checkedAt is when this holder began the last check, if the order passed it, or zero. checkedOn is the block of such a check by any holder.
 	checkedAt time.Duration
 	checkedOn order.BlockRef

@@ -45,6 +45,8 @@ type rig struct {
 	// stores, unless nil, keeps the lane's count.
 	stores       *wire.Stall
 	forbidsBumps bool
+	// slowQuery, unless nil, picks queries that keep their read from being answered in time.
+	slowQuery func(chain.Query) bool
 	// confirms has cross-checks answered.
 	confirms bool
 	// refuses, unless nil, picks the transactions that get no known answer, whatever node says. wholeSends then leaves none of their send answered.
@@ -184,6 +186,19 @@ func (r *rig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 		if r.alter != nil {
 			r.alter(&q, &answers[i])
 		}
+	}
+	if r.slowQuery != nil && slices.ContainsFunc(queries, r.slowQuery) {
+		var await func()
+		until := r.clock + r.cfg.MaxCheckAge
+		await = func() {
+			if r.clock < until {
+				r.replies = append(r.replies, await)
+			} else {
+				r.Answered(id, make([]chain.Answer, len(queries)), r.clock)
+			}
+		}
+		await()
+		return
 	}
 	r.replies = append(r.replies, func() {
 		if slow {

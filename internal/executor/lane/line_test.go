@@ -2,6 +2,7 @@ package lane
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -106,5 +107,20 @@ func TestACallThatWaitsForAnotherIsNotClearedWithBarredOnes(t *testing.T) {
 	r.mines = func(o *order.Order) bool { return o.Nonce > 0 || onlyNoops(o) && r.clock > time.Hour+35*time.Second }
 	if r.clears(t); r.hasNoop(1) || r.hasNoop(2) {
 		t.Errorf("they have %d and %d attempts", len(r.orders[1].Attempts), len(r.orders[2].Attempts))
+	}
+}
+
+func TestChecksThatFailByChanceClearNoSoundCall(t *testing.T) {
+	for _, seed := range []uint64{14, 32, 62, 76, 168, 365, 393} { // Each has runs of bad luck at the worst time.
+		r, chance := lineOfOwnCalls(simulatedID, 60), rand.New(rand.NewPCG(seed, 0))
+		for _, o := range r.orders[1:] {
+			o.Spec.Call.To = common.Address{2}
+		}
+		r.alter = spoil("busy", func(q *chain.Query) bool { return q.Call.To == ownContract })
+		r.slowQuery = func(q chain.Query) bool { return ofOrders(&q) && chance.IntN(5) == 0 }
+		r.mines = func(o *order.Order) bool { return o.Nonce > 0 || onlyNoops(o) }
+		if r.run(2 * time.Minute); len(r.whys) != 1 || !r.hasNoop(0) {
+			t.Errorf("seed %d: the no-ops are %v", seed, r.whys)
+		}
 	}
 }

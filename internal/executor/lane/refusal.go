@@ -2,7 +2,10 @@ package lane
 
 import (
 	"cmp"
+	"slices"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -21,6 +24,11 @@ const (
 	hangsAfter = 2 * time.Second
 	// ignoredAfter is how many comparisons in a row must single a call out.
 	ignoredAfter = 2
+	// A pool says "already known" of a probe that slipped in once. So it must take freshTaken attempts in a row, each at once.
+	// Only the first mostRenewed attempts may be spent on that.
+	freshTaken, mostRenewed = 3, 12
+	// witnessAfter is how long a call is refused before a free lane is asked to show that nodes pass anything on.
+	witnessAfter = 5 * time.Second
 )
 
 // pairing is what one send of a comparison carries. They take turns.
@@ -42,6 +50,43 @@ type comparison struct {
 	// alone is the call that last went by itself.
 	alone  sentTx
 	nextAt time.Duration
+	// tried is the probe's attempt that last went by itself, and fresh counts those in a row that were then taken.
+	tried common.Hash
+	fresh int
+	// gapOn, unless zero, is the first block after nodes began to say that the probe's nonce is ahead.
+	gapOn uint64
+}
+
+// passedOn takes an answer for the probe, and reports whether it shows that nodes pass this lane's transactions on.
+func (l *Lane) passedOn(probe sentTx, class chain.Class) bool {
+	c := &l.comparison
+	if c.turn == probeAlone && class != chain.Acknowledged {
+		c.tried, c.fresh = probe.offered.Hash, 0
+	} else if c.turn == probeAlone && c.tried != probe.offered.Hash {
+		c.tried, c.fresh = probe.offered.Hash, c.fresh+1
+	}
+	switch {
+	case class == chain.NonceGap: // A node may say that by itself.
+		c.gapOn = cmp.Or(c.gapOn, l.head.Number+1)
+		return l.witnessed()
+	case class != chain.Acknowledged:
+		return false
+	case !l.cfg.Profile.Replacement || c.fresh >= freshTaken:
+		return true
+	}
+	if probe.Attempt == probe.offered && c.tried == probe.offered.Hash && len(probe.Order.Attempts) < mostRenewed {
+		probe.Renew = true
+		l.repair.hurry(l.now)
+	}
+	return false
+}
+
+// witnessed reports whether some lane's transaction has been signed and mined since gapOn.
+func (l *Lane) witnessed() bool { return slices.Max(l.view.Progress.Served[:]) >= l.comparison.gapOn }
+
+func (l *Lane) wantsWitness() bool {
+	s := l.refusedCall()
+	return s != nil && l.comparison.gapOn != 0 && l.now-s.refusedAt >= witnessAfter && !l.witnessed()
 }
 
 // refusedCall returns the first slot, if it holds a call that has long gone unanswered.
@@ -86,7 +131,9 @@ func (l *Lane) stepComparison() {
 	}
 	first, probe := l.refusedCall(), l.lastProbe()
 	if first == nil || probe == nil {
-		c.turn = callAlone
+		if c.turn = callAlone; probe == nil {
+			c.fresh, c.gapOn = 0, 0
+		}
 		return
 	}
 	next, raws, size := &send{at: l.now}, [][]byte(nil), 0
@@ -129,10 +176,12 @@ func (l *Lane) compared(classes []chain.Class) {
 		}
 	}
 	last := classes[len(txs)-1]
-	taken := c.turn != callAlone && (last == chain.Acknowledged || last == chain.NonceGap)
+	answered := c.turn != callAlone && (last == chain.Acknowledged || last == chain.NonceGap)
+	taken := c.turn != callAlone && l.passedOn(txs[len(txs)-1], last)
 	switch {
 	case c.turn == callAlone:
 		c.alone, txs[0].Hangs = txs[0], hangs
+	case answered && !taken: // What an earlier holder found stands meanwhile.
 	case c.turn == probeAlone && !taken:
 		for s := range l.unmined(l.state.Mined) {
 			s.singledOut, s.Ignored = 0, false
@@ -145,10 +194,10 @@ func (l *Lane) compared(classes []chain.Class) {
 			tx.singleOut()
 		}
 	}
-	if taken {
+	if answered {
 		l.broadcast.answering, l.broadcast.silence = true, silence{}
 	}
-	if c.nextAt = c.send.at + comparePeriod; taken || txs[0].Ignored || c.turn == callAlone {
+	if c.nextAt = c.send.at + comparePeriod; answered || txs[0].Ignored || c.turn == callAlone {
 		c.nextAt = c.send.at + quickPeriod
 	}
 	c.send, c.turn = nil, (c.turn+1)%pairings

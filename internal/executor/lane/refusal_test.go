@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -51,6 +52,15 @@ func TestAnOutageOfSendsCostsOneProbeAndNoCall(t *testing.T) {
 		"only the probe's first sends get through": func(r *rig, tx *types.Transaction) bool {
 			return ofCalls(tx) || r.clock > time.Hour+10*time.Second
 		},
+		"the probe slips in, and is then already known": func() func(*rig, *types.Transaction) bool {
+			var known common.Hash
+			return func(r *rig, tx *types.Transaction) bool {
+				if known == (common.Hash{}) && !ofCalls(tx) && r.clock > time.Hour+10*time.Second {
+					known = tx.Hash()
+				}
+				return tx.Hash() != known
+			}
+		}(),
 		"one send of the probe in twenty gets through": func(r *rig, tx *types.Transaction) bool {
 			return ofCalls(tx) || r.sends%20 != 0
 		},
@@ -121,8 +131,55 @@ func TestOnAChainThatMakesNoBlockOnlyARefusalCostsACall(t *testing.T) {
 			return sent, halted
 		}
 		r.offer(1)
+		r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number + 1}}
+		r.tell()
 		if r.run(55 * time.Second); r.hasNoop(0) == halted {
 			t.Errorf("with halted %v, it has %d attempts", halted, len(r.orders[0].Attempts))
 		}
+	}
+}
+
+func TestANonceGapShowsNothingUntilAnotherLaneIsMined(t *testing.T) {
+	for _, othersMined := range []bool{false, true} {
+		r := newRig(arbitrumID)
+		r.node, r.refuses = r.answering(chain.NonceGap), ofCalls
+		r.offer(1)
+		for range 45 {
+			if r.run(time.Second); othersMined {
+				r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number}}
+			}
+		}
+		if r.hasNoop(0) != othersMined {
+			t.Errorf("with others mined %v, it has %d attempts", othersMined, len(r.orders[0].Attempts))
+		}
+	}
+}
+
+func TestANewHolderSignsNothingBehindAProbeWhileItsCallIsUnsent(t *testing.T) {
+	r := newRig(simulatedID)
+	r.node = r.answering(chain.Unanswered)
+	r.offer(1)
+	for range 5 {
+		r.run(4 * time.Second)
+		r.Lane, r.replies = New(r.cfg, r), nil
+		r.tell(r.orders...)
+		r.run(5 * tick)
+		r.offer(1)
+	}
+	if len(r.orders) != 2 {
+		t.Errorf("%d slots are open", len(r.orders))
+	}
+}
+
+// Nodes check nonces by themselves, and pass on one send of another lane by luck.
+func TestOpenBug32OneLuckySendOfAnotherLaneCostsNoCall(t *testing.T) {
+	knownbug.Expect(t, 32)
+	r := newRig(arbitrumID)
+	r.node, r.refuses = r.answering(chain.NonceGap), func(tx *types.Transaction) bool { return tx.Nonce() == 0 }
+	r.offer(1)
+	r.run(5 * time.Second)
+	r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number}}
+	if r.run(40 * time.Second); r.hasNoop(0) {
+		t.Error("it is given up")
 	}
 }

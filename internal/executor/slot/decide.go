@@ -111,7 +111,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		}
 		action.Verb, kind, most, limit = Cancel, order.Noop, order.MaxAttempts, s.noopLimit(want.Gas, v)
 	}
-	if !action.Raise && !s.behind(want.Tip, v) && want.Gas == last.Gas || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
+	if !action.Raise && !s.Renew && !s.behind(want.Tip, v) && want.Gas == last.Gas || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
 		return Action{}
 	}
 	if action.Raise {
@@ -165,7 +165,7 @@ func (l *Line) slow(s *Slot, v *View) bool {
 // doubts reports whether full blocks have been the first slot's excuse for so long that it is to be tested, with a tip far above the market's.
 func (l *Line) doubts(s *Slot, v *View) bool {
 	excused := (l.Standing == Queued || l.Standing == Outbid) && v.Profile.Replacement && v.Prices.Block != 0
-	return s == l.first && excused && v.blockTimes(above(v.Cursor, l.since)) >= doubtAfter && s.Attempt.Checked.Number < v.Cursor &&
+	return s == l.first && excused && v.blockTimes(above(v.Cursor, l.since)) >= v.doubtAfter() && s.Attempt.Checked.Number < v.Cursor &&
 		s.Attempt.Fees.Tip <= times(v.tipAt(s.Order), farAbove)
 }
 
@@ -262,4 +262,9 @@ func (v *View) Reserve() uint64 { return v.NoopGas * v.NoopLimit(v.NoopGas, 0) }
 // tip returns what the slot's attempt would pay a block's maker now.
 func (s *Slot) tip(v *View) uint64 {
 	return min(s.Attempt.Fees.Tip, above(s.Attempt.Fees.Cap, v.Head.BaseFee))
+}
+
+// doubtAfter is early enough to leave time within the promise for a trial and a no-op's block.
+func (v *View) doubtAfter() time.Duration {
+	return min(doubtAfter, promise-v.blockTimes(uint64(trialRounds*v.round()+1)))
 }

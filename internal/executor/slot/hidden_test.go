@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -23,19 +22,12 @@ func (r *rig) hides(takeovers time.Duration) time.Duration {
 }
 
 func TestFullBlocksHideAnIgnoredCallOnlyForAWhile(t *testing.T) {
-	for blockTime, limit := range map[time.Duration]time.Duration{fast: promise, 2 * time.Second: promise, slow: promise + slow} {
+	for blockTime, limit := range map[time.Duration]time.Duration{fast: promise, 2 * time.Second: promise, slow: promise} {
 		for _, takeovers := range []time.Duration{time.Hour, 9 * time.Second} {
 			if took := newRig(blockTime).hides(takeovers); took > limit {
 				t.Errorf("with blocks of %s and takeovers every %s, the gap lasted %s", blockTime, takeovers, took)
 			}
 		}
-	}
-}
-
-func TestOpenBug47FullSlowBlocksHideNoCallPastThePromise(t *testing.T) {
-	knownbug.Expect(t, 47)
-	if took := newRig(slow).hides(time.Hour); took > promise {
-		t.Errorf("the gap lasted %s", took)
 	}
 }
 

@@ -71,6 +71,8 @@ type Slot struct {
 	Lapsed, Barred *order.Failure
 	// Shut means that it is Barred by signers or endpoints, and not by the chain's state, which the calls ahead of it may change.
 	Shut bool
+	// Renew asks for another attempt of a no-op, for the sake of new bytes.
+	Renew bool
 
 	// signedAt is when the slot was opened, and lost the line's count then.
 	signedAt, lost time.Duration

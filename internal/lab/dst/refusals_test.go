@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 )
@@ -20,7 +21,7 @@ func sendOnLane(w *world, c *modelChain, key int) *order.Spec {
 }
 
 func TestARefusedCallIsClearedWhateverOtherLanesMeet(t *testing.T) {
-	for _, f := range []flavour{publicPool, idlePool, idleRollup} {
+	for _, f := range []flavour{publicPool, idlePool} {
 		for keys := 1; keys <= 2; keys++ {
 			t.Run(fmt.Sprint(f.name, "/", keys, " keys"), func(t *testing.T) {
 				scenario(t, f, func(w *world, c *modelChain) {
@@ -42,6 +43,24 @@ func TestARefusedCallIsClearedWhateverOtherLanesMeet(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A sequencer's answer to the probe may have come from a node in front of it.
+func clearsACallThatASequencerRefuses(w *world, c *modelChain) {
+	c.refuses = func(tx *transaction) bool { return tx.from == keyAddress(0) && tx.nonce == 0 && calls(tx) }
+	since, refused, behind := w.now, sendOnLane(w, c, 0), sendOnLane(w, c, 0)
+	w.fills(c, 1, since)
+	w.fails(order.Unincludable, refused)
+	w.runsWithoutNoop(behind)
+}
+
+func TestAnotherLaneShowsThatASequencerRefusesACall(t *testing.T) {
+	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(2))
+}
+
+func TestOpenBug46ALoneLaneClearsACallThatASequencerRefuses(t *testing.T) {
+	knownbug.Expect(t, 46)
+	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(1))
 }
 
 func TestNodesThatValidateAndPassNothingOnCostNoCall(t *testing.T) {
@@ -77,4 +96,9 @@ func TestAnUnreadableContractHoldsNoOrderOfAnother(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestOpenBug47AnotherLaneShowsInTimeThatAnIdleChainOfSlowBlocksIgnoresACall(t *testing.T) {
+	knownbug.Expect(t, 47)
+	pacedScenario(t, idlePool, 12*time.Second, clearsAnIgnoredCall, withKeys(2))
 }
