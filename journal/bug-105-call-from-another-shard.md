@@ -23,15 +23,17 @@ A key adopts such a transaction by its hash. The executor then tells the shard t
 
 ## Found in the first fix
 
-Another independent tester, a model, broke it in three ways.
+Another independent tester, a model, broke it in five ways.
 
 | How it showed | Fix | Test, which failed first |
 |---|---|---|
 | Of 200 calls in one block, 72 traded twice, since any news had only 128. | Outside a recovery the news has about 2 MiB of them. Past that, the other shards hold every unsigned order of that chain until the operator has resolved enough. | `TestEveryCallOfAnotherShardsAddressHoldsItsOrderHoweverMany` |
 | A restore lost such an adoption, and the key traded again. | The shard that has the address keeps the last 1,024 with their keys, and goes on telling of them. A shard that lacks one adopts it again. | `TestAShardThatLosesAnAdoptionIsToldOfItAgain` |
 | A stop that was still held at `resume` lost its replayed revision, and expired. That undid the fix of [bug 106](bug-106-replaced-terms.md). | An order that stays held keeps what was replayed of it. | `TestARevisionOutlastsAHoldThatOutlastsTheRecovery` |
+| A restore of the shard that has the address gave an adopted transaction to a second key. | The adopting shard keeps its last 1,024 too, and tells of them. | `TestARestoredShardIsToldWhichOfItsTransactionsOthersHaveAdopted` |
+| The 15,000 lost orders of a recovering shard pushed an older call out of what the other kept, and its stop traded again. | Only what a recovery alone has told of is dropped for room, and only if it holds no order. | `TestAnotherShardsLostOrdersPushOutNoHold` |
 
-On processes the three cases and their controls passed.
+On processes the five cases and their controls passed.
 
 ## Still open
 

@@ -19,6 +19,8 @@ type OutsideNews struct {
 	Txs   []SharedTx
 	// Untold are the chains that have more than fit, outside a recovery.
 	Untold []uint64
+	// Taken are other shards' transactions that its keys have adopted.
+	Taken []Adopt
 }
 
 // SharedTx is an outside transaction that succeeded.
@@ -33,6 +35,8 @@ type SharedTx struct {
 	Start    *order.Call
 	// For is the key of another shard that has adopted it, if one has.
 	For string
+	// InRecovery means that only a recovering shard has told of it, so it is likely a lost order's.
+	InRecovery bool
 }
 
 // Follows reports whether the news is later than other news of its shard, which may be nil.

@@ -5962,8 +5962,8 @@ func (z Obstacle) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *OutsideNews) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendUint64(o, z.Generation)
 	o = msgp.AppendUint64(o, z.Index)
@@ -5979,6 +5979,14 @@ func (z *OutsideNews) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Untold)))
 	for za0002 := range z.Untold {
 		o = msgp.AppendUint64(o, z.Untold[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Taken)))
+	for za0003 := range z.Taken {
+		o, err = z.Taken[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken", za0003)
+			return
+		}
 	}
 	return
 }
@@ -6074,6 +6082,31 @@ func (z *OutsideNews) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Taken")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Taken) >= int(zb0004) {
+			z.Taken = (z.Taken)[:zb0004]
+		} else {
+			z.Taken = make([]Adopt, zb0004)
+		}
+		for za0003 := range z.Taken {
+			bts, err = z.Taken[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Taken", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6092,7 +6125,10 @@ func (z *OutsideNews) Msgsize() (s int) {
 	for za0001 := range z.Txs {
 		s += z.Txs[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Untold) * (msgp.Uint64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Untold) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	for za0003 := range z.Taken {
+		s += z.Taken[za0003].Msgsize()
+	}
 	return
 }
 
@@ -11026,8 +11062,8 @@ func (z *Second) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Slot.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Slot")
@@ -11056,6 +11092,7 @@ func (z *SharedTx) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendString(o, z.For)
+	o = msgp.AppendBool(o, z.InRecovery)
 	return
 }
 
@@ -11143,6 +11180,14 @@ func (z *SharedTx) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.InRecovery, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "InRecovery")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11163,7 +11208,7 @@ func (z *SharedTx) Msgsize() (s int) {
 	} else {
 		s += z.Start.Msgsize()
 	}
-	s += msgp.StringPrefixSize + len(z.For)
+	s += msgp.StringPrefixSize + len(z.For) + msgp.BoolSize
 	return
 }
 

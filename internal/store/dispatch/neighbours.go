@@ -51,7 +51,7 @@ func (l *Leader) reviewNeighbours() {
 	n := &l.neighbours
 	if mark := l.ledger.NewsMark(); n.own == nil || mark != n.mark {
 		news := l.ledger.OutsideNews()
-		if n.mark = mark; n.own == nil || news.Whole != n.own.Whole || !slices.Equal(news.Txs, n.own.Txs) || !slices.Equal(news.Untold, n.own.Untold) {
+		if n.mark = mark; n.own == nil || !saysSame(news, n.own) {
 			n.own, n.told = news, map[*session]bool{}
 		}
 	}
@@ -62,4 +62,8 @@ func (l *Leader) reviewNeighbours() {
 			s.Send(&wire.Message{OutsideNews: n.own})
 		}
 	}
+}
+
+func saysSame(a, b *wire.OutsideNews) bool {
+	return a.Whole == b.Whole && slices.Equal(a.Txs, b.Txs) && slices.Equal(a.Untold, b.Untold) && slices.Equal(a.Taken, b.Taken)
 }

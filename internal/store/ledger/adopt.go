@@ -63,7 +63,7 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 	}
 	switch {
 	case saved != nil && saved.Adoption != nil && saved.Inclusion.Hash == a.Hash && l.version >= 5:
-		return l.adopted(saved.Adoption.Slot, a.Hash) // The other shard may not have heard.
+		return l.adopted(saved.Adoption.Slot, a) // The other shard may not have heard.
 	case saved != nil && saved.Ended() && callRan(saved) && saved.Inclusion.Hash == a.Hash:
 		return wire.Resolution{}
 	case tx == nil:
@@ -111,12 +111,13 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 		specs = known // The revision that ran is lost, and only these tell its set.
 	}
 	l.settleOCO(adopted.State, specs...)
-	return l.adopted(tx.Slot, a.Hash)
+	return l.adopted(tx.Slot, a)
 }
 
-func (l *Ledger) adopted(slot order.Slot, hash common.Hash) (done wire.Resolution) {
-	if l.dropAdopted(slot, hash) {
-		done.Elsewhere = hash
+func (l *Ledger) adopted(slot order.Slot, a wire.Adopt) (done wire.Resolution) {
+	if l.dropAdopted(slot, a.Hash) {
+		done.Elsewhere = a.Hash
+		l.neighbours.noteTaken(wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.Hash})
 	}
 	return done
 }

@@ -116,6 +116,7 @@ func (l *Ledger) finalize(c *chain, final uint64) {
 	}
 	c.Final = max(c.Final, final)
 	l.dropReplaced(c)
+	l.dropTaken()
 }
 
 // settle ends some of the orders whose slots are final, and more than the command has created.

@@ -20,10 +20,11 @@ const (
 	// sharedInRecovery is how many of a chain's transactions a recovering shard tells of. They are the newest, since
 	// it can have very many, and what a person sends during the recovery comes after those.
 	sharedInRecovery = 128
-	// maxShared bounds the transactions that are told or kept of one shard, and maxSharedBytes the size of those that are told.
+	// maxShared and maxSharedBytes bound the transactions that a shard tells of at once. Past maxKept, those of its recovery are thinned out.
+	maxKept        = 2 * maxShared
 	maxShared      = 4096
 	maxSharedBytes = 2 << 20
-	// maxGiven is how many transactions a shard remembers that other shards' keys have adopted.
+	// maxGiven is how many transactions a shard remembers that other shards' keys have adopted, and how many that its own have.
 	maxGiven = 1024
 )
 
@@ -31,8 +32,10 @@ const (
 type neighbours struct {
 	byShard map[int]*neighbour
 	// given has this shard's transactions that their keys have adopted. It tells of those too, in case they lose that.
-	given   wire.OutsideNews
-	unsaved bool
+	// Its Taken has the reverse, and adoptions counts those of this process.
+	given     wire.OutsideNews
+	adoptions uint64
+	unsaved   bool
 	// open has their transactions that no key of this shard has adopted, and calls the same by chain.
 	open  map[common.Hash]*wire.SharedTx
 	calls map[uint64]*callIndex
@@ -44,6 +47,7 @@ var neighboursKey = []byte{tableMeta, 'n'}
 
 // NewsMark changes whenever OutsideNews may.
 func (l *Ledger) NewsMark() (mark [3]uint64) {
+	mark[0] = l.neighbours.adoptions
 	for _, c := range l.chains {
 		if mark[0] += c.outsideChanges; len(c.outside) > 0 {
 			mark[1] += c.Final
@@ -59,6 +63,7 @@ func (l *Ledger) NewsMark() (mark [3]uint64) {
 func (l *Ledger) OutsideNews() *wire.OutsideNews {
 	// A shard that has gone back in time has yet to see again what it once told.
 	news := &wire.OutsideNews{Shard: l.shard, Generation: l.Generation(), Index: l.meta.Applied, Whole: !l.Recovering(), Txs: slices.Clone(l.neighbours.given.Txs)}
+	news.Taken = slices.Clone(l.neighbours.given.Taken)
 	size := news.Msgsize()
 	for _, c := range l.sortedChains() {
 		if c.calls.successes == nil {
@@ -81,7 +86,10 @@ func (l *Ledger) OutsideNews() *wire.OutsideNews {
 }
 
 func (l *Ledger) shared(tx *Outside) wire.SharedTx {
-	return wire.SharedTx{Slot: tx.Slot, Inclusion: tx.Inclusion, Final: l.isFinal(tx), Call: tx.Call, Checksum: tx.Checksum, Summed: tx.Summed, Start: tx.Start}
+	return wire.SharedTx{
+		Slot: tx.Slot, Inclusion: tx.Inclusion, Final: l.isFinal(tx), Call: tx.Call, Checksum: tx.Checksum, Summed: tx.Summed, Start: tx.Start,
+		InRecovery: l.Recovering(),
+	}
 }
 
 // Learns reports whether another shard's news would tell the ledger anything.
@@ -90,9 +98,9 @@ func (l *Ledger) Learns(news *wire.OutsideNews) bool {
 		return false
 	}
 	if known := l.neighbours.byShard[news.Shard]; known != nil {
-		return news.Follows(&known.News) && len(news.Txs)+len(known.News.Txs)+len(known.News.Untold) > 0
+		return news.Follows(&known.News) && len(news.Txs)+len(news.Taken)+len(known.News.Txs)+len(known.News.Untold) > 0
 	}
-	return len(news.Txs) > 0
+	return len(news.Txs)+len(news.Taken) > 0
 }
 
 // hearNeighbour replaces what is known of another shard, or adds to it if the news is not whole.
@@ -102,21 +110,12 @@ func (l *Ledger) hearNeighbour(news *wire.OutsideNews) {
 	}
 	n := &l.neighbours
 	old, fresh := cmp.Or(n.byShard[news.Shard], new(neighbour)), &neighbour{News: *news}
-	told, listed := news.Txs, map[common.Hash]bool{}
-	if fresh.News.Txs = nil; !news.Whole {
-		told = slices.Concat(told, old.News.Txs)
-	}
-	for _, tx := range told {
-		if !listed[tx.Inclusion.Hash] && len(fresh.News.Txs) < maxShared && (tx.For == "" || l.owns(tx.For)) {
-			fresh.News.Txs = append(fresh.News.Txs, tx)
-		}
+	fresh.News.Txs = l.merged(old.News.Txs, news)
+	listed := map[common.Hash]bool{}
+	for _, tx := range fresh.News.Txs {
 		listed[tx.Inclusion.Hash] = true
 	}
-	for _, hash := range old.Adopted {
-		if listed[hash] {
-			fresh.Adopted = append(fresh.Adopted, hash)
-		}
-	}
+	fresh.Adopted = slices.DeleteFunc(slices.Clone(old.Adopted), func(hash common.Hash) bool { return !listed[hash] })
 	before := n.open
 	n.byShard[news.Shard], n.unsaved = fresh, true
 	n.index()
@@ -125,11 +124,47 @@ func (l *Ledger) hearNeighbour(news *wire.OutsideNews) {
 			l.adopt(wire.Adopt{Key: tx.For, Hash: tx.Inclusion.Hash, OtherCall: true, AnyRevision: true, Indexed: true}, RestraintsBy, nil)
 		}
 	}
+	l.dropAdoptedElsewhere(news.Taken)
 	changed := !slices.Equal(old.News.Untold, news.Untold)
 	l.outsideResolved = l.outsideResolved || changed || hasMore(before, n.open)
 	if (changed || hasMore(n.open, before)) && !l.Recovering() { // A recovery holds every order.
 		l.holdSuspects(l.residents(func(o *order.Order) bool { return n.suspect(o.Spec) }))
 	}
+}
+
+// merged returns what is kept of a shard's transactions. Of those that partial news leaves out, the ones that a
+// recovery alone has told of go first, unless they hold an order.
+func (l *Ledger) merged(old []wire.SharedTx, news *wire.OutsideNews) (kept []wire.SharedTx) {
+	firm, told := map[common.Hash]bool{}, map[common.Hash]bool{}
+	for _, tx := range old {
+		firm[tx.Inclusion.Hash] = !tx.InRecovery
+	}
+	for _, tx := range news.Txs {
+		hash := tx.Inclusion.Hash
+		if tx.InRecovery = tx.InRecovery && !firm[hash]; !told[hash] && (tx.For == "" || l.owns(tx.For)) {
+			kept = append(kept, tx)
+		}
+		told[hash] = true
+	}
+	if !news.Whole {
+		kept = append(kept, slices.DeleteFunc(slices.Clone(old), func(tx wire.SharedTx) bool { return told[tx.Inclusion.Hash] })...)
+	}
+	if len(kept) <= maxKept {
+		return kept
+	}
+	holding, seen := map[common.Hash]bool{}, map[*Outside]bool{}
+	for _, o := range l.residents(func(o *order.Order) bool { return heldInDoubt(o) && firstOf(l.neighbours.making(o.Spec)) != nil }) {
+		if first := firstOf(l.neighbours.making(o.Spec)); !seen[first] {
+			seen[first] = true
+			for tx := range l.neighbours.making(o.Spec) {
+				holding[tx.Inclusion.Hash] = true
+			}
+		}
+	}
+	kept = slices.DeleteFunc(kept, func(tx wire.SharedTx) bool {
+		return tx.InRecovery && !told[tx.Inclusion.Hash] && !holding[tx.Inclusion.Hash]
+	})
+	return kept[:min(len(kept), maxOutside)]
 }
 
 // hasMore reports whether a set has a transaction that another lacks.
@@ -213,12 +248,29 @@ func (l *Ledger) dropAdopted(slot order.Slot, hash common.Hash) (elsewhere bool)
 // dropAdoptedElsewhere takes the word that keys of other shards have adopted some transactions.
 func (l *Ledger) dropAdoptedElsewhere(adoptions []wire.Adopt) {
 	for _, a := range adoptions {
-		if tx := l.findOutside(a.Hash); tx != nil && l.version >= 5 {
+		if tx := l.findOutside(a.Hash); tx != nil && l.isFinal(tx) && l.version >= 5 {
 			n, given := &l.neighbours, l.shared(tx)
-			given.For = a.Key
+			given.For, given.InRecovery = a.Key, false
 			n.given.Txs, n.unsaved = append(n.given.Txs[max(len(n.given.Txs)+1-maxGiven, 0):], given), true
 			l.dropAdopted(tx.Slot, a.Hash)
 		}
+	}
+}
+
+// dropTaken follows new final blocks, in which a shard that has gone back in time may see such transactions again.
+func (l *Ledger) dropTaken() {
+	if l.outsideCount() > 0 {
+		for _, shard := range slices.Sorted(maps.Keys(l.neighbours.byShard)) {
+			l.dropAdoptedElsewhere(l.neighbours.byShard[shard].News.Taken)
+		}
+	}
+}
+
+// noteTaken remembers that a key has adopted another shard's transaction.
+func (n *neighbours) noteTaken(a wire.Adopt) {
+	if !slices.Contains(n.given.Taken, a) {
+		n.given.Taken, n.unsaved = append(n.given.Taken[max(len(n.given.Taken)+1-maxGiven, 0):], a), true
+		n.adoptions++
 	}
 }
 

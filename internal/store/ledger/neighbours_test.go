@@ -184,3 +184,48 @@ func TestARevisionOutlastsAHoldThatOutlastsTheRecovery(t *testing.T) {
 		}
 	})
 }
+
+func TestARestoredShardIsToldWhichOfItsTransactionsOthersHaveAdopted(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		stop := spec(tag + "stop")
+		r.submit(stop, wire.Saved)
+		hash := other.ranOutside(stop)
+		other.finalize()
+		r.hear(other.news())
+		r.adopt(stop.Key, hash, "")
+		restored, news := newRigOf(t, 2, ledger.Format, r.restarts), r.OutsideNews()
+		news.Shard = 1
+		restored.restore()
+		restored.hear(news)
+		restored.ranOutside(stop)
+		if restored.finalize(); len(restored.Outside(1)) > 0 {
+			r.Error("another key could adopt it too")
+		}
+	})
+}
+
+func TestAnotherShardsLostOrdersPushOutNoHold(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		early, during := spec(tag+"early"), spec(tag+"during")
+		r.submit(during, wire.Saved)
+		other.ranOutside(early)
+		r.hear(other.news())
+		other.restore()
+		other.ranOutside(during)
+		news := other.news()
+		news.Txs = news.Txs[:1]
+		r.hear(news)
+		for round := range 10 {
+			lost := news.Txs[0]
+			news.Index, news.Txs, lost.Call = news.Index+1, nil, common.Hash{1}
+			for i := range 1000 {
+				lost.Inclusion.Hash = common.Hash{byte(round), byte(i), byte(i >> 8)}
+				news.Txs = append(news.Txs, lost)
+			}
+			r.hear(news)
+		}
+		r.submit(early, wire.Saved)
+		r.expect(early.Key, order.Waiting, "")
+		r.expect(during.Key, order.Waiting, "")
+	})
+}
