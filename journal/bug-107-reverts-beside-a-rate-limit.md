@@ -18,4 +18,19 @@ They replace the test on processes that pinned the bug, whose limit of 5 s needs
 
 **On real processes.** That test, with 50 reverting orders a second for 20 s, failed before and passes. The sound orders waited 33 ms at the median, and 824 ms at most. The last of the 1,000 reverts had failed 62 s after the load ended.
 
-**Cost.** Behind a limit, reverting orders end late. While over 16 orders wait for a check, one whose failure is unconfirmed is checked again up to 15 s later, and in a queue up to a minute later.
+**Broken again, on a small quota.** Another independent tester, a model, sent one burst of 100 reverts beside a few sound orders a second, with 16 addresses. Sound orders waited several times as long as in the release.
+With checks of one order each, the 16 rechecks that the leader let through were always ahead of them. Each part of a cross-check also read every address's balance again.
+
+Now an order that has reverted gives way whenever its lane has little room and others are ready, and its rechecks thin out with its age. Cross-checks pause after a check that did not fit, and a balance is read once for a block.
+`TestABurstOfRevertsIsCheckedOnlyOnceAheadOfASoundOrder` fails without the leader's part. With the tester's script and 30 s of load, on busy cores:
+
+| Calls a second | Sound orders' median wait, first fix | Now | The release, two runs |
+|---|---|---|---|
+| 100 | 9.1 s | 0.8 s | 0.6 and 2.2 s |
+| 60 | 48 s | 19 s | 49 and 51 s |
+
+The tester measured 8.8 s for the release at 60, on other cores. What is left is the first check of each revert, which takes three calls where the release took about one.
+At 100, the last revert ended after 57 s, and in the release after about 20 to 30 s, since it tried only one other address where others had passed.
+
+**Cost.** Behind a limit, reverting orders end late. While over 16 orders wait for a check, one whose failure is unconfirmed is checked again up to 30 s later, and in a queue up to a minute later.
+While lanes have little room, an order that has reverted once lets others pass for up to 15 s.

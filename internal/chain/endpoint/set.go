@@ -25,6 +25,8 @@ type Set struct {
 	routes   map[common.Address]*route
 	reserved map[common.Address]reservation
 	checks   checkWindow
+	// bulkAt is when BulkTurn last gave one.
+	bulkAt time.Time
 	// accountsSampled is when a spot check of accounts last began.
 	accountsSampled time.Time
 	// attested is the head's number when a quorum last served.

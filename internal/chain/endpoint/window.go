@@ -22,9 +22,11 @@ const (
 	// checkTurn is how long other signers may keep the window full.
 	checkTurn = 2 * time.Second
 	// bulkPart is how much time's worth of its rate one part of a large confirmation takes, and minBulkPart the fewest queries in it.
-	bulkPart, minBulkPart = 100 * time.Millisecond, 8
-	// bulkCost is the calls that one of its queries takes: a revert is asked for again without its price.
-	bulkCost = 2
+	bulkPart, minBulkPart = 100 * time.Millisecond, 16
+	// bulkExtra is the calls that a part takes beside its queries, for canaries.
+	bulkExtra = 3
+	// After a check that did not fit, parts wait for bulkYields. One still goes in each bulkTrickle.
+	bulkYields, bulkTrickle = 2 * time.Second, 4 * time.Second
 )
 
 // checkWindow is how many queries one process's checks may have in flight.
@@ -113,14 +115,14 @@ func (s *Set) BulkTurn(queries int, now time.Time) (count int, wait time.Duratio
 	if pace == nil {
 		return queries, 0
 	}
-	if wait = pace.paid.Sub(now); wait > 0 {
+	if wait = later(pace.paid, earlier(s.checks.cut.Add(bulkYields), s.bulkAt.Add(bulkTrickle))).Sub(now); wait > 0 {
 		return 0, wait
 	}
-	count = min(queries, max(int(pace.perSecond*bulkPart.Seconds())/bulkCost, minBulkPart))
+	count, s.bulkAt = min(queries, max(int(pace.perSecond*bulkPart.Seconds()), minBulkPart)), now
 	for _, e := range s.all {
 		r := &e.Budget.bulk
 		r.paid = later(r.paid, now.Add(-bulkPart)) // A burst would empty the provider's bucket.
-		r.spend(bulkCost*count, now)
+		r.spend(count+bulkExtra, now)
 	}
 	return count, 0
 }

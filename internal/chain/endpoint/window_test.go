@@ -83,7 +83,7 @@ func TestConfirmationsOfFailuresLeaveRoomForChecks(t *testing.T) {
 	r.all[0].Budget.Took(1000, false, true, 0, r.now)
 	for range 2000 {
 		count, _ := r.BulkTurn(math.MaxInt, r.now)
-		calls += bulkCost * count
+		calls += count
 		r.pass(ms)
 	}
 	if calls < 2*400 || calls > 2*600 {

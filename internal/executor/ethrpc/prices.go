@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
@@ -20,13 +21,21 @@ const endlessGas = 1 << 31
 // It gives one with no limit only the gas that the balance pays for, and a call whose inner call runs out of that reverts.
 func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
 	priced := func(q *chain.Query) bool { return q.Price != 0 }
-	asked, balances := slices.Clip(queries), map[common.Address]int{}
+	asked, balances := slices.Clip(queries), map[common.Address]*chain.Answer{}
 	for _, q := range queries {
 		if _, listed := balances[q.From]; priced(q) && q.Gas == 0 && !listed {
-			balances[q.From], asked = len(asked), append(asked, &chain.Query{Kind: chain.Balance, From: q.From})
+			if balances[q.From] = e.balances.get(at, q.From); balances[q.From] == nil {
+				balances[q.From], asked = new(chain.Answer), append(asked, &chain.Query{Kind: chain.Balance, From: q.From})
+			}
 		}
 	}
 	answers, err := c.query(ctx, e, at, asked, canaries)
+	for i := len(queries); i < len(asked); i++ {
+		balances[asked[i].From] = &answers[i]
+		if c.limited.Load() {
+			e.balances.put(at, asked[i].From, answers[i])
+		}
+	}
 	// Only a revert that may end an order is worth a round trip if the balance pays for as much as a transaction usually can have.
 	enough := params.MaxTxGas
 	if slices.Contains(canaries, passingCanary) {
@@ -38,7 +47,7 @@ func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockR
 		switch a := &answers[i]; {
 		case !priced(q):
 		case a.Status == chain.Unknown && a.Detail != "" && (a.Limit == 0 || q.Gas == 0),
-			a.Status == chain.Reverted && q.Gas == 0 && !paysFor(&answers[balances[q.From]], q, enough):
+			a.Status == chain.Reverted && q.Gas == 0 && !paysFor(balances[q.From], q, enough):
 			free, places = append(free, new(*q)), append(places, i)
 			free[len(free)-1].Price = 0
 		}
@@ -52,7 +61,7 @@ func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockR
 		if q.Kind == chain.Estimate {
 			need = again[k].Number.Uint64() / 4 * 5 // No call is signed with less.
 		}
-		switch balance := &answers[balances[q.From]]; {
+		switch balance := balances[q.From]; {
 		case answers[i].Status != chain.Reverted || again[k].Status != chain.Answered:
 			answers[i] = again[k]
 		case balance.Status != chain.Answered:
@@ -72,4 +81,37 @@ func paysFor(balance *chain.Answer, q *chain.Query, gas uint64) bool {
 	cost := new(uint256.Int).Mul(uint256.NewInt(gas), uint256.NewInt(q.Price))
 	_, overflow := cost.AddOverflow(cost, &q.Call.Value)
 	return balance.Status == chain.Answered && !overflow && !balance.Number.Lt(cost)
+}
+
+// keptBalances are those that an endpoint has lately given, behind a rate limit. The parts of a cross-check all need the same.
+type keptBalances struct {
+	mu   sync.Mutex
+	kept map[balanceAt]chain.Answer
+}
+
+type balanceAt struct {
+	block   common.Hash
+	account common.Address
+}
+
+// get returns nil unless the balance is kept.
+func (k *keptBalances) get(at order.BlockRef, account common.Address) *chain.Answer {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if balance, found := k.kept[balanceAt{at.Hash, account}]; found {
+		return &balance
+	}
+	return nil
+}
+
+func (k *keptBalances) put(at order.BlockRef, account common.Address, balance chain.Answer) {
+	const most = 1024
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.kept == nil || len(k.kept) >= most {
+		k.kept = map[balanceAt]chain.Answer{}
+	}
+	if balance.Status == chain.Answered {
+		k.kept[balanceAt{at.Hash, account}] = balance
+	}
 }

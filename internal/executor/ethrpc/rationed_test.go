@@ -36,7 +36,7 @@ func TestSimulationsThatConfirmGoInPartsBehindALimit(t *testing.T) {
 	c := startScripted(t, s)
 	c.limited.Store(true)
 	c.locked(func(now time.Time) { c.remotes[0].Budget.Took(400, false, true, 0, now) })
-	queries := make([]chain.Query, 50)
+	queries := make([]chain.Query, 100)
 	for i := range queries {
 		queries[i] = chain.Query{Kind: chain.Estimate, From: testSigner, Gas: uint64(i + 1)}
 	}

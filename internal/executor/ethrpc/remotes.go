@@ -37,6 +37,7 @@ type remote struct {
 	// unfinished is the last scan by hash that failed. Whoever takes it out owns it.
 	unfinished atomic.Pointer[partialScan]
 	kept       keptScans
+	balances   keptBalances
 	failing    atomic.Pointer[failingBlock]
 	// addsUp means that the receipts of the last block that it listed added up to its gas.
 	addsUp atomic.Bool

@@ -11,18 +11,24 @@ import (
 // Behind a rate limit cross-checks fall behind, and those checks would take the whole quota. They are the oldest, so they would go first.
 
 const (
-	// recheckGap is the time that each order that sleeps for a check adds to their wait, up to longestRecheck.
-	recheckGap, longestRecheck = 20 * time.Millisecond, 15 * time.Second
-	// giveWayFor is how long one of them then waits before it looks again.
+	// longestRecheck is about as long as a cross-check that has been asked for may take.
+	longestRecheck = 30 * time.Second
+	// giveWayFor is how long such an order then waits before it looks again.
 	giveWayFor = time.Second
+	// revertGivesWay is the longest that an order that has reverted lets others pass, while checks and not blocks are short of room.
+	revertGivesWay = 15 * time.Second
 )
 
-// givesWay reports whether the next check of such an order is put off, because they are many or other orders are queueing.
-func (t *Ticket) givesWay(now time.Duration) bool {
-	if t.failures.Strength != evidence.Unconfirmed {
-		return false
+// givesWay reports whether the next check of an order that keeps failing is put off. room is how many orders the lane can take.
+func (t *Ticket) givesWay(room int, now time.Duration) bool {
+	c, f := t.chain, &t.failures
+	overdue := now - f.RetryAt
+	switch scarce := room < cheapBatch && c.ready() > room; f.Strength {
+	case evidence.Unconfirmed:
+		thinned := c.sleeping[wire.ForCheck] > cheapBatch && overdue < min(2*(f.RetryAt-f.Since), longestRecheck)
+		return thinned || (scarce || c.ready() > cheapBatch) && overdue < setAsideFor
+	case evidence.Lone, evidence.Old:
+		return scarce && !c.backlog && len(t.reverts) > 0 && t.backTo == nil && t.order.Spec.Trigger == nil && overdue < revertGivesWay
 	}
-	c, overdue := t.chain, now-t.failures.RetryAt
-	crowd := time.Duration(c.sleeping[wire.ForCheck]-cheapBatch) * recheckGap
-	return overdue < min(crowd, longestRecheck) && crowd > 0 || c.ready() > cheapBatch && overdue < setAsideFor
+	return false
 }

@@ -10,6 +10,34 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// Lanes take one order at a time, and ten in a second.
+func TestABurstOfRevertsIsCheckedOnlyOnceAheadOfASoundOrder(t *testing.T) {
+	const burst = 50
+	r := newRig(4)
+	for i := range burst {
+		r.submit(order.Spec{Key: fmt.Sprint("reverts", i), MinBlock: 1})
+	}
+	sound := r.submit(order.Spec{Key: "sound"})
+	for checks := 0; ; {
+		for _, ln := range r.queue.lanes {
+			r.Ready(ln, &wire.Ready{Health: wire.Healthy, Room: 1}, r.clock)
+		}
+		r.pass(100 * time.Millisecond)
+		r.Wake(r.clock)
+		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
+			work := r.handed[0]
+			if id := work.Items[0].Order; id == sound {
+				return
+			} else if checks++; checks > burst {
+				t.Fatal("a revert is checked again first")
+			} else if !work.CrossCheck {
+				verdict := wire.Verdict{Order: id, Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, BlockTime: 250 * time.Millisecond}
+				r.Ready(r.queue.lane(work.Lane.Signer), &wire.Ready{Batch: work.Batch, Health: wire.Healthy, Room: 1, Verdicts: []wire.Verdict{verdict}}, r.clock)
+			}
+		}
+	}
+}
+
 // A quota lets 250 orders be checked in a second, and no cross-check ever ends.
 func TestRevertsThatAwaitTheirCrossCheckDoNotStarveOtherOrders(t *testing.T) {
 	r, lastChecked := newRig(4), time.Duration(0)
