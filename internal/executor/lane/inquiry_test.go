@@ -21,6 +21,8 @@ type oracleRig struct {
 	source func(fetch int, head uint64) (uint64, string)
 	// before and after are the order's own reverts, on either side of the contract's look at the price.
 	before, after string
+	// neverGood means that no call has been signed with its bytes.
+	neverGood bool
 	// refuses, unless zero, has the source fail every so many fetches.
 	refuses  int
 	fetches  int
@@ -72,7 +74,7 @@ func (r *oracleRig) inquire(t *testing.T, chainID uint64, spec order.Spec) wire.
 	r.world = r
 	r.run(40 * r.cfg.Profile.BlockTime)
 	item := wire.Item{Order: 1, Spec: &spec}
-	if spec.Append != nil {
+	if spec.Append != nil && !r.neverGood {
 		item.Accepted = []byte("1 " + publisher)
 	}
 	r.Work(&wire.Work{CrossCheck: true, Items: []wire.Item{item}}, r.clock)
