@@ -35,6 +35,10 @@ Another independent tester, a model, broke it in five ways.
 
 On processes the five cases and their controls passed.
 
+That tester also suspected that keys of two shards could adopt one transaction, since a shard's knowledge of another's is a little old. The executor now asks the shard that has the address just before.
+`TestAnotherShardsTransactionIsAdoptedOnlyWhileThatShardListsIt` failed before this. Two operators who name different keys for one hash in the same instant can still both succeed.
+A shard that is at version 4, as after the restore of an old backup, neither tells nor hears until it is raised.
+
 ## Still open
 
 Nothing holds the order while the shard that has the address is down, since nobody reads that address. The only cure is to stop every shard whenever one is down, which is what shards are there to avoid.

@@ -95,6 +95,8 @@ type Adopt struct {
 	// Revision is the one that ran, and AnyRevision wins every set.
 	Revision    *uint64
 	AnyRevision bool
+	// OwnOnly leaves another shard's transaction alone, since that shard may have given it to a key meanwhile.
+	OwnOnly bool
 }
 
 // ListOutside reads the outside transactions that are neither adopted nor dismissed, by lane and nonce.
@@ -195,4 +197,6 @@ type Resolution struct {
 	Refused string
 	// Elsewhere, unless zero, is the adopted transaction, whose address is another shard's.
 	Elsewhere common.Hash
+	// Hearsay goes with Unknown, if only OwnOnly kept it from another shard's transaction.
+	Hearsay bool
 }

@@ -112,8 +112,8 @@ func (z *Account) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Key)
 	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
 	if err != nil {
@@ -128,6 +128,7 @@ func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, *z.Revision)
 	}
 	o = msgp.AppendBool(o, z.AnyRevision)
+	o = msgp.AppendBool(o, z.OwnOnly)
 	return
 }
 
@@ -199,6 +200,14 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OwnOnly, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OwnOnly")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -219,7 +228,7 @@ func (z *Adopt) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -8554,13 +8563,9 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendString(o, z.Refused)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Resolutions)))
 	for za0002 := range z.Resolutions {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBool(o, z.Resolutions[za0002].Unknown)
-		o = msgp.AppendString(o, z.Resolutions[za0002].Refused)
-		o, err = (*packedHash)(&z.Resolutions[za0002].Elsewhere).MarshalMsg(o)
+		o, err = z.Resolutions[za0002].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Resolutions", za0002, "Elsewhere")
+			err = msgp.WrapError(err, "Resolutions", za0002)
 			return
 		}
 	}
@@ -8726,44 +8731,10 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Resolutions = make([]Resolution, zb0004)
 		}
 		for za0002 := range z.Resolutions {
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Resolutions[za0002].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Resolutions", za0002)
 				return
-			}
-			for zb0005 > 0 {
-				z.Resolutions[za0002].Unknown, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Resolutions", za0002, "Unknown")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				z.Resolutions[za0002].Refused, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Resolutions", za0002, "Refused")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				bts, err = (*packedHash)(&z.Resolutions[za0002].Elsewhere).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Resolutions", za0002, "Elsewhere")
-					return
-				}
-				if zb0005--; zb0005 == 0 {
-					break
-				}
-				for ; zb0005 > 0; zb0005-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -8777,20 +8748,20 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Suggestions")
 			return
 		}
-		if zb0006 > z120873c7limitArrays {
+		if zb0005 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Suggestions) >= int(zb0006) {
-			z.Suggestions = (z.Suggestions)[:zb0006]
+		if cap(z.Suggestions) >= int(zb0005) {
+			z.Suggestions = (z.Suggestions)[:zb0005]
 		} else {
-			z.Suggestions = make([]Suggestion, zb0006)
+			z.Suggestions = make([]Suggestion, zb0005)
 		}
 		for za0003 := range z.Suggestions {
 			bts, err = z.Suggestions[za0003].UnmarshalMsg(bts)
@@ -8818,20 +8789,20 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Heard")
 			return
 		}
-		if zb0007 > z120873c7limitArrays {
+		if zb0006 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Heard) >= int(zb0007) {
-			z.Heard = (z.Heard)[:zb0007]
+		if cap(z.Heard) >= int(zb0006) {
+			z.Heard = (z.Heard)[:zb0006]
 		} else {
-			z.Heard = make([]string, zb0007)
+			z.Heard = make([]string, zb0006)
 		}
 		for za0004 := range z.Heard {
 			z.Heard[za0004], bts, err = msgp.ReadStringBytes(bts)
@@ -8851,20 +8822,20 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0008 uint32
-		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Elsewhere")
 			return
 		}
-		if zb0008 > z120873c7limitArrays {
+		if zb0007 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Elsewhere) >= int(zb0008) {
-			z.Elsewhere = (z.Elsewhere)[:zb0008]
+		if cap(z.Elsewhere) >= int(zb0007) {
+			z.Elsewhere = (z.Elsewhere)[:zb0007]
 		} else {
-			z.Elsewhere = make([]Suggestion, zb0008)
+			z.Elsewhere = make([]Suggestion, zb0007)
 		}
 		for za0005 := range z.Elsewhere {
 			bts, err = z.Elsewhere[za0005].UnmarshalMsg(bts)
@@ -8886,19 +8857,19 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.At == nil {
 				z.At = new(RecoveryPosition)
 			}
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "At")
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				z.At.Generation, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "At", "Generation")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.At.Steps, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8906,10 +8877,10 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "At", "Steps")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8949,7 +8920,7 @@ func (z *Recovery) Msgsize() (s int) {
 	}
 	s += msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Refused) + msgp.ArrayHeaderSize
 	for za0002 := range z.Resolutions {
-		s += 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Resolutions[za0002].Refused) + (*packedHash)(&z.Resolutions[za0002].Elsewhere).Msgsize()
+		s += z.Resolutions[za0002].Msgsize()
 	}
 	s += msgp.IntSize + msgp.ArrayHeaderSize
 	for za0003 := range z.Suggestions {
@@ -10620,8 +10591,8 @@ func (z *Request) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Resolution) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Unknown)
 	o = msgp.AppendString(o, z.Refused)
 	o, err = (*packedHash)(&z.Elsewhere).MarshalMsg(o)
@@ -10629,6 +10600,7 @@ func (z *Resolution) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Elsewhere")
 		return
 	}
+	o = msgp.AppendBool(o, z.Hearsay)
 	return
 }
 
@@ -10665,6 +10637,14 @@ func (z *Resolution) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Hearsay, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hearsay")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -10679,7 +10659,7 @@ func (z *Resolution) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Resolution) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Refused) + (*packedHash)(&z.Elsewhere).Msgsize()
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Refused) + (*packedHash)(&z.Elsewhere).Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -39,6 +41,44 @@ func (s *server) sharedHash(adoptions []wire.Adopt) *client.Problem {
 			return fieldProblem(client.CodeInvalidField, "adoptions", "transaction %s is named for both %s and %s", a.Hash, other, a.Key)
 		}
 		keys[a.Hash] = a.Key
+	}
+	return nil
+}
+
+// adoptElsewhere adopts those of other shards' transactions that they still list, and puts what came of that into views.
+func (s *server) adoptElsewhere(x *exchange, adoptions []wire.Adopt, views []*wire.Recovery) *client.Problem {
+	var places []int
+	list := wire.ListOutside{Limit: outsidePage}
+	for i, a := range adoptions {
+		if slices.ContainsFunc(views, func(view *wire.Recovery) bool { return view.Resolutions[i].Hearsay }) {
+			places, list.Hashes = append(places, i), append(list.Hashes, a.Hash)
+		}
+	}
+	if places == nil {
+		return nil
+	}
+	lists, refusal := s.changeShards(x, wire.Recover{List: &list})
+	if refusal != nil {
+		return refusal
+	}
+	listed := suggestions(lists)
+	places = slices.DeleteFunc(places, func(i int) bool {
+		return !slices.ContainsFunc(listed, func(tx wire.Suggestion) bool { return tx.Hash == adoptions[i].Hash })
+	})
+	var step wire.Recover
+	for _, i := range places {
+		a := adoptions[i]
+		a.OwnOnly = false
+		step.Adopt = append(step.Adopt, a)
+	}
+	again, refusal := s.changeShards(x, step)
+	if refusal != nil {
+		return refusal
+	}
+	for shard, view := range again {
+		for n, i := range places {
+			views[shard].Resolutions[i] = view.Resolutions[n]
+		}
 	}
 	return nil
 }

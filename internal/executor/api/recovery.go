@@ -185,7 +185,7 @@ func (s *server) adopt(x *exchange) *client.Problem {
 		return refusal
 	}
 	step := wire.Recover{Adopt: convertEach(input.Adoptions, func(a *client.Adoption) wire.Adopt {
-		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall, Indexed: true, Revision: a.Revision, AnyRevision: a.AnyRevision}
+		return wire.Adopt{Key: order.FirstKey(a.Key), Hash: a.TxHash, OtherCall: a.OtherCall, Indexed: true, Revision: a.Revision, AnyRevision: a.AnyRevision, OwnOnly: true}
 	})}
 	if refusal := s.sharedHash(step.Adopt); refusal != nil {
 		return refusal
@@ -230,6 +230,9 @@ func (s *server) risky(tx *wire.Suggestion) bool {
 // resolve reports for each transaction what the shard that knows it did.
 func (s *server) resolve(x *exchange, step wire.Recover, unknown string, item func(int) client.Unresolved) *client.Problem {
 	views, refusal := s.changeShards(x, step)
+	if refusal == nil {
+		refusal = s.adoptElsewhere(x, step.Adopt, views)
+	}
 	if refusal == nil {
 		refusal = s.tellOfAdoptions(x, step.Adopt, views)
 	}

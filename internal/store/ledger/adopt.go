@@ -68,6 +68,8 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 		return wire.Resolution{}
 	case tx == nil:
 		return wire.Resolution{Unknown: true}
+	case a.OwnOnly && l.findOutside(a.Hash) == nil:
+		return wire.Resolution{Unknown: true, Hearsay: true}
 	case !final:
 		return wire.Resolution{Refused: notFinal}
 	case saved != nil && callRan(saved):

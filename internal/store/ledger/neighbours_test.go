@@ -71,6 +71,9 @@ func TestAKeyAdoptsAnotherShardsTransaction(t *testing.T) {
 			r.Fatalf("it suggests %+v", got)
 		}
 		r.adopt(stop.Key, hash, "not final")
+		if got := r.step(wire.Recover{Adopt: []wire.Adopt{{Key: stop.Key, Hash: hash, OwnOnly: true}}}).Resolutions[0]; !got.Hearsay {
+			r.Fatalf("got %+v", got)
+		}
 		other.finalize()
 		for range 2 { // The other shard has not heard of the first try.
 			r.hear(other.news())

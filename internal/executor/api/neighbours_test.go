@@ -1,0 +1,40 @@
+package api
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// The key's shard has heard of the transaction, and not yet that a key of the other has adopted it.
+func TestAnotherShardsTransactionIsAdoptedOnlyWhileThatShardListsIt(t *testing.T) {
+	for _, listed := range []bool{true, false} {
+		r, hash := newRig(t, 2), common.Hash{1}
+		var adopted atomic.Bool
+		r.play(func(shard int, request *wire.Request) *wire.Reply {
+			view, owner := new(wire.Recovery), shard == order.ShardOf("k", 2)
+			if listed && !owner && request.Recover.List != nil {
+				view.Suggestions = []wire.Suggestion{{Hash: hash}}
+			}
+			for _, a := range request.Recover.Adopt {
+				done := wire.Resolution{Unknown: true, Hearsay: owner}
+				if owner && !a.OwnOnly {
+					adopted.Store(true)
+					done = wire.Resolution{Elsewhere: hash}
+				}
+				view.Resolutions = append(view.Resolutions, done)
+			}
+			return &wire.Reply{Recovery: view}
+		})
+		got := must.Get(r.client().Adopt(t.Context(), []client.Adoption{{Key: "k", TxHash: hash}}))
+		if adopted.Load() != listed || (got.Done == 1) != listed {
+			t.Errorf("listed %t: got %+v", listed, got)
+		}
+	}
+}
