@@ -20,3 +20,4 @@ so `TestGapsFillAmidFaults` keeps killing and pausing nodes, and making one endp
 
 **Tried, and not kept.** Asserting the limit whatever the faults failed seven scripted tests. The first `hampers` failed three: in one no check can be read, in one no key signs,
 and in one miners take not even a no-op for five minutes. The first two are now part of the rule, and the third says so itself.
+It also raised false alarms on 12 s blocks, in 4 of some 600 seeds of `-full 1 -slow 0.4`: each reorg added its blocks to a lane's clock, so a run of 48 s had a gap of 72. The manual starts the 60 s at a reorg, and now so does the checker.

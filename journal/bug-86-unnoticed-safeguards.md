@@ -4,8 +4,8 @@
 
 | Blind spot | Cause | State |
 |---|---|---|
-| `paused-holder` passes without the epoch check. | A woken holder's write is also too old, or names a used nonce. The record holds no leases, so the audit sees only epochs that fall. | Open. |
-| A send before its commit passes. | The audit compares arrivals with the final journal, whose times are those of proposals. It shows only if that entry is then lost. | Open. |
+| `paused-holder` passes without the epoch check. | A woken holder's write is also too old, or names a used nonce. The record holds no leases, so the audit sees only epochs that fall. | Fixed, by the scenario `stale-holder`. |
+| A send before its commit passes. | The audit compares arrivals with the final journal, whose times are those of proposals. It shows only if that entry is then lost. | Fixed, by the scenario `lost-proposal`. |
 | The four scenarios that lose history excused twelve rules for the whole run. | The audit knows of no lost history, fence or adoption. | Three are fixed, and nine are open. |
 | A check is stale only 3.25 s after its block was replaced, and only the test contract's conditions are worked out again. | See [audit.md](audit.md#where-it-is-lenient). | Open. |
 | The model of the restart gate checks only the design's safety. Some benchmarks withdraw their flood, or leave out markets. | See [gate-model-check.md](gate-model-check.md#what-it-leaves-out) and [full-chain-figures.md](full-chain-figures.md). | Open. |
@@ -16,5 +16,15 @@ Six of the other nine were broken in every run, as a lost history and unfinished
 
 `internal/lab/dst/sabotage.sh` removes both safeguards from the simulation, which does notice: 11 of 200 seeds fail without the epoch check, and all 200 with a send before the commit. CI checks only that its patches still apply.
 
-**Test of what is open.** `TestOpenBug86TheAuditNoticesASendBeforeItsCommit` plants a call that reaches the chain at the moment of its proposal. The audit passes it.
-A fix needs a scenario that holds an entry between its proposal and its commit, and then loses it. There was no time for that.
+**Fix of the first two rows.** Each scenario was run on real processes with its safeguard removed by `go build -overlay`, and failed, and with it in place, and passed.
+
+- `stale-holder` takes away what covered for the epoch. It raises `max_check_age` and the lease to 30 s, freezes a signer with a write, replaces every executor, and freezes the new holder before it uses the nonce.
+  The journal shows the lane's epoch and not the write's, so the scenario judges by the checked block. Without the epoch check: "nonce 94 was checked in block 5, by a holder that was killed after block 11".
+- `lost-proposal` lets writes reach a leader that is cut from its followers, and so loses their entries. With a send before the commit, a lane halted on a transaction that its journal lacked.
+  Signing is deterministic, so a lost transaction may also be journaled again under the same hash. The audit's new rule `sent_before_commit` objects if the chain had it over 200 ms earlier.
+  `TestTheAuditNoticesASendFromAnEntryThatWasLostAndMadeAgain` plants that. It replaces the open test, which planted a send at the very moment of a proposal that then commits. No record shows that, so the scenario makes the entry get lost.
+
+**Wrong guesses.** A first `stale-holder` had one signer, and no lease is granted while none answers. And `lost-proposal` passed with the patch of `sabotage.sh`, which hands the holder a signature but leaves the lane's next nonce as it was.
+It failed once the patch moved that too, as a real early notice would.
+
+**Test of what is open.** `TestOpenBug86TheAuditNoticesACheckOfABlockThatWasReplacedTwoSecondsBefore` shows the fourth row. The other nine rules of restores, and the last row, were not tried again.

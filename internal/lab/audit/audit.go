@@ -58,6 +58,7 @@ func Check(r *Record) (*Report, error) {
 		for _, other := range keyJudges {
 			claims = append(claims, other.claims[e.Lanes[i]]...)
 		}
+		j.checkArrivals(e.Lanes[i], claims)
 		j.checkLane(e.Lanes[i], claims)
 		return nil
 	})

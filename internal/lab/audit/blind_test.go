@@ -8,24 +8,24 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
-func TestOpenBug84TheAuditNoticesAGapThatFullBlocksOfCheaperGasHide(t *testing.T) {
+func TestOpenBug84TheAuditNoticesACallThatIsGivenUpAfter21Seconds(t *testing.T) {
 	knownbug.Expect(t, 84)
-	w := &world{change: full(105)}
+	w := new(world)
 	o := w.accept("k", 2, unguarded)
 	w.sign(o, original, 2)
-	o.mine(245, client.Confirmed, "")
-	if report := must.Get(Check(w.record(t))); report.ByRule[longGap.name] != 1 {
-		t.Errorf("the nonce stood for over 60 s, while blocks took gas that paid less:\n%s", report)
+	w.sign(o, noop, 86)
+	o.mine(87, client.Failed, "unincludable")
+	if report := must.Get(Check(w.record(t))); report.OK() {
+		t.Errorf("the manual gives a lone call 25 s:\n%s", report)
 	}
 }
 
-func TestOpenBug86TheAuditNoticesASendBeforeItsCommit(t *testing.T) {
+func TestOpenBug86TheAuditNoticesACheckOfABlockThatWasReplacedTwoSecondsBefore(t *testing.T) {
 	knownbug.Expect(t, 86)
 	w := new(world)
-	o := w.confirm("k", 2)
-	// The leader dates an attempt when it proposes it. Here the chain has it at that moment, before any other store can.
-	o.tx.arrived = o.final.Attempts[0].At
-	if report := must.Get(Check(w.record(t))); report.OK() {
-		t.Errorf("the call was sent before a majority had it:\n%s", report)
+	a := &w.confirm("k", 20, unguarded).final.Attempts[0]
+	a.CheckedBlock, a.CheckedBlockHash = 11, blockHash(11)
+	if report := must.Get(Check(w.record(t))); report.ByRule[staleCheck.name] != 1 {
+		t.Errorf("a check is of the newest block, and lasts 500 ms:\n%s", report)
 	}
 }

@@ -159,7 +159,7 @@ func (f *chainFacts) missed(from, until int64) (missed time.Duration) {
 }
 
 // hidden returns for how much of a span a nonce's attempts may have seemed to wait for room: the time of up to three blocks that
-// were nine tenths full, and mined no call of ours that first arrived a block after the newest attempt.
+// were nine tenths full, and mined no gas that paid less, nor a call of ours that first arrived a block after the newest attempt.
 func (f *chainFacts) hidden(attempts []sighting, from, until int64) (hidden time.Duration) {
 	const most = 3
 	latest := map[place]int64{}
@@ -175,7 +175,10 @@ func (f *chainFacts) hidden(attempts []sighting, from, until int64) (hidden time
 		inTurn := slices.ContainsFunc(attempts, func(seen sighting) bool {
 			return seen.arrived < b.made && latest[at] < f.blocks[f.headAt(seen.arrived)].outdated
 		})
-		if inTurn && b.gasUsed >= b.gasLimit-b.gasLimit/10 {
+		outbid := b.cheapest == 0 || !slices.ContainsFunc(attempts, func(seen sighting) bool {
+			return seen.arrived < b.made && min(seen.feeCap, b.baseFee+seen.tipCap) > b.cheapest
+		})
+		if inTurn && outbid && b.gasUsed >= b.gasLimit-b.gasLimit/10 {
 			hidden, count = hidden+time.Duration(b.made-max(from, f.blocks[at-1].made))-f.missed(max(from, f.blocks[at-1].made), b.made), count+1
 		}
 	}

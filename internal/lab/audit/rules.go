@@ -29,6 +29,7 @@ var (
 
 	twoCalls       = rule{OneCallPerNonce, "two_calls"}
 	notJournaled   = rule{OneCallPerNonce, "not_journaled"}
+	sentEarly      = rule{OneCallPerNonce, "sent_before_commit"}
 	wrongKind      = rule{OneCallPerNonce, "wrong_kind"}
 	journalChanged = rule{OneCallPerNonce, "journal_changed"}
 	staleEpoch     = rule{OneCallPerNonce, "stale_epoch"}

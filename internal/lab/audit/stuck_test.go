@@ -112,7 +112,7 @@ func TestThreeFullBlocksMayHideAGap(t *testing.T) {
 		blocks  func(*history.Block)
 		minedIn uint64
 		long    int
-	}{{full(150), 245, 0}, {full(150), 246, 1}, {nil, 245, 1}} {
+	}{{full(150), 245, 0}, {full(150), 246, 1}, {full(105), 245, 1}, {nil, 245, 1}} {
 		w := &world{change: c.blocks}
 		o := w.accept("k", 2, unguarded)
 		w.sign(o, original, 2)

@@ -120,6 +120,11 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if scenario.excused != nil && options.Short {
 		configure = shortenFences
 	}
+	if scenario.patience != 0 {
+		configure = func(f *config.File) {
+			f.Tuning.MaxCheckAge, f.Tuning.Lease = &config.Duration{Value: scenario.patience}, &config.Duration{Value: scenario.patience}
+		}
+	}
 	if scenario.sources {
 		defer t.startSources()()
 		configure = t.configureSources
@@ -131,7 +136,7 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = t.play(scenario, t.cluster.Info(), audit.Setup{})
+	err = t.play(scenario, t.cluster.Info(), audit.Setup{MaxCheckAge: scenario.patience})
 	t.check(t.cluster.Stop())
 	if err != nil {
 		return nil, err

@@ -54,6 +54,8 @@ func waitOutEach(t *trial) {
 			t.sleep(size(t, 30*time.Second, 4*time.Second))
 			if o, ok := t.awaitOrder(key, "is read", func(*client.Order) bool { return true }); ok {
 				t.expect(!o.State.Ended(), "%s is %s on one endpoint's word", key, o.State)
+				absent := faults.Down || faults.Paused || faults.Lie == simchain.LieZero
+				t.expect(!absent || len(o.Attempts) == 0, "%s is signed on one endpoint's word", key)
 			}
 		})
 		t.awaitConfirmation(key)

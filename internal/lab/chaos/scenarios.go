@@ -47,6 +47,8 @@ type Scenario struct {
 	model              string
 	stores, keys, rate int
 	chainID            uint64
+	// patience replaces max_check_age and the lease.
+	patience time.Duration
 }
 
 // Scenarios lists them all.
@@ -54,6 +56,8 @@ var Scenarios = []Scenario{
 	{Name: "mixed", About: "every fault at random, with every kind of order", play: playMixed, everything: true, spare: true},
 	{Name: "mixed-two-endpoints", About: "the same with no spare endpoint, so that orders wait for one that is out", play: playMixed, everything: true},
 	{Name: "paused-holder", About: "a lane's holder freezes for 30 s at each step of a send", play: pauseHolder, failpoints: true},
+	{Name: "stale-holder", About: "a former holder's write arrives with a fresh check, for a nonce that is still free", play: wakeStaleWrite, failpoints: true, patience: longPatience, keys: 1, rate: shortRate, chainID: 9001},
+	{Name: "lost-proposal", About: "a leader that has lost its followers proposes signed calls, and none is sent", play: loseProposals, rate: shortRate, chainID: 9001},
 	{Name: "paused-signer", About: "a signer freezes for 30 s before and after it signs", play: pauseSigner, failpoints: true},
 	{Name: "paused-leader", About: "the store's leader freezes for 30 s before and after it journals", play: pauseLeader, failpoints: true},
 	{Name: "stuck-bump", About: "2,400 orders wait behind one nonce until a fee bump clears it", play: clearByBump, replaces: true, keys: 1, rate: laneRate, chainID: 9001},

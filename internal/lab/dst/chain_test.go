@@ -355,7 +355,10 @@ func (c *modelChain) fork(number uint64, kept bool) {
 	c.w.logf("chain %d forks after block %d", c.ID, number)
 	height := c.head.Number
 	for key := range c.standstills { // What the lanes gained in these blocks is lost.
-		c.standstills[key].total += time.Duration(height-number) * c.BlockTime
+		clock := &c.standstills[key]
+		if clock.total += time.Duration(height-number) * c.BlockTime; !c.w.healed { // The 60 s start at a reorg.
+			clock.healthyAt = clock.total
+		}
 	}
 	for ; c.head.Number > number; c.head = c.head.parent {
 		for _, r := range c.head.receipts {
