@@ -32,5 +32,7 @@ Now an order that has reverted gives way whenever its lane has little room and o
 The tester measured 8.8 s for the release at 60, on other cores. What is left is the first check of each revert, which takes three calls where the release took about one.
 At 100, the last revert ended after 57 s, and in the release after about 20 to 30 s, since it tried only one other address where others had passed.
 
+The first case passes again with this: no sound order waited over 0.9 s, and the last revert had failed 30 s after the load.
+
 **Cost.** Behind a limit, reverting orders end late. While over 16 orders wait for a check, one whose failure is unconfirmed is checked again up to 30 s later, and in a queue up to a minute later.
 While lanes have little room, an order that has reverted once lets others pass for up to 15 s.

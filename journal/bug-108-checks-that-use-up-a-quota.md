@@ -21,6 +21,7 @@ I did not measure each of the four changes by itself.
 
 **On real processes.** Under the race detector, six copies at once on busy cores, it took 43 to 84 s before. Five copies took 29 to 34 s after, on cores that were less busy. Side by side, with no collapse in the old one, both took about 55 s.
 With the fix it then passed 30 runs of 30, six at a time, in 25 to 45 s, at a load average of about 50 on 20 cores.
+After the later changes for [bug 107](bug-107-reverts-beside-a-rate-limit.md) it passed another 30 of 30, in 24 to 60 s. Three copies on five busy cores passed 9 of 9 in between, in up to 98 s.
 
 **A wrong first version** took any check that began late on a rationed endpoint for crowded out, though it had only waited for the block. It also grew by one call at a time, and took 90 s.
 
