@@ -33,7 +33,7 @@ Deleting the rule made such a line slow. An independent tester, a model, saw abo
 
 | Cause | Now |
 |---|---|
-| A call that needed no bump was first tried in its turn. | Once the first call has been shut out of a raise for 5 s, every call behind it is offered one. Those that signers or endpoints shut out too get their no-ops with it. |
+| A call that needed no bump was first tried in its turn. | Once the first call has been shut out of a raise for 5 s, calls behind it are offered one. Those that signers or endpoints shut out too get their no-ops with it. |
 | A refused or unread call rested for a second, so the first four took every check. | They take turns, and one refusal bars every call of that function. |
 | A stuck lane got another lane's call to compare with only at the next block, which cost one of 12 s. | It gets it at once. |
 
@@ -45,7 +45,10 @@ On real processes, 120 unreadable calls took 33 s, and 120 forbidden ones 26 s. 
 That now takes four in a row, and two more for each of the last 16 controls that failed. My first mending still barred a later call after two, and lost one on 6 of 400 seeds of `TestChecksThatFailByChanceClearNoSoundCall`.
 The original lost one on 2, and the present rule on none. The test keeps those seeds. Two runs of the tester's case lost none.
 
-**Cost.** Sound calls behind a shut one pay twice the market's tip. A shut call behind it is given up although a pool may hold it, and miners might have taken it.
+**It also raised the whole line.** Behind a quota of 90 calls a second, the checks and resends of 60 sound calls starved the lane, and the same tester saw the gap open after 100 s, where the release took 40 s.
+The search now starts with three calls, and goes on only as far as it finds trouble. `TestALongLineOfSoundCallsBehindABarredOneIsNotRaised` failed first. That case took 25 to 26 s in four runs, and 120 unreadable calls take 35 s.
+
+**Cost.** A few sound calls behind a shut one pay twice the market's tip. A shut call behind it is given up although a pool may hold it, and miners might have taken it.
 
 **Still open:** a line of calls whose checks each run out of time. A lane makes one check at a time, and needs several of each call alone, so 60 s clear about 22.
 Checks side by side would mend it, but they would slow the endpoint by which the lane tells an outage, and I did not build that. `TestOpenBug33ALineOfCallsWhoseChecksAllTimeOutIsClearedTogether` is expected to fail.

@@ -124,3 +124,15 @@ func TestChecksThatFailByChanceClearNoSoundCall(t *testing.T) {
 		}
 	}
 }
+
+// Behind a quota, their checks and resends would starve the lane.
+func TestALongLineOfSoundCallsBehindABarredOneIsNotRaised(t *testing.T) {
+	r := lineOfOwnCalls(simulatedID, 60)
+	for _, o := range r.orders[1:] {
+		o.Spec.Call.To = common.Address{2}
+	}
+	bars["unreadable"](r)
+	if r.run(20 * time.Second); len(r.orders[10].Attempts) > 1 {
+		t.Error("the tenth is raised")
+	}
+}

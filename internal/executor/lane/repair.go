@@ -114,6 +114,12 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	if r.consumedAt > l.view.Cursor {
 		from = max(from, r.consumed)
 	}
+	l.view.Suspect = 0
+	for s := range l.unmined(from) {
+		if s.unreadAt != 0 || s.Barred != nil && s.Shut {
+			l.view.Suspect = s.Order.Nonce
+		}
+	}
 	for s := range l.unmined(from) {
 		if len(noops) == maxBatch {
 			break

@@ -71,8 +71,11 @@ func (l *Line) risesAhead(s *Slot, v *View) bool {
 }
 
 // triedAhead reports whether a call is to have a raise before its turn, to find out whether it is shut out of one as the first was.
+// The search goes only as far as it keeps finding such calls, since raising a long line of sound ones can use up a quota.
 func (l *Line) triedAhead(s *Slot, v *View) bool {
-	return l.shut && l.first != nil && s != l.first && s.isCall() && l.blocked(l.first, v) >= trial && s.Attempt.Fees.Tip/2 < v.tipAt(s.Order)
+	const least, growth = 3, 8
+	near := s.Order.Nonce <= v.Mined+least+growth*(max(v.Suspect, v.Mined)-v.Mined)
+	return l.shut && near && l.first != nil && s != l.first && s.isCall() && l.blocked(l.first, v) >= trial && s.Attempt.Fees.Tip/2 < v.tipAt(s.Order)
 }
 
 func (l *Line) behindNoop() bool {

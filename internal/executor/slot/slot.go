@@ -35,6 +35,8 @@ type View struct {
 	// Mined is the lane's first open nonce, Next its next new one, and Ends one past its last slot of each priority.
 	Mined, Next order.Nonce
 	Ends        [order.Priorities]order.Nonce
+	// Suspect is the last open slot whose check or signature has come to nothing, or zero.
+	Suspect order.Nonce
 	// Answering means that nodes are answering sends.
 	Answering bool
 	// Pending is a node's pending nonce, if that is known to count the lane's sends, as ShowsPool says.
