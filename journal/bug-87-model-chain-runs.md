@@ -7,7 +7,23 @@
 | CI did not run the last release. | Fixed. `.ci/run` builds it, and upgrades from it. |
 | CI plays no fault scenario on a model chain. | Open. On 12 s blocks each takes minutes. |
 | Scenarios on model chains are eased: finality is 8 blocks and is mined ahead, rates are cut, and the lies `final` and `omit` need no warning. | Open. |
-| `paused-signer` failed on Ethereum's model with seed 1168817051, and `poor-endpoint` with seed 437662517. | Open. Neither was traced. `paused-signer` passed one run with that seed today, which does not show that its cause is gone. `poor-endpoint` played its eleven faults, and my limit of 12 minutes cut it off before its audit, so it has no verdict. With both endpoints a block behind their sockets, its recovery took 72 s. |
-| The simulation's seed 3641729 made an orphan final, and 7 of 6,000 seeds failed with `-full 1 -slow 0.4`. | Open. None was traced, and those seeds draw other runs on today's code. That seed passes now, as do seeds 1 to 300 in that mode, which are too few to show a rate of 1 in 900. |
+| `paused-signer` failed on Ethereum's model with seed 1168817051, and `poor-endpoint` with seed 437662517. | Both pass in full with those seeds at e28200c, once each. Neither failure was traced, so that does not show that its cause is gone. With both endpoints a block behind their sockets, a recovery still took 72 s, and the longest that a ready order waited in that run was 89 s. |
+| The simulation's seed 3641729 made an orphan final, and 7 of 6,000 seeds failed with `-full 1 -slow 0.4`. | None was traced, and those seeds draw other runs on today's code. New seeds were swept, as below. |
+
+**Sweeps of `TestSeeds`,** with no lie filtered out. The code was changing, so they are of three commits.
+
+| Commit | Flags | Seeds | Failed |
+|---|---|---|---|
+| d0eabd3 | `-endpoints` | 20,000, from 7000001 | None |
+| d0eabd3 | `-full 1 -slow 0.4` | 3,100, from 8000001 | 8001001 |
+| 0a0eec6, with the checker of 397ad32 | `-full 1 -slow 0.4` | 3,000, from 8100001 | None |
+| The same | None | 5,500, from 9000001 | 9000851, 9004183, 9004599 |
+| c7bab52 | `-endpoints` | 3,000, from 7100001 | None |
+
+Between the first two commits, five of 1,850 seeds raised the false alarm of [bug 83](bug-83-lenient-simulation.md), and all five pass since. None of the other four failures is fixed, or has a test of its own. Their causes were read from the stories, and not proved.
+
+- **8001001.** A normal order passed an urgent one. One address had lost its rights, and the urgent order's call had reverted from it. When they returned, that lane took the normal order, while the urgent one waited for room in the other.
+- **9000851.** After a reorg of a final block, an exclusive order ended while the checker counted an earlier turn as open. Its call did revert in every block around that time, so the checker may be at fault.
+- **9004183 and 9004599.** Recoveries after rollbacks took 62.5 and 65 s, as in [bug 47](bug-47-gaps-without-a-bound.md). The first had one lane, a chain without empty blocks and a raised tip floor. The second was not traced.
 
 **Test.** `TestOpenBug87AScenarioKeepsTheFinalityOfItsModelChain` shows the easing: 8 blocks, where Ethereum's model has 64. The failing runs take too long to be tests in CI.
