@@ -22,6 +22,8 @@ type dependents struct {
 	stale btree.Set[order.ID]
 	// unagreed have a prerequisite in a block that is not agreed yet, and go stale with the next observation.
 	unagreed map[order.ID]struct{}
+	// revoked means that this command has failed a confirmed order. Those that were to follow it have left the index.
+	revoked bool
 }
 
 func depends(o *order.Order) bool { return resident(o) && o.Dependency != order.Met }
@@ -142,6 +144,9 @@ func (l *Ledger) dependencyFailure(p *order.Order) *order.Failure {
 
 // reviewDependents ends a command. A failure passes down a chain of orders without recursion.
 func (l *Ledger) reviewDependents() {
+	if l.dependents.revoked {
+		l.legally(l.waitAgain)
+	}
 	stale := &l.dependents.stale
 	for left := reviewsPerApply; left > 0 && stale.Len() > 0; {
 		id, _ := stale.PopMin()
@@ -153,6 +158,18 @@ func (l *Ledger) reviewDependents() {
 			} else if reviewed != o {
 				left--
 			}
+		}
+	}
+}
+
+// waitAgain restarts the unsigned orders whose dependency was met and no longer is. One that is held restarts when it is released.
+func (l *Ledger) waitAgain() {
+	l.dependents.revoked = false
+	for _, o := range l.residents(func(o *order.Order) bool {
+		return o.Spec.After != "" && !depends(o) && !o.HasSlot() && o.Hold == 0 && !l.awaitsHold(o)
+	}) {
+		if _, dependency := l.prerequisite(o.Spec); dependency != order.Met {
+			l.update(o, l.start)
 		}
 	}
 }

@@ -42,6 +42,9 @@ func (l *Ledger) endAgain(o *order.Order) {
 			o.State, o.Failure = order.Failed, &order.Failure{Reason: order.Unincludable, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"}
 		}
 	})
+	if was.Outcome == order.CallSucceeded && o.State != order.Confirmed {
+		l.dependents.revoked = true
+	}
 	if o.State == order.Confirmed && was.Outcome != in.Outcome && o.Spec.OCO != "" {
 		l.winOCO(o)
 	}

@@ -60,3 +60,18 @@ func TestAFailedOrderWhoseCallRunsInTheNewForkConfirms(t *testing.T) {
 		r.cancel(stopKey, wire.Executed)
 	})
 }
+
+func TestAnOrderFailsWithAPrerequisiteThatEndsAgainAsFailed(t *testing.T) {
+	run(t, func(r *rig) {
+		r.submit(spec("{t}sound", after("{t}other")), wire.Saved)
+		r.mine(r.sent(laneB, "{t}other"))
+		r.mine(r.follows())
+		r.finalize()
+		r.expect(exit, order.Queued, "")
+		r.forkFinal(r.block(firstBlock + 2))
+		r.mine(r.sign(laneA, entry, order.Noop))
+		r.finalize()
+		r.expect(exit, order.Failed, order.DependencyFailed)
+		r.expect("{t}sound", order.Queued, "")
+	})
+}
