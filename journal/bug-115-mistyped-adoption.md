@@ -11,4 +11,8 @@ Trimming the file's keys was rejected: spaces are legal in a key, and it would c
 
 **Test.** `TestAMistypedKeyTakesNoTransactionWithoutAFlag` failed before the fix. On processes, the tester's case and its control passed.
 
-**Cost.** A key from the operator's records that shares its call with a known key needs the flag. Another slip in a key whose client has not replayed cannot be told from a right key.
+**Across shards.** A second tester found that the first fix asked only the mistyped key's shard. A slip in a tag can move the key to another, and 2 of 12 such keys traded twice.
+An unknown key now needs the flag for any transaction of another shard. For one of its own shard, the API first asks the others for a key with that call, which a person may have sent by hand.
+`TestAnUnknownKeyTakesNoTransactionThatAnotherShardsKeyMayHaveSent` and `TestAnAdoptionNamesAKeyOfAnotherShardThatMakesTheCall` failed before that.
+
+**Cost.** With several shards, adopting for unknown keys takes two more rounds. A key from the operator's records that shares its call with a known key needs the flag. Another slip in a key whose client has not replayed cannot be told from a right key.

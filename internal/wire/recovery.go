@@ -96,7 +96,10 @@ type Adopt struct {
 	Revision    *uint64
 	AnyRevision bool
 	// OwnOnly leaves another shard's transaction alone, since that shard may have given it to a key meanwhile.
+	// It also leaves a key that is not known, unless there is no other shard whose key could have been meant.
 	OwnOnly bool
+	// Rival is a key of another shard that makes the transaction's call, if there is one.
+	Rival string
 }
 
 // ListOutside reads the outside transactions that are neither adopted nor dismissed, by lane and nonce.
@@ -197,6 +200,6 @@ type Resolution struct {
 	Refused string
 	// Elsewhere, unless zero, is the adopted transaction, whose address is another shard's.
 	Elsewhere common.Hash
-	// Hearsay goes with Unknown, if only OwnOnly kept it from another shard's transaction.
+	// Hearsay goes with Unknown, if only OwnOnly kept it from the transaction.
 	Hearsay bool
 }

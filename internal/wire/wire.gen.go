@@ -112,8 +112,8 @@ func (z *Account) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Key)
 	o, err = (*packedHash)(&z.Hash).MarshalMsg(o)
 	if err != nil {
@@ -129,6 +129,7 @@ func (z *Adopt) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.AnyRevision)
 	o = msgp.AppendBool(o, z.OwnOnly)
+	o = msgp.AppendString(o, z.Rival)
 	return
 }
 
@@ -208,6 +209,14 @@ func (z *Adopt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Rival, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rival")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -228,7 +237,7 @@ func (z *Adopt) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.StringPrefixSize + len(z.Rival)
 	return
 }
 

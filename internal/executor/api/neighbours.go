@@ -45,7 +45,8 @@ func (s *server) sharedHash(adoptions []wire.Adopt) *client.Problem {
 	return nil
 }
 
-// adoptElsewhere adopts those of other shards' transactions that they still list, and puts what came of that into views.
+// adoptElsewhere makes the adoptions that depend on what other shards know, if their transactions are still listed.
+// It puts what came of that into views.
 func (s *server) adoptElsewhere(x *exchange, adoptions []wire.Adopt, views []*wire.Recovery) *client.Problem {
 	var places []int
 	list := wire.ListOutside{Limit: outsidePage}
@@ -61,14 +62,18 @@ func (s *server) adoptElsewhere(x *exchange, adoptions []wire.Adopt, views []*wi
 	if refusal != nil {
 		return refusal
 	}
-	listed := suggestions(lists)
-	places = slices.DeleteFunc(places, func(i int) bool {
-		return !slices.ContainsFunc(listed, func(tx wire.Suggestion) bool { return tx.Hash == adoptions[i].Hash })
-	})
+	listed := map[common.Hash][]string{}
+	for _, tx := range suggestions(lists) {
+		listed[tx.Hash] = tx.Keys
+	}
+	places = slices.DeleteFunc(places, func(i int) bool { _, found := listed[adoptions[i].Hash]; return !found })
 	var step wire.Recover
 	for _, i := range places {
 		a := adoptions[i]
 		a.OwnOnly = false
+		if n := slices.IndexFunc(listed[a.Hash], func(key string) bool { return s.Store.Owner(key) != s.Store.Owner(a.Key) }); n >= 0 {
+			a.Rival = listed[a.Hash][n]
+		}
 		step.Adopt = append(step.Adopt, a)
 	}
 	again, refusal := s.changeShards(x, step)

@@ -38,3 +38,25 @@ func TestAnotherShardsTransactionIsAdoptedOnlyWhileThatShardListsIt(t *testing.T
 		}
 	}
 }
+
+func TestAnAdoptionNamesAKeyOfAnotherShardThatMakesTheCall(t *testing.T) {
+	r, hash, rival := newRig(t, 2), common.Hash{1}, "r"
+	for order.ShardOf(rival, 2) == order.ShardOf("k", 2) {
+		rival += "r"
+	}
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		view, owner := new(wire.Recovery), shard == order.ShardOf("k", 2)
+		if request.Recover.List != nil && owner {
+			view.Suggestions = []wire.Suggestion{{Hash: hash, Keys: []string{"k"}}}
+		} else if request.Recover.List != nil {
+			view.Elsewhere = []wire.Suggestion{{Hash: hash, Keys: []string{rival}}}
+		}
+		for _, a := range request.Recover.Adopt {
+			view.Resolutions = append(view.Resolutions, wire.Resolution{Unknown: !owner || a.OwnOnly, Hearsay: owner && a.OwnOnly, Refused: a.Rival})
+		}
+		return &wire.Reply{Recovery: view}
+	})
+	if got := must.Get(r.client().Adopt(t.Context(), []client.Adoption{{Key: "k", TxHash: hash}})); len(got.Refused) != 1 || got.Refused[0].Why != rival {
+		t.Errorf("got %+v", got)
+	}
+}

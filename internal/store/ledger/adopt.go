@@ -80,7 +80,10 @@ func (l *Ledger) adopt(a wire.Adopt, by string, others *rivals) wire.Resolution 
 	known := l.specsOf(a.Key, saved)
 	specs, refused := l.specsThatRan(a, known, tx)
 	if known == nil && !a.OtherCall && l.version >= 5 {
-		refused = cmp.Or(l.mistyped(a.Key, tx, others), refused)
+		if a.OwnOnly && l.shards > 1 {
+			return wire.Resolution{Unknown: true, Hearsay: true}
+		}
+		refused = cmp.Or(l.mistyped(a, tx, others), refused)
 	}
 	if refused != "" {
 		return wire.Resolution{Refused: refused}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // An adoption may name a key that the ledger has never heard of, from the operator's own records. But if that is a slip,
@@ -30,7 +31,7 @@ func (l *Ledger) findRivals() rivals {
 }
 
 // mistyped returns why a key that is not known should not have a transaction, or "".
-func (l *Ledger) mistyped(key string, tx *Outside, known *rivals) string {
+func (l *Ledger) mistyped(a wire.Adopt, tx *Outside, known *rivals) string {
 	if known.byCall == nil {
 		*known = l.findRivals()
 	}
@@ -41,14 +42,18 @@ func (l *Ledger) mistyped(key string, tx *Outside, known *rivals) string {
 			keys = append(keys, spec.Key)
 		}
 	}
-	const remedy = "mend the key, or add --other-call if it is right"
-	for _, rival := range keys {
-		if o := l.newest(rival); o == nil || !callRan(o) {
-			return fmt.Sprintf("no order is known under %q, and %q makes this call and would run again: %s", key, rival, remedy)
-		}
+	rival := a.Rival
+	if i := slices.IndexFunc(keys, func(key string) bool { o := l.newest(key); return o == nil || !callRan(o) }); i >= 0 {
+		rival = keys[i]
 	}
-	if key != strings.TrimSpace(key) {
-		return fmt.Sprintf("no order is known under %q, which begins or ends with a space: %s", key, remedy)
+	const remedy = "mend the key, or add --other-call if it is right"
+	switch {
+	case rival != "":
+		return fmt.Sprintf("no order is known under %q, and %q makes this call and would run again: %s", a.Key, rival, remedy)
+	case l.findOutside(a.Hash) == nil:
+		return fmt.Sprintf("no order is known under %q, and the transaction is from an address of another shard than that key's: %s", a.Key, remedy)
+	case a.Key != strings.TrimSpace(a.Key):
+		return fmt.Sprintf("no order is known under %q, which begins or ends with a space: %s", a.Key, remedy)
 	}
 	return ""
 }

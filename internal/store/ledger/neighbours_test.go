@@ -232,3 +232,20 @@ func TestAnotherShardsLostOrdersPushOutNoHold(t *testing.T) {
 		r.expect(during.Key, order.Waiting, "")
 	})
 }
+
+func TestAnUnknownKeyTakesNoTransactionThatAnotherShardsKeyMayHaveSent(t *testing.T) {
+	runBeside(t, func(r, other *rig, tag string) {
+		other.ranOutside(spec("first")) // Both rigs number their hashes alike.
+		theirs, ours := other.ranOutside(spec("theirs")), r.ranOutside(spec("by hand"))
+		other.finalize()
+		r.finalize()
+		r.hear(other.news())
+		r.adopt(tag+"slip", theirs, "--other-call")
+		r.adoptAs(wire.Adopt{Key: tag + "slip", Hash: theirs, OtherCall: true}, "")
+		if got := r.step(wire.Recover{Adopt: []wire.Adopt{{Key: tag + "new", Hash: ours, OwnOnly: true}}}).Resolutions[0]; !got.Hearsay {
+			r.Fatalf("no other shard is asked for its keys: %+v", got)
+		}
+		r.adoptAs(wire.Adopt{Key: tag + "new", Hash: ours, Rival: "by hand"}, `"by hand"`)
+		r.adopt(tag+"new", ours, "")
+	})
+}
