@@ -6,7 +6,7 @@
 |---|---|---|
 | A sound call may be given up because a nonce ahead of it was stuck. | `internal/lab/audit/stuck.go`: `objectToGivingUp` | Fixed. A block must have left out the call in its own turn, or it must have had an obstacle of its own. |
 | A call may be given up after 20 s, summed over several nonces. The manual says 25 s. | The same | Open. |
-| A gap's time leaves out three full blocks, even after they refused a very high tip, and every missed slot. Only its longest piece counts. | `internal/lab/audit/lane.go`: `unexcused` | Fixed in part: a full block that took cheaper gas than the call's excuses nothing. The rest is open. Kestrel itself needs 72 s behind full 12 s blocks ([bug 47](bug-47-gaps-without-a-bound.md)). |
+| A gap's time leaves out three full blocks, even after they refused a very high tip, and every missed slot. Only its longest piece counts. | `internal/lab/audit/lane.go`: `unexcused` | Fixed in part: a full block that took cheaper gas than the call's excuses nothing. The rest is open. |
 | On Ethereum's model, no block counts between a no-op's signing and its mining, so one that is unsent or underpriced passes. | `internal/lab/chaos/gaps.go`: `blocksToClear` | Open. |
 | With two endpoints, a fault of one excuses every gap on its chain, though only a call that needs a bump or a resend must wait. | `internal/lab/chaos/lies.go`: `mayHoldOrders` | Open. The twins with three endpoints have no such excuse. |
 | `gap-promise` let a lane of sound orders fail. | `internal/lab/chaos/gaps.go`: `shunned` | Fixed with bug 33. Only the nonces that the chain holds may fail. |
