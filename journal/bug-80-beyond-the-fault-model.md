@@ -18,6 +18,9 @@ On processes, an undone order showed `undone` and then failed or confirmed, as t
 **A fault of that fix,** found by an independent tester, a model. A stop `after` an entry that ended again as failed stayed queued for ever. Its dependency was met, so nothing reviewed it, and the journal refused it each time.
 Such a command now restarts every unsigned order whose dependency is no longer met, which fails it as `dependency_failed`. That costs one pass over the open orders. `TestAnOrderFailsWithAPrerequisiteThatEndsAgainAsFailed` failed before.
 
+Those stops also held up unrelated orders. The ledger takes nothing of a write after an order that it refuses, and the scheduler never heard of the refusal, so the same order led the next batch.
+Now an order that is refused a second time, for any cause but its lane's, naps, shows the cause, and goes last in its batches. `TestOrdersThatTheLedgerKeepsRefusingHoldUpNoOthers` failed before.
+
 **Limits.** What an old end caused stays, such as a superseded member of its set. An adopted order is not corrected. A webhook's ID names a key and a state, so a receiver that drops repeats misses a change from one failure to another.
 
 ## A majority of wrong clocks

@@ -78,9 +78,11 @@ func (l *Leader) journal(write *wire.Journal) {
 	applied := l.schedule.Writing(ln.queue, write, l.now)
 	failpoint.Reach(failpoint.BeforePropose)
 	ln.proposed[write.Write%writesRemembered] = write.Write
-	l.propose(ledger.Op{Journal: write}, func(ledger.Outcome) {
+	l.propose(ledger.Op{Journal: write}, func(out ledger.Outcome) {
 		failpoint.Reach(failpoint.AfterApply)
-		applied(l.now)
+		if applied(l.now); out.Refusal != nil && out.Committed < len(write.Txs) {
+			l.schedule.Refused(&write.Txs[out.Committed].Tx, out.Refusal)
+		}
 		if ln.state.Epoch == write.Epoch {
 			ln.done = append(ln.done, write.Write)
 			l.touch(ln)

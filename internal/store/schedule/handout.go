@@ -211,7 +211,7 @@ func (t *Ticket) spoil() {
 // survivorsFirst gives the first nonces to the orders that a change of another has set back. A client who keeps revising
 // or cancelling the first order in line would otherwise spoil every write.
 func (b *batch) survivorsFirst() {
-	if slices.ContainsFunc(b.tickets, func(t *Ticket) bool { return t.survived > 0 }) {
+	if slices.ContainsFunc(b.tickets, func(t *Ticket) bool { return t.survived != 0 }) {
 		sort.Stable(bySurvival{b})
 	}
 }

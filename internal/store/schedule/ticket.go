@@ -53,8 +53,11 @@ type Ticket struct {
 	passedOn, frozenOn, backTo *Lane
 	// tooPoor holds the lanes whose balances did not cover it.
 	tooPoor []*Lane
-	// survived counts the batches in which it came back because another order had changed.
+	// survived counts the batches in which it came back because another order had changed. It is -1 once the ledger has refused it twice.
 	survived int
+	// refusals counts the writes that the ledger stopped at it. refusal is why, if that was in its present batch and not the first.
+	refusals int
+	refusal  error
 	// gasLimit, unless zero, is the limit that its next check should try.
 	gasLimit uint64
 	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.

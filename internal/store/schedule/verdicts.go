@@ -61,7 +61,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	fetchTickets(b.tickets)
 	for i, t := range b.tickets {
 		verdict := verdictOf[b.items[i].Order]
-		if b.spoilt && verdict == nil {
+		if b.spoilt && verdict == nil && t.survived >= 0 {
 			t.survived++
 		}
 		if t.batch = nil; t.slow > 0 && !late && (t.state == gone || verdict != nil) {
@@ -88,6 +88,8 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		case verdict != nil:
 			t.company = 0
 			s.judge(ln, t, &b.items[i], verdict, b.handedAt, &r)
+		case t.refusal != nil:
+			s.setBack(t, &r)
 		default:
 			s.enter(t, ready)
 		}
@@ -95,7 +97,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		if verdict != nil {
 			s.takeFinding(t, &r)
 		}
-		t.finding = nil
+		t.finding, t.refusal = nil, nil
 	}
 	s.propose(ln, r)
 }
