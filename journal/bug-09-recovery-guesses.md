@@ -31,3 +31,6 @@ Waiting for the operator's own token was rejected: an operator who has a token o
 
 **Cost.** Every recovery needs one more flag. A client that restarts and replays again counts twice, and the operator must allow for that.
 A client that replays with plain requests must add one. A `submit` token without a client must be removed, or waived with the flag.
+
+**Still open.** A client's name lasts only as long as its object, so one that restarts can stand in for another that is silent.
+`TestOpenBug09AClientThatRestartsAndReplaysAgainIsCountedOnce` shows it. Letting a program give its client a lasting name was not tried.

@@ -43,4 +43,6 @@ A shard that is at version 4, as after the restore of an old backup, neither tel
 
 Nothing holds the order while the shard that has the address is down, since nobody reads that address. The only cure is to stop every shard whenever one is down, which is what shards are there to avoid.
 `TestOpenBug105ACallFromTheAddressOfAShardThatIsDownHoldsItsOrder`.
-By reading, neither does a call that is not among the newest 128 of a shard that is recovering.
+Neither does a call that is not among the newest 128 of a shard that is recovering.
+`TestOpenBug105AnOlderCallOfARecoveringShardHoldsItsOrder` shows that, and `TestOpenBug105ARestoreLosesNoneOfManyAdoptionsFromAnotherShard` that the oldest of 1,025 adoptions is queued again after a restore.
+A shard at version 4, two adoptions in one instant, and an order that falls due before the news arrives have no test.

@@ -36,3 +36,5 @@ The first case passes again with this: no sound order waited over 0.9 s, and the
 
 **Cost.** Behind a limit, reverting orders end late. While over 16 orders wait for a check, one whose failure is unconfirmed is checked again up to 30 s later, and in a queue up to a minute later.
 While lanes have little room, an order that has reverted once lets others pass for up to 15 s.
+
+**Still open.** `TestOpenBug107AHundredRevertsAreConfirmedInHalfAMinuteOnASmallQuota` shows the slow ends, against a model of the quota. The sound orders' wait at 60 calls a second has no test.

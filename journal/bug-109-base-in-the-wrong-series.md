@@ -14,3 +14,6 @@ And a plain change of key left two histories, so that `restore` refused for thre
 **On real processes.** The old series restored 250 of 250 keys, and the backup with a new key restored unasked. Both controls passed.
 
 **Cost.** One more request for each base.
+
+**Still open.** A base can be ahead of the series' last entry, and only that entry is compared. If the stores go back to between the two, the log goes on with the new history, and a restore applies it to the old base with no damage reported.
+This was found by reading. `TestOpenBug109ARollbackToJustBeforeABaseMixesNoHistories` shows it against scripted stores. It was not run on real processes, and no fix was tried.

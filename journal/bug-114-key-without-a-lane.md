@@ -15,3 +15,4 @@ From version 5 witnesses are shown every lane, where they had been shown only th
 **Cost.** Each commit that witnesses are shown grows by about 35 bytes for each lane.
 
 **Limit.** A key that no file lists any more is still missed if every witness went back too, or if the kept state is of version 4. See [bug 79](bug-79-limits-of-a-total-loss.md).
+`TestOpenBug114ARecoveryAtVersion4NamesAKeyThatNoFileLists` shows the second, for which no fix was tried. In the first, nothing that is left names the key.

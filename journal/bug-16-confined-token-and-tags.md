@@ -32,7 +32,7 @@ A marked set refuses such members. Both get 403. In a recovery the refused order
 **Tests.** `TestAConfinedTokenSharesNoSetWithAKeyOutsideItsPrefix` and `TestAnAdoptedKeyOfAConfinedTokenEndsNoOrderOutsideItsPrefix` fail without the rule. They replace the open test, whose store was a script that accepts everything.
 On real processes the release superseded the stop. This build refused the second order in either sequence, and took both under different names.
 
-**Cost.** One more record for each set that a confined token uses. A team that uses a name first gets the outsider's order refused, which its client is told. A set that a team joined before version 5 has no mark.
+**Cost.** One more record for each set that a confined token uses. A team that uses a name first gets the outsider's order refused, which its client is told. A set that a team joined before version 5 has no mark, so an outsider can still join it and be superseded: `TestOpenBug16ASetThatATeamJoinedAtVersion4TakesNoKeyOutsideItsPrefix`.
 
 An independent tester, a model, then showed that a confined token could revise a member that an unconfined one had put in such a set, and so supersede the outsider. Members were exempt from the rule.
 Now only their retries are. `TestAConfinedTokenRevisesNoMemberOfASetWithAKeyOutsideItsPrefix` failed first, and the tester's case and its control pass.

@@ -17,3 +17,4 @@ since a wider net would otherwise garble the words that are matched. A failed po
 
 **Other encodings.** A key that was echoed in hex, in base64 or percent-encoded still showed. Those are now blanked too, wherever the encoded text begins, and `TestNoCommonEncodingOfACredentialIsRepeated` failed first. That was not run on real processes.
 No rule can do so for every encoding. A provider that wants to publish the key can spell it in revert data, which clients must get whole. It holds the key already, so that is its leak and not Kestrel's.
+`TestOpenBug18ACredentialIsNotRepeatedInARareEncoding` shows it with base32.

@@ -45,7 +45,7 @@ It also took a stop beside a slow endpoint to 838 ms, past the limit of `TestASt
 
 What was kept carries the higher head to the repeat as a second number, which that executor's own head must reach. No second endpoint is waited for at that block, so a lagging one stalls nothing.
 It applies where no endpoint is spare, and both are then waited for, as the check does anyway. A block does not count if the other endpoint has it by then and usually shows blocks promptly:
-it was made during the check. That keeps the stop within its three round trips. It also leaves a gap of 200 ms: an endpoint that is no later than that is not taken for stale.
+it was made during the check. That keeps the stop within its three round trips. It also leaves a gap of 200 ms: an endpoint that is no later than that is not taken for stale. `TestOpenBug27ACallMustPassOnABlockThatOneEndpointGetsALittleLate` shows that.
 
 `TestACallIsCheckedOnABlockThatOnlyOneEndpointHas` failed first, and now also gives the repeat to another executor. On real processes, with one head cached for 2 s, 3 of 12 orders traded before. None did in two runs after, nor in the control.
 The cost is a second check for some orders beside an endpoint that lags, and another try whenever one of two endpoints fails to give its head.

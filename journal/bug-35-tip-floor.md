@@ -51,7 +51,7 @@ The other let the offer fall while a learnt floor hid that it was too low. It no
 
 **A fault of that fix.** An independent tester, a model, let blocks take nothing for 8 s beside go-ethereum's oracle. It suggested our own multiplied tip, which was multiplied again: 17,800 times the usual, and it stayed there.
 I had not heeded this page's own warning. Once the offer has been multiplied, a higher suggestion is now ignored, until the offer is back and the suggestion has followed it down, or for an hour.
-`TestAMultipliedOfferIsNotMultipliedAgainByItsEcho` fails without that. On real processes the tip was back at 0.0021 gwei within the run, and a call cost 6,682 gwei on average, where it had cost 1,223,508. A leader that is elected while the echo is up still takes it for the suggestion.
+`TestAMultipliedOfferIsNotMultipliedAgainByItsEcho` fails without that. On real processes the tip was back at 0.0021 gwei within the run, and a call cost 6,682 gwei on average, where it had cost 1,223,508. A leader that is elected while the echo is up still takes it for the suggestion: in `TestOpenBug35ANewLeaderTakesNoEchoForTheSuggestion` the offer is still 64 times the usual 90 blocks later.
 
 **Cost, and what stays open.** A short-lived order that waits by chance can pay up to 64 times the suggested tip, within its own limit, and so can others meanwhile.
 A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, or a new leader, which starts from the suggestion again.

@@ -44,5 +44,6 @@ Such a sample is now only left out, and a failed fetch for the order's next chec
   `TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder` shows it. An adapter that answers 503 for an old price avoids it.
 - **Bad signatures with no good bytes to compare,** because the feed has never worked or the leader is new. A contract that always reverts gives the same answer to any bytes that Kestrel can make.
 - **A price that is over 3 s and two blocks ahead,** or frozen adapters behind a balancer that keeps each connection on one of them. The experiments do not last long enough to see those.
+  `TestOpenBug38PricesThatAreFarAheadFailNoOrder` and `TestOpenBug38FrozenAdaptersBehindAStickyBalancerFailNoOrder` show them.
 
 For the first two, Kestrel can only end both orders or neither. Ending neither would keep every order for a closed position live until its deadline, which is [bug 39](bug-39-false-exclusive-stays-live.md)'s harm for a far commoner case.

@@ -32,3 +32,4 @@ That is a node in trouble, and `TestAnInternalErrorForEveryCallIsNoRevert` now d
 My first version missed the precondition, because Hardhat has its own default sender. Besu has not been run.
 
 **Cost.** One more request for such calls. On a node with those words and no state overrides, the order still waits. I know of none.
+`TestOpenBug40ARevertThatIsCalledAnInternalErrorIsConfirmedWithoutStateOverrides` shows it. Such a node answers as one that has trouble with only that contract does.

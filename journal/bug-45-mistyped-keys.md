@@ -25,6 +25,6 @@ Now one request asks each shard to try them, and the store's filter of keys answ
 
 `TestAKeyIsFoundWithoutItsBraces` tests the search, and `TestCancellingAKeyThatNamesNoOrderSaysSo` has the open test's case. On real processes curl got 404 for an open `stop-{acct-17}` and a confirmed one, and 200 for a key that resembled none. The release gave 200 to all.
 
-**Cost.** A checkpoint in each shard when curl cancels an unknown key. A shard that is down, or whose leader is of version 4, is not searched, and nor are keys with two pairs of braces.
+**Cost.** A checkpoint in each shard when curl cancels an unknown key. A shard that is down, or whose leader is of version 4, is not searched, and nor are keys with two pairs of braces. `TestOpenBug45AKeyIsFoundWithoutItsTwoPairsOfBraces` shows the last.
 
 **Other slips are no fault of the answer.** A mistyped key and the key of a submission that is still on its way are the same request. The second must be barred with a 200, which is true of the key that was named, and `unknown_key` says that there was no order.

@@ -35,4 +35,7 @@ On real processes a flood of 4,800 orders took the fee to 0.96 of the ceiling, w
 
 An urgent order that is signed behind one that miners shun waits until that nonce is cleared, as `TestOpenBug56UrgentOrdersDoNotWaitBehindOneThatMinersShun` shows. It cannot move to another lane without a second nonce for its key.
 Giving each urgent order a lane of its own was not tried, and would fail once there are more of them than lanes.
-[Limits in a cascade](limits-in-a-cascade.md) also tells of urgent orders that wait where a pool keeps fewer than the window. Those seeds were not run again, and have no test of their own.
+[Simulating full chains](simulating-full-chains.md) also tells of urgent orders that wait where a pool keeps fewer than the window. Those seeds were not run again, and have no test of their own.
+
+An unsigned order also remembers each address from which it has reverted, and waits for any other lane that works. So a normal order can pass it in a lane whose rights have returned.
+The simulation's [seed 8001001](bug-87-model-chain-runs.md) found that, and `TestOpenBug56AnUrgentOrderIsNotPassedInALaneWhoseRightHasReturned` shows it. No fix was tried.

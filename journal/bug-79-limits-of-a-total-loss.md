@@ -10,7 +10,7 @@ The cost is that a cluster with no backup is always `degraded`.
 It went on signing under a warning, so a cluster could trade for months with nobody who would notice a rollback. It now withdraws, as a misplaced one does, until a write and a sync succeed. Other signers take its work.
 `TestASignerThatCannotKeepItsFileSignsNothingUntilItCan` runs on real processes. It replaces a test which demanded that such a signer sign.
 
-**Cost.** If no signer has a writable directory, orders wait. The released unit file gives each one. A write that hangs, and does not fail, is not noticed.
+**Cost.** If no signer has a writable directory, orders wait. The released unit file gives each one. A write that hangs, and does not fail, is not noticed: `TestOpenBug79AWitnessWhoseDiskHangsSaysSo`.
 
 ## The newest objects are gone
 

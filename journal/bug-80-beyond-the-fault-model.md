@@ -22,6 +22,7 @@ Those stops also held up unrelated orders. The ledger takes nothing of a write a
 Now an order that is refused a second time, for any cause but its lane's, naps, shows the cause, and goes last in its batches. `TestOrdersThatTheLedgerKeepsRefusingHoldUpNoOthers` failed before.
 
 **Limits.** What an old end caused stays, such as a superseded member of its set. An adopted order is not corrected. A webhook's ID names a key and a state, so a receiver that drops repeats misses a change from one failure to another.
+`TestOpenBug80AnAdoptedOrderWhoseFinalBlockWasUndoneIsNotConfirmed` and `TestOpenBug80AChangeFromOneFailureToAnotherHasItsOwnWebhookID` show the last two. No fix was tried for them.
 
 ## A majority of wrong clocks
 

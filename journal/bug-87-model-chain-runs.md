@@ -20,7 +20,7 @@
 | The same | None | 5,500, from 9000001 | 9000851, 9004183, 9004599 |
 | c7bab52 | `-endpoints` | 3,000, from 7100001 | None |
 
-Between the first two commits, five of 1,850 seeds raised the false alarm of [bug 83](bug-83-lenient-simulation.md), and all five pass since. None of the other four failures is fixed, or has a test of its own. Their causes were read from the stories, and not proved.
+Between the first two commits, five of 1,850 seeds raised the false alarm of [bug 83](bug-83-lenient-simulation.md), and all five pass since. None of the other four failures is fixed, and only the first has a test, under [bug 56](bug-56-urgent-orders-wait.md). Their causes were read from the stories, and not proved.
 
 - **8001001.** A normal order passed an urgent one. One address had lost its rights, and the urgent order's call had reverted from it. When they returned, that lane took the normal order, while the urgent one waited for room in the other.
 - **9000851.** After a reorg of a final block, an exclusive order ended while the checker counted an earlier turn as open. Its call did revert in every block around that time, so the checker may be at fault.
