@@ -159,10 +159,19 @@ func (c *Client) OutsideAsIfHeard(ctx context.Context, from string) (*OutsidePag
 }
 
 // BeginRecovery declares that the stores have lost data, which a restore does by itself. It needs an
-// admin token, like the calls below.
+// admin token, like the calls below. While some shard is down it halts the others, and fails.
 func (c *Client) BeginRecovery(ctx context.Context) (*Recovery, error) {
-	return c.stepOnce(ctx, "/v1/recovery/begin", struct{}{})
+	asking, cancel := context.WithTimeout(ctx, positionPatience)
+	defer cancel()
+	r, err := c.Recovery(asking)
+	if err != nil { // A late try can only halt a shard, which is better than leaving one that has lost data to sign.
+		r = new(Recovery)
+	}
+	return c.stepAt(ctx, r, "/v1/recovery/begin", struct{}{})
 }
+
+// positionPatience is how long BeginRecovery waits for every shard to answer, before it goes on without a position.
+const positionPatience = 5 * time.Second
 
 // stepOnce takes a step at the recovery's present position, so that no try of it acts after another has been answered.
 func (c *Client) stepOnce(ctx context.Context, path string, input any) (*Recovery, error) {
@@ -170,6 +179,10 @@ func (c *Client) stepOnce(ctx context.Context, path string, input any) (*Recover
 	if err != nil {
 		return nil, verdict(err, false)
 	}
+	return c.stepAt(ctx, r, path, input)
+}
+
+func (c *Client) stepAt(ctx context.Context, r *Recovery, path string, input any) (*Recovery, error) {
 	if r.Position != "" {
 		path += "?position=" + url.QueryEscape(r.Position)
 	}

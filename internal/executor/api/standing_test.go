@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"sync"
@@ -129,5 +130,24 @@ func TestARestoreDuringAReplaysLastSubmissionGetsNoOldHistory(t *testing.T) {
 				t.Error("the retry vouched for an order of the old history")
 			}
 		})
+	}
+}
+
+func TestBeginHaltsAShardWhileAnotherIsDown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	ctx, begun := context.WithCancelCause(t.Context())
+	defer begun(nil)
+	halted := errors.New("halted")
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if shard == 1 {
+			return &wire.Reply{Problem: wire.Busy}
+		} else if request.Recover.Begin != nil {
+			begun(halted)
+		}
+		return &wire.Reply{Recovery: new(wire.Recovery)}
+	})
+	if _, err := r.client().BeginRecovery(ctx); !errors.Is(context.Cause(ctx), halted) {
+		t.Errorf("shard 0 was not told: %v", err)
 	}
 }
