@@ -12,3 +12,4 @@ It still rests at once if a call was signed with its feed in the last 2 s and an
 **Test.** `TestAFiredStopWaitsForAStaleSourceUnderAWarning` fails without the fix. On real processes `status` warned of `source_failing`, and all 20 confirmed once the source mended.
 
 **Cost.** At a quiet time such a stop takes about 5 s to go back to rest, and a cross-check each time. It is checked about once a second meanwhile.
+With 1,500 such stops past their limit price, an independent tester, a model, counted 265,000 RPC calls in 30 s, where the release made 98,000. Other orders' p99 was 2 to 3 s, and 0.8 s in the release. That is not mended.

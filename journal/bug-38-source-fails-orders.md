@@ -11,7 +11,7 @@ Now only two different answers to one executor, for one part of the order, show 
 
 That held only where each executor has one adapter. A later tester, a model, put two behind one URL, and 20 of 20 sound orders failed.
 
-## Fixed: prices that are too new, bad signatures, and adapters behind one URL
+## Fixed: prices that are too new, and bad signatures
 
 The leader sees the same for these as for an order past its own limit price: a revert with each of several answers. No rule on those verdicts can be right, so the lane that confirms such a revert now makes experiments first (`check/inquiry.go`).
 
@@ -19,7 +19,7 @@ The leader sees the same for these as for an order past its own limit price: a r
 |---|---|
 | Run the very same bytes on later blocks, for 3 s and two blocks | They pass. |
 | Run the bytes with which the feed's last call was signed, as they are and with one bit changed | Only the changed ones give this revert. |
-| Ask the source 16 times at the start and 8 times at the end | It goes back to an earlier answer, and at the end still gives one from the start. |
+| Ask the source 16 times at the start and 8 times at the end (since undone, see below) | It goes back to an earlier answer, and at the end still gives one from the start. |
 
 The order then waits for its source, under `source_failing`, and is inquired into again. A condition that reverts with a source's bytes now gets a cross-check too, though two endpoints agree on it.
 
@@ -33,17 +33,26 @@ The old pin gave the leader only verdicts, which an order's own revert gives too
 
 **On real processes** each of the three faults lasted 30 s. 20 of 20 orders waited and then confirmed, where the build before failed all 20.
 
-**Cost.** An order with `append` that reverts for its own cause ends 3 s or two blocks later: after 5.1 s on the simulated chain, where it took 1.7 s. Each inquiry takes up to five more simulations, and 24 fetches that a lane's orders share.
+**Cost.** An order with `append` that reverts for its own cause ends 3 s or two blocks later: after 5.1 s on the simulated chain, where it took 1.7 s. Each inquiry takes up to five more simulations.
 
 **A fault of that fix.** An independent tester, a model, gave a sound source a rate limit, or stray errors. An order past its limit price then never ended, and traded later: one sample that failed threw the whole inquiry away.
 Such a sample is now only left out, and a failed fetch for the order's next check no longer voids an inquiry that is under way. A case of `TestAnOrdersOwnRevertIsConfirmedBesideASoundSource`, and `TestAFailedFetchDoesNotVoidAnInquiry`, fail without that. On real processes it fails after 5 to 6 s in both cases.
+
+**The third experiment is undone.** Another independent tester, a model, put two sound adapters behind one URL, each taking a new price every 10 s. Within one inquiry they look just like frozen ones,
+so an order past its limit price never ended, and traded later. The release failed it after 2 s. Comparing one inquiry's samples with the next one's might tell them apart, but those can run on different lanes, and it was not built.
+A wrong trade is worse than a sound order that fails, so the source is no longer sampled. The case "beside two slow adapters" of `TestAnOrdersOwnRevertIsConfirmedBesideASoundSource` failed first.
+On real processes the order now fails after 6 s, and after 5 s beside a rate limit or stray errors.
+
+## Open: frozen adapters behind one URL
+
+They fail sound orders again, as in the release. `TestOpenBug38FrozenAdaptersBehindOneURLFailNoOrder` and `TestOpenBug38FrozenAdaptersBehindAStickyBalancerFailNoOrder` show it.
 
 ## Open: bytes that look just like an order's own fault
 
 - **Prices that move, and are all too old.** Fresh bytes revert, the same bytes revert later, and old good ones revert alike. An order that the contract refuses after it has checked the signature, and before the age, gives the same in every experiment.
   `TestOpenBug38PricesThatMoveAndAreAlwaysTooOldFailNoOrder` shows it. An adapter that answers 503 for an old price avoids it.
 - **Bad signatures with no good bytes to compare,** because the feed has never worked or the leader is new. A contract that always reverts gives the same answer to any bytes that Kestrel can make.
-- **A price that is over 3 s and two blocks ahead,** or frozen adapters behind a balancer that keeps each connection on one of them. The experiments do not last long enough to see those.
-  `TestOpenBug38PricesThatAreFarAheadFailNoOrder` and `TestOpenBug38FrozenAdaptersBehindAStickyBalancerFailNoOrder` show them.
+- **A price that is over 3 s and two blocks ahead,** since the experiments do not last long enough to see that.
+  `TestOpenBug38PricesThatAreFarAheadFailNoOrder` shows it.
 
 For the first two, Kestrel can only end both orders or neither. Ending neither would keep every order for a closed position live until its deadline, which is [bug 39](bug-39-false-exclusive-stays-live.md)'s harm for a far commoner case.

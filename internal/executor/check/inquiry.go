@@ -17,17 +17,14 @@ import (
 const (
 	// The bytes that failed are run again at most once in rerunPeriod.
 	rerunPeriod = time.Second
-	// An inquiry asks the source so many times as it begins, and as it ends.
-	earlySamples, lateSamples = 16, 8
 	// proofBytes in a row that are not zero are taken for part of a signature or a hash, and not for a number or padding.
 	proofBytes = 16
 )
 
-// Inquiry finds out whether a source is to blame for a revert with its bytes. It is if any of these holds:
+// Inquiry finds out whether a source is to blame for a revert with its bytes. It is if either of these holds:
 //
 //   - The very same bytes pass on a later block, so they were only too new.
 //   - Bytes that the contract once took give this revert if they are spoilt, and not otherwise.
-//   - The source goes round the same answers, as several adapters do that have all stopped.
 type Inquiry struct {
 	// Finding is what stands if the source is not to blame.
 	Finding Result
@@ -40,13 +37,10 @@ type Inquiry struct {
 	// The check failed on the block first, at since. It was last run on the block last, at ranAt.
 	first, last  uint64
 	since, ranAt time.Duration
-	// waited means that it has been run for the last time.
-	waited bool
-	// samples are hashes. One that the source did not answer is zero, and says nothing: the inquiry itself may have met a rate limit.
-	samples []uint64
+	// begun means that it has asked once, and waited that the check has been run for the last time.
+	begun, waited bool
 
-	// These are the reads that are out. sample is -1, and a check nil, if it is not among them.
-	sample                  int
+	// These are the reads that are out. A check is nil if it is not among them.
 	again, accepted, spoilt *Check
 }
 
@@ -81,25 +75,21 @@ func Inquire(item *wire.Item, signer common.Address, finding Result, fetches map
 
 // Ask adds the reads that are due at a head, and reports whether there are any. Heard must then follow.
 func (q *Inquiry) Ask(p *Plan, profile *chain.Profile, head uint64, now time.Duration) bool {
-	q.sample, q.again, q.accepted, q.spoilt = -1, nil, nil, nil
+	q.again, q.accepted, q.spoilt = nil, nil, nil
 	run := func(fetched map[order.Feed][]byte) *Check {
 		return new(p.Order(withBytes(q.item.Spec, fetched), q.signer, q.item.Spec.GasLimit, nil))
 	}
-	if spoilt := spoil(q.item.Accepted); len(q.samples) == 0 && spoilt != nil {
+	if spoilt := spoil(q.item.Accepted); !q.begun && spoilt != nil {
 		feed := *q.item.Spec.Append
 		q.accepted, q.spoilt = run(map[order.Feed][]byte{feed: q.item.Accepted}), run(map[order.Feed][]byte{feed: spoilt})
 	}
-	if len(q.samples) >= earlySamples && !q.waited {
-		age := now - q.since
-		q.waited = age >= evidence.InquiryTime && head >= q.first+evidence.InquiryBlocks || !profile.EmptyBlocks && age >= evidence.InquirySpan(profile.BlockTime)
-		if q.waited || head > q.last && now-q.ranAt >= rerunPeriod {
-			q.again, q.last, q.ranAt = run(q.fetched), head, now
-		}
+	age := now - q.since
+	q.begun = true
+	q.waited = age >= evidence.InquiryTime && head >= q.first+evidence.InquiryBlocks || !profile.EmptyBlocks && age >= evidence.InquirySpan(profile.BlockTime)
+	if q.waited || head > q.last && now-q.ranAt >= rerunPeriod {
+		q.again, q.last, q.ranAt = run(q.fetched), head, now
 	}
-	if len(q.samples) < earlySamples || q.waited {
-		q.sample = p.fetch(q.feed)
-	}
-	return q.sample >= 0 || q.again != nil
+	return q.spoilt != nil || q.again != nil
 }
 
 // Heard takes the answers to Ask, and returns the result if the inquiry is over. That is Unfed if the source is to blame.
@@ -120,18 +110,8 @@ func (q *Inquiry) Heard(answers []chain.Answer) (result Result, over bool) {
 			return q.blame("gives bytes that the contract refuses as it does spoilt ones"), true
 		}
 	}
-	if q.sample >= 0 {
-		var hash uint64
-		if answer := &answers[q.sample]; answer.Status == chain.Answered {
-			hash = chain.HashFetched(answer.Data)
-		}
-		q.samples = append(q.samples, hash)
-	}
-	switch {
-	case len(q.samples) < earlySamples+lateSamples:
+	if !q.waited {
 		return Result{}, false
-	case goesRound(q.samples):
-		return q.blame("only repeats the same few answers"), true
 	}
 	return q.Finding, true
 }
@@ -142,14 +122,6 @@ func (q *Inquiry) blame(fault string) Result {
 	result := unknown("source %s %s: %s", q.feed.Source, fault, q.Finding.Failure.Detail)
 	result.Unfed = true
 	return result
-}
-
-// goesRound reports whether a source has gone back to an earlier answer, and still gives one that it gave at first.
-func goesRound(samples []uint64) bool {
-	answered := slices.DeleteFunc(slices.Clone(samples), func(hash uint64) bool { return hash == 0 })
-	distinct := len(slices.Compact(slices.Sorted(slices.Values(answered))))
-	return len(slices.Compact(answered)) > distinct &&
-		slices.ContainsFunc(samples[earlySamples:], func(hash uint64) bool { return hash != 0 && slices.Contains(samples[:earlySamples], hash) })
 }
 
 // sameRevert compares custom errors by their selectors, since their arguments may come from the bytes.

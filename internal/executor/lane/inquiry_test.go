@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -95,10 +96,9 @@ func TestARevertIsBlamedOnASourceThatCausesIt(t *testing.T) {
 		spec   order.Spec
 		source func(int, uint64) (uint64, string)
 	}{
-		"newer than the head":           {pulledCall, ahead},
-		"newer, for a condition":        {pulledCondition, ahead},
-		"ever new, and wrongly signed":  {pulledCall, func(_ int, head uint64) (uint64, string) { return head, "a-strangers-signature" }},
-		"three adapters that all froze": {pulledCall, func(fetch int, _ uint64) (uint64, string) { return uint64(fetch % 3), publisher }},
+		"newer than the head":          {pulledCall, ahead},
+		"newer, for a condition":       {pulledCondition, ahead},
+		"ever new, and wrongly signed": {pulledCall, func(_ int, head uint64) (uint64, string) { return head, "a-strangers-signature" }},
 	} {
 		for _, chainID := range []uint64{simulatedID, ethereumID} {
 			r := &oracleRig{source: c.source}
@@ -115,11 +115,20 @@ func TestAnOrdersOwnRevertIsConfirmedBesideASoundSource(t *testing.T) {
 		"before the price is looked at": {source: sound, before: "own"},
 		"after that":                    {source: sound, after: "own"},
 		"beside two adapters":           {source: func(fetch int, head uint64) (uint64, string) { return head - uint64(fetch%2), publisher }, after: "own"},
+		"beside two slow adapters":      {source: func(fetch int, _ uint64) (uint64, string) { return 40 - uint64(fetch%2), publisher }, after: "own"},
 		"beside stray errors":           {source: sound, after: "own", refuses: 3},
 		"beside a slow source":          {source: func(int, uint64) (uint64, string) { return 40, publisher }, after: "own"},
 	} {
 		if got := r.inquire(t, simulatedID, pulledCall); got.Support != wire.Confirmed || got.Failure.Detail != "own" {
 			t.Errorf("%s: the finding is %+v", name, got)
 		}
+	}
+}
+
+func TestOpenBug38FrozenAdaptersBehindOneURLFailNoOrder(t *testing.T) {
+	knownbug.Expect(t, 38)
+	r := &oracleRig{source: func(fetch int, _ uint64) (uint64, string) { return uint64(fetch % 3), publisher }}
+	if got := r.inquire(t, simulatedID, pulledCall); !got.Unfed {
+		t.Errorf("the finding is %+v", got)
 	}
 }
