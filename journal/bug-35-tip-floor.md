@@ -53,6 +53,10 @@ The other let the offer fall while a learnt floor hid that it was too low. It no
 I had not heeded this page's own warning. Once the offer has been multiplied, a higher suggestion is now ignored, until the offer is back and the suggestion has followed it down, or for an hour.
 `TestAMultipliedOfferIsNotMultipliedAgainByItsEcho` fails without that. On real processes the tip was back at 0.0021 gwei within the run, and a call cost 6,682 gwei on average, where it had cost 1,223,508. A leader that is elected while the echo is up still takes it for the suggestion: in `TestOpenBug35ANewLeaderTakesNoEchoForTheSuggestion` the offer is still 64 times the usual 90 blocks later.
 
+**A fault of that one.** Another independent tester, a model, let blocks take nothing for 4 s, and then raised the floor and the suggestion 300 times. The true rise was ignored as an echo, and 186 of 280 short-lived orders expired.
+A suggestion above every tip that we have offered or paid meanwhile cannot be our echo, so it is now taken. The multiple is dropped then, or two shards would multiply each other's echoes. `TestASuggestionAboveAllThatWasOfferedIsNoEcho` failed first.
+On real processes 18 expired, 2 of them later than 3 s after the rise. In the echo's own case the tip peaked at 0.4 gwei and came back, and a call cost 7,174 gwei on average.
+
 **Cost, and what stays open.** A short-lived order that waits by chance can pay up to 64 times the suggested tip, within its own limit, and so can others meanwhile.
 A floor can only be found by being passed over, so the order that first meets it is still lost if it lives for too few blocks to try each step. So can one that meets a fall, or a new leader, which starts from the suggestion again.
 Offering the most at once would save them, and overpay on every chain whose endpoints are right. `TestOpenBug35TheFirstOrderToMeetAHiddenFloorIsMinedInAFewBlocks` shows it.

@@ -172,6 +172,7 @@ func (c *Chain) reprice(u usage) {
 	c.market.ceiling, c.market.spared = c.state.Ceilings.Lower(order.Ceilings{Call: c.Ceiling}).Call, c.hadUrgent
 	prices := c.market.prices(c.inSight(u))
 	prices.Suggested = c.hurry.offer(&c.market)
+	c.hurry.offered(prices.Suggested)
 	if prices.Tip[order.Normal] < c.offered.Tip[order.Normal] { // It has had to beat a bid.
 		prices.Enough = 0
 	}

@@ -108,3 +108,23 @@ func TestAMultipliedOfferIsNotMultipliedAgainByItsEcho(t *testing.T) {
 		r.block(wire.Load{BaseFee: baseFee / 10})
 	}
 }
+
+func TestASuggestionAboveAllThatWasOfferedIsNoEcho(t *testing.T) {
+	const usual, risen = 20_000_000, 300 * 20_000_000
+	r := newRig(1)
+	r.queue.Suggest(usual)
+	for block := range 11 {
+		r.submit(order.Spec{Key: "brief", ExpiresAt: r.clock.Wall.Add(4 * r.profile.BlockTime)})
+		r.sign()
+		if block == 10 {
+			if offer := r.queue.Prices().Suggested; offer <= usual {
+				t.Fatalf("blocks take nothing, and the offer is %d", offer)
+			}
+			r.queue.Suggest(risen)
+		}
+		r.block(wire.Load{BaseFee: baseFee / 10})
+	}
+	if offer := r.queue.Prices().Suggested; offer < risen || offer > hurryStep*risen {
+		t.Errorf("the offer is %d", offer)
+	}
+}

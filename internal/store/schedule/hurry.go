@@ -21,8 +21,10 @@ type hurry struct {
 	suggested uint64
 	until     time.Duration
 	active    bool
-	// Until echoesUntil, unless that is zero, a higher suggestion may only be an echo of our multiplied offer.
+	// Until echoesUntil, unless that is zero, a higher suggestion may only be an echo of our multiplied offer. No echo is
+	// above highest, which is the most that we have offered meanwhile.
 	echoesUntil time.Duration
+	highest     uint64
 	// steps is how often the offer has been multiplied. One is taken back at fallsAt, which is life after the last change.
 	// worked means that a call has been mined since, and fell that it was a fall from an offer that had worked.
 	steps         int
@@ -52,14 +54,32 @@ func (c *Chain) noteHurry(now Clock) {
 // suggest takes no echo, which would be multiplied again, and then hold the tip up for ever.
 func (h *hurry) suggest(tip uint64) {
 	if h.echoesUntil != 0 && h.suggested != 0 && tip > h.suggested {
-		return
+		if tip <= h.highest {
+			return
+		}
+		h.steps = 0 // It has passed the multiplied offer, and may be the echo of another shard's.
 	}
 	if h.suggested = tip; h.steps == 0 {
 		h.echoesUntil = 0
 	}
 }
 
+// offered takes a tip that the endpoints may come to echo.
+func (h *hurry) offered(tip uint64) {
+	if h.echoesUntil == 0 {
+		h.highest = 0
+	}
+	h.highest = max(h.highest, tip)
+}
+
+func (h *hurry) offeredFor(o *order.Order) {
+	for i := range o.Attempts {
+		h.offered(o.Attempts[i].Fees.Tip)
+	}
+}
+
 func (h *hurry) signed(o *order.Order, m *market, now Clock) {
+	h.offeredFor(o)
 	if life := o.Deadline.Sub(now.Wall); h.active && h.waiting == nil && o.Deadline != 0 && life < timeToRaise(m.profile) {
 		h.waiting = &hurriedCall{since: now.Monotonic, patience: life / hurryTries, expires: now.Monotonic + life, block: m.last.Block}
 		if h.provenAt != 0 && now.Monotonic < h.provenAt+firstFloorLife(m.profile) && o.Attempts[0].Fees.Tip >= h.proven {
@@ -70,6 +90,7 @@ func (h *hurry) signed(o *order.Order, m *market, now Clock) {
 
 // mined takes one of our calls.
 func (h *hurry) mined(o *order.Order, now time.Duration) {
+	h.offeredFor(o)
 	if h.waiting, h.provenAt, h.worked = nil, 0, true; o.Attempts[0].Hash == o.Inclusion.Hash {
 		h.proven, h.provenAt = o.Attempts[0].Fees.Tip, now
 	}
