@@ -43,3 +43,6 @@ The generation alone was not enough: a `begin` during a recovery does nothing, a
 
 `TestALateTryOfARecoverysStepDoesNothing` failed before the fix, against a scripted store, and now has a real ledger. `TestAReleaseThatWasRefusedDoesNotActLater` was written with the fix.
 **Cost.** One more round trip, for which every shard must answer. A plain request without a position is as before.
+
+**A fault of that fix,** found by an independent tester, a model. While one shard was down, `begin` got no position and halted no shard, so 10 of 20 orders ran. It now goes on without a position after 5 s.
+Such a try may arrive late, but can only halt a shard again. `TestBeginHaltsAShardWhileAnotherIsDown` failed before. On processes, 0 of 20 orders then ran.

@@ -33,3 +33,6 @@ and the only other transaction for that nonce is the order's own no-op. So a rul
 
 The same holds for a sequencer's "nonce too high", which a node in front of it can say too. It counts only once another lane is mined, so a lone lane now waits where the release cleared the call, and lost it in an outage.
 `TestOpenBug46ALoneLaneClearsACallThatASequencerRefuses` is expected to fail.
+
+A ledger takes no probe before version 5. So between an upgrade and its raise, every call that is refused in unknown words waits, where the release cleared most.
+`TestOpenBug46ARefusedCallIsClearedBeforeItsShardIsAtVersion5` shows that, against a scripted ledger.
