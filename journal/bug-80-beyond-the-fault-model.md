@@ -24,6 +24,16 @@ Now an order that is refused a second time, for any cause but its lane's, naps, 
 **Limits.** What an old end caused stays, such as a superseded member of its set. An adopted order is not corrected. A webhook's ID names a key and a state, so a receiver that drops repeats misses a change from one failure to another.
 `TestOpenBug80AnAdoptedOrderWhoseFinalBlockWasUndoneIsNotConfirmed` and `TestOpenBug80AChangeFromOneFailureToAnotherHasItsOwnWebhookID` show the last two. No fix was tried for them.
 
+## A successor that had confirmed
+
+An independent tester, a model, had a reorg drop both an order's final no-op and its confirmed successor. The miner took the first call, Kestrel sent the successor's again, and the key traded twice. The last release does so too.
+
+**Fix, in part.** Only open successors were stopped. From version 5 a confirmed one that is undone gets a no-op too, and ends as `superseded` if that is mined. `TestAConfirmedSuccessorIsStoppedOnceTheNoopBeforeItIsUndone` failed before.
+
+On processes, with a miner that revives only the first call, the key traded twice before the fix and once after. The tester's own case still trades twice, since its miner also prefers the successor's old call to its no-op.
+
+**Cost.** If both no-ops are mined the key has no trade, and says so, where the successor used to run again. Waiting for the first no-op to be final would save that trade, but would leave the successor's nonce a gap until then.
+
 ## A majority of wrong clocks
 
 **Fix, in part.** Clocks that share a time service go wrong together, but the leap shows against the leader's monotonic clock. The leader takes a leap of over a minute as a dispute, so nothing expires or starts, and `clocks_disagree` says why.
@@ -40,5 +50,6 @@ With the executors ahead too it first expired after two minutes, since they foll
 |---|---|---|
 | Wrong clocks are believed by a leader that begins with them, if they drift slowly, or if no chain makes a block. | `TestOpenBug80ClocksThatAreADayAheadOfTheChainExpireNothing` | A new leader would have to hold every timer until it sees a block. On an idle chain that is two minutes after each election. |
 | Undone calls that nodes refuse get their no-ops in turn. In the simulation, eight take 40 s, and thirty over a minute. | `TestOpenBug80ReopenedSlotsAreFilledWithinAMinute` | Giving them no-ops together would give up confirmed calls that might still be mined. [Bug 33](bug-33-no-trial-of-its-own.md) has the same conflict. |
+| After a reorg of a final no-op, miners that have kept both calls can run an order and its successor. | `TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork` | Both are signed and public, at different nonces, and can be mined before Kestrel sees the reorg. Only the contract can refuse the second. |
 | A sole endpoint is believed. | `TestOpenBug80ASoleEndpointsInventedRevertIsNotBelieved` | With no second source, a consistent lie is the same to Kestrel as the truth. Only running a node or a light client would tell them apart. |
 | A leader whose state has diverged answers until checksums are compared, which is within a second. | None | Each answer would have to wait until a majority has applied its entry and sent its checksum. That was not tried. |

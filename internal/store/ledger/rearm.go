@@ -132,6 +132,10 @@ func (l *Ledger) newest(key string) *order.Order {
 // stopSuccessors is for an order whose final no-op has been undone, so that its call may yet be mined.
 func (l *Ledger) stopSuccessors(o *order.Order) {
 	if o.Successor != "" {
-		l.stop(l.newest(o.Spec.Key), &order.Failure{Reason: order.Superseded, Detail: "the final block with the no-op of " + o.Spec.Key + " was reorganised away, so that order's call may still run"})
+		l.stop(l.newest(o.Spec.Key), noopUndone(o))
 	}
+}
+
+func noopUndone(o *order.Order) *order.Failure {
+	return &order.Failure{Reason: order.Superseded, Detail: "the final block with the no-op of " + o.Spec.Key + " was reorganised away, so that order's call may still run"}
 }

@@ -18,6 +18,25 @@ func (l *Ledger) noteUndone(o *order.Order, anew *order.Inclusion) {
 		o.Indexed = true // Which attempts an older order has indexed depends on its end.
 		amend(o, func(a *order.Amends) { a.Undone, a.Anew, a.MayRearm = true, anew, false })
 	})
+	if o.Successor != "" || order.IsSuccessor(o.Spec.Key) {
+		l.stopUndoneSuccessors(o.Spec.Key)
+	}
+}
+
+// stopUndoneSuccessors keeps the holder of a confirmed successor from sending its call again, once an earlier call of its line may run.
+func (l *Ledger) stopUndoneSuccessors(key string) {
+	var why *order.Failure
+	for o := l.Order(order.FirstKey(key)); o != nil; o = l.Order(o.Successor) {
+		switch undone := amends(o).Undone; {
+		case undone && why == nil:
+			why = noopUndone(o)
+		case undone && o.Failure == nil:
+			l.update(o, func(o *order.Order) { o.Failure = why })
+		}
+		if o.Successor == "" {
+			return
+		}
+	}
 }
 
 // endAgain takes an ended order whose slot is final once more.
@@ -39,7 +58,10 @@ func (l *Ledger) endAgain(o *order.Order) {
 		case order.TakenByOutsideTx:
 			o.State, o.Failure = order.Failed, nonceTaken(in)
 		default:
-			o.State, o.Failure = order.Failed, &order.Failure{Reason: order.Unincludable, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"}
+			if o.State != order.Confirmed || o.Failure == nil { // A successor that was stopped has its reason.
+				o.Failure = &order.Failure{Reason: order.Unincludable, Detail: "the final block in which it had ended was reorganised away, and a no-op has used its nonce"}
+			}
+			o.State = order.Failed
 		}
 	})
 	if was.Outcome == order.CallSucceeded && o.State != order.Confirmed {

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -74,4 +76,51 @@ func TestAnOrderFailsWithAPrerequisiteThatEndsAgainAsFailed(t *testing.T) {
 		r.expect(exit, order.Failed, order.DependencyFailed)
 		r.expect("{t}sound", order.Queued, "")
 	})
+}
+
+// undoLine has a fork undo an order's final no-op and its successor's final call. It returns both calls.
+func (r *rig) undoLine(key string) (first, second wire.Receipt) {
+	r.submit(spec(key, rearms(1)), wire.Saved)
+	first, noop := r.giveUp(key, order.FeeLimit)
+	r.mine(noop)
+	r.finalize()
+	second = r.sign(laneB, order.SuccessorKey(key), order.Original)
+	r.undo(second)
+	return first, second
+}
+
+func TestAConfirmedSuccessorIsStoppedOnceTheNoopBeforeItIsUndone(t *testing.T) {
+	run(t, func(r *rig) {
+		first, _ := r.undoLine("a")
+		if r.Order("a/1").Failure == nil {
+			r.Fatal("its holder would send its call again")
+		}
+		r.mine(first, r.sign(laneB, "a/1", order.Noop))
+		r.finalize()
+		r.expect("a", order.Confirmed, "")
+		r.expect("a/1", order.Failed, order.Superseded)
+	})
+}
+
+// Both calls are signed and public, so nodes that kept them can mine them before any no-op.
+func TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork(t *testing.T) {
+	knownbug.Expect(t, 80)
+	r := newRig(t, ledger.Format, false)
+	r.mine(r.undoLine("a"))
+	if r.finalize(); r.Order("a").State == order.Confirmed && r.Order("a/1").State == order.Confirmed {
+		t.Error("both are confirmed")
+	}
+}
+
+func TestOpenBug116ANoopFillsTheNonceOfAnUndoneOutsideTransaction(t *testing.T) {
+	knownbug.Expect(t, 116)
+	r := newRig(t, ledger.Format, false)
+	r.undo(outsideTx(laneA, 0, spec("by hand").Call))
+	write := r.fenceWrite(laneA)
+	if ln := r.lane(laneA); ln.Mined < ln.Next && r.At(order.Slot{Lane: laneA, Nonce: ln.Mined}) == nil {
+		tx := &write.Txs[0]
+		tx.Tx.Nonce = ln.Mined
+		tx.Hash = order.NewTx(order.Slot{Lane: laneA, Nonce: ln.Mined}, order.Noop, order.Call{}, tx.Tx.Fees).Hash(&[65]byte{})
+		r.journal(write, nil)
+	}
 }
