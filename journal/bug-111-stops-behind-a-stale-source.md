@@ -1,4 +1,4 @@
-# Bug 111: a stale source blocked fired stops under `healthy`
+# Bug 111: a stale source blocked fired stops under `healthy` (partly open)
 
 **Found** by an independent tester, a model.
 
@@ -12,4 +12,7 @@ It still rests at once if a call was signed with its feed in the last 2 s and an
 **Test.** `TestAFiredStopWaitsForAStaleSourceUnderAWarning` fails without the fix. On real processes `status` warned of `source_failing`, and all 20 confirmed once the source mended.
 
 **Cost.** At a quiet time such a stop takes about 5 s to go back to rest, and a cross-check each time. It is checked about once a second meanwhile.
-With 1,500 such stops past their limit price, an independent tester, a model, counted 265,000 RPC calls in 30 s, where the release made 98,000. Other orders' p99 was 2 to 3 s, and 0.8 s in the release. That is not mended.
+
+**Open: many such stops at once.** With 1,500 such stops past their limit price, an independent tester, a model, counted 265,000 RPC calls in 30 s, where the release made 98,000. Other orders' p99 was 2 to 3 s, and 0.8 s in the release.
+Without the inquiry's fetches, a run on a busy machine still gave a p99 of 1.5 s, and once the price was back the stops took 8 s at the median to be signed, and 30 s at most. All confirmed.
+Each stop has an inquiry of its own, which `TestOpenBug111StopsThatRevertAlikeBesideASoundSourceShareAnInquiry` shows. One that clears a source could let the feed's other stops rest at once. That was not tried.
