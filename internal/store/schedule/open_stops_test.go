@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,16 +15,19 @@ func TestOpenBug111StopsThatRevertAlikeBesideASoundSourceShareAnInquiry(t *testi
 	const stops = 50
 	r, stop, fetched, inquired := newRig(4), pulled, uint64(0), map[order.ID]bool{}
 	stop.Trigger = &order.Condition{}
-	r.flood("stop", stops, stop)
+	for i := range stops {
+		r.flood(fmt.Sprint("trader-", i), 1, stop)
+	}
 	r.verdict = func(*order.Spec) *wire.Verdict {
 		fetched++
 		verdict := failure(order.SimulationReverted, "price beyond limit", fetched)
 		verdict.Support = wire.OneView
 		return verdict
 	}
-	for range 10 {
-		r.pass(time.Second)
+	for range 300 {
+		r.pass(time.Second / 10)
 		r.Wake(r.clock)
+		r.Tick(r.queue, r.clock)
 		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
 			work := r.handed[0]
 			if !work.CrossCheck {
@@ -35,7 +39,7 @@ func TestOpenBug111StopsThatRevertAlikeBesideASoundSourceShareAnInquiry(t *testi
 			}
 		}
 	}
-	if len(inquired) > stops/5 {
+	if len(inquired) == 0 || len(inquired) > stops/5 {
 		t.Errorf("%d of %d stops have an inquiry of their own", len(inquired), stops)
 	}
 }
