@@ -31,5 +31,9 @@ That is a node in trouble, and `TestAnInternalErrorForEveryCallIsNoRevert` now d
 **On real processes,** with Hardhat 3.1.9: a revert with and without `gas_limit`, an invalid opcode and a precondition that reverts all stayed `queued` before, and all fail now. A sound order confirms.
 My first version missed the precondition, because Hardhat has its own default sender. Besu has not been run.
 
-**Cost.** One more request for such calls. On a node with those words and no state overrides, the order still waits. I know of none.
+**Two faults of that fix,** found by an independent tester, a model. A contract that refuses senders with code failed the relayed run, so a node's passing trouble with estimates failed 10 of 10 sound orders. An estimate's error now counts only if a plain call fails too.
+Trouble with both plain calls and estimates of such a contract, while relayed calls run, still fails its orders (`TestOpenBug40TroubleWithAllButRelayedCallsIsNoRevert`). And a URL with "internal" in its path had the words redacted, which turned the fix off.
+`TestAnInternalErrorForAnEstimateIsNoRevertIfThePlainCallPasses` and `TestAnInternalErrorIsKnownWhateverTheURLHolds` failed first. On real processes the 10 orders confirm, and the revert behind such a URL ends its order.
+
+**Cost.** One more request for such calls, and two for estimates. On a node with those words and no state overrides, the order still waits. I know of none.
 `TestOpenBug40ARevertThatIsCalledAnInternalErrorIsConfirmedWithoutStateOverrides` shows it. Such a node answers as one that has trouble with only that contract does.

@@ -63,6 +63,9 @@ func newRefusal(v *fastjson.Value, redact interface{ Replace(string) string }) *
 		data:    string(v.GetStringBytes("data")),
 	}
 	r.text = strings.ToLower(string(v.GetStringBytes("message")))
+	if r.text == internalError { // It holds no secret, and must stay known though the URL has one of its words.
+		r.message = string(v.GetStringBytes("message"))
+	}
 	if r.data != "" && !strings.HasPrefix(r.data, "0x") {
 		r.text += ": " + strings.ToLower(r.data)
 	}

@@ -43,15 +43,42 @@ func relayFailed(result []byte) bool {
 	return !succeeded && (after > before/32 || before >= params.MaxTxGas/10*9)
 }
 
+func isVeiled(a *chain.Answer) bool {
+	return a.Status == chain.Unknown && strings.EqualFold(a.Detail, internalError)
+}
+
+// failsPlainly keeps those of some queries that also fail as a plain call. A contract may refuse the relay only for being code.
+func (c *Client) failsPlainly(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, veiled []int) (failing []int) {
+	var estimates []int
+	var calls []*chain.Query
+	for _, i := range veiled {
+		if q := queries[i]; q.Kind == chain.Call {
+			failing = append(failing, i)
+		} else {
+			estimates, calls = append(estimates, i), append(calls, &chain.Query{Kind: chain.Call, From: q.From, Call: q.Call})
+		}
+	}
+	if len(calls) == 0 {
+		return failing
+	}
+	answers, _ := c.query(ctx, e, at, calls, nil) // A failure leaves them unknown.
+	for k, i := range estimates {
+		if answers[k].Status == chain.Reverted || isVeiled(&answers[k]) {
+			failing = append(failing, i)
+		}
+	}
+	return failing
+}
+
 // unveil turns into reverts those of an endpoint's answers that it can show to be such.
 func (c *Client) unveil(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, answers []chain.Answer) {
 	var veiled []int
 	for i, q := range queries {
-		if a := &answers[i]; (q.Kind == chain.Call || q.Kind == chain.Estimate) && q.Call.To != q.From &&
-			a.Status == chain.Unknown && strings.EqualFold(a.Detail, internalError) {
+		if (q.Kind == chain.Call || q.Kind == chain.Estimate) && q.Call.To != q.From && isVeiled(&answers[i]) {
 			veiled = append(veiled, i)
 		}
 	}
+	veiled = c.failsPlainly(ctx, e, at, queries, veiled)
 	// A failure leaves the answers unknown.
 	_ = c.exchange(ctx, e, batch{
 		size:  len(veiled),
