@@ -1,11 +1,11 @@
-# Bug 87: runs on model chains fail or are eased, and CI makes none
+# Bug 87: runs on model chains fail or are eased, and CI makes few
 
 **Found** in earlier work ([full-chain-figures.md](full-chain-figures.md#at-bbe1ebb), [simulating-full-chains.md](simulating-full-chains.md)). **Partly fixed.**
 
 | Fault | State |
 |---|---|
 | CI did not run the last release. | Fixed. `.ci/run` builds it, and upgrades from it. |
-| CI plays no fault scenario on a model chain. | Open. On 12 s blocks each takes minutes. |
+| CI plays only two scenarios on a model chain, both on Base's. | Open. On 12 s blocks each takes minutes. |
 | Scenarios on model chains are eased: finality is 8 blocks and is mined ahead, rates are cut, and the lies `final` and `omit` need no warning. | Open. |
 | `paused-signer` failed on Ethereum's model with seed 1168817051, and `poor-endpoint` with seed 437662517. | Both pass in full with those seeds at e28200c, once each. Neither failure was traced, so that does not show that its cause is gone. With both endpoints a block behind their sockets, a recovery still took 72 s, and the longest that a ready order waited in that run was 89 s. |
 | The simulation's seed 3641729 made an orphan final, and 7 of 6,000 seeds failed with `-full 1 -slow 0.4`. | None was traced, and those seeds draw other runs on today's code. New seeds were swept, as below. |
