@@ -110,7 +110,7 @@ Each has who found it, its cause, its fix and what that cost. The README lists [
 | [84](bug-84-excused-gaps.md) | The audit and `gap-promise` excuse too much |
 | [85](bug-85-lenient-soak.md) | The soak's judge excused failures that it had found |
 | [86](bug-86-unnoticed-safeguards.md) | Fault runs do not notice the loss of two safeguards |
-| [87](bug-87-model-chain-runs.md) | Runs on model chains fail or are eased, and CI makes none |
+| [87](bug-87-model-chain-runs.md) | Runs on model chains fail or are eased, and CI makes few |
 | [88](bug-88-empty-manifest.md) | An idle store gave out a state with an empty manifest |
 | [89](bug-89-in-turn-by-alphabet.md) | `adopt --in-turn` chose among equal orders by the alphabet |
 | [90](bug-90-prefix-cancel-in-recovery.md) | During a recovery, a cancellation by prefix said that nothing would execute |
