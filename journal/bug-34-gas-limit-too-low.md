@@ -1,4 +1,4 @@
-# Bug 34: orders confirmed with no trade, on a gas limit that was too low
+# Bug 34: orders confirmed with no trade, on a gas limit that was too low (partly open)
 
 **Found by** two independent testers, both models. The case of endpoints without `eth_simulateV1` was already in [the journal](gas-limits.md).
 
@@ -42,3 +42,20 @@ The simulation's seed 156 then failed: during a passing fault, `max_gas` put an 
 Under EIP-7623 both runs were charged the floor, so they looked alike. A call whose run with all the gas is charged exactly the floor, on any endpoint, now gets all of `max_gas`. Amsterdam's floor counts too.
 Comparing the runs' logs would miss a trade that logs nothing. An access list would lift both runs off today's floor, but Amsterdam's floor charges for that list. Neither was built.
 `TestRunsAtTheCalldataFloorLowerNoLimit` failed first, and takes its floors from go-ethereum. The tester's case now trades 10 of 10 on both chains, as does its control. Such calls bear the cost of `max_gas` above.
+
+**A fault of that fallback.** A fourth independent tester, a model, used a chain whose blocks hold less than `max_gas`. Miners take a call only if its whole limit fits, so each block took one.
+A lane judged a block's room by the gas used, took the wait for shunning, and gave the call up: 93 of 300 sound orders ended `unincludable`. The release lost none.
+
+A block that has too little left for a call's limit now counts as full for that call. If it mined another of ours, the call is only waiting its turn. `TestACallThatOurOthersLeaveNoRoomForIsNotGivenUp` failed first.
+On real processes, 300 of 300 confirm with no no-op, both with one endpoint that lacks the method and at the floor. So do 144 of 144 on Ethereum's model in a surge, after waits of up to 80 s to be signed. The case of the skipped trade still trades 10 of 10.
+
+| A tighter limit | Verdict |
+|---|---|
+| A quarter of a block | Built, and dropped. It mined all of the tester's orders in time, but a call that skips its work below that limit would be confirmed with no trade. Any share has that fault, since these calls' runs cannot show what less gas does. |
+| An access list that lifts both runs off the floor | Not built. It could show a lower limit to be safe, but only at the floor, and not under Amsterdam. |
+
+**What stays open.**
+
+- Such calls are still mined one to a block on that chain. Of 2,250 sent in 15 s, 457 had confirmed 100 s later and none had failed. The release confirmed all. `TestOpenBug34SmallCallsWhoseRunsShowNothingShareABlock` shows it.
+- If miners really ignore such a call, that looks the same for as long as each block takes another of ours, so it holds its nonce past 60 s: `TestOpenBug34AnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurOthers`.
+- Where only other people's transactions leave it no room, it is still given up once five times the market's tip has not got it in, as in a full block.

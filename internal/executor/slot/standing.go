@@ -52,11 +52,13 @@ func (l *Line) judge(s *Slot, idle bool, v *View) Standing {
 		return Unreachable
 	case idle && s.mayAwaitAHalt(v):
 		return Idle
+	case !idle && s.crowdedOut(v) && v.minedOurs(): // Our own calls take turns at the front, and may pass it without its being shunned.
+		return Queued
 	case idle || s.overtaken(v) || l.outbidsMarket(s, v):
 		return Skipped
 	case (v.full() || !v.Profile.Replacement) && v.minedOurs():
 		return Queued
-	case v.full():
+	case v.full() || s.crowdedOut(v):
 		return Outbid
 	}
 	return Skipped

@@ -1,0 +1,8 @@
+package slot
+
+// crowdedOut reports whether the newest block was not full, and yet had too little left for a call. Miners take
+// one only if its whole limit fits, so a call with most of a block's gas has to be that block's first.
+func (s *Slot) crowdedOut(v *View) bool {
+	gas := s.Attempt.Fees.Gas
+	return s.isCall() && !v.full() && gas <= v.Head.GasLimit && gas > v.Head.GasLimit-v.Head.GasUsed
+}

@@ -1,0 +1,50 @@
+package slot
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// crowded opens a call with a whole block's gas, which is never mined. For a while each block then mines one later call of another lane.
+func (r *rig) crowded(d time.Duration) *Slot {
+	r.takes, r.Head.GasLimit, r.Head.GasUsed = isNoop, callGas, callGas/4
+	s := r.open(order.Spec{})
+	for len(r.slots) > 0 && r.Now < d {
+		r.Progress.Mined, r.Progress.Served[order.Normal] = r.Cursor+1, r.Cursor
+		r.block()
+	}
+	return s
+}
+
+func TestACallThatOurOthersLeaveNoRoomForIsNotGivenUp(t *testing.T) {
+	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
+		s := r.crowded(3 * promise)
+		if isNoop(s.Order) {
+			t.Fatal(s.Order.Failure.Detail)
+		}
+		r.Head.GasUsed = 0
+		if r.run(promise); len(r.slots) > 0 {
+			t.Error("empty blocks ignore it, and it still holds its nonce")
+		}
+	})
+}
+
+func TestOtherPeoplesTrafficHidesALargeIgnoredCallOnlyForAWhile(t *testing.T) {
+	onEachPace(t, "with a whole block's gas", func(t *testing.T, r *rig) {
+		r.crowded(0)
+		if r.run(promise); len(r.slots) > 0 {
+			t.Error("it still holds its nonce")
+		}
+	})
+}
+
+func TestOpenBug34AnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurOthers(t *testing.T) {
+	knownbug.Expect(t, 34)
+	r := newRig(fast)
+	if r.crowded(promise); len(r.slots) > 0 {
+		t.Error("it still holds its nonce")
+	}
+}
