@@ -34,7 +34,11 @@ At 100, the last revert ended after 57 s, and in the release after about 20 to 3
 
 The first case passes again with this: no sound order waited over 0.9 s, and the last revert had failed 30 s after the load.
 
+**A fault in that repair.** A third tester, a model, let five urgent orders that live 12 s revert for 0.6 s, behind 100 calls a second. They gave way to normal ones, and all expired.
+An order that is urgent, or has under 15 s to live, now does not give way while it may be sound. `TestAnUrgentOrShortLivedOrderThatHasRevertedOnceDoesNotGiveWay` failed first. On real processes they were signed in about a second, as in the control.
+So a burst of such reverts can again delay others, which was not measured. The same tester saw about 25 orders a second get through that quota, where the release kept up with 40.
+
 **Cost.** Behind a limit, reverting orders end late. While over 16 orders wait for a check, one whose failure is unconfirmed is checked again up to 30 s later, and in a queue up to a minute later.
-While lanes have little room, an order that has reverted once lets others pass for up to 15 s.
+While lanes have little room, any other order that has reverted once lets others pass for up to 15 s.
 
 **Still open.** `TestOpenBug107AHundredRevertsAreConfirmedInHalfAMinuteOnASmallQuota` shows the slow ends, against a model of the quota. The sound orders' wait at 60 calls a second has no test.

@@ -247,7 +247,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + timeRetry})
 	case (c.backlog || c.market.full()) && t.deadline != 0 && t.deadline < s.now.Wall.Add(c.leastWait(s.now)+c.queueWait(t.priority(), *f.usage)): // It would only take another's place, and need a no-op.
 		s.sleep(t, nap{reason: wire.ForRoom, until: s.now.Monotonic + c.profile.BlockTime, block: c.state.Cursor.Number + 1})
-	case t.givesWay(f.lane.room, s.now.Monotonic):
+	case t.givesWay(f.lane.room, s.now.Monotonic, s.now.Wall):
 		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + giveWayFor, keepsTurn: t.mayKeepTurn(giveWayFor)})
 	case waitsAt != nil && (waits != stayed || spec.Signer == nil || only == f.lane || only != nil && only.working()): // One whose named lane takes no orders must not hold its row until finality.
 		s.park(t, waitsAt, waits)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -20,7 +21,7 @@ const (
 )
 
 // givesWay reports whether the next check of an order that keeps failing is put off. room is how many orders the lane can take.
-func (t *Ticket) givesWay(room int, now time.Duration) bool {
+func (t *Ticket) givesWay(room int, now time.Duration, wall order.Time) bool {
 	c, f := t.chain, &t.failures
 	overdue := now - f.RetryAt
 	switch scarce := room < cheapBatch && c.ready() > room; f.Strength {
@@ -28,7 +29,9 @@ func (t *Ticket) givesWay(room int, now time.Duration) bool {
 		thinned := c.sleeping[wire.ForCheck] > cheapBatch && overdue < min(2*(f.RetryAt-f.Since), longestRecheck)
 		return thinned || (scarce || c.ready() > cheapBatch) && overdue < setAsideFor
 	case evidence.Lone, evidence.Old:
-		return scarce && !c.backlog && len(t.reverts) > 0 && t.backTo == nil && t.order.Spec.Trigger == nil && overdue < revertGivesWay
+		// It may be sound, so it must not lose its priority or run out of time.
+		hurried := t.order.Spec.Priority == order.Urgent || t.order.ExpiredAt(wall.Add(revertGivesWay))
+		return scarce && !hurried && !c.backlog && len(t.reverts) > 0 && t.backTo == nil && t.order.Spec.Trigger == nil && overdue < revertGivesWay
 	}
 	return false
 }

@@ -10,15 +10,38 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Lanes take one order at a time, and ten in a second.
+const revertBurst = 50
+
 func TestABurstOfRevertsIsCheckedOnlyOnceAheadOfASoundOrder(t *testing.T) {
-	const burst = 50
 	r := newRig(4)
-	for i := range burst {
+	for i := range revertBurst {
 		r.submit(order.Spec{Key: fmt.Sprint("reverts", i), MinBlock: 1})
 	}
-	sound := r.submit(order.Spec{Key: "sound"})
-	for checks := 0; ; {
+	if r.revertsBefore(r.submit(order.Spec{Key: "sound"})) > revertBurst {
+		t.Error("a revert is checked again first")
+	}
+}
+
+func TestAnUrgentOrShortLivedOrderThatHasRevertedOnceDoesNotGiveWay(t *testing.T) {
+	for name, c := range map[string]struct {
+		priority order.Priority
+		life     time.Duration
+	}{"urgent": {order.Urgent, time.Hour}, "short-lived": {order.Normal, 12 * time.Second}} {
+		r := newRig(4)
+		r.submit(order.Spec{Key: "hurried", MinBlock: 1, Priority: c.priority, ExpiresAt: r.clock.Wall.Add(c.life)})
+		for i := range revertBurst {
+			r.submit(order.Spec{Key: fmt.Sprint("reverts", i), MinBlock: 1})
+		}
+		if r.revertsBefore(r.submit(order.Spec{Key: "sound"})) <= revertBurst+1 {
+			t.Errorf("the %s order was not checked again ahead of later ones", name)
+		}
+	}
+}
+
+// revertsBefore counts the checks that are handed out before an order's, up to twice revertBurst. Each reverts.
+// Lanes take one order at a time, and ten in a second.
+func (r *rig) revertsBefore(sound order.ID) (checks int) {
+	for {
 		for _, ln := range r.queue.lanes {
 			r.Ready(ln, &wire.Ready{Health: wire.Healthy, Room: 1}, r.clock)
 		}
@@ -26,11 +49,9 @@ func TestABurstOfRevertsIsCheckedOnlyOnceAheadOfASoundOrder(t *testing.T) {
 		r.Wake(r.clock)
 		for r.HandOut(r.queue, r.clock); len(r.handed) > 0; r.handed = r.handed[1:] {
 			work := r.handed[0]
-			if id := work.Items[0].Order; id == sound {
-				return
-			} else if checks++; checks > burst {
-				t.Fatal("a revert is checked again first")
-			} else if !work.CrossCheck {
+			if id := work.Items[0].Order; id == sound || checks > 2*revertBurst {
+				return checks
+			} else if checks++; !work.CrossCheck {
 				verdict := wire.Verdict{Order: id, Failure: order.Failure{Reason: order.SimulationReverted}, Block: 1, BlockTime: 250 * time.Millisecond}
 				r.Ready(r.queue.lane(work.Lane.Signer), &wire.Ready{Batch: work.Batch, Health: wire.Healthy, Room: 1, Verdicts: []wire.Verdict{verdict}}, r.clock)
 			}
