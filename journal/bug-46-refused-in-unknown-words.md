@@ -36,3 +36,13 @@ The same holds for a sequencer's "nonce too high", which a node in front of it c
 
 A ledger takes no probe before version 5. So between an upgrade and its raise, every call that is refused in unknown words waits, where the release cleared most.
 `TestOpenBug46ARefusedCallIsClearedBeforeItsShardIsAtVersion5` shows that, against a scripted ledger.
+
+## Flaky sends used up the probe
+
+An independent tester, a model, let 15% of all sends fail for 30 s beside one refused call on each lane. All four gaps were still open 70 s after sends had mended. The repair of [bug 32](bug-32-time-without-a-chance.md) caused it:
+each failed send cost the probe three new attempts, and it could spend only 12.
+
+Past 12, it now spends more only after 12 sends in a row were taken, up to 48. `TestARefusedCallIsClearedAfterASpellOfFlakySends` failed first.
+On real processes the tester's case cleared in 36 to 59 s, and an earlier tester's outage cost no sound order.
+
+**Still open.** The attempts can still run out. In one longer flaky run, one gap took 146 s and two were open when it ended. `TestOpenBug46ARefusedCallIsClearedAfterManyShortOutagesOfSends` is expected to fail.

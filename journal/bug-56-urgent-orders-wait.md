@@ -39,3 +39,5 @@ Giving each urgent order a lane of its own was not tried, and would fail once th
 
 An unsigned order also remembers each address from which it has reverted, and waits for any other lane that works. So a normal order can pass it in a lane whose rights have returned.
 The simulation's [seed 8001001](bug-87-model-chain-runs.md) found that, and `TestOpenBug56AnUrgentOrderIsNotPassedInALaneWhoseRightHasReturned` shows it. No fix was tried.
+
+**The limit on floods is partial.** An independent tester, a model, sent 2,000 orders on 250 ms blocks, and 20 of 61 blocks were over the ceiling, by a tenth at most. By its reading, the calls that are already signed fill several blocks. That has no test, and no fix was tried.

@@ -25,8 +25,10 @@ const (
 	// ignoredAfter is how many comparisons in a row must single a call out.
 	ignoredAfter = 2
 	// A pool says "already known" of a probe that slipped in once. So it must take freshTaken attempts in a row, each at once.
-	// Only the first mostRenewed attempts may be spent on that.
-	freshTaken, mostRenewed = 3, 12
+	freshTaken = 3
+	// Flaky sends would use up the probe's attempts. So past freelyRenewed, more are spent on that only
+	// once steadyTaken sends in a row were taken. Those past mostRenewed are kept for getting it mined.
+	freelyRenewed, steadyTaken, mostRenewed = 12, 12, 48
 	// witnessAfter is how long a call is refused before a free lane is asked to show that nodes pass anything on.
 	witnessAfter = 5 * time.Second
 )
@@ -53,6 +55,8 @@ type comparison struct {
 	// tried is the probe's attempt that last went by itself, and fresh counts those in a row that were then taken.
 	tried common.Hash
 	fresh int
+	// steady counts the probe's sends by itself that were taken in a row, of whatever attempt.
+	steady int
 	// gapOn, unless zero, is the first block after nodes began to say that the probe's nonce is ahead.
 	gapOn uint64
 }
@@ -61,9 +65,11 @@ type comparison struct {
 func (l *Lane) passedOn(probe sentTx, class chain.Class) bool {
 	c := &l.comparison
 	if c.turn == probeAlone && class != chain.Acknowledged {
-		c.tried, c.fresh = probe.offered.Hash, 0
-	} else if c.turn == probeAlone && c.tried != probe.offered.Hash {
-		c.tried, c.fresh = probe.offered.Hash, c.fresh+1
+		c.tried, c.fresh, c.steady = probe.offered.Hash, 0, 0
+	} else if c.turn == probeAlone {
+		if c.steady++; c.tried != probe.offered.Hash {
+			c.tried, c.fresh = probe.offered.Hash, c.fresh+1
+		}
 	}
 	switch {
 	case class == chain.NonceGap: // A node may say that by itself.
@@ -74,11 +80,15 @@ func (l *Lane) passedOn(probe sentTx, class chain.Class) bool {
 	case !l.cfg.Profile.Replacement || c.fresh >= freshTaken:
 		return true
 	}
-	if probe.Attempt == probe.offered && c.tried == probe.offered.Hash && len(probe.Order.Attempts) < mostRenewed {
+	if probe.Attempt == probe.offered && c.tried == probe.offered.Hash && c.mayRenew(len(probe.Order.Attempts)) {
 		probe.Renew = true
 		l.repair.hurry(l.now)
 	}
 	return false
+}
+
+func (c *comparison) mayRenew(attempts int) bool {
+	return attempts < freelyRenewed || attempts < mostRenewed && c.steady >= steadyTaken
 }
 
 // witnessed reports whether some lane's transaction has been signed and mined since gapOn.
@@ -132,7 +142,7 @@ func (l *Lane) stepComparison() {
 	first, probe := l.refusedCall(), l.lastProbe()
 	if first == nil || probe == nil {
 		if c.turn = callAlone; probe == nil {
-			c.fresh, c.gapOn = 0, 0
+			c.fresh, c.steady, c.gapOn = 0, 0, 0
 		}
 		return
 	}

@@ -183,3 +183,36 @@ func TestOpenBug32OneLuckySendOfAnotherLaneCostsNoCall(t *testing.T) {
 		t.Error("it is given up")
 	}
 }
+
+func TestARefusedCallIsClearedAfterASpellOfFlakySends(t *testing.T) {
+	for _, chainID := range []uint64{simulatedID, baseID, ethereumID} {
+		for _, spell := range []time.Duration{30 * time.Second, 5 * time.Minute} {
+			r := newRig(chainID)
+			mended := r.clock + spell
+			r.refuses = func(tx *types.Transaction) bool {
+				return ofCalls(tx) || r.clock < mended && r.clock%(5*time.Second) < time.Second
+			}
+			r.offer(1)
+			if r.run(spell + 48*time.Second); !r.hasNoop(0) {
+				t.Errorf("on chain %d after %s it keeps its nonce, and the probe has %d attempts", chainID, spell, len(r.orders[1].Attempts))
+			}
+		}
+	}
+}
+
+// Sends fail for 3 s whenever the probe has been signed anew, so its attempts run out.
+func TestOpenBug46ARefusedCallIsClearedAfterManyShortOutagesOfSends(t *testing.T) {
+	knownbug.Expect(t, 46)
+	r := newRig(simulatedID)
+	mended, newest, calm := r.clock+10*time.Minute, common.Hash{}, r.clock
+	r.refuses = func(tx *types.Transaction) bool {
+		if !ofCalls(tx) && tx.Hash() != newest && r.clock < mended {
+			newest, calm = tx.Hash(), r.clock+3*time.Second
+		}
+		return ofCalls(tx) || r.clock < calm
+	}
+	r.offer(1)
+	if r.run(11 * time.Minute); !r.hasNoop(0) {
+		t.Errorf("it keeps its nonce, and the probe has %d attempts, the last at %+v", len(r.orders[1].Attempts), r.orders[1].Newest().Fees)
+	}
+}
