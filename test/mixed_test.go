@@ -29,9 +29,12 @@ func (u *upgradable) exercise(name string) {
 	u.reach(client.Included, stop.Key)
 	u.fails(untrue.Key, "precondition_failed")
 
-	must.Do(u.t, u.control().SetFaults(u.ctx(), simchain.Faults{Send: simchain.SendFaults{Drop: 1}}))
+	// A lane whose sends are dropped soon takes no more orders, so these two are queued before the load meets that.
+	u.setMode(client.Draining)
 	dropped, cancelled := u.submit(u.trade(name + " dropped"))[0], u.trade(name+" cancelled")
 	must.Get(u.api.Submit(u.ctx(), &cancelled))
+	must.Do(u.t, u.control().SetFaults(u.ctx(), simchain.Faults{Send: simchain.SendFaults{Drop: 1}}))
+	u.setMode(client.Active)
 	u.reach(client.Sent, dropped, cancelled.Key)
 	must.Get(u.api.Cancel(u.ctx(), cancelled.Key))
 	eventually(u.t, "the no-op is journaled", func() bool {
