@@ -21,6 +21,8 @@ type HeardInput struct {
 	Generations []uint64 `json:"generations" jsonschema:"required,maxItems=1000"`
 	// Client tells apart the clients that share a token. Any name will do that no other of them has.
 	Client string `json:"client,omitzero" jsonschema:"format=name"`
+	// Roll is the newest that the client has seen since it was first heard. It shows that the client still runs.
+	Roll string `json:"roll,omitzero"`
 }
 
 // FenceInput is the body of POST /v1/recovery/fence.

@@ -41,8 +41,10 @@ type Recovery struct {
 	Replayed int `json:"replayed"`
 	// Unheard names the other tokens whose clients have not finished their replay. Until they have, no match is unique or in turn.
 	Unheard []string `json:"unheard,omitzero"`
-	// Clients counts those that have finished their replay.
+	// Clients counts those that have finished their replay. Several of one token count only if they have waited at the same time.
 	Clients int `json:"clients,omitzero"`
+	// Roll changes when another client is heard. A client that waits then says again that it has replayed, with this.
+	Roll string `json:"roll,omitzero"`
 	// History changes whenever a shard goes back in time, and Position also with each begin, resume and release. Both are set from version 5.
 	History  string `json:"history,omitzero"`
 	Position string `json:"position,omitzero"`

@@ -72,6 +72,9 @@ func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
 			return inOrder(h.Orders, stopped, cancels, submits), nil
 		}
 		for err == nil && slices.Equal(now, before) {
+			if err = r.answerRoll(ctx, before); err != nil {
+				break
+			}
 			select {
 			case <-time.After(replayPoll):
 			case <-ctx.Done():
@@ -92,6 +95,8 @@ type replay struct {
 	*Client
 	// history is the one in which it began, if the cluster names that. Its submissions count in no other.
 	history string
+	// roll is the newest that it has seen, and answered the last that it has sent back.
+	roll, answered string
 }
 
 func (c *replay) submit(ctx context.Context, orders []Request) []Result {
@@ -110,7 +115,10 @@ func (c *replay) beHeard(ctx context.Context, unwanted []Request, generations []
 	if err := unanswered(c.submit(ctx, unwanted)); err != nil {
 		return err
 	}
-	_, err := change[Recovery](ctx, c.Client, http.MethodPost, "/v1/recovery/heard", HeardInput{Generations: generations, Client: c.name})
+	err := c.sayHeard(ctx, generations, "")
+	if err == nil {
+		err = c.answerRoll(ctx, generations)
+	}
 	if err != nil && !IsNotFound(err) { // An older cluster does not ask.
 		return err
 	}
@@ -118,6 +126,22 @@ func (c *replay) beHeard(ctx context.Context, unwanted []Request, generations []
 		onHeard()
 	}
 	return nil
+}
+
+// answerRoll shows that this client still runs, so that one which was heard later is not taken for its restart.
+func (c *replay) answerRoll(ctx context.Context, generations []uint64) error {
+	if c.roll == c.answered || len(generations) == 0 {
+		return nil
+	}
+	return c.sayHeard(ctx, generations, c.roll)
+}
+
+func (c *replay) sayHeard(ctx context.Context, generations []uint64, roll string) error {
+	r, err := change[Recovery](ctx, c.Client, http.MethodPost, "/v1/recovery/heard", HeardInput{Generations: generations, Client: c.name, Roll: roll})
+	if err == nil {
+		c.roll, c.answered = r.Roll, roll
+	}
+	return err
 }
 
 // anyNew allows for two shards that have the same generation.
@@ -140,6 +164,7 @@ func (c *replay) recoveries(ctx context.Context) (generations []uint64, err erro
 	if c.history = cmp.Or(c.history, r.History); c.history != r.History {
 		return nil, ErrStaleHistory
 	}
+	c.roll = r.Roll
 	for _, shard := range r.Shards {
 		generations = append(generations, shard.Generation)
 	}

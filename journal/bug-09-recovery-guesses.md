@@ -29,8 +29,23 @@ Waiting for the operator's own token was rejected: an operator who has a token o
 
 `TestNoMatchIsUniqueUntilTheOperatorsCountOfClientsHasReplayed` failed before the fix. `TestEachClientOfATokenIsCountedOnce` and, on processes, `TestNoDefaultStepDoublesATradeOrRunsACancelledOrder` check the count.
 
-**Cost.** Every recovery needs one more flag. A client that restarts and replays again counts twice, and the operator must allow for that.
+**Cost.** Every recovery needs one more flag.
 A client that replays with plain requests must add one. A `submit` token without a client must be removed, or waived with the flag.
 
-**Still open.** A client's name lasts only as long as its object, so one that restarts can stand in for another that is silent.
-`TestOpenBug09AClientThatRestartsAndReplaysAgainIsCountedOnce` shows it. Letting a program give its client a lasting name was not tried.
+## A client that restarts
+
+A client's name lasts only as long as its object, so one that restarted counted twice, and stood in for another that was silent.
+
+**Fix.** A program and its restart never run at the same moment, and clients that wait in `replay` all do. The recovery keeps a roll of names, and each waiting client sends back how long it has seen that to be.
+A token counts as the most clients that were on the roll and still running at one of its entries. That needs no clock, and a late message of a dead client names only what it had seen alive.
+
+| Rejected | Why |
+|---|---|
+| A lasting name that the program gives | The default would stay unsafe, and two copies of one deployment would share it. |
+| Counting the clients heard in the last seconds | A quick restart falls within any such time. |
+
+**Tests.** `TestAClientThatRestartsAndReplaysAgainIsCountedOnce` failed before the fix. `TestClientsOfATokenCountAsSeveralOnlyIfTheyRanTogether` has the late messages.
+`TestEachClientOfATokenIsCountedOnce` stopped each replay before the next, which is just what a restart does. It is now `TestEachWaitingClientOfATokenIsCountedOnce`.
+
+**Cost.** Each waiting client sends one request when others are heard, at most twice a second. A client counts up to half a second later, so `adopt` looks again after 2 s before it refuses.
+Clients of one token that replay with plain requests must send the roll back too.

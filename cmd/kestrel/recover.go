@@ -231,9 +231,17 @@ func (c *recoverAdoptCommand) adoptions(ctx context.Context, api *client.Client)
 	return adoptions, err
 }
 
+// rollCall is ample for the waiting clients to notice one that has just been heard, which counts only then.
+const rollCall = 2 * time.Second
+
 func (c *recoverAdoptCommand) allHeard(ctx context.Context, api *client.Client) error {
 	const risk = "One of their keys may have made the same call as another's, and would then run twice. Have them call replay, or take the risk with --accept-unheard"
-	switch r, err := readRecovery(ctx, &c.apiFlags, api); {
+	r, err := readRecovery(ctx, &c.apiFlags, api)
+	if err == nil && r.Clients > 0 && r.Clients < int(c.Clients) {
+		time.Sleep(rollCall)
+		r, err = readRecovery(ctx, &c.apiFlags, api)
+	}
+	switch {
 	case err != nil:
 		return err
 	case len(r.Unheard) > 0:
@@ -243,7 +251,7 @@ func (c *recoverAdoptCommand) allHeard(ctx context.Context, api *client.Client) 
 		return fmt.Errorf("%d clients have finished their replay, and Kestrel cannot tell whether others share their tokens, or yours. "+
 			"Say how many clients you have with --clients N, or do without their replays with --accept-unheard", r.Clients)
 	case r.Clients < int(c.Clients):
-		return fmt.Errorf("%d of your %d clients have not finished their replay. %s", int(c.Clients)-r.Clients, c.Clients, risk)
+		return fmt.Errorf("%d of your %d clients have not finished their replay, or share a token and no longer wait in it. %s", int(c.Clients)-r.Clients, c.Clients, risk)
 	}
 	return nil
 }

@@ -49,6 +49,8 @@ type Recover struct {
 	Revised Revised
 	// Lost is a newer commit of the lost history than the ledger knows of. The leader sets it.
 	Lost *Commit
+	// Roll goes with Heard. It has the Roll that the client last saw of each shard.
+	Roll []uint64
 }
 
 // RecoveryPosition names the last rollback, and counts the steps since that named a position.
@@ -140,6 +142,8 @@ type Recovery struct {
 	// At is set from version 5. Replays counts the clients whose replay is complete.
 	At      *RecoveryPosition
 	Replays int
+	// Roll counts their names, of which a client that restarts has several.
+	Roll uint64
 }
 
 // RecoveryStep is what a recovery waits for. Later steps are greater.

@@ -8005,8 +8005,8 @@ func (z *Receipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	if z.Begin == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -8102,6 +8102,10 @@ func (z *Recover) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Lost")
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Roll)))
+	for za0006 := range z.Roll {
+		o = msgp.AppendUint64(o, z.Roll[za0006])
 	}
 	return
 }
@@ -8474,6 +8478,31 @@ func (z *Recover) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roll")
+			return
+		}
+		if zb0010 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Roll) >= int(zb0010) {
+			z.Roll = (z.Roll)[:zb0010]
+		} else {
+			z.Roll = make([]uint64, zb0010)
+		}
+		for za0006 := range z.Roll {
+			z.Roll[za0006], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Roll", za0006)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8537,14 +8566,15 @@ func (z *Recover) Msgsize() (s int) {
 	} else {
 		s += z.Lost.Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Roll) * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendBool(o, z.Active)
 	o = msgp.AppendString(o, z.Cause)
 	o, err = z.BeganAt.MarshalMsg(o)
@@ -8611,6 +8641,7 @@ func (z *Recovery) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.At.Steps)
 	}
 	o = msgp.AppendInt(o, z.Replays)
+	o = msgp.AppendUint64(o, z.Roll)
 	return
 }
 
@@ -8909,6 +8940,14 @@ func (z *Recovery) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Roll, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -8948,7 +8987,7 @@ func (z *Recovery) Msgsize() (s int) {
 	} else {
 		s += 1 + msgp.Uint64Size + msgp.Uint64Size
 	}
-	s += msgp.IntSize
+	s += msgp.IntSize + msgp.Uint64Size
 	return
 }
 

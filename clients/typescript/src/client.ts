@@ -89,14 +89,14 @@ export class Kestrel {
       {
         recovery: async () =>
           replyOf(await send<Recovery>({ method: "GET", path: "/v1/recovery", patienceMs: bulkPatienceMs })),
-        heard: async (generations) => {
+        heard: async (generations, roll) => {
           const ending = await send<Recovery>({
             method: "POST",
             path: "/v1/recovery/heard",
-            body: encode({ generations, client: this.#name }),
+            body: encode({ generations, client: this.#name, roll }),
           });
           // An older cluster does not ask.
-          if (ending.problem?.code !== "not_found") replyOf(ending);
+          return ending.problem?.code === "not_found" ? undefined : replyOf(ending).roll;
         },
         cancel: async (key) => orderOf(key, await send<Order>({ method: "POST", path: `${orderPath(key)}/cancel` })),
         submitBatch: (orders, began) => this.#submitBatch(orders, Infinity, signal, began),

@@ -919,9 +919,13 @@ export interface Recovery {
    */
   unheard?: string[];
   /**
-   * `clients` counts those that have finished their replay.
+   * `clients` counts those that have finished their replay. Several of one token count only if they have waited at the same time.
    */
   clients?: number;
+  /**
+   * `roll` changes when another client is heard. A client that waits then says again that it has replayed, with this.
+   */
+  roll?: string;
   /**
    * `history` changes whenever a shard goes back in time, and `position` also with each begin, resume and release. Both are set from version 5.
    */

@@ -109,6 +109,7 @@ func (s *server) answerStep(x *exchange, take func(*exchange, wire.Recover) ([]*
 		all.Unheard = s.unheard(x, views)
 	}
 	all.Clients, _ = replays(views)
+	all.Roll = s.roll(views)
 	all.History, all.Position = s.nameStanding(views)
 	x.sendValue(all)
 	return nil

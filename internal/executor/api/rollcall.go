@@ -19,7 +19,27 @@ func (s *server) heard(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	return s.answerStep(x, s.changeShards, wire.Recover{Heard: input.Generations, Client: input.Client})
+	roll, ok := parseCursor(input.Roll, s.rollSalt(), len(s.Store.Shards))
+	if input.Roll == "" {
+		return s.answerStep(x, s.changeShards, wire.Recover{Heard: input.Generations, Client: input.Client})
+	} else if !ok || roll.encode(s.rollSalt()) != input.Roll {
+		return fieldProblem(client.CodeInvalidField, "roll", "must be the roll that GET /v1/recovery gave")
+	}
+	return s.answerStep(x, s.stepShards, wire.Recover{Heard: input.Generations, Client: input.Client, Roll: roll})
+}
+
+func (s *server) rollSalt() string { return s.Node.Cluster.ID + " roll" }
+
+// roll changes with each new client that a shard hears. It is empty before the first.
+func (s *server) roll(views []*wire.Recovery) string {
+	lengths := make(cursor, len(views))
+	for shard, view := range views {
+		lengths[shard] = view.Roll
+	}
+	if slices.Max(lengths) == 0 {
+		return ""
+	}
+	return lengths.encode(s.rollSalt())
 }
 
 // unheard names the tokens whose replay some recovering shard lacks. An admin token counts too, since its orders may all be lost.

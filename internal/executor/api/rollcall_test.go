@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
@@ -75,15 +76,38 @@ func TestNoMatchIsUniqueUntilTheOperatorsCountOfClientsHasReplayed(t *testing.T)
 	}
 }
 
-func TestEachClientOfATokenIsCountedOnce(t *testing.T) {
+// A program makes its client anew when it starts. Counted twice, it stands in for another that has not replayed.
+func TestAClientThatRestartsAndReplaysAgainIsCountedOnce(t *testing.T) {
+	r := newRig(t, 1)
+	r.playLedger()
+	must.Get(r.client().BeginRecovery(t.Context()))
+	for range 2 {
+		ctx, stop := context.WithCancel(t.Context())
+		_, _ = r.client().Replay(ctx, client.History{OnHeard: stop}) // It would wait for the operator.
+	}
+	if got := must.Get(r.client().Recovery(t.Context())).Clients; got != 1 {
+		t.Errorf("it counts %d clients", got)
+	}
+}
+
+func TestEachWaitingClientOfATokenIsCountedOnce(t *testing.T) {
 	r := newRig(t, 1)
 	r.playLedger()
 	first, second := r.client(), r.client()
 	must.Get(first.BeginRecovery(t.Context()))
+	ctx, stop := context.WithCancel(t.Context())
+	var waiting sync.WaitGroup
+	defer waiting.Wait()
+	defer stop()
 	for i, api := range []*client.Client{first, first, second} {
-		ctx, stop := context.WithCancel(t.Context())
-		_, _ = api.Replay(ctx, client.History{OnHeard: stop})
-		if got := must.Get(api.Recovery(t.Context())).Clients; got != max(i, 1) {
+		heard := make(chan struct{})
+		waiting.Go(func() { _, _ = api.Replay(ctx, client.History{OnHeard: func() { close(heard) }}) })
+		<-heard
+		got := 0
+		for deadline := time.Now().Add(time.Minute); got < max(i, 1) && time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			got = must.Get(api.Recovery(ctx)).Clients
+		}
+		if got != max(i, 1) {
 			t.Errorf("after replay %d it counts %d clients", i+1, got)
 		}
 	}

@@ -137,23 +137,6 @@ func (l *Ledger) refuseLate(step *wire.Recover) string {
 	return ""
 }
 
-// maxReplays bounds the clients that are counted.
-const maxReplays = 10_000
-
-// noteHeard takes a client's word that it has replayed everything, unless that was for an earlier rollback.
-func (l *Ledger) noteHeard(step *wire.Recover) {
-	r := &l.recovery
-	if l.version < 5 || !r.Active || !slices.Contains(step.Heard, l.Generation()) {
-		return
-	}
-	if !slices.Contains(r.Heard, step.By) {
-		r.Heard = append(r.Heard, step.By)
-	}
-	if client := step.By + " " + step.Client; len(r.Replays) < maxReplays && !slices.Contains(r.Replays, client) {
-		r.Replays = append(r.Replays, client)
-	}
-}
-
 // beginRecovery starts afresh even during a recovery, which the lost history may have ended.
 func (l *Ledger) beginRecovery(rollback wire.Rollback) {
 	r := &l.recovery
@@ -340,7 +323,7 @@ func (l *Ledger) progress(configured []wire.LaneWindow) wire.Recovery {
 	if !r.Active {
 		return view
 	}
-	view.Replays = len(r.Replays)
+	view.Replays, view.Roll = r.clients(), uint64(len(r.Replays))
 	view.Generation, view.Heard, view.CountsHeard = l.Generation(), slices.Clone(r.Heard), l.Version() >= 5
 	view.Cause, view.BeganAt, view.KnownUntil, view.Next = r.Rollback.Cause, r.BeganAt, r.KnownUntil, min(view.Next, wire.StepResume)
 	if l.sweeping(holding) {

@@ -92,8 +92,8 @@ func (z *neighbour) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o, err = z.Rollback.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Rollback")
@@ -164,6 +164,10 @@ func (z *recoveryRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "NewestLost")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Saw)))
+	for za0007 := range z.Saw {
+		o = msgp.AppendUint64(o, z.Saw[za0007])
 	}
 	return
 }
@@ -391,6 +395,27 @@ func (z *recoveryRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Saw")
+			return
+		}
+		if cap(z.Saw) >= int(zb0008) {
+			z.Saw = (z.Saw)[:zb0008]
+		} else {
+			z.Saw = make([]uint64, zb0008)
+		}
+		for za0007 := range z.Saw {
+			z.Saw[za0007], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Saw", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -429,7 +454,7 @@ func (z *recoveryRecord) Msgsize() (s int) {
 	for za0006 := range z.Replays {
 		s += msgp.StringPrefixSize + len(z.Replays[za0006])
 	}
-	s += z.NewestLost.Msgsize()
+	s += z.NewestLost.Msgsize() + msgp.ArrayHeaderSize + (len(z.Saw) * (msgp.Uint64Size))
 	return
 }
 

@@ -43,6 +43,8 @@ type recoveryRecord struct {
 	Replays []string
 	// NewestLost is the newest lost commit that a witness has told of, from version 5.
 	NewestLost wire.Commit
+	// Saw has, for each of Replays, how many of those its client has seen.
+	Saw []uint64
 }
 
 // neighbour is what is known of another shard's outside transactions.
