@@ -15,5 +15,22 @@ And a plain change of key left two histories, so that `restore` refused for thre
 
 **Cost.** One more request for each base.
 
-**Still open.** A base can be ahead of the series' last entry, and only that entry is compared. If the stores go back to between the two, the log goes on with the new history, and a restore applies it to the old base with no damage reported.
-This was found by reading. `TestOpenBug109ARollbackToJustBeforeABaseMixesNoHistories` shows it against scripted stores. It was not run on real processes, and no fix was tried.
+## A rollback to just before a base
+
+That fix was not enough, as reading showed. A base is ahead of the series' last entry, and only that entry was compared. If the stores went back to between the two, the log went on with the new history, and a restore applied it to the old base.
+
+**Fix.** One rule replaces that comparison: a base enters a series only once the series' log has reached it, with the same entry. The store sends that entry's sum with the base, and the writer keeps the sums of what it logs meanwhile (`trail.go`).
+A store of version 4 sends none, so its entry is asked for right after the base. A series that is found with a base past its log, as version 4 could leave one, is not continued, and a new one replaces it.
+
+| Option | Verdict |
+|---|---|
+| Wait for the log, then ask the stores for its last entry again | The stores may have gone back and passed the base by then. |
+| Ask the stores for the base's entry once the log is there | After a long read, they may have compacted it, every time. |
+| Put the sum in the base's name | The last release would take that for a foreign object. |
+| Compare with what was logged | Chosen. The others were not built. |
+
+**Tests.** `TestARollbackToJustBeforeABaseMixesNoHistories` failed first in its three cases. `TestABaseIsWrittenOnceTheLogHasReachedIt` came with the fix.
+
+**On real processes.** A bucket refused log objects and took bases, while the backup restarted and every disk went back. Before the fix, a restore had 10 orders that the stores had lost, and lacked the 10 that came after. Now it equals the stores. The control passed.
+
+**Cost.** A base is written about a second later, and so is a series' first. While the log cannot be written, no base is.

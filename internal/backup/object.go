@@ -20,7 +20,7 @@ type object struct {
 	series      seriesID
 	base        bool
 	first, last uint64
-	// sum is that of the entry at last. It shows whether a store's log goes on from this one.
+	// sum is that of the entry at last. It shows whether a store's log goes on from this one. A base's name does not have it.
 	sum uint64
 }
 

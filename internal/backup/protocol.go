@@ -55,9 +55,9 @@ type answer struct {
 	Standing
 	// Compacted means that the log starts after the request's From.
 	Compacted bool
-	// Base is the index of the state that follows.
-	Base    uint64
-	Problem string
+	// Base is the index of the state that follows. Sum is that of its entry, or zero if the store is of version 4 or no longer has it.
+	Base, Sum uint64
+	Problem   string
 }
 
 func sendJSON(conn *link.Conn, kind byte, value any) error {

@@ -36,6 +36,8 @@ type shard struct {
 	leader    string
 	// reads counts each store's answers with data.
 	reads map[string]int
+	// namesNoSum is so of stores of version 4.
+	namesNoSum bool
 }
 
 func (s *shard) names() []string { return []string{"a", "b", "c"} }
@@ -59,6 +61,9 @@ func (s *shard) ask(_ context.Context, name string, r request, use func(answer, 
 		return errors.New("connection refused")
 	case r.Base:
 		a.Base, rest = commit, []byte(s.state(commit))
+		if !s.namesNoSum {
+			a.Sum = sumOf(s.log[commit-1])
+		}
 	case r.From > 0 && r.From <= s.compacted:
 		a.Compacted = true
 	case r.From > 0:
@@ -164,7 +169,7 @@ func (r *rig) seconds(count int) {
 // base makes the writer take a base now.
 func (r *rig) base() {
 	u := r.upkeep
-	must.Do(r, u.writeBase(r.Context(), u.series, u.tip.last, u.survey.ranked))
+	must.Do(r, u.writeBase(r.Context(), u.series, u.survey.ranked))
 }
 
 func (r *rig) inspect() {

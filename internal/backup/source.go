@@ -95,6 +95,8 @@ func (s *Source) sendBase(conn *link.Conn, out *bufio.Writer, a answer, store St
 	var err error
 	if a.Base, err = store.Checkpoint(scratch); err != nil {
 		a.Problem = err.Error()
+	} else if entries, _ := store.Committed(a.Base, 1); len(entries) > 0 { // Otherwise the backup asks the others.
+		a.Sum = sumOf(entries[0])
 	}
 	if err := sendJSON(conn, kindAnswer, a); err != nil || a.Problem != "" {
 		return err

@@ -33,6 +33,8 @@ const (
 type spooled struct {
 	object
 	file *os.File
+	// trail is the writer's, for as long as it writes the base's series.
+	trail *trail
 }
 
 // upkeep is the state of the goroutine that writes bases, and checks and prunes the shelf.
@@ -61,7 +63,7 @@ func (u *upkeep) step(ctx context.Context) error {
 		return nil
 	}
 	level := slices.ContainsFunc(sources, func(p polled) bool { return p.Commit >= written }) // Otherwise the stores may have gone back.
-	wanted, chain := current.wantsBase(written) || current.inherited && level, current.chain()
+	wanted, chain := current.wantsBase(written) || current.inherited && level || u.base != nil, current.chain()
 	u.mu.Unlock()
 	if err := u.present(ctx, current); err != nil {
 		return err
@@ -69,7 +71,7 @@ func (u *upkeep) step(ctx context.Context) error {
 	if !wanted || !u.hasKeysOf(current) { // The log's goroutine is about to begin a series for other keys.
 		return u.watch(ctx, current, chain)
 	}
-	if err := u.writeBase(ctx, current, written, sources); err != nil { // That may last, and the old base must stand meanwhile.
+	if err := u.writeBase(ctx, current, sources); err != nil || u.base != nil { // That may last, and the old base must stand meanwhile.
 		return errors.Join(err, u.watch(ctx, current, chain))
 	}
 	return nil
@@ -101,32 +103,32 @@ func (u *upkeep) dropBase() {
 		_ = u.base.file.Close() // Nothing more is read from it.
 		u.base = nil
 	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.trail = nil
 }
 
-func (u *upkeep) writeBase(ctx context.Context, to *series, written uint64, sources []polled) error {
-	if u.base != nil && u.base.series != to.seriesID {
-		u.dropBase()
-	}
+// writeBase reads a base unless it has one in hand, and writes it unless the log has yet to reach it.
+func (u *upkeep) writeBase(ctx context.Context, to *series, sources []polled) error {
 	if u.base == nil {
-		sources = slices.DeleteFunc(slices.Clone(sources), func(p polled) bool { return p.Generation != to.generation })
-		if len(sources) == 0 {
-			return nil // The log's goroutine says why.
+		if err := u.readBase(ctx, to, sources); err != nil || u.base == nil {
+			return err
 		}
-		i, began := u.failures%len(sources), time.Now()
-		err := u.spool(ctx, sources[i].name, to.seriesID, written, baseSilence<<min(u.failures/len(sources), maxSilenceDoublings))
-		if err == nil {
-			err = u.stillFollows(ctx, to, sources)
-		}
-		if err != nil {
-			u.failures++
-			if u.dropBase(); !errors.Is(err, errSilent) && !errors.Is(err, errOtherHistory) {
-				select {
-				case <-time.After(restFactor * time.Since(began)):
-				case <-ctx.Done():
-				}
-			}
-			return fmt.Errorf("reading a base from %s: %w", sources[i].name, err)
-		}
+	}
+	u.mu.Lock()
+	sum, reached := u.base.trail.at(u.base.last)
+	outdated := u.base.trail != u.trail
+	u.mu.Unlock()
+	switch {
+	case outdated:
+		u.dropBase()
+		return nil
+	case !reached:
+		return nil
+	case sum != u.base.sum:
+		u.dropBase()
+		u.failures++
+		return errOtherHistory
 	}
 	base := u.base.object
 	ctx, cancel := context.WithTimeout(ctx, putTimeout+time.Duration(base.Size/minBaseRate)*time.Second)
@@ -145,27 +147,49 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, written uint64, sour
 
 var (
 	errSilent       = errors.New("it has fallen silent")
-	errOtherHistory = errors.New("the stores' log does not go on from the series")
+	errOtherHistory = errors.New("a base was of another history than the backup's log")
 )
 
-// stillFollows returns nil if the stores hold the last entry of a series. Asked after a base was read, that shows the base to be of
-// the series' history: an index alone does not, since stores that have gone back in time soon pass it again.
-func (u *upkeep) stillFollows(ctx context.Context, s *series, sources []polled) error {
+// readBase leaves a base in hand, unless the log's goroutine has yet to find the stores or has left the series.
+func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) error {
+	sources = slices.DeleteFunc(slices.Clone(sources), func(p polled) bool { return p.Generation != of.generation })
 	u.mu.Lock()
-	current, tip := u.series, u.tip
-	u.mu.Unlock()
-	if current != s {
-		return errOtherHistory
+	if len(sources) > 0 && u.series == of {
+		u.trail = trailOf(u.tip)
 	}
-	var failure error
-	for _, source := range sources { // One may not have that entry yet.
-		entries, err := u.fetchFrom(ctx, source.name, s.generation, tip.last)
-		if len(entries) > 0 && sumOf(entries[0]) == tip.sum {
-			return nil
+	since := u.trail
+	u.mu.Unlock()
+	if since == nil {
+		return nil
+	}
+	i, began := u.failures%len(sources), time.Now()
+	err := u.spool(ctx, sources[i].name, of.seriesID, since, baseSilence<<min(u.failures/len(sources), maxSilenceDoublings))
+	if err == nil && u.base.sum == 0 {
+		u.base.sum, err = u.sumAt(ctx, append(sources[i:i+1:i+1], sources...), u.base.last)
+	}
+	if err == nil {
+		return nil
+	}
+	u.failures++
+	if u.dropBase(); !errors.Is(err, errSilent) {
+		select {
+		case <-time.After(restFactor * time.Since(began)):
+		case <-ctx.Done():
+		}
+	}
+	return fmt.Errorf("reading a base from %s: %w", sources[i].name, err)
+}
+
+// sumAt asks for the entry of a base that came without its sum.
+func (u *upkeep) sumAt(ctx context.Context, sources []polled, index uint64) (sum uint64, failure error) {
+	for _, source := range sources {
+		entries, err := u.fetchFrom(ctx, source.name, source.Generation, index)
+		if len(entries) > 0 {
+			return sumOf(entries[0]), nil
 		}
 		failure = cmp.Or(failure, err)
 	}
-	return errors.Join(errOtherHistory, failure)
+	return 0, errors.Join(errors.New("no store has its last entry"), failure)
 }
 
 // alarmed puts an alarm off whenever its reader is asked for more.
@@ -180,12 +204,12 @@ func (a alarmed) Read(into []byte) (int, error) {
 }
 
 // spool reads a base that is no older than the log's end, so that the log goes on from it.
-func (u *upkeep) spool(ctx context.Context, store string, id seriesID, written uint64, patience time.Duration) error {
+func (u *upkeep) spool(ctx context.Context, store string, id seriesID, since *trail, patience time.Duration) error {
 	file, err := os.CreateTemp(u.scratch, "base-")
 	if err != nil {
 		return err
 	}
-	u.base = &spooled{file: file}
+	u.base = &spooled{file: file, trail: since}
 	if err := os.Remove(file.Name()); err != nil {
 		return err
 	}
@@ -194,10 +218,10 @@ func (u *upkeep) spool(ctx context.Context, store string, id seriesID, written u
 	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer alarm.Stop()
 	err = u.stores.ask(ctx, store, request{Base: true, Progress: u.progress()}, func(a answer, state io.Reader) (err error) {
-		if a.Generation != id.generation || a.Base < written {
+		if a.Generation != id.generation || a.Base < since.first {
 			return errors.New("its state is behind the backup's log")
 		}
-		u.base.object = object{series: id, base: true, last: a.Base}.named(u.shelf.prefix)
+		u.base.object = object{series: id, base: true, last: a.Base, sum: a.Sum}.named(u.shelf.prefix)
 		if err := seal(file, u.base.Name, u.recipients, u.author, alarmed{state, func() { alarm.Reset(patience) }}); err != nil {
 			return err
 		}

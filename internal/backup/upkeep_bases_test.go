@@ -25,7 +25,7 @@ func TestNoBaseOfAnotherHistoryEntersASeries(t *testing.T) {
 		"at a start": (*rig).restartSlowly,
 		"while the writer runs": func(r *rig) {
 			u := r.upkeep
-			_ = u.writeBase(r.Context(), u.series, u.tip.last, u.survey.ranked)
+			_ = u.writeBase(r.Context(), u.series, u.survey.ranked)
 		},
 	} {
 		r, _ := inDirectory(t)

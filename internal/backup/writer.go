@@ -32,6 +32,7 @@ var (
 	errForked     = errors.New("the stores have lost entries that the backup holds")
 	errGeneration = errors.New("the target has none of the stores' generation")
 	errKeys       = errors.New("the last one is not known to be encrypted to the present keys")
+	errAhead      = errors.New("the last one has a base past the end of its log, which may be of another history")
 )
 
 // writer backs up one shard. One goroutine follows the log, and another does the upkeep, which may take long.
@@ -55,6 +56,8 @@ type writer struct {
 	// series is the one being written, and tip the end of its log, even if the target has since lost that.
 	series *series
 	tip    object
+	// trail is kept up while the upkeep has a base in hand.
+	trail *trail
 	// saved is the furthest that the series has been reported to reach.
 	saved uint64
 	// absent means that the target lacks the whole series. recheck, which outlasts that, has the upkeep list it.
@@ -144,7 +147,7 @@ func (w *writer) follow(s *series) {
 	w.unmoved = w.shelf.Pin()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.series, w.tip, w.saved, w.absent = s, s.tip(), 0, false
+	w.series, w.tip, w.trail, w.saved, w.absent = s, s.tip(), nil, 0, false
 }
 
 // present returns an error if the target lacks a series' label and its base, as a mount point does without its volume.
@@ -233,6 +236,9 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	}
 	entries, err := w.fetch(ctx, best.Generation, cmp.Or(w.tip.last, best.Commit, 1))
 	parent := Point{w.series.number, w.series.generation, best.Commit}
+	w.mu.Lock()
+	end := w.series.end()
+	w.mu.Unlock()
 	switch {
 	case w.tip.last == 0 && len(entries) > 0:
 		return w.put(ctx, w.series, entries)
@@ -244,7 +250,9 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	case len(entries) == 0:
 		return false, err
 	case !w.hasKeysOf(w.series):
-		err, parent.Index = errKeys, max(parent.Index, w.series.end())
+		err, parent.Index = errKeys, max(parent.Index, end)
+	case end > w.tip.last: // Version 4 wrote such bases, and a target may lose its newest logs.
+		err, parent.Index = errAhead, max(parent.Index, end)
 	case len(entries) == 1:
 		return false, nil
 	default:
@@ -329,5 +337,10 @@ func (w *writer) put(ctx context.Context, to *series, entries []replica.Entry) (
 	defer w.mu.Unlock()
 	to.add(o)
 	w.tip = o
+	if w.trail != nil {
+		for _, e := range entries {
+			w.trail.sums = append(w.trail.sums, sumOf(e))
+		}
+	}
 	return len(content) > maxLogBytes/2, nil
 }
