@@ -110,6 +110,8 @@ type Query struct {
 	Gas uint64
 	// Price, unless zero, is the wei that a simulation offers for a gas. An endpoint that gives no verdict is asked again without it.
 	Price uint64
+	// Time, unless zero, is the timestamp that a Call is to see in place of its block's. Its answer only says whether it passed.
+	Time uint64
 	// Decisive means that this read of accounts is compared, with an endpoint that is prompt. Calls always are.
 	Decisive bool
 	// FirstWord is where the part of a Call's result begins that its answer keeps, which is at most WindowWords long.

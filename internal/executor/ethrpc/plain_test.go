@@ -61,6 +61,7 @@ var witnesses = []string{
 	`1 34 SHL GASPRICE LT @yes JUMPI 0 0 REVERT yes: ; reverts at a price of 2^34 wei`,
 	`0 BALANCE 0 MSTORE 32 0 RETURN`,
 	`CALLER ISZERO @yes JUMPI 0 0 REVERT yes: 32 0 RETURN ; serves only address zero`,
+	`0 CALLDATALOAD TIMESTAMP EQ @yes JUMPI 0 0 REVERT yes: ; passes only at the time that it is given`,
 }
 
 const (
@@ -73,6 +74,7 @@ const (
 	thrifty
 	burnt
 	oracle
+	punctual
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

@@ -10,7 +10,9 @@ import (
 func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool) {
 	switch q.Kind {
 	case chain.Call:
-		r.method("eth_call").call(q).pin(at.Hash)
+		if r.method("eth_call").call(q).pin(at.Hash); q.Time != 0 {
+			r.text(`,{},{"time":`).quantity(q.Time).text("}")
+		}
 	case chain.Estimate:
 		if r.method("eth_estimateGas").call(q); estimateByNumber {
 			r.text(",").quantity(at.Number)
@@ -38,6 +40,13 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refused *refusal) error {
 	var d decoder
 	switch {
+	case q.Time != 0 && refused == nil: // Its result is left out, since that differs on a node that ignores the time.
+		*a = chain.Answer{Status: chain.Answered}
+		d.window(result, q)
+	case q.Time != 0 && refused.reverted():
+		*a = chain.Answer{Limit: chain.FailsThen}
+	case q.Time != 0 && refused.limit() == nil: // It may have no block overrides, which is no fault.
+		*a = chain.Answer{Limit: chain.NoMethod}
 	case refused != nil:
 		*a = chain.Answer{Detail: refused.reason(), RevertData: refused.wholeData()}
 		if a.Status, a.Limit = refused.meaning(q); q.Kind == chain.Simulate && a.Limit == 0 && refused.limit() == nil {

@@ -1,6 +1,7 @@
 package simchain
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -146,8 +147,9 @@ func (x *exchange) poolView() uint64 {
 	return pool.Everywhere
 }
 
-// beginCall reads the arguments of eth_call or eth_estimateGas. The caller puts the machine back in x.machines.
-func (x *exchange) beginCall(p *ethjson.Params) (*evm.Machine, *core.Message, error) {
+// beginCall reads the arguments of eth_call or eth_estimateGas. seconds, unless zero, replaces the block's time.
+// The caller puts the machine back in x.machines.
+func (x *exchange) beginCall(p *ethjson.Params, seconds uint64) (*evm.Machine, *core.Message, error) {
 	message := p.Message(0, x.cfg.ChainID)
 	ref, state, err := x.state(p, 1)
 	if err != nil {
@@ -155,7 +157,7 @@ func (x *exchange) beginCall(p *ethjson.Params) (*evm.Machine, *core.Message, er
 	}
 	machine := x.machines.Get().(*evm.Machine)
 	machine.Begin(state, evm.Env{
-		Number: ref.Number, Seconds: ref.Seconds, GasLimit: x.cfg.headerGas(ref.GasLimit), BaseFee: ref.BaseFee,
+		Number: ref.Number, Seconds: cmp.Or(seconds, ref.Seconds), GasLimit: x.cfg.headerGas(ref.GasLimit), BaseFee: ref.BaseFee,
 		ExtraGas: x.terms.Load().ExtraGas, Random: ref.Parent, ShowsBaseFee: x.fault.Dialect == DialectBaseFee,
 		HashOf: func(number uint64) common.Hash { return x.blocks.Ancestor(ref, number) },
 	})
@@ -163,11 +165,13 @@ func (x *exchange) beginCall(p *ethjson.Params) (*evm.Machine, *core.Message, er
 }
 
 func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
-	overrides := p.Overrides(2)
-	if overrides != nil && x.fault.Dialect == DialectFewMethods {
+	overrides, block := p.Overrides(2), p.BlockOverrides(3)
+	if block.Number != 0 {
+		return nil, ethjson.InvalidParams("only a block's time can be overridden")
+	} else if (overrides != nil || block.Time != 0) && x.fault.Dialect == DialectFewMethods {
 		return nil, p.Expect(1, 2)
 	}
-	machine, msg, err := x.beginCall(p)
+	machine, msg, err := x.beginCall(p, uint64(block.Time))
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +193,7 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 }
 
 func (x *exchange) estimateGas(p *ethjson.Params, out []byte) ([]byte, error) {
-	machine, msg, err := x.beginCall(p)
+	machine, msg, err := x.beginCall(p, 0)
 	if err != nil {
 		return nil, err
 	}

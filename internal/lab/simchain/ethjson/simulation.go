@@ -51,20 +51,10 @@ func (p *Params) Overrides(i int) (overrides map[common.Address]Override) {
 // Simulation reads the options of eth_simulateV1. It refuses every override but those of a block's number and time.
 func (p *Params) Simulation(i int, chainID uint64) (blocks []SimulatedBlock) {
 	for _, v := range p.at(i).GetArray("blockStateCalls") {
-		var block SimulatedBlock
+		block := p.blockOverrides(i, v.Get("blockOverrides"))
 		if present(v.Get("stateOverrides")) {
 			p.note(i, errors.New("state overrides are not supported"))
 		}
-		v.GetObject("blockOverrides").Visit(func(name []byte, value *fastjson.Value) {
-			switch string(name) {
-			case "number":
-				p.note(i, text(value, &block.Number))
-			case "time":
-				p.note(i, text(value, &block.Time))
-			default:
-				p.note(i, errors.New("only a block's number and time can be overridden"))
-			}
-		})
 		calls := Params{values: v.GetArray("calls")}
 		for k := range calls.values {
 			block.Calls = append(block.Calls, calls.Message(k, chainID))
@@ -76,4 +66,21 @@ func (p *Params) Simulation(i int, chainID uint64) (blocks []SimulatedBlock) {
 		p.note(i, errors.New("empty input"))
 	}
 	return blocks
+}
+
+// BlockOverrides reads those of eth_call. The result has no calls.
+func (p *Params) BlockOverrides(i int) SimulatedBlock { return p.blockOverrides(i, p.at(i)) }
+
+func (p *Params) blockOverrides(i int, v *fastjson.Value) (block SimulatedBlock) {
+	v.GetObject().Visit(func(name []byte, value *fastjson.Value) {
+		switch string(name) {
+		case "number":
+			p.note(i, text(value, &block.Number))
+		case "time":
+			p.note(i, text(value, &block.Time))
+		default:
+			p.note(i, errors.New("only a block's number and time can be overridden"))
+		}
+	})
+	return block
 }
