@@ -31,6 +31,8 @@ type Progress struct {
 	Sample *order.Order
 	// Due is an unsigned order for another contract than the lane's first slot calls, with the same use. Where every lane is stuck, none is signed.
 	Due *order.Order
+	// Vacant are the first open nonces that have no order, since a reorg has undone a final outside transaction.
+	Vacant []order.Nonce
 }
 
 // Stall is how long blocks have skipped a lane. The stores keep it, so that a takeover neither restarts

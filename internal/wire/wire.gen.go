@@ -7069,8 +7069,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -7134,6 +7134,14 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Due.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Due")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Vacant)))
+	for za0005 := range z.Vacant {
+		o, err = z.Vacant[za0005].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Vacant", za0005)
 			return
 		}
 	}
@@ -7336,6 +7344,31 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vacant")
+			return
+		}
+		if zb0006 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Vacant) >= int(zb0006) {
+			z.Vacant = (z.Vacant)[:zb0006]
+		} else {
+			z.Vacant = make([]order.Nonce, zb0006)
+		}
+		for za0005 := range z.Vacant {
+			bts, err = z.Vacant[za0005].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Vacant", za0005)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7381,6 +7414,10 @@ func (z *Progress) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Due.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0005 := range z.Vacant {
+		s += z.Vacant[za0005].Msgsize()
 	}
 	return
 }

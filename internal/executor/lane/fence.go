@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// fence signs the no-ops that use up a lane's nonces after a rollback, and those that probe a chain or its nodes. Once journaled, each is a slot like any other.
+// fence signs the no-ops that use up a lane's nonces after a rollback or fill its vacant ones, and those that probe a chain or its nodes. Once journaled, each is a slot like any other.
 type fence struct {
 	job *job
 	// gas is the index of the estimate's answer.
@@ -23,6 +23,9 @@ type fence struct {
 
 // fenceRoom returns how many no-ops to sign now. The nonces of outside transactions must be final first.
 func (l *Lane) fenceRoom() int {
+	if vacant := l.vacant(); vacant != nil {
+		return len(vacant)
+	}
 	if l.now < l.fence.probeUntil && l.state.Mined == l.state.Next || l.wantsProbe() {
 		return 1
 	}
@@ -30,6 +33,16 @@ func (l *Lane) fenceRoom() int {
 		return 0
 	}
 	return min(int(l.state.Fence-l.state.Next), maxBatch, l.window()-len(l.slots))
+}
+
+// vacant returns the first nonces below the lane's next that nothing fills.
+func (l *Lane) vacant() (nonces []order.Nonce) {
+	for _, nonce := range l.view.Progress.Vacant {
+		if nonce >= l.state.Mined && l.slots[nonce] == nil && len(nonces) < maxBatch {
+			nonces = append(nonces, nonce)
+		}
+	}
+	return nonces
 }
 
 func (f *fence) step(l *Lane) {
@@ -61,13 +74,18 @@ func (f *fence) priced(l *Lane, answers []chain.Answer) {
 		l.putOffProbe()
 	}
 	var txs []wire.Unsigned
+	vacant := l.vacant()
 	for budget, room := less(l.state.Balance, l.reserved), l.fenceRoom(); len(txs) < room; {
 		fees, ok := l.view.FirstNoop(l.forGas(budget, order.Call{}))
 		if !ok {
 			break
 		}
 		budget = less(budget, l.cost(order.Tx{Fees: fees}))
-		txs = append(txs, wire.Unsigned{Kind: order.Noop, Nonce: l.state.Next + order.Nonce(len(txs)), Fees: fees})
+		nonce := l.state.Next + order.Nonce(len(txs))
+		if vacant != nil {
+			nonce = vacant[len(txs)]
+		}
+		txs = append(txs, wire.Unsigned{Kind: order.Noop, Nonce: nonce, Fees: fees})
 	}
 	f.probeUntil = 0
 	l.sign(f.job, txs)

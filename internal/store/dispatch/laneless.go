@@ -13,12 +13,41 @@ import (
 
 const whyLaneless = "the lost history may have used it, and the stores have no such lane: put its key and chain in every node's configuration, and start every shard"
 
+// attestedLanes returns those that witnesses know of, and that a recovery's ledger has never had. Before version 5 only they can remember such a lane.
+func (l *Leader) attestedLanes() (ids []order.LaneID) {
+	if l.cfg.Witnesses == nil || !l.ledger.Recovering() {
+		return nil
+	}
+	attestations, _ := l.cfg.Witnesses.Attestations()
+	for i := range attestations {
+		if c := &attestations[i].Commit; c.Generation == l.ledger.Generation() || l.ledger.Lost(c) {
+			for _, start := range c.Starts {
+				if l.lanes[start.Lane] == nil && !slices.Contains(ids, start.Lane) {
+					ids = append(ids, start.Lane)
+				}
+			}
+		}
+	}
+	return ids
+}
+
+// starts is what witnesses are shown. It takes the place of what they remembered, and so includes those lanes, even before version 5.
+func (l *Leader) starts() []order.Slot {
+	starts := l.ledger.Starts()
+	for _, id := range l.attestedLanes() {
+		if !slices.ContainsFunc(starts, func(start order.Slot) bool { return start.Lane == id }) {
+			starts = append(starts, order.Slot{Lane: id})
+		}
+	}
+	return starts
+}
+
 // laneless returns the lanes that a recovery's ledger lacks.
 func (l *Leader) laneless() (lanes []wire.LaneRecovery) {
 	if !l.ledger.Recovering() {
 		return nil
 	}
-	ids := slices.Concat(l.cfg.Lanes, l.ledger.LostLanes())
+	ids := slices.Concat(l.cfg.Lanes, l.ledger.LostLanes(), l.attestedLanes())
 	for _, node := range l.files.byName {
 		for _, key := range node.Placement.Keys {
 			for _, rules := range node.Chains {

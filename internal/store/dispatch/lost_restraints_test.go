@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/witness"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -90,6 +91,29 @@ func TestARecoveryDoesNotEndPastAKeyThatHasNoLane(t *testing.T) {
 		}
 		if !strings.Contains(view.Refused, newer.String()) || !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Lane == newer && ln.Unwatched != "" }) {
 			t.Errorf("%s: the recovery is %+v", name, view)
+		}
+	}
+}
+
+// The lost history was raised and added a key, as its witness knows. No file lists that key any more.
+func TestARecoveryAtVersion4NamesAKeyThatNoFileLists(t *testing.T) {
+	newer := order.LaneID{ChainID: lane.ChainID, Signer: common.Address{0xee}}
+	s := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}}
+	s.atVersion3()
+	s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{Raise: 4}}})
+	remembered := wire.Commit{TermID: 9, Index: 900, Starts: []order.Slot{{Lane: newer}}}
+	for term := range 3 {
+		s.wentBack(t, remembered)
+		s.witnesses.Sign = func(shown *wire.Commit) { remembered = *shown }
+		view := s.answer(t, wire.Request{Recover: &wire.Recover{}}).Recovery
+		if !slices.ContainsFunc(view.Lanes, func(ln wire.LaneRecovery) bool { return ln.Lane == newer && ln.Unwatched != "" }) {
+			t.Fatalf("in term %d its orders would run again, since the recovery is %+v", term, view)
+		}
+		if s.pass(t, time.Second); remembered.Generation == 0 {
+			t.Fatal("the witness has been shown no later commit")
+		}
+		if term == 1 {
+			s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{Raise: 5}}})
 		}
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+// maxVacant is how many vacant nonces a holder is told of with each block.
+const maxVacant = 1024
+
 // progress is what a chain has lately mined, by which a holder tells a queue from a stuck nonce.
 type progress struct {
 	mined  uint64
@@ -151,6 +154,7 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 	if ln.attached {
 		p.Stall = new(l.ledger.Stall(ln.id))
 	}
+	p.Vacant = l.ledger.Vacant(ln.id, maxVacant)
 	earliest := l.earliestCalls(c)
 	for i, slot := range l.outlinesUntil(ln, ln.state.Next) {
 		nonce := ln.state.Mined + order.Nonce(i)

@@ -153,7 +153,7 @@ func (l *Leader) showCommit(toAll bool) {
 	}
 	if w.shown == nil || w.shown.Index != index {
 		w.shown = &wire.Commit{Generation: l.ledger.Generation(), Term: l.term, TermID: termID, Index: index}
-		w.shown.Widest, w.shown.Restraints, w.shown.Starts = l.widestWindows(), l.restraints(), l.ledger.Starts()
+		w.shown.Widest, w.shown.Restraints, w.shown.Starts = l.widestWindows(), l.restraints(), l.starts()
 		w.shown.Reached, w.shownAt = l.reached(), l.now.Monotonic
 		panel.Sign(w.shown)
 	}

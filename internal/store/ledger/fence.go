@@ -117,20 +117,24 @@ func (l *Ledger) mayProbeBehind(ln *lane) bool {
 	return last != nil && !last.FillsFence()
 }
 
-// fill journals a no-op of the fence, or a probe. It gets an order of its own, which has failed from the start,
+// fill journals a no-op of the fence, a probe, or one for a vacant nonce. It gets an order of its own, which has failed from the start,
 // so that its slot is sent, bumped and settled like any other.
 func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) error {
 	tx, spec := &signed.Tx, &order.Spec{ChainID: ln.ID.ChainID}
-	why := fenceNoop
-	if tx.Nonce >= ln.Fence {
+	why, vacant := fenceNoop, l.version >= 5 && ln.vacant(tx.Nonce)
+	if vacant {
+		why = vacancyNoop
+	} else if tx.Nonce >= ln.Fence {
 		if why = probeNoop; l.mayProbeBehind(ln) {
 			why = sendsNoop
 		}
 	}
 	switch {
+	case l.version >= 5 && tx.Nonce < ln.Next && !vacant:
+		return ErrNonce
 	case tx.Kind != order.Noop || why == probeNoop && !l.MayProbe(ln.ID):
 		return ErrOrder
-	case tx.Nonce != ln.Next || !ln.nextFree():
+	case !vacant && (tx.Nonce != ln.Next || !ln.nextFree()):
 		return ErrNonce
 	case !signs(ln.ID, signed, spec.Call):
 		return ErrCall
@@ -142,13 +146,34 @@ func (l *Ledger) fill(ln *lane, signed *wire.Signed, checked order.BlockRef) err
 		Spec: spec, State: order.Sent, Signer: ln.ID.Signer, Nonce: tx.Nonce, Failure: why,
 		Attempts: []order.Attempt{{Kind: order.Noop, Fees: tx.Fees, Hash: signed.Hash, Signature: signed.Signature, Epoch: ln.Epoch, Checked: checked, At: l.now}},
 	})
+	if vacant {
+		ln.ids[tx.Nonce-ln.Base] = o.ID
+		return nil
+	}
 	ln.ids = append(ln.ids, o.ID)
 	ln.Next++
 	return nil
 }
 
+// vacant reports whether a nonce is open and has no order, because a reorg has undone the final outside transaction that used it.
+func (ln *lane) vacant(nonce order.Nonce) bool {
+	return ln.Mined <= nonce && nonce < ln.Next && ln.orderAt(nonce) == 0
+}
+
+// Vacant returns the first of a lane's vacant nonces, which only no-ops can fill.
+func (l *Ledger) Vacant(id order.LaneID, most int) (nonces []order.Nonce) {
+	_, ln := l.lane(id)
+	for nonce := ln.Mined; l.Version() >= 5 && nonce < min(ln.Next, ln.Outside) && len(nonces) < most; nonce++ {
+		if ln.vacant(nonce) {
+			nonces = append(nonces, nonce)
+		}
+	}
+	return nonces
+}
+
 var (
-	fenceNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after the store went back in time"}
-	probeNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether the chain makes blocks"}
-	sendsNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether nodes take its lane's transactions"}
+	fenceNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses up a nonce after the store went back in time"}
+	vacancyNoop = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that uses the nonce of an outside transaction which a reorg has undone"}
+	probeNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether the chain makes blocks"}
+	sendsNoop   = &order.Failure{Reason: order.Fenced, Detail: "no client's order, but a no-op that tests whether nodes take its lane's transactions"}
 )

@@ -112,15 +112,24 @@ func TestOpenBug80AKeyAndItsSuccessorDoNotBothRunInANewFork(t *testing.T) {
 	}
 }
 
-func TestOpenBug116ANoopFillsTheNonceOfAnUndoneOutsideTransaction(t *testing.T) {
-	knownbug.Expect(t, 116)
-	r := newRig(t, ledger.Format, false)
-	r.undo(outsideTx(laneA, 0, spec("by hand").Call))
-	write := r.fenceWrite(laneA)
-	if ln := r.lane(laneA); ln.Mined < ln.Next && r.At(order.Slot{Lane: laneA, Nonce: ln.Mined}) == nil {
-		tx := &write.Txs[0]
-		tx.Tx.Nonce = ln.Mined
-		tx.Hash = order.NewTx(order.Slot{Lane: laneA, Nonce: ln.Mined}, order.Noop, order.Call{}, tx.Tx.Fees).Hash(&[65]byte{})
-		r.journal(write, nil)
-	}
+func TestANoopFillsTheNonceOfAnUndoneOutsideTransaction(t *testing.T) {
+	run(t, func(r *rig) {
+		r.mine(outsideTx(laneA, 0, spec("by hand").Call))
+		r.finalize()
+		r.resume(laneA)
+		r.undo(r.sent(laneA, "k"))
+		fill := func(nonce order.Nonce, want error) {
+			write := r.fenceWrite(laneA)
+			tx := &write.Txs[0]
+			tx.Tx.Nonce = nonce
+			tx.Hash = order.NewTx(order.Slot{Lane: laneA, Nonce: nonce}, order.Noop, order.Call{}, tx.Tx.Fees).Hash(&[65]byte{})
+			r.journal(write, want)
+		}
+		fill(1, ledger.ErrNonce)
+		fill(0, nil)
+		fill(0, ledger.ErrNonce)
+		if o := r.At(order.Slot{Lane: laneA}); o == nil || !o.FillsFence() || r.lane(laneA).Next != 2 {
+			r.Errorf("the slot has %+v", o)
+		}
+	})
 }

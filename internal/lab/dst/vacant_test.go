@@ -1,0 +1,32 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+func TestALaneGoesOnAfterAFinalReorgDropsAnOutsideTransaction(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		scenario(t, publicPool, func(w *world, c *modelChain) {
+			w.confirms(w.submitPlain(c, 1)...)
+			before := c.head.Number
+			c.meddle(0, order.Call{To: keyAddress(0)})
+			w.await("its finality", func() bool { return w.lane().Final == 2 })
+			w.resume(c)
+			later := w.submitPlain(c, 3)
+			w.confirms(later...)
+			c.fork(before, false)
+			c.emptyPools()
+			w.await("the halt", func() bool { return w.checker.lane(order.LaneID{ChainID: c.ID}).Halt != "" })
+			if w.resume(c); restarts {
+				w.restartExecutors()
+			}
+			w.run(time.Minute)
+			require(c.head.nonces[0] == 5, "%d of 5 nonces are used", c.head.nonces[0])
+			w.confirms(append(later, w.submitPlain(c, 1)...)...)
+			require(w.attempts(later[0]) == 1 || w.order(later[0]).Newest().Kind != order.Noop, "a sound call was given up")
+		})
+	}
+}
