@@ -14,5 +14,14 @@ From version 5 witnesses are shown every lane, where they had been shown only th
 
 **Cost.** Each commit that witnesses are shown grows by about 35 bytes for each lane.
 
-**Limit.** A key that no file lists any more is still missed if every witness went back too, or if the kept state is of version 4. See [bug 79](bug-79-limits-of-a-total-loss.md).
-`TestOpenBug114ARecoveryAtVersion4NamesAKeyThatNoFileLists` shows the second, for which no fix was tried. In the first, nothing that is left names the key.
+## A kept state of version 4
+
+Such a ledger cannot keep the lost commit, and the witnesses forgot its lanes with the next that they were shown. Now the leader takes the lanes from the witnesses themselves, and shows them again for as long as the recovery lasts, at any version.
+`TestARecoveryAtVersion4NamesAKeyThatNoFileLists` failed before this. It goes through three terms and a raise.
+A store of the last release cannot check a commit that names lanes. But these are only shown after a lost history of version 5, whose commits it could not check either.
+
+## Still open
+
+A key that no file lists any more is missed if no witness was told of it: the lost history too ran at version 4, or every witness went back.
+No rule can name it then. A history that added the key and one that did not leave the same disks, files and memories, and on the chain the key is one of many strangers that call the same contracts.
+`TestOpenBug114ARecoveryNamesAKeyThatNoWitnessWasToldOf` shows it.

@@ -32,7 +32,7 @@ A marked set refuses such members. Both get 403. In a recovery the refused order
 **Tests.** `TestAConfinedTokenSharesNoSetWithAKeyOutsideItsPrefix` and `TestAnAdoptedKeyOfAConfinedTokenEndsNoOrderOutsideItsPrefix` fail without the rule. They replace the open test, whose store was a script that accepts everything.
 On real processes the release superseded the stop. This build refused the second order in either sequence, and took both under different names.
 
-**Cost.** One more record for each set that a confined token uses. A team that uses a name first gets the outsider's order refused, which its client is told. A set that a team joined before version 5 has no mark, so an outsider can still join it and be superseded: `TestOpenBug16ASetThatATeamJoinedAtVersion4TakesNoKeyOutsideItsPrefix`.
+**Cost.** One more record for each set that a confined token uses. A team that uses a name first gets the outsider's order refused, which its client is told.
 
 An independent tester, a model, then showed that a confined token could revise a member that an unconfined one had put in such a set, and so supersede the outsider. Members were exempt from the rule.
 Now only their retries are. `TestAConfinedTokenRevisesNoMemberOfASetWithAKeyOutsideItsPrefix` failed first, and the tester's case and its control pass.
@@ -52,3 +52,14 @@ Ignoring the set of every refused order would have been shorter. But an order th
 `TestAnAdoptedKeyWinsNoSetThatItsTokenMayNotUse` failed before this. `TestTheStoreIsToldOfASetThatATokenMayNotUse` covers the mark. On processes the tester's two cases and their control passed.
 
 **Cost.** One byte for each submission, in requests and in the log. Entries of version 4 keep their effect, so the fault stays until the shard is at version 5.
+
+## A set from before version 5
+
+It has no mark, so an outsider could still join it and be superseded.
+
+The API now says whether some confined token has an outsider's tag. If one has, the ledger takes any member from before version 5 that starts with the tag for that team's: open, signed, or the set's winner.
+Comparing `submitted_by` with the tokens' names was rejected: version 3 recorded none, a token can be renamed, and a set does not remember its winner.
+
+`TestASetThatATeamMayHaveJoinedAtVersion4TakesNoKeyOutsideItsPrefix` replaces the open test, which failed before the fix.
+
+**Cost.** Where a team has the tag, an unconfined program that adds `risk{a}stop` to its own set from before the upgrade gets 403 too. Two such keys that already shared a set at version 4 stay in it, since splitting it would let both trade.

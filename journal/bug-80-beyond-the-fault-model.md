@@ -21,8 +21,10 @@ Such a command now restarts every unsigned order whose dependency is no longer m
 Those stops also held up unrelated orders. The ledger takes nothing of a write after an order that it refuses, and the scheduler never heard of the refusal, so the same order led the next batch.
 Now an order that is refused a second time, for any cause but its lane's, naps, shows the cause, and goes last in its batches. `TestOrdersThatTheLedgerKeepsRefusingHoldUpNoOthers` failed before.
 
-**Limits.** What an old end caused stays, such as a superseded member of its set. An adopted order is not corrected. A webhook's ID names a key and a state, so a receiver that drops repeats misses a change from one failure to another.
-`TestOpenBug80AnAdoptedOrderWhoseFinalBlockWasUndoneIsNotConfirmed` and `TestOpenBug80AChangeFromOneFailureToAnotherHasItsOwnWebhookID` show the last two. No fix was tried for them.
+**Limits.** What an old end caused stays, such as a superseded member of its set. An adopted order is not corrected. `TestOpenBug80AnAdoptedOrderWhoseFinalBlockWasUndoneIsNotConfirmed` shows that.
+
+A webhook's ID named a key and a state, so a receiver that drops repeats missed a change from one failure to another, or a return to an earlier end. The event of a changed end is now marked, and its ID is its number.
+`TestAChangeFromOneFailureToAnotherHasItsOwnWebhookID` failed before this. An order that ends as before in another block still gets no event, for the reason above: a program that books each `confirmed` would book it twice.
 
 ## A successor that had confirmed
 
@@ -43,6 +45,9 @@ My first plan was to compare the time with each new block's, in the ledger. That
 
 `TestALeapOfEveryClockIsBelievedOnlyIfNoChainContradictsIt` was written with the fix. On processes, a stop outlasted 140 s with every store a day ahead.
 With the executors ahead too it first expired after two minutes, since they followed no block. The two minutes now run only while some executor takes a chain for current.
+
+Each store deleted old events by the agreed time, which it does not doubt as a leader does. So a leap of a day deleted a day of events, even while no order expired.
+They now go by the last entry whose time was not disputed, if that is earlier. `TestACheckpointTakesNoTimeThatIsDisputed` was written with the fix. It was found by reading, and not run on processes.
 
 ## Still open
 

@@ -1382,8 +1382,8 @@ func (z Epoch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Key)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
@@ -1403,6 +1403,7 @@ func (z *Event) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendBool(o, z.OutOfTurn)
 	o = msgp.AppendUint8(o, uint8(z.Owner))
+	o = msgp.AppendBool(o, z.Corrects)
 	return
 }
 
@@ -1534,6 +1535,14 @@ func (z *Event) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Corrects, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Corrects")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1554,7 +1563,7 @@ func (z *Event) Msgsize() (s int) {
 	} else {
 		s += z.Mined.Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.Uint64Size + msgp.BoolSize + msgp.Uint8Size + msgp.BoolSize
 	return
 }
 

@@ -486,6 +486,8 @@ type Event struct {
 	OutOfTurn bool
 	// Owner is set from version 5 on.
 	Owner Owner
+	// Corrects means that the reorg of a final block has changed an end that was told before.
+	Corrects bool
 }
 
 // Owner says whose order an event is about. It is zero in events from before version 5.

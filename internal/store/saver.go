@@ -195,6 +195,6 @@ func (s *store) write(checkpoint *ledger.Checkpoint, durably bool) error {
 	if !known {
 		return nil
 	}
-	oldest := s.clock().Interval().Earliest.Add(-retention)
+	oldest := min(s.clock().Interval().Earliest, checkpoint.Time).Add(-retention)
 	return s.disk.commit(func(writes ledger.Batch) { ledger.ExpireEvents(s.disk, writes, oldest) })
 }

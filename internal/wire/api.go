@@ -64,6 +64,8 @@ type Submission struct {
 	Confined bool
 	// ByTeam means that the order names an oco set, and that its token has a prefix.
 	ByTeam bool
+	// TeamsTag means that some token with a prefix may use the order's oco set, and does not cover its key.
+	TeamsTag bool
 }
 
 // Get reads one order.

@@ -11984,8 +11984,8 @@ func (z *StoreView) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -11998,6 +11998,7 @@ func (z *Submission) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Refused)
 	o = msgp.AppendBool(o, z.Confined)
 	o = msgp.AppendBool(o, z.ByTeam)
+	o = msgp.AppendBool(o, z.TeamsTag)
 	return
 }
 
@@ -12053,6 +12054,14 @@ func (z *Submission) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.TeamsTag, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TeamsTag")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -12073,7 +12082,7 @@ func (z *Submission) Msgsize() (s int) {
 	} else {
 		s += z.Spec.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -37,6 +37,19 @@ func (x *exchange) mayOrder(spec *order.Spec) *client.Problem {
 
 func braced(key string) string { return "{" + order.Tag(key) + "}" }
 
+// hasTeamsTag reports whether an order's oco set is open to a confined token that does not cover its key.
+func (s *server) hasTeamsTag(spec *order.Spec) bool {
+	if spec.OCO == "" || strings.HasPrefix(spec.Key, "{") {
+		return false
+	}
+	for _, token := range s.tokens.All() {
+		if token.Prefix != "" && strings.HasPrefix(braced(spec.Key), token.Prefix) {
+			return true
+		}
+	}
+	return false
+}
+
 // mayQueue refuses a tag that the token's holder chose freely. It could be another team's, and a tag's orders share a place in the queue.
 // It also keeps a token out of others' oco sets and exclusive turns, which go by the tag and not by the whole key.
 func (x *exchange) mayQueue(spec *order.Spec) *client.Problem {

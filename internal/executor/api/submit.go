@@ -114,7 +114,7 @@ func (s *server) save(x *exchange, shard *storeclient.Shard, entries []*entry) {
 			e.refusal = cmp.Or(x.mayQueue(spec), underFloor(spec), forbids(cluster, spec))
 		}
 		submissions[i] = wire.Submission{Spec: spec, Refused: e.refusal != nil, Confined: spec.OCO != "" && !x.mayUse(braced(spec.Key))}
-		submissions[i].ByTeam = spec.OCO != "" && x.token.Prefix != ""
+		submissions[i].ByTeam, submissions[i].TeamsTag = spec.OCO != "" && x.token.Prefix != "", s.hasTeamsTag(spec)
 	}
 	var reply *wire.Reply
 	var unsure bool

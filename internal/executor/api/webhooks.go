@@ -221,8 +221,9 @@ func ofFence(e *order.Event) bool {
 
 // eventID names an order's end by what happened, since a restore makes it happen again under another number, and
 // perhaps under another key of the same line. An event from before version 5 may have been posted under its number already.
+// A corrected end goes by its number too, since it may be the same as one that was told before.
 func (c *courier) eventID(e *order.Event, number uint64) string {
-	if e.Owner == 0 || e.State < order.Confirmed {
+	if e.Owner == 0 || e.State < order.Confirmed || e.Corrects {
 		return c.id("evt_", number)
 	}
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %s %q", c.cluster, order.FirstKey(e.Key), e.State, e.Successor))

@@ -8,8 +8,8 @@ import (
 )
 
 func TestALaneGoesOnAfterAFinalReorgDropsAnOutsideTransaction(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		scenario(t, publicPool, func(w *world, c *modelChain) {
+	for name, restarts := range map[string]bool{"one holder": false, "a new holder": true} {
+		variant(t, name, func(w *world, c *modelChain) {
 			w.confirms(w.submitPlain(c, 1)...)
 			before := c.head.Number
 			c.meddle(0, order.Call{To: keyAddress(0)})

@@ -52,11 +52,15 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 	l.sums.changes, l.sums.ends = l.sums.changes[:0], l.sums.ends[:0]
 	l.version, l.now, l.changes = max(cmp.Or(command.format, command.oldestReader()), l.lineage.Raised), command.Time, l.changes[:0]
 	l.time, l.superseded = command.Margin.Around(command.Time), 0
+	if !command.Margin.Disputed {
+		l.sureTime = l.time.Earliest
+	}
 	if l.version >= 4 && l.lineage.Raised < 4 {
 		l.typeHalts()
 		l.raise(4) // For the operations that come before the command's Raise.
 	}
 	if l.version >= 5 && l.lineage.Raised < 5 {
+		l.meta.LastBefore5 = l.meta.LastOrder
 		l.legally(l.holdLateSuspects)
 	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder

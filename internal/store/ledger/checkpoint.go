@@ -18,6 +18,8 @@ import (
 type Checkpoint struct {
 	// Applied is the log index whose state the disk holds once this is written.
 	Applied uint64
+	// Time has surely come, even if every clock has leapt since. It may be zero.
+	Time order.Time
 
 	number uint64
 	// tables holds all writes but the orders' records, by the first byte of their keys.
@@ -47,7 +49,7 @@ func (l *Ledger) Unsaved() int { return len(l.orders.versions) }
 // Checkpoint takes a checkpoint. Each must be written, and passed to Saved, before the next is taken.
 func (l *Ledger) Checkpoint() *Checkpoint {
 	l.checkpoints++
-	cp := &Checkpoint{Applied: l.meta.Applied, number: l.checkpoints, lastEvent: l.meta.LastEvent, orders: l.orders.versions}
+	cp := &Checkpoint{Applied: l.meta.Applied, Time: l.sureTime, number: l.checkpoints, lastEvent: l.meta.LastEvent, orders: l.orders.versions}
 	for _, page := range l.events.pages[l.events.after(l.events.taken):] {
 		cp.set(numberKey(tableEvents, page.last), page.data)
 	}

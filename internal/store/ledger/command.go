@@ -81,6 +81,8 @@ type Submission struct {
 	Confined bool
 	// ByTeam means that the order's token has a prefix. It counts from version 5.
 	ByTeam bool
+	// TeamsTag means that some token with a prefix may use the order's oco set, and does not cover its key. It counts from version 5.
+	TeamsTag bool
 }
 
 // Grant gives a lane to an executor, or the following of a whole chain if the signer is zero.

@@ -38,8 +38,8 @@ func (p eventPage) decode() (events []order.Event) {
 	return events
 }
 
-func (l *Ledger) emit(o *order.Order) {
-	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now, OutOfTurn: o.Dependency == order.OutOfTurn}
+func (l *Ledger) emit(o *order.Order, corrects bool) {
+	event := order.Event{Key: o.Spec.Key, State: o.State, Revision: o.Spec.Revision, At: l.now, OutOfTurn: o.Dependency == order.OutOfTurn, Corrects: corrects}
 	switch {
 	case l.version < 5:
 	case o.FillsFence():

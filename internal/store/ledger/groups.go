@@ -147,7 +147,7 @@ func (l *Ledger) reopenTurn(o *order.Order) {
 // so those of a very large set can wait for later commands.
 func (l *Ledger) winOCO(winner *order.Order) {
 	name := ocoGroup(winner.Spec)
-	l.putGroup(name, group{Won: true})
+	l.putGroup(name, group{Won: true, Vetted: l.version >= 5 && !l.unvetted(winner)})
 	if !l.supersede(name) && !slices.Contains(l.meta.Superseding, name) {
 		l.meta.Superseding = append(l.meta.Superseding, name)
 	}

@@ -47,6 +47,8 @@ type Ledger struct {
 	neighbours neighbours
 	// checkpoints counts those taken, and saved those written.
 	checkpoints, saved uint64
+	// sureTime is that of the last command of this process whose time was not disputed.
+	sureTime order.Time
 
 	// These index the orders that are in memory for certain. Only reindex changes them.
 	timers     *btree.BTreeG[timer]

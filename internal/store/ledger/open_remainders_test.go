@@ -68,20 +68,6 @@ func TestOpenBug80AnAdoptedOrderWhoseFinalBlockWasUndoneIsNotConfirmed(t *testin
 	}
 }
 
-func TestOpenBug16ASetThatATeamJoinedAtVersion4TakesNoKeyOutsideItsPrefix(t *testing.T) {
-	knownbug.Expect(t, 16)
-	r, outsider := newRig(t, 4, false), spec("risk{t}stop", oco)
-	r.do(ledger.Op{Submit: []ledger.Submission{{Spec: spec("{t}bot", oco), ByTeam: true}}})
-	r.do(ledger.Op{Raise: 5})
-	if !r.do(ledger.Op{Submit: []ledger.Submission{{Spec: outsider}}}).Results[0].Status.Accepted() {
-		return
-	}
-	r.mine(r.sign(laneA, "{t}bot", order.Original))
-	if r.finalize(); r.Order(outsider.Key).Ended() {
-		t.Errorf("the team's order has ended it as %s", r.Order(outsider.Key).Failure.Reason)
-	}
-}
-
 func TestOpenBug45AKeyIsFoundWithoutItsTwoPairsOfBraces(t *testing.T) {
 	knownbug.Expect(t, 45)
 	r := newRig(t, ledger.Format, false)

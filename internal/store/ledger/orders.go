@@ -41,7 +41,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	}
 	// An adopted order may learn its spec after it has ended, which is no event.
 	if old == nil || old.State != fresh.State || old.Spec != fresh.Spec && (old.Adoption == nil || l.version < 5) || endChanges(old, fresh) {
-		l.emit(fresh)
+		l.emit(fresh, old != nil && amends(old).Undone)
 	}
 	l.reindex(old, fresh)
 	l.report(old, fresh)

@@ -845,8 +845,8 @@ func (z doubt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Turns)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Slots)))
 	for za0001 := range z.Slots {
@@ -857,6 +857,7 @@ func (z *group) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Won)
+	o = msgp.AppendBool(o, z.Vetted)
 	return
 }
 
@@ -906,6 +907,14 @@ func (z *group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Vetted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Vetted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -924,7 +933,7 @@ func (z *group) Msgsize() (s int) {
 	for za0001 := range z.Slots {
 		s += z.Slots[za0001].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -1283,8 +1292,8 @@ func (z *laneRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -1316,6 +1325,11 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Superseding)))
 	for za0004 := range z.Superseding {
 		o = msgp.AppendString(o, z.Superseding[za0004])
+	}
+	o, err = z.LastBefore5.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastBefore5")
+		return
 	}
 	return
 }
@@ -1444,6 +1458,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastBefore5.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastBefore5")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1470,6 +1492,7 @@ func (z *meta) Msgsize() (s int) {
 	for za0004 := range z.Superseding {
 		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
+	s += z.LastBefore5.Msgsize()
 	return
 }
 

@@ -32,6 +32,8 @@ type meta struct {
 	Delivered []wire.Delivery
 	// Superseding names the oco sets that are won, and have members that are not stopped yet.
 	Superseding []string
+	// LastBefore5 is the last order that was accepted before version 5.
+	LastBefore5 order.ID
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.
@@ -174,4 +176,6 @@ type group struct {
 	Slots []order.Slot
 	// Won means that a member of an oco set has confirmed.
 	Won bool
+	// Vetted goes with Won, from version 5. It means that the set has its teamMark if a confined token has sent the winner.
+	Vetted bool
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -22,7 +23,7 @@ func (l *Ledger) saveApart(saved *order.Order, s Submission) wire.Result {
 	}
 	mark, member := teamMark(s.Spec), saved != nil && saved.Spec.OCO == s.Spec.OCO
 	marked := l.group(mark).Won
-	if s.ByTeam && !marked && l.hasOutsider(ocoGroup(s.Spec)) || !s.ByTeam && !member && marked {
+	if s.ByTeam && !marked && l.hasOutsider(ocoGroup(s.Spec)) || !s.ByTeam && !member && (marked || s.TeamsTag && l.hasUnvetted(ocoGroup(s.Spec))) {
 		allowed := s.Refusal != wire.Forbidden
 		s.Refusal, s.Confined = wire.Forbidden, s.ByTeam
 		result := l.save(saved, s)
@@ -44,6 +45,24 @@ func (l *Ledger) hasOutsider(name string) (found bool) {
 		set.Scan(func(id order.ID) bool {
 			found = !startsWithItsTag(l.order(id).Spec)
 			return !found
+		})
+	}
+	return found
+}
+
+// unvetted reports whether a confined token may have sent an order without marking its set, as it did before version 5. o may be nil.
+func (l *Ledger) unvetted(o *order.Order) bool {
+	return o != nil && o.ID != 0 && o.ID <= l.meta.LastBefore5 && startsWithItsTag(o.Spec)
+}
+
+// hasUnvetted reports whether such an order has won a set, or still can.
+func (l *Ledger) hasUnvetted(name string) bool {
+	g := l.group(name)
+	found := g.Won && !g.Vetted || slices.ContainsFunc(l.notFinal(g.Slots), func(slot order.Slot) bool { return l.unvetted(l.At(slot)) })
+	if set := l.ocoSets[name]; set != nil && !found {
+		set.Scan(func(id order.ID) bool {
+			found = l.unvetted(l.order(id))
+			return !found && id < l.meta.LastBefore5
 		})
 	}
 	return found

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -62,4 +63,36 @@ func TestAConfinedTokenRevisesNoMemberOfASetWithAKeyOutsideItsPrefix(t *testing.
 			r.Errorf("a retry got %d, and a revision %d", results[0].Status, results[1].Status)
 		}
 	})
+}
+
+// Nothing recorded then whose token a member came from.
+func TestASetThatATeamMayHaveJoinedAtVersion4TakesNoKeyOutsideItsPrefix(t *testing.T) {
+	const bot = "{t}bot"
+	sign := func(r *rig) { r.mine(r.sign(laneA, bot, order.Original)) }
+	win := func(r *rig) { sign(r); r.finalize() }
+	raise := func(r *rig) { r.do(ledger.Op{Raise: 5}) }
+	join := func(r *rig) { r.submit(spec(bot, oco), wire.Saved) }
+	earlier := func(r *rig) { r.submit(spec("other"), wire.Saved) }
+	for name, c := range map[string]struct {
+		steps   []func(*rig)
+		refused bool
+	}{
+		"open":             {[]func(*rig){join, raise}, true},
+		"mined":            {[]func(*rig){join, sign, raise}, true},
+		"won":              {[]func(*rig){join, win, raise}, true},
+		"won later":        {[]func(*rig){join, raise, win}, true},
+		"a newer set":      {[]func(*rig){earlier, raise, join}, false},
+		"a newer set, won": {[]func(*rig){earlier, raise, join, win}, false},
+	} {
+		for _, teamsTag := range []bool{false, true} {
+			r := newRig(t, 4, true)
+			for _, step := range c.steps {
+				step(r)
+			}
+			got := r.do(ledger.Op{Submit: []ledger.Submission{{Spec: spec("risk{t}stop", oco), TeamsTag: teamsTag}}}).Results[0].Status
+			if (got == wire.SetTaken) != (c.refused && teamsTag) {
+				t.Errorf("%s, where a team has the tag is %t: got %d", name, teamsTag, got)
+			}
+		}
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -18,4 +19,14 @@ func TestTheLatestExpiryNeverQueuesASignedOrderAgain(t *testing.T) {
 			r.Errorf("it is %s", r.Order("a").State)
 		}
 	})
+}
+
+// Events are deleted by that time.
+func TestACheckpointTakesNoTimeThatIsDisputed(t *testing.T) {
+	r := newRig(t, ledger.Format, false)
+	r.submit(spec("k"), wire.Saved)
+	r.Apply(r.Applied()+1, &ledger.Command{Time: r.now.Add(24 * time.Hour), Margin: order.Margin{Disputed: true}})
+	if got := r.Checkpoint().Time; got != r.now {
+		t.Errorf("it is %v ahead", got.Sub(r.now))
+	}
 }

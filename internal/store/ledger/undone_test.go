@@ -133,3 +133,19 @@ func TestANoopFillsTheNonceOfAnUndoneOutsideTransaction(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyTheEventOfAChangedEndIsACorrection(t *testing.T) {
+	run(t, func(r *rig) {
+		r.submit(spec("k"), wire.Saved)
+		call, noop := r.giveUp("k", order.FeeLimit)
+		cursor := r.undo(noop)
+		call.Reverted = true
+		r.mine(call)
+		r.finalize()
+		r.save()
+		events := ledger.Scan(r.disk, &wire.Request{Events: &wire.Events{After: cursor - 1, Limit: 9}}).Events
+		if len(events) != 2 || events[0].Corrects || !events[1].Corrects || events[1].Reason != order.Reverted {
+			r.Errorf("got %+v", events)
+		}
+	})
+}
