@@ -25,6 +25,8 @@ type LaneState struct {
 	Progress *Progress
 	// Probe asks a lane with no open slot to send a no-op, for another's Ready.WantsBlock.
 	Probe bool
+	// OwnTest answers Ready.WantsOwnTest.
+	OwnTest bool
 }
 
 // Ready says how much work a lane has room for, and ends the batch that it was last given.
@@ -44,6 +46,8 @@ type Ready struct {
 	Stall *Stall
 	// WantsBlock means that its first call waits on a chain that makes no block. Another lane's transaction would show whether that is a halt.
 	WantsBlock bool
+	// WantsOwnTest, beside it, means that nodes refuse that call, and that its no-op is to be the test if no other lane can be.
+	WantsOwnTest bool
 }
 
 // Support is what stands behind a failed check.

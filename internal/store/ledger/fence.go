@@ -114,7 +114,7 @@ func (l *Ledger) mayProbeBehind(ln *lane) bool {
 		return false
 	}
 	last := l.At(order.Slot{Lane: ln.ID, Nonce: ln.Next - 1})
-	return last != nil && !last.FillsFence()
+	return last != nil && (!last.FillsFence() || len(last.Attempts) > 1) // A probe's attempts may run out.
 }
 
 // fill journals a no-op of the fence, a probe, or one for a vacant nonce. It gets an order of its own, which has failed from the start,
