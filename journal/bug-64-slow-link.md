@@ -17,3 +17,8 @@ So a batch goes in requests of 512 KiB, each gets one prompt hedge, and the two 
 
 **A gap in the fix.** An independent tester, a model, found that `kestrel orders` still never finished a page at 1 Mbit/s. Go's reader of a chunked body returns only when the buffer is full, so a moving reply looked silent.
 The client now reads 4 KiB at a time, and `TestAChunkedPageFinishesOnASlowLink` failed first. On real processes at 1 Mbit/s, a page of 1 MB took 8.2 s. Before, it failed after 40 s and 5 MB. The control passed.
+
+**A second gap.** Another independent tester, a model, found that `kestrel submit` with its defaults never finished 1,000 orders at 1 or 2 Mbit/s: one limit of 10 s covered them all, and a rerun began at the top.
+Without `--timeout`, a batch now also gets the time that its bytes need, up to a minute. `TestABatchHasTheTimeThatASlowLinkNeeds` covers the rule; it was written with it, so the failure was seen on real processes only.
+There, at 1 Mbit/s, 6 of 6 runs finished, in 16 to 31 s, and the control took 0.8 s. The cost is that a large file waits that much longer before it reports a dead cluster.
+Smaller batches were rejected: one order with a lasting refusal would then keep the later ones from being sent.

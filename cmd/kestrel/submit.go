@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -79,7 +80,7 @@ func (c *submitCommand) Run(ctx context.Context) error {
 		sending, giveUp := context.WithCancelCause(ctx)
 		defer giveUp(nil)
 		for batch := range slices.Chunk(orders, client.MaxBatch) {
-			trying, cancel := c.trying(sending)
+			trying, cancel := c.forBatch(batch).trying(sending)
 			part, _ := api.SubmitEncodedBatch(trying, batch) // Each result has its own error.
 			if results = append(results, part...); trying.Err() != nil {
 				giveUp(errors.New("not sent, because earlier orders got no answer"))
@@ -91,6 +92,22 @@ func (c *submitCommand) Run(ctx context.Context) error {
 		}
 		return cmp.Or(printResults(&c.apiFlags, tables.Submitted, results), err)
 	})
+}
+
+// forBatch adds to the default limit the time that a batch and its reply take on a link of 1 Mbit/s.
+func (f *apiFlags) forBatch(batch []client.Encoded) *apiFlags {
+	const (
+		bytesASecond  = 64 << 10 // A request may share the link with its hedge.
+		replyOverhead = 1 << 10  // A reply repeats each order, with its state.
+		mostAdded     = time.Minute
+	)
+	moved := 0
+	for _, order := range batch {
+		moved += 2*len(order.JSON) + replyOverhead
+	}
+	longer := *f
+	longer.Timeout = cmp.Or(f.Timeout, defaultAPITimeout+min(time.Duration(moved/bytesASecond)*time.Second, mostAdded))
+	return &longer
 }
 
 func (c *submitCommand) await(ctx context.Context, api *client.Client, results []client.Result) error {
