@@ -54,8 +54,27 @@ On real processes, 300 of 300 confirm with no no-op, both with one endpoint that
 | A quarter of a block | Built, and dropped. It mined all of the tester's orders in time, but a call that skips its work below that limit would be confirmed with no trade. Any share has that fault, since these calls' runs cannot show what less gas does. |
 | An access list that lifts both runs off the floor | Not built. It could show a lower limit to be safe, but only at the floor, and not under Amsterdam. |
 
-**What stays open.**
+**Small limits again.** The fallback had cost too much: on blocks of 10 million gas, with endpoints that lack the method, 777 of 900 orders that live 30 s expired, with no warning. Runs can now show a limit in all three cases.
 
-- Such calls are still mined one to a block on that chain. Of 2,250 sent in 15 s, 457 had confirmed 100 s later and none had failed. The release confirmed all. `TestOpenBug34SmallCallsWhoseRunsShowNothingShareABlock` shows it.
+- *At the floor.* Each run carries an access list of unused addresses, whose price lifts it off the floor, and gets that much more gas. I had thought that Amsterdam rules this out. It charges the list's bytes in the floor and in the intrinsic gas alike, so the list still lifts.
+  A run that stays under the highest floor, as on a node that ignores the list, lowers no limit.
+- *Without the method, or with it on one endpoint.* go-ethereum first runs an estimate with all the gas that it is allowed, and searches from what that run used. So two estimates that allow different gas are equal only if the call did the same with both, and they stand in for the two runs.
+  anvil looks for the least gas that does not revert, which shows nothing. Two probes in the same request tell the kinds apart. Estimates do not see the coming block, so such a limit gets up to 1,000,000 gas of headroom.
+- Where neither works, the call still gets all of `max_gas`, and `status` now warns.
+
+| Stand-in for the method | Verdict |
+|---|---|
+| `eth_createAccessList`, which reports the gas used | Not built. It needs a price and a balance for all the gas, and a provider that drops one optional method drops others. |
+| A meter put at the sender or the contract | Not built. The contract can see it, and it needs state overrides. |
+| **Two estimates, and a test of the estimator** | Kept |
+
+`TestAGasLimitIsSmallUnlessTheCallSkipsItsWorkWithThat` runs on go-ethereum, with and without Amsterdam, on anvil and on the simulator. It replaces the open test of calls that share a block, which failed until now, and the test of the floor's formula.
+`TestEstimatesStandInWhereTooFewEndpointsSimulate` has the lane's part. On real processes 900 of 900 orders trade, a tenth of them gated: with no method, with one endpoint's, and with 3,000 bytes of data. Behind a gateway that also rounds estimates, 775 expire as before, under the warning.
+
+**Cost.** Without the method an order takes two more estimates on each endpoint, and a request two probes. Work that only the coming block has, beyond the headroom, makes such a call revert, as it did in the release. An order with `max_fee` gets no headroom.
+
+**What stays open** is for calls that still get most of a block's gas.
+
+- They are mined one to a block. No smaller limit can be shown safe where no answer depends on the work that a call does: a contract that skips its work below any chosen limit answers exactly as one that never skips. `TestOpenBug34SmallCallsWhoseRunsShowNothingShareABlock` shows it.
 - If miners really ignore such a call, that looks the same for as long as each block takes another of ours, so it holds its nonce past 60 s: `TestOpenBug34AnIgnoredCallWithAWholeBlocksGasIsClearedBesideOurOthers`.
 - Where only other people's transactions leave it no room, it is still given up once five times the market's tip has not got it in, as in a full block.

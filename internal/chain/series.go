@@ -7,12 +7,19 @@ type Series struct {
 	Calls []Query
 	// Start is the next block's timestamp. Each later one is a second on.
 	Start uint64
+	// BlockGas is the most that a block holds.
+	BlockGas uint64
+	// Estimated means that its one call is estimated in the block that is asked about, for nodes that run no coming block.
+	// The run's gas is then that estimate, which is the same for two limits only if the call does the same with both.
+	Estimated bool
 }
 
 // Run is what one call of a Series did.
 type Run struct {
 	Succeeded bool
 	GasUsed   uint64
+	// Floored means that it may have been charged for its data alone, so its gas does not show what it did.
+	Floored bool
 }
 
 // Voice is one endpoint's run of a series' first call. Source tells the endpoints apart, and one endpoint's blocks.

@@ -74,6 +74,7 @@ func takeWorse(q *chain.Query, a, other *chain.Answer) {
 		a.Runs = slices.Clone(a.Runs)
 		for i, run := range other.Runs {
 			a.Runs[i].Succeeded, a.Runs[i].GasUsed = a.Runs[i].Succeeded && run.Succeeded, max(a.Runs[i].GasUsed, run.GasUsed)
+			a.Runs[i].Floored = a.Runs[i].Floored || run.Floored
 		}
 	}
 }

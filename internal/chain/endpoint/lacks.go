@@ -64,3 +64,25 @@ func (p *Part) noteCapped(now time.Time) {
 		}
 	}
 }
+
+const (
+	// unsizedLasts outlasts the minute after which a lane tries runs again.
+	unsizedLasts = 90 * time.Second
+	// A call's limit is large if it is over one part of a block in largeShare.
+	largeShare = 8
+)
+
+// noteRuns takes the answers to a reading. Estimated runs are the last means of choosing a gas limit, so a call that gets none has all the gas there is.
+func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.Time) {
+	for i := range queries {
+		series, a := queries[i].Series, &answers[i]
+		lone := a.Status == chain.Answered && a.Alone && len(s.all) > 1
+		switch {
+		case series == nil || len(series.Calls) == 0:
+		case a.Status == chain.Answered && !lone:
+			s.unsizedUntil = time.Time{}
+		case series.Estimated && series.Calls[0].Gas > series.BlockGas/largeShare && (a.Limit != 0 || lone && s.quorum() > 1):
+			s.unsizedUntil = now.Add(unsizedLasts)
+		}
+	}
+}

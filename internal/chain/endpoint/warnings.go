@@ -39,6 +39,10 @@ func (s *Set) Warnings(now time.Time) (all []wire.Warning) {
 		warn(wire.EndpointsTooFew, "%s. That leaves one opinion, on which no trigger fires, no call is signed and no order ends. "+
 			"Mend that endpoint, or add another to rpc", s.lacking(subject, now))
 	}
+	if now.Before(s.unsizedUntil) {
+		warn(wire.Degraded, "too few RPC endpoints serve eth_simulateV1, or estimates that can stand in for it. So an order without gas_limit is given all of max_gas, "+
+			"and may wait for a block with that much room. Give gas_limit, lower max_gas, or add endpoints that serve the method")
+	}
 	if len(parties) >= 2 {
 		warn(wire.EndpointsDisagree, "RPC endpoints %v disagree on the %s, and nothing shows which is wrong; whatever they disagree on waits", parties, disputed)
 	}

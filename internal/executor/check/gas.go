@@ -1,7 +1,6 @@
 package check
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -22,6 +21,9 @@ const (
 	maxSlack = 2
 	// climb is how many times a limit is raised when the call does something else with it than with all the gas.
 	climb = 4
+	// Estimates do not see work that only a coming block has. A limit that rests on them leaves headroom for
+	// that, but no more than one part of a block in headroomShare.
+	headroom, headroomShare = 1_000_000, 8
 )
 
 // Gas chooses gas limits for the block after Head.
@@ -79,16 +81,40 @@ type Trial struct {
 	Ample, Limited *chain.Run
 	// Lone means that only one of several endpoints made them.
 	Lone bool
-	// Floored means that the call is charged for its data alone, so its runs use the same gas whatever they do.
-	Floored bool
+	// Estimated means that they are estimates in the checked block.
+	Estimated bool
 	// Unanswered, unless nil, is the answer that should have held a run.
 	Unanswered *chain.Answer
+}
+
+// NeedsEstimates reports whether a trial's runs in a coming block cannot show a limit, for want of endpoints that make them.
+func (g Gas) NeedsEstimates(t Trial) bool {
+	return t.Estimate != params.TxGas && t.Unanswered == nil && (t.Ample == nil || t.Lone && t.Ample.Succeeded && !g.usedAll(t))
+}
+
+// WithEstimates returns the trial that rests on the runs of estimates, or that asks for some if those are nil. What
+// one endpoint saw in a coming block may raise its limit.
+func (g Gas) WithEstimates(t Trial, estimates *Trial) Trial {
+	whole := Trial{Data: t.Data, HasMaxFee: t.HasMaxFee, Ample: &chain.Run{Succeeded: true}}
+	if estimates != nil {
+		whole = *estimates
+	}
+	whole.Estimated, whole.Estimate = true, t.Estimate
+	if t.Ample != nil && whole.Ample != nil {
+		whole.Estimate = max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
+		if t.Limited != nil && *t.Limited != *t.Ample {
+			whole.Limited = &chain.Run{}
+		}
+	}
+	return whole
 }
 
 // Obstacle returns why no limit can be chosen for a call now, or nothing.
 func (g Gas) Obstacle(t Trial) string {
 	switch {
 	case t.Estimate == params.TxGas:
+	case t.Unanswered != nil && t.Estimated:
+		return "its gas limit could not be tried with eth_estimateGas: " + t.Unanswered.Detail
 	case t.Unanswered != nil:
 		return "its gas limit could not be tried with eth_simulateV1: " + t.Unanswered.Detail
 	case g.usedAll(t) && t.Limited != nil && t.Tried < g.ample() && *t.Limited == chain.Run{Succeeded: true, GasUsed: t.Tried}:
@@ -112,11 +138,14 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 		return max(g.ample(), t.Estimate), true
 	case g.usedAll(t) && least < g.ample() && (t.Tried == 0 || t.Tried == g.ample() && !t.Own): // The chain may charge for it all.
 		return least, false
-	case t.Lone, t.Floored: // Neither shows that less does the same.
+	case t.Lone, t.Ample.Floored: // Neither shows that less does the same.
 		return max(g.ample(), t.Estimate), true
 	}
 	need := max(t.Estimate, min(t.Ample.GasUsed, g.ample()))
 	margin := g.Margin(need, t.Data)
+	if t.Estimated && !t.HasMaxFee {
+		margin = max(margin, min(margin+min(headroom, g.Head.GasLimit/headroomShare), g.ample()))
+	}
 	switch limit = max(margin, least); {
 	case limit >= g.ample():
 		return limit, true
@@ -134,33 +163,33 @@ func (g Gas) Limit(t Trial) (limit uint64, sign bool) {
 	return t.Tried, true
 }
 
-// Sizing is the simulations that choose the gas limits of a batch. They share the check's round trip. Each call has
+// Sizing is the runs that choose the gas limits of a batch. They share the check's round trip. Each call has
 // its own, since in a shared one it would see the effects of orders that may never run.
 type Sizing struct {
 	Gas
-	places []place
+	// Start is the next block's timestamp.
+	Start uint64
 }
 
-// place is the indexes of the answers for a call's two runs. limited is -1 if there is no limit to try.
-type place struct{ ample, limited int }
+// Pair is the indexes of the answers for a call's two runs. limited is -1 if there is no limit to try.
+type Pair struct{ ample, limited int }
 
-// Add simulates an item's call with all the gas there is, and with the limit tried, in blocks from the
-// timestamp start on. It returns the call's place.
-func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item, start uint64) int {
-	simulate := func(gas uint64) int {
+// Add runs an item's call with all the gas there is, and with the limit tried, in a coming block or else as estimates.
+func (s *Sizing) Add(p *Plan, from common.Address, item *wire.Item, estimated bool) *Pair {
+	run := func(gas uint64) int {
 		call := chain.Query{From: from, Call: item.Spec.Call, Append: item.Spec.Append, Gas: gas}
-		return p.Add(chain.Query{Kind: chain.Simulate, Series: &chain.Series{Calls: []chain.Query{call}, Start: start}})
+		series := chain.Series{Calls: []chain.Query{call}, Start: s.Start, BlockGas: s.Head.GasLimit, Estimated: estimated}
+		return p.Add(chain.Query{Kind: chain.Simulate, Series: &series})
 	}
-	at := place{ample: simulate(s.ample()), limited: -1}
+	at := &Pair{ample: run(s.ample()), limited: -1}
 	if item.Gas != 0 {
-		at.limited = simulate(min(item.Gas, s.ample()))
+		at.limited = run(min(item.Gas, s.ample()))
 	}
-	s.places = append(s.places, at)
-	return len(s.places) - 1
+	return at
 }
 
-// Fill completes a trial from the answers for the call at a place. of is its check.
-func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
+// Fill completes a trial from the answers for a call's runs. of is its check.
+func (s *Sizing) Fill(t *Trial, at *Pair, of *Check, answers []chain.Answer) {
 	run := func(at int) *chain.Run {
 		if at < 0 {
 			return nil
@@ -173,10 +202,7 @@ func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
 		t.Lone = t.Lone || answer.Alone && !answers[of.run].Alone
 		return &answer.Runs[0]
 	}
-	at := s.places[place]
 	t.Tried, t.Ample, t.Limited = min(t.Tried, s.ample()), run(at.ample), run(at.limited)
-	floored := func(v chain.Voice) bool { return atFloor(v.GasUsed, t.Data) }
-	t.Floored = t.Ample != nil && (atFloor(t.Ample.GasUsed, t.Data) || slices.ContainsFunc(answers[at.ample].Voices, floored))
 	if t.Ample == nil || t.Limited == nil {
 		return
 	}
@@ -188,17 +214,6 @@ func (s *Sizing) Fill(t *Trial, place int, of *Check, answers []chain.Answer) {
 	default:
 		t.Limited = &chain.Run{}
 	}
-}
-
-// atFloor reports whether so much gas is the least that a chain may charge for a transaction with some data.
-func atFloor(used uint64, data []byte) bool {
-	size, zeros := uint64(len(data)), uint64(bytes.Count(data, []byte{0}))
-	if used == params.TxGas+params.TxCostFloorPerToken*(zeros+params.TxTokenPerNonZeroByte*(size-zeros)) { // EIP-7623
-		return true
-	}
-	// Under Amsterdam all bytes cost alike, and the base is a round number that depends on the call's value and recipient.
-	base := used - min(used, params.TxCostFloorPerToken7976*params.TxTokenPerNonZeroByte*size)
-	return base >= params.TxBaseCost2780 && base <= params.TxGas && base%1000 == 0
 }
 
 func unanimous(voices []chain.Voice) bool {

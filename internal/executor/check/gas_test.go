@@ -14,6 +14,7 @@ func TestGasLimits(t *testing.T) {
 	const ample = 10_000_000
 	used := func(gas uint64) *chain.Run { return &chain.Run{Succeeded: true, GasUsed: gas} }
 	usual := used(80_000) // With its margin, 140,000.
+	floored := &chain.Run{Succeeded: true, GasUsed: 80_000, Floored: true}
 	for name, c := range map[string]struct {
 		Trial
 		limit uint64
@@ -35,6 +36,10 @@ func TestGasLimits(t *testing.T) {
 		"the chain may charge it all":  {Trial{Ample: used(ample)}, 140_000, false},
 		"one endpoint alone simulates": {Trial{Tried: 140_000, Lone: true, Ample: usual, Limited: usual}, ample, true},
 		"and sees a dearer call":       {Trial{Tried: 340_000, Lone: true, Ample: used(400_000), Limited: usual}, ample, true},
+		"its runs are at the floor":    {Trial{Tried: 140_000, Ample: floored, Limited: floored}, ample, true},
+		"estimates leave headroom":     {Trial{Tried: 140_000, Estimated: true, Ample: usual, Limited: usual}, 1_140_000, false},
+		"and show that it is enough":   {Trial{Tried: 1_140_000, Estimated: true, Ample: usual, Limited: usual}, 1_140_000, true},
+		"but not beside a max_fee":     {Trial{Tried: 140_000, Estimated: true, HasMaxFee: true, Ample: usual, Limited: usual}, 140_000, true},
 	} {
 		c.Data, c.Estimate = []byte{1}, 80_000
 		if limit, sign := (Gas{Head: &chain.Head{GasLimit: 3 * ample}, Most: ample}).Limit(c.Trial); limit != c.limit || sign != c.sign {
@@ -62,7 +67,7 @@ func TestNoLimitIsChosenUntilTheRunsShowOne(t *testing.T) {
 		sizing, item := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: ample}, Most: ample}}, &wire.Item{Spec: &order.Spec{}, Gas: guess}
 		check := plan.Order(item.Spec, common.Address{1}, 0, nil)
 		trial := Trial{Data: []byte{1}, Estimate: 80_000, Tried: guess}
-		sizing.Fill(&trial, sizing.Add(&plan, common.Address{1}, item, 0), &check, []chain.Answer{{}, c.ample, c.limited})
+		sizing.Fill(&trial, sizing.Add(&plan, common.Address{1}, item, false), &check, []chain.Answer{{}, c.ample, c.limited})
 		if obstacle := sizing.Obstacle(trial); (obstacle != "") != c.waits {
 			t.Errorf("%s: the obstacle is %q", name, obstacle)
 		}
@@ -73,7 +78,7 @@ func TestEachCallIsSimulatedAlone(t *testing.T) {
 	var plan Plan
 	sizing := Sizing{Gas: Gas{Head: &chain.Head{GasLimit: 1_000_000}, Most: 1_000_000}}
 	for range 3 {
-		sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: 100_000}, 0)
+		sizing.Add(&plan, common.Address{1}, &wire.Item{Spec: &order.Spec{}, Gas: 100_000}, false)
 	}
 	for _, q := range plan.Queries {
 		if len(q.Series.Calls) != 1 {

@@ -62,6 +62,7 @@ var witnesses = []string{
 	`0 BALANCE 0 MSTORE 32 0 RETURN`,
 	`CALLER ISZERO @yes JUMPI 0 0 REVERT yes: 32 0 RETURN ; serves only address zero`,
 	`0 CALLDATALOAD TIMESTAMP EQ @yes JUMPI 0 0 REVERT yes: ; passes only at the time that it is given`,
+	`200 200 MUL 40 MUL GAS LT @skip JUMPI 1 BALANCE 200 200 MUL MLOAD skip: ; does a little work, if it has 1,600,000 gas`,
 }
 
 const (
@@ -75,6 +76,7 @@ const (
 	burnt
 	oracle
 	punctual
+	gated
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

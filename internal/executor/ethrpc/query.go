@@ -14,11 +14,7 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 			r.text(`,{},{"time":`).quantity(q.Time).text("}")
 		}
 	case chain.Estimate:
-		if r.method("eth_estimateGas").call(q); estimateByNumber {
-			r.text(",").quantity(at.Number)
-		} else {
-			r.pin(at.Hash)
-		}
+		r.method("eth_estimateGas").call(q).block(at, estimateByNumber)
 	case chain.Nonce:
 		r.method("eth_getTransactionCount").hex(q.From[:]).pin(at.Hash)
 	case chain.Balance:
@@ -26,13 +22,25 @@ func (r *request) query(q *chain.Query, at order.BlockRef, estimateByNumber bool
 	case chain.Tip:
 		r.method("eth_maxPriorityFeePerGas")
 	case chain.Simulate:
-		r.series(q.Series, at)
+		if q.Series.Estimated {
+			r.method("eth_estimateGas").weighted(q.Series.Calls[0], q.Series).block(at, estimateByNumber)
+		} else {
+			r.series(q.Series, at)
+		}
 	case chain.SlotPrice:
 		r.slotPrice(at)
 	case chain.Fingerprint:
 		r.fingerprint(q.Accounts, at)
 	default:
 		panic("ethrpc: query of no kind")
+	}
+}
+
+func (r *request) block(at order.BlockRef, byNumber bool) {
+	if byNumber {
+		r.text(",").quantity(at.Number)
+	} else {
+		r.pin(at.Hash)
 	}
 }
 
@@ -47,6 +55,8 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 		*a = chain.Answer{Limit: chain.FailsThen}
 	case q.Time != 0 && refused.limit() == nil: // It may have no block overrides, which is no fault.
 		*a = chain.Answer{Limit: chain.NoMethod}
+	case refused != nil && isEstimatedRun(q) && (refused.reverted() || refused.outOfGas()):
+		*a = chain.Answer{Status: chain.Answered, Runs: []chain.Run{{}}}
 	case refused != nil:
 		*a = chain.Answer{Detail: refused.reason(), RevertData: refused.wholeData()}
 		if a.Status, a.Limit = refused.meaning(q); q.Kind == chain.Simulate && a.Limit == 0 && refused.limit() == nil {
@@ -65,7 +75,7 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 			*a = chain.Answer{Limit: chain.NoMethod} // It has ignored the overrides.
 		}
 	case q.Kind == chain.Simulate:
-		*a = chain.Answer{Status: chain.Answered, Runs: d.runs(result, len(q.Series.Calls))}
+		*a = chain.Answer{Status: chain.Answered, Runs: d.runs(result, q.Series)}
 	default:
 		*a = chain.Answer{Status: chain.Answered, Number: d.amount(result)}
 	}

@@ -118,12 +118,16 @@ func canariesFor(queries []*chain.Query, strict bool) (canaries []canary) {
 
 // query asks one endpoint, and returns an error if any answer is Unknown. All of them are unless it passes the canaries.
 func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	answers := make([]chain.Answer, len(queries))
 	asked := make([]*chain.Query, 0, len(canaries)+len(queries))
 	for _, k := range canaries {
 		asked = append(asked, k.query(at))
 	}
 	asked = append(asked, queries...)
+	probed := slices.ContainsFunc(queries, isEstimatedRun)
+	if probed {
+		asked = append(asked, workProbes...)
+	}
+	answers := make([]chain.Answer, len(asked)-len(canaries))
 	byNumber := e.estimatesByNumber.Load()
 	var replied, hashRefused bool
 	var lack error
@@ -135,12 +139,16 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 		write: func(r *request, i int) { r.query(asked[i], at, byNumber) },
 		read: func(i int, result *fastjson.Value, refused *refusal) error {
 			replied = true
-			hashRefused = hashRefused || asked[i].Kind == chain.Estimate && refused != nil && refused.refusesHash()
+			hashRefused = hashRefused || isEstimate(asked[i]) && refused != nil && refused.refusesHash()
 			if refused != nil && refused.lacksBlock() {
 				lack = fmt.Errorf("%w: %s", errNoBlock, refused.Error())
 			}
 			if i >= len(canaries) {
-				return decodeAnswer(&answers[i-len(canaries)], asked[i], result, refused)
+				err := decodeAnswer(&answers[i-len(canaries)], asked[i], result, refused)
+				if i-len(canaries) >= len(queries) {
+					return nil // A chain may forbid the probes' creation code.
+				}
+				return err
 			}
 			found, err := canaries[i].judge(at, result, refused)
 			evidence, passed[canaries[i]] = cmp.Or(evidence, found), err == nil
@@ -160,16 +168,20 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 		return c.queryWithoutSimulations(ctx, e, at, queries, canaries)
 	case slices.ContainsFunc(canaries, func(k canary) bool { return !passed[k] }):
 		return make([]chain.Answer, len(queries)), err
-	case byNumber && slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Kind == chain.Estimate }):
+	case byNumber && slices.ContainsFunc(queries, isEstimate):
 		// A number names whichever block is canonical, so prove that this one still is.
 		if _, err := c.query(ctx, e, at, nil, []canary{nonceCanary}); err != nil {
 			return make([]chain.Answer, len(queries)), err
 		}
 	}
-	return answers, err
+	if probed {
+		doubtEstimates(queries, answers, answers[len(queries):])
+	}
+	return answers[:len(queries)], err
 }
 
-func isSimulation(q *chain.Query) bool { return q.Kind == chain.Simulate }
+func isEstimate(q *chain.Query) bool   { return q.Kind == chain.Estimate || isEstimatedRun(q) }
+func isSimulation(q *chain.Query) bool { return q.Kind == chain.Simulate && !q.Series.Estimated }
 
 // queryWithoutSimulations is for a gateway that refuses a whole request if it does not list one of its methods.
 func (c *Client) queryWithoutSimulations(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {

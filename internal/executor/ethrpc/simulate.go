@@ -3,7 +3,6 @@ package ethrpc
 import (
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
-	"github.com/valyala/fastjson"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -20,7 +19,7 @@ func (r *request) series(s *chain.Series, at order.BlockRef) {
 		// Unless it is told the number, anvil runs the first in the block that it starts from.
 		r.text(`{"blockOverrides":{"number":`).quantity(at.Number + 1 + i).text(`,"time":`).quantity(s.Start + i).text(`},"calls":[`)
 		if i > 0 {
-			r.call(&s.Calls[i-1])
+			r.weighted(s.Calls[i-1], s)
 		}
 		r.text("]}")
 	}
@@ -56,14 +55,4 @@ func (r *request) fingerprint(accounts []common.Address, at order.BlockRef) {
 		r.text(",").hex(account[:]).text(`:{"code":`).hex(createOne).text("}")
 	}
 	r.text("}")
-}
-
-func (d *decoder) runs(result *fastjson.Value, count int) []chain.Run {
-	runs, blocks := make([]chain.Run, 0, count), result.GetArray()
-	for _, block := range blocks[min(1, len(blocks)):] {
-		call := block.Get("calls", "0")
-		runs = append(runs, chain.Run{Succeeded: d.uint64(call.Get("status")) == 1, GasUsed: d.uint64(call.Get("gasUsed"))})
-	}
-	d.require(len(runs) == count)
-	return runs
 }

@@ -126,11 +126,18 @@ func (c *Client) try(ctx context.Context, e *remote) (found []Finding) {
 	}
 	call := chain.Query{Kind: chain.Call, From: keyless, Call: order.Call{To: sha256Precompile}, Gas: 100_000}
 	series := chain.Query{Kind: chain.Simulate, Series: &chain.Series{Calls: []chain.Query{call}, Start: c.profile().NextTime(header.Time)}}
-	answers, err := c.query(ctx, e, at, []*chain.Query{&series}, nil)
-	if err == nil && answers[0].Status != chain.Answered {
-		err = errors.New(answers[0].Detail)
+	run := func() error {
+		answers, err := c.query(ctx, e, at, []*chain.Query{&series}, nil)
+		if err == nil && answers[0].Status != chain.Answered {
+			return errors.New(answers[0].Detail)
+		}
+		return err
 	}
-	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "a call without gas_limit is given all of max_gas")
+	err = run()
+	note("eth_simulateV1", err, Costs, "gas limits are tried before they are signed", "gas limits are tried by estimates, and are wider")
+	if series.Series.Estimated = true; err != nil {
+		note("estimates", run(), Costs, "they show how much work a call does", "a call without gas_limit is given all of max_gas")
+	}
 
 	most := c.profile().MaxBatch
 	err = c.exchange(ctx, e, batch{size: most, write: func(r *request, _ int) { r.method("eth_chainId") }, read: decoding(func(*decoder, int, *fastjson.Value) {})})

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -26,12 +27,23 @@ type gasFacts struct {
 	// slotPrice is the gas for filling a storage slot, which is next read at slotPriceAt.
 	slotPrice   uint64
 	slotPriceAt time.Duration
-	// simulateAt is when to ask again of endpoints that could not simulate coming blocks.
-	simulateAt time.Duration
-	// simulated means that they have done so. They have failed to from firstMiss, unless that is zero, to lastMiss.
-	simulated           bool
+	// simulations in a coming block try a limit best, and estimates stand in for them.
+	simulations, estimates means
+	// fewSimulate means that too few endpoints made the last call's simulations, so estimates are asked for too.
+	fewSimulate bool
+}
+
+// means is what is known of one way to try gas limits.
+type means struct {
+	// at is when to ask again of endpoints that did not serve it.
+	at time.Duration
+	// served means that they have done so. They have failed to from firstMiss, unless that is zero, to lastMiss.
+	served              bool
 	firstMiss, lastMiss time.Duration
 }
+
+// runs are those that were asked for one call. Either may be nil.
+type runs struct{ simulated, estimated *check.Pair }
 
 func (l *Lane) gas(head *chain.Head) check.Gas {
 	return check.Gas{Head: head, Most: l.cfg.Policy.MaxGas, SlotPrice: l.slotPrice}
@@ -44,17 +56,67 @@ func (g *gasFacts) noteSlotPrice(answer *chain.Answer, now time.Duration) {
 	}
 }
 
+// planRuns adds the reads that try a limit for an order without one.
+func (l *Lane) planRuns(plan *check.Plan, item *wire.Item) (asked runs) {
+	if item.Spec.GasLimit != 0 {
+		return asked
+	}
+	if l.now >= l.simulations.at {
+		asked.simulated = l.intake.sizing.Add(plan, l.state.ID.Signer, item, false)
+	}
+	if l.fewSimulate && l.now >= l.estimates.at {
+		asked.estimated = l.intake.sizing.Add(plan, l.state.ID.Signer, item, true)
+	}
+	return asked
+}
+
+// blameRuns counts a check that took too long against its runs, which may be what the time went on.
+func (l *Lane) blameRuns() {
+	if slices.ContainsFunc(l.intake.runs, func(r runs) bool { return r.simulated != nil }) {
+		l.simulations.miss(false, l.now)
+	} else if slices.ContainsFunc(l.intake.runs, func(r runs) bool { return r.estimated != nil }) {
+		l.estimates.miss(false, l.now)
+	}
+}
+
+// sizingTrouble says why calls get more gas than they need, if they do.
+func (l *Lane) sizingTrouble() string {
+	if l.fewSimulate && l.now < l.estimates.at {
+		return "too few endpoints serve eth_simulateV1, or estimates that can stand in for it, so a call without gas_limit is given all of max_gas"
+	}
+	return ""
+}
+
 // size turns the estimate in the ith item's result into its gas limit, and reports whether that has yet to be tried.
 // If no limit can be chosen, the result no longer passes.
 func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again bool) {
 	in := &l.intake
 	item := &in.items[i]
-	trial := check.Trial{Data: item.Spec.Call.Extended(result.Appended).Data, Estimate: in.sizing.Estimate(result), HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
-	if in.places[i] >= 0 {
-		if in.sizing.Fill(&trial, in.places[i], &in.checks[i], answers); trial.Unanswered == nil {
-			l.simulated, l.firstMiss, l.simulateAt = true, 0, 0
-		} else if l.missSimulation(trial.Unanswered.Limit == chain.NoMethod, l.now); l.now < l.simulateAt {
-			trial.Ample, trial.Limited, trial.Unanswered = nil, nil, nil
+	try := func(by *means, pair *check.Pair) check.Trial {
+		bare := check.Trial{Data: item.Spec.Call.Extended(result.Appended).Data, Estimate: in.sizing.Estimate(result), HasMaxFee: !item.Spec.MaxFee.IsZero(), Tried: item.Gas, Own: item.OwnGas}
+		if pair == nil {
+			return bare
+		}
+		trial := bare
+		if in.sizing.Fill(&trial, pair, &in.checks[i], answers); trial.Unanswered == nil {
+			by.served, by.firstMiss, by.at = true, 0, 0
+		} else if by.miss(trial.Unanswered.Limit == chain.NoMethod, l.now); l.now < by.at {
+			return bare
+		}
+		return trial
+	}
+	trial := try(&l.simulations, in.runs[i].simulated)
+	if trial.Ample != nil && !trial.Lone {
+		l.fewSimulate = false
+	} else if in.sizing.NeedsEstimates(trial) {
+		l.fewSimulate = true
+		if pair := in.runs[i].estimated; pair != nil {
+			trial = in.sizing.WithEstimates(trial, new(try(&l.estimates, pair)))
+		} else if l.now >= l.estimates.at {
+			trial = in.sizing.WithEstimates(trial, nil)
+		}
+		if trial.Estimated && trial.Lone {
+			l.estimates.at = l.now + simulationPatience
 		}
 	}
 	if obstacle := in.sizing.Obstacle(trial); obstacle != "" {
@@ -74,17 +136,17 @@ func (in *intake) doubtPrice(verdict *wire.Verdict, item *wire.Item, gas uint64)
 	}
 }
 
-// missSimulation notes one that gave no runs. lacking means that the endpoints say they have no such method, which
+// miss notes a try that gave no runs. lacking means that the endpoints say they have no such means, which
 // is believed at once only if they have never served it.
-func (g *gasFacts) missSimulation(lacking bool, now time.Duration) {
-	if g.firstMiss == 0 || now-g.lastMiss > relearnAfter+simulationPatience {
-		g.firstMiss = now
+func (m *means) miss(lacking bool, now time.Duration) {
+	if m.firstMiss == 0 || now-m.lastMiss > relearnAfter+simulationPatience {
+		m.firstMiss = now
 	}
-	switch g.lastMiss = now; {
-	case lacking && (!g.simulated || now-g.firstMiss >= simulationPatience):
-		g.simulated, g.simulateAt = false, now+relearnAfter
-	case now-g.firstMiss >= simulationPatience:
-		g.simulateAt = now + simulationPatience
+	switch m.lastMiss = now; {
+	case lacking && (!m.served || now-m.firstMiss >= simulationPatience):
+		m.served, m.at = false, now+relearnAfter
+	case now-m.firstMiss >= simulationPatience:
+		m.at = now + simulationPatience
 	}
 }
 

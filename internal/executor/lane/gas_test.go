@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -16,20 +17,26 @@ type sizingRig struct {
 	// simulation is the answer to each. If slow is set, a read that holds one runs out of time, on all endpoints unless oneIsQuick.
 	simulation       chain.Answer
 	slow, oneIsQuick bool
+	// estimated is the answer to each estimate that stands in for one. tried is the limit that the last verdict asked for.
+	estimated chain.Answer
+	tried     uint64
 }
 
 const triedGas = 140_000
 
 func newSizingRig() *sizingRig {
 	r := &sizingRig{rig: newRig(simulatedID), simulation: chain.Answer{Status: chain.Answered, Runs: []chain.Run{{Succeeded: true, GasUsed: 80_000}}}}
-	r.world, r.mines = r, everything
+	r.cfg.Policy.MaxGas = 1 << 24
+	r.world, r.mines, r.estimated = r, everything, chain.Answer{Limit: chain.NoMethod}
 	return r
 }
 
 func (r *sizingRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 	answers, slow := make([]chain.Answer, len(queries)), false
 	for i, q := range queries {
-		if answers[i].Status = chain.Answered; q.Kind == chain.Simulate {
+		if answers[i].Status = chain.Answered; q.Kind == chain.Simulate && q.Series.Estimated {
+			answers[i] = r.estimated
+		} else if q.Kind == chain.Simulate {
 			answers[i], slow = r.simulation, r.slow
 		} else if q.Kind == chain.Estimate {
 			answers[i].Number.SetUint64(80_000)
@@ -51,12 +58,15 @@ func (r *sizingRig) Read(id uint64, _ order.BlockRef, queries []chain.Query) {
 // limit offers an order that has no gas limit, and returns the one that is signed, or else why it waits.
 func (r *sizingRig) limit() (gas uint64, waits string) {
 	before, spec := len(r.orders), &order.Spec{ChainID: simulatedID, Call: order.Call{Data: []byte{1}}}
-	r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{{Order: order.ID(before + 1), Spec: spec, Gas: triedGas}}}, r.clock)
+	r.Work(&wire.Work{Batch: r.ready.Batch + 1, Items: []wire.Item{{Order: order.ID(before + 1), Spec: spec, Gas: cmp.Or(r.tried, triedGas), OwnGas: r.tried != 0}}}, r.clock)
 	for batch := r.ready.Batch; r.ready.Batch == batch; {
 		r.run(tick)
 	}
+	r.tried = 0
 	for _, verdict := range r.ready.Verdicts {
-		waits = verdict.Failure.Detail
+		if waits, r.tried = verdict.Failure.Detail, verdict.Gas; strings.Contains(waits, "already had block") {
+			return r.limit() // A block came during the check.
+		}
 	}
 	if len(r.orders) > before {
 		gas = r.orders[before].Attempts[0].Fees.Gas
@@ -89,8 +99,8 @@ func TestACallThatCannotBeSimulatedGetsAllTheGas(t *testing.T) {
 		slow, oneIsQuick bool
 		tries            int
 	}{
-		"no endpoint has the method":   {chain.Answer{Limit: chain.NoMethod}, false, false, 1},
-		"it keeps failing":             {chain.Answer{Limit: chain.BadSeries}, false, false, 12},
+		"no endpoint has the method":   {chain.Answer{Limit: chain.NoMethod}, false, false, 2},
+		"it keeps failing":             {chain.Answer{Limit: chain.BadSeries}, false, false, 13},
 		"it is always too slow":        {chain.Answer{}, true, false, 20},
 		"it is too slow on one of two": {chain.Answer{}, true, true, 20},
 	} {
@@ -106,8 +116,37 @@ func TestACallThatCannotBeSimulatedGetsAllTheGas(t *testing.T) {
 		}
 		r.simulation, r.slow = sound, false
 		r.run(relearnAfter)
-		if gas, _ := r.limit(); gas != triedGas {
-			t.Errorf("%s: once that is mended, it gets %d gas", name, gas)
+		if gas, waits := r.limit(); gas != triedGas {
+			t.Errorf("%s: once that is mended, it gets %d gas, or waits for %q", name, gas, waits)
+		}
+	}
+}
+
+func TestEstimatesStandInWhereTooFewEndpointsSimulate(t *testing.T) {
+	ran := func(gas uint64, alone bool) chain.Answer {
+		return chain.Answer{Status: chain.Answered, Alone: alone, Runs: []chain.Run{{Succeeded: true, GasUsed: gas}}}
+	}
+	const wide, all = triedGas + 1_000_000, 0
+	for name, c := range map[string]struct {
+		simulation, estimated chain.Answer
+		want                  uint64
+	}{
+		"none simulates":                {chain.Answer{Limit: chain.NoMethod}, ran(80_000, false), wide},
+		"simulations keep failing":      {chain.Answer{Limit: chain.BadSeries}, ran(80_000, false), wide},
+		"one simulates":                 {ran(80_000, true), ran(80_000, false), wide},
+		"and sees a dearer call":        {ran(2_000_000, true), ran(80_000, false), 3_540_000},
+		"and estimates show nothing":    {ran(80_000, true), chain.Answer{Limit: chain.NoMethod}, all},
+		"only one's estimates show it":  {chain.Answer{Limit: chain.NoMethod}, ran(80_000, true), all},
+		"estimates keep going unserved": {chain.Answer{Limit: chain.NoMethod}, chain.Answer{}, all},
+	} {
+		r := newSizingRig()
+		r.simulation, r.estimated = c.simulation, c.estimated
+		var gas uint64
+		for try := 0; try < 15 && gas == 0; try++ {
+			gas, _ = r.limit()
+		}
+		if gas != cmp.Or(c.want, r.cfg.Policy.MaxGas) || strings.Contains(r.ready.Detail, "max_gas") != (c.want == all) {
+			t.Errorf("%s: it gets %d gas, and the lane says %q", name, gas, r.ready.Detail)
 		}
 	}
 }

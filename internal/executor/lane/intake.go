@@ -36,9 +36,9 @@ type intake struct {
 	checks  []check.Check
 	// merge turns the job's answers into those of its plan, if its batch has fetched anything.
 	merge func([]chain.Answer) []chain.Answer
-	// sizing chooses gas limits. places holds each item's place in it, or -1.
+	// sizing chooses gas limits. runs holds each item's part in it.
 	sizing check.Sizing
-	places []int
+	runs   []runs
 	// limitTests holds the index of the answer on each item's own gas limit, or -1.
 	limitTests []int
 	// slotPrice is the index of that answer, or -1.
@@ -225,10 +225,7 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 	if l.signing.staleWrites >= missesShown {
 		return room, wire.SlowChecks, cmp.Or(l.signing.trouble, "checks and signatures keep taking longer than max_check_age")
 	}
-	if l.now < l.simulateAt {
-		return room, wire.Healthy, "no endpoint serves eth_simulateV1, so a call without gas_limit is given all of max_gas"
-	}
-	return room, wire.Healthy, ""
+	return room, wire.Healthy, l.sizingTrouble()
 }
 
 func (l *Lane) trouble(nonce order.Nonce) string {
@@ -260,7 +257,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 	}
 	l.world.ReserveSends(len(items))
 	in.job, in.checks = j, make([]check.Check, len(items))
-	in.sizing, in.places = check.Sizing{Gas: l.gas(&j.head)}, make([]int, len(items))
+	in.sizing, in.runs = check.Sizing{Gas: l.gas(&j.head), Start: l.cfg.Profile.NextTime(j.head.Time)}, make([]runs, len(items))
 	if in.slotPrice = -1; l.now >= l.slotPriceAt && slices.ContainsFunc(items, func(i wire.Item) bool { return i.Spec.GasLimit == 0 }) {
 		in.slotPrice = j.plan.Add(chain.Query{Kind: chain.SlotPrice})
 	}
@@ -273,10 +270,9 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 			l.askLink(j, b.Cursor, b.Cursor)
 		}
 		in.limitTests[i] = l.planLimitTest(&j.plan, item.Spec)
-		in.checks[i], in.places[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After), -1
-		if j.plan.Reprice(&in.checks[i], item.Gas); item.Spec.GasLimit == 0 && l.now >= l.simulateAt {
-			in.places[i] = in.sizing.Add(&j.plan, l.state.ID.Signer, &item, l.cfg.Profile.NextTime(j.head.Time))
-		}
+		in.checks[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After)
+		j.plan.Reprice(&in.checks[i], item.Gas)
+		in.runs[i] = l.planRuns(&j.plan, &item)
 	}
 	queries := j.plan.Queries
 	if b.fetched != nil {
@@ -325,8 +321,8 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		l.noteSlotPrice(&answers[in.slotPrice], l.now)
 		in.sizing.SlotPrice = l.slotPrice
 	}
-	if l.now-j.began > l.cfg.MaxCheckAge*9/10 && slices.Max(in.places) >= 0 {
-		l.missSimulation(false, l.now) // It may be what the time went on.
+	if l.now-j.began > l.cfg.MaxCheckAge*9/10 {
+		l.blameRuns()
 	}
 	txs, budget := make([]wire.Unsigned, 0, len(in.checks)), l.spare()
 	for i := range in.checks {
