@@ -185,6 +185,9 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			l.repair.hurry(l.now)
 			break
 		}
+		if s == l.lastProbe() && l.refusedCall() != nil { // The comparison says how often that goes.
+			break
+		}
 		if len(txs) == l.sendLimit() || size > maxSendBytes {
 			break
 		}
@@ -206,7 +209,7 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	}
 	b, first := &l.broadcast, l.slots[l.state.Mined]
 	heard := slices.ContainsFunc(result.Classes, func(c chain.Class) bool { return c != chain.Unanswered })
-	ignored := first != nil && first.Ignored
+	ignored := first != nil && (first.Suspect || first.Ignored)
 	if len(result.Classes) > 0 {
 		b.silence.note(heard || ignored, now)
 	}

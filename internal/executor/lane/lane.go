@@ -125,7 +125,7 @@ type openSlot struct {
 	cost uint256.Int
 	// offeredAt is when its attempt last went out, and takenAt when a node last took it.
 	offeredAt, takenAt time.Duration
-	// refusedAt, unless zero, is since when no node has given its attempt a known answer. singledOut counts the probes that they have taken in a row since.
+	// refusedAt, unless zero, is since when no node has given its attempt a known answer. singledOut counts the other transactions for which they have answered in a row since.
 	refusedAt  time.Duration
 	singledOut int
 	// unreadAt, unless zero, is when its last check, made by itself, came to nothing.
@@ -268,6 +268,9 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 	}
 	if m.Probe {
 		l.fence.probeUntil = now + slot.ProbePeriod/2
+	}
+	if m.OwnTest {
+		l.ownTest()
 	}
 	if m.Write != 0 {
 		l.written(m.Write, m.Stale)

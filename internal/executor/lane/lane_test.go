@@ -47,6 +47,8 @@ type rig struct {
 	forbidsBumps bool
 	// slowQuery, unless nil, picks queries that keep their read from being answered in time.
 	slowQuery func(chain.Query) bool
+	// grantsTests has a leader that finds no other lane to test the chain with.
+	grantsTests bool
 	// confirms has cross-checks answered.
 	confirms bool
 	// refuses, unless nil, picks the transactions that get no known answer, whatever node says. wholeSends then leaves none of their send answered.
@@ -160,6 +162,13 @@ func (r *rig) Confirm(id uint64, at order.BlockRef, queries []chain.Query) {
 func (r *rig) Ready(ready *wire.Ready) {
 	if r.ready = *ready; ready.Stall != nil && r.stores != nil {
 		*r.stores = *ready.Stall
+	}
+	if ready.WantsOwnTest && r.grantsTests {
+		r.replies = append(r.replies, func() {
+			m := r.state
+			m.OwnTest = true
+			r.State(&m, r.clock)
+		})
 	}
 }
 

@@ -2,101 +2,55 @@ package lane
 
 import (
 	"cmp"
-	"slices"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// A call that gets no known answer may have met an outage, a rate limit, or a refusal in words that we do not know. One rule tells
-// them apart: the refusal is the call's own for as long as nodes take a probe, which is a no-op at the end of the same lane.
-// That has the call's sender, holder and endpoints, and is valid. Signing it ends no order.
+// A call that gets no known answer may have met an outage, a rate limit, or a refusal in words that we do not know. The lane
+// compares it with another transaction of its own: a probe, which is a no-op behind its last slot, or else its last mined one.
+// While nodes answer for that and not for the call, the call is a suspect. Any node can give such an answer by itself, so that
+// time counts against the call only once there is proof that nodes pass new transactions on.
 
 const (
-	// probeAfter is how long the first call goes unanswered before it is compared with a probe.
+	// probeAfter is how long the first call goes unanswered before it is compared.
 	probeAfter = 2 * time.Second
-	// A comparison makes a send every comparePeriod, or every quickPeriod while the probe is taken.
+	// A comparison makes a send every quickPeriod, and rests for comparePeriod after a round in which nodes answer for nothing.
 	comparePeriod, quickPeriod = time.Second, 250 * time.Millisecond
 	// hangsAfter is longer than a sequencer holds a transaction whose nonce is ahead.
 	hangsAfter = 2 * time.Second
 	// ignoredAfter is how many comparisons in a row must single a call out.
 	ignoredAfter = 2
-	// A pool says "already known" of a probe that slipped in once. So it must take freshTaken attempts in a row, each at once.
-	freshTaken = 3
-	// Flaky sends would use up the probe's attempts. So past freelyRenewed, more are spent on that only
-	// once steadyTaken sends in a row were taken. Those past mostRenewed are kept for getting it mined.
-	freelyRenewed, steadyTaken, mostRenewed = 12, 12, 48
-	// witnessAfter is how long a call is refused before a free lane is asked to show that nodes pass anything on.
-	witnessAfter = 5 * time.Second
+	// callsPerProbe is how often the call goes out for each send of the probe. That bounds the chance that luck alone gives a proof.
+	callsPerProbe = 3
 )
 
-// pairing is what one send of a comparison carries. They take turns.
+// pairing is what one send of a comparison carries.
 type pairing uint8
 
 const (
-	// One transaction can spoil a whole request, so the first call and the probe each go alone.
+	// One transaction can spoil a whole request, so these each go alone.
 	callAlone pairing = iota
 	probeAlone
+	minedAlone
 	// together sends every waiting call before the probe, so that a line of refused ones is found at once.
 	together
-	pairings
 )
 
 // comparison has at most one send in flight, beside the broadcast's.
 type comparison struct {
-	send *send
-	turn pairing
-	// alone is the call that last went by itself.
-	alone  sentTx
+	send   *send
+	turn   pairing
 	nextAt time.Duration
-	// tried is the probe's attempt that last went by itself, and fresh counts those in a row that were then taken.
-	tried common.Hash
-	fresh int
-	// steady counts the probe's sends by itself that were taken in a row, of whatever attempt.
-	steady int
-	// gapOn, unless zero, is the first block after nodes began to say that the probe's nonce is ahead.
-	gapOn uint64
-}
-
-// passedOn takes an answer for the probe, and reports whether it shows that nodes pass this lane's transactions on.
-func (l *Lane) passedOn(probe sentTx, class chain.Class) bool {
-	c := &l.comparison
-	if c.turn == probeAlone && class != chain.Acknowledged {
-		c.tried, c.fresh, c.steady = probe.offered.Hash, 0, 0
-	} else if c.turn == probeAlone {
-		if c.steady++; c.tried != probe.offered.Hash {
-			c.tried, c.fresh = probe.offered.Hash, c.fresh+1
-		}
-	}
-	switch {
-	case class == chain.NonceGap: // A node may say that by itself.
-		c.gapOn = cmp.Or(c.gapOn, l.head.Number+1)
-		return l.witnessed()
-	case class != chain.Acknowledged:
-		return false
-	case !l.cfg.Profile.Replacement || c.fresh >= freshTaken:
-		return true
-	}
-	if probe.Attempt == probe.offered && c.tried == probe.offered.Hash && c.mayRenew(len(probe.Order.Attempts)) {
-		probe.Renew = true
-		l.repair.hurry(l.now)
-	}
-	return false
-}
-
-func (c *comparison) mayRenew(attempts int) bool {
-	return attempts < freelyRenewed || attempts < mostRenewed && c.steady >= steadyTaken
-}
-
-// witnessed reports whether some lane's transaction has been signed and mined since gapOn.
-func (l *Lane) witnessed() bool { return slices.Max(l.view.Progress.Served[:]) >= l.comparison.gapOn }
-
-func (l *Lane) wantsWitness() bool {
-	s := l.refusedCall()
-	return s != nil && l.comparison.gapOn != 0 && l.now-s.refusedAt >= witnessAfter && !l.witnessed()
+	// alone is the call that last went by itself, and calls how often it has since the probe did.
+	alone sentTx
+	calls int
+	// probeSaid is what nodes last said of the probe. No new one is signed before probeAt.
+	probeSaid chain.Class
+	probeAt   time.Duration
+	proof     proof
+	askAt     time.Duration
 }
 
 // refusedCall returns the first slot, if it holds a call that has long gone unanswered.
@@ -116,108 +70,179 @@ func (l *Lane) lastProbe() *openSlot {
 	return nil
 }
 
+// lastMined returns the lane's last mined slot, if it is safe to send again. A reorg may have undone it unseen, so it must not be
+// a call that was to be stopped, or one whose reason to run may be gone.
+func (l *Lane) lastMined() *order.Order {
+	o := l.line.Previous()
+	if o == nil || o.Nonce >= l.state.Mined {
+		return nil
+	}
+	kin := l.lineage.relate(l.head.BlockRef, l.chain.Cursor)
+	if o.Newest().Kind == order.Noop || o.Failure == nil && (kin == sameBranch || kin == unlinked && !restsOnStore(o)) {
+		return o
+	}
+	return nil
+}
+
 func (l *Lane) wantsProbe() bool {
-	s := l.refusedCall()
-	return s != nil && l.sendable(s) && l.lastProbe() == nil && len(l.slots) == l.state.Unmined() && l.intake.job == nil
+	s, probe := l.refusedCall(), l.lastProbe()
+	spent := probe != nil && probe.Renew && !probe.MayRenew(&l.view)
+	return s != nil && l.sendable(s) && (probe == nil || spent) && l.now >= l.comparison.probeAt && len(l.slots) == l.state.Unmined() && l.intake.job == nil
 }
 
 // putOffProbe starts the wait for a probe afresh. While reads fail too the outage is plain, and worth no transaction.
-func (l *Lane) putOffProbe() {
-	if s := l.slots[l.state.Mined]; s != nil && l.lastProbe() == nil {
-		s.refusedAt = 0
-	}
-}
+func (l *Lane) putOffProbe() { l.comparison.probeAt = l.now + probeAfter }
 
 func (l *Lane) stepComparison() {
 	c := &l.comparison
 	if !l.abreast {
 		l.putOffProbe()
 	}
+	l.followProof()
+	l.askForProof()
 	if c.send != nil && l.now-c.send.at >= hangsAfter {
 		l.compared(nil)
 	}
-	if c.send != nil || l.now < c.nextAt {
+	first := l.refusedCall()
+	if first != nil && c.send == nil && l.now-c.nextAt > 2*hangsAfter { // Nothing is known of a call that cannot be sent.
+		first.Suspect = false
+	}
+	if c.send != nil || l.now < c.nextAt || !l.abreast {
 		return
 	}
-	first, probe := l.refusedCall(), l.lastProbe()
-	if first == nil || probe == nil {
-		if c.turn = callAlone; probe == nil {
-			c.fresh, c.steady, c.gapOn = 0, 0, 0
-		}
+	if first == nil {
+		c.turn, c.calls = callAlone, 0
 		return
 	}
-	next, raws, size := &send{at: l.now}, [][]byte(nil), 0
+	next, raws := l.pair(first)
+	switch {
+	case len(raws) > 0:
+		next.id, c.send = l.nextID(), next
+		l.world.Send(next.id, raws, false)
+	case c.turn == callAlone || c.turn == together:
+		c.turn = callAlone
+		l.repair.hurry(l.now)
+	case c.turn == probeAlone:
+		c.turn, c.probeSaid = minedAlone, chain.Unanswered
+	default: // Only the calls behind it can show anything.
+		l.concluded(l.lastProbe() == nil && l.answeredBehind(first))
+		l.pace(l.now)
+	}
+}
+
+// pair returns the send whose turn it is. It is empty if the lane has nothing that it may send for that.
+func (l *Lane) pair(first *openSlot) (next *send, raws [][]byte) {
+	next, size := &send{at: l.now}, 0
 	add := func(s *openSlot) {
 		raw := s.Order.Raw(s.Attempt)
 		next.txs, raws, size = append(next.txs, sentTx{openSlot: s, offered: s.Attempt}), append(raws, raw), size+len(raw)
 	}
-	if c.turn != probeAlone {
-		if !l.sendable(first) {
-			l.repair.hurry(l.now)
-			return
-		}
+	probe, mined := l.lastProbe(), l.lastMined()
+	switch turn := l.comparison.turn; {
+	case turn == callAlone && l.sendable(first):
 		add(first)
-	}
-	for s := range l.unmined(first.Order.Nonce + 1) {
-		if c.turn != together || len(raws)+1 >= l.sendLimit() || size > maxSendBytes {
-			break
+	case turn == probeAlone && probe != nil:
+		add(probe)
+	case turn == minedAlone && mined != nil:
+		raws = append(raws, mined.Raw(mined.Newest()))
+	case turn == together && probe != nil && l.sendable(first):
+		for s := range l.unmined(first.Order.Nonce) {
+			if len(raws) > 0 && len(raws)+1 >= l.sendLimit() || size > maxSendBytes {
+				break
+			}
+			if !s.Sent && s.Attempt.Kind != order.Noop && l.sendable(s) {
+				add(s)
+			}
 		}
-		if !s.Sent && s.Attempt.Kind != order.Noop && l.sendable(s) {
-			add(s)
-		}
-	}
-	if c.turn != callAlone {
 		add(probe)
 	}
-	next.id, c.send = l.nextID(), next
-	l.world.Send(next.id, raws, false)
+	return next, raws
+}
+
+func (l *Lane) answeredBehind(first *openSlot) bool {
+	for s := range l.unmined(first.Order.Nonce + 1) {
+		if s.AnsweredAt >= first.refusedAt {
+			return true
+		}
+	}
+	return false
 }
 
 // compared takes the answers to a comparison's send, or nil if it hangs.
 func (l *Lane) compared(classes []chain.Class) {
-	c, txs := &l.comparison, l.comparison.send.txs
-	hangs := len(classes) != len(txs)
-	if hangs {
-		classes = make([]chain.Class, len(txs))
+	c, sent := &l.comparison, l.comparison.send
+	size := max(len(sent.txs), 1) // A mined transaction has no slot.
+	hangs := len(classes) != size
+	if c.send = nil; hangs {
+		classes = make([]chain.Class, size)
 	}
-	for i, tx := range txs {
+	for i, tx := range sent.txs {
 		if tx.Attempt == tx.offered {
 			l.noteClass(tx.openSlot, classes[i])
 		}
 	}
-	last := classes[len(txs)-1]
-	answered := c.turn != callAlone && (last == chain.Acknowledged || last == chain.NonceGap)
-	taken := c.turn != callAlone && l.passedOn(txs[len(txs)-1], last)
-	switch {
-	case c.turn == callAlone:
-		c.alone, txs[0].Hangs = txs[0], hangs
-	case answered && !taken: // What an earlier holder found stands meanwhile.
-	case c.turn == probeAlone && !taken:
-		for s := range l.unmined(l.state.Mined) {
-			s.singledOut, s.Ignored = 0, false
-		}
-	case c.turn == probeAlone:
-		c.alone.singleOut()
-	case taken:
-		l.broadcast.window = maxWindow
-		for _, tx := range txs[:len(txs)-1] {
-			tx.singleOut()
-		}
-	}
+	last := classes[size-1]
+	answered := last == chain.Acknowledged || last == chain.NonceGap || last == chain.NonceLow
 	if answered {
 		l.broadcast.answering, l.broadcast.silence = true, silence{}
 	}
-	if c.nextAt = c.send.at + comparePeriod; answered || txs[0].Ignored || c.turn == callAlone {
-		c.nextAt = c.send.at + quickPeriod
+	switch c.turn {
+	case callAlone:
+		c.alone, sent.txs[0].Hangs = sent.txs[0], hangs
+		if c.calls++; last == chain.Unanswered {
+			c.proof.refused = c.alone.openSlot
+		}
+		if c.calls >= callsPerProbe || hangs || l.proven() {
+			c.turn = probeAlone
+		}
+	case probeAlone:
+		if c.probeSaid = last; last == chain.Acknowledged {
+			l.probeTaken(sent.txs[0])
+		}
+		if c.turn = minedAlone; answered {
+			l.concluded(true)
+		}
+	case minedAlone:
+		l.concluded(answered)
+	case together:
+		if c.turn = callAlone; answered {
+			l.broadcast.window = maxWindow
+			for _, tx := range sent.txs {
+				l.singleOut(tx)
+			}
+		}
 	}
-	c.send, c.turn = nil, (c.turn+1)%pairings
+	l.pace(sent.at)
 }
 
-// singleOut notes that nodes took the probe, if they have not answered for this transaction.
-func (tx sentTx) singleOut() {
-	if tx.Attempt == tx.offered && tx.refusedAt != 0 {
+// pace sets the time of the send after one. A round that has singled no call out is followed by a rest.
+func (l *Lane) pace(last time.Duration) {
+	c := &l.comparison
+	if c.nextAt = last + quickPeriod; c.turn == callAlone && c.calls == 0 && c.alone.singledOut == 0 {
+		c.nextAt = last + comparePeriod
+	}
+}
+
+// concluded ends a round, in which nodes have answered for another transaction than the call, or have not.
+func (l *Lane) concluded(answered bool) {
+	c := &l.comparison
+	if c.turn, c.calls = callAlone, 0; !answered {
+		for s := range l.unmined(l.state.Mined) {
+			s.singledOut, s.Suspect, s.Ignored = 0, false, false
+		}
+		return
+	}
+	if l.singleOut(c.alone); l.proven() && c.probeSaid != chain.Unanswered { // Nodes may refuse whatever is ahead of its turn.
+		c.turn = together
+	}
+}
+
+// singleOut notes that nodes have answered for another transaction, if they have not for this call.
+func (l *Lane) singleOut(tx sentTx) {
+	if tx.Attempt == tx.offered && tx.refusedAt != 0 && tx.Attempt.Kind != order.Noop {
 		tx.singledOut++
-		tx.Ignored = tx.Ignored || tx.singledOut >= ignoredAfter
+		tx.Suspect = tx.singledOut >= ignoredAfter
+		tx.Ignored = tx.Ignored || tx.Suspect && l.proven()
 	}
 }
 
@@ -227,7 +252,7 @@ func (l *Lane) noteClass(s *openSlot, class chain.Class) {
 		s.refusedAt = cmp.Or(s.refusedAt, l.now)
 		return
 	}
-	s.AnsweredAt, s.refusedAt, s.singledOut, s.Ignored = l.now, 0, 0, false
+	s.AnsweredAt, s.refusedAt, s.singledOut, s.Suspect, s.Ignored = l.now, 0, 0, false, false
 	switch class {
 	case chain.Acknowledged, chain.NonceLow, chain.SlotHeld:
 		s.Sent, s.takenAt = true, l.now

@@ -106,11 +106,64 @@ func TestACallThatSpoilsWholeSendsCostsNoOther(t *testing.T) {
 	}
 }
 
-// Nodes would take the call's own no-op, but they give a transaction whose nonce is ahead unknown words too.
-func TestOpenBug46ACallIsClearedWhereNodesRefuseItsProbeToo(t *testing.T) {
+// refuseCallAndProbe has nodes that would take a call's own no-op, but give a transaction whose nonce is ahead unknown words too.
+func (r *rig) refuseCallAndProbe() {
+	refused := r.state.Lane.Next
+	r.refuses = func(tx *types.Transaction) bool {
+		nonce := order.Nonce(tx.Nonce())
+		return nonce > r.state.Lane.Mined || nonce == refused && ofCalls(tx)
+	}
+}
+
+// afterACall is a lane that has had one call mined.
+func afterACall(chainID uint64) *rig {
+	r := newRig(chainID)
+	r.mines = everything
+	r.offer(1)
+	r.run(13 * time.Second)
+	r.mines = func(o *order.Order) bool { return r.slots[o.Nonce].Sent }
+	return r
+}
+
+func TestOtherLanesShowThatNodesRefuseACallAndItsProbe(t *testing.T) {
+	for _, othersMined := range []bool{false, true} {
+		r := afterACall(simulatedID)
+		r.refuseCallAndProbe()
+		r.grantsTests = true
+		r.offer(3)
+		for range 55 {
+			if r.run(time.Second); othersMined {
+				r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number}}
+			}
+		}
+		if r.hasNoop(1) != othersMined || r.hasNoop(2) || r.hasNoop(3) {
+			t.Errorf("with others mined %v, it has %d attempts", othersMined, len(r.orders[1].Attempts))
+		}
+	}
+}
+
+func TestAProbeWhoseAttemptsRunOutIsFollowedByAnother(t *testing.T) {
+	const lucky = 12
+	r := newRig(simulatedID)
+	r.mines = func(o *order.Order) bool { return r.slots[o.Nonce].Sent }
+	// Each call gets through just before there is proof against it, but the last.
+	r.refuses = func(tx *types.Transaction) bool {
+		return ofCalls(tx) && (tx.Nonce() == lucky || order.Nonce(tx.Nonce()) > r.state.Lane.Mined || r.comparison.proof.taken < enoughPassed-1)
+	}
+	r.offer(lucky + 1)
+	for end := r.clock + 5*time.Minute; r.state.Lane.Mined < lucky && r.clock < end; {
+		r.run(time.Second)
+	}
+	if r.run(time.Minute); !r.hasNoop(lucky) || r.hasNoop(lucky-1) || len(r.orders) < lucky+3 {
+		t.Errorf("%d of %d slots are mined", r.state.Lane.Mined, len(r.orders))
+	}
+}
+
+func TestOpenBug46ALoneLaneClearsACallWhereNodesRefuseItsProbeToo(t *testing.T) {
 	knownbug.Expect(t, 46)
 	r := newRig(simulatedID)
-	r.refuses = func(tx *types.Transaction) bool { return ofCalls(tx) || order.Nonce(tx.Nonce()) > r.state.Lane.Mined }
+	r.refuseCallAndProbe()
+	r.grantsTests = true
 	r.offer(1)
 	if r.run(time.Minute); !r.hasNoop(0) {
 		t.Error("it keeps its nonce")
@@ -131,9 +184,12 @@ func TestOnAChainThatMakesNoBlockOnlyARefusalCostsACall(t *testing.T) {
 			return sent, halted
 		}
 		r.offer(1)
-		r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number + 1}}
-		r.tell()
-		if r.run(55 * time.Second); r.hasNoop(0) == halted {
+		for served := range uint64(55) {
+			r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number + served}}
+			r.tell()
+			r.run(time.Second)
+		}
+		if r.hasNoop(0) == halted {
 			t.Errorf("with halted %v, it has %d attempts", halted, len(r.orders[0].Attempts))
 		}
 	}
@@ -171,15 +227,16 @@ func TestANewHolderSignsNothingBehindAProbeWhileItsCallIsUnsent(t *testing.T) {
 	}
 }
 
-// Nodes check nonces by themselves, and pass on one send of another lane by luck.
-func TestOpenBug32OneLuckySendOfAnotherLaneCostsNoCall(t *testing.T) {
-	knownbug.Expect(t, 32)
+// Nodes check nonces by themselves, and now and then pass on a send of another lane by luck.
+func TestLuckySendsOfOtherLanesCostNoCall(t *testing.T) {
 	r := newRig(arbitrumID)
 	r.node, r.refuses = r.answering(chain.NonceGap), func(tx *types.Transaction) bool { return tx.Nonce() == 0 }
 	r.offer(1)
-	r.run(5 * time.Second)
-	r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number}}
-	if r.run(40 * time.Second); r.hasNoop(0) {
+	for range 12 {
+		r.run(10 * time.Second)
+		r.state.Progress = &wire.Progress{Served: [3]uint64{r.head.Number}}
+	}
+	if r.hasNoop(0) {
 		t.Error("it is given up")
 	}
 }
@@ -200,9 +257,8 @@ func TestARefusedCallIsClearedAfterASpellOfFlakySends(t *testing.T) {
 	}
 }
 
-// Sends fail for 3 s whenever the probe has been signed anew, so its attempts run out.
-func TestOpenBug46ARefusedCallIsClearedAfterManyShortOutagesOfSends(t *testing.T) {
-	knownbug.Expect(t, 46)
+// Sends fail for 3 s whenever the probe has been signed anew.
+func TestARefusedCallIsClearedAfterManyShortOutagesOfSends(t *testing.T) {
 	r := newRig(simulatedID)
 	mended, newest, calm := r.clock+10*time.Minute, common.Hash{}, r.clock
 	r.refuses = func(tx *types.Transaction) bool {

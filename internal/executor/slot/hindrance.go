@@ -28,7 +28,7 @@ type inheritance struct {
 func (l *Line) watch(v *View) {
 	h, s := &l.hindrance, l.first
 	was, since, verb := h.active, h.seenAt, Decide(s, l, v).Verb
-	owes := s.isLive() && (!v.Answering || (verb == Resend || verb == Replace) && s.Barred == nil && s.obstacle(v) == nil)
+	owes := s.isLive() && (!v.Answering || (verb == Resend && !s.Suspect || verb == Replace) && s.Barred == nil && s.obstacle(v) == nil)
 	switch {
 	case !owes || !h.owes || len(s.Order.Attempts) != h.attempts:
 		h.ableAt = v.Now

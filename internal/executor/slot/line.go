@@ -29,6 +29,8 @@ type Line struct {
 	floor     floor
 	// shut means that the gap has had a call as its first that cannot be signed again. Those behind it may share its trouble.
 	shut bool
+	// blockAt is when a block last left a slot out.
+	blockAt time.Duration
 	// saved is what the stores last had of these counts.
 	saved wire.Stall
 }
@@ -48,6 +50,8 @@ type front struct {
 	inherited *inheritance
 	// idled is how long it has been Idle since it was last anything else.
 	idled time.Duration
+	// suspected is how long it has been a Suspect. That counts against it once it is Ignored.
+	suspected time.Duration
 	// cursor is the last block judged, at a time that was interval after the one before.
 	cursor       uint64
 	at, interval time.Duration
@@ -88,10 +92,13 @@ func (l *Line) Previous() *order.Order { return l.previous }
 // Stall returns the counts for the stores to keep, if they have changed by a second since the last time.
 func (l *Line) Stall(v *View) *wire.Stall {
 	var stall wire.Stall
-	if l.first != nil && l.blocked(l.first, v) >= time.Second {
+	if l.first != nil && l.blocked(l.first, v)+l.suspected >= time.Second {
 		stall = wire.Stall{
 			Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skips,
 			Lost: l.lost - max(l.first.lost, l.forgiven), Clearing: l.clearing, Ignored: l.first.Ignored,
+		}
+		if !l.behindNoop() {
+			stall.Clearing = l.suspected
 		}
 	}
 	if (stall.Lost + stall.Clearing - l.saved.Lost - l.saved.Clearing).Abs() < time.Second {
@@ -123,7 +130,9 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips, l.sinceAt, slots[0].Ignored = saved.Skips, v.Now-v.blockTimes(uint64(saved.Skips)), saved.Ignored
-		slots[0].Hangs = saved.Ignored
+		if slots[0].Hangs = saved.Ignored; !l.behindNoop() {
+			l.suspected, l.clearing = saved.Clearing, 0
+		}
 	}
 	l.inherited = &inheritance{lost: l.lost, skips: l.skips, attempts: len(first.Attempts)}
 	l.resumed, l.unseen = true, min(above(v.Cursor, max(l.since, saved.Block)), uint64(max(takeover/v.Profile.BlockTime, 1)))
@@ -141,6 +150,9 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		return false, false
 	}
 	if first != nil {
+		if first.Sent {
+			l.suspected = 0
+		}
 		if l.watch(v); first.isLive() {
 			l.shut = first.isShut() || l.shut && l.gapGoesOn(v)
 		}
@@ -170,7 +182,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		l.passes, l.seenPasses = l.passes+int(blocks), l.seenPasses+int(blocks)
 	}
 	if !idle {
-		blocks = min(blocks, above(v.Cursor, l.hindrance.until))
+		blocks, l.blockAt = min(blocks, above(v.Cursor, l.hindrance.until)), v.Now
 	}
 	l.count(blocks, open, moved, v)
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
@@ -213,6 +225,7 @@ func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
 	} else {
 		open, l.idled = open+l.vouchedFor(v), 0
 	}
+	l.countSuspicion(open, v)
 	switch {
 	case l.Standing == Unreachable || l.Standing == Skipped && (l.hindrance.active || blocks == 0):
 		return
@@ -225,7 +238,7 @@ func (l *Line) count(blocks uint64, open time.Duration, moved bool, v *View) {
 	case l.Standing == Skipped:
 		l.skips, l.lost = l.skips+int(blocks), l.lost+open
 	case l.Standing >= PricedOut:
-		l.forgiven, l.clearing, l.skips, l.seenPasses = l.lost, 0, 0, 0
+		l.forgiven, l.clearing, l.suspected, l.skips, l.seenPasses = l.lost, 0, 0, 0, 0
 	}
 	l.resumed = false
 }

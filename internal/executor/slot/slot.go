@@ -63,8 +63,9 @@ type Slot struct {
 	Complaint chain.Class
 	// AnsweredAt is when a node last said anything of one of its attempts.
 	AnsweredAt time.Duration
-	// Ignored means that nodes give no answer for Attempt, and take the lane's probe. Hangs means that they do not even reply with an error.
-	Ignored, Hangs bool
+	// Suspect means that nodes give no answer for Attempt, and do for another transaction of the lane. Ignored means that they are also
+	// known to pass new ones on. Hangs means that they do not even reply with an error.
+	Suspect, Ignored, Hangs bool
 	// OneOpinion means that only one endpoint answered its last check, where two are needed.
 	OneOpinion bool
 	// Gas is the limit that the call needs now.

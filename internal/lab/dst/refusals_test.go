@@ -2,6 +2,7 @@ package dst
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -58,7 +59,84 @@ func TestAnotherLaneShowsThatASequencerRefusesACall(t *testing.T) {
 	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(2))
 }
 
-func TestOpenBug46ALoneLaneClearsACallThatASequencerRefuses(t *testing.T) {
+func TestALoneLaneClearsACallThatASequencerRefuses(t *testing.T) {
+	scenario(t, sequencer, clearsACallThatASequencerRefuses, withKeys(1))
+}
+
+func TestALoneLaneClearsARefusedCallThroughTakeovers(t *testing.T) {
+	scenario(t, sequencer, func(w *world, c *modelChain) {
+		c.refuses = calls
+		since := w.now
+		w.send(c)
+		for range 2 {
+			w.run(15 * time.Second)
+			w.holder().kill()
+			w.run(time.Second)
+			w.startAll()
+		}
+		w.fills(c, 1, since)
+	})
+}
+
+func TestCallsThatASequencerRefusesOnEveryLaneAreCleared(t *testing.T) {
+	scenario(t, sequencer, func(w *world, c *modelChain) {
+		c.refuses = calls
+		since := w.now
+		for key := range maxKeys {
+			sendOnLane(w, c, key)
+		}
+		cleared := func() bool { return slices.Min(c.head.nonces[:]) > 0 }
+		require(w.until(since+gapLimit-w.now, cleared), "the nonces are %v", c.head.nonces)
+	}, withKeys(maxKeys))
+}
+
+// lostBehindNonceChecks returns how many sound calls, one on each lane, are lost while nodes check nonces and pass nothing on.
+func lostBehindNonceChecks(w *world, c *modelChain, lasting time.Duration) (lost int) {
+	c.refuses = func(tx *transaction) bool { return tx.nonce == c.head.nonces[keyOf(tx.from)] }
+	var specs []*order.Spec
+	for key := range w.keys {
+		specs = append(specs, sendOnLane(w, c, key))
+	}
+	w.run(lasting)
+	c.refuses = nil
+	w.awaitState(order.Confirmed, specs...)
+	for _, spec := range specs {
+		if w.order(spec).State != order.Confirmed {
+			lost++
+		}
+	}
+	return lost
+}
+
+func TestNodesThatCheckNoncesAndPassNothingOn(t *testing.T) {
+	for name, test := range map[string]struct {
+		lasting time.Duration
+		halted  bool
+		most    int
+	}{
+		"cost no call for a while":      {lasting: 40 * time.Second},
+		"cost no call in a halt":        {lasting: 150 * time.Second, halted: true},
+		"cost one call of all at worst": {lasting: 58 * time.Second, most: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, sequencer, func(w *world, c *modelChain) {
+				c.halted = test.halted
+				w.after(test.lasting, func() { c.halted = false })
+				lost := lostBehindNonceChecks(w, c, test.lasting)
+				require(lost <= test.most, "%d are lost", lost)
+			}, withKeys(maxKeys))
+		})
+	}
+}
+
+func TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall(t *testing.T) {
+	knownbug.Expect(t, 32)
+	scenario(t, sequencer, func(w *world, c *modelChain) {
+		require(lostBehindNonceChecks(w, c, 50*time.Second) == 0, "it is lost")
+	})
+}
+
+func TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses(t *testing.T) {
 	knownbug.Expect(t, 46)
 	scenario(t, idleRollup, clearsACallThatASequencerRefuses, withKeys(1))
 }

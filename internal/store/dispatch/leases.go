@@ -55,6 +55,7 @@ type chainState struct {
 	profile  chain.Profile
 	lanes    []*laneState
 	progress progress
+	test     ownTest
 	following
 	queue *schedule.Chain
 }

@@ -44,7 +44,7 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 			}
 		}
 		if r.WantsBlock {
-			l.probe(ln.chain)
+			l.probe(ln, r.WantsOwnTest)
 		}
 		if r.Stall != nil && l.ledger.Version() >= 4 {
 			l.propose(ledger.Op{Stall: &ledger.Stall{Lane: r.Lane, Count: *r.Stall}}, func(ledger.Outcome) {})
