@@ -33,5 +33,13 @@ Such a check now also calls the history contract of EIP-2935, on the checked blo
 Unlike a read of the ancestor's header, it is pinned to one block, so honest endpoints agree on it. The 8 exits then waited 108 to 240 ms. `TestALaneThatMissesHeadsAsksTheChainForTheLink` failed first.
 It costs one more call in those checks, and on a chain without the contract one wasted check in 2 s.
 
-**Still open:** a chain without that contract. Reading the missing headers by hash would link them there, at a round trip for each, which a chain that outruns the heads would outrun too. I did not build it.
-`TestOpenBug30ALaneThatMissesHeadsLinksThemOnAChainWithoutHistory` is expected to fail.
+## A chain without that contract
+
+Reading the missing headers by hash would cost a round trip for each, and a chain that outruns the heads would outrun that too. But `BLOCKHASH` gives the same answer as the contract, and a call with no recipient can run it on any EVM chain.
+It reaches only 256 blocks back, so the link is now to the store's cursor as the check began, and no longer to the block on which the slot was opened. The store's word is as of that cursor anyway.
+Both are asked, since Arbitrum's `BLOCKHASH` gives other hashes, and Arbitrum has the contract. The hash is returned as a second word, or one in 256 would be refused as code that begins with 0xef.
+
+`TestALaneThatMissesHeadsLinksThemOnAChainWithoutHistory` replaces the open test, whose scripted chain ran no code at all. `TestABlockNamesItsAncestorWithoutTheHistoryContract` runs the code on geth and anvil.
+REAL30
+
+**Cost.** One more call in a check that has missed a head.

@@ -75,8 +75,7 @@ The call and the probe each go alone, since a gateway may refuse a whole request
 | With 1% of sends getting through, 5 of 180 were lost | A probe that slipped in was "already known" for ever. | A pool must take three new attempts in a row. A case of `TestAnOutageOfSendsCostsOneProbeAndNoCall` | None of 60 lost, with 2% |
 | An outage cost 23 probes on 4 lanes | Each new holder signed orders behind the probe. | It takes none while the call ahead of a probe is unsent. `TestANewHolderSignsNothingBehindAProbeWhileItsCallIsUnsent` | 4 probes |
 
-A refused call now takes 32 s to clear, where it took 30. Nodes that check nonces and also pass on a rare send can still, by luck, cost a call, since one mined transaction is all that the lane asks for.
-`TestOpenBug32OneLuckySendOfAnotherLaneCostsNoCall` is expected to fail.
+One lucky send of another lane could still cost a call, and the probe's attempts could run out. [Bug 46](bug-46-refused-in-unknown-words.md#suspicion-and-then-proof) has the rule that replaced these.
 
 ## A contract that endpoints refuse to read
 
@@ -88,3 +87,6 @@ On real processes, with one key, such an order was still queued after 105 s befo
 
 If no order for any other contract is at hand, the gap stays. No rule can close it and still lose no call to an outage: the lane gets exactly the answers of the case "no call can be run" in
 `TestTimeInWhichALaneCannotActCostsNoCall`, which must lose nothing. The gap then holds up only orders that could not be checked either. `TestOpenBug32AGapClosesThoughNoKnownCallCanBeChecked` is expected to fail.
+
+Nodes that check nonces and pass nothing on for over 40 s, while blocks come and no lane is free, cost the chain one call: its no-op is the only test that tells them from nodes that refuse it.
+Before version 5 no lane is free for that, and nodes that merely answer for a mined transaction are enough. `TestOpenBug32NodesThatCheckNoncesAndPassNothingOnCostNoCall` is expected to fail.

@@ -28,15 +28,6 @@ everything from one address, and one call of a later lane. That gap was open aft
 `TestARefusedCallIsClearedWhateverOtherLanesMeet`, `TestALineOfRefusedCallsIsClearedTogether` and `TestACallThatSpoilsWholeSendsCostsNoOther` show it.
 On real processes, with nodes that refuse strangers in unknown words, a call at a first nonce was cleared in 30 s, as it was beside a banned address, whose own order was kept. A line of 60 took 31 s.
 
-**Still open:** nodes that refuse the call in unknown words, and also any transaction whose nonce is ahead. Every answer that the lane can get without ending the order is then the same as in an outage of sends,
-and the only other transaction for that nonce is the order's own no-op. So a rule that clears this gives up sound calls in that outage. `TestOpenBug46ACallIsClearedWhereNodesRefuseItsProbeToo` is expected to fail.
-
-The same holds for a sequencer's "nonce too high", which a node in front of it can say too. It counts only once another lane is mined, so a lone lane now waits where the release cleared the call, and lost it in an outage.
-`TestOpenBug46ALoneLaneClearsACallThatASequencerRefuses` is expected to fail.
-
-A ledger takes no probe before version 5. So between an upgrade and its raise, every call that is refused in unknown words waits, where the release cleared most.
-`TestOpenBug46ARefusedCallIsClearedBeforeItsShardIsAtVersion5` shows that, against a scripted ledger.
-
 ## Flaky sends used up the probe
 
 An independent tester, a model, let 15% of all sends fail for 30 s beside one refused call on each lane. All four gaps were still open 70 s after sends had mended. The repair of [bug 32](bug-32-time-without-a-chance.md) caused it:
@@ -45,4 +36,53 @@ each failed send cost the probe three new attempts, and it could spend only 12.
 Past 12, it now spends more only after 12 sends in a row were taken, up to 48. `TestARefusedCallIsClearedAfterASpellOfFlakySends` failed first.
 On real processes the tester's case cleared in 36 to 59 s, and an earlier tester's outage cost no sound order.
 
-**Still open.** The attempts can still run out. In one longer flaky run, one gap took 146 s and two were open when it ended. `TestOpenBug46ARefusedCallIsClearedAfterManyShortOutagesOfSends` is expected to fail.
+The attempts could still run out: in one longer flaky run, a gap took 146 s and two were open when it ended.
+
+## Suspicion, and then proof
+
+That rule left three cases waiting which the release had cleared: a shard at version 4, whose ledger takes no probe, a sequencer with no free lane, and nodes that refuse the probe too.
+Its counters had grown because one thing had to do two jobs. They are now apart (`lane/refusal.go`, `lane/proof.go`).
+
+- **Suspicion** is cheap: nodes answer for another transaction of the lane, and not for the call. The other is the probe, or else the last mined one, as in the release. Its time is kept apart, and is dropped if the call gets through.
+- **Proof** that nodes pass new transactions on turns that time into the call's count. So it has 25 s in which to come, and can be strict: five attempts of the probe, or five transactions of other lanes in a row.
+
+A failed send no longer undoes anything, so flaky sends use up no attempts. Luck is bounded another way: the call goes out three times for each send of the probe.
+Whatever share of sends gets through, five probes come before one call at most once in 1,024 times, and the call must then stay unlucky for the rest of its 25 s. A probe that has had 24 attempts is followed by another.
+
+Where no lane is free, no proof can come. Nodes that refuse the call and nodes that check nonces and pass nothing on then give exactly the same answers, and only the call's own no-op tells them apart.
+So after 40 s in which blocks came, the leader lets one lane sign it. That clears the refusal, and in such an outage it [costs that one call](bug-32-time-without-a-chance.md#still-open), where the release lost one on each lane after 25 s.
+
+| Option for that case | |
+|---|---|
+| Wait, as before | One refused order stops a lone lane for good, and a blocked contract stops every lane. |
+| A no-op that does not end the order, so that the call can still be sent | Not built. It would spare the call in an outage that ends at once, but not where a rare send gets through. The ledger would have to take a bump after a no-op, which every audit forbids. |
+| **One lane's no-op, late** | |
+
+**Tests.** `TestARefusedCallIsClearedAfterManyShortOutagesOfSends` and `TestLuckySendsOfOtherLanesCostNoCall` were open tests. `TestARefusedCallIsClearedBeforeItsShardIsAtVersion5`, `TestALoneLaneClearsACallThatASequencerRefuses`,
+`TestCallsThatASequencerRefusesOnEveryLaneAreCleared`, `TestOtherLanesShowThatNodesRefuseACallAndItsProbe` and `TestNodesThatCheckNoncesAndPassNothingOn` came with the change.
+`TestOnAChainThatMakesNoBlockOnlyARefusalCostsACall` now has other lanes mined all along, since one transaction is no proof any more.
+
+| On real processes, one refused call on each lane | Gaps | Sound calls lost |
+|---|---|---|
+| A pool, four lanes | 30 s | None |
+| The same, with 15% of all sends failing | 31 to 32 s | None |
+| A sequencer, one lane | 47 s | None |
+| A sequencer, four lanes | 47 to 54 s | None |
+| A shard at version 4, four lanes | 45 to 50 s | None |
+| Nodes that refuse whatever is ahead of its turn too, one lane of four | 31 s | REALAHEAD |
+| No refusal: nodes check nonces and pass nothing on for 38 s | 38 s | None of 12 |
+| No refusal: 1% of sends get through for 120 s | | None of 64 |
+
+**My first version** lost the two sound calls behind the refused one where nodes refuse whatever is ahead. Later calls are now suspects only while nodes answer for the probe, which is ahead too.
+
+**Cost.** The probe is signed five times. Where other lanes are the proof, a free one sends about five no-ops.
+
+## Still open
+
+In each of these, every answer that the lane can get is the same as in an outage or a halt. The call holds its nonce until it expires or is cancelled.
+
+| Case | Test, expected to fail |
+|---|---|
+| Nodes refuse the probe too, and no other lane is mined or the address has no earlier transaction. The release cleared it if there was one, and lost a call whenever nodes validated and passed nothing on. | `TestOpenBug46ALoneLaneClearsACallWhereNodesRefuseItsProbeToo` |
+| A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
+| At version 4, the lane has nothing else to send: the call is alone, and is its address's first or follows a revert. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |

@@ -43,7 +43,7 @@ func (r *request) pin(hash common.Hash) {
 // call writes the fields of a call that are set.
 func (r *request) call(q *chain.Query) *request {
 	r.text(`{"data":`).hex(q.Call.Data)
-	if creates := q.Kind == chain.Estimate && q.From == keyless && q.Call.To == (common.Address{}); !creates {
+	if creates := q.Kind == chain.Estimate && q.From == keyless && q.Call.To == (common.Address{}); !creates && q.Call.To != chain.Creation {
 		r.text(`,"to":`).hex(q.Call.To[:])
 	}
 	if q.From != (common.Address{}) {

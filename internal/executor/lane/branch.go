@@ -1,14 +1,11 @@
 package lane
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
-	"github.com/ethereum/go-ethereum/params"
-	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -75,45 +72,45 @@ func (g *lineage) relate(a, b order.BlockRef) kinship {
 
 func restsOnStore(o *order.Order) bool { return o.Spec.Trigger != nil || o.Dependency != order.Met }
 
-// link is a question, in a job's plan, of whether its block descends from an earlier one. A chain that keeps its blocks' hashes
-// in a contract, by EIP-2935, answers it where the lane has missed a head.
+// link is a question, in a job's plan, of whether its block descends from the store's cursor. The chain answers it where the lane has missed a head.
 type link struct {
-	to     order.BlockRef
-	answer int
-	holds  bool
+	to      order.BlockRef
+	probes  []order.Probe
+	answers []int
+	holds   bool
 }
 
-func (j *job) descendsFrom(block order.BlockRef) bool {
-	return slices.ContainsFunc(j.links, func(k link) bool { return k.to == block && k.holds })
-}
-
-// askLink asks for a link to a block, if the job's own has none to the store's cursor. It reports whether it has asked.
-func (l *Lane) askLink(j *job, cursor, to order.BlockRef) bool {
-	if l.now < l.historyAt || to.Hash == (common.Hash{}) || to.Number >= j.head.Number || l.lineage.relate(j.head.BlockRef, cursor) != unlinked {
+// askLink asks for a link to the store's cursor, if the job's block has none. It reports whether it has asked.
+func (l *Lane) askLink(j *job, cursor order.BlockRef) bool {
+	if l.now < l.historyAt || cursor.Hash == (common.Hash{}) || cursor.Number >= j.head.Number || l.lineage.relate(j.head.BlockRef, cursor) != unlinked {
 		return false
 	}
-	if !slices.ContainsFunc(j.links, func(k link) bool { return k.to == to }) {
-		number := uint256.NewInt(to.Number).Bytes32()
-		j.links = append(j.links, link{to: to, answer: j.plan.Probe(&order.Probe{To: params.HistoryStorageAddress, Data: number[:]})})
+	if k := &j.link; k.probes == nil {
+		k.to, k.probes = cursor, chain.AncestorProbes(cursor.Number)
+		for i := range k.probes {
+			k.answers = append(k.answers, j.plan.Probe(&k.probes[i]))
+		}
 	}
 	return true
 }
 
-// noteLinks takes a job's answers. If no link holds, checks do without for a while, and so read their triggers again.
-func (l *Lane) noteLinks(j *job, answers []chain.Answer) {
-	for i := range j.links {
-		k, answer := &j.links[i], &answers[j.links[i].answer]
-		k.holds = answer.Status == chain.Answered && !answer.Short && bytes.Equal(answer.Data, k.to.Hash[:])
+// noteLink takes a job's answers. If the link does not hold, checks do without for a while, and so read their triggers again.
+func (l *Lane) noteLink(j *job, answers []chain.Answer) {
+	k := &j.link
+	for i, at := range k.answers {
+		word, _ := k.probes[i].Read(answers[at].Data)
+		k.holds = k.holds || answers[at].Status == chain.Answered && !answers[at].Short && word.Bytes32() == k.to.Hash
 	}
-	if len(j.links) > 0 && !slices.ContainsFunc(j.links, func(k link) bool { return k.holds }) {
+	if k.probes != nil && !k.holds {
 		l.historyAt = l.now + historyRest
 	}
 }
 
-// followed reports whether the store's word on a slot holds at a job's block. It held where the slot was opened, and no reorg can remove what is final.
+// followed reports whether the store's word on a slot holds at a job's block. A link is to the cursor as of which the job took that word.
+// No reorg can remove what is final.
 func (l *Lane) followed(s *openSlot, j *job) bool {
-	kin, opened := l.lineage.relate(j.head.BlockRef, l.chain.Cursor), s.Order.Attempts[0].Checked
-	return kin == sameBranch || kin == unlinked && (opened.Number <= l.final || j.descendsFrom(opened))
+	kin := l.lineage.relate(j.head.BlockRef, l.chain.Cursor)
+	return kin == sameBranch || kin == unlinked && (s.Order.Attempts[0].Checked.Number <= l.final || j.link.holds)
 }
 
 // stillOnBranch reports whether a call that rests on the store's word may go out on its last check. Where the lane
@@ -131,6 +128,6 @@ func (l *Lane) stillOnBranch(s *openSlot) bool {
 
 // followsPrerequisite reports whether a job's block is on the branch on which an unsigned order's prerequisite has succeeded.
 func (l *Lane) followsPrerequisite(item *wire.Item, work *wire.Work, j *job) bool {
-	return item.Spec.After == "" || len(item.After) == 0 || j.descendsFrom(work.Cursor) ||
+	return item.Spec.After == "" || len(item.After) == 0 || j.link.holds ||
 		l.lineage.relate(j.head.BlockRef, cmp.Or(work.Cursor, l.chain.Cursor)) == sameBranch
 }

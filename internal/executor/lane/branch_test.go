@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -161,9 +160,25 @@ func TestWithoutHistoryAStopWhoseTriggerHoldsIsStillBumped(t *testing.T) {
 	}
 }
 
-func TestOpenBug30ALaneThatMissesHeadsLinksThemOnAChainWithoutHistory(t *testing.T) {
-	knownbug.Expect(t, 30)
-	if !bumpedWhileSkipping(dependents["an exit"], func(*rig) {}) {
-		t.Error("it is not bumped")
+func TestALaneThatMissesHeadsLinksThemOnAChainWithoutHistory(t *testing.T) {
+	for branch := range byte(2) {
+		for name, depend := range dependents {
+			if bumped := bumpedWhileSkipping(depend, func(r *rig) { r.runsBlockHash(branch) }); bumped != (branch == 0) {
+				t.Errorf("%s: on branch %d, bumped is %v", name, branch, bumped)
+			}
+		}
+	}
+}
+
+// runsBlockHash has the chain run BLOCKHASH, and give a hash on this branch.
+func (r *rig) runsBlockHash(branch byte) {
+	alter := r.alter
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if q.Call.To == chain.Creation {
+			a.Data = make([]byte, 2*common.HashLength)
+			copy(a.Data[common.HashLength:], []byte{q.Call.Data[32], q.Call.Data[31], branch})
+		} else if alter != nil {
+			alter(q, a)
+		}
 	}
 }

@@ -267,7 +267,7 @@ func (l *Lane) check(b *batch, items []wire.Item) {
 			j.plan.Nonce(l.state.ID.Signer)
 		}
 		if !l.followsPrerequisite(&item, b.Work, j) {
-			l.askLink(j, b.Cursor, b.Cursor)
+			l.askLink(j, b.Cursor)
 		}
 		in.limitTests[i] = l.planLimitTest(&j.plan, item.Spec)
 		in.checks[i] = j.plan.Order(item.Spec, l.state.ID.Signer, item.Spec.GasLimit, item.After)
@@ -317,7 +317,7 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 	if in.merge != nil {
 		answers = in.merge(answers)
 	}
-	if l.noteLinks(j, answers); in.slotPrice >= 0 {
+	if l.noteLink(j, answers); in.slotPrice >= 0 {
 		l.noteSlotPrice(&answers[in.slotPrice], l.now)
 		in.sizing.SlotPrice = l.slotPrice
 	}

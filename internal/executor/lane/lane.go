@@ -334,7 +334,7 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	if j := l.intake.job; j != nil && j.id == id {
 		j.onceServed(func() { l.checked(j, answers) })
 	} else if j := l.repair.job; j != nil && j.id == id {
-		l.noteLinks(j, answers)
+		l.noteLink(j, answers)
 		j.onceServed(func() { l.rechecked(j, answers) })
 	} else if j := l.fence.job; j != nil && j.id == id {
 		l.fence.priced(l, answers)

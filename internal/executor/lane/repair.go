@@ -181,7 +181,7 @@ func (l *Lane) missized(s *openSlot) bool {
 func (l *Lane) planRecheck(j *job, c *repairCase) {
 	plan, spec, gas := &j.plan, asSigned(c.Order), c.Attempt.Fees.Gas
 	fired := spec.Trigger != nil && c.HasFired(&l.view, l.stamp.Interval())
-	followed := (fired || c.Order.Dependency != order.Met) && (l.followed(c.openSlot, j) || l.askLink(j, l.chain.Cursor, c.Order.Attempts[0].Checked))
+	followed := (fired || c.Order.Dependency != order.Met) && (l.followed(c.openSlot, j) || l.askLink(j, l.chain.Cursor))
 	if c.fired = fired && followed; c.fired {
 		spec = withoutTrigger(spec)
 	}

@@ -25,7 +25,7 @@ type job struct {
 	head  chain.Head
 	plan  check.Plan
 	freshness
-	links []link
+	link link
 	// priority is urgent unless it signs new orders, since a slot that waits holds up its whole lane.
 	priority order.Priority
 
