@@ -85,4 +85,4 @@ In each of these, every answer that the lane can get is the same as in an outage
 |---|---|
 | Nodes refuse the probe too, and no other lane is mined or the address has no earlier transaction. The release cleared it if there was one, and lost a call whenever nodes validated and passed nothing on. | `TestOpenBug46ALoneLaneClearsACallWhereNodesRefuseItsProbeToo` |
 | A sequencer refuses it, no block comes and no lane is free. The release cleared that too, and lost a call in a halt. | `TestOpenBug46ALoneLaneClearsACallThatAnIdleSequencerRefuses` |
-| At version 4, the lane has nothing else to send: the call is alone, and is its address's first or follows a revert. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |
+| At version 4, the lane has nothing else to send: the call is alone, and is its address's first, or follows a revert or an idle holder's restart. The release waited too. | `TestOpenBug46BeforeVersion5TheOnlyCallOfAnAddressIsCleared` |

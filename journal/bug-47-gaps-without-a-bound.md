@@ -35,14 +35,19 @@ Such an order ends as `unincludable` and not as `fee_limit`, since a block with 
 A lane that bumped on a block before the store told of it had an unsent attempt when the news came, and did not count that block. With 12 s blocks a `max_fee` then held its lane past 60 s, on 6 of 41 seeds of one scenario.
 All 41 now pass, and `TestABlockCountsAlthoughTheBumpThatItCausedIsStillOnItsWay` failed first.
 
+## An idle chain with slow blocks
+
+A missing block was noticed only after two block times, and so was each next one. With 12 s blocks the gap passed 60 s, and with 8 s blocks too.
+Now, once a call has waited for nearly a block and the head is older than one, its lane asks for every block of its trial ahead. Three of those and the no-op's fit in five blocks, with nothing to spare.
+`TestAnotherLaneShowsInTimeThatAnIdleChainOfSlowBlocksIgnoresACall` was the open test, and now has three paces and four moments in a block. I did not run this on real processes.
+
+**Cost.** On such a chain, a lone call that is signed in the first second after a block's time costs a probe although it is mined.
+
 ## Still open
 
 | Part | Why | Test, expected to fail |
 |---|---|---|
 | An idle chain with no free lane | With no block and no other sender, nothing tells a halt from an ignored call. Its own no-op would, but signing that ends the order. | `TestOpenBug47ALoneLaneClearsACallThatAnIdleChainIgnores` |
-
-An idle chain with 12 s blocks is probed too slowly for the 60 s, as `TestOpenBug47AnotherLaneShowsInTimeThatAnIdleChainOfSlowBlocksIgnoresACall` shows. It is expected to fail.
-A missing block is noticed only after 24 s, and three probes' blocks and the no-op's take 48 s more. No preset is like that, and I tried nothing for it.
 
 **A test that a probe broke.** On a very busy machine, the cascade on anvil made no block for 17 s, and its audit found a transaction that belonged to no order. A pause of 20 s with one call open showed a probe to be such a transaction.
 That audit now accepts one if the journal has it as `fenced`, and it is an empty transfer to its own sender.

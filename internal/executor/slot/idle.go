@@ -12,7 +12,21 @@ const (
 
 // WantsBlock reports whether the first call has waited so long for a block that another lane should cause one.
 func (l *Line) WantsBlock(v *View) bool {
-	return l.first != nil && l.Standing == Idle && !l.hindrance.active && (l.skips > 0 || v.Now-l.first.signedAt >= probeAfter && v.Now-l.sinceAt >= ProbePeriod)
+	if l.first == nil || l.hindrance.active {
+		return false
+	}
+	if l.asksAhead && (l.Standing == Moving || l.Standing == Skipped) {
+		return true
+	}
+	return l.Standing == Idle && (l.skips > 0 || v.Now-l.first.signedAt >= probeAfter && v.Now-l.sinceAt >= ProbePeriod)
+}
+
+// watchIdling is for slow blocks, where the promise has no time in which to see one missing. If the chain is idle, and the
+// first call has waited for nearly a block, every block of its trial is asked for ahead.
+func (l *Line) watchIdling(v *View) {
+	pace := v.Profile.BlockTime
+	idle := v.mayIdle() && v.Wall.Std().Sub(time.Unix(int64(v.Head.Time), 0)) > pace+time.Second
+	l.asksAhead = l.first.isLive() && (l.asksAhead || v.slowBlocks() && idle && l.first.Sent && v.Now-l.sinceAt >= max(probeAfter, pace-time.Second))
 }
 
 // vouchedFor returns the idle time that a block shows to have been no halt: that since the block before, if

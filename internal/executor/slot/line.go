@@ -50,6 +50,8 @@ type front struct {
 	inherited *inheritance
 	// idled is how long it has been Idle since it was last anything else.
 	idled time.Duration
+	// asksAhead means that another lane is to cause each block before it is missed.
+	asksAhead bool
 	// suspected is how long it has been a Suspect. That counts against it once it is Ignored.
 	suspected time.Duration
 	// cursor is the last block judged, at a time that was interval after the one before.
@@ -153,6 +155,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 		if first.Sent {
 			l.suspected = 0
 		}
+		l.watchIdling(v)
 		if l.watch(v); first.isLive() {
 			l.shut = first.isShut() || l.shut && l.gapGoesOn(v)
 		}

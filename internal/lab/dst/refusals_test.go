@@ -176,7 +176,15 @@ func TestAnUnreadableContractHoldsNoOrderOfAnother(t *testing.T) {
 	}
 }
 
-func TestOpenBug47AnotherLaneShowsInTimeThatAnIdleChainOfSlowBlocksIgnoresACall(t *testing.T) {
-	knownbug.Expect(t, 47)
-	pacedScenario(t, idlePool, 12*time.Second, clearsAnIgnoredCall, withKeys(2))
+func TestAnotherLaneShowsInTimeThatAnIdleChainOfSlowBlocksIgnoresACall(t *testing.T) {
+	for _, pace := range []time.Duration{4 * time.Second, 8 * time.Second, 12 * time.Second} {
+		for tenths := 0; tenths < 10; tenths += 3 {
+			t.Run(fmt.Sprint(pace, "/", tenths), func(t *testing.T) {
+				pacedScenario(t, idlePool, pace, func(w *world, c *modelChain) {
+					w.run(pace * time.Duration(tenths) / 10)
+					clearsAnIgnoredCall(w, c)
+				}, withKeys(2))
+			})
+		}
+	}
 }
