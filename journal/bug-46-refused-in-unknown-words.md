@@ -69,7 +69,7 @@ So after 40 s in which blocks came, the leader lets one lane sign it. That clear
 | A sequencer, one lane | 47 s | None |
 | A sequencer, four lanes | 47 to 54 s | None |
 | A shard at version 4, four lanes | 45 to 50 s | None |
-| Nodes that refuse whatever is ahead of its turn too, one lane of four | 31 s | REALAHEAD |
+| Nodes that refuse whatever is ahead of its turn too, one lane of four | 30 s | None |
 | No refusal: nodes check nonces and pass nothing on for 38 s | 38 s | None of 12 |
 | No refusal: 1% of sends get through for 120 s | | None of 64 |
 

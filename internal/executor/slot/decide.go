@@ -111,7 +111,7 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		}
 		action.Verb, kind, most, limit = Cancel, order.Noop, order.MaxAttempts, s.noopLimit(want.Gas, v)
 	}
-	if !action.Raise && !(s.Renew && s.MayRenew(v)) && !s.behind(want.Tip, v) && want.Gas == last.Gas || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
+	if !action.Raise && (!s.Renew || !s.MayRenew(v)) && !s.behind(want.Tip, v) && want.Gas == last.Gas || !l.replaceable(s, v) || len(s.Order.Attempts) >= most {
 		return Action{}
 	}
 	if action.Raise {
